@@ -1,0 +1,9 @@
+//! The words that every part of Trellis shares: identifiers, time and a collection's settings.
+
+mod ids;
+mod schema;
+mod time;
+
+pub use ids::{Address, CellId, CollectionId, PartitionId, ServerId};
+pub use schema::{Datatype, MAX_DIM, MAX_K, Metric, Schema, Tuning};
+pub use time::Moment;

@@ -1,0 +1,62 @@
+//! A collection's settings: those that its owner chooses, and those that Trellis calibrates.
+
+use serde::{Deserialize, Serialize};
+
+pub const MAX_DIM: usize = 4096;
+pub const MAX_K: usize = 1000;
+
+/// How nearness is measured. Under every metric a smaller distance is nearer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Metric {
+    /// The squared Euclidean distance.
+    #[default]
+    L2,
+    /// One minus the cosine of the angle.
+    Cosine,
+    /// The dot product, negated.
+    Dot,
+}
+
+/// How the components of a vector are stored.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Datatype {
+    #[default]
+    F32,
+    F16,
+}
+
+/// What a collection's vectors are. It never changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Schema {
+    pub dim: usize,
+    pub metric: Metric,
+    pub datatype: Datatype,
+}
+
+impl Schema {
+    /// The size of one stored vector.
+    pub fn vector_bytes(&self) -> usize {
+        match self.datatype {
+            Datatype::F32 => 4 * self.dim,
+            Datatype::F16 => 2 * self.dim,
+        }
+    }
+}
+
+/// How hard a search for the ten nearest tries. Calibration fits it to the target recall.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Tuning {
+    /// How many candidates the walk keeps.
+    pub beam: u32,
+    /// The baton moves only to a server that is expected to improve this many results.
+    pub min_gain: f32,
+}
+
+impl Default for Tuning {
+    /// Generous, for a collection that has not been calibrated.
+    fn default() -> Self {
+        Self { beam: 128, min_gain: 0.02 }
+    }
+}

@@ -1,0 +1,211 @@
+//! Exact nearest neighbours by brute force. It shares no code with the index that it judges.
+//!
+//! A blocked matrix product rules out nearly every row. That form of the distance loses digits to
+//! cancellation, so the rows that it cannot rule out are measured again directly.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use ndarray::linalg::general_mat_mul;
+use ndarray::{ArrayView2, ArrayViewMut2};
+use rayon::prelude::*;
+use trellis_types::Metric;
+
+const BLOCK_ROWS: usize = 1024;
+const BLOCK_QUERIES: usize = 256;
+/// A generous bound on the product's rounding error, relative to the squared norms.
+const PRODUCT_ERROR: f32 = 1e-5;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Neighbour {
+    pub id: u64,
+    pub distance: f32,
+}
+
+/// The distance between two vectors, summed in double precision.
+pub fn distance(metric: Metric, a: &[f32], b: &[f32]) -> f32 {
+    assert_eq!(a.len(), b.len());
+    let dot = |a, b| sum_over(a, b, |x, y| x * y);
+    let distance = match metric {
+        Metric::L2 => sum_over(a, b, |x, y| (x - y) * (x - y)),
+        Metric::Cosine => 1.0 - dot(a, b) / (dot(a, a) * dot(b, b)).sqrt(),
+        Metric::Dot => -dot(a, b),
+    };
+    distance as f32
+}
+
+fn sum_over(a: &[f32], b: &[f32], term: impl Fn(f64, f64) -> f64) -> f64 {
+    a.iter().zip(b).map(|(&x, &y)| term(x.into(), y.into())).sum()
+}
+
+/// The `k` rows of `base` nearest to each query, nearest first. An id is a row's number.
+pub fn exact_neighbours(
+    metric: Metric,
+    dim: usize,
+    base: &[f32],
+    queries: &[f32],
+    k: usize,
+) -> Vec<Vec<Neighbour>> {
+    let fill = |first: u64, out: &mut [f32]| {
+        out.copy_from_slice(&base[first as usize * dim..][..out.len()]);
+    };
+    ExactSearch { metric, dim, queries, k }.run(0..(base.len() / dim) as u64, fill, |_, _| true)
+}
+
+/// An exact search over rows that are produced a block at a time, and so need not fit in memory.
+pub struct ExactSearch<'a> {
+    pub metric: Metric,
+    pub dim: usize,
+    pub queries: &'a [f32],
+    pub k: usize,
+}
+
+impl ExactSearch<'_> {
+    /// Finds each query's nearest among `ids`, nearest first, on all of rayon's threads.
+    ///
+    /// `fill(first, out)` writes the vectors of consecutive ids. `visible(query, id)` says whether
+    /// an id exists for that query, so that one pass can serve queries made at different times.
+    pub fn run(
+        &self,
+        ids: Range<u64>,
+        fill: impl Fn(u64, &mut [f32]) + Sync,
+        visible: impl Fn(usize, u64) -> bool + Sync,
+    ) -> Vec<Vec<Neighbour>> {
+        assert!(self.k > 0);
+        let none = || vec![Vec::new(); self.queries.len() / self.dim];
+        let mut queries = self.queries.to_vec();
+        let query_terms = self.prepare(&mut queries);
+        let next = AtomicU64::new(ids.start);
+        let scan = |_| {
+            let mut nearest = none();
+            let mut products = vec![0.0; BLOCK_QUERIES * BLOCK_ROWS];
+            loop {
+                let first = next.fetch_add(BLOCK_ROWS as u64, Ordering::Relaxed);
+                if first >= ids.end {
+                    return nearest;
+                }
+                let mut rows = vec![0.0; BLOCK_ROWS.min((ids.end - first) as usize) * self.dim];
+                fill(first, &mut rows);
+                let mut prepared = rows.clone();
+                let row_terms = self.prepare(&mut prepared);
+                for (block, queries) in queries.chunks(BLOCK_QUERIES * self.dim).enumerate() {
+                    let products = self.multiply(queries, &prepared, &mut products);
+                    for (query, products) in
+                        (block * BLOCK_QUERIES..).zip(products.chunks(row_terms.len()))
+                    {
+                        let nearest: &mut Vec<Neighbour> = &mut nearest[query];
+                        let worst = nearest.get(self.k - 1).map_or(f32::INFINITY, |n| n.distance);
+                        for_each_below(worst - query_terms[query], products, &row_terms, |row| {
+                            let id = first + row as u64;
+                            if visible(query, id) {
+                                let query = &self.queries[query * self.dim..][..self.dim];
+                                let row = &rows[row * self.dim..][..self.dim];
+                                let distance = distance(self.metric, query, row);
+                                self.offer(nearest, Neighbour { id, distance });
+                            }
+                        });
+                    }
+                }
+            }
+        };
+        (0..rayon::current_num_threads()).into_par_iter().map(scan).reduce(none, |mut all, part| {
+            for (nearest, part) in all.iter_mut().zip(part) {
+                part.into_iter().for_each(|neighbour| self.offer(nearest, neighbour));
+            }
+            all
+        })
+    }
+
+    /// Rescales vectors, and returns a term for each, such that the terms of two vectors less
+    /// their product is never more than their distance.
+    fn prepare(&self, vectors: &mut [f32]) -> Vec<f32> {
+        let prepare = |vector: &mut [f32]| {
+            let square: f32 = vector.iter().map(|x| x * x).sum();
+            let (scale, term) = match self.metric {
+                Metric::L2 => (std::f32::consts::SQRT_2, square * (1.0 - PRODUCT_ERROR)),
+                Metric::Cosine => (square.sqrt().recip(), 0.5 - PRODUCT_ERROR),
+                Metric::Dot => (1.0, -square * PRODUCT_ERROR),
+            };
+            vector.iter_mut().for_each(|x| *x *= scale);
+            term
+        };
+        vectors.chunks_exact_mut(self.dim).map(prepare).collect()
+    }
+
+    fn multiply<'a>(&self, queries: &[f32], rows: &[f32], room: &'a mut [f32]) -> &'a [f32] {
+        let [queries, rows] = [queries, rows].map(|vectors| {
+            ArrayView2::from_shape((vectors.len() / self.dim, self.dim), vectors)
+                .expect("whole vectors")
+        });
+        let products = &mut room[..queries.nrows() * rows.nrows()];
+        let mut view = ArrayViewMut2::from_shape((queries.nrows(), rows.nrows()), &mut *products)
+            .expect("cut to size above");
+        general_mat_mul(1.0, &queries, &rows.t(), 0.0, &mut view);
+        products
+    }
+
+    fn offer(&self, nearest: &mut Vec<Neighbour>, new: Neighbour) {
+        let place = nearest.partition_point(|old| (old.distance, old.id) < (new.distance, new.id));
+        nearest.insert(place, new);
+        nearest.truncate(self.k);
+    }
+}
+
+/// Calls `found` with each row whose term less its product is at most `limit`.
+fn for_each_below(limit: f32, products: &[f32], terms: &[f32], mut found: impl FnMut(usize)) {
+    const RUN: usize = 64;
+    for (run, (products, terms)) in products.chunks(RUN).zip(terms.chunks(RUN)).enumerate() {
+        let below = products.iter().zip(terms).map(|(product, term)| term - product <= limit);
+        // Counting vectorises, and most runs hold nothing.
+        if below.clone().map(u32::from).sum::<u32>() > 0 {
+            below.enumerate().filter(|row| row.1).for_each(|(row, _)| found(run * RUN + row));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{DIM, Standin, Stream};
+
+    fn by_sorting(metric: Metric, base: &[f32], query: &[f32]) -> Vec<Neighbour> {
+        let mut all: Vec<_> = (0..)
+            .zip(base.chunks(DIM))
+            .map(|(id, row)| Neighbour { id, distance: distance(metric, query, row) })
+            .collect();
+        all.sort_by(|a, b| a.distance.total_cmp(&b.distance));
+        all
+    }
+
+    #[test]
+    fn agrees_with_sorting_under_every_metric_even_far_from_the_origin() {
+        let standin = Standin::new(3);
+        let shifted = |stream, rows| -> Vec<f32> {
+            standin.rows(stream, 0..rows).iter().map(|x| x + 20.0).collect()
+        };
+        let (base, queries) = (shifted(Stream::BASE, 2500), shifted(Stream::queries(0), 260));
+        for metric in [Metric::L2, Metric::Cosine, Metric::Dot] {
+            let found = exact_neighbours(metric, DIM, &base, &queries, 10);
+            for (query, found) in queries.chunks(DIM).zip(found) {
+                assert_eq!(found, by_sorting(metric, &base, query)[..10], "{metric:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn each_query_sees_only_the_rows_visible_to_it() {
+        let standin = Standin::new(3);
+        let base = standin.rows(Stream::BASE, 0..70_000);
+        let queries = standin.rows(Stream::queries(0), 0..2);
+        let found = ExactSearch { metric: Metric::L2, dim: DIM, queries: &queries, k: 10 }.run(
+            100..70_000,
+            |first, out| standin.fill(Stream::BASE, first, out),
+            |query, id| id % 2 == query as u64,
+        );
+        for (parity, query) in (0..).zip(queries.chunks(DIM)) {
+            let mut expected = by_sorting(Metric::L2, &base, query);
+            expected.retain(|neighbour| neighbour.id >= 100 && neighbour.id % 2 == parity);
+            assert_eq!(found[parity as usize], expected[..10]);
+        }
+    }
+}

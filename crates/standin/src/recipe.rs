@@ -1,0 +1,195 @@
+//! The recipe: heavy-tailed Gaussian clusters in a latent space, bent onto the unit sphere.
+//!
+//! Well-separated blobs would flatter a sharded graph, because no edge would cross between them.
+//! These clusters overlap on one curved surface, so neighbourhoods straddle any partitioning.
+
+use std::array;
+use std::ops::Range;
+
+use rand::distr::weighted::WeightedIndex;
+use rand::rngs::Xoshiro256PlusPlus as Random;
+use rand::{RngExt, SeedableRng};
+use rand_distr::StandardNormal;
+use rayon::prelude::*;
+
+use crate::bend::{Bend, HIDDEN, LATENT, normalise};
+
+pub const DIM: usize = 96;
+/// Clusters gather around this many topics. Skewed traffic favours some of them.
+pub const REGIONS: usize = 64;
+
+const CLUSTERS: usize = 4096;
+const SPREAD: f32 = 0.75;
+const NOISE: f32 = 0.06;
+
+/// One of many independent, endless sequences of rows from the same distribution.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stream(u64);
+
+impl Stream {
+    /// The rows that are stored.
+    pub const BASE: Self = Self(0);
+
+    /// Rows that are held out of the base. Each `set` is a different sequence.
+    pub const fn queries(set: u32) -> Self {
+        Self(1 + set as u64)
+    }
+}
+
+/// The data set of one seed. A row depends on nothing but the seed, its stream and its number, so
+/// any range can be made on its own and a large set needs no file.
+pub struct Standin {
+    seed: u64,
+    clusters: Vec<Cluster>,
+    everywhere: WeightedIndex<f64>,
+    regions: Vec<Region>,
+    bend: Box<Bend>,
+}
+
+struct Cluster {
+    region: usize,
+    centre: [f32; LATENT],
+    scale: [f32; LATENT],
+}
+
+struct Region {
+    clusters: Vec<usize>,
+    choice: WeightedIndex<f64>,
+}
+
+impl Standin {
+    pub fn new(seed: u64) -> Self {
+        let random = &mut Random::seed_from_u64(seed);
+        let topics: Vec<[f32; LATENT]> =
+            (0..REGIONS).map(|_| array::from_fn(|_| normal(random))).collect();
+        let clusters: Vec<_> = (0..CLUSTERS).map(|_| Cluster::draw(&topics, random)).collect();
+        let regions = (0..REGIONS)
+            .map(|region| {
+                let own: Vec<_> = (0..CLUSTERS).filter(|&c| clusters[c].region == region).collect();
+                Region { choice: by_popularity(own.iter().copied()), clusters: own }
+            })
+            .collect();
+        let spread = array::from_fn(|_| -> [f32; HIDDEN] {
+            array::from_fn(|_| normal(random) / (LATENT as f32).sqrt())
+        });
+        let project = array::from_fn(|_| {
+            array::from_fn(|axis| normal(random) / (1.0 + axis as f32 / 8.0).sqrt())
+        });
+        let bend = Box::new(Bend { spread, project });
+        Self { seed, clusters, everywhere: by_popularity(0..CLUSTERS), regions, bend }
+    }
+
+    pub fn row(&self, stream: Stream, row: u64) -> [f32; DIM] {
+        let random = &mut self.random_for(stream, row);
+        self.draw_from(random.sample(&self.everywhere), random)
+    }
+
+    /// Like [`Self::row`], but drawn from one of the [`REGIONS`] alone.
+    pub fn row_in_region(&self, stream: Stream, row: u64, region: usize) -> [f32; DIM] {
+        let random = &mut self.random_for(stream, row);
+        let region = &self.regions[region];
+        self.draw_from(region.clusters[random.sample(&region.choice)], random)
+    }
+
+    /// Fills `out` with consecutive rows, on the calling thread.
+    pub fn fill(&self, stream: Stream, first_row: u64, out: &mut [f32]) {
+        assert!(out.len().is_multiple_of(DIM), "room for whole rows only");
+        for (vector, row) in out.chunks_exact_mut(DIM).zip(first_row..) {
+            vector.copy_from_slice(&self.row(stream, row));
+        }
+    }
+
+    /// A range of rows, one after another, made on all of rayon's threads.
+    pub fn rows(&self, stream: Stream, rows: Range<u64>) -> Vec<f32> {
+        const TASK_ROWS: usize = 256;
+        let mut out = vec![0.0; (rows.end - rows.start) as usize * DIM];
+        out.par_chunks_mut(TASK_ROWS * DIM).enumerate().for_each(|(task, out)| {
+            self.fill(stream, rows.start + (task * TASK_ROWS) as u64, out);
+        });
+        out
+    }
+
+    fn random_for(&self, stream: Stream, row: u64) -> Random {
+        Random::seed_from_u64(mix(mix(mix(self.seed) ^ stream.0) ^ row))
+    }
+
+    fn draw_from(&self, cluster: usize, random: &mut Random) -> [f32; DIM] {
+        let Cluster { centre, scale, .. } = &self.clusters[cluster];
+        let latent = array::from_fn(|axis| centre[axis] + scale[axis] * normal(random));
+        let mut vector = self.bend.onto_sphere(&latent);
+        for component in &mut vector {
+            *component += NOISE / (DIM as f32).sqrt() * normal(random);
+        }
+        normalise(&mut vector);
+        vector
+    }
+}
+
+impl Cluster {
+    fn draw(topics: &[[f32; LATENT]], random: &mut Random) -> Self {
+        let region = random.random_range(0..topics.len());
+        let log_size = 0.25 * normal(random);
+        Self {
+            region,
+            centre: topics[region].map(|topic| 0.8 * topic + 0.6 * normal(random)),
+            scale: array::from_fn(|_| SPREAD * (log_size + 0.5 * normal(random)).exp()),
+        }
+    }
+}
+
+fn by_popularity(clusters: impl Iterator<Item = usize>) -> WeightedIndex<f64> {
+    WeightedIndex::new(clusters.map(|cluster| 1.0 / (cluster as f64 + 20.0)))
+        .expect("with 64 clusters to a region on average, none is empty")
+}
+
+fn normal(random: &mut Random) -> f32 {
+    random.sample(StandardNormal)
+}
+
+/// SplitMix64's finaliser: a bijection that sends neighbouring numbers far apart.
+fn mix(value: u64) -> u64 {
+    let value = value.wrapping_add(0x9e37_79b9_7f4a_7c15);
+    let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    value ^ (value >> 31)
+}
+
+#[cfg(test)]
+mod tests {
+    use trellis_types::Metric;
+
+    use super::*;
+    use crate::distance;
+
+    #[test]
+    fn a_row_is_the_same_in_whichever_range_it_is_made() {
+        let whole = Standin::new(7).rows(Stream::BASE, 0..1000);
+        assert_eq!(Standin::new(7).rows(Stream::BASE, 333..700), whole[333 * DIM..700 * DIM]);
+    }
+
+    #[test]
+    fn seeds_streams_and_rows_all_give_different_unit_vectors() {
+        let (one, two) = (Standin::new(1), Standin::new(2));
+        let vectors = [
+            one.row(Stream::BASE, 0),
+            one.row(Stream::BASE, 1),
+            one.row(Stream::queries(0), 0),
+            one.row(Stream::queries(1), 0),
+            two.row(Stream::BASE, 0),
+        ];
+        for (index, vector) in vectors.iter().enumerate() {
+            assert!((distance(Metric::Dot, vector, vector) + 1.0).abs() < 1e-5);
+            assert!(!vectors[..index].contains(vector));
+        }
+    }
+
+    #[test]
+    fn rows_of_one_region_lie_closer_together_than_rows_at_large() {
+        let standin = Standin::new(1);
+        let spread = |row: &dyn Fn(u64) -> [f32; DIM]| -> f32 {
+            (0..500).map(|pair| distance(Metric::L2, &row(2 * pair), &row(2 * pair + 1))).sum()
+        };
+        let regional = spread(&|row| standin.row_in_region(Stream::BASE, row, 3));
+        assert!(regional < 0.85 * spread(&|row| standin.row(Stream::BASE, row)));
+    }
+}

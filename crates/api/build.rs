@@ -1,0 +1,19 @@
+//! Compiles the protobuf files. `protox` is written in Rust, so the build needs no `protoc`.
+
+const PROTO_FILES: &[&str] = &["trellis.proto"];
+
+/// The messages that also serve as they are in JSON.
+const REPORTS: &[&str] =
+    &["Trace", "ClusterStatus", "ServerStatus", "PartitionStatus", "CheckReport"];
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    println!("cargo::rerun-if-changed=proto");
+    let mut builder = tonic_prost_build::configure().bytes(".");
+    for report in REPORTS {
+        builder = builder.type_attribute(
+            format!(".trellis.v1.{report}"),
+            "#[derive(serde::Serialize, serde::Deserialize, utoipa::ToSchema)]",
+        );
+    }
+    Ok(builder.compile_fds(protox::compile(PROTO_FILES, ["proto"])?)?)
+}

@@ -1,0 +1,200 @@
+//! Collections: their names, the settings that their owners choose, and how they are described.
+
+use serde::{Deserialize, Serialize};
+use trellis_types::{Datatype, Metric, Schema};
+use utoipa::ToSchema;
+use utoipa::openapi::{Object, ObjectBuilder, Type};
+
+use crate::limits::{self, DEFAULT_TARGET_RECALL, MAX_NAME_BYTES};
+use crate::{Error, proto};
+
+/// Checks a collection's name, which must be safe in a URL, a file name and a metric's label.
+pub fn validate_name(name: &str) -> Result<(), Error> {
+    let allowed = |c: char| c.is_ascii_alphanumeric() || matches!(c, '_' | '-' | '.');
+    let fits = (1..=MAX_NAME_BYTES).contains(&name.len());
+    if fits && name.chars().all(allowed) && !name.starts_with('.') {
+        return Ok(());
+    }
+    Err(Error::invalid(format!(
+        "give the collection a name of 1 to {MAX_NAME_BYTES} ASCII letters, digits, `_`, `-` \
+         or `.` that does not start with `.`"
+    )))
+}
+
+/// What the owner of a collection chooses.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CollectionSettings {
+    /// The length of every vector.
+    #[schema(minimum = 1, maximum = 4096, example = 4)]
+    pub dim: u32,
+    #[serde(default)]
+    #[schema(schema_with = metric_schema)]
+    pub metric: Metric,
+    #[serde(default)]
+    #[schema(schema_with = datatype_schema)]
+    pub datatype: Datatype,
+    /// The recall@10 that searches are calibrated to reach.
+    #[serde(default = "default_target_recall")]
+    #[schema(minimum = 0.5, maximum = 1.0, default = 0.95)]
+    pub target_recall: f32,
+}
+
+impl CollectionSettings {
+    /// The default settings for vectors of length `dim`.
+    pub fn new(dim: u32) -> Self {
+        let target_recall = DEFAULT_TARGET_RECALL;
+        Self { dim, metric: Metric::default(), datatype: Datatype::default(), target_recall }
+    }
+
+    pub fn validate(&self) -> Result<(), Error> {
+        limits::within("dim", self.dim, limits::DIM)?;
+        limits::within("target_recall", self.target_recall, limits::TARGET_RECALL)
+    }
+
+    pub fn schema(&self) -> Schema {
+        Schema { dim: self.dim as usize, metric: self.metric, datatype: self.datatype }
+    }
+}
+
+/// A collection's settings and size.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Collection {
+    pub name: String,
+    pub dim: u32,
+    #[schema(schema_with = metric_schema)]
+    pub metric: Metric,
+    #[schema(schema_with = datatype_schema)]
+    pub datatype: Datatype,
+    pub target_recall: f32,
+    /// Live vectors.
+    pub count: u64,
+    pub partitions: u32,
+    /// The beam of a search for the ten nearest that does not set its own.
+    pub beam: u32,
+}
+
+impl Collection {
+    pub fn settings(&self) -> CollectionSettings {
+        let Self { dim, metric, datatype, target_recall, .. } = *self;
+        CollectionSettings { dim, metric, datatype, target_recall }
+    }
+}
+
+/// Every collection, in the order of their names.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct CollectionList {
+    pub collections: Vec<Collection>,
+}
+
+fn default_target_recall() -> f32 {
+    DEFAULT_TARGET_RECALL
+}
+
+fn metric_schema() -> Object {
+    let meaning = "`l2` (the default) is the squared Euclidean distance, `cosine` one minus the \
+                   cosine, and `dot` the negated dot product. Smaller is always nearer.";
+    choice(&["l2", "cosine", "dot"], meaning)
+}
+
+fn datatype_schema() -> Object {
+    choice(
+        &["f32", "f16"],
+        "How components are stored: `f32` (the default), or `f16` at half the size.",
+    )
+}
+
+fn choice(values: &[&str], description: &str) -> Object {
+    ObjectBuilder::new()
+        .schema_type(Type::String)
+        .enum_values(Some(values.iter().copied()))
+        .description(Some(description))
+        .build()
+}
+
+impl From<CollectionSettings> for proto::CollectionSettings {
+    fn from(settings: CollectionSettings) -> Self {
+        let metric = match settings.metric {
+            Metric::L2 => proto::Metric::L2,
+            Metric::Cosine => proto::Metric::Cosine,
+            Metric::Dot => proto::Metric::Dot,
+        };
+        let datatype = match settings.datatype {
+            Datatype::F32 => proto::Datatype::F32,
+            Datatype::F16 => proto::Datatype::F16,
+        };
+        Self {
+            dim: settings.dim,
+            metric: metric.into(),
+            datatype: datatype.into(),
+            target_recall: Some(settings.target_recall),
+        }
+    }
+}
+
+impl TryFrom<proto::CollectionSettings> for CollectionSettings {
+    type Error = Error;
+
+    fn try_from(settings: proto::CollectionSettings) -> Result<Self, Error> {
+        let metric = match settings.metric.try_into() {
+            Ok(proto::Metric::L2) => Metric::L2,
+            Ok(proto::Metric::Cosine) => Metric::Cosine,
+            Ok(proto::Metric::Dot) => Metric::Dot,
+            Err(_) => return Err(Error::invalid("`metric` must be l2, cosine or dot")),
+        };
+        let datatype = match settings.datatype.try_into() {
+            Ok(proto::Datatype::F32) => Datatype::F32,
+            Ok(proto::Datatype::F16) => Datatype::F16,
+            Err(_) => return Err(Error::invalid("`datatype` must be f32 or f16")),
+        };
+        let target_recall = settings.target_recall.unwrap_or(DEFAULT_TARGET_RECALL);
+        Ok(Self { dim: settings.dim, metric, datatype, target_recall })
+    }
+}
+
+impl From<Collection> for proto::Collection {
+    fn from(collection: Collection) -> Self {
+        let settings = Some(collection.settings().into());
+        let Collection { name, count, partitions, beam, .. } = collection;
+        Self { name, settings, count, partitions, beam }
+    }
+}
+
+impl TryFrom<proto::Collection> for Collection {
+    type Error = Error;
+
+    fn try_from(collection: proto::Collection) -> Result<Self, Error> {
+        let proto::Collection { name, settings, count, partitions, beam } = collection;
+        let CollectionSettings { dim, metric, datatype, target_recall } =
+            settings.unwrap_or_default().try_into()?;
+        Ok(Self { name, dim, metric, datatype, target_recall, count, partitions, beam })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_dim_is_required_in_json_and_in_protobuf() {
+        let json: CollectionSettings = serde_json::from_str(r#"{"dim": 96}"#).unwrap();
+        let protobuf = proto::CollectionSettings { dim: 96, ..Default::default() };
+        assert_eq!((json.metric, json.datatype), (Metric::L2, Datatype::F32));
+        assert_eq!(json.target_recall, 0.95);
+        assert_eq!(protobuf.try_into(), Ok(json));
+    }
+
+    #[test]
+    fn an_unknown_metric_is_refused_instead_of_read_as_the_default() {
+        let settings = proto::CollectionSettings { dim: 96, metric: 7, ..Default::default() };
+        assert!(CollectionSettings::try_from(settings).is_err());
+    }
+
+    #[test]
+    fn a_name_cannot_escape_a_path() {
+        for name in ["", "..", ".hidden", "a/b", "a b", "ü", &"x".repeat(MAX_NAME_BYTES + 1)] {
+            assert!(validate_name(name).is_err(), "{name:?} was accepted");
+        }
+        assert_eq!(validate_name("Photos_v2.1-eu"), Ok(()));
+    }
+}

@@ -1,0 +1,43 @@
+//! The bounds on what a request may ask for, and the defaults for what it leaves out.
+
+use std::fmt::Display;
+use std::ops::RangeInclusive;
+
+use trellis_types::{MAX_DIM, MAX_K};
+
+use crate::Error;
+
+pub const MAX_BODY_BYTES: usize = 32 << 20;
+/// The most points or ids in one call.
+pub const MAX_BATCH: usize = 10_000;
+pub const MAX_NAME_BYTES: usize = 128;
+
+pub const DIM: RangeInclusive<u32> = 1..=MAX_DIM as u32;
+pub const TARGET_RECALL: RangeInclusive<f32> = 0.5..=1.0;
+pub const K: RangeInclusive<u32> = 1..=MAX_K as u32;
+pub const BEAM: RangeInclusive<u32> = 1..=4096;
+pub const DEADLINE_MS: RangeInclusive<u32> = 1..=60_000;
+
+pub const DEFAULT_TARGET_RECALL: f32 = 0.95;
+pub const DEFAULT_K: u32 = 10;
+pub const DEFAULT_DEADLINE_MS: u32 = 50;
+
+/// Checks the value of the field `name`.
+pub fn within<T>(name: &str, value: T, range: RangeInclusive<T>) -> Result<(), Error>
+where
+    T: PartialOrd + Display,
+{
+    if range.contains(&value) {
+        return Ok(());
+    }
+    let (least, most) = range.into_inner();
+    Err(Error::invalid(format!("`{name}` is {value}; use a value from {least} to {most}")))
+}
+
+/// Checks the length of the list `name`.
+pub fn batch(name: &str, items: usize) -> Result<(), Error> {
+    if items <= MAX_BATCH {
+        return Ok(());
+    }
+    Err(Error::invalid(format!("`{name}` has {items} items; send at most {MAX_BATCH} in one call")))
+}

@@ -1,0 +1,148 @@
+//! Writing and reading points by id.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{convert_all, proto};
+
+/// A vector and its id.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Point {
+    #[schema(format = "uint64")]
+    pub id: u64,
+    #[schema(min_items = 1, max_items = 4096, example = json!([0.1, 0.2, 0.3, 0.4]))]
+    pub vector: Vec<f32>,
+}
+
+/// Points to insert, or to overwrite where their ids exist.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct UpsertRequest {
+    #[schema(max_items = 10_000)]
+    pub points: Vec<Point>,
+}
+
+/// The ids to get or to delete.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct IdsRequest {
+    #[schema(max_items = 10_000)]
+    pub ids: Vec<u64>,
+}
+
+/// How a write ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Outcome {
+    /// It is on disk on a majority of replicas, and every later search sees it.
+    Saved,
+    /// It will never take effect.
+    Refused,
+    /// It may take effect once, later.
+    Unknown,
+}
+
+/// How the write of one id ended.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct WriteResult {
+    #[schema(format = "uint64")]
+    pub id: u64,
+    pub outcome: Outcome,
+    /// The partition that owns the vector, or for a refusal the one that stood in the way.
+    pub partition: Option<u32>,
+    /// Why it was not saved.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reason: Option<String>,
+}
+
+/// One result for each item, in the order of the request.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct WriteReply {
+    pub results: Vec<WriteResult>,
+}
+
+/// A point as it is stored: rounded to the collection's datatype, but otherwise as it was given.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct StoredPoint {
+    #[schema(format = "uint64")]
+    pub id: u64,
+    pub vector: Vec<f32>,
+    pub partition: u32,
+}
+
+/// The points that exist, in the order of the request.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct GetReply {
+    pub points: Vec<StoredPoint>,
+}
+
+impl From<Point> for proto::Point {
+    fn from(Point { id, vector }: Point) -> Self {
+        Self { id, vector }
+    }
+}
+
+impl From<proto::Point> for Point {
+    fn from(proto::Point { id, vector }: proto::Point) -> Self {
+        Self { id, vector }
+    }
+}
+
+impl From<WriteResult> for proto::WriteResult {
+    fn from(WriteResult { id, outcome, partition, reason }: WriteResult) -> Self {
+        let outcome = match outcome {
+            Outcome::Saved => proto::Outcome::Saved,
+            Outcome::Refused => proto::Outcome::Refused,
+            Outcome::Unknown => proto::Outcome::Unknown,
+        };
+        Self { id, outcome: outcome.into(), partition, reason }
+    }
+}
+
+impl From<proto::WriteResult> for WriteResult {
+    fn from(result: proto::WriteResult) -> Self {
+        let outcome = match result.outcome() {
+            proto::Outcome::Saved => Outcome::Saved,
+            proto::Outcome::Refused => Outcome::Refused,
+            proto::Outcome::Unknown => Outcome::Unknown,
+        };
+        Self { id: result.id, outcome, partition: result.partition, reason: result.reason }
+    }
+}
+
+impl From<WriteReply> for proto::WriteReply {
+    fn from(reply: WriteReply) -> Self {
+        Self { results: convert_all(reply.results) }
+    }
+}
+
+impl From<proto::WriteReply> for WriteReply {
+    fn from(reply: proto::WriteReply) -> Self {
+        Self { results: convert_all(reply.results) }
+    }
+}
+
+impl From<StoredPoint> for proto::StoredPoint {
+    fn from(StoredPoint { id, vector, partition }: StoredPoint) -> Self {
+        Self { id, vector, partition }
+    }
+}
+
+impl From<proto::StoredPoint> for StoredPoint {
+    fn from(proto::StoredPoint { id, vector, partition }: proto::StoredPoint) -> Self {
+        Self { id, vector, partition }
+    }
+}
+
+impl From<GetReply> for proto::GetReply {
+    fn from(reply: GetReply) -> Self {
+        Self { points: convert_all(reply.points) }
+    }
+}
+
+impl From<proto::GetReply> for GetReply {
+    fn from(reply: proto::GetReply) -> Self {
+        Self { points: convert_all(reply.points) }
+    }
+}

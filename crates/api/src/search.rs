@@ -1,0 +1,174 @@
+//! A search and its reply.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::limits::{self, DEFAULT_DEADLINE_MS, DEFAULT_K};
+use crate::proto::{self, tagged_answer};
+use crate::{Error, Trace, convert_all};
+
+/// A search for the `k` points nearest to `vector`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SearchRequest {
+    #[schema(min_items = 1, max_items = 4096, example = json!([0.1, 0.2, 0.3, 0.4]))]
+    pub vector: Vec<f32>,
+    #[serde(default = "default_k")]
+    #[schema(minimum = 1, maximum = 1000, default = 10)]
+    pub k: u32,
+    /// The reply comes within this time, marked partial if the search had to stop early.
+    #[serde(default = "default_deadline_ms")]
+    #[schema(minimum = 1, maximum = 60_000, default = 50)]
+    pub deadline_ms: u32,
+    /// How many candidates the walk keeps, in place of the collection's calibrated number.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(minimum = 1, maximum = 4096)]
+    pub beam: Option<u32>,
+    /// Whether to report the path that the search took.
+    #[serde(default)]
+    pub trace: bool,
+}
+
+impl SearchRequest {
+    /// A search with the default settings.
+    pub fn new(vector: Vec<f32>) -> Self {
+        Self { vector, k: DEFAULT_K, deadline_ms: DEFAULT_DEADLINE_MS, beam: None, trace: false }
+    }
+
+    /// Checks all but the vector, for which the collection must be known.
+    pub fn validate(&self) -> Result<(), Error> {
+        limits::within("k", self.k, limits::K)?;
+        limits::within("deadline_ms", self.deadline_ms, limits::DEADLINE_MS)?;
+        self.beam.map_or(Ok(()), |beam| limits::within("beam", beam, limits::BEAM))
+    }
+}
+
+/// One of the nearest points.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Hit {
+    #[schema(format = "uint64")]
+    pub id: u64,
+    /// Exact, under the collection's metric. Smaller is nearer.
+    pub distance: f32,
+}
+
+/// What a search found.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SearchReply {
+    /// Distinct ids, nearest first.
+    pub hits: Vec<Hit>,
+    /// Whether the search ended for any reason but its normal stopping rule.
+    pub partial: bool,
+    /// The partitions that the search needed and could not reach.
+    pub missing_partitions: Vec<u32>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub trace: Option<Trace>,
+}
+
+/// A vector as a stream of searches carries it.
+pub fn pack_vector(vector: &[f32]) -> Bytes {
+    let components: Vec<[u8; 4]> = vector.iter().map(|x| x.to_le_bytes()).collect();
+    components.into_flattened().into()
+}
+
+/// The inverse of [`pack_vector`].
+pub fn unpack_vector(bytes: &[u8]) -> Result<Vec<f32>, Error> {
+    match bytes.as_chunks() {
+        (components, []) => Ok(components.iter().copied().map(f32::from_le_bytes).collect()),
+        _ => Err(Error::invalid("pack `vector` as little-endian floats of 4 bytes each")),
+    }
+}
+
+fn default_k() -> u32 {
+    DEFAULT_K
+}
+
+fn default_deadline_ms() -> u32 {
+    DEFAULT_DEADLINE_MS
+}
+
+impl From<proto::SearchRequest> for SearchRequest {
+    fn from(request: proto::SearchRequest) -> Self {
+        Self {
+            vector: request.vector,
+            k: request.k.unwrap_or(DEFAULT_K),
+            deadline_ms: request.deadline_ms.unwrap_or(DEFAULT_DEADLINE_MS),
+            beam: request.beam,
+            trace: request.trace,
+        }
+    }
+}
+
+impl From<Hit> for proto::Hit {
+    fn from(Hit { id, distance }: Hit) -> Self {
+        Self { id, distance }
+    }
+}
+
+impl From<proto::Hit> for Hit {
+    fn from(proto::Hit { id, distance }: proto::Hit) -> Self {
+        Self { id, distance }
+    }
+}
+
+impl From<SearchReply> for proto::SearchReply {
+    fn from(reply: SearchReply) -> Self {
+        let SearchReply { hits, partial, missing_partitions, trace } = reply;
+        Self { hits: convert_all(hits), partial, missing_partitions, trace }
+    }
+}
+
+impl From<proto::SearchReply> for SearchReply {
+    fn from(reply: proto::SearchReply) -> Self {
+        let proto::SearchReply { hits, partial, missing_partitions, trace } = reply;
+        Self { hits: convert_all(hits), partial, missing_partitions, trace }
+    }
+}
+
+impl proto::TaggedAnswer {
+    pub fn new(tag: u64, result: Result<SearchReply, Error>) -> Self {
+        let outcome = match result {
+            Ok(reply) => tagged_answer::Outcome::Reply(reply.into()),
+            Err(error) => tagged_answer::Outcome::Error(error.into()),
+        };
+        Self { tag, outcome: Some(outcome) }
+    }
+
+    pub fn into_result(self) -> Result<SearchReply, Error> {
+        match self.outcome {
+            Some(tagged_answer::Outcome::Reply(reply)) => Ok(reply.into()),
+            Some(tagged_answer::Outcome::Error(error)) => Err(error.into()),
+            None => {
+                Err(proto::Error { code: String::new(), message: "empty answer".into() }.into())
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_vector_is_required_in_json_and_in_protobuf() {
+        let json: SearchRequest = serde_json::from_str(r#"{"vector": [1, 2.5]}"#).unwrap();
+        let protobuf = proto::SearchRequest { vector: vec![1.0, 2.5], ..Default::default() };
+        assert_eq!((json.k, json.deadline_ms, json.beam, json.trace), (10, 50, None, false));
+        assert_eq!(SearchRequest::from(protobuf), json);
+    }
+
+    #[test]
+    fn a_value_out_of_range_is_named_with_its_bounds() {
+        let error = SearchRequest { k: 0, ..SearchRequest::new(vec![1.0]) }.validate().unwrap_err();
+        assert_eq!(error.message, "`k` is 0; use a value from 1 to 1000");
+    }
+
+    #[test]
+    fn a_packed_vector_is_little_endian_and_whole() {
+        let packed = pack_vector(&[1.0, -2.0]);
+        assert_eq!(packed[..], [0, 0, 0x80, 0x3f, 0, 0, 0, 0xc0]);
+        assert_eq!(unpack_vector(&packed), Ok(vec![1.0, -2.0]));
+        assert!(unpack_vector(&packed[..7]).is_err());
+    }
+}

@@ -1,0 +1,120 @@
+//! Lloyd's k-means, which between rounds trades its smallest clusters for halves of its largest.
+//!
+//! Plain k-means in many dimensions leaves a few clusters huge and many nearly empty, and both
+//! waste a cell. The result depends on the input alone, not on the CPU or the number of threads.
+
+use rayon::prelude::*;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::distance::{dot, sum};
+use crate::simd::widest;
+
+/// A cluster is split to replace one that is this many times smaller.
+const UNEVEN_RATIO: usize = 3;
+
+/// Centroids, and the points that belong to each.
+#[derive(Clone, Debug)]
+pub struct Clustering {
+    /// One row of `dim` components for each cluster.
+    pub centroids: Vec<f32>,
+    /// For each cluster, the positions of its points.
+    pub members: Vec<Vec<u32>>,
+}
+
+/// Clusters `points` into `count` clusters, of which some may end up empty.
+pub fn kmeans(points: &[&[f32]], count: usize, rounds: usize) -> Clustering {
+    assert!(!points.is_empty() && count > 0);
+    let mut order: Vec<usize> = (0..points.len()).collect();
+    order.sort_by_cached_key(|&i| xxh3_64(&(i as u64).to_le_bytes()));
+    let seeds = order.iter().cycle().take(count).flat_map(|&i| points[i]).copied().collect();
+    let assign = |centroids: Vec<f32>| {
+        let homes: Vec<u32> =
+            points.par_iter().with_min_len(64).map(|point| nearest(point, &centroids)).collect();
+        Clustering::new(points, centroids, &homes)
+    };
+    let mut clustering = assign(seeds);
+    for _ in 0..rounds {
+        clustering.even_out(points);
+        clustering = assign(clustering.centroids);
+    }
+    clustering
+}
+
+impl Clustering {
+    /// Puts each point in the cluster that `homes` names, and moves the centroids to their means.
+    pub fn new(points: &[&[f32]], mut centroids: Vec<f32>, homes: &[u32]) -> Self {
+        let dim = points[0].len();
+        let mut members = vec![Vec::new(); centroids.len() / dim];
+        for (position, &home) in (0..).zip(homes) {
+            members[home as usize].push(position);
+        }
+        centroids.par_chunks_mut(dim).zip(&members).for_each(|(centroid, members)| {
+            recentre(centroid, points, members);
+        });
+        Self { centroids, members }
+    }
+
+    /// Gives up the smallest clusters to halve the largest. Points must be assigned again after.
+    pub fn even_out(&mut self, points: &[&[f32]]) {
+        let dim = points[0].len();
+        let mut by_size: Vec<usize> = (0..self.members.len()).collect();
+        by_size.sort_by_key(|&cluster| self.members[cluster].len());
+        for (&small, &large) in by_size.iter().zip(by_size.iter().rev()) {
+            let members = &self.members[large];
+            if members.len() <= UNEVEN_RATIO * self.members[small].len() {
+                break;
+            }
+            for (cluster, half) in [small, large].into_iter().zip(halve(points, members)) {
+                recentre(&mut self.centroids[cluster * dim..][..dim], points, &half);
+            }
+        }
+    }
+}
+
+/// The mean of some points, or the origin if there are none.
+pub fn mean(dim: usize, points: impl IntoIterator<Item = impl AsRef<[f32]>>) -> Vec<f32> {
+    let (mut totals, mut count) = (vec![0.0; dim], 0);
+    for point in points {
+        totals.iter_mut().zip(point.as_ref()).for_each(|(total, &x)| *total += f64::from(x));
+        count += 1;
+    }
+    totals.iter().map(|total| (total / f64::from(count.max(1))) as f32).collect()
+}
+
+fn recentre(centroid: &mut [f32], points: &[&[f32]], members: &[u32]) {
+    if !members.is_empty() {
+        let mean = mean(centroid.len(), members.iter().map(|&i| points[i as usize]));
+        centroid.copy_from_slice(&mean);
+    }
+}
+
+/// Cuts a cluster at its median, along a direction that a few rounds turn towards its longest.
+fn halve(points: &[&[f32]], members: &[u32]) -> [Vec<u32>; 2] {
+    let dim = points[0].len();
+    let centre = |part: &[u32]| mean(dim, part.iter().map(|&i| points[i as usize]));
+    let mut order = members.to_vec();
+    let middle = order.len() / 2;
+    for _ in 0..4 {
+        let (left, right) = (centre(&order[..middle]), centre(&order[middle..]));
+        let direction: Vec<f32> = left.iter().zip(&right).map(|(l, r)| r - l).collect();
+        let mut along: Vec<_> =
+            order.iter().map(|&i| (dot(points[i as usize], &direction), i)).collect();
+        along.sort_by(|a, b| a.0.total_cmp(&b.0));
+        order = along.into_iter().map(|(_, i)| i).collect();
+    }
+    let right = order.split_off(middle);
+    [order, right]
+}
+
+widest! {
+    fn nearest(point: &[f32], centroids: &[f32]) -> u32 {
+        let mut best = (f32::INFINITY, 0);
+        for (cluster, centroid) in (0..).zip(centroids.chunks_exact(point.len())) {
+            let distance = sum(point, centroid, |a, b| (a - b) * (a - b));
+            if distance < best.0 {
+                best = (distance, cluster);
+            }
+        }
+        best.1
+    }
+}

@@ -1,0 +1,24 @@
+//! The arithmetic of vectors. One vector takes three forms:
+//!
+//! - **stored**: its bytes as f32 or f16, which give exact distances;
+//! - a **point**: the vector normalised if need be, and rotated. Cells and edges are chosen by the
+//!   squared Euclidean distance between points, whatever the collection's metric;
+//! - a **code**: four bits for each component of the point's offset from a nearby anchor.
+//!
+//! Replicas compute points and codes for themselves and must agree, so every result here is the
+//! same to the bit on every CPU.
+
+mod code;
+mod distance;
+mod kmeans;
+mod rotation;
+mod scorer;
+mod simd;
+mod space;
+
+pub use code::{code_bytes, decode, encode};
+pub use distance::{Scoring, dot, squared_distance};
+pub use kmeans::{Clustering, kmeans, mean};
+pub use scorer::Scorer;
+pub use simd::prefetch;
+pub use space::{BadVector, Space, fingerprint};

@@ -1,0 +1,119 @@
+//! Estimates a query's score against codes, with one integer dot product for each.
+//!
+//! With `q` the query, `a` the anchor and `r` a residual, the squared distance is
+//! `|q - a|² + |r|² - 2 <q - a, r>` and the negated dot product is `-<q, a> - <q, r>`. Only the last
+//! term of each is estimated, from the code's levels and the query rounded to 8-bit weights.
+
+use crate::code::{MIDDLE, SCALAR_BYTES, Scalars, code_bytes};
+use crate::distance::{Scoring, sum};
+use crate::simd::{Kernel, widest};
+
+/// A query prepared for the codes of one anchor. Prepare it again to reuse its buffer.
+#[derive(Clone, Debug, Default)]
+pub struct Scorer {
+    kernel: Kernel,
+    scoring: Scoring,
+    weights: Vec<i8>,
+    /// The score of the anchor itself.
+    base: f32,
+    /// How much of a residual's squared length counts: all under L2, none under dot.
+    length_share: f32,
+    /// What one unit of weight adds to the score.
+    unit: f32,
+    /// The weighted sum that a residual of zero would have.
+    middle_sum: f32,
+    query_length: f32,
+    inverse_root_dim: f32,
+}
+
+impl Scorer {
+    pub fn new(scoring: Scoring, query: &[f32], anchor: &[f32]) -> Self {
+        let mut scorer = Self::default();
+        scorer.prepare(scoring, query, anchor);
+        scorer
+    }
+
+    pub fn prepare(&mut self, scoring: Scoring, query: &[f32], anchor: &[f32]) {
+        let (share, factor) = match scoring {
+            Scoring::L2 => (1.0, -2.0),
+            Scoring::Dot => (0.0, -1.0),
+        };
+        self.weights.clear();
+        self.weights.resize(2 * (code_bytes(query.len()) - SCALAR_BYTES), 0);
+        let (unit, total) = round_to_weights(query, anchor, share, &mut self.weights);
+        self.scoring = scoring;
+        self.base = scoring.score(query, anchor);
+        self.length_share = share;
+        self.unit = factor * unit;
+        self.middle_sum = MIDDLE * total as f32;
+        self.inverse_root_dim = (query.len() as f32).sqrt().recip();
+        if scoring == Scoring::Dot {
+            self.query_length = sum(query, query, |a, b| a * b).sqrt();
+        }
+    }
+
+    /// The exact score of the anchor.
+    pub fn anchor_score(&self) -> f32 {
+        self.base
+    }
+
+    /// The estimated score of a code's point. Under L2 it may fall a little below zero.
+    #[inline]
+    pub fn score(&self, code: &[u8]) -> f32 {
+        self.finish(code, self.kernel.weigh(&code[SCALAR_BYTES..], &self.weights))
+    }
+
+    /// Calls `visit` with the position and estimate of each code in `rows`. A row is `row_bytes`
+    /// long and ends with its code.
+    #[inline]
+    pub fn scan(&self, rows: &[u8], row_bytes: usize, mut visit: impl FnMut(usize, f32)) {
+        const BATCH: usize = 32;
+        let code_start = row_bytes - SCALAR_BYTES - self.weights.len() / 2;
+        let mut sums = [0; BATCH];
+        for (batch, rows) in rows.chunks(BATCH * row_bytes).enumerate() {
+            self.kernel.weigh_rows(rows, row_bytes, &self.weights, &mut sums);
+            for (i, (row, &sum)) in rows.chunks_exact(row_bytes).zip(&sums).enumerate() {
+                visit(batch * BATCH + i, self.finish(&row[code_start..], sum));
+            }
+        }
+    }
+
+    /// One standard deviation of the error in `estimate`, which is this scorer's for `code`.
+    #[inline]
+    pub fn sigma(&self, code: &[u8], estimate: f32) -> f32 {
+        let Scalars { squared_length, error, .. } = Scalars::of(code);
+        // The code's error points in a random direction, so it meets 1/√dim of this length.
+        let lever = match self.scoring {
+            Scoring::L2 => 2.0 * estimate.max(error * error * self.inverse_root_dim).sqrt(),
+            Scoring::Dot => self.query_length,
+        };
+        let from_code = f64::from(lever * self.inverse_root_dim * error);
+        let from_weights = f64::from(self.unit).powi(2) * f64::from(squared_length) / 12.0;
+        (from_code * from_code + from_weights).sqrt() as f32
+    }
+
+    #[inline(always)]
+    fn finish(&self, code: &[u8], weighted_sum: i32) -> f32 {
+        let Scalars { step, squared_length, .. } = Scalars::of(code);
+        let cross = self.unit * step * (weighted_sum as f32 - self.middle_sum);
+        self.base + self.length_share * squared_length + cross
+    }
+}
+
+widest! {
+    /// Rounds `query - share * anchor` to weights. Returns the size of a unit, and their total.
+    fn round_to_weights(query: &[f32], anchor: &[f32], share: f32, weights: &mut [i8]) -> (f32, i32) {
+        /// Adding this leaves a small number, rounded to an integer, in the low bits of the sum.
+        const ROUNDER: f32 = 12_582_912.0;
+        let offsets = || query.iter().zip(anchor).map(|(q, a)| q - share * a);
+        // Non-negative floats order as their bits do, and an integer maximum vectorises.
+        let largest = f32::from_bits(offsets().map(|x| x.abs().to_bits()).fold(0, u32::max));
+        let unit = (largest / 127.0).max(f32::MIN_POSITIVE);
+        let (scale, mut total) = (unit.recip(), 0);
+        for (weight, offset) in weights.iter_mut().zip(offsets()) {
+            *weight = (offset * scale + ROUNDER).to_bits() as i8;
+            total += i32::from(*weight);
+        }
+        (unit, total)
+    }
+}

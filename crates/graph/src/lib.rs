@@ -1,0 +1,25 @@
+//! The search graph as it lies in memory, and the router that says which cell a point belongs to.
+//!
+//! A [`Graph`] is one partition's cells, a cell is a list of shelves, and a [`Shelf`] holds the
+//! codes and edges of up to 4,096 vertices. Nothing here reads a full vector or knows anything
+//! about a vertex of another partition but its address.
+//!
+//! Every change is a pure function of the graph and its arguments, so replicas that apply the same
+//! changes in the same order stay identical.
+
+mod graph;
+mod reach;
+mod router;
+mod shelf;
+mod sweep;
+mod wiring;
+
+pub use graph::Graph;
+pub use reach::Adoption;
+pub use router::Router;
+pub use shelf::{BadShelf, Counts, Edge, SHELF_SLOTS, Shelf, ShelfId, State, Vertex, build_cell};
+pub use sweep::Link;
+pub use wiring::{Neighbour, prune};
+
+/// The most edges that a vertex of a new collection has.
+pub const DEFAULT_MAX_DEGREE: usize = 28;

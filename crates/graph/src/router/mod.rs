@@ -1,0 +1,157 @@
+//! The router: one centroid for each cell, and a quick way to find those nearest to a point.
+//!
+//! Centroids are kept in groups. A lookup measures the distance to every group, scans the 4-bit
+//! codes of the centroids in the nearest groups, and measures the most promising exactly. It may
+//! miss the truly nearest centroid, but it gives the same answer on every machine.
+
+mod train;
+
+use serde::{Deserialize, Serialize, Serializer};
+use trellis_types::{CellId, MAX_DIM};
+use trellis_vector::{Scorer, Scoring, code_bytes, encode};
+
+// Vectors are stored in the cell that these choose, so a change is a change of file format.
+const GROUPS_SCANNED: usize = 16;
+const CONTENDERS: usize = 6;
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(try_from = "Centroids")]
+pub struct Router {
+    centroids: Centroids,
+    groups: Vec<Group>,
+}
+
+/// What a router is made from, and all of it that is saved or sent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Centroids {
+    dim: usize,
+    of_cells: Vec<f32>,
+    of_groups: Vec<f32>,
+    group_of_cell: Vec<u32>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Group {
+    cells: Vec<CellId>,
+    /// The codes of the cells' centroids, with the group's as their anchor.
+    codes: Vec<u8>,
+}
+
+impl Router {
+    /// The router of a collection that has only one cell.
+    pub fn single(dim: usize) -> Self {
+        let origin = vec![0.0; dim];
+        Self::new(Centroids {
+            dim,
+            of_cells: origin.clone(),
+            of_groups: origin,
+            group_of_cell: vec![0],
+        })
+    }
+
+    fn new(centroids: Centroids) -> Self {
+        let Centroids { dim, of_cells, of_groups, group_of_cell } = &centroids;
+        let mut groups = vec![Group::default(); of_groups.len() / dim];
+        let mut code = vec![0; code_bytes(*dim)];
+        for ((cell, centroid), &group) in (0..).zip(of_cells.chunks(*dim)).zip(group_of_cell) {
+            encode(centroid, &of_groups[group as usize * dim..][..*dim], &mut code);
+            groups[group as usize].cells.push(CellId(cell));
+            groups[group as usize].codes.extend(&code);
+        }
+        Self { centroids, groups }
+    }
+
+    pub fn dim(&self) -> usize {
+        self.centroids.dim
+    }
+
+    /// The cells are numbered from zero up to this.
+    pub fn cell_count(&self) -> usize {
+        self.centroids.group_of_cell.len()
+    }
+
+    #[inline]
+    pub fn centroid(&self, cell: CellId) -> &[f32] {
+        &self.centroids.of_cells[cell.0 as usize * self.dim()..][..self.dim()]
+    }
+
+    /// The cell in which a vector with this point is stored.
+    pub fn home(&self, point: &[f32]) -> CellId {
+        self.nearest(Scoring::L2, point, 1)[0].0
+    }
+
+    /// Up to `count` cells whose centroids score best, with their scores, best first.
+    /// Under L2 the first is always [`Router::home`].
+    pub fn nearest(&self, scoring: Scoring, point: &[f32], count: usize) -> Vec<(CellId, f32)> {
+        let mut groups = Shortlist::new(GROUPS_SCANNED);
+        for (number, centroid) in (0..).zip(self.centroids.of_groups.chunks_exact(self.dim())) {
+            if !self.groups[number as usize].cells.is_empty() {
+                groups.offer(number, scoring.score(point, centroid));
+            }
+        }
+        let mut cells = Shortlist::new(count.max(CONTENDERS).min(self.cell_count()));
+        let mut scorer = Scorer::default();
+        for (number, _) in groups.best {
+            let group = &self.groups[number as usize];
+            let anchor = &self.centroids.of_groups[number as usize * self.dim()..][..self.dim()];
+            scorer.prepare(scoring, point, anchor);
+            scorer.scan(&group.codes, code_bytes(self.dim()), |position, estimate| {
+                cells.offer(group.cells[position].0, estimate);
+            });
+        }
+
+        let measure = |(cell, _)| (CellId(cell), scoring.score(point, self.centroid(CellId(cell))));
+        let mut ranked: Vec<(CellId, f32)> = cells.best.into_iter().map(measure).collect();
+        // The winner comes from a fixed number of contenders, so that `count` cannot change it.
+        let contenders = CONTENDERS.min(ranked.len());
+        ranked[..contenders].sort_by(|a, b| a.1.total_cmp(&b.1));
+        ranked[1..].sort_by(|a, b| a.1.total_cmp(&b.1));
+        ranked.truncate(count);
+        ranked
+    }
+}
+
+impl Serialize for Router {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.centroids.serialize(serializer)
+    }
+}
+
+impl TryFrom<Centroids> for Router {
+    type Error = &'static str;
+
+    fn try_from(centroids: Centroids) -> Result<Self, Self::Error> {
+        let Centroids { dim, of_cells, of_groups, group_of_cell } = &centroids;
+        let well_formed = (1..=MAX_DIM).contains(dim)
+            && !group_of_cell.is_empty()
+            && of_cells.len() == group_of_cell.len() * dim
+            && of_groups.len() % dim == 0
+            && group_of_cell.iter().all(|&group| (group as usize) < of_groups.len() / dim)
+            && of_cells.iter().chain(of_groups).all(|x| x.is_finite());
+        if well_formed { Ok(Self::new(centroids)) } else { Err("the router is malformed") }
+    }
+}
+
+/// The few lowest scores offered so far, in order. Of equal scores the earlier wins.
+struct Shortlist {
+    best: Vec<(u32, f32)>,
+    capacity: usize,
+}
+
+impl Shortlist {
+    fn new(capacity: usize) -> Self {
+        Self { best: Vec::with_capacity(capacity), capacity }
+    }
+
+    #[inline]
+    fn offer(&mut self, item: u32, score: f32) {
+        if self.best.len() < self.capacity || score < self.best[self.capacity - 1].1 {
+            self.admit(item, score);
+        }
+    }
+
+    fn admit(&mut self, item: u32, score: f32) {
+        self.best.truncate(self.capacity - 1);
+        self.best.insert(self.best.partition_point(|other| other.1 <= score), (item, score));
+    }
+}

@@ -1,0 +1,126 @@
+//! Edges in three bytes each. The vertices of a shelf lie close together, so their edges lead to
+//! few other shelves: the shelf lists those once, in its palette, and an edge names an entry.
+
+use trellis_types::Address;
+use trellis_vector::prefetch;
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use super::{DEGREE_AT, INDEX_BITS, SHELF_SLOTS, Shelf, ShelfId};
+
+pub(super) const PALETTE_ENTRIES: usize = 1 << (24 - INDEX_BITS);
+
+/// Other cells may not take the last entries, so a stray can still be adopted within its own.
+pub(super) const FOREIGN_ENTRIES: usize = PALETTE_ENTRIES - 512;
+
+const PALETTE_GROWTH: usize = 16;
+
+/// An edge, as the shelf that it leaves stores it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
+#[repr(transparent)]
+pub struct Edge([u8; 3]);
+
+impl Edge {
+    pub(super) fn new(entry: usize, index: usize) -> Self {
+        let [a, b, c, ..] = (entry << INDEX_BITS | index).to_le_bytes();
+        Self([a, b, c])
+    }
+
+    /// The position of the target's shelf in [`Shelf::palette`].
+    #[inline]
+    pub fn entry(self) -> usize {
+        self.bits() >> INDEX_BITS
+    }
+
+    /// The target's index on its shelf.
+    #[inline]
+    pub fn index(self) -> usize {
+        self.bits() % SHELF_SLOTS
+    }
+
+    #[inline]
+    fn bits(self) -> usize {
+        let [a, b, c] = self.0;
+        u32::from_le_bytes([a, b, c, 0]) as usize
+    }
+}
+
+impl Shelf {
+    #[inline]
+    pub fn palette(&self) -> &[ShelfId] {
+        &self.palette
+    }
+
+    #[inline]
+    pub fn edges(&self, index: usize) -> &[Edge] {
+        &self.edge_room(index)[..self.row(index)[DEGREE_AT].into()]
+    }
+
+    /// The addresses that the vertex's edges lead to.
+    #[inline]
+    pub fn neighbours(&self, index: usize) -> impl ExactSizeIterator<Item = Address> {
+        self.edges(index).iter().map(|edge| self.palette[edge.entry()].address(edge.index()))
+    }
+
+    #[inline]
+    pub fn prefetch_edges(&self, index: usize) {
+        prefetch(self.edge_room(index).as_bytes());
+    }
+
+    /// Replaces a vertex's edges. One that the palette has no room for is left out.
+    pub(crate) fn set_neighbours(&mut self, index: usize, targets: &[Address]) {
+        assert!(targets.len() <= self.max_degree);
+        let mut edges = Vec::with_capacity(targets.len());
+        for &target in targets {
+            // Most changes keep most edges, and those need no search of the palette.
+            let kept = self.neighbours(index).position(|old| old == target);
+            edges.extend(kept.map(|at| self.edges(index)[at]).or_else(|| self.edge_to(target)));
+        }
+        self.set_edges(index, &edges);
+    }
+
+    pub(super) fn set_edges(&mut self, index: usize, edges: &[Edge]) {
+        let room = &mut self.edges[index * self.max_degree..][..self.max_degree];
+        room.as_mut_bytes().fill(0);
+        room[..edges.len()].copy_from_slice(edges);
+        self.row_mut(index)[DEGREE_AT] = edges.len() as u8;
+    }
+
+    /// Drops the palette's unused entries.
+    pub(crate) fn compact_palette(&mut self) {
+        let mut renumbered = vec![None; self.palette.len()];
+        let mut palette = Vec::new();
+        for index in 0..self.slots() {
+            let degree = self.edges(index).len();
+            for edge in &mut self.edges[index * self.max_degree..][..degree] {
+                let entry = *renumbered[edge.entry()].get_or_insert_with(|| {
+                    palette.push(self.palette[edge.entry()]);
+                    palette.len() - 1
+                });
+                *edge = Edge::new(entry, edge.index());
+            }
+        }
+        palette.shrink_to_fit();
+        self.palette = palette;
+    }
+
+    fn edge_to(&mut self, target: Address) -> Option<Edge> {
+        let (shelf, index) = ShelfId::of(target);
+        if let Some(entry) = self.palette.iter().position(|&known| known == shelf) {
+            return Some(Edge::new(entry, index));
+        }
+        let limit = if shelf.cell == self.id.cell { PALETTE_ENTRIES } else { FOREIGN_ENTRIES };
+        if self.palette.len() >= limit {
+            return None;
+        }
+        if self.palette.len() == self.palette.capacity() {
+            self.palette.reserve_exact(PALETTE_GROWTH);
+        }
+        self.palette.push(shelf);
+        Some(Edge::new(self.palette.len() - 1, index))
+    }
+
+    #[inline]
+    fn edge_room(&self, index: usize) -> &[Edge] {
+        &self.edges[index * self.max_degree..][..self.max_degree]
+    }
+}

@@ -1,0 +1,332 @@
+//! A shelf: up to 4,096 vertices of one cell, stored in columns, with codes that share one anchor.
+//!
+//! It is the unit of copy-on-write and of a checkpoint. A vertex's *index* is its position on its
+//! shelf. All that a search needs to score one is in its row, a single cache line at 96 dimensions.
+
+mod build;
+mod edges;
+mod format;
+
+use std::iter::Sum;
+
+use trellis_types::{Address, CellId};
+use trellis_vector::{Scorer, code_bytes, decode, encode, fingerprint, prefetch};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
+
+pub use build::{Vertex, build_cell};
+pub use edges::Edge;
+pub use format::BadShelf;
+
+const INDEX_BITS: u32 = 12;
+pub const SHELF_SLOTS: usize = 1 << INDEX_BITS;
+
+/// Columns grow by this many slots at a time. Doubling would waste a quarter of all memory.
+const GROWTH_SLOTS: usize = 16;
+
+// A row is a little-endian place, a state, a degree and then the code.
+const STATE_AT: usize = 4;
+const DEGREE_AT: usize = 5;
+const CODE_AT: usize = 6;
+
+/// Names a shelf, wherever it is held.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ShelfId {
+    pub cell: CellId,
+    pub number: u32,
+}
+
+impl ShelfId {
+    /// The shelf that `address` is on, and its index there.
+    #[inline]
+    pub fn of(address: Address) -> (Self, usize) {
+        let shelf = Self { cell: address.cell, number: address.slot >> INDEX_BITS };
+        (shelf, address.slot as usize % SHELF_SLOTS)
+    }
+
+    #[inline]
+    pub fn address(self, index: usize) -> Address {
+        Address { cell: self.cell, slot: self.number << INDEX_BITS | index as u32 }
+    }
+}
+
+/// What a slot holds. A slot passes through these in order, and then starts again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum State {
+    Free,
+    /// Saved but not yet wired, so searches find it by scanning.
+    Fresh,
+    Wired,
+    /// Deleted. Searches still walk through it until the edges that point at it are swept.
+    Tombstone,
+}
+
+impl State {
+    #[inline]
+    pub fn is_live(self) -> bool {
+        matches!(self, Self::Fresh | Self::Wired)
+    }
+}
+
+/// How many slots are in each state.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counts {
+    pub free: usize,
+    pub fresh: usize,
+    pub wired: usize,
+    pub tombstones: usize,
+}
+
+impl Counts {
+    pub fn live(self) -> usize {
+        self.fresh + self.wired
+    }
+
+    pub(crate) fn of(&mut self, state: State) -> &mut usize {
+        match state {
+            State::Free => &mut self.free,
+            State::Fresh => &mut self.fresh,
+            State::Wired => &mut self.wired,
+            State::Tombstone => &mut self.tombstones,
+        }
+    }
+}
+
+impl Sum for Counts {
+    fn sum<I: Iterator<Item = Self>>(counts: I) -> Self {
+        counts.fold(Self::default(), |a, b| Self {
+            free: a.free + b.free,
+            fresh: a.fresh + b.fresh,
+            wired: a.wired + b.wired,
+            tombstones: a.tombstones + b.tombstones,
+        })
+    }
+}
+
+#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable)]
+#[repr(C, align(64))]
+struct CacheLine([u8; 64]);
+
+#[derive(Clone, Debug)]
+pub struct Shelf {
+    id: ShelfId,
+    anchor: Box<[f32]>,
+    max_degree: usize,
+    row_bytes: usize,
+    rows: Vec<CacheLine>,
+    fingerprints: Vec<u16>,
+    /// `max_degree` entries for each slot, of which the first `degree` are in use.
+    edges: Vec<Edge>,
+    /// The shelves that edges point into.
+    palette: Vec<ShelfId>,
+    // The rest is derived from the rows. The two lists are sorted.
+    fresh: Vec<u16>,
+    free: Vec<u16>,
+    counts: Counts,
+}
+
+impl Shelf {
+    pub(crate) fn new(id: ShelfId, anchor: Vec<f32>, max_degree: usize) -> Self {
+        Self {
+            id,
+            row_bytes: CODE_AT + code_bytes(anchor.len()),
+            anchor: anchor.into(),
+            max_degree,
+            rows: Vec::new(),
+            fingerprints: Vec::new(),
+            edges: Vec::new(),
+            palette: Vec::new(),
+            fresh: Vec::new(),
+            free: Vec::new(),
+            counts: Counts::default(),
+        }
+    }
+
+    #[inline]
+    pub fn id(&self) -> ShelfId {
+        self.id
+    }
+
+    /// The point that a [`Scorer`] for this shelf must be prepared with.
+    #[inline]
+    pub fn anchor(&self) -> &[f32] {
+        &self.anchor
+    }
+
+    pub fn max_degree(&self) -> usize {
+        self.max_degree
+    }
+
+    /// How many slots there are, free ones included. Every method panics at an index beyond them.
+    #[inline]
+    pub fn slots(&self) -> usize {
+        self.fingerprints.len()
+    }
+
+    pub fn counts(&self) -> Counts {
+        self.counts
+    }
+
+    #[inline]
+    pub fn state(&self, index: usize) -> State {
+        match self.row(index)[STATE_AT] {
+            0 => State::Free,
+            1 => State::Fresh,
+            2 => State::Wired,
+            _ => State::Tombstone,
+        }
+    }
+
+    /// Where this replica's store keeps the vertex's record.
+    #[inline]
+    pub fn place(&self, index: usize) -> u32 {
+        u32::from_le_bytes(*self.row(index).first_chunk().expect("a whole row"))
+    }
+
+    /// What [`Scorer::score`] and [`Scorer::sigma`] take.
+    #[inline]
+    pub fn code(&self, index: usize) -> &[u8] {
+        &self.row(index)[CODE_AT..]
+    }
+
+    /// Starts to load the vertex's code, state, place and degree.
+    #[inline]
+    pub fn prefetch_row(&self, index: usize) {
+        prefetch(self.row(index));
+    }
+
+    /// Calls `visit` with the index and estimated score of each slot in `range`, whatever its state.
+    #[inline]
+    pub fn scan(
+        &self,
+        scorer: &Scorer,
+        range: std::ops::Range<usize>,
+        mut visit: impl FnMut(usize, f32),
+    ) {
+        let rows = &self.all_rows()[range.start * self.row_bytes..range.end * self.row_bytes];
+        scorer.scan(rows, self.row_bytes, |offset, score| visit(range.start + offset, score));
+    }
+
+    /// The point that the vertex's code stands for.
+    pub fn point(&self, index: usize) -> Vec<f32> {
+        let mut point = vec![0.0; self.anchor.len()];
+        decode(self.code(index), &self.anchor, &mut point);
+        point
+    }
+
+    /// The indexes of the fresh vertices.
+    pub fn fresh(&self) -> impl Iterator<Item = usize> {
+        self.fresh.iter().map(|&index| index.into())
+    }
+
+    /// The indexes of the live vertices whose points have this fingerprint.
+    pub fn with_fingerprint(&self, wanted: u16) -> impl Iterator<Item = usize> {
+        const RUN: usize = 128;
+        // Nearly every run has no match, which `contains` finds out a register at a time.
+        let runs = self.fingerprints.chunks(RUN).enumerate();
+        runs.filter(move |(_, run)| run.contains(&wanted))
+            .flat_map(|(number, run)| (number * RUN..).zip(run))
+            .filter(move |&(index, &found)| found == wanted && self.state(index).is_live())
+            .map(|(index, _)| index)
+    }
+
+    /// The bytes that the shelf has allocated.
+    pub fn memory_bytes(&self) -> usize {
+        fn allocated<T>(column: &Vec<T>) -> usize {
+            column.capacity() * size_of::<T>()
+        }
+        let columns =
+            allocated(&self.rows) + allocated(&self.fingerprints) + allocated(&self.edges);
+        let lists = allocated(&self.palette) + allocated(&self.fresh) + allocated(&self.free);
+        size_of::<Self>() + size_of_val(&*self.anchor) + columns + lists
+    }
+
+    pub(crate) fn has_free_slot(&self) -> bool {
+        !self.free.is_empty()
+    }
+
+    /// Puts a fresh vertex in the lowest free slot, or else in a new one.
+    pub(crate) fn insert(&mut self, point: &[f32], place: u32) -> usize {
+        if self.free.is_empty() {
+            self.add_slot();
+        }
+        let index = self.free[0].into();
+        self.fingerprints[index] = fingerprint(point);
+        let row = &mut self.rows.as_mut_bytes()[index * self.row_bytes..][..self.row_bytes];
+        encode(point, &self.anchor, &mut row[CODE_AT..]);
+        self.set_place(index, place);
+        self.set_state(index, State::Fresh);
+        index
+    }
+
+    pub(crate) fn set_place(&mut self, index: usize, place: u32) {
+        self.row_mut(index)[..STATE_AT].copy_from_slice(&place.to_le_bytes());
+    }
+
+    pub(crate) fn set_state(&mut self, index: usize, state: State) {
+        let old = self.state(index);
+        *self.counts.of(old) -= 1;
+        if let Some(list) = self.list_of(old) {
+            list.remove(list.partition_point(|&other| usize::from(other) < index));
+        }
+        self.row_mut(index)[STATE_AT] = state as u8;
+        self.enlist(index);
+    }
+
+    /// Enters a slot in the derived fields.
+    fn enlist(&mut self, index: usize) {
+        let state = self.state(index);
+        *self.counts.of(state) += 1;
+        if let Some(list) = self.list_of(state) {
+            list.insert(list.partition_point(|&other| usize::from(other) < index), index as u16);
+        }
+    }
+
+    fn list_of(&mut self, state: State) -> Option<&mut Vec<u16>> {
+        match state {
+            State::Free => Some(&mut self.free),
+            State::Fresh => Some(&mut self.fresh),
+            State::Wired | State::Tombstone => None,
+        }
+    }
+
+    fn add_slot(&mut self) {
+        let slots = self.slots() + 1;
+        assert!(slots <= SHELF_SLOTS);
+        if slots > self.fingerprints.capacity() {
+            self.reserve(slots.next_multiple_of(GROWTH_SLOTS));
+        }
+        self.resize(slots);
+        self.enlist(slots - 1);
+    }
+
+    fn reserve(&mut self, slots: usize) {
+        self.rows.reserve_exact(self.lines_for(slots) - self.rows.len());
+        self.fingerprints.reserve_exact(slots - self.fingerprints.len());
+        self.edges.reserve_exact(slots * self.max_degree - self.edges.len());
+    }
+
+    fn resize(&mut self, slots: usize) {
+        self.rows.resize(self.lines_for(slots), CacheLine::new_zeroed());
+        self.fingerprints.resize(slots, 0);
+        self.edges.resize(slots * self.max_degree, Edge::new_zeroed());
+    }
+
+    fn lines_for(&self, slots: usize) -> usize {
+        (slots * self.row_bytes).div_ceil(size_of::<CacheLine>())
+    }
+
+    #[inline]
+    fn all_rows(&self) -> &[u8] {
+        &self.rows.as_bytes()[..self.slots() * self.row_bytes]
+    }
+
+    #[inline]
+    fn row(&self, index: usize) -> &[u8] {
+        &self.all_rows()[index * self.row_bytes..][..self.row_bytes]
+    }
+
+    fn row_mut(&mut self, index: usize) -> &mut [u8] {
+        assert!(index < self.slots());
+        &mut self.rows.as_mut_bytes()[index * self.row_bytes..][..self.row_bytes]
+    }
+}

@@ -1,0 +1,180 @@
+//! Immutable files named by their contents. A checkpoint is a list of them, so a peer that needs
+//! one copies only the blobs that it lacks.
+//!
+//! A blob is a stream of bytes cut into blocks that each end in a checksum, so that any part of it
+//! can be read and trusted alone.
+
+mod read;
+mod write;
+
+use std::fmt;
+use std::path::Path;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use trellis_types::PartitionId;
+
+pub use self::read::Blob;
+pub use self::write::BlobWriter;
+use crate::{Disk, Error, PAGE_BYTES, Result};
+
+const FORMAT: u8 = 1;
+pub(crate) const CHECKSUM_BYTES: usize = 4;
+/// How many of a blob's bytes a block of the usual size holds. Reading an aligned range of this
+/// length takes one page.
+pub const BLOCK_PAYLOAD_BYTES: usize = PAGE_BYTES - CHECKSUM_BYTES;
+/// Long reads and writes go in pieces of this size, one at a time, so that a search's read or a
+/// log sync never queues behind much.
+pub(crate) const CHUNK_BYTES: usize = 256 << 10;
+
+/// Names a blob, and holds all that is needed to verify a copy of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BlobId {
+    /// The partition whose checkpoints list it. Partitions never share a file.
+    pub owner: PartitionId,
+    hash: u128,
+    /// The length of the contents, without checksums and padding.
+    pub len: u64,
+    /// Seeds the blocks' checksums, so that a block of another file does not pass.
+    salt: u32,
+    block_pages: u8,
+    format: u8,
+}
+
+impl BlobId {
+    pub fn file_name(&self) -> String {
+        format!("{}{:032x}", prefix(self.owner), self.hash)
+    }
+
+    pub(crate) fn block_bytes(&self) -> usize {
+        usize::from(self.block_pages) * PAGE_BYTES
+    }
+
+    pub(crate) fn payload_bytes(&self) -> usize {
+        self.block_bytes() - CHECKSUM_BYTES
+    }
+
+    pub(crate) fn blocks(&self) -> u64 {
+        self.len.div_ceil(self.payload_bytes() as u64)
+    }
+
+    /// An id may come from the network, so it is checked before any arithmetic rests on it.
+    fn check_format(&self) -> Result<()> {
+        if self.format != FORMAT || self.block_pages == 0 || self.len > 1 << 48 {
+            return Err(Error::bad_blob(self, "unknown format"));
+        }
+        Ok(())
+    }
+
+    /// Covers the block's file and position, which catches misdirected reads and writes.
+    fn checksum(&self, block: u64, payload: &[u8]) -> [u8; CHECKSUM_BYTES] {
+        let mut hasher = crc32fast::Hasher::new_with_initial(self.salt.wrapping_add(block as u32));
+        hasher.update(payload);
+        hasher.finalize().to_le_bytes()
+    }
+
+    /// Returns the payload of a block as it was read from the file, if it is sound.
+    pub(crate) fn verify<'a>(&self, block: u64, bytes: &'a [u8]) -> Result<&'a [u8]> {
+        let (payload, checksum) = bytes.split_at(self.payload_bytes());
+        if checksum != self.checksum(block, payload) {
+            return Err(Error::bad_blob(self, format!("wrong checksum in block {block}")));
+        }
+        Ok(payload)
+    }
+}
+
+impl fmt::Display for BlobId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.file_name())
+    }
+}
+
+fn prefix(owner: PartitionId) -> String {
+    format!("blob-{owner}-")
+}
+
+/// One partition's blobs on one disk. Every call blocks, so they belong in background jobs.
+#[derive(Clone)]
+pub struct Blobs {
+    disk: Arc<dyn Disk>,
+    owner: PartitionId,
+}
+
+impl Blobs {
+    pub fn new(disk: Arc<dyn Disk>, owner: PartitionId) -> Self {
+        Self { disk, owner }
+    }
+
+    /// The partitions that have blobs on a disk, in order.
+    pub fn owners(disk: &dyn Disk) -> Result<Vec<PartitionId>> {
+        let owner_of = |name: &String| name.strip_prefix("blob-")?.split_once('-')?.0.parse().ok();
+        let mut owners: Vec<_> = disk.list()?.iter().filter_map(owner_of).collect();
+        owners.sort_unstable();
+        owners.dedup();
+        Ok(owners.into_iter().map(PartitionId).collect())
+    }
+
+    /// Durably stores a blob that fits in memory.
+    pub fn write(&self, contents: &[u8]) -> Result<BlobId> {
+        let mut writer = self.writer()?;
+        writer.write(contents)?;
+        writer.finish()
+    }
+
+    /// Starts a blob that is written piece by piece.
+    pub fn writer(&self) -> Result<BlobWriter> {
+        self.writer_with(1, 0)
+    }
+
+    /// `label` sets apart the checksums of blobs that begin alike.
+    pub(crate) fn writer_with(&self, block_pages: u8, label: u32) -> Result<BlobWriter> {
+        let id =
+            BlobId { owner: self.owner, hash: 0, len: 0, salt: label, block_pages, format: FORMAT };
+        BlobWriter::new(&self.disk, id, None)
+    }
+
+    /// Starts a copy of a peer's blob, to be fed what [`Blob::read_range`] returns there, in order.
+    /// It replaces a damaged file of the same name.
+    pub fn receiver(&self, id: &BlobId) -> Result<BlobWriter> {
+        id.check_format()?;
+        BlobWriter::new(&self.disk, BlobId { len: 0, ..*id }, Some(*id))
+    }
+
+    /// Shares the copy in another server's data directory on this host, instead of receiving one.
+    pub fn link_from(&self, directory: &Path, id: &BlobId) -> Result<()> {
+        self.disk.link_from(directory, &id.file_name())?;
+        self.disk.sync_names()
+    }
+
+    pub fn open(&self, id: &BlobId) -> Result<Blob> {
+        Blob::open(&*self.disk, id)
+    }
+
+    pub fn read(&self, id: &BlobId) -> Result<Vec<u8>> {
+        let blob = self.open(id)?;
+        blob.read_range(0, id.len as usize)
+    }
+
+    /// Whether a file of the right size is there. [`Blob::verify`] says whether it is sound.
+    pub fn contains(&self, id: &BlobId) -> bool {
+        self.open(id).is_ok()
+    }
+
+    pub fn remove(&self, id: &BlobId) -> Result<()> {
+        self.disk.remove(&id.file_name())
+    }
+
+    /// Removes all of this partition's other blobs. Those that are open stay readable.
+    ///
+    /// It must not overlap with a job that writes or receives a blob for the same partition.
+    pub fn retain(&self, keep: impl IntoIterator<Item = BlobId>) -> Result<()> {
+        let keep: Vec<_> = keep.into_iter().map(|id| id.file_name()).collect();
+        let prefix = prefix(self.owner);
+        for name in self.disk.list()? {
+            if name.starts_with(&prefix) && !keep.contains(&name) {
+                self.disk.remove(&name)?;
+            }
+        }
+        Ok(())
+    }
+}

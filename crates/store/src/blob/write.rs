@@ -1,0 +1,95 @@
+//! Writing a blob as a stream, in a bounded buffer.
+
+use std::sync::Arc;
+
+use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
+
+use super::{BlobId, CHUNK_BYTES};
+use crate::disk::Draft;
+use crate::{Disk, Error, Pages, Result};
+
+/// A blob in the making. If it is dropped unfinished, nothing is left on disk.
+/// After an error it is of no further use.
+pub struct BlobWriter {
+    draft: Draft,
+    /// Describes what has been written so far, but for the hash.
+    id: BlobId,
+    /// What a copy of a peer's blob must turn out to be.
+    expected: Option<BlobId>,
+    hasher: Box<Xxh3>,
+    /// The blocks that are not on disk yet. The last may be partly filled.
+    chunk: Pages,
+    flushed_blocks: u64,
+}
+
+impl BlobWriter {
+    pub(super) fn new(disk: &Arc<dyn Disk>, id: BlobId, expected: Option<BlobId>) -> Result<Self> {
+        Ok(Self {
+            draft: Draft::new(disk)?,
+            id,
+            expected,
+            hasher: Box::default(),
+            chunk: Pages::default(),
+            flushed_blocks: 0,
+        })
+    }
+
+    /// How many bytes have been written.
+    pub fn position(&self) -> u64 {
+        self.id.len
+    }
+
+    pub fn write(&mut self, mut bytes: &[u8]) -> Result<()> {
+        let (block_bytes, payload_bytes) = (self.id.block_bytes(), self.id.payload_bytes());
+        while !bytes.is_empty() {
+            let filled = (self.id.len % payload_bytes as u64) as usize;
+            if filled == 0 {
+                if self.chunk.len() >= CHUNK_BYTES {
+                    self.flush()?;
+                }
+                self.chunk.resize(self.chunk.len() + block_bytes);
+            }
+            let (piece, rest) = bytes.split_at(bytes.len().min(payload_bytes - filled));
+            let start = self.chunk.len() - block_bytes + filled;
+            self.chunk[start..][..piece.len()].copy_from_slice(piece);
+            self.id.len += piece.len() as u64;
+            bytes = rest;
+        }
+        Ok(())
+    }
+
+    /// Pads with zeroes, so that the next byte begins a block.
+    pub fn end_block(&mut self) {
+        self.id.len = self.id.len.next_multiple_of(self.id.payload_bytes() as u64);
+    }
+
+    /// Makes the blob durable under its name.
+    pub fn finish(mut self) -> Result<BlobId> {
+        self.flush()?;
+        self.hasher.update(&self.id.len.to_le_bytes());
+        self.id.hash = self.hasher.digest128();
+        if let Some(expected) = self.expected.filter(|expected| *expected != self.id) {
+            return Err(Error::bad_blob(&expected, "the copy does not match its hash"));
+        }
+        self.draft.publish(&self.id.file_name())?;
+        Ok(self.id)
+    }
+
+    fn flush(&mut self) -> Result<()> {
+        if self.flushed_blocks == 0 && self.expected.is_none() {
+            // The hash of the whole would be the best salt, but it is not known until the end.
+            let label = u64::from(self.id.owner.0) << 32 | u64::from(self.id.salt);
+            self.id.salt = xxh3_64_with_seed(&self.chunk, label) as u32;
+        }
+        let offset = self.flushed_blocks * self.id.block_bytes() as u64;
+        for block in self.chunk.chunks_mut(self.id.block_bytes()) {
+            let (payload, checksum) = block.split_at_mut(self.id.payload_bytes());
+            checksum.copy_from_slice(&self.id.checksum(self.flushed_blocks, payload));
+            self.flushed_blocks += 1;
+        }
+        self.hasher.update(&self.chunk);
+        self.draft.file.write_at(&self.chunk, offset)?;
+        self.chunk.resize(0);
+        Ok(())
+    }
+}

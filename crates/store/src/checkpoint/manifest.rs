@@ -1,0 +1,42 @@
+//! The list of blobs that make up a checkpoint. It is all that Raft needs to know of a snapshot.
+
+use serde::{Deserialize, Serialize};
+use trellis_graph::Graph;
+
+use super::graph_file;
+use crate::{BlobId, Blobs, Error, Result, SegmentEntry};
+
+const FORMAT: u8 = 1;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub graph: BlobId,
+    pub segments: Vec<SegmentEntry>,
+    /// The rest of the replica's state, which the store does not interpret.
+    pub attachments: Vec<BlobId>,
+}
+
+impl Manifest {
+    /// The first checkpoint of a partition that was built in bulk. The graph's places are those
+    /// that the segment's [`crate::SegmentWriter`] gave out.
+    pub fn first(blobs: &Blobs, graph: &Graph, segment: SegmentEntry) -> Result<Self> {
+        let graph = graph_file::write(blobs, graph, &[])?;
+        Ok(Self { graph, segments: vec![segment], attachments: Vec::new() })
+    }
+
+    pub fn blobs(&self) -> impl Iterator<Item = BlobId> {
+        let segments = self.segments.iter().map(|segment| segment.blob);
+        std::iter::once(self.graph).chain(segments).chain(self.attachments.iter().copied())
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(&(FORMAT, self)).expect("a manifest is plain data")
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        match postcard::from_bytes(bytes) {
+            Ok((FORMAT, manifest)) => Ok(manifest),
+            _ => Err(Error::damaged("a manifest", "unknown format")),
+        }
+    }
+}

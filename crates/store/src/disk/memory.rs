@@ -1,0 +1,276 @@
+//! A disk in memory that misbehaves as real ones do, for tests and the simulator.
+//!
+//! At a power cut each unsynced sector independently keeps its old or its new contents, and only
+//! some prefix of the unsynced changes of names survives, as on a journalling file system.
+
+use std::collections::BTreeMap;
+use std::os::fd::BorrowedFd;
+use std::path::Path;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::{Disk, File, PAGE_BYTES, TEMPORARY_PREFIX};
+use crate::{Error, Result};
+
+const SECTOR_BYTES: usize = 512;
+const ROOMY_BYTES: u64 = 1 << 40;
+
+/// How a [`MemoryDisk`] fails until told otherwise.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Faults {
+    /// No file can be created or grow.
+    pub full: bool,
+    pub fail_reads: bool,
+    /// Syncs fail, and what they should have saved is lost.
+    pub fail_syncs: bool,
+    /// The disk stops answering after this many more changes: a crash in the middle of a job.
+    pub changes_left: Option<u32>,
+}
+
+impl Faults {
+    fn admit_change(&mut self) -> Result<()> {
+        match &mut self.changes_left {
+            Some(0) => return Err(Error::io("disk", "stopped")),
+            Some(left) => *left -= 1,
+            None => {}
+        }
+        Ok(())
+    }
+}
+
+type Names = BTreeMap<String, Arc<MemoryFile>>;
+
+/// Clones are handles to the same disk.
+#[derive(Clone, Default)]
+pub struct MemoryDisk {
+    directory: Arc<Mutex<Directory>>,
+    faults: Arc<Mutex<Faults>>,
+}
+
+#[derive(Default)]
+struct Directory {
+    names: Names,
+    /// What `names` has been since it was last synced, oldest first.
+    earlier: Vec<Names>,
+    temporaries: u64,
+}
+
+struct MemoryFile {
+    contents: Mutex<Contents>,
+    faults: Arc<Mutex<Faults>>,
+}
+
+#[derive(Default)]
+struct Contents {
+    bytes: Vec<u8>,
+    synced_len: usize,
+    /// The offset of each unsynced write and the bytes that it replaced, oldest first.
+    overwritten: Vec<(usize, Vec<u8>)>,
+}
+
+impl Contents {
+    /// Undoes the unsynced writes to each sector for which `lose` says so.
+    fn lose_unsynced(&mut self, mut lose: impl FnMut() -> bool) {
+        while let Some((offset, old)) = self.overwritten.pop() {
+            for (index, sector) in old.chunks(SECTOR_BYTES).enumerate() {
+                if lose() {
+                    self.bytes[offset + index * SECTOR_BYTES..][..SECTOR_BYTES]
+                        .copy_from_slice(sector);
+                }
+            }
+        }
+        if lose() {
+            self.bytes.truncate(self.synced_len);
+        }
+        self.synced_len = self.bytes.len();
+    }
+}
+
+impl MemoryDisk {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    pub fn set_faults(&self, faults: Faults) {
+        *self.faults.lock() = faults;
+    }
+
+    pub fn faults(&self) -> Faults {
+        *self.faults.lock()
+    }
+
+    /// Loses some of what was not synced, as the seed decides. All files must have been closed.
+    pub fn cut_power(&self, seed: u64) {
+        let mut draws = 0u64;
+        let mut draw = move || {
+            draws += 1;
+            xxh3_64_with_seed(&draws.to_le_bytes(), seed) as usize
+        };
+        let directory = &mut *self.directory.lock();
+        let survivor = draw() % (directory.earlier.len() + 1);
+        if let Some(names) = directory.earlier.drain(..).nth(survivor) {
+            directory.names = names;
+        }
+        for file in directory.names.values() {
+            // Nothing, a little, half or all: tears that keep nearly everything are the sly ones.
+            let sixteenths_lost = [0, 1, 8, 16][draw() % 4];
+            file.contents.lock().lose_unsynced(|| draw() % 16 < sixteenths_lost);
+        }
+    }
+
+    /// Does what opening a real data directory does: drops temporary files and syncs the names.
+    pub fn reopen(&self) {
+        let mut directory = self.directory.lock();
+        directory.names.retain(|name, _| !name.starts_with(TEMPORARY_PREFIX));
+        directory.earlier.clear();
+    }
+
+    /// An independent, healthy disk with the present contents: a backup.
+    pub fn copy(&self) -> Self {
+        let copy = Self::new();
+        for (name, file) in &self.directory.lock().names {
+            let bytes = file.contents.lock().bytes.clone();
+            let contents = Contents { synced_len: bytes.len(), bytes, overwritten: Vec::new() };
+            copy.directory.lock().names.insert(name.clone(), copy.file(contents));
+        }
+        copy
+    }
+
+    /// Flips one bit of a file. The position wraps around its size.
+    pub fn flip_bit(&self, name: &str, bit: u64) {
+        let directory = self.directory.lock();
+        let bytes = &mut directory.names[name].contents.lock().bytes;
+        if let Some(byte) = (bit as usize / 8).checked_rem(bytes.len()) {
+            bytes[byte] ^= 1 << (bit % 8);
+        }
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        let directory = self.directory.lock();
+        directory.names.values().map(|file| file.contents.lock().bytes.len() as u64).sum()
+    }
+
+    fn file(&self, contents: Contents) -> Arc<MemoryFile> {
+        Arc::new(MemoryFile { contents: Mutex::new(contents), faults: self.faults.clone() })
+    }
+
+    fn change_names<T>(&self, change: impl FnOnce(&mut Directory) -> Result<T>) -> Result<T> {
+        self.faults.lock().admit_change()?;
+        let directory = &mut *self.directory.lock();
+        directory.earlier.push(directory.names.clone());
+        change(directory)
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn create_temporary(&self) -> Result<(String, Arc<dyn File>)> {
+        if self.faults().full {
+            return Err(Error::Full);
+        }
+        self.change_names(|directory| {
+            directory.temporaries += 1;
+            let name = format!("{TEMPORARY_PREFIX}{}", directory.temporaries);
+            let file = self.file(Contents::default());
+            directory.names.insert(name.clone(), file.clone());
+            Ok((name, file as Arc<dyn File>))
+        })
+    }
+
+    fn open(&self, name: &str) -> Result<Arc<dyn File>> {
+        match self.directory.lock().names.get(name) {
+            Some(file) => Ok(file.clone()),
+            None => Err(Error::Missing(name.to_owned())),
+        }
+    }
+
+    fn list(&self) -> Result<Vec<String>> {
+        Ok(self.directory.lock().names.keys().cloned().collect())
+    }
+
+    fn rename(&self, from: &str, to: &str) -> Result<()> {
+        self.change_names(|directory| {
+            let file = directory.names.remove(from).ok_or(Error::Missing(from.to_owned()))?;
+            directory.names.insert(to.to_owned(), file);
+            Ok(())
+        })
+    }
+
+    fn remove(&self, name: &str) -> Result<()> {
+        self.change_names(|directory| Ok(directory.names.remove(name))).map(drop)
+    }
+
+    fn link_from(&self, _directory: &Path, name: &str) -> Result<()> {
+        Err(Error::io(name, "a disk in memory has no neighbours to link from"))
+    }
+
+    fn sync_names(&self) -> Result<()> {
+        self.faults.lock().admit_change()?;
+        if self.faults().fail_syncs {
+            return Err(Error::io("directory", "sync failed"));
+        }
+        self.directory.lock().earlier.clear();
+        Ok(())
+    }
+
+    fn free_bytes(&self) -> Result<u64> {
+        Ok(if self.faults().full { 0 } else { ROOMY_BYTES })
+    }
+}
+
+/// Holds tests in memory to the rules of direct I/O.
+fn assert_aligned(buffer: &[u8], offset: u64) {
+    let bits = buffer.as_ptr().addr() | buffer.len() | offset as usize;
+    assert!(bits.is_multiple_of(PAGE_BYTES), "I/O must be in whole, aligned pages");
+}
+
+impl File for MemoryFile {
+    fn size_bytes(&self) -> Result<u64> {
+        Ok(self.contents.lock().bytes.len() as u64)
+    }
+
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> Result<()> {
+        assert_aligned(buffer, offset);
+        if self.faults.lock().fail_reads {
+            return Err(Error::io("file", "read failed"));
+        }
+        let contents = self.contents.lock();
+        let range = offset as usize..offset as usize + buffer.len();
+        let bytes = contents.bytes.get(range).ok_or_else(|| Error::io("file", "too short"))?;
+        buffer.copy_from_slice(bytes);
+        Ok(())
+    }
+
+    fn write_at(&self, buffer: &[u8], offset: u64) -> Result<()> {
+        assert_aligned(buffer, offset);
+        self.faults.lock().admit_change()?;
+        let contents = &mut *self.contents.lock();
+        let range = offset as usize..offset as usize + buffer.len();
+        if range.end > contents.bytes.len() {
+            if self.faults.lock().full {
+                return Err(Error::Full);
+            }
+            contents.bytes.resize(range.end, 0);
+        }
+        contents.overwritten.push((range.start, contents.bytes[range.clone()].to_vec()));
+        contents.bytes[range].copy_from_slice(buffer);
+        Ok(())
+    }
+
+    fn sync(&self) -> Result<()> {
+        self.faults.lock().admit_change()?;
+        let mut contents = self.contents.lock();
+        if self.faults.lock().fail_syncs {
+            contents.lose_unsynced(|| true);
+            return Err(Error::io("file", "sync failed"));
+        }
+        contents.overwritten.clear();
+        contents.synced_len = contents.bytes.len();
+        Ok(())
+    }
+
+    fn descriptor(&self) -> Option<BorrowedFd<'_>> {
+        None
+    }
+}

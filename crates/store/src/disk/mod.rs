@@ -1,0 +1,92 @@
+//! The interface under all storage: one flat directory of files, read and written in whole pages.
+//!
+//! It promises no more than a file system does. Written bytes survive a power cut only after
+//! [`File::sync`], and a file's name only after [`Disk::sync_names`].
+
+mod memory;
+mod pages;
+mod real;
+
+use std::os::fd::BorrowedFd;
+use std::path::Path;
+use std::sync::Arc;
+
+pub use memory::{Faults, MemoryDisk};
+pub use pages::{PAGE_BYTES, Pages};
+pub use real::RealDisk;
+
+use crate::Result;
+
+/// The prefix of files that are still being written.
+const TEMPORARY_PREFIX: &str = "tmp-";
+
+/// A server's data directory.
+pub trait Disk: Send + Sync {
+    /// Creates an empty file under a fresh name, to be renamed once it is complete. Files that
+    /// keep such a name are removed at the next start.
+    fn create_temporary(&self) -> Result<(String, Arc<dyn File>)>;
+
+    fn open(&self, name: &str) -> Result<Arc<dyn File>>;
+
+    /// The names of all files, in order.
+    fn list(&self) -> Result<Vec<String>>;
+
+    /// Replaces `to` atomically if it exists.
+    fn rename(&self, from: &str, to: &str) -> Result<()>;
+
+    /// Succeeds if there is no such file. Handles that are open stay readable.
+    fn remove(&self, name: &str) -> Result<()>;
+
+    /// Hard-links the file of this name in another data directory on the same host.
+    fn link_from(&self, directory: &Path, name: &str) -> Result<()>;
+
+    /// Makes all earlier creations, renames and removals durable.
+    fn sync_names(&self) -> Result<()>;
+
+    fn free_bytes(&self) -> Result<u64>;
+}
+
+/// An open file. Offsets are multiples of [`PAGE_BYTES`], and buffers are slices of [`Pages`].
+pub trait File: Send + Sync {
+    fn size_bytes(&self) -> Result<u64>;
+
+    /// Fills the whole buffer, or fails.
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> Result<()>;
+
+    fn write_at(&self, buffer: &[u8], offset: u64) -> Result<()>;
+
+    /// Makes all earlier writes durable. If it fails they may be lost, even if a later one succeeds.
+    fn sync(&self) -> Result<()>;
+
+    /// The descriptor, if the kernel can read the file for us.
+    fn descriptor(&self) -> Option<BorrowedFd<'_>>;
+}
+
+/// A file that is being written. It gets its name when it is complete, or is removed when dropped.
+pub(crate) struct Draft {
+    disk: Arc<dyn Disk>,
+    name: String,
+    pub file: Arc<dyn File>,
+}
+
+impl Draft {
+    pub fn new(disk: &Arc<dyn Disk>) -> Result<Self> {
+        let (name, file) = disk.create_temporary()?;
+        Ok(Self { disk: disk.clone(), name, file })
+    }
+
+    /// A crash at any point leaves under `name` either what was there, or the whole of this file.
+    pub fn publish(self, name: &str) -> Result<Arc<dyn File>> {
+        self.file.sync()?;
+        self.disk.rename(&self.name, name)?;
+        self.disk.sync_names()?;
+        Ok(self.file.clone())
+    }
+}
+
+impl Drop for Draft {
+    fn drop(&mut self) {
+        // If this fails too, the next start removes the file.
+        let _ = self.disk.remove(&self.name);
+    }
+}

@@ -1,0 +1,50 @@
+//! The ways in which storage fails. Each calls for a different remedy.
+
+use std::io;
+
+use crate::BlobId;
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// Nothing that was saved is harmed, and the same call may succeed later.
+    #[error("the disk is full")]
+    Full,
+    #[error("another server is using the data directory {0}: stop it, or choose another directory")]
+    Locked(String),
+    #[error("{0} does not exist")]
+    Missing(String),
+    /// The log or a small file does not hold what was written to it.
+    #[error("{file} is damaged: {reason}")]
+    Damaged { file: String, reason: String },
+    /// A blob is missing, unreadable or not what its name says. A peer's copy can replace it.
+    #[error("blob {blob} is damaged: {reason}")]
+    BadBlob { blob: BlobId, reason: String },
+    /// Any other failure. After a write or a sync, the file's contents are unknown.
+    #[error("{file}: {reason}")]
+    Io { file: String, reason: String },
+}
+
+impl Error {
+    pub(crate) fn from_io(file: &str, error: impl Into<io::Error>) -> Self {
+        let error = error.into();
+        match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full,
+            io::ErrorKind::NotFound => Self::Missing(file.to_owned()),
+            _ => Self::io(file, error),
+        }
+    }
+
+    pub(crate) fn io(file: &str, reason: impl ToString) -> Self {
+        Self::Io { file: file.to_owned(), reason: reason.to_string() }
+    }
+
+    pub(crate) fn damaged(file: &str, reason: impl ToString) -> Self {
+        Self::Damaged { file: file.to_owned(), reason: reason.to_string() }
+    }
+
+    pub(crate) fn bad_blob(blob: &BlobId, reason: impl ToString) -> Self {
+        Self::BadBlob { blob: *blob, reason: reason.to_string() }
+    }
+}

@@ -1,0 +1,67 @@
+//! One replica's searchable state, and how it is shared with the search threads.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
+use trellis_graph::Graph;
+use trellis_types::{Address, Moment, Schema};
+
+use crate::{Located, Records};
+
+/// A clone is cheap, and is not affected by later changes.
+#[derive(Clone)]
+pub struct Index {
+    pub graph: Graph,
+    pub records: Records,
+}
+
+impl Index {
+    /// An index over a graph that has no vertices yet.
+    pub fn new(schema: Schema, graph: Graph) -> Self {
+        Self { graph, records: Records::new(schema) }
+    }
+
+    /// Finds the record of the vertex at `address`, if that is live.
+    pub fn locate(&self, address: Address) -> Option<Located<'_>> {
+        let (shelf, index) = self.graph.find(address)?;
+        shelf.state(index).is_live().then(|| self.records.locate(shelf.place(index)))?
+    }
+
+    /// All RAM but cached blocks. It visits every shelf.
+    pub fn memory_bytes(&self) -> usize {
+        self.graph.memory_bytes() + self.records.memory_bytes()
+    }
+}
+
+/// Search threads read the index. Only the control thread writes it, and only briefly.
+pub struct SharedIndex {
+    index: RwLock<Index>,
+    lease_until_nanos: AtomicU64,
+}
+
+impl SharedIndex {
+    /// It starts with no lease.
+    pub fn new(index: Index) -> Self {
+        Self { index: RwLock::new(index), lease_until_nanos: AtomicU64::new(0) }
+    }
+
+    /// A thread that already holds a guard of this index must not take another.
+    pub fn read(&self) -> RwLockReadGuard<'_, Index> {
+        self.index.read()
+    }
+
+    pub fn write(&self) -> RwLockWriteGuard<'_, Index> {
+        self.index.write()
+    }
+
+    /// Until this moment, every write that is acknowledged anywhere has been applied here first.
+    /// Check it before reading the index, against a time that is no earlier than the request.
+    pub fn lease_until(&self) -> Moment {
+        Moment::from_nanos(self.lease_until_nanos.load(Ordering::SeqCst))
+    }
+
+    /// Extends the lease or, with an earlier moment, gives it up.
+    pub fn set_lease_until(&self, until: Moment) {
+        self.lease_until_nanos.store(until.as_nanos(), Ordering::SeqCst);
+    }
+}

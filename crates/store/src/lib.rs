@@ -1,0 +1,33 @@
+//! What a server keeps on disk, and how it gets it back.
+//!
+//! Only the [`Log`] is ever written in place. Everything else is an immutable [`Blob`], and a
+//! replica's checkpoint is a [`Manifest`] that lists some. An [`Index`] is what a replica keeps in
+//! RAM: its graph, and the [`Records`] that say where each full vector lies. Searches fetch those
+//! through the [`BlockCache`] and a [`Reader`]. All of it stands on the [`Disk`] trait, so that a
+//! simulator can cut the power.
+
+mod blob;
+mod cache;
+mod checkpoint;
+mod clock;
+mod disk;
+mod error;
+mod index;
+mod log;
+mod reader;
+mod records;
+mod small_file;
+
+pub use blob::{BLOCK_PAYLOAD_BYTES, Blob, BlobId, BlobWriter, Blobs};
+pub use cache::BlockCache;
+pub use checkpoint::{Capture, Checkpoint, Manifest};
+pub use clock::now;
+pub use disk::{Disk, Faults, File, MemoryDisk, PAGE_BYTES, Pages, RealDisk};
+pub use error::{Error, Result};
+pub use index::{Index, SharedIndex};
+pub use log::{Log, Replay};
+pub use reader::Reader;
+pub use records::{
+    Located, OwnedRecord, Record, RecordHandle, Records, SegmentEntry, SegmentWriter,
+};
+pub use small_file::{read_small_file, write_small_file};

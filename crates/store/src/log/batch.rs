@@ -1,0 +1,100 @@
+//! How one append looks on disk: a header and length-prefixed records, padded to whole pages.
+//!
+//! A batch never shares a page with an earlier one, so a torn write cannot harm what was synced.
+
+use std::mem::offset_of;
+
+use bytes::{Buf, Bytes};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use zerocopy::little_endian::U64;
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+
+use crate::{PAGE_BYTES, Pages};
+
+/// Names the format and its version.
+const MAGIC: [u8; 8] = *b"TRLSLOG1";
+const LENGTH_BYTES: usize = size_of::<u32>();
+
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+struct Header {
+    magic: [u8; 8],
+    checksum: U64,
+    body_bytes: U64,
+    first: U64,
+    floor: U64,
+}
+
+/// Where the checksummed part of a batch begins.
+const CHECKED_FROM: usize = offset_of!(Header, body_bytes);
+
+/// Where a batch lies. Its checksum covers this, so what a reused file held before is not valid.
+#[derive(Clone, Copy)]
+pub(super) struct Site {
+    pub file_number: u64,
+    pub offset: usize,
+}
+
+impl Site {
+    fn checksum(self, bytes: &[u8]) -> u64 {
+        let site = [U64::new(self.file_number), U64::new(self.offset as u64)];
+        xxh3_64_with_seed(bytes, xxh3_64(site.as_bytes()))
+    }
+}
+
+pub(super) struct Batch {
+    /// The position of the first record.
+    pub first: u64,
+    /// Records before this position were obsolete once the batch was durable.
+    pub floor: u64,
+    pub records: Vec<Bytes>,
+    pub padded_bytes: usize,
+}
+
+pub(super) fn encode(
+    pages: &mut Pages,
+    site: Site,
+    first: u64,
+    floor: u64,
+    records: &[impl AsRef<[u8]>],
+) {
+    let body_bytes: usize = records.iter().map(|record| LENGTH_BYTES + record.as_ref().len()).sum();
+    let mut end = size_of::<Header>();
+    pages.resize(end + body_bytes);
+    for record in records.iter().map(AsRef::as_ref) {
+        let length = u32::try_from(record.len()).expect("a record is smaller than 4 GiB");
+        for part in [&length.to_le_bytes(), record] {
+            pages[end..][..part.len()].copy_from_slice(part);
+            end += part.len();
+        }
+    }
+    pages[end..].fill(0);
+    let mut header = Header {
+        magic: MAGIC,
+        checksum: U64::ZERO,
+        body_bytes: U64::new(body_bytes as u64),
+        first: first.into(),
+        floor: floor.into(),
+    };
+    pages[..size_of::<Header>()].copy_from_slice(header.as_bytes());
+    header.checksum = site.checksum(&pages[CHECKED_FROM..end]).into();
+    pages[..size_of::<Header>()].copy_from_slice(header.as_bytes());
+}
+
+/// The batch at `site` of a file with these contents, if a whole one is there.
+pub(super) fn decode(file: &[u8], site: Site) -> Option<Batch> {
+    let bytes = file.get(site.offset..)?;
+    let (header, rest) = Header::ref_from_prefix(bytes).ok()?;
+    let mut body = rest.get(..header.body_bytes.get() as usize)?;
+    let end = size_of::<Header>() + body.len();
+    if header.magic != MAGIC || header.checksum != site.checksum(&bytes[CHECKED_FROM..end]) {
+        return None;
+    }
+    let mut records = Vec::new();
+    while !body.is_empty() {
+        let length = body.try_get_u32_le().ok()?;
+        records.push(Bytes::copy_from_slice(body.split_off(..length as usize)?));
+    }
+    let padded_bytes = end.next_multiple_of(PAGE_BYTES);
+    Some(Batch { first: header.first.get(), floor: header.floor.get(), records, padded_bytes })
+}

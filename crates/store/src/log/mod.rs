@@ -1,0 +1,170 @@
+//! The one write-ahead log of a server: opaque records, numbered from zero, one sync to a batch.
+//!
+//! A sync is cheap only if it changes no file system metadata. So files are zeroed ahead of the
+//! writes, and an obsolete file is kept to be written over.
+
+mod batch;
+mod recovery;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use self::batch::Site;
+use crate::disk::Draft;
+use crate::{Disk, Error, File, PAGE_BYTES, Pages, Result};
+
+const FILE_PREFIX: &str = "log-";
+const SPARE_FILE: &str = "log-spare";
+/// How far a file grows at a time. The append that makes it grow waits for the zeroes.
+const GROWTH_BYTES: usize = 256 << 10;
+
+fn file_name(number: u64) -> String {
+    format!("{FILE_PREFIX}{number:012}")
+}
+
+pub struct Log {
+    disk: Arc<dyn Disk>,
+    file_bytes: usize,
+    /// The number of each file but the last and the position that follows it, oldest first.
+    sealed: VecDeque<(u64, u64)>,
+    file: Arc<dyn File>,
+    /// Where the next batch goes.
+    site: Site,
+    allocated_bytes: usize,
+    next_position: u64,
+    floor: u64,
+    /// Set by a failure that leaves the end of the log unknown.
+    broken: Option<Error>,
+    buffer: Pages,
+}
+
+/// What the log held when it was opened.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Replay {
+    /// The position of `records[0]`. Those before it were released.
+    pub first_position: u64,
+    pub records: Vec<Bytes>,
+}
+
+impl Log {
+    /// A good value for `file_bytes` on a real disk.
+    pub const FILE_BYTES: usize = 16 << 20;
+
+    /// Opens or creates the log, which starts a new file whenever one reaches `file_bytes`.
+    ///
+    /// A torn last batch is dropped, since it was never reported as synced. Any other damage is
+    /// [`Error::Damaged`]. Damage to the very last batch looks like a tear: only peers can tell.
+    pub fn open(disk: Arc<dyn Disk>, file_bytes: usize) -> Result<(Self, Replay)> {
+        let recovery::Found { mut files, end_offset, replay } = recovery::read(&*disk)?;
+        let (file_number, file) = match files.pop_back() {
+            Some((number, _)) => (number, disk.open(&file_name(number))?),
+            None => (0, Draft::new(&disk)?.publish(&file_name(0))?),
+        };
+        // The last process may have died before its sync, and this one will vouch for the batch.
+        file.sync()?;
+        let log = Self {
+            disk,
+            file_bytes,
+            sealed: files,
+            site: Site { file_number, offset: end_offset },
+            allocated_bytes: whole_pages(&*file)?,
+            file,
+            next_position: replay.first_position + replay.records.len() as u64,
+            floor: replay.first_position,
+            broken: None,
+            buffer: Pages::default(),
+        };
+        Ok((log, replay))
+    }
+
+    /// Removes the log from a disk, so that a server whose log is damaged can start afresh.
+    pub fn erase(disk: &dyn Disk) -> Result<()> {
+        // The spare must not outlive the rest, because a new log would reuse its file number.
+        disk.remove(SPARE_FILE)?;
+        // Oldest first: what a crash leaves behind must not pass for a complete, older log.
+        for name in disk.list()?.iter().filter(|name| name.starts_with(FILE_PREFIX)) {
+            disk.remove(name)?;
+        }
+        disk.sync_names()
+    }
+
+    /// The position that the next record will get: how many have ever been appended.
+    pub fn next_position(&self) -> u64 {
+        self.next_position
+    }
+
+    /// Appends all of the records or none, and returns [`Self::next_position`] once they are synced.
+    ///
+    /// After [`Error::Full`] nothing was appended and the log still works. After any other error
+    /// the records may or may not be there, and every later call fails.
+    pub fn append(&mut self, records: &[impl AsRef<[u8]>]) -> Result<u64> {
+        if let Some(error) = &self.broken {
+            return Err(error.clone());
+        }
+        match self.write_batch(records) {
+            Ok(()) => Ok(self.next_position),
+            Err(Error::Full) => Err(Error::Full),
+            Err(error) => Err(self.broken.insert(error).clone()),
+        }
+    }
+
+    /// Declares that the records before `position` are obsolete once the next append is durable.
+    /// That append, which may be empty, also frees their files.
+    pub fn release_before(&mut self, position: u64) {
+        self.floor = self.floor.max(position);
+    }
+
+    fn write_batch(&mut self, records: &[impl AsRef<[u8]>]) -> Result<()> {
+        let next_position = self.next_position + records.len() as u64;
+        assert!(self.floor <= next_position, "released records that were never appended");
+        if self.site.offset >= self.file_bytes {
+            self.start_next_file()?;
+        }
+        batch::encode(&mut self.buffer, self.site, self.next_position, self.floor, records);
+        let end = self.site.offset + self.buffer.len();
+        if end > self.allocated_bytes {
+            let target = end.next_multiple_of(GROWTH_BYTES).min(self.file_bytes).max(end);
+            let zeroes = Pages::zeroed(target - self.allocated_bytes);
+            self.file.write_at(&zeroes, self.allocated_bytes as u64)?;
+            self.allocated_bytes += zeroes.len();
+        }
+        self.file.write_at(&self.buffer, self.site.offset as u64)?;
+        self.file.sync()?;
+        self.site.offset = end;
+        self.next_position = next_position;
+        self.free_obsolete_files();
+        Ok(())
+    }
+
+    fn start_next_file(&mut self) -> Result<()> {
+        let file_number = self.site.file_number + 1;
+        let name = file_name(file_number);
+        let file = match self.disk.rename(SPARE_FILE, &name) {
+            Ok(()) => self.disk.sync_names().and_then(|()| self.disk.open(&name)),
+            Err(Error::Missing(_)) => Draft::new(&self.disk)?.publish(&name),
+            Err(error) => Err(error),
+        }?;
+        self.allocated_bytes = whole_pages(&*file)?;
+        self.file = file;
+        self.sealed.push_back((self.site.file_number, self.next_position));
+        self.site = Site { file_number, offset: 0 };
+        Ok(())
+    }
+
+    /// Frees at most one file, because that takes a while and the next batch is waiting. The
+    /// batch just written is durable whatever happens here, so a failure only means trying again.
+    fn free_obsolete_files(&mut self) {
+        if let Some(&(number, end_position)) = self.sealed.front()
+            && end_position <= self.floor
+            && self.disk.rename(&file_name(number), SPARE_FILE).is_ok()
+        {
+            self.sealed.pop_front();
+        }
+    }
+}
+
+fn whole_pages(file: &dyn File) -> Result<usize> {
+    Ok(file.size_bytes()? as usize / PAGE_BYTES * PAGE_BYTES)
+}

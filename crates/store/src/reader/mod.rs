@@ -1,0 +1,156 @@
+//! Reads records for one search thread without blocking it.
+//!
+//! The thread calls [`Reader::request`] for each cache miss and [`Reader::submit`] before it goes
+//! to sleep. When the reader's descriptor is readable it calls [`Reader::complete`].
+
+mod pool;
+#[allow(unsafe_code)]
+mod ring;
+
+use std::collections::VecDeque;
+use std::io;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+
+use self::pool::Pool;
+use self::ring::Ring;
+use crate::{BlockCache, Pages, Record, RecordHandle, Result};
+
+/// One read, which a backend owns until it has finished.
+struct Transfer {
+    handle: RecordHandle,
+    buffer: Pages,
+}
+
+type Finished = (Transfer, Result<()>);
+
+trait Backend: AsFd + Send {
+    /// Accepts up to the depth that the backend was made with.
+    fn start(&mut self, transfer: Transfer);
+    /// Hands what was started to the kernel.
+    fn flush(&mut self);
+    fn reap(&mut self, finished: &mut Vec<Finished>);
+}
+
+/// A segment's address in memory, which its handles keep from being reused, and a block of it.
+type BlockKey = (usize, u32);
+
+fn key_of(handle: &RecordHandle) -> BlockKey {
+    (Arc::as_ptr(&handle.segment).addr(), handle.block)
+}
+
+/// `T` is the caller's tag for a request.
+pub struct Reader<T> {
+    backend: Box<dyn Backend>,
+    cache: Arc<BlockCache>,
+    depth: usize,
+    in_flight: usize,
+    /// Blocks whose reads have not started.
+    queue: VecDeque<RecordHandle>,
+    /// The requests for each block that is queued or in flight. They share one read.
+    waiters: FxHashMap<BlockKey, Vec<(RecordHandle, T)>>,
+    spare_waiters: Vec<Vec<(RecordHandle, T)>>,
+    spare_buffers: Vec<Pages>,
+    finished: Vec<Finished>,
+    reads: u64,
+}
+
+impl<T> Reader<T> {
+    /// Keeps up to `depth` reads in flight, through io_uring unless the host forbids it.
+    pub fn new(cache: Arc<BlockCache>, depth: usize) -> io::Result<Self> {
+        match Ring::new(depth) {
+            Ok(ring) => Ok(Self::over(Box::new(ring), cache, depth)),
+            Err(_) => Self::with_threads(cache, depth),
+        }
+    }
+
+    /// Uses a few threads that call `pread`. This works with any [`crate::Disk`].
+    pub fn with_threads(cache: Arc<BlockCache>, depth: usize) -> io::Result<Self> {
+        Ok(Self::over(Box::new(Pool::new(depth)?), cache, depth))
+    }
+
+    fn over(backend: Box<dyn Backend>, cache: Arc<BlockCache>, depth: usize) -> Self {
+        Self {
+            backend,
+            cache,
+            depth,
+            in_flight: 0,
+            queue: VecDeque::new(),
+            waiters: FxHashMap::default(),
+            spare_waiters: Vec::new(),
+            spare_buffers: Vec::new(),
+            finished: Vec::new(),
+            reads: 0,
+        }
+    }
+
+    /// Queues a read, without looking in the cache. The caller bounds [`Self::pending`].
+    pub fn request(&mut self, handle: RecordHandle, tag: T) {
+        let waiters = self.waiters.entry(key_of(&handle)).or_insert_with(|| {
+            self.queue.push_back(handle.clone());
+            self.spare_waiters.pop().unwrap_or_default()
+        });
+        waiters.push((handle, tag));
+    }
+
+    /// Starts as many queued reads as the depth allows, in one system call.
+    pub fn submit(&mut self) {
+        while self.in_flight < self.depth
+            && let Some(handle) = self.queue.pop_front()
+        {
+            let mut buffer = self.spare_buffers.pop().unwrap_or_default();
+            buffer.resize(handle.block_bytes());
+            self.backend.start(Transfer { handle, buffer });
+            self.in_flight += 1;
+            self.reads += 1;
+        }
+        self.backend.flush();
+    }
+
+    /// Answers every request whose read has finished, caches the blocks, and submits more.
+    /// It never waits. An error names the blob that needs repair.
+    pub fn complete(&mut self, mut answer: impl FnMut(T, Result<Record<'_>>)) {
+        self.backend.reap(&mut self.finished);
+        for (Transfer { handle, buffer }, read) in self.finished.drain(..) {
+            self.in_flight -= 1;
+            let payload = handle.verify(read, &buffer);
+            if let Ok(payload) = payload {
+                self.cache.insert(&handle, payload);
+            }
+            let mut waiters = self.waiters.remove(&key_of(&handle)).expect("a read has waiters");
+            for (handle, tag) in waiters.drain(..) {
+                answer(tag, payload.clone().map(|payload| handle.record_in(payload)));
+            }
+            if self.spare_waiters.len() < self.depth {
+                self.spare_waiters.push(waiters);
+            }
+            self.spare_buffers.push(buffer);
+        }
+        self.submit();
+    }
+
+    /// How many blocks are queued or in flight.
+    pub fn pending(&self) -> usize {
+        self.waiters.len()
+    }
+
+    /// How many reads have gone to the disk.
+    pub fn reads(&self) -> u64 {
+        self.reads
+    }
+}
+
+/// Becomes readable whenever a read finishes, so edge-triggered polling works.
+impl<T> AsFd for Reader<T> {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.backend.as_fd()
+    }
+}
+
+impl<T> AsRawFd for Reader<T> {
+    fn as_raw_fd(&self) -> RawFd {
+        self.as_fd().as_raw_fd()
+    }
+}

@@ -1,0 +1,146 @@
+//! The full vectors of one replica. A search reads them only to rank what its codes leave in doubt.
+//!
+//! New records go to a tail in RAM. A checkpoint moves them into an immutable segment on disk.
+//! Nothing here knows which records are live: the graph says so, by the places that it holds.
+
+mod merge;
+mod segment;
+mod tail;
+
+use std::sync::Arc;
+
+use trellis_types::Schema;
+
+pub(crate) use self::merge::Merge;
+use self::segment::Segment;
+pub use self::segment::{RecordHandle, SegmentEntry, SegmentWriter};
+use self::tail::Tail;
+use crate::{Blobs, Result};
+
+/// A place is a segment's number above this many bits of row.
+const ROW_BITS: u32 = 26;
+const ROW_MASK: u32 = (1 << ROW_BITS) - 1;
+/// The segment number that stands for the tail.
+const TAIL: u8 = 0;
+const LAST_SEGMENT: u8 = (u32::MAX >> ROW_BITS) as u8;
+/// The id and the version.
+const HEADER_BYTES: usize = 16;
+
+fn place(segment: u8, row: u32) -> u32 {
+    u32::from(segment) << ROW_BITS | row & ROW_MASK
+}
+
+fn split(place: u32) -> (u8, u32) {
+    ((place >> ROW_BITS) as u8, place & ROW_MASK)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Record<'a> {
+    pub id: u64,
+    pub version: u64,
+    /// In its stored form, and not aligned.
+    pub vector: &'a [u8],
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OwnedRecord {
+    pub id: u64,
+    pub version: u64,
+    pub vector: Vec<u8>,
+}
+
+impl<'a> Record<'a> {
+    fn parse(bytes: &'a [u8]) -> Self {
+        let (header, vector) = bytes.split_first_chunk().expect("a record has a header");
+        let header = u128::from_le_bytes(*header);
+        Self { id: header as u64, version: (header >> 64) as u64, vector }
+    }
+
+    fn header(&self) -> [u8; HEADER_BYTES] {
+        (u128::from(self.version) << 64 | u128::from(self.id)).to_le_bytes()
+    }
+
+    pub fn into_owned(self) -> OwnedRecord {
+        OwnedRecord { id: self.id, version: self.version, vector: self.vector.to_vec() }
+    }
+}
+
+impl OwnedRecord {
+    pub fn as_record(&self) -> Record<'_> {
+        Record { id: self.id, version: self.version, vector: &self.vector }
+    }
+}
+
+/// What a place leads to.
+pub enum Located<'a> {
+    Memory(Record<'a>),
+    Disk(RecordHandle),
+}
+
+impl Located<'_> {
+    /// Gets the record, blocking on the disk if need be.
+    pub fn read(&self) -> Result<OwnedRecord> {
+        match self {
+            Self::Memory(record) => Ok(record.into_owned()),
+            Self::Disk(handle) => handle.read(),
+        }
+    }
+}
+
+/// A clone shares all of the data, and is not affected by later changes.
+#[derive(Clone)]
+pub struct Records {
+    schema: Schema,
+    segments: Vec<Arc<Segment>>,
+    tail: Tail,
+}
+
+impl Records {
+    pub fn new(schema: Schema) -> Self {
+        let tail = Tail::new(HEADER_BYTES + schema.vector_bytes());
+        Self { schema, segments: Vec::new(), tail }
+    }
+
+    pub(crate) fn open(blobs: &Blobs, schema: Schema, entries: &[SegmentEntry]) -> Result<Self> {
+        let segments = entries.iter().map(|entry| Segment::open(blobs, &schema, entry));
+        Ok(Self { segments: segments.collect::<Result<_>>()?, ..Self::new(schema) })
+    }
+
+    pub fn schema(&self) -> &Schema {
+        &self.schema
+    }
+
+    /// Adds a record and returns its place.
+    pub fn append(&mut self, id: u64, version: u64, vector: &[u8]) -> u32 {
+        assert_eq!(vector.len(), self.schema.vector_bytes());
+        place(TAIL, self.tail.push(Record { id, version, vector }))
+    }
+
+    /// Finds the record of a live vertex. The place must have been read from the graph under the
+    /// same lock, since checkpoints move records. A tombstone's place means nothing.
+    pub fn locate(&self, place: u32) -> Option<Located<'_>> {
+        match split(place) {
+            (TAIL, row) => self.tail.get(row).map(Located::Memory),
+            (number, row) => self.segment(number)?.handle(row).map(Located::Disk),
+        }
+    }
+
+    /// The size of the records that only a checkpoint can move out of RAM.
+    pub fn tail_bytes(&self) -> usize {
+        self.tail.memory_bytes()
+    }
+
+    /// All RAM but the cached blocks, which count against the cache's budget.
+    pub fn memory_bytes(&self) -> usize {
+        self.tail_bytes() + self.segments.iter().map(|s| s.cached.memory_bytes()).sum::<usize>()
+    }
+
+    pub fn disk_bytes(&self) -> u64 {
+        let blobs = self.segments.iter().map(|segment| segment.entry.blob);
+        blobs.map(|blob| blob.blocks() * blob.block_bytes() as u64).sum()
+    }
+
+    fn segment(&self, number: u8) -> Option<&Arc<Segment>> {
+        self.segments.iter().find(|segment| segment.entry.number == number)
+    }
+}

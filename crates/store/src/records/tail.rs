@@ -1,0 +1,79 @@
+//! The records that are newer than the last checkpoint. Until the next, the log is their durable
+//! copy. They lie in shared chunks, so that capturing a checkpoint copies no vector.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use super::{ROW_MASK, Record};
+
+const CHUNK_ROWS: usize = 64;
+
+/// Rows are numbered in order of arrival, and the numbers wrap around within [`ROW_MASK`].
+#[derive(Clone)]
+pub(super) struct Tail {
+    record_bytes: usize,
+    chunks: VecDeque<Arc<Vec<u8>>>,
+    first_row: u64,
+    end_row: u64,
+}
+
+impl Tail {
+    pub fn new(record_bytes: usize) -> Self {
+        Self { record_bytes, chunks: VecDeque::new(), first_row: 0, end_row: 0 }
+    }
+
+    pub fn push(&mut self, record: Record<'_>) -> u32 {
+        let row = self.end_row;
+        assert!(row - self.first_row < u64::from(ROW_MASK), "too long without a checkpoint");
+        if row.is_multiple_of(CHUNK_ROWS as u64) {
+            self.chunks.push_back(Arc::new(Vec::with_capacity(CHUNK_ROWS * self.record_bytes)));
+        }
+        let chunk = Arc::make_mut(self.chunks.back_mut().expect("the last chunk has room"));
+        chunk.extend_from_slice(&record.header());
+        chunk.extend_from_slice(record.vector);
+        self.end_row += 1;
+        row as u32 & ROW_MASK
+    }
+
+    pub fn get(&self, row: u32) -> Option<Record<'_>> {
+        let index = (row.wrapping_sub(self.first_row as u32) & ROW_MASK) as usize;
+        let start = index % CHUNK_ROWS * self.record_bytes;
+        let chunk = self.chunks.get(index / CHUNK_ROWS)?;
+        chunk.get(start..start + self.record_bytes).map(Record::parse)
+    }
+
+    pub fn end_row(&self) -> u64 {
+        self.end_row
+    }
+
+    /// Frees the chunks that lie wholly before a row.
+    pub fn release_before(&mut self, row: u64) {
+        while self.first_row + CHUNK_ROWS as u64 <= row {
+            self.chunks.pop_front();
+            self.first_row += CHUNK_ROWS as u64;
+        }
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.chunks.len() * CHUNK_ROWS * self.record_bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rows_stay_distinct_when_their_numbers_wrap_around() {
+        let start = u64::from(ROW_MASK) + 1 - CHUNK_ROWS as u64;
+        let mut tail = Tail { first_row: start, end_row: start, ..Tail::new(17) };
+        let rows: Vec<u32> =
+            (0..200).map(|id| tail.push(Record { id, version: 1, vector: &[7] })).collect();
+        assert!(rows.contains(&ROW_MASK) && rows.contains(&0));
+        tail.release_before(start + 100);
+        for (id, &row) in rows.iter().enumerate() {
+            let expected = (id >= CHUNK_ROWS).then_some(id as u64);
+            assert_eq!(tail.get(row).map(|record| record.id), expected);
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! Every live vertex leads to its own record, whatever checkpoints do meanwhile.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use proptest::prelude::*;
+use trellis_graph::{DEFAULT_MAX_DEGREE, Graph, Vertex, build_cell};
+use trellis_store::{
+    Blobs, Capture, Error, Faults, Index, Located, Manifest, MemoryDisk, SegmentWriter, SharedIndex,
+};
+use trellis_types::{Address, CellId, Datatype, Metric, PartitionId, Schema};
+
+/// The id that should be at each live address.
+type Model = BTreeMap<Address, u64>;
+
+struct Replica {
+    schema: Schema,
+    disk: MemoryDisk,
+    blobs: Blobs,
+    shared: SharedIndex,
+    model: Model,
+    next_id: u64,
+}
+
+impl Replica {
+    fn new(dim: usize) -> Self {
+        let schema = Schema { dim, metric: Metric::L2, datatype: Datatype::F32 };
+        let disk = MemoryDisk::new();
+        let blobs = Blobs::new(Arc::new(disk.clone()), PartitionId(1));
+        let shared = SharedIndex::new(Index::new(schema, Graph::new(dim, DEFAULT_MAX_DEGREE)));
+        Self { schema, disk, blobs, shared, model: Model::new(), next_id: 0 }
+    }
+
+    fn vector(&self, id: u64) -> Vec<u8> {
+        vec![id as u8; self.schema.vector_bytes()]
+    }
+
+    fn insert(&mut self, count: usize) {
+        for id in self.next_id..self.next_id + count as u64 {
+            let mut index = self.shared.write();
+            let place = index.records.append(id, id + 1, &self.vector(id));
+            let point = vec![id as f32; self.schema.dim];
+            self.model.insert(index.graph.insert(CellId(id as u32 % 3), &point, place), id);
+        }
+        self.next_id += count as u64;
+    }
+
+    fn delete(&mut self, doomed: impl Fn(u64) -> bool, free: bool) {
+        for (address, _) in self.model.extract_if(.., |_, id| doomed(*id)) {
+            let mut index = self.shared.write();
+            index.graph.tombstone(address);
+            if free {
+                index.graph.free(address);
+            }
+        }
+    }
+
+    fn finish(&self, capture: Capture) -> Manifest {
+        let manifest = self.shared.install(capture.write(&self.blobs).unwrap());
+        self.blobs.retain(manifest.blobs()).unwrap();
+        Manifest::decode(&manifest.encode()).unwrap()
+    }
+
+    fn checkpoint(&self) -> Manifest {
+        let capture = self.shared.read().capture();
+        self.finish(capture)
+    }
+
+    fn assert_holds(&self, index: &Index, model: &Model) {
+        assert_eq!(index.graph.counts().live(), model.len());
+        for (&address, &id) in model {
+            let record = index.locate(address).unwrap().read().unwrap();
+            assert_eq!((record.id, record.version, record.vector), (id, id + 1, self.vector(id)));
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    Insert(usize),
+    Delete { every: u64, free: bool },
+    Capture,
+    Finish,
+    FailToFinish,
+}
+
+fn step() -> impl Strategy<Value = Step> {
+    prop_oneof![
+        3 => (1..100usize).prop_map(Step::Insert),
+        2 => (1..12u64, any::<bool>()).prop_map(|(every, free)| Step::Delete { every, free }),
+        3 => Just(Step::Capture),
+        3 => Just(Step::Finish),
+        1 => Just(Step::FailToFinish),
+    ]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(100))]
+    #[test]
+    fn a_checkpoint_holds_the_captured_state_and_disturbs_no_later_write(
+        dim in prop::sample::select(vec![3, 96, 600]),
+        steps in prop::collection::vec(step(), 1..40),
+    ) {
+        let mut replica = Replica::new(dim);
+        let mut captured = None;
+        for step in steps {
+            match step {
+                Step::Insert(count) => replica.insert(count),
+                Step::Delete { every, free } => replica.delete(|id| id % every == 0, free),
+                Step::Capture => {
+                    let index = replica.shared.read();
+                    captured = Some((index.capture(), replica.model.clone(), index.graph.digest()));
+                }
+                Step::Finish => if let Some((capture, model, digest)) = captured.take() {
+                    let manifest = replica.finish(capture);
+                    let loaded = Index::load(&replica.blobs, replica.schema, &manifest).unwrap();
+                    prop_assert_eq!(loaded.graph.digest(), digest);
+                    replica.assert_holds(&loaded, &model);
+                },
+                Step::FailToFinish => if let Some((capture, ..)) = captured.take() {
+                    replica.disk.set_faults(Faults { full: true, ..Faults::default() });
+                    prop_assert_eq!(capture.write(&replica.blobs).err(), Some(Error::Full));
+                    replica.disk.set_faults(Faults::default());
+                },
+            }
+            replica.assert_holds(&replica.shared.read(), &replica.model);
+        }
+    }
+}
+
+#[test]
+fn disk_memory_and_segment_count_level_off_under_churn() {
+    let mut replica = Replica::new(96);
+    replica.insert(2000);
+    replica.checkpoint();
+    let fresh_bytes = replica.disk.used_bytes();
+    for round in 0..200 {
+        replica.delete(|id| (id + 7 * round) % 40 == 0, true);
+        replica.insert(2000 - replica.model.len());
+        assert!(replica.checkpoint().segments.len() <= 8);
+        assert!(replica.disk.used_bytes() <= fresh_bytes * 5 / 4);
+        assert!(replica.shared.read().records.tail_bytes() <= 64 * 400);
+    }
+}
+
+#[test]
+fn a_handle_outlives_the_merge_that_removes_its_segment() {
+    let mut replica = Replica::new(96);
+    replica.insert(50);
+    replica.checkpoint();
+    let (&address, &id) = replica.model.last_key_value().unwrap();
+    let Some(Located::Disk(handle)) = replica.shared.read().locate(address) else { panic!() };
+    replica.insert(500);
+    replica.checkpoint();
+    assert!(!replica.blobs.contains(handle.blob()));
+    assert_eq!(handle.read().unwrap().id, id);
+}
+
+#[test]
+fn a_partition_built_in_bulk_loads_and_takes_under_600_bytes_a_vector() {
+    const ROWS: u32 = 2000;
+    let replica = Replica::new(96);
+    let mut writer = SegmentWriter::new(&replica.blobs, &replica.schema).unwrap();
+    let vertices: Vec<_> = (0..ROWS)
+        .map(|row| {
+            let id = u64::from(row);
+            let place = writer.push(id, id + 1, &replica.vector(id)).unwrap();
+            assert_eq!(place, SegmentWriter::place_of_row(row));
+            Vertex { point: &[1.0; 96], neighbours: &[], place }
+        })
+        .collect();
+    let mut graph = Graph::new(96, DEFAULT_MAX_DEGREE);
+    graph.put_cell(CellId(5), build_cell(CellId(5), DEFAULT_MAX_DEGREE, &vertices));
+    let manifest = Manifest::first(&replica.blobs, &graph, writer.finish().unwrap()).unwrap();
+
+    let model = (0..ROWS).map(|slot| (Address { cell: CellId(5), slot }, slot.into())).collect();
+    replica.assert_holds(&Index::load(&replica.blobs, replica.schema, &manifest).unwrap(), &model);
+    assert!(replica.disk.used_bytes() < 600 * u64::from(ROWS));
+}

@@ -2,15 +2,19 @@
 
 use std::fmt::Display;
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
-use trellis_types::{MAX_DIM, MAX_K};
+pub use trellis_types::{MAX_DIM, MAX_K};
 
-use crate::Error;
+use crate::{Error, ErrorCode};
 
 pub const MAX_BODY_BYTES: usize = 32 << 20;
 /// The most points or ids in one call.
 pub const MAX_BATCH: usize = 10_000;
 pub const MAX_NAME_BYTES: usize = 128;
+
+/// How long a server waits for a write before it reports the outcome as unknown.
+pub const WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub const DIM: RangeInclusive<u32> = 1..=MAX_DIM as u32;
 pub const TARGET_RECALL: RangeInclusive<f32> = 0.5..=1.0;
@@ -40,4 +44,15 @@ pub fn batch(name: &str, items: usize) -> Result<(), Error> {
         return Ok(());
     }
     Err(Error::invalid(format!("`{name}` has {items} items; send at most {MAX_BATCH} in one call")))
+}
+
+/// Checks the size of a request.
+pub fn body(bytes: usize) -> Result<(), Error> {
+    if bytes <= MAX_BODY_BYTES { Ok(()) } else { Err(body_too_large()) }
+}
+
+pub fn body_too_large() -> Error {
+    let most_mib = MAX_BODY_BYTES >> 20;
+    let message = format!("the request is larger than {most_mib} MiB; send smaller batches");
+    Error::new(ErrorCode::TooLarge, message)
 }

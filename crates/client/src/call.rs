@@ -1,0 +1,113 @@
+//! Calls of one request and one reply, and the rule for when another server may be tried.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tonic::{Response, Status};
+use trellis_api::{Error, ErrorCode};
+
+use crate::routes::Routes;
+use crate::server::{Server, Stub};
+
+/// A replica set has three servers, so a fourth try would rarely find what three did not.
+pub const MAX_TRIES: usize = 3;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Retry {
+    /// The call changes nothing, so repeating it is harmless.
+    Always,
+    /// A repeat could land after someone else's later change and undo it.
+    IfNotTaken,
+}
+
+/// A failed call, and whether it can still have an effect.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Failure {
+    NotTaken(Error),
+    InDoubt(Error),
+}
+
+impl From<Status> for Failure {
+    fn from(status: Status) -> Self {
+        match Error::sent_by_server(&status) {
+            Some(error)
+                if matches!(error.code, ErrorCode::DeadlineExceeded | ErrorCode::Internal) =>
+            {
+                Self::InDoubt(error)
+            }
+            Some(error) => Self::NotTaken(error),
+            None if never_connected(&status) => Self::NotTaken(status.into()),
+            None => Self::InDoubt(status.into()),
+        }
+    }
+}
+
+impl From<Failure> for Error {
+    fn from((Failure::NotTaken(error) | Failure::InDoubt(error)): Failure) -> Self {
+        error
+    }
+}
+
+fn never_connected(status: &Status) -> bool {
+    let mut causes = std::iter::successors(std::error::Error::source(status), |c| c.source());
+    causes.any(|cause| cause.is::<tonic::ConnectError>())
+}
+
+impl Routes {
+    /// Makes a call on a healthy server, and on others while `retry` allows.
+    pub async fn call<Q: Clone, A, F>(
+        &self,
+        retry: Retry,
+        timeout: Duration,
+        request: Q,
+        send: impl Fn(Stub, Q) -> F,
+    ) -> Result<A, Failure>
+    where
+        F: Future<Output = Result<Response<A>, Status>>,
+    {
+        let mut tried = Vec::new();
+        let mut server = self.any_server(&tried).expect("a client knows at least one server");
+        loop {
+            let failure = match server.call(timeout, |stub| send(stub, request.clone())).await {
+                Ok(reply) => return Ok(reply),
+                Err(failure) => failure,
+            };
+            let may_retry = match &failure {
+                Failure::NotTaken(error) => !error.code.blames_request(),
+                Failure::InDoubt(_) => retry == Retry::Always,
+            };
+            tried.push(server.id);
+            match self.any_server(&tried) {
+                Some(next) if may_retry && tried.len() < MAX_TRIES => server = next,
+                _ => return Err(failure),
+            }
+        }
+    }
+}
+
+impl Server {
+    /// Makes one call, and suspects the server if no answer comes.
+    pub async fn call<A, F>(
+        self: &Arc<Self>,
+        timeout: Duration,
+        send: impl FnOnce(Stub) -> F,
+    ) -> Result<A, Failure>
+    where
+        F: Future<Output = Result<Response<A>, Status>>,
+    {
+        match tokio::time::timeout(timeout, send(self.stub())).await {
+            Ok(Ok(reply)) => Ok(reply.into_inner()),
+            Ok(Err(status)) => {
+                if Error::sent_by_server(&status).is_none() {
+                    self.suspect();
+                }
+                Err(status.into())
+            }
+            Err(_) => {
+                self.suspect();
+                let message = format!("{} did not answer within {timeout:?}", self.url);
+                Err(Failure::InDoubt(Error::new(ErrorCode::DeadlineExceeded, message)))
+            }
+        }
+    }
+}

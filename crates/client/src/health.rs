@@ -1,0 +1,97 @@
+//! What a client believes about one server: how busy it is, and whether to avoid it.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+/// So many overdue searches in a row mean a slow server, not bad luck.
+const MAX_STRIKES: u32 = 8;
+const MIN_PENALTY: Duration = Duration::from_millis(100);
+const MAX_PENALTY: Duration = Duration::from_millis(1600);
+/// A server that has behaved for this long starts again from the shortest penalty.
+const FORGIVEN_AFTER: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct Health {
+    suspect: AtomicBool,
+    /// The other servers have stopped hearing from it, so its leases are running out.
+    reported_down: AtomicBool,
+    strikes: AtomicU32,
+    /// The bits of an `f32`.
+    load: AtomicU32,
+    last_penalty: Mutex<Option<(Instant, Duration)>>,
+}
+
+impl Health {
+    /// The server's load from 0 to 1, or `None` if it should be avoided.
+    pub fn load(&self) -> Option<f32> {
+        let avoided = self.suspect.load(Relaxed) || self.reported_down.load(Relaxed);
+        (!avoided).then(|| f32::from_bits(self.load.load(Relaxed)))
+    }
+
+    pub fn set_load(&self, load: f32) {
+        self.load.store(load.to_bits(), Relaxed);
+    }
+
+    /// Takes in what another server says of this one.
+    pub fn hear_report(&self, load: Option<f32>) {
+        self.reported_down.store(load.is_none(), Relaxed);
+        self.set_load(load.unwrap_or_default());
+    }
+
+    pub fn answered_in_time(&self) {
+        self.strikes.store(0, Relaxed);
+    }
+
+    /// Counts an overdue search, and says whether that is one too many.
+    pub fn strike(&self) -> bool {
+        self.strikes.fetch_add(1, Relaxed) + 1 >= MAX_STRIKES
+    }
+
+    /// Starts avoiding the server. Returns how long to wait before probing it, or `None` if it was
+    /// already a suspect. The wait doubles with each relapse, because a slow server passes probes.
+    pub fn suspect(&self, now: Instant) -> Option<Duration> {
+        if self.suspect.swap(true, Relaxed) {
+            return None;
+        }
+        let mut last = self.last_penalty.lock();
+        let penalty = match *last {
+            Some((at, penalty)) if now < at + FORGIVEN_AFTER => (penalty * 2).min(MAX_PENALTY),
+            _ => MIN_PENALTY,
+        };
+        *last = Some((now, penalty));
+        Some(penalty)
+    }
+
+    pub fn acquit(&self) {
+        self.strikes.store(0, Relaxed);
+        self.suspect.store(false, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_penalty_doubles_with_each_relapse_and_is_forgiven_in_time() {
+        let (health, start) = (Health::default(), Instant::now());
+        let penalty_at = |seconds| {
+            health.acquit();
+            health.suspect(start + Duration::from_secs(seconds)).unwrap().as_millis()
+        };
+        assert_eq!([0, 1, 2, 3, 4, 5, 20].map(penalty_at), [100, 200, 400, 800, 1600, 1600, 100]);
+    }
+
+    #[test]
+    fn a_timely_answer_wipes_out_earlier_strikes() {
+        let health = Health::default();
+        assert!((1..MAX_STRIKES).all(|_| !health.strike()));
+        health.answered_in_time();
+        assert!((1..MAX_STRIKES).all(|_| !health.strike()));
+        assert!(health.strike());
+    }
+}

@@ -1,0 +1,175 @@
+//! The Rust client of Trellis.
+//!
+//! ```no_run
+//! use trellis_client::{Client, CollectionSettings, Error, Point, SearchRequest};
+//!
+//! # async fn example() -> Result<(), Error> {
+//! let client = Client::connect("http://127.0.0.1:7700").await?;
+//! client.create_collection("photos", CollectionSettings::new(2)).await?;
+//! client.upsert("photos", vec![Point { id: 7, vector: vec![0.5, 1.0] }]).await?;
+//! let reply = client.search("photos", SearchRequest::new(vec![0.5, 0.9])).await?;
+//! assert_eq!(reply.hits[0].id, 7);
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! From one address the client learns the whole cluster (`routes`). It sends each search straight
+//! to a server that holds the query's neighbourhood, and to another if that one fails it
+//! (`search`). Searches to one server share a few streams (`stream`). A write is sent again only
+//! if it certainly was not taken (`write`).
+
+mod call;
+mod health;
+mod import;
+mod routes;
+mod search;
+mod server;
+mod stream;
+mod write;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tonic::transport::Channel;
+use trellis_api::proto;
+pub use trellis_api::{
+    CheckReport, ClusterStatus, Collection, CollectionSettings, Datatype, Error, ErrorCode, Hit,
+    Metric, Outcome, PartitionStatus, Point, SearchReply, SearchRequest, ServerStatus, StoredPoint,
+    Trace, WriteResult,
+};
+
+use crate::call::Retry;
+pub use crate::import::*;
+use crate::routes::Routes;
+use crate::search::HedgeBudget;
+
+/// Longer than a server takes over any call but `check`, so that its own error arrives first.
+const CALL_TIMEOUT: Duration = Duration::from_secs(40);
+const READ_TIMEOUT: Duration = Duration::from_secs(8);
+const CHECK_TIMEOUT: Duration = Duration::from_secs(3600);
+
+/// A connection to a cluster. Clones share it. It does its background work on the Tokio runtime
+/// that it is used from, until the last clone is dropped.
+#[derive(Clone)]
+pub struct Client {
+    routes: Arc<Routes>,
+    hedges: Arc<HedgeBudget>,
+}
+
+impl Client {
+    /// Connects to a whole cluster through the server at `url`, or through the first that answers
+    /// if `url` lists several with commas between.
+    pub async fn connect(url: &str) -> Result<Self, Error> {
+        Routes::discover(url, false).await.map(Self::new)
+    }
+
+    /// Connects to the server at `url` alone, which then coordinates every call.
+    pub async fn pinned(url: &str) -> Result<Self, Error> {
+        Routes::discover(url, true).await.map(Self::new)
+    }
+
+    fn new(routes: Arc<Routes>) -> Self {
+        Self { routes, hedges: Arc::default() }
+    }
+
+    /// Does now what the first searches of `collection` would have to: fetches its router, and
+    /// connects to every search thread of every server that is up.
+    pub async fn prepare(&self, collection: &str) -> Result<(), Error> {
+        self.routes.follow(collection).await?;
+        self.routes.connect_all().await;
+        Ok(())
+    }
+
+    /// A new connection to a healthy server, for a transfer that should not hold up searches.
+    pub fn channel(&self) -> Channel {
+        self.routes.any_server(&[]).expect("a client knows at least one server").bulk_channel()
+    }
+
+    /// Creates a collection. Doing so again with the same settings changes nothing.
+    pub async fn create_collection(
+        &self,
+        name: &str,
+        settings: CollectionSettings,
+    ) -> Result<Collection, Error> {
+        let request = proto::CreateCollectionRequest {
+            collection: name.to_owned(),
+            settings: Some(settings.into()),
+        };
+        let call = self.routes.call(
+            Retry::IfNotTaken,
+            CALL_TIMEOUT,
+            request,
+            |mut stub, request| async move { stub.create_collection(request).await },
+        );
+        call.await?.try_into()
+    }
+
+    /// A collection's settings and count.
+    pub async fn collection(&self, name: &str) -> Result<Collection, Error> {
+        let call = self.routes.call(
+            Retry::Always,
+            READ_TIMEOUT,
+            named(name),
+            |mut stub, name| async move { stub.get_collection(name).await },
+        );
+        call.await?.try_into()
+    }
+
+    pub async fn collections(&self) -> Result<Vec<Collection>, Error> {
+        let call = self.routes.call(
+            Retry::Always,
+            READ_TIMEOUT,
+            proto::Empty {},
+            |mut stub, empty| async move { stub.list_collections(empty).await },
+        );
+        call.await?.collections.into_iter().map(Collection::try_from).collect()
+    }
+
+    /// Deletes a collection with all its points, and returns what it was.
+    pub async fn delete_collection(&self, name: &str) -> Result<Collection, Error> {
+        let call = self.routes.call(
+            Retry::IfNotTaken,
+            CALL_TIMEOUT,
+            named(name),
+            |mut stub, name| async move { stub.delete_collection(name).await },
+        );
+        call.await?.try_into()
+    }
+
+    /// The points with these ids. Absent ids are left out.
+    pub async fn get(&self, collection: &str, ids: Vec<u64>) -> Result<Vec<StoredPoint>, Error> {
+        let request = proto::IdsRequest { collection: collection.to_owned(), ids };
+        let call = self.routes.call(
+            Retry::Always,
+            READ_TIMEOUT,
+            request,
+            |mut stub, request| async move { stub.get(request).await },
+        );
+        Ok(trellis_api::GetReply::from(call.await?).points)
+    }
+
+    pub async fn cluster(&self) -> Result<ClusterStatus, Error> {
+        let call = self.routes.call(
+            Retry::Always,
+            READ_TIMEOUT,
+            proto::Empty {},
+            |mut stub, empty| async move { stub.get_cluster(empty).await },
+        );
+        Ok(call.await?)
+    }
+
+    /// Waits for backlogs to drain, then audits a collection's graph.
+    pub async fn check(&self, collection: &str) -> Result<CheckReport, Error> {
+        let call = self.routes.call(
+            Retry::IfNotTaken,
+            CHECK_TIMEOUT,
+            named(collection),
+            |mut stub, name| async move { stub.check(name).await },
+        );
+        Ok(call.await?)
+    }
+}
+
+fn named(collection: &str) -> proto::CollectionName {
+    proto::CollectionName { collection: collection.to_owned() }
+}

@@ -1,0 +1,149 @@
+//! What the client knows of the cluster, how it keeps that current, and which server it picks.
+//!
+//! Routes are only hints. Any server answers any call, so stale ones cost a hand-off and no more.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use trellis_api::{Error, proto};
+
+use crate::call::{Failure, MAX_TRIES};
+use crate::server::Server;
+
+const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
+const SERVERS_TIMEOUT: Duration = Duration::from_secs(2);
+const DISCOVER_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub struct Routes {
+    /// The server that the client was pointed at. It is reached by the URL that was given, which
+    /// may work where the one that it advertises does not.
+    seed: Arc<Server>,
+    pinned: bool,
+    /// Never empty.
+    servers: ArcSwap<BTreeMap<u32, Arc<Server>>>,
+    turn: AtomicUsize,
+}
+
+impl Routes {
+    /// Learns the cluster from the first of `urls` that answers, and keeps following it.
+    pub async fn discover(urls: &str, pinned: bool) -> Result<Arc<Self>, Error> {
+        let mut failures = Vec::new();
+        for url in urls.split(',').map(str::trim) {
+            match Server::new(0, url, 1)?.routes(DISCOVER_TIMEOUT, Default::default()).await {
+                Ok(reply) => return Self::start(url, pinned, &reply),
+                Err(failure) => failures.push(format!("{url} ({})", Error::from(failure))),
+            }
+        }
+        Err(Error::unavailable(format!("no Trellis server answers at {}", failures.join(" or "))))
+    }
+
+    fn start(url: &str, pinned: bool, reply: &proto::Routes) -> Result<Arc<Self>, Error> {
+        let seed = Server::new(reply.answered_by, url, reply.threads)?;
+        let servers = ArcSwap::from_pointee(BTreeMap::from([(seed.id, seed.clone())]));
+        let routes = Arc::new(Self { seed, pinned, servers, turn: 0.into() });
+        if !pinned {
+            routes.learn_servers(reply);
+            tokio::spawn(keep_current(Arc::downgrade(&routes)));
+        }
+        Ok(routes)
+    }
+
+    /// The server to coordinate a search for `vector`, apart from those already tried.
+    pub fn first_server(
+        &self,
+        _collection: &str,
+        _vector: &[f32],
+        tried: &[u32],
+    ) -> Option<Arc<Server>> {
+        self.any_server(tried)
+    }
+
+    /// Each healthy server in turn, or if none is left, each suspect.
+    pub fn any_server(&self, tried: &[u32]) -> Option<Arc<Server>> {
+        let servers = self.servers.load();
+        let untried = servers.values().filter(|server| !tried.contains(&server.id));
+        let mut choices: Vec<_> = untried.clone().filter(|s| s.health.load().is_some()).collect();
+        if choices.is_empty() {
+            choices.extend(untried);
+        }
+        let turn = self.turn.fetch_add(1, Relaxed).checked_rem(choices.len())?;
+        Some(choices[turn].clone())
+    }
+
+    pub async fn connect_all(&self) {
+        let servers = self.servers.load_full();
+        let healthy = servers.values().filter(|server| server.health.load().is_some());
+        futures::future::join_all(healthy.map(Server::connect)).await;
+    }
+
+    /// Fetches the layout of a collection, and from then on keeps it current.
+    pub async fn follow(&self, collection: &str) -> Result<(), Error> {
+        if !self.pinned {
+            let request = proto::RoutesRequest { collection: collection.into(), map_version: None };
+            self.fetch(request, DISCOVER_TIMEOUT).await?;
+        }
+        Ok(())
+    }
+
+    /// Asks for routes, and updates the servers from them.
+    ///
+    /// A server that is cut off thinks that all the others are down. So one that sees no majority
+    /// is believed only if the others that are asked see no more.
+    async fn fetch(
+        &self,
+        request: proto::RoutesRequest,
+        timeout: Duration,
+    ) -> Result<proto::Routes, Error> {
+        let up = |reply: &proto::Routes| reply.servers.iter().filter(|s| s.load.is_some()).count();
+        let mut best = Err(Error::unavailable("no server is known"));
+        let mut tried = Vec::new();
+        while let Some(server) = self.any_server(&tried).filter(|_| tried.len() < MAX_TRIES) {
+            tried.push(server.id);
+            match server.routes(timeout, request.clone()).await {
+                Ok(reply) if 2 * up(&reply) > reply.servers.len() => {
+                    best = Ok(reply);
+                    break;
+                }
+                Ok(reply) if best.as_ref().is_ok_and(|best| up(best) >= up(&reply)) => {}
+                Ok(reply) => best = Ok(reply),
+                Err(Failure::NotTaken(error)) if error.code.blames_request() => return Err(error),
+                Err(failure) => best = best.map_err(|_| failure.into()),
+            }
+        }
+        best.inspect(|reply| self.learn_servers(reply))
+    }
+
+    fn learn_servers(&self, reply: &proto::Routes) {
+        let known = self.servers.load();
+        let mut servers = BTreeMap::new();
+        for route in &reply.servers {
+            let server = match known.get(&route.id) {
+                Some(server) if server.url == route.url || server.id == self.seed.id => {
+                    Ok(server.clone())
+                }
+                // Servers are usually alike, and a wrong guess only spreads the load less evenly.
+                _ => Server::new(route.id, &route.url, reply.threads),
+            };
+            if let Ok(server) = server {
+                server.health.hear_report(route.load);
+                servers.insert(route.id, server);
+            }
+        }
+        if !servers.is_empty() {
+            self.servers.store(Arc::new(servers));
+        }
+    }
+}
+
+async fn keep_current(routes: Weak<Routes>) {
+    loop {
+        tokio::time::sleep(REFRESH_INTERVAL).await;
+        let Some(routes) = routes.upgrade() else { return };
+        // If no server answers, the routes at hand are still the best guess.
+        routes.fetch(Default::default(), SERVERS_TIMEOUT).await.ok();
+    }
+}

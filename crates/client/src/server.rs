@@ -1,0 +1,111 @@
+//! The client's connections to one server.
+
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep, timeout};
+use tonic::transport::{Channel, Endpoint};
+use trellis_api::Error;
+use trellis_api::proto::trellis_client::TrellisClient;
+use trellis_api::proto::{Routes, RoutesRequest};
+
+use crate::call::Failure;
+use crate::health::Health;
+use crate::stream::SearchStream;
+
+pub type Stub = TrellisClient<Channel>;
+
+const MAX_CONNECTIONS: usize = 64;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+/// A host that loses power closes no connection, so only unanswered pings reveal it.
+const PING_INTERVAL: Duration = Duration::from_secs(2);
+const PING_TIMEOUT: Duration = Duration::from_secs(8);
+const BULK_PING_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub struct Server {
+    pub id: u32,
+    pub url: String,
+    pub health: Arc<Health>,
+    endpoint: Endpoint,
+    /// A server deals connections to its threads in turn, so there is one for each thread. Each
+    /// connects when first used, and again after it breaks.
+    streams: Vec<SearchStream>,
+    turn: AtomicUsize,
+}
+
+impl Server {
+    pub fn new(id: u32, url: &str, threads: u32) -> Result<Arc<Self>, Error> {
+        let endpoint = endpoint(url)?;
+        let health = Arc::new(Health::default());
+        let connect = |_| SearchStream::new(stub(endpoint.connect_lazy()), health.clone());
+        let streams = (0..(threads as usize).clamp(1, MAX_CONNECTIONS)).map(connect).collect();
+        Ok(Arc::new(Self { id, url: url.to_owned(), health, endpoint, streams, turn: 0.into() }))
+    }
+
+    pub fn next_stream(&self) -> &SearchStream {
+        &self.streams[self.turn.fetch_add(1, Relaxed) % self.streams.len()]
+    }
+
+    pub fn stub(&self) -> Stub {
+        self.next_stream().stub()
+    }
+
+    pub fn bulk_channel(&self) -> Channel {
+        self.endpoint.clone().keep_alive_timeout(BULK_PING_TIMEOUT).connect_lazy()
+    }
+
+    pub async fn routes(
+        self: &Arc<Self>,
+        timeout: Duration,
+        request: RoutesRequest,
+    ) -> Result<Routes, Failure> {
+        self.call(timeout, |mut stub| async move { stub.get_routes(request).await }).await
+    }
+
+    /// Opens every connection. A server that fails this becomes a suspect.
+    pub async fn connect(self: &Arc<Self>) {
+        let calls = self.streams.iter().map(|_| self.routes(CONNECT_TIMEOUT, Default::default()));
+        futures::future::join_all(calls).await;
+    }
+
+    /// Avoids this server until it answers a probe.
+    pub fn suspect(self: &Arc<Self>) {
+        if let Some(penalty) = self.health.suspect(Instant::now()) {
+            tokio::spawn(probe(Arc::downgrade(self), penalty));
+        }
+    }
+}
+
+async fn probe(server: Weak<Server>, penalty: Duration) {
+    sleep(penalty).await;
+    while let Some(server) = server.upgrade() {
+        let mut stub = server.stub();
+        if let Ok(Ok(_)) = timeout(PROBE_TIMEOUT, stub.get_routes(RoutesRequest::default())).await {
+            return server.health.acquit();
+        }
+        sleep(PROBE_INTERVAL).await;
+    }
+}
+
+fn endpoint(url: &str) -> Result<Endpoint, Error> {
+    let full = if url.contains("://") { url.to_owned() } else { format!("http://{url}") };
+    let Some(Ok(endpoint)) = full.starts_with("http://").then(|| Endpoint::from_shared(full))
+    else {
+        return Err(Error::invalid(format!("`{url}` is not a URL like http://127.0.0.1:7700")));
+    };
+    Ok(endpoint
+        .tcp_nodelay(true)
+        .connect_timeout(CONNECT_TIMEOUT)
+        .http2_keep_alive_interval(PING_INTERVAL)
+        .keep_alive_timeout(PING_TIMEOUT)
+        .keep_alive_while_idle(true))
+}
+
+fn stub(channel: Channel) -> Stub {
+    // Replies are bounded by what was asked for, and a large collection's router is tens of MB.
+    Stub::new(channel).max_decoding_message_size(usize::MAX)
+}

@@ -1,0 +1,262 @@
+//! One stream of searches to one server.
+//!
+//! Searches wait in an outbox only until the connection's task next runs, and then all leave in
+//! one message. So an idle client adds no delay, and a busy one pays for HTTP/2 once a batch.
+
+use std::collections::VecDeque;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker, ready};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::oneshot;
+use tokio::task::AbortHandle;
+use tokio::time::Instant;
+use trellis_api::proto::{AnswerBatch, SearchBatch, TaggedSearch};
+use trellis_api::{Error, ErrorCode, SearchReply};
+
+use crate::health::Health;
+use crate::server::Stub;
+
+const MAX_UNSENT: usize = 16_384;
+/// Of vectors in one message.
+const MAX_BATCH_BYTES: usize = 256 << 10;
+
+/// A search, as any server may be asked it.
+#[derive(Clone)]
+pub struct Query {
+    pub collection: Arc<str>,
+    pub vector: Bytes,
+    pub k: u32,
+    pub beam: Option<u32>,
+    pub trace: bool,
+    /// When the server must be done for its answer to arrive in time.
+    pub answer_by: Instant,
+}
+
+/// How a search on one server ended.
+pub enum Ending {
+    Answered(Result<SearchReply, Error>),
+    /// The connection broke, or could not be made.
+    Lost(Error),
+}
+
+pub struct SearchStream {
+    stub: Stub,
+    health: Arc<Health>,
+    /// Opened by the first search, and again by the first after it breaks.
+    current: Mutex<Option<(Arc<Mutex<Session>>, AbortHandle)>>,
+}
+
+/// One call of `SearchStream`, from its opening until it breaks.
+#[derive(Default)]
+struct Session {
+    next_tag: u64,
+    outbox: VecDeque<(u64, Query)>,
+    /// Wakes the connection's task when the outbox stops being empty.
+    sender: Option<Waker>,
+    waiting: FxHashMap<u64, oneshot::Sender<Ending>>,
+    batches_heard: u64,
+    closed: bool,
+}
+
+/// A search that one server has been asked. Dropping it gives up on the answer.
+pub struct Asked {
+    session: Arc<Mutex<Session>>,
+    tag: u64,
+    batches_heard: u64,
+    ending: oneshot::Receiver<Ending>,
+}
+
+impl SearchStream {
+    pub fn new(stub: Stub, health: Arc<Health>) -> Self {
+        Self { stub, health, current: Mutex::new(None) }
+    }
+
+    pub fn stub(&self) -> Stub {
+        self.stub.clone()
+    }
+
+    pub fn ask(&self, query: Query) -> Asked {
+        let session = self.open_session();
+        let (reply, ending) = oneshot::channel();
+        let mut state = session.lock();
+        let (tag, batches_heard) = (state.enqueue(query, reply), state.batches_heard);
+        let sender = state.sender.take();
+        drop(state);
+        if let Some(sender) = sender {
+            sender.wake();
+        }
+        Asked { session, tag, batches_heard, ending }
+    }
+
+    fn open_session(&self) -> Arc<Mutex<Session>> {
+        let mut current = self.current.lock();
+        if let Some((session, _)) = current.as_ref().filter(|(session, _)| !session.lock().closed) {
+            return session.clone();
+        }
+        let session = Arc::new(Mutex::new(Session::default()));
+        let task = tokio::spawn(run(self.stub(), session.clone(), self.health.clone()));
+        *current = Some((session.clone(), task.abort_handle()));
+        session
+    }
+}
+
+impl Drop for SearchStream {
+    fn drop(&mut self) {
+        if let Some((session, task)) = self.current.get_mut() {
+            task.abort();
+            session.lock().close(&closed());
+        }
+    }
+}
+
+async fn run(mut stub: Stub, session: Arc<Mutex<Session>>, health: Arc<Health>) {
+    let outbox = session.clone();
+    let batches = futures::stream::poll_fn(move |context| outbox.lock().poll_batch(context));
+    let receive = async {
+        let mut answers = stub.search_stream(batches).await?.into_inner();
+        while let Some(batch) = answers.message().await? {
+            health.set_load(batch.load);
+            session.lock().deliver(batch);
+        }
+        Ok(())
+    };
+    let ended: Result<(), Error> = receive.await;
+    session.lock().close(&ended.err().unwrap_or_else(closed));
+}
+
+fn closed() -> Error {
+    Error::unavailable("the stream of searches was closed")
+}
+
+impl Session {
+    fn enqueue(&mut self, query: Query, reply: oneshot::Sender<Ending>) -> u64 {
+        self.next_tag += 1;
+        if self.closed {
+            reply.send(Ending::Lost(closed())).ok();
+        } else if self.outbox.len() >= MAX_UNSENT {
+            let message = "the server is not reading its searches; send fewer";
+            reply.send(Ending::Answered(Err(Error::new(ErrorCode::Overloaded, message)))).ok();
+        } else {
+            self.outbox.push_back((self.next_tag, query));
+            self.waiting.insert(self.next_tag, reply);
+        }
+        self.next_tag
+    }
+
+    fn poll_batch(&mut self, context: &Context) -> Poll<Option<SearchBatch>> {
+        if self.closed {
+            return Poll::Ready(None);
+        }
+        let batch = self.take_batch(Instant::now());
+        if batch.searches.is_empty() {
+            self.sender = Some(context.waker().clone());
+            return Poll::Pending;
+        }
+        Poll::Ready(Some(batch))
+    }
+
+    /// The oldest searches that are of one collection and still wanted.
+    fn take_batch(&mut self, now: Instant) -> SearchBatch {
+        let mut batch = SearchBatch::default();
+        let mut bytes = 0;
+        while let Some((tag, query)) = self.outbox.pop_front_if(|(_, query)| {
+            bytes == 0 || (bytes < MAX_BATCH_BYTES && *query.collection == batch.collection)
+        }) {
+            if !self.waiting.contains_key(&tag) {
+                continue;
+            }
+            let Query { collection, vector, k, beam, trace, answer_by } = query;
+            if bytes == 0 {
+                batch.collection = collection.to_string();
+            }
+            bytes += vector.len().max(1);
+            let time_left_us = u32::try_from((answer_by - now).as_micros()).unwrap_or(u32::MAX);
+            batch.searches.push(TaggedSearch { tag, vector, k, time_left_us, beam, trace });
+        }
+        batch
+    }
+
+    fn deliver(&mut self, batch: AnswerBatch) {
+        self.batches_heard += 1;
+        for answer in batch.answers {
+            if let Some(reply) = self.waiting.remove(&answer.tag) {
+                reply.send(Ending::Answered(answer.into_result())).ok();
+            }
+        }
+    }
+
+    fn close(&mut self, error: &Error) {
+        self.closed = true;
+        self.outbox.clear();
+        for (_, reply) in self.waiting.drain() {
+            reply.send(Ending::Lost(error.clone())).ok();
+        }
+        if let Some(sender) = self.sender.take() {
+            sender.wake();
+        }
+    }
+}
+
+impl Asked {
+    /// Whether nothing at all has come over the stream since this was asked.
+    pub fn met_silence(&self) -> bool {
+        self.session.lock().batches_heard == self.batches_heard
+    }
+}
+
+impl Future for Asked {
+    type Output = Ending;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Ending> {
+        let ending = ready!(Pin::new(&mut self.ending).poll(context));
+        Poll::Ready(ending.unwrap_or_else(|_| Ending::Lost(closed())))
+    }
+}
+
+impl Drop for Asked {
+    fn drop(&mut self) {
+        if !self.ending.is_terminated() {
+            self.session.lock().waiting.remove(&self.tag);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    fn enqueue(session: &mut Session, collection: &str, answer_by: Instant) -> u64 {
+        let (collection, vector) = (collection.into(), Bytes::from_static(&[0; 8]));
+        let query = Query { collection, vector, k: 1, beam: None, trace: false, answer_by };
+        session.enqueue(query, oneshot::channel().0)
+    }
+
+    fn tags(batch: &SearchBatch) -> Vec<u64> {
+        batch.searches.iter().map(|search| search.tag).collect()
+    }
+
+    #[test]
+    fn a_batch_holds_the_wanted_searches_of_one_collection() {
+        let (mut session, now) = (Session::default(), Instant::now());
+        let [a, abandoned, b, other] = ["x", "x", "x", "y"].map(|c| enqueue(&mut session, c, now));
+        session.waiting.remove(&abandoned);
+
+        let (first, second) = (session.take_batch(now), session.take_batch(now));
+        assert_eq!((tags(&first), &*first.collection), (vec![a, b], "x"));
+        assert_eq!((tags(&second), &*second.collection), (vec![other], "y"));
+    }
+
+    #[test]
+    fn time_in_the_outbox_is_taken_from_the_deadline() {
+        let (mut session, now) = (Session::default(), Instant::now());
+        enqueue(&mut session, "x", now + Duration::from_millis(40));
+        let batch = session.take_batch(now + Duration::from_millis(15));
+        assert_eq!(batch.searches[0].time_left_us, 25_000);
+    }
+}

@@ -1,0 +1,68 @@
+//! Upserts and deletes. Every item ends saved, refused or unknown, whatever happens to the call.
+
+use std::time::Duration;
+
+use trellis_api::{Error, Outcome, Point, WriteReply, WriteResult, limits, proto};
+
+use crate::Client;
+use crate::call::{Failure, Retry};
+
+/// A little longer than a server waits before it reports a write as unknown.
+const WRITE_TIMEOUT: Duration = limits::WRITE_TIMEOUT.saturating_add(Duration::from_secs(1));
+
+impl Client {
+    /// Inserts or overwrites points, and gives one result for each, in order.
+    ///
+    /// An error means that the request is at fault and changed nothing.
+    pub async fn upsert(
+        &self,
+        collection: &str,
+        points: Vec<Point>,
+    ) -> Result<Vec<WriteResult>, Error> {
+        let ids: Vec<u64> = points.iter().map(|point| point.id).collect();
+        let request = proto::UpsertRequest {
+            collection: collection.to_owned(),
+            points: points.into_iter().map(Into::into).collect(),
+        };
+        limits::body(prost::Message::encoded_len(&request))?;
+        let call = self.routes.call(
+            Retry::IfNotTaken,
+            WRITE_TIMEOUT,
+            request,
+            |mut stub, request| async move { stub.upsert(request).await },
+        );
+        results(&ids, call.await)
+    }
+
+    /// Deletes points, and gives one result for each, in order. Deleting an absent id is saved.
+    ///
+    /// An error means that the request is at fault and changed nothing.
+    pub async fn delete(&self, collection: &str, ids: Vec<u64>) -> Result<Vec<WriteResult>, Error> {
+        limits::batch("ids", ids.len())?;
+        let request = proto::IdsRequest { collection: collection.to_owned(), ids: ids.clone() };
+        let call = self.routes.call(
+            Retry::IfNotTaken,
+            WRITE_TIMEOUT,
+            request,
+            |mut stub, request| async move { stub.delete(request).await },
+        );
+        results(&ids, call.await)
+    }
+}
+
+fn results(
+    ids: &[u64],
+    reply: Result<proto::WriteReply, Failure>,
+) -> Result<Vec<WriteResult>, Error> {
+    let (outcome, error) = match reply {
+        Ok(reply) => return Ok(WriteReply::from(reply).results),
+        Err(Failure::NotTaken(error)) if error.code.blames_request() => return Err(error),
+        Err(Failure::NotTaken(error)) => (Outcome::Refused, error),
+        Err(Failure::InDoubt(error)) => (Outcome::Unknown, error),
+    };
+    let reason = Some(error.message);
+    Ok(ids
+        .iter()
+        .map(|&id| WriteResult { id, outcome, partition: None, reason: reason.clone() })
+        .collect())
+}

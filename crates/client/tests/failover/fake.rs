@@ -1,0 +1,175 @@
+//! Servers that hold no data and misbehave on demand, behind real sockets.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use futures::{StreamExt, future};
+use parking_lot::Mutex;
+use tokio::net::TcpListener;
+use tokio::runtime::Runtime;
+use tonic::codegen::BoxStream;
+use tonic::transport::server::TcpIncoming;
+use tonic::{Request, Response, Status, Streaming};
+use trellis_api::proto::trellis_server::{Trellis, TrellisServer};
+use trellis_api::{Error, Hit, Outcome, SearchReply, WriteResult, proto};
+
+#[derive(Clone)]
+pub enum Behaviour {
+    /// Answers a search with one hit, whose id is the server's own.
+    Healthy,
+    /// Takes requests and never answers.
+    Frozen,
+    Failing(Error),
+    /// Takes a request, and then fails as a broken connection does.
+    Breaking,
+    /// Answers searches with nothing, for want of a partition.
+    CutOff,
+}
+
+pub struct Fake {
+    id: u32,
+    urls: Vec<String>,
+    behaviour: Mutex<Behaviour>,
+    /// Searches and writes taken.
+    requests: AtomicUsize,
+}
+
+pub struct FakeCluster {
+    servers: Vec<Arc<Fake>>,
+    /// One for each server, so that ending it closes the server's sockets as a crash would.
+    runtimes: Vec<Option<Runtime>>,
+}
+
+impl FakeCluster {
+    pub fn start(count: u32) -> Self {
+        let bind = |_| std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let listeners: Vec<_> = (0..count).map(bind).collect();
+        let url = |l: &std::net::TcpListener| format!("http://{}", l.local_addr().unwrap());
+        let urls: Vec<String> = listeners.iter().map(url).collect();
+        let mut cluster = Self { servers: Vec::new(), runtimes: Vec::new() };
+        for (id, listener) in (0..).zip(listeners) {
+            let behaviour = Mutex::new(Behaviour::Healthy);
+            let fake = Arc::new(Fake { id, urls: urls.clone(), behaviour, requests: 0.into() });
+            let mut builder = tokio::runtime::Builder::new_multi_thread();
+            let runtime = builder.worker_threads(1).enable_all().build().unwrap();
+            let service = TrellisServer::new(Service(fake.clone()));
+            runtime.spawn(async move {
+                listener.set_nonblocking(true).unwrap();
+                let listener = TcpListener::from_std(listener).unwrap();
+                let incoming = TcpIncoming::from(listener).with_nodelay(Some(true));
+                tonic::transport::Server::builder().serve_with_incoming(service, incoming).await
+            });
+            cluster.servers.push(fake);
+            cluster.runtimes.push(Some(runtime));
+        }
+        cluster
+    }
+
+    pub fn url(&self, server: usize) -> &str {
+        &self.servers[0].urls[server]
+    }
+
+    pub fn set(&self, server: usize, behaviour: Behaviour) {
+        *self.servers[server].behaviour.lock() = behaviour;
+    }
+
+    pub fn set_all(&self, behaviour: Behaviour) {
+        (0..self.servers.len()).for_each(|server| self.set(server, behaviour.clone()));
+    }
+
+    /// Returns once the server's sockets are closed.
+    pub fn kill(&mut self, server: usize) {
+        let runtime = self.runtimes[server].take();
+        std::thread::spawn(move || drop(runtime)).join().unwrap();
+    }
+
+    pub fn requests(&self) -> Vec<usize> {
+        self.servers.iter().map(|server| server.requests.load(Ordering::SeqCst)).collect()
+    }
+}
+
+impl Drop for FakeCluster {
+    fn drop(&mut self) {
+        (0..self.servers.len()).for_each(|server| self.kill(server));
+    }
+}
+
+impl Fake {
+    fn take(&self, requests: usize) -> Behaviour {
+        self.requests.fetch_add(requests, Ordering::SeqCst);
+        self.behaviour.lock().clone()
+    }
+
+    fn answer(&self, batch: proto::SearchBatch) -> Option<Result<proto::AnswerBatch, Status>> {
+        let hits = vec![Hit { id: self.id.into(), distance: 0.0 }];
+        let result = match self.take(batch.searches.len()) {
+            Behaviour::Healthy => Ok(SearchReply { hits, ..Default::default() }),
+            Behaviour::Frozen => return None,
+            Behaviour::Failing(error) => Err(error),
+            Behaviour::Breaking => return Some(Err(Status::unavailable("reset"))),
+            Behaviour::CutOff => {
+                Ok(SearchReply { partial: true, missing_partitions: vec![1], ..Default::default() })
+            }
+        };
+        let answer =
+            |search: &proto::TaggedSearch| proto::TaggedAnswer::new(search.tag, result.clone());
+        Some(Ok(proto::AnswerBatch {
+            answers: batch.searches.iter().map(answer).collect(),
+            load: 0.0,
+        }))
+    }
+}
+
+struct Service(Arc<Fake>);
+
+#[tonic::async_trait]
+impl Trellis for Service {
+    async fn get_routes(
+        &self,
+        _: Request<proto::RoutesRequest>,
+    ) -> Result<Response<proto::Routes>, Status> {
+        if matches!(self.0.take(0), Behaviour::Frozen) {
+            return future::pending().await;
+        }
+        let route = |(id, url): (u32, &String)| proto::ServerRoute {
+            id,
+            url: url.clone(),
+            load: Some(0.0),
+        };
+        let servers = (0..).zip(&self.0.urls).map(route).collect();
+        Ok(Response::new(proto::Routes {
+            answered_by: self.0.id,
+            threads: 1,
+            servers,
+            ..Default::default()
+        }))
+    }
+
+    async fn search_stream(
+        &self,
+        request: Request<Streaming<proto::SearchBatch>>,
+    ) -> Result<Response<BoxStream<proto::AnswerBatch>>, Status> {
+        let fake = self.0.clone();
+        let answer =
+            move |batch: Result<_, _>| future::ready(batch.ok().and_then(|b| fake.answer(b)));
+        Ok(Response::new(Box::pin(request.into_inner().filter_map(answer))))
+    }
+
+    async fn delete(
+        &self,
+        request: Request<proto::IdsRequest>,
+    ) -> Result<Response<proto::WriteReply>, Status> {
+        let saved = |id| {
+            WriteResult { id, outcome: Outcome::Saved, partition: Some(1), reason: None }.into()
+        };
+        match self.0.take(1) {
+            Behaviour::Healthy | Behaviour::CutOff => {
+                let results = request.into_inner().ids.into_iter().map(saved).collect();
+                Ok(Response::new(proto::WriteReply { results }))
+            }
+            Behaviour::Frozen => future::pending().await,
+            Behaviour::Failing(error) => Err(error.into()),
+            Behaviour::Breaking => Err(Status::unavailable("reset")),
+        }
+    }
+}

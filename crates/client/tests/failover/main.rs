@@ -1,0 +1,149 @@
+//! What the client does when servers die, freeze, shed load or break connections.
+
+mod fake;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use fake::{Behaviour, FakeCluster};
+use futures::future::join_all;
+use trellis_client::{Client, Error, ErrorCode, Outcome, SearchReply, SearchRequest};
+
+/// Long, so that a slow test machine is not taken for a slow server.
+const DEADLINE_MS: u32 = 5000;
+
+async fn start(servers: u32) -> (FakeCluster, Client) {
+    let cluster = FakeCluster::start(servers);
+    let client = Client::connect(cluster.url(0)).await.unwrap();
+    (cluster, client)
+}
+
+async fn search_many(
+    client: &Client,
+    count: usize,
+    deadline_ms: u32,
+) -> Vec<Result<SearchReply, Error>> {
+    let request = SearchRequest { deadline_ms, ..SearchRequest::new(vec![1.0]) };
+    join_all((0..count).map(|_| client.search("c", request.clone()))).await
+}
+
+/// The servers whose replies won, of searches that must all be answered in full.
+async fn answerers(client: &Client, count: usize) -> BTreeSet<u64> {
+    let replies = search_many(client, count, DEADLINE_MS).await;
+    replies.into_iter().map(|reply| reply.unwrap().hits[0].id).collect()
+}
+
+async fn delete(client: &Client) -> Result<Vec<Outcome>, Error> {
+    Ok(client.delete("c", vec![1, 2]).await?.iter().map(|result| result.outcome).collect())
+}
+
+#[tokio::test]
+async fn searches_are_spread_over_servers_that_the_client_was_never_told_of() {
+    let (cluster, client) = start(3).await;
+    assert_eq!(answerers(&client, 30).await, [0, 1, 2].into());
+    assert_eq!(cluster.requests().iter().sum::<usize>(), 30);
+}
+
+#[tokio::test]
+async fn every_search_on_a_dead_server_is_finished_by_another() {
+    let (mut cluster, client) = start(3).await;
+    answerers(&client, 30).await;
+    cluster.kill(0);
+    assert_eq!(answerers(&client, 6000).await, [1, 2].into());
+}
+
+#[tokio::test]
+async fn a_frozen_server_is_hedged_then_avoided_then_probed_back() {
+    let (cluster, client) = start(3).await;
+    cluster.set(0, Behaviour::Frozen);
+    assert_eq!(answerers(&client, 6000).await, [1, 2].into());
+
+    let taken_while_frozen = cluster.requests()[0];
+    answerers(&client, 30).await;
+    assert!(taken_while_frozen > 1000, "far more searches were hedged than the budget allows");
+    assert_eq!(cluster.requests()[0], taken_while_frozen);
+
+    cluster.set(0, Behaviour::Healthy);
+    let used_again = async { while !answerers(&client, 30).await.contains(&0) {} };
+    tokio::time::timeout(Duration::from_secs(30), used_again).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_search_that_nobody_answers_ends_in_an_error() {
+    let (cluster, client) = start(2).await;
+    cluster.set_all(Behaviour::Frozen);
+    let outcomes = search_many(&client, 1, 50).await;
+    assert_eq!(outcomes[0].as_ref().unwrap_err().code, ErrorCode::DeadlineExceeded);
+}
+
+#[tokio::test]
+async fn overload_is_not_amplified_by_retries() {
+    let (cluster, client) = start(3).await;
+    cluster.set_all(Behaviour::Failing(Error::new(ErrorCode::Overloaded, "busy")));
+    for outcome in search_many(&client, 5000, DEADLINE_MS).await {
+        assert_eq!(outcome.unwrap_err().code, ErrorCode::Overloaded);
+    }
+    let taken: usize = cluster.requests().iter().sum();
+    assert!((5001..=5000 + 256 + 250).contains(&taken), "{taken} were taken");
+}
+
+#[tokio::test]
+async fn a_partial_reply_is_bettered_if_another_server_can_and_returned_if_none_can() {
+    let (cluster, client) = start(2).await;
+    cluster.set(0, Behaviour::CutOff);
+    assert_eq!(answerers(&client, 10).await, [1].into());
+
+    cluster.set(1, Behaviour::CutOff);
+    let reply = search_many(&client, 1, DEADLINE_MS).await.remove(0).unwrap();
+    assert_eq!((reply.partial, reply.missing_partitions), (true, vec![1]));
+}
+
+#[tokio::test]
+async fn a_pinned_client_never_turns_to_another_server() {
+    let cluster = FakeCluster::start(3);
+    let client = Client::pinned(cluster.url(1)).await.unwrap();
+    assert_eq!(answerers(&client, 10).await, [1].into());
+
+    cluster.set(1, Behaviour::Breaking);
+    assert!(search_many(&client, 1, DEADLINE_MS).await[0].is_err());
+    assert_eq!(cluster.requests(), [0, 11, 0]);
+}
+
+#[tokio::test]
+async fn a_write_whose_connection_breaks_is_unknown_and_is_not_sent_again() {
+    let (cluster, client) = start(3).await;
+    cluster.set_all(Behaviour::Breaking);
+    assert_eq!(delete(&client).await, Ok(vec![Outcome::Unknown; 2]));
+    assert_eq!(cluster.requests().iter().sum::<usize>(), 1);
+}
+
+#[tokio::test]
+async fn a_write_that_was_certainly_not_taken_goes_to_another_server() {
+    let (mut cluster, client) = start(3).await;
+    cluster.kill(1);
+    cluster.set(2, Behaviour::Failing(Error::unavailable("still joining")));
+    for _ in 0..3 {
+        assert_eq!(delete(&client).await, Ok(vec![Outcome::Saved; 2]));
+    }
+    assert_eq!(cluster.requests()[0], 3);
+}
+
+#[tokio::test]
+async fn a_write_is_refused_if_turned_away_but_unknown_if_it_timed_out() {
+    let (cluster, client) = start(2).await;
+    cluster.set_all(Behaviour::Failing(Error::unavailable("still joining")));
+    assert_eq!(delete(&client).await, Ok(vec![Outcome::Refused; 2]));
+
+    cluster.set_all(Behaviour::Failing(Error::new(ErrorCode::DeadlineExceeded, "too slow")));
+    assert_eq!(delete(&client).await, Ok(vec![Outcome::Unknown; 2]));
+}
+
+#[tokio::test]
+async fn a_bad_request_is_an_error_and_is_tried_once() {
+    let (cluster, client) = start(3).await;
+    let error = Error::invalid("wrong length");
+    cluster.set_all(Behaviour::Failing(error.clone()));
+    assert_eq!(delete(&client).await, Err(error.clone()));
+    assert_eq!(search_many(&client, 1, DEADLINE_MS).await, [Err(error)]);
+    assert_eq!(cluster.requests().iter().sum::<usize>(), 2);
+}

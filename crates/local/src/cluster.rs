@@ -1,0 +1,335 @@
+//! Starting, growing, stopping and harming a local cluster.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::thread::{available_parallelism, sleep};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use rustix::process::Signal;
+use serde::Deserialize;
+
+use crate::process::{self, State};
+use crate::roster::Roster;
+use crate::{LocalServer, ports};
+
+const START_TIMEOUT: Duration = Duration::from_secs(180);
+const STOP_TIMEOUT: Duration = Duration::from_secs(20);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+const LOG_TAIL_LINES: usize = 10;
+
+/// What a new cluster should be like.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The `trellis` program.
+    pub binary: PathBuf,
+    pub servers: usize,
+    /// By default, any free range.
+    pub base_port: Option<u16>,
+    /// For each server. By default they share half of the host's memory.
+    pub memory_bytes: Option<u64>,
+    /// For each server. By default they share the host's cores.
+    pub threads: Option<usize>,
+    /// Replicas hard-link their files instead of copying them. Never for tests of faults.
+    pub share_files: bool,
+    /// The servers outlive this process. Otherwise they end when the cluster is dropped, or when
+    /// this process dies in any way.
+    pub detached: bool,
+}
+
+impl Options {
+    pub fn new(binary: impl Into<PathBuf>, servers: usize) -> Self {
+        Self {
+            binary: binary.into(),
+            servers,
+            base_port: None,
+            memory_bytes: None,
+            threads: None,
+            share_files: false,
+            detached: false,
+        }
+    }
+}
+
+/// Servers are named by their position in [`LocalCluster::servers`].
+pub struct LocalCluster {
+    dir: PathBuf,
+    binary: PathBuf,
+    detached: bool,
+    roster: Roster,
+    /// The processes that this value started, and must reap.
+    children: BTreeMap<usize, Child>,
+}
+
+/// What a server says of itself, as far as it matters here.
+#[derive(Deserialize)]
+struct Health {
+    server: Option<u32>,
+    ready: bool,
+}
+
+impl LocalCluster {
+    /// Makes a new cluster in `dir`, and returns when every server is ready.
+    pub fn up(dir: &Path, options: Options) -> Result<Self> {
+        let count = options.servers;
+        ensure!(count > 0, "a cluster needs at least one server");
+        ensure!(
+            !Roster::path(dir).exists(),
+            "{} already holds a cluster; use `trellis cluster start`, or another directory",
+            dir.display()
+        );
+        let ports = ports::consecutive(options.base_port, count)?;
+        fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+        let host = rustix::system::sysinfo();
+        let host_bytes = host.totalram * u64::from(host.mem_unit);
+        let roster = Roster {
+            servers: Vec::new(),
+            memory_bytes: options.memory_bytes.unwrap_or(host_bytes / 2 / count as u64),
+            threads: options.threads.unwrap_or((available_parallelism()?.get() / count).max(1)),
+            share_files: options.share_files,
+        };
+        let Options { binary, detached, .. } = options;
+        let dir = dir.canonicalize()?;
+        let mut cluster = Self { dir, binary, detached, roster, children: BTreeMap::new() };
+        if let Err(error) = cluster.grow(ports) {
+            cluster.discard()?;
+            return Err(error);
+        }
+        Ok(cluster)
+    }
+
+    /// Takes charge of the detached cluster in `dir`, whether or not it is running.
+    pub fn open(dir: &Path, binary: impl Into<PathBuf>) -> Result<Self> {
+        let (roster, binary) = (Roster::load(dir)?, binary.into());
+        Ok(Self {
+            dir: dir.canonicalize()?,
+            binary,
+            detached: true,
+            roster,
+            children: BTreeMap::new(),
+        })
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    pub fn servers(&self) -> &[LocalServer] {
+        &self.roster.servers
+    }
+
+    pub fn urls(&self) -> Vec<String> {
+        self.servers().iter().map(|server| server.url.clone()).collect()
+    }
+
+    /// Starts whichever servers are not running, and returns when all but the paused are ready.
+    pub fn start(&mut self) -> Result<()> {
+        let mut started = vec![false; self.servers().len()];
+        let mut waiting_for = 0;
+        let all_ready = poll_until(START_TIMEOUT, || {
+            // Looking again on every pass catches a server that was killed a moment before.
+            for (index, started) in started.iter_mut().enumerate() {
+                if self.state(index) == State::Gone {
+                    ensure!(!*started, self.complaint(index, "exited"));
+                    *started = true;
+                    self.launch(index)?;
+                }
+            }
+            while waiting_for < self.servers().len() && self.is_ready_or_paused(waiting_for)? {
+                waiting_for += 1;
+            }
+            Ok(waiting_for == self.servers().len())
+        })?;
+        ensure!(all_ready, self.complaint(waiting_for, "is not ready"));
+        Ok(())
+    }
+
+    /// Adds servers, and returns when every server is ready.
+    pub fn add(&mut self, count: usize) -> Result<()> {
+        let port = |server: &LocalServer| server.url.rsplit(':').next()?.parse().ok();
+        let last_port =
+            self.servers().iter().filter_map(port).max().context("no server is listed")?;
+        let any_running =
+            (0..self.servers().len()).any(|index| self.state(index) == State::Running);
+        ensure!(any_running, "the cluster is down; run `trellis cluster start` first");
+        self.grow(ports::above(last_port, count)?)
+    }
+
+    /// Stops every server, keeping the data.
+    pub fn down(&mut self) -> Result<()> {
+        let all = 0..self.servers().len();
+        for server in self.servers() {
+            process::signal(server, Signal::TERM)?;
+            process::signal(server, Signal::CONT)?;
+        }
+        poll_until(STOP_TIMEOUT, || Ok(all.clone().all(|index| self.state(index) == State::Gone)))?;
+        self.kill_all()
+    }
+
+    /// Starts one server if it is not running, and does not wait for it.
+    pub fn launch(&mut self, index: usize) -> Result<()> {
+        if self.state(index) != State::Gone {
+            return Ok(());
+        }
+        let child = self.command(index)?.spawn();
+        let child = child.with_context(|| format!("cannot run {}", self.binary.display()))?;
+        self.roster.servers[index].pid = child.id();
+        self.children.insert(index, child);
+        self.roster.save(&self.dir)
+    }
+
+    /// Kills a server as a crash would, and returns when it is gone.
+    pub fn kill(&mut self, index: usize) -> Result<()> {
+        self.kill_together(index..index + 1)
+    }
+
+    /// Kills every server at once.
+    pub fn kill_all(&mut self) -> Result<()> {
+        self.kill_together(0..self.servers().len())
+    }
+
+    /// Freezes a server, leaving its connections open.
+    pub fn pause(&self, index: usize) -> Result<()> {
+        process::signal(&self.servers()[index], Signal::STOP)
+    }
+
+    pub fn resume(&self, index: usize) -> Result<()> {
+        process::signal(&self.servers()[index], Signal::CONT)
+    }
+
+    /// Servers join one at a time, so that their ids rise with their ports.
+    fn grow(&mut self, ports: Vec<u16>) -> Result<()> {
+        let first = self.servers().len();
+        for (index, port) in (first..).zip(ports) {
+            let data_dir = self.dir.join(format!("server-{}", index + 1));
+            ensure!(!data_dir.exists(), "{} is in the way; remove it", data_dir.display());
+            let url = format!("http://127.0.0.1:{port}");
+            self.roster.servers.push(LocalServer { id: 0, pid: 0, url, data_dir });
+            self.launch(index)?;
+            self.wait_for(index, |health| health.server.is_some())?;
+        }
+        (first..self.servers().len())
+            .try_for_each(|index| self.wait_for(index, |health| health.ready))
+    }
+
+    /// Removes what a failed `up` made, apart from the logs, so that it can be tried again.
+    fn discard(&mut self) -> Result<()> {
+        self.kill_all()?;
+        for server in self.servers() {
+            fs::remove_dir_all(&server.data_dir).ok();
+        }
+        fs::remove_file(Roster::path(&self.dir)).ok();
+        Ok(())
+    }
+
+    fn command(&self, index: usize) -> Result<Command> {
+        let server = &self.servers()[index];
+        let log = File::options().create(true).append(true).open(server.log_path())?;
+        let mut command = Command::new(&self.binary);
+        command.arg("serve").arg("--data").arg(&server.data_dir);
+        command.args(["--listen", server.address()]);
+        command.args(["--memory", &self.roster.memory_bytes.to_string()]);
+        command.args(["--threads", &self.roster.threads.to_string()]);
+        // The founder too is told of its peers, lest it found a second cluster on an empty disk.
+        for peer in self.servers().iter().filter(|peer| peer.url != server.url) {
+            command.args(["--join", peer.address()]);
+        }
+        if self.roster.share_files {
+            command.arg("--share-files");
+        }
+        if self.detached {
+            command.stdin(Stdio::null());
+        } else {
+            command.arg("--exit-with-stdin").stdin(Stdio::piped());
+        }
+        // In a group of its own, a Ctrl-C at the terminal does not reach it.
+        command.stdout(log.try_clone()?).stderr(log).process_group(0);
+        Ok(command)
+    }
+
+    fn kill_together(&mut self, mut indexes: std::ops::Range<usize>) -> Result<()> {
+        for index in indexes.clone() {
+            match self.children.get_mut(&index) {
+                Some(child) => child.kill()?,
+                None => process::signal(&self.servers()[index], Signal::KILL)?,
+            }
+        }
+        indexes.try_for_each(|index| {
+            let gone = poll_until(STOP_TIMEOUT, || Ok(self.state(index) == State::Gone))?;
+            ensure!(gone, self.complaint(index, "does not die"));
+            Ok(())
+        })
+    }
+
+    fn state(&mut self, index: usize) -> State {
+        let seen = process::state(&self.roster.servers[index]);
+        match self.children.get_mut(&index).map(Child::try_wait) {
+            // A child that was started a moment ago has no command line yet.
+            Some(Ok(None)) if seen == State::Gone => State::Running,
+            _ => seen,
+        }
+    }
+
+    fn is_ready_or_paused(&mut self, index: usize) -> Result<bool> {
+        Ok(self.state(index) == State::Paused || self.probe(index)?.is_some_and(|h| h.ready))
+    }
+
+    fn wait_for(&mut self, index: usize, wanted: impl Fn(Health) -> bool) -> Result<()> {
+        let reached = poll_until(START_TIMEOUT, || match self.state(index) {
+            State::Gone => bail!(self.complaint(index, "exited")),
+            _ => Ok(self.probe(index)?.is_some_and(&wanted)),
+        })?;
+        ensure!(reached, self.complaint(index, "is not ready"));
+        Ok(())
+    }
+
+    /// Asks a server how it is, and records its id. `None` if it does not answer.
+    fn probe(&mut self, index: usize) -> Result<Option<Health>> {
+        let server = &mut self.roster.servers[index];
+        let request = ureq::get(format!("{}/healthz", server.url));
+        let request = request.config().proxy(None).timeout_global(Some(PROBE_TIMEOUT)).build();
+        let body = request.call().and_then(|mut reply| reply.body_mut().read_to_vec());
+        let health: Option<Health> = body.ok().and_then(|body| serde_json::from_slice(&body).ok());
+        if let Some(id) = health.as_ref().and_then(|h| h.server).filter(|&id| id != server.id) {
+            server.id = id;
+            self.roster.save(&self.dir)?;
+        }
+        Ok(health)
+    }
+
+    fn complaint(&self, index: usize, problem: &str) -> String {
+        let server = &self.servers()[index];
+        let log = fs::read_to_string(server.log_path()).unwrap_or_default();
+        let lines: Vec<&str> = log.lines().collect();
+        let tail = lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n  ");
+        format!(
+            "the server at {} {problem}; {} ends:\n  {tail}",
+            server.url,
+            server.log_path().display()
+        )
+    }
+}
+
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        if !self.detached {
+            self.kill_all().ok();
+        }
+    }
+}
+
+/// Whether `done` came true in time.
+fn poll_until(timeout: Duration, mut done: impl FnMut() -> Result<bool>) -> Result<bool> {
+    let deadline = Instant::now() + timeout;
+    while !done()? {
+        if Instant::now() >= deadline {
+            return Ok(false);
+        }
+        sleep(POLL_INTERVAL);
+    }
+    Ok(true)
+}

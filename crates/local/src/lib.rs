@@ -1,0 +1,12 @@
+//! A cluster of real Trellis processes on one host, for the command line, tests and benchmarks.
+//!
+//! The cluster lives in one directory: a data directory and a log for each server, and
+//! `cluster.json`, which lists them and is rewritten whenever a process starts.
+
+mod cluster;
+mod ports;
+mod process;
+mod roster;
+
+pub use cluster::{LocalCluster, Options};
+pub use roster::LocalServer;

@@ -1,0 +1,65 @@
+//! Looking at, and signalling, a server's process when all that is known is a recorded pid.
+//!
+//! The pid may be days old and belong to something else by now. So it counts only while its
+//! command line says that it serves the very data directory.
+
+use std::fs;
+use std::os::unix::ffi::OsStrExt;
+
+use anyhow::{Context, Result};
+use rustix::io::Errno;
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::LocalServer;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum State {
+    Running,
+    Paused,
+    /// It has no memory and so no command line, but may still hold its port and its files.
+    Exiting,
+    Gone,
+}
+
+pub fn state(server: &LocalServer) -> State {
+    let read = |file| fs::read(format!("/proc/{}/{file}", server.pid)).unwrap_or_default();
+    let (command, status) = (read("cmdline"), read("status"));
+    let status = String::from_utf8_lossy(&status);
+    let field = |name| status.lines().find_map(|line| line.strip_prefix(name)).unwrap_or("").trim();
+
+    let expected = [b"serve", &b"--data"[..], server.data_dir.as_os_str().as_bytes()];
+    if command.split(|&byte| byte == 0).skip(1).take(expected.len()).eq(expected) {
+        return if field("State:").starts_with('T') { State::Paused } else { State::Running };
+    }
+    let only_awaits_reaping = field("State:").starts_with('Z') && field("Threads:") == "1";
+    if command.is_empty() && field("Name:").starts_with("trellis") && !only_awaits_reaping {
+        State::Exiting
+    } else {
+        State::Gone
+    }
+}
+
+/// Does nothing if the server is not running.
+pub fn signal(server: &LocalServer, signal: Signal) -> Result<()> {
+    if matches!(state(server), State::Exiting | State::Gone) {
+        return Ok(());
+    }
+    let pid = i32::try_from(server.pid).ok().and_then(Pid::from_raw).context("not a pid")?;
+    match kill_process(pid, signal) {
+        Ok(()) | Err(Errno::SRCH) => Ok(()),
+        Err(error) => Err(error).with_context(|| format!("cannot signal process {}", server.pid)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pid_that_now_belongs_to_another_program_is_left_alone() {
+        let pid = std::process::id();
+        let stale = LocalServer { id: 1, pid, url: String::new(), data_dir: "/data/1".into() };
+        assert_eq!(state(&stale), State::Gone);
+        signal(&stale, Signal::KILL).unwrap();
+    }
+}

@@ -1,0 +1,61 @@
+//! `cluster.json`: which servers a local cluster has, and how to start them again.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Roster {
+    pub servers: Vec<LocalServer>,
+    /// For each server.
+    pub memory_bytes: u64,
+    /// For each server.
+    pub threads: usize,
+    pub share_files: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LocalServer {
+    /// The id that the cluster gave it, as in `GET /v1/cluster`.
+    pub id: u32,
+    /// Of its latest process, which may have ended.
+    pub pid: u32,
+    pub url: String,
+    pub data_dir: PathBuf,
+}
+
+impl LocalServer {
+    /// Its `host:port`.
+    pub fn address(&self) -> &str {
+        self.url.trim_start_matches("http://")
+    }
+
+    pub fn log_path(&self) -> PathBuf {
+        self.data_dir.with_extension("log")
+    }
+}
+
+impl Roster {
+    pub fn path(dir: &Path) -> PathBuf {
+        dir.join("cluster.json")
+    }
+
+    pub fn load(dir: &Path) -> Result<Self> {
+        let path = Self::path(dir);
+        let text = fs::read(&path).with_context(|| {
+            format!("there is no cluster in {}; make one with `trellis cluster up`", dir.display())
+        })?;
+        serde_json::from_slice(&text).with_context(|| format!("{} is damaged", path.display()))
+    }
+
+    /// Replaces the file in one step, because other programs read it while servers start.
+    pub fn save(&self, dir: &Path) -> Result<()> {
+        let path = Self::path(dir);
+        let draft = path.with_extension("json.new");
+        fs::write(&draft, serde_json::to_string_pretty(self)? + "\n")
+            .and_then(|()| fs::rename(&draft, &path))
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+}

@@ -1,0 +1,301 @@
+//! The baton: the whole state of a search between two servers. Whoever holds a copy can carry on.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use trellis_types::{Address, CellId, CollectionId, PartitionId, ServerId};
+use trellis_vector::Scoring;
+
+use crate::layout::Layout;
+use crate::request::{Answer, Hit, Neighbour, Request, SearchError, Trace, WiringRequest};
+use crate::view::Collection;
+
+/// The widest beam. One that is asked to be wider gets this.
+pub const MAX_BEAM: u32 = 10_000;
+const MAX_REPLY_TIME: Duration = Duration::from_millis(5);
+const WIRING_TIME: Duration = Duration::from_secs(2);
+
+/// One search thread of one server.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Endpoint {
+    pub server: ServerId,
+    pub thread: u16,
+}
+
+/// Names a search at its coordinator.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Ticket(pub(crate) u64);
+
+/// What search threads send each other. Any of it may be lost, delayed or repeated.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Message(pub(crate) Body);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    Baton(Box<Baton>),
+    /// To a wary coordinator: its baton has gone on to this server.
+    Moved {
+        ticket: Ticket,
+        to: ServerId,
+    },
+    /// To the coordinator: the search is over.
+    Finished {
+        ticket: Ticket,
+        outcome: Result<Findings, SearchError>,
+    },
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Baton {
+    pub ticket: Ticket,
+    pub coordinator: Endpoint,
+    /// The coordinator wants to hear of each hand-off.
+    pub report_moves: bool,
+    /// A span and not a clock reading, so that skew between servers cannot stretch it.
+    pub time_left: Duration,
+
+    pub collection: CollectionId,
+    pub purpose: Purpose,
+    /// The client's vector, or when wiring the vertex's point.
+    pub query: Vec<f32>,
+    /// How many results are wanted.
+    pub k: usize,
+    pub width: usize,
+    pub min_gain: f32,
+    pub ignore: Option<Address>,
+
+    /// The best live vertices so far, nearest first, all of them expanded. No visited set travels:
+    /// a vertex that fell off the beam would only fall off again.
+    pub beam: Vec<Scored>,
+    /// The query's nearest cells that no holder has had yet, nearest first.
+    pub seeds: Vec<Seed>,
+    /// Edges into partitions that no holder has had yet.
+    pub leads: Vec<Lead>,
+    /// For each partition still worth a thought, how many results it is expected to improve.
+    pub gains: Vec<(PartitionId, f32)>,
+    /// The partitions that have been searched.
+    pub drained: Vec<PartitionId>,
+    /// Servers that were sent the baton and could do nothing for it.
+    pub ruled_out: Vec<ServerId>,
+    /// Servers to use only when no other will do.
+    pub avoid: Vec<ServerId>,
+
+    pub findings: Findings,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Purpose {
+    #[default]
+    Hits,
+    Wiring,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Seed {
+    pub cell: CellId,
+    /// The query would be stored here. The search is not complete without it.
+    pub is_home: bool,
+    /// It is home, or so nearly that a little noise could have told the two apart.
+    pub is_close: bool,
+}
+
+/// A vertex with the score that its code gave.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Scored {
+    pub address: Address,
+    pub score: f32,
+}
+
+/// A remote vertex. All that is known of it is the score of the vertex whose edge led to it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Lead {
+    pub address: Address,
+    pub parent_score: f32,
+}
+
+/// What a search has to show so far.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Findings {
+    /// Nearest first, each put here by a replica of its own partition.
+    pub hits: Vec<Found>,
+    pub neighbours: Vec<Nearby>,
+    pub partial: bool,
+    pub missing_partitions: Vec<PartitionId>,
+    pub trace: Trace,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Found {
+    pub hit: Hit,
+    pub version: u64,
+}
+
+/// A [`Neighbour`] packed for the trip: its point is an offset from the query, in bytes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Nearby {
+    pub address: Address,
+    pub epoch: u64,
+    unit: f32,
+    #[serde(with = "serde_bytes")]
+    offset: Vec<u8>,
+}
+
+impl Message {
+    /// Whether this asks for new work, and so should wait behind work that is under way.
+    pub fn is_new_work(&self) -> bool {
+        matches!(&self.0, Body::Baton(baton) if !baton.has_begun())
+    }
+}
+
+impl Baton {
+    pub fn for_hits(
+        ticket: Ticket,
+        coordinator: Endpoint,
+        request: Request,
+        collection: &Collection,
+    ) -> Self {
+        let Request { vector, k, deadline, beam, min_gain, ignore, .. } = request;
+        let tuning = collection.tuning;
+        let calibrated = tuning.beam as usize + 3 * k.saturating_sub(10) / 2;
+        let mut baton = Self {
+            ticket,
+            coordinator,
+            collection: request.collection,
+            purpose: Purpose::Hits,
+            query: vector,
+            // The answer has yet to reach the client when the search ends.
+            time_left: deadline - (deadline / 10).min(MAX_REPLY_TIME),
+            k,
+            width: beam.map_or(calibrated, |beam| beam as usize).clamp(k, MAX_BEAM as usize),
+            min_gain: min_gain.unwrap_or(tuning.min_gain) * k.max(10) as f32 / 10.0,
+            ignore,
+            ..Self::default()
+        };
+        baton.survey(&collection.layout);
+        baton
+    }
+
+    pub fn for_wiring(
+        ticket: Ticket,
+        coordinator: Endpoint,
+        request: WiringRequest,
+        collection: &Collection,
+    ) -> Self {
+        let WiringRequest { vertex, point, count, .. } = request;
+        let mut baton = Self {
+            ticket,
+            coordinator,
+            collection: request.collection,
+            purpose: Purpose::Wiring,
+            query: point,
+            time_left: WIRING_TIME,
+            k: count,
+            width: count.max(collection.tuning.beam as usize),
+            min_gain: collection.tuning.min_gain * count as f32 / 10.0,
+            ignore: Some(vertex),
+            ..Self::default()
+        };
+        baton.survey(&collection.layout);
+        baton
+    }
+
+    fn survey(&mut self, layout: &Layout) {
+        (self.seeds, self.gains) = layout.survey(self.scoring(layout), &self.point(layout));
+    }
+
+    pub fn shun(&mut self, server: ServerId) {
+        if !self.avoid.contains(&server) {
+            self.avoid.push(server);
+        }
+    }
+
+    /// Edges are chosen by Euclidean distance, whatever the collection's metric.
+    pub fn scoring(&self, layout: &Layout) -> Scoring {
+        match self.purpose {
+            Purpose::Hits => layout.space.scoring(),
+            Purpose::Wiring => Scoring::L2,
+        }
+    }
+
+    pub fn point(&self, layout: &Layout) -> Vec<f32> {
+        match self.purpose {
+            Purpose::Hits => layout.space.point(&self.query),
+            Purpose::Wiring => self.query.clone(),
+        }
+    }
+
+    pub fn has_begun(&self) -> bool {
+        !self.drained.is_empty()
+    }
+
+    pub fn is_new_search(&self) -> bool {
+        self.purpose == Purpose::Hits && !self.has_begun()
+    }
+
+    /// Whether this could have come from a coordinator, for a collection of `dim` dimensions.
+    pub fn is_well_formed(&self, dim: usize) -> bool {
+        self.query.len() == dim
+            && self.query.iter().all(|x| x.is_finite())
+            && (1..=self.width).contains(&self.k)
+            && self.beam.len() <= self.width
+            && self.findings.trace.steps < u32::MAX / 2
+            && self.width <= MAX_BEAM as usize
+    }
+}
+
+impl Findings {
+    /// Records that the search needed `partition` and did not get all that it holds.
+    pub fn miss(&mut self, partition: PartitionId) {
+        self.partial = true;
+        if !self.missing_partitions.contains(&partition) {
+            self.missing_partitions.push(partition);
+        }
+    }
+
+    pub fn into_answer(self, k: usize) -> Answer {
+        let Self { hits, partial, missing_partitions, trace, .. } = self;
+        let hits = hits.iter().take(k).map(|found| found.hit).collect();
+        Answer { hits, partial, missing_partitions, trace }
+    }
+
+    /// Keeps `found` if it is among the `k` nearest.
+    pub fn add_hit(&mut self, found: Found, k: usize) {
+        // While an overwrite is under way, both of an id's vectors are stored.
+        if let Some(twin) = self.hits.iter().position(|other| other.hit.id == found.hit.id) {
+            if self.hits[twin].version >= found.version {
+                return;
+            }
+            self.hits.remove(twin);
+        }
+        let key = |found: &Found| (found.hit.distance, found.hit.id);
+        let rank = self.hits.partition_point(|other| key(other) < key(&found));
+        self.hits.insert(rank, found);
+        self.hits.truncate(k + SPARE_HITS);
+    }
+}
+
+/// Hits kept beyond `k`, to stand in for one that turns out to have been overwritten.
+const SPARE_HITS: usize = 2;
+
+impl Nearby {
+    pub fn pack(address: Address, epoch: u64, point: &[f32], query: &[f32]) -> Self {
+        let offsets = || point.iter().zip(query).map(|(p, q)| p - q);
+        let largest = f32::from_bits(offsets().map(|x| x.abs().to_bits()).fold(0, u32::max));
+        let unit = (largest / 127.0).max(f32::MIN_POSITIVE);
+        let scale = unit.recip();
+        let offset = offsets().map(|x| (x * scale + 128.5) as u8).collect();
+        Self { address, epoch, unit, offset }
+    }
+
+    /// `None` if this was packed for a query of another length.
+    pub fn unpack(&self, query: &[f32]) -> Option<Neighbour> {
+        let component = |(&byte, q): (&u8, &f32)| q + self.unit * (f32::from(byte) - 128.0);
+        (self.offset.len() == query.len()).then(|| Neighbour {
+            address: self.address,
+            point: self.offset.iter().zip(query).map(component).collect(),
+            epoch: self.epoch,
+        })
+    }
+}

@@ -1,0 +1,165 @@
+//! The coordinator's books: for each search that this thread has taken, its deadline, the last
+//! copy of its baton, and where that baton went. A search leaves them once, so it is answered once.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use trellis_types::{Moment, ServerId};
+
+use crate::baton::{Baton, Findings, Purpose, Ticket};
+use crate::health::Health;
+use crate::request::SearchError;
+
+pub(crate) struct Coordinator {
+    me: ServerId,
+    searches: FxHashMap<Ticket, Search>,
+    alarms: BTreeSet<(Moment, Ticket)>,
+    health: Health,
+}
+
+struct Search {
+    /// The baton as it last left this thread, or as it began. A restart carries on from here.
+    baton: Baton,
+    holder: ServerId,
+    /// When the newest baton was started.
+    started: Moment,
+    restarts: u32,
+    deadline: Moment,
+    alarm: Moment,
+}
+
+/// What to do about a search whose baton has not come back.
+pub(crate) enum Overdue {
+    /// Send this one after it. Whichever finishes first is the answer.
+    Restart(Baton),
+    /// Time is up, and this is as far as the search is known to have got.
+    Expired(Baton),
+}
+
+impl Coordinator {
+    pub fn new(me: ServerId) -> Self {
+        let (searches, alarms, health) = Default::default();
+        Self { me, searches, alarms, health }
+    }
+
+    pub fn len(&self) -> usize {
+        self.searches.len()
+    }
+
+    pub fn health(&self) -> &Health {
+        &self.health
+    }
+
+    pub fn admit(&mut self, baton: &mut Baton, now: Moment) {
+        baton.report_moves = self.health.is_wary(now);
+        let deadline = now + baton.time_left;
+        let alarm = deadline.min(now + self.patience(baton));
+        self.alarms.insert((alarm, baton.ticket));
+        let (holder, started) = (self.me, now);
+        let search = Search { baton: baton.clone(), holder, started, restarts: 0, deadline, alarm };
+        self.searches.insert(baton.ticket, search);
+    }
+
+    /// Notes that one of this coordinator's own batons is leaving it.
+    pub fn record_departure(&mut self, baton: &Baton, to: ServerId) {
+        if let Some(search) = self.searches.get_mut(&baton.ticket) {
+            search.holder = to;
+            if baton.drained.len() > search.baton.drained.len() {
+                let avoid = std::mem::take(&mut search.baton.avoid);
+                search.baton = Baton { avoid, ..baton.clone() };
+            }
+        }
+    }
+
+    pub fn record_move(&mut self, ticket: Ticket, to: ServerId) {
+        if let Some(search) = self.searches.get_mut(&ticket) {
+            search.holder = to;
+        }
+    }
+
+    /// Closes a search with this outcome, unless it is closed already or can still do better.
+    pub fn finish(
+        &mut self,
+        ticket: Ticket,
+        outcome: &Result<Findings, SearchError>,
+        now: Moment,
+    ) -> Option<Baton> {
+        let search = self.searches.get_mut(&ticket)?;
+        // A second baton that was turned away says nothing about the first.
+        if outcome.is_err() && search.restarts > 0 {
+            return None;
+        }
+        let search = self.searches.remove(&ticket)?;
+        self.alarms.remove(&(search.alarm, ticket));
+        if let (Ok(findings), Purpose::Hits) = (outcome, search.baton.purpose) {
+            self.health.record_latency(now - search.started);
+            if search.restarts == 0 {
+                findings
+                    .trace
+                    .servers
+                    .iter()
+                    .for_each(|&server| self.health.record_on_time(server));
+            }
+        }
+        Some(search.baton)
+    }
+
+    /// Makes every search that was last seen on `server` overdue at once.
+    pub fn record_lost(&mut self, server: ServerId, now: Moment) {
+        self.health.record_lost(server, now);
+        for (&ticket, search) in &mut self.searches {
+            if search.holder == server && !search.baton.ruled_out.contains(&server) {
+                search.baton.ruled_out.push(server);
+                self.alarms.remove(&(search.alarm, ticket));
+                search.alarm = now;
+                self.alarms.insert((now, ticket));
+            }
+        }
+    }
+
+    pub fn next_alarm(&self) -> Moment {
+        self.alarms.first().map_or(Moment::NEVER, |&(alarm, _)| alarm)
+    }
+
+    pub fn poll_overdue(&mut self, now: Moment) -> Option<Overdue> {
+        if now < self.next_alarm() {
+            return None;
+        }
+        let (_, ticket) = self.alarms.pop_first()?;
+        let mut search = self.searches.remove(&ticket).expect("an alarm has a search");
+        if now >= search.deadline {
+            return Some(Overdue::Expired(search.baton));
+        }
+
+        // A quiet baton may have gone on from where it was last seen, so nobody is blamed for it.
+        if search.baton.report_moves {
+            self.health.record_overdue(search.holder, now);
+        } else {
+            self.health.become_wary(now);
+        }
+        search.baton.shun(search.holder);
+        search.baton.report_moves = true;
+        search.baton.time_left = search.deadline - now;
+        search.holder = self.me;
+        search.started = now;
+        search.restarts += 1;
+
+        // The wait doubles from the third baton on, so a search makes few however long it may take.
+        let backoff = 1 << (search.restarts - 1).min(16);
+        search.alarm = search.deadline.min(now + self.patience(&search.baton) * backoff);
+        self.alarms.insert((search.alarm, ticket));
+        let baton = search.baton.clone();
+        self.searches.insert(ticket, search);
+        Some(Overdue::Restart(baton))
+    }
+
+    fn patience(&self, baton: &Baton) -> Duration {
+        match baton.purpose {
+            // A search for many results takes longer than the usual ten, and is not overdue for it.
+            Purpose::Hits => self.health.patience() * (1 + baton.k as u32 / 50),
+            // Nobody waits for wiring, so it adds no second batons to a busy cluster.
+            Purpose::Wiring => Duration::from_millis(250),
+        }
+    }
+}

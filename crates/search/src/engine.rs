@@ -1,0 +1,351 @@
+//! One search thread's state machine: it coordinates the searches that the thread takes, and holds
+//! the batons that come its way. Read [`Engine::search`] and follow it down.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use trellis_store::{Record, RecordHandle};
+use trellis_types::{Moment, PartitionId, ServerId};
+use trellis_vector::Space;
+
+use crate::admission::Admission;
+use crate::baton::{Baton, Body, Endpoint, Findings, Message, Purpose, Ticket};
+use crate::coordinator::{Coordinator, Overdue};
+use crate::request::{Answer, Neighbour, Request, SearchError, WiringRequest};
+use crate::rerank::{self, Shortlist};
+use crate::route::next_stop;
+use crate::terrain::Scratch;
+use crate::view::{Collection, View};
+use crate::walk::walk;
+
+/// The most searches that a thread coordinates, and the most batons that it holds, at once.
+const MAX_SEARCHES: usize = 8192;
+
+/// What the engine wants done.
+pub enum Output {
+    Send {
+        to: Endpoint,
+        message: Message,
+    },
+    /// Answer with [`Engine::handle_record`], exactly once.
+    Read {
+        id: ReadId,
+        record: RecordHandle,
+    },
+    /// The one answer to [`Engine::search`].
+    Answer {
+        ticket: Ticket,
+        result: Result<Answer, SearchError>,
+    },
+    /// The one answer to [`Engine::wire`]: nearest first, and as many as could be found.
+    Neighbours {
+        ticket: Ticket,
+        neighbours: Vec<Neighbour>,
+    },
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct ReadId {
+    visit: u64,
+    partition: PartitionId,
+}
+
+/// How a read ended.
+pub enum Read<'a> {
+    Cached(Record<'a>),
+    Fetched(Record<'a>),
+    /// Its block was being read anyway.
+    Shared(Record<'a>),
+    Failed,
+}
+
+/// What a thread has done as a holder of batons, since it started.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Work {
+    /// Turns with the baton of a search for hits, and the vertices that those expanded.
+    pub turns: u64,
+    pub steps: u64,
+    pub reads: u64,
+    pub cache_hits: u64,
+}
+
+pub struct Engine {
+    me: Endpoint,
+    next_ticket: u64,
+    coordinator: Coordinator,
+    /// The batons that are waiting for records, oldest first.
+    visits: BTreeMap<u64, Visit>,
+    next_visit: u64,
+    admission: Admission,
+    queue_wait: Duration,
+    work: Work,
+    scratch: Scratch,
+    outputs: VecDeque<Output>,
+}
+
+struct Visit {
+    baton: Box<Baton>,
+    space: Arc<Space>,
+    shortlist: Shortlist,
+    reads_out: usize,
+    unreadable: Vec<PartitionId>,
+    arrived: Moment,
+}
+
+impl Engine {
+    /// `first_ticket` should be random, so that a baton from before a restart matches no search.
+    pub fn new(me: Endpoint, first_ticket: u64) -> Self {
+        Self {
+            me,
+            next_ticket: first_ticket,
+            coordinator: Coordinator::new(me.server),
+            visits: BTreeMap::new(),
+            next_visit: 0,
+            admission: Admission::default(),
+            queue_wait: Duration::ZERO,
+            work: Work::default(),
+            scratch: Scratch::default(),
+            outputs: VecDeque::new(),
+        }
+    }
+
+    pub fn search(&mut self, view: &View, request: Request, now: Moment) -> Ticket {
+        let ticket = self.issue_ticket();
+        let result = match view.collections.get(&request.collection) {
+            None => Err(SearchError::UnknownCollection),
+            Some(_) if self.coordinator.len() >= MAX_SEARCHES => Err(SearchError::Overloaded),
+            Some(collection) => Ok(Baton::for_hits(ticket, self.me, request, collection)),
+        };
+        match result {
+            Ok(baton) => self.start(view, baton, now),
+            Err(error) => self.outputs.push_back(Output::Answer { ticket, result: Err(error) }),
+        }
+        ticket
+    }
+
+    pub fn wire(&mut self, view: &View, request: WiringRequest, now: Moment) -> Ticket {
+        let ticket = self.issue_ticket();
+        match view.collections.get(&request.collection) {
+            Some(collection) => {
+                self.start(view, Baton::for_wiring(ticket, self.me, request, collection), now);
+            }
+            None => self.outputs.push_back(Output::Neighbours { ticket, neighbours: Vec::new() }),
+        }
+        ticket
+    }
+
+    pub fn handle_message(&mut self, view: &View, message: Message, now: Moment) {
+        match message.0 {
+            Body::Baton(baton) => self.hold(view, baton, now),
+            Body::Moved { ticket, to } => self.coordinator.record_move(ticket, to),
+            Body::Finished { ticket, outcome } => self.conclude(ticket, outcome, now),
+        }
+    }
+
+    pub fn handle_record(&mut self, view: &View, id: ReadId, read: Read, now: Moment) {
+        let visit = self.visits.get_mut(&id.visit).expect("a read is answered once");
+        let trace = &mut visit.baton.findings.trace;
+        let (fetched, cached) = (matches!(read, Read::Fetched(_)), matches!(read, Read::Cached(_)));
+        trace.reads = trace.reads.saturating_add(fetched.into());
+        trace.cache_hits = trace.cache_hits.saturating_add(cached.into());
+        self.work.reads += u64::from(fetched);
+        self.work.cache_hits += u64::from(cached);
+        match read {
+            Read::Cached(record) | Read::Fetched(record) | Read::Shared(record) => {
+                rerank::rank(&mut visit.baton, &visit.space, record);
+            }
+            Read::Failed => visit.unreadable.push(id.partition),
+        }
+        visit.reads_out -= 1;
+        if visit.reads_out == 0 {
+            self.rerank(view, id.visit, now);
+        }
+    }
+
+    /// The connection to `server` has broken, so batons that it held are unlikely to come back.
+    pub fn handle_peer_lost(&mut self, view: &View, server: ServerId, now: Moment) {
+        self.coordinator.record_lost(server, now);
+        self.handle_timeout(view, now);
+    }
+
+    pub fn handle_timeout(&mut self, view: &View, now: Moment) {
+        while let Some(overdue) = self.coordinator.poll_overdue(now) {
+            match overdue {
+                Overdue::Restart(baton) => self.pass(view, Box::new(baton), now),
+                Overdue::Expired(mut baton) => {
+                    let mut findings = std::mem::take(&mut baton.findings);
+                    findings.partial = true;
+                    let outcome = baton.has_begun().then_some(findings);
+                    self.answer(&baton, outcome.ok_or(SearchError::DeadlineExceeded));
+                }
+            }
+        }
+    }
+
+    /// Says how long new searches have lately waited for this thread to get to them.
+    pub fn set_queue_wait(&mut self, wait: Duration) {
+        self.queue_wait = wait;
+    }
+
+    /// How long a new search would wait for the thread and then for the disk.
+    pub fn wait(&self, now: Moment) -> Duration {
+        // One slow read is not a queue, so this looks past the oldest few.
+        let waiting = self.visits.values().nth(4);
+        self.queue_wait + waiting.map_or(Duration::ZERO, |visit| now - visit.arrived)
+    }
+
+    pub fn work(&self) -> Work {
+        self.work
+    }
+
+    /// When to call [`Self::handle_timeout`].
+    pub fn poll_timeout(&self) -> Moment {
+        self.coordinator.next_alarm()
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    fn issue_ticket(&mut self) -> Ticket {
+        self.next_ticket = self.next_ticket.wrapping_add(1);
+        Ticket(self.next_ticket)
+    }
+
+    fn start(&mut self, view: &View, mut baton: Baton, now: Moment) {
+        self.coordinator.admit(&mut baton, now);
+        self.pass(view, Box::new(baton), now);
+    }
+
+    /// Sends the baton to where it has the most to gain, or ends the search.
+    fn pass(&mut self, view: &View, mut baton: Box<Baton>, now: Moment) {
+        let Some(collection) = view.collections.get(&baton.collection) else {
+            return self.report(&baton, Err(SearchError::UnknownCollection), now);
+        };
+        for suspect in self.coordinator.health().suspected(now) {
+            baton.shun(suspect);
+        }
+        let next = next_stop(&mut baton, &collection.layout, view, self.me.server);
+        baton.findings.partial |= next.is_some() && baton.time_left.is_zero();
+        match next.filter(|_| !baton.time_left.is_zero()) {
+            Some(server) if server == self.me.server => self.hold(view, baton, now),
+            Some(server) => self.hand_off(baton, server),
+            None => {
+                let findings = std::mem::take(&mut baton.findings);
+                self.report(&baton, Ok(findings), now);
+            }
+        }
+    }
+
+    fn hand_off(&mut self, baton: Box<Baton>, server: ServerId) {
+        if baton.coordinator == self.me {
+            self.coordinator.record_departure(&baton, server);
+        } else if baton.report_moves {
+            self.send(baton.coordinator, Body::Moved { ticket: baton.ticket, to: server });
+        }
+        self.send(Endpoint { server, thread: self.me.thread }, Body::Baton(baton));
+    }
+
+    /// Takes this server's turn: walks, and then reads what the walk turned up.
+    fn hold(&mut self, view: &View, mut baton: Box<Baton>, now: Moment) {
+        let collection = match self.welcome(view, &baton, now) {
+            Ok(collection) => collection,
+            Err(error) => return self.report(&baton, Err(error), now),
+        };
+        let (drained, steps) = (baton.drained.len(), baton.findings.trace.steps);
+        let point = baton.point(&collection.layout);
+        let shortlist = walk(&mut baton, &point, collection, &mut self.scratch, now);
+        if baton.purpose == Purpose::Hits {
+            self.work.turns += 1;
+            self.work.steps += u64::from(baton.findings.trace.steps - steps);
+        }
+        // Every turn drains a partition or rules out a server, so every search ends.
+        let servers = &mut baton.findings.trace.servers;
+        if baton.drained.len() == drained {
+            baton.ruled_out.push(self.me.server);
+        }
+        if !baton.drained.is_empty() && servers.last() != Some(&self.me.server) {
+            servers.push(self.me.server);
+        }
+
+        let space = collection.layout.space.clone();
+        let unreadable = Vec::new();
+        let visit = Visit { baton, space, shortlist, reads_out: 0, unreadable, arrived: now };
+        self.next_visit += 1;
+        self.visits.insert(self.next_visit, visit);
+        self.rerank(view, self.next_visit, now);
+    }
+
+    /// Decides whether to take a turn. A search that has begun elsewhere has had work spent on it,
+    /// so under overload it is new searches that are turned away.
+    fn welcome<'v>(
+        &mut self,
+        view: &'v View,
+        baton: &Baton,
+        now: Moment,
+    ) -> Result<&'v Collection, SearchError> {
+        let wait = self.wait(now);
+        if self.visits.len() >= MAX_SEARCHES
+            || baton.is_new_search() && !self.admission.admits(wait, baton.time_left, now)
+        {
+            return Err(SearchError::Overloaded);
+        }
+        let collection = view.collections.get(&baton.collection);
+        let collection = collection.filter(|c| baton.is_well_formed(c.layout.router.dim()));
+        collection.ok_or(SearchError::UnknownCollection)
+    }
+
+    /// Asks for a visit's next round of records, or passes its baton on if it needs no more.
+    fn rerank(&mut self, view: &View, number: u64, now: Moment) {
+        let visit = self.visits.get_mut(&number).expect("the visit is under way");
+        let round = visit.shortlist.next_round(&visit.baton, &visit.space);
+        let time_left = visit.baton.time_left.saturating_sub(now - visit.arrived);
+        if !round.is_empty() && !time_left.is_zero() {
+            visit.reads_out = round.len();
+            self.outputs.extend(round.into_iter().map(|(partition, record)| Output::Read {
+                id: ReadId { visit: number, partition },
+                record,
+            }));
+            return;
+        }
+        let Visit { mut baton, unreadable, .. } = self.visits.remove(&number).expect("just seen");
+        baton.time_left = time_left;
+        baton.findings.partial |= !round.is_empty();
+        unreadable.into_iter().for_each(|partition| baton.findings.miss(partition));
+        self.pass(view, baton, now);
+    }
+
+    /// Tells the coordinator how the search ended.
+    fn report(&mut self, baton: &Baton, outcome: Result<Findings, SearchError>, now: Moment) {
+        if baton.coordinator == self.me {
+            self.conclude(baton.ticket, outcome, now);
+        } else {
+            self.send(baton.coordinator, Body::Finished { ticket: baton.ticket, outcome });
+        }
+    }
+
+    fn conclude(&mut self, ticket: Ticket, outcome: Result<Findings, SearchError>, now: Moment) {
+        if let Some(baton) = self.coordinator.finish(ticket, &outcome, now) {
+            self.answer(&baton, outcome);
+        }
+    }
+
+    fn answer(&mut self, baton: &Baton, outcome: Result<Findings, SearchError>) {
+        let ticket = baton.ticket;
+        self.outputs.push_back(match baton.purpose {
+            Purpose::Hits => {
+                Output::Answer { ticket, result: outcome.map(|found| found.into_answer(baton.k)) }
+            }
+            Purpose::Wiring => {
+                let nearby = outcome.iter().flat_map(|findings| &findings.neighbours);
+                let neighbours = nearby.filter_map(|nearby| nearby.unpack(&baton.query)).collect();
+                Output::Neighbours { ticket, neighbours }
+            }
+        });
+    }
+
+    fn send(&mut self, to: Endpoint, body: Body) {
+        self.outputs.push_back(Output::Send { to, message: Message(body) });
+    }
+}

@@ -1,0 +1,81 @@
+//! What one search thread has learnt from its own searches: how long they take, and which servers
+//! have been sitting on batons. This notices a frozen server long before heartbeats do.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use trellis_types::{Moment, ServerId};
+
+/// A baton is never overdue sooner than this, however quick the others have been.
+const MIN_PATIENCE: Duration = Duration::from_millis(6);
+/// A server is avoided once this many batons in a row have been overdue there.
+const STRIKES: u32 = 3;
+const SUSPECT_FOR: Duration = Duration::from_millis(250);
+/// How long after an overdue baton the coordinator wants to hear of every hand-off.
+const WARY_FOR: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct Health {
+    /// A running mean of how long searches take, and their mean deviation from it, as TCP keeps.
+    mean_s: f32,
+    deviation_s: f32,
+    records: BTreeMap<ServerId, Record>,
+    wary_until: Moment,
+}
+
+#[derive(Default)]
+struct Record {
+    strikes: u32,
+    suspect_until: Moment,
+}
+
+impl Health {
+    /// How long to wait for a baton before starting another.
+    pub fn patience(&self) -> Duration {
+        Duration::from_secs_f32(1.5 * self.mean_s + 5.0 * self.deviation_s).max(MIN_PATIENCE)
+    }
+
+    pub fn record_latency(&mut self, took: Duration) {
+        const WEIGHT: f32 = 1.0 / 64.0;
+        let error = took.as_secs_f32() - self.mean_s;
+        self.mean_s += WEIGHT * error;
+        self.deviation_s += WEIGHT * (error.abs() - self.deviation_s);
+    }
+
+    pub fn record_on_time(&mut self, server: ServerId) {
+        self.records.remove(&server);
+    }
+
+    pub fn record_overdue(&mut self, server: ServerId, now: Moment) {
+        self.strike(server, 1, now);
+    }
+
+    pub fn record_lost(&mut self, server: ServerId, now: Moment) {
+        self.strike(server, STRIKES, now);
+    }
+
+    pub fn suspects(&self, server: ServerId, now: Moment) -> bool {
+        self.records.get(&server).is_some_and(|record| now < record.suspect_until)
+    }
+
+    pub fn suspected(&self, now: Moment) -> impl Iterator<Item = ServerId> {
+        self.records.keys().copied().filter(move |&server| self.suspects(server, now))
+    }
+
+    pub fn become_wary(&mut self, now: Moment) {
+        self.wary_until = now + WARY_FOR;
+    }
+
+    pub fn is_wary(&self, now: Moment) -> bool {
+        now < self.wary_until
+    }
+
+    fn strike(&mut self, server: ServerId, strikes: u32, now: Moment) {
+        self.become_wary(now);
+        let record = self.records.entry(server).or_default();
+        record.strikes = record.strikes.saturating_add(strikes);
+        if record.strikes >= STRIKES {
+            record.suspect_until = now + SUSPECT_FOR;
+        }
+    }
+}

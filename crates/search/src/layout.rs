@@ -1,0 +1,82 @@
+//! Where a collection's cells are, and so where a search should begin. Clients hold this too.
+
+use std::sync::Arc;
+
+use trellis_graph::Router;
+use trellis_types::{CellId, PartitionId, ServerId};
+use trellis_vector::{Scoring, Space};
+
+use crate::baton::Seed;
+use crate::route::best_replica;
+
+/// How many of its nearest cells a search knows.
+const SEEDS: usize = 16;
+/// A cell is close if its centroid is no more than this much farther than home's.
+const CLOSE: f32 = 1.03;
+
+#[derive(Clone)]
+pub struct Layout {
+    pub space: Arc<Space>,
+    pub router: Arc<Router>,
+    /// For each cell, its partition's position in `partitions`.
+    pub cells: Arc<[u32]>,
+    pub partitions: Vec<Placement>,
+}
+
+/// A partition, and the servers whose replicas of it are believed to hold a read lease.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Placement {
+    pub id: PartitionId,
+    pub servers: Vec<ServerId>,
+}
+
+impl Layout {
+    /// The server that should begin a search for a checked `vector`, if any holds a nearby cell.
+    ///
+    /// `load` gives a server's load from 0 to 1, or `None` to rule it out.
+    pub fn first_server(
+        &self,
+        vector: &[f32],
+        load: impl Fn(ServerId) -> Option<f32>,
+    ) -> Option<ServerId> {
+        let (_, shares) = self.survey(self.space.scoring(), &self.space.point(vector));
+        let appeal = |server| Some(crate::route::appeal(load(server)?));
+        let mut choices =
+            shares.iter().map(|&(first, _)| best_replica(self, first, &shares, appeal));
+        choices.find_map(|choice| Some(choice?.server))
+    }
+
+    #[inline]
+    pub(crate) fn partition_of(&self, cell: CellId) -> Option<PartitionId> {
+        let position = *self.cells.get(cell.0 as usize)?;
+        Some(self.partitions.get(position as usize)?.id)
+    }
+
+    pub(crate) fn servers_of(&self, partition: PartitionId) -> &[ServerId] {
+        let placement = self.partitions.iter().find(|placement| placement.id == partition);
+        placement.map_or(&[], |placement| &placement.servers)
+    }
+
+    /// A point's nearest cells, and a guess at each partition's share of its neighbours.
+    /// Home, and its partition, come first.
+    pub(crate) fn survey(
+        &self,
+        scoring: Scoring,
+        point: &[f32],
+    ) -> (Vec<Seed>, Vec<(PartitionId, f32)>) {
+        let nearest = self.router.nearest(scoring, point, SEEDS);
+        let (home, farthest) = (nearest[0].1, nearest[nearest.len() - 1].1);
+        let spread = (farthest - home).max(f32::MIN_POSITIVE);
+        let mut seeds = Vec::with_capacity(nearest.len());
+        let mut shares: Vec<(PartitionId, f32)> = Vec::new();
+        for (rank, &(cell, score)) in nearest.iter().enumerate() {
+            let is_close = rank == 0 || rank < 3 && score <= CLOSE * home;
+            seeds.push(Seed { cell, is_home: rank == 0, is_close });
+            let share = (-3.0 * ((score - home) / spread).max(0.0)).exp();
+            if let Some(partition) = self.partition_of(cell) {
+                crate::gain::add(&mut shares, partition, share);
+            }
+        }
+        (seeds, shares)
+    }
+}

@@ -1,0 +1,31 @@
+//! Baton-passing search, as a state machine that does no I/O.
+//!
+//! The thread that takes a search *coordinates* it: it keeps the deadline and alone replies. The
+//! search's state, the *baton*, goes to a server that holds the query's home cell. That server
+//! *walks* all of the graph that it holds, *reranks* its best vertices from disk, and passes the
+//! baton on only if another server is expected to *gain* enough.
+//!
+//! [`Engine`] ties these together, and `walk.rs` is the search itself.
+
+mod admission;
+mod baton;
+mod beam;
+mod calibrate;
+mod coordinator;
+mod engine;
+mod gain;
+mod health;
+mod layout;
+mod request;
+mod rerank;
+mod route;
+mod terrain;
+mod view;
+mod walk;
+
+pub use baton::{Endpoint, MAX_BEAM, Message, Ticket};
+pub use calibrate::{Calibration, Measured};
+pub use engine::{Engine, Output, Read, ReadId, Work};
+pub use layout::{Layout, Placement};
+pub use request::{Answer, Hit, Neighbour, Request, SearchError, Trace, WiringRequest};
+pub use view::{Collection, View};

@@ -1,0 +1,92 @@
+//! What a search is asked, and what it answers.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use trellis_types::{Address, CollectionId, PartitionId, ServerId};
+
+/// A search for the `k` nearest vectors.
+#[derive(Clone, Debug)]
+pub struct Request {
+    pub collection: CollectionId,
+    /// As the client gave it, and already validated against the collection's schema.
+    pub vector: Vec<f32>,
+    pub k: usize,
+    /// The time left to answer in.
+    pub deadline: Duration,
+    /// Replaces the collection's calibrated beam.
+    pub beam: Option<u32>,
+    /// Replaces the collection's calibrated threshold for passing the baton.
+    pub min_gain: Option<f32>,
+    /// A vertex to treat as absent, so that a stored vector can stand in for an unseen query.
+    pub ignore: Option<Address>,
+}
+
+/// A search for the vertices that `vertex` could have edges to. It reads nothing from disk.
+#[derive(Clone, Debug)]
+pub struct WiringRequest {
+    pub collection: CollectionId,
+    /// Left out of the answer.
+    pub vertex: Address,
+    pub point: Vec<f32>,
+    /// How many neighbours to bring back.
+    pub count: usize,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Answer {
+    /// Distinct ids, nearest first.
+    pub hits: Vec<Hit>,
+    /// The search ended for a reason other than its stopping rule.
+    pub partial: bool,
+    /// The partitions that it needed and could not reach.
+    pub missing_partitions: Vec<PartitionId>,
+    pub trace: Trace,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hit {
+    pub id: u64,
+    pub distance: f32,
+}
+
+/// A live vertex near the one being wired.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Neighbour {
+    pub address: Address,
+    /// Decoded from its code, so only approximate.
+    pub point: Vec<f32>,
+    /// The reclaim epoch of its partition when it was seen alive.
+    pub epoch: u64,
+}
+
+/// The work that a search did.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trace {
+    /// The baton's holders, in order.
+    pub servers: Vec<ServerId>,
+    /// Vertices expanded.
+    pub steps: u32,
+    /// Blocks read from disk.
+    pub reads: u32,
+    /// Blocks found in the cache.
+    pub cache_hits: u32,
+}
+
+impl Trace {
+    /// The baton's moves after it reached its first server.
+    pub fn handoffs(&self) -> usize {
+        self.servers.len().saturating_sub(1)
+    }
+}
+
+/// Why a search has no answer at all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum SearchError {
+    #[error("the collection does not exist")]
+    UnknownCollection,
+    #[error("the server is overloaded; send fewer searches, or try again later")]
+    Overloaded,
+    #[error("the deadline passed before the search began; raise deadline_ms")]
+    DeadlineExceeded,
+}

@@ -1,0 +1,87 @@
+//! Turning estimates into hits. Every hit costs a read, and reads are what a server runs out of
+//! first, so a record is read only if it is likely enough to be among the results.
+
+use trellis_store::{Located, Record, RecordHandle};
+use trellis_types::PartitionId;
+use trellis_vector::{Scoring, Space};
+
+use crate::baton::{Baton, Found};
+use crate::request::Hit;
+
+/// A vertex is read if its estimate is within this many deviations of the k-th exact distance.
+const DOUBT_SIGMAS: f32 = 1.0;
+/// The k-th exact distance is not known when the shortlist is drawn up, so that casts wider.
+const SHORTLIST_SIGMAS: f32 = 3.0;
+
+/// The local vertices that may be results and are on disk, best first.
+#[derive(Default)]
+pub(crate) struct Shortlist {
+    contenders: Vec<Contender>,
+    begun: bool,
+}
+
+struct Contender {
+    score: f32,
+    sigma: f32,
+    partition: PartitionId,
+    record: RecordHandle,
+}
+
+impl Shortlist {
+    /// Whether a vertex of this rank in the beam could be asked for, given the k-th estimate.
+    pub fn may_want(rank: usize, score: f32, sigma: f32, k: usize, kth: f32) -> bool {
+        // The spares stand in for an id that is there twice, in the middle of an overwrite.
+        rank < k + 4 || score - SHORTLIST_SIGMAS * sigma < kth
+    }
+
+    /// A record that is in memory is ranked at once.
+    pub fn add(
+        &mut self,
+        baton: &mut Baton,
+        space: &Space,
+        score: f32,
+        sigma: f32,
+        (partition, record): (PartitionId, Located),
+    ) {
+        match record {
+            Located::Memory(record) => rank(baton, space, record),
+            Located::Disk(record) => {
+                self.contenders.push(Contender { score, sigma, partition, record })
+            }
+        }
+    }
+
+    /// The records to read next, together. None are left when the ranking is settled.
+    ///
+    /// First come those whose estimates put them among the results. Once those are exact, so is
+    /// the distance to beat, and the second round is of those that still might beat it.
+    pub fn next_round(&mut self, baton: &Baton, space: &Space) -> Vec<(PartitionId, RecordHandle)> {
+        let hits = &baton.findings.hits;
+        let exact = |rank: usize| hits.get(rank).map(|found| space.to_score(found.hit.distance));
+        let to_beat = exact(baton.k - 1).unwrap_or(f32::INFINITY);
+        if to_beat == 0.0 && space.scoring() == Scoring::L2 {
+            return Vec::new();
+        }
+        let read = |contender: Contender| (contender.partition, contender.record);
+        if !std::mem::replace(&mut self.begun, true) {
+            // With i contenders ahead of it, one is a result if it beats the (k - i)-th hit.
+            let is_likely = |&(i, contender): &(usize, &Contender)| {
+                exact(baton.k - 1 - i).is_none_or(|hit| contender.score < hit)
+            };
+            let best = self.contenders.iter().take(baton.k);
+            let likely = best.enumerate().take_while(is_likely).count();
+            if likely > 0 {
+                return self.contenders.drain(..likely).map(read).collect();
+            }
+        }
+        let in_doubt =
+            |contender: &mut Contender| contender.score - DOUBT_SIGMAS * contender.sigma < to_beat;
+        self.contenders.extract_if(.., in_doubt).map(read).collect()
+    }
+}
+
+/// Measures a record exactly, and keeps it if it is among the results.
+pub(crate) fn rank(baton: &mut Baton, space: &Space, record: Record) {
+    let hit = Hit { id: record.id, distance: space.distance(&baton.query, record.vector) };
+    baton.findings.add_hit(Found { hit, version: record.version }, baton.k);
+}

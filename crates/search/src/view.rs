@@ -1,0 +1,29 @@
+//! What a search thread knows of the cluster: an immutable snapshot, replaced when anything changes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use trellis_store::SharedIndex;
+use trellis_types::{CollectionId, PartitionId, ServerId, Tuning};
+
+use crate::Layout;
+
+/// The cluster as one server sees it.
+///
+/// A stale view costs time but never a right answer, because a replica is searched only while its
+/// own lease holds.
+#[derive(Clone, Default)]
+pub struct View {
+    /// Includes collections that are still being calibrated, which clients cannot name yet.
+    pub collections: BTreeMap<CollectionId, Collection>,
+    /// The load of every server that is up, as the busy share of its search threads, from 0 to 1.
+    pub loads: BTreeMap<ServerId, f32>,
+}
+
+#[derive(Clone)]
+pub struct Collection {
+    pub layout: Layout,
+    pub tuning: Tuning,
+    /// The replicas on this server.
+    pub local: BTreeMap<PartitionId, Arc<SharedIndex>>,
+}

@@ -1,0 +1,326 @@
+//! One holder's turn with the baton: seed the beam, expand every local candidate, and note the edges
+//! that lead elsewhere. It works on codes in memory alone and never waits.
+
+use trellis_graph::{ShelfId, State};
+use trellis_types::{Address, CellId, Moment, PartitionId};
+use trellis_vector::{Scoring, fingerprint};
+
+use crate::baton::{Baton, Lead, Nearby, Purpose, Scored};
+use crate::beam::{Beam, Candidate, Origin};
+use crate::gain;
+use crate::rerank::Shortlist;
+use crate::terrain::{Replicas, Scratch, Terrain, Vertex};
+use crate::view::Collection;
+
+/// A cell is scanned whole up to this size. Of a larger one, this many slots are sampled.
+const SCAN_SLOTS: usize = 4096;
+/// Only a neighbourhood made of little but tombstones takes this many.
+const MAX_STEPS: u32 = 100_000;
+
+/// Searches all that this server holds. Returns the vertices whose exact distances may be wanted.
+pub(crate) fn walk(
+    baton: &mut Baton,
+    point: &[f32],
+    collection: &Collection,
+    scratch: &mut Scratch,
+    now: Moment,
+) -> Shortlist {
+    let layout = &collection.layout;
+    let scoring = baton.scoring(layout);
+    let replicas = Replicas::leased(collection, now);
+    let index_of = |partition| replicas.get(partition);
+    let terrain = Terrain::new(layout, &index_of, scoring, point, scratch);
+    let mut walk = Walk::resume(baton, terrain);
+
+    let twins = walk.find_twins(point, scoring);
+    walk.follow_leads();
+    walk.sow_seeds();
+    walk.drain();
+    if !walk.beam.is_full() {
+        walk.scour(&replicas);
+    }
+
+    let shortlist = match walk.baton.purpose {
+        Purpose::Hits => walk.shortlist(&twins, collection),
+        Purpose::Wiring => {
+            walk.gather_neighbours(point);
+            Shortlist::default()
+        }
+    };
+    walk.pack();
+    gain::estimate(baton, layout, point);
+    shortlist
+}
+
+struct Walk<'a> {
+    baton: &'a mut Baton,
+    terrain: Terrain<'a>,
+    beam: Beam,
+    ignored: Option<Vertex>,
+    /// Vertices whose codes are on their way into the processor's cache.
+    batch: Vec<Vertex>,
+}
+
+impl<'a> Walk<'a> {
+    fn resume(baton: &'a mut Baton, mut terrain: Terrain<'a>) -> Self {
+        let mut beam = Beam::new(baton.width);
+        for (position, &Scored { score, .. }) in (0..).zip(&baton.beam) {
+            let origin = Origin::Carried(position);
+            beam.insert(Candidate { score, origin, live: true, expanded: true });
+        }
+        let ignored = baton.ignore.and_then(|address| terrain.find(address));
+        Self { baton, terrain, beam, ignored, batch: Vec::with_capacity(128) }
+    }
+
+    /// The vertices that may be the query itself. Such a vertex is always in the query's home cell,
+    /// and its fingerprint gives it away whatever the state of its edges and however coarse its code.
+    fn find_twins(&mut self, point: &[f32], scoring: Scoring) -> Vec<Vertex> {
+        let mut twins = Vec::new();
+        let home = self.baton.seeds.iter().find(|seed| seed.is_home);
+        let Some(home) = home.filter(|_| self.baton.purpose == Purpose::Hits) else { return twins };
+        if scoring == Scoring::Dot {
+            return twins;
+        }
+        let wanted = fingerprint(point);
+        for shelf in self.terrain.shelves(home.cell) {
+            for index in shelf.with_fingerprint(wanted) {
+                let site = self.terrain.enter(shelf.id()).expect("the shelf is here");
+                let (scorer, code) = (self.terrain.scorer(site), shelf.code(index));
+                let score = scorer.score(code);
+                // One vertex in 65,536 shares the fingerprint by chance, and is not worth a read.
+                let slack = 0.1 * scorer.anchor_score() + 8.0 * scorer.sigma(code, score);
+                let vertex = Vertex::new(site, index);
+                if score <= slack && Some(vertex) != self.ignored {
+                    twins.push(vertex);
+                }
+                if twins.len() >= self.baton.width + self.baton.k {
+                    return twins;
+                }
+            }
+        }
+        twins
+    }
+
+    /// Scores the vertices that earlier holders saw edges to.
+    fn follow_leads(&mut self) {
+        let mut leads = std::mem::take(&mut self.baton.leads);
+        leads.retain(|lead| {
+            let Some(vertex) = self.terrain.find(lead.address) else { return true };
+            self.mark_drained(self.terrain.site(vertex).partition);
+            self.reach(vertex);
+            false
+        });
+        self.baton.leads = leads;
+        self.score_batch();
+    }
+
+    /// Takes up those of the query's nearest cells that are here. The nearest is scanned, so a
+    /// search needs no entry point. In the rest only the fresh vertices are, which no edge leads to.
+    fn sow_seeds(&mut self) {
+        let mut seeds = std::mem::take(&mut self.baton.seeds);
+        let mut needs_a_start = self.beam.live().all(|candidate| candidate.expanded);
+        seeds.retain(|seed| {
+            let Some(partition) = self.terrain.partition_here(seed.cell) else { return true };
+            self.mark_drained(partition);
+            if std::mem::take(&mut needs_a_start) || seed.is_close {
+                self.scan(seed.cell);
+            }
+            for shelf in self.terrain.shelves(seed.cell) {
+                for index in shelf.fresh() {
+                    let site = self.terrain.enter(shelf.id()).expect("the shelf is here");
+                    self.reach(Vertex::new(site, index));
+                }
+            }
+            false
+        });
+        self.baton.seeds = seeds;
+        self.score_batch();
+    }
+
+    fn scan(&mut self, cell: CellId) {
+        let shelves = self.terrain.shelves(cell);
+        let slots: usize = shelves.iter().map(|shelf| shelf.slots()).sum();
+        // Scoring straight into a wide beam would spend its time shifting candidates along.
+        let mut scored = Vec::with_capacity(slots.min(SCAN_SLOTS));
+        for shelf in shelves {
+            let site = self.terrain.enter(shelf.id()).expect("the shelf is here");
+            let share = (shelf.slots() * SCAN_SLOTS).div_ceil(slots.max(SCAN_SLOTS));
+            let bound = self.beam.bound();
+            shelf.scan(self.terrain.scorer(site), 0..share, |index, score| {
+                if score < bound {
+                    scored.push((score, Vertex::new(site, index)));
+                }
+            });
+        }
+        let best = (self.baton.width + self.baton.width / 4).min(scored.len());
+        if best < scored.len() {
+            scored.select_nth_unstable_by(best, |a, b| a.0.total_cmp(&b.0));
+        }
+        scored[..best].sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
+        for &(score, vertex) in &scored {
+            if self.terrain.see(vertex) {
+                self.offer(vertex, score);
+            }
+        }
+    }
+
+    /// Expands candidates, best first, until every local one in the beam has been.
+    fn drain(&mut self) {
+        while let Some((vertex, score)) = self.beam.take_next() {
+            self.expand(vertex, score);
+            self.score_batch();
+            if self.baton.findings.trace.steps >= MAX_STEPS {
+                self.baton.findings.partial = true;
+                return;
+            }
+        }
+    }
+
+    fn expand(&mut self, vertex: Vertex, score: f32) {
+        let site = self.terrain.site(vertex);
+        self.mark_drained(site.partition);
+        self.baton.findings.trace.steps += 1;
+        let palette = site.shelf.palette();
+        for edge in site.shelf.edges(vertex.index()) {
+            let shelf: ShelfId = palette[edge.entry()];
+            match self.terrain.enter(shelf) {
+                Some(site) => self.reach(Vertex::new(site, edge.index())),
+                None => {
+                    let address = shelf.address(edge.index());
+                    self.baton.leads.push(Lead { address, parent_score: score });
+                }
+            }
+        }
+    }
+
+    /// A beam that is not full has run out of edges, in a collection that is tiny or nearly all
+    /// deleted. Scanning cell after cell then finds what there is.
+    fn scour(&mut self, replicas: &Replicas) {
+        for partition in replicas.partitions() {
+            self.mark_drained(partition);
+            let cells = replicas.get(partition).expect("a leased replica").graph.cells();
+            for cell in cells {
+                if !self.beam.is_full() {
+                    self.scan(cell);
+                }
+            }
+        }
+        self.drain();
+    }
+
+    #[inline]
+    fn reach(&mut self, vertex: Vertex) {
+        let shelf = self.terrain.site(vertex).shelf;
+        // A replica that lags behind another may not have the target of the other's newest edge.
+        if vertex.index() < shelf.slots() && self.terrain.see(vertex) {
+            shelf.prefetch_row(vertex.index());
+            self.batch.push(vertex);
+        }
+    }
+
+    fn score_batch(&mut self) {
+        let mut batch = std::mem::take(&mut self.batch);
+        for vertex in batch.drain(..) {
+            let code = self.terrain.site(vertex).shelf.code(vertex.index());
+            self.offer(vertex, self.terrain.scorer(vertex.site()).score(code));
+        }
+        self.batch = batch;
+    }
+
+    #[inline]
+    fn offer(&mut self, vertex: Vertex, score: f32) {
+        if score < self.beam.bound() {
+            self.admit(vertex, score);
+        }
+    }
+
+    fn admit(&mut self, vertex: Vertex, score: f32) {
+        let shelf = self.terrain.site(vertex).shelf;
+        let state = shelf.state(vertex.index());
+        if state == State::Free || Some(vertex) == self.ignored || self.is_carried(vertex, score) {
+            return;
+        }
+        shelf.prefetch_edges(vertex.index());
+        let origin = Origin::Here(vertex);
+        self.beam.insert(Candidate { score, origin, live: state.is_live(), expanded: false });
+    }
+
+    /// Whether an earlier holder, with a replica of the same partition, has had this vertex.
+    /// Replicas hold the same codes, so it gave the vertex the very same score.
+    fn is_carried(&self, vertex: Vertex, score: f32) -> bool {
+        let carried = &self.baton.beam;
+        let equals = carried[carried.partition_point(|other| other.score < score)..].iter();
+        let mut equals = equals.take_while(|other| other.score == score);
+        equals.any(|other| other.address == self.terrain.address(vertex))
+    }
+
+    #[inline]
+    fn mark_drained(&mut self, partition: PartitionId) {
+        if !self.baton.drained.contains(&partition) {
+            self.baton.drained.push(partition);
+        }
+    }
+
+    /// Finds the records now, under the same locks as the walk, so that the answer reflects one
+    /// state of each replica however long the reads take.
+    fn shortlist(&mut self, twins: &[Vertex], collection: &Collection) -> Shortlist {
+        let mut shortlist = Shortlist::default();
+        let space = &collection.layout.space;
+        let record = |vertex: Vertex| {
+            let site = self.terrain.site(vertex);
+            let place = site.shelf.place(vertex.index());
+            (site.partition, site.index.records.locate(place).expect("a live vertex has a record"))
+        };
+        for &twin in twins {
+            shortlist.add(self.baton, space, f32::NEG_INFINITY, 0.0, record(twin));
+        }
+        let kth = self.beam.live().nth(self.baton.k - 1).map_or(f32::INFINITY, |kth| kth.score);
+        for (rank, candidate) in self.beam.live().enumerate() {
+            let Origin::Here(vertex) = candidate.origin else { continue };
+            let code = self.terrain.site(vertex).shelf.code(vertex.index());
+            let sigma = self.terrain.scorer(vertex.site()).sigma(code, candidate.score);
+            if Shortlist::may_want(rank, candidate.score, sigma, self.baton.k, kth)
+                && !twins.contains(&vertex)
+            {
+                shortlist.add(self.baton, space, candidate.score, sigma, record(vertex));
+            }
+        }
+        shortlist
+    }
+
+    /// Keeps the decoded points of the best `k` vertices, wherever they were found.
+    fn gather_neighbours(&mut self, point: &[f32]) {
+        let mut earlier = std::mem::take(&mut self.baton.findings.neighbours);
+        for candidate in self.beam.live().take(self.baton.k) {
+            let nearby = match candidate.origin {
+                Origin::Here(vertex) => {
+                    let site = self.terrain.site(vertex);
+                    let (address, epoch) = (self.terrain.address(vertex), site.index.graph.epoch);
+                    Some(Nearby::pack(address, epoch, &site.shelf.point(vertex.index()), point))
+                }
+                Origin::Carried(_) => {
+                    let address = self.address(candidate);
+                    let position = earlier.iter().position(|nearby| nearby.address == address);
+                    position.map(|position| earlier.swap_remove(position))
+                }
+            };
+            self.baton.findings.neighbours.extend(nearby);
+        }
+    }
+
+    /// Puts the beam back into the baton.
+    fn pack(self) {
+        let scored = |candidate: &Candidate| Scored {
+            address: self.address(candidate),
+            score: candidate.score,
+        };
+        self.baton.beam = self.beam.live().map(scored).collect();
+    }
+
+    fn address(&self, candidate: &Candidate) -> Address {
+        match candidate.origin {
+            Origin::Here(vertex) => self.terrain.address(vertex),
+            Origin::Carried(position) => self.baton.beam[position as usize].address,
+        }
+    }
+}

@@ -4,7 +4,7 @@ const PROTO_FILES: &[&str] = &["trellis.proto"];
 
 /// The messages that also serve as they are in JSON.
 const REPORTS: &[&str] =
-    &["Trace", "ClusterStatus", "ServerStatus", "PartitionStatus", "CheckReport"];
+    &["Trace", "ClusterStatus", "ServerStatus", "PartitionStatus", "CheckReport", "Health"];
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=proto");

@@ -19,14 +19,17 @@ pub use error::{Error, ErrorBody, ErrorCode};
 pub use point::{
     GetReply, IdsRequest, Outcome, Point, StoredPoint, UpsertRequest, WriteReply, WriteResult,
 };
-pub use proto::{CheckReport, ClusterStatus, PartitionStatus, ServerStatus, Trace};
+pub use proto::{CheckReport, ClusterStatus, Health, PartitionStatus, ServerStatus, Trace};
 pub use search::{Hit, SearchReply, SearchRequest, pack_vector, unpack_vector};
 pub use trellis_types::{Datatype, Metric};
 
 impl CheckReport {
     /// Whether the audit found no damage.
     pub fn is_clean(&self) -> bool {
-        self.dangling == 0 && self.unreachable == 0 && self.diverged_replicas == 0
+        self.dangling == 0
+            && self.unreachable == 0
+            && self.diverged_replicas == 0
+            && self.unlisted == 0
     }
 }
 

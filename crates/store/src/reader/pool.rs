@@ -1,11 +1,11 @@
 //! Reads through threads that call `pread`, for hosts that forbid io_uring, as Docker does.
 
+use std::collections::VecDeque;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 use rustix::event::{EventfdFlags, eventfd};
 
 use super::{Backend, Finished, Transfer};
@@ -14,67 +14,78 @@ use super::{Backend, Finished, Transfer};
 const MAX_THREADS: usize = 12;
 
 /// The threads end when this is dropped.
-pub(super) struct Pool {
-    work: SyncSender<Transfer>,
-    shared: Arc<Shared>,
-}
+pub(super) struct Pool(Arc<Shared>);
 
 struct Shared {
-    work: Mutex<Receiver<Transfer>>,
+    /// `None` once the pool is gone.
+    work: Mutex<Option<VecDeque<Transfer>>>,
+    work_arrived: Condvar,
     finished: Mutex<Vec<Finished>>,
-    /// Readable exactly when `finished` is not empty. Both change under that lock.
+    /// Rung whenever `finished` stops being empty.
     bell: OwnedFd,
 }
 
 impl Pool {
     pub fn new(depth: usize) -> io::Result<Self> {
-        let (work, receiver) = sync_channel(depth);
-        let bell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
-        let shared = Shared { work: Mutex::new(receiver), finished: Mutex::default(), bell };
-        let shared = Arc::new(shared);
+        let pool = Self(Arc::new(Shared {
+            work: Mutex::new(Some(VecDeque::new())),
+            work_arrived: Condvar::new(),
+            finished: Mutex::default(),
+            bell: eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?,
+        }));
         for _ in 0..depth.min(MAX_THREADS) {
-            let shared = shared.clone();
+            let shared = pool.0.clone();
             std::thread::Builder::new().name("pread".into()).spawn(move || shared.serve())?;
         }
-        Ok(Self { work, shared })
+        Ok(pool)
     }
 }
 
 impl Shared {
     fn next(&self) -> Option<Transfer> {
-        self.work.lock().recv().ok()
+        let mut work = self.work.lock();
+        self.work_arrived.wait_while(&mut work, |work| work.as_ref().is_some_and(|w| w.is_empty()));
+        work.as_mut()?.pop_front()
     }
 
     fn serve(&self) {
         while let Some(Transfer { handle, mut buffer }) = self.next() {
             let read = handle.segment.blob.file().read_at(&mut buffer, handle.offset());
             let mut finished = self.finished.lock();
-            if finished.is_empty() {
-                rustix::io::write(&self.bell, &1u64.to_ne_bytes()).expect("the counter is zero");
-            }
+            let first = finished.is_empty();
             finished.push((Transfer { handle, buffer }, read));
+            drop(finished);
+            if first {
+                rustix::io::write(&self.bell, &1u64.to_ne_bytes()).expect("the counter has room");
+            }
         }
     }
 }
 
 impl Backend for Pool {
     fn start(&mut self, transfer: Transfer) {
-        self.work.send(transfer).expect("the pool holds the receiver");
+        self.0.work.lock().as_mut().expect("the pool is alive").push_back(transfer);
+        self.0.work_arrived.notify_one();
     }
 
     fn flush(&mut self) {}
 
-    fn reap(&mut self, into: &mut Vec<Finished>) {
-        let mut finished = self.shared.finished.lock();
-        if !finished.is_empty() {
-            rustix::io::read(&self.shared.bell, &mut [0; 8]).expect("the counter is not zero");
-            into.append(&mut finished);
-        }
+    fn reap(&mut self, finished: &mut Vec<Finished>) {
+        // Silenced first, so that no ring is lost. This fails only if it was silent already.
+        let _ = rustix::io::read(&self.0.bell, &mut [0; 8]);
+        finished.append(&mut self.0.finished.lock());
     }
 }
 
 impl AsFd for Pool {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.shared.bell.as_fd()
+        self.0.bell.as_fd()
+    }
+}
+
+impl Drop for Pool {
+    fn drop(&mut self) {
+        *self.0.work.lock() = None;
+        self.0.work_arrived.notify_all();
     }
 }

@@ -44,7 +44,11 @@ fn main() -> Result {
 
     let done = AtomicBool::new(false);
     std::thread::scope(|scope| {
-        scope.spawn(|| while !done.load(Ordering::Relaxed) && write_segment(&blobs).is_ok() {});
+        scope.spawn(|| {
+            while !done.load(Ordering::Relaxed) {
+                write_segment(&blobs).expect("the disk has room");
+            }
+        });
         let measured = syncs("append, beside a checkpoint", &mut log)
             .and_then(|()| searches("12 reads, beside a checkpoint", &records, &mut reader));
         done.store(true, Ordering::Relaxed);

@@ -51,6 +51,12 @@ pub struct ReadId {
     partition: PartitionId,
 }
 
+impl ReadId {
+    pub fn partition(self) -> PartitionId {
+        self.partition
+    }
+}
+
 /// How a read ended.
 pub enum Read<'a> {
     Cached(Record<'a>),

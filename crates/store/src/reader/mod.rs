@@ -86,6 +86,11 @@ impl<T> Reader<T> {
         }
     }
 
+    /// Whether the record's block is queued or in flight, so that a request would cost no read.
+    pub fn is_reading(&self, handle: &RecordHandle) -> bool {
+        self.waiters.contains_key(&key_of(handle))
+    }
+
     /// Queues a read, without looking in the cache. The caller bounds [`Self::pending`].
     pub fn request(&mut self, handle: RecordHandle, tag: T) {
         let waiters = self.waiters.entry(key_of(&handle)).or_insert_with(|| {

@@ -1,0 +1,184 @@
+//! Builds a data set in one process, and measures the graph and the plan apart from the real search.
+//!
+//!     cargo run --release -p trellis-build --example quality -- DIR --servers 10
+//!
+//! `DIR` holds `base.fbin`, `queries.fbin` and `truth.ibin`. The walk here starts from the best of
+//! the query's home cell, uses exact distances, and keeps the least beam that gives recall 0.95.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::error::Error;
+use std::path::PathBuf;
+use std::time::Instant;
+
+use clap::Parser;
+use rayon::prelude::*;
+use rustc_hash::FxHashSet;
+use trellis_build::{BuiltCollection, Options, build_in_process};
+use trellis_standin::{Fbin, read_truth};
+use trellis_store::SegmentWriter;
+use trellis_types::{Address, CellId, Datatype, Metric, Schema, ServerId};
+use trellis_vector::{Space, squared_distance};
+
+const K: usize = 10;
+
+#[derive(Parser)]
+struct Args {
+    dir: PathBuf,
+    #[arg(long, default_value_t = 10)]
+    servers: u32,
+}
+
+struct Subject {
+    built: BuiltCollection,
+    space: Space,
+    base: Vec<f32>,
+    /// The address of each row, and the row in each slot of each cell.
+    addresses: Vec<Address>,
+    rows: Vec<Vec<usize>>,
+}
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let args = Args::parse();
+    let base = Fbin::open(args.dir.join("base.fbin"))?;
+    let schema = Schema { dim: base.dim, metric: Metric::L2, datatype: Datatype::F32 };
+    let (ids, base): (Vec<u64>, _) = ((0..base.rows).collect(), base.read_all()?);
+    let started = Instant::now();
+    let built = build_in_process(&Options::new(schema, args.servers), &ids, &base)?;
+    println!("built in {:.1?} on {} threads", started.elapsed(), rayon::current_num_threads());
+
+    let subject = Subject::new(built, schema, base);
+    let queries = Fbin::open(args.dir.join("queries.fbin"))?.read_all()?;
+    let truth: Vec<Vec<Address>> = (read_truth(args.dir.join("truth.ibin"))?.iter())
+        .map(|near| near[..K].iter().map(|hit| subject.addresses[hit.id as usize]).collect())
+        .collect();
+    subject.report_layout(&truth);
+    subject.report_walk(&queries, &truth);
+    Ok(())
+}
+
+impl Subject {
+    fn new(built: BuiltCollection, schema: Schema, base: Vec<f32>) -> Self {
+        let mut listed: Vec<_> =
+            built.partitions.iter().flat_map(|part| part.assembled.directory.clone()).collect();
+        listed.par_sort_unstable();
+        let addresses = listed.iter().map(|&(_, address)| address).collect();
+        listed.par_sort_unstable_by_key(|&(_, address)| address);
+        let mut rows = vec![Vec::new(); built.plan.owners.len()];
+        listed.iter().for_each(|&(id, address)| rows[address.cell.0 as usize].push(id as usize));
+        Self { built, space: Space::new(schema), base, addresses, rows }
+    }
+
+    /// Where the true neighbours lie: in how many blocks, and on how many servers.
+    fn report_layout(&self, truth: &[Vec<Address>]) {
+        let block_rows = SegmentWriter::rows_per_block(&self.space.schema()) as u32;
+        let (mut blocks, mut on_best, mut further_servers) = (0, 0, 0);
+        let mut best_for = BTreeMap::<ServerId, f64>::new();
+        for near in truth {
+            let block = |&address: &Address| {
+                let place = self.graph(address.cell).place(address).expect("a vertex");
+                let row = place - SegmentWriter::place_of_row(0);
+                (self.owner(address.cell), row / block_rows)
+            };
+            blocks += near.iter().map(block).collect::<BTreeSet<_>>().len();
+            let mut left: Vec<_> = near.iter().map(|address| self.servers(address.cell)).collect();
+            while !left.is_empty() {
+                let mut held = BTreeMap::<ServerId, usize>::new();
+                left.iter().copied().flatten().for_each(|&id| *held.entry(id).or_default() += 1);
+                let most = held.values().copied().max().unwrap_or(0);
+                held.retain(|_, count| *count == most);
+                if left.len() == K {
+                    on_best += most;
+                    held.keys().for_each(|&id| {
+                        *best_for.entry(id).or_default() += 1.0 / held.len() as f64
+                    });
+                } else {
+                    further_servers += 1;
+                }
+                left.retain(|servers| held.keys().take(1).all(|best| !servers.contains(best)));
+            }
+        }
+        let mut stored = BTreeMap::<ServerId, f64>::new();
+        for (cell, rows) in (0..).zip(&self.rows) {
+            for &id in self.servers(CellId(cell)) {
+                *stored.entry(id).or_default() += rows.len() as f64;
+            }
+        }
+        let unevenness = |loads: &BTreeMap<ServerId, f64>| {
+            loads.values().copied().fold(0.0, f64::max) * stored.len() as f64
+                / loads.values().sum::<f64>()
+        };
+        let mean = |total: usize| total as f64 / truth.len() as f64;
+        println!(
+            "top {K}: {:.2} blocks, {:.2} on the best server, {:.3} further servers; \
+             most over mean: stored {:.3}, best server {:.3}",
+            mean(blocks),
+            mean(on_best),
+            mean(further_servers),
+            unevenness(&stored),
+            unevenness(&best_for),
+        );
+    }
+
+    fn report_walk(&self, queries: &[f32], truth: &[Vec<Address>]) {
+        let mut last = [0.0; 3];
+        for beam in (K..).step_by(4) {
+            let searches = queries.par_chunks_exact(self.space.schema().dim).zip(truth);
+            let totals = searches.map(|(query, truth)| self.walk(query, beam, truth));
+            let totals = totals.reduce(|| [0; 3], |a, b| std::array::from_fn(|at| a[at] + b[at]));
+            let now = totals.map(|total| total as f64 / truth.len() as f64);
+            let wanted = 0.95 * K as f64;
+            if now[0] >= wanted {
+                let part = if beam == K { 1.0 } else { (wanted - last[0]) / (now[0] - last[0]) };
+                let [_, expanded, scored] =
+                    std::array::from_fn(|at| last[at] + part * (now[at] - last[at]));
+                return println!("recall 0.95: {expanded:.1} expanded, {scored:.0} scored");
+            }
+            last = now;
+        }
+    }
+
+    /// Returns how many of the truth it found, and how many vertices it expanded and scored.
+    fn walk(&self, query: &[f32], width: usize, truth: &[Address]) -> [usize; 3] {
+        let score = |address: Address| {
+            let row = self.rows[address.cell.0 as usize][address.slot as usize];
+            (
+                squared_distance(query, &self.base[row * query.len()..][..query.len()]),
+                address,
+                false,
+            )
+        };
+        let cell = self.built.plan.router.home(&self.space.point(query));
+        let slots = 0..self.rows[cell.0 as usize].len() as u32;
+        let mut beam: Vec<_> = slots.map(|slot| score(Address { cell, slot })).collect();
+        let (mut seen, mut expanded) = (FxHashSet::default(), 0);
+        loop {
+            beam.sort_by(|a, b| a.0.total_cmp(&b.0));
+            beam.truncate(width);
+            let Some((_, address, done)) = beam.iter_mut().find(|(_, _, done)| !done) else {
+                break;
+            };
+            (*done, expanded) = (true, expanded + 1);
+            let neighbours = self.graph(address.cell).neighbours(*address);
+            beam.extend(
+                neighbours.filter(|&next| next.cell != cell && seen.insert(next)).map(score),
+            );
+        }
+        [
+            beam.iter().filter(|(_, address, _)| truth.contains(address)).count(),
+            expanded,
+            seen.len(),
+        ]
+    }
+
+    fn owner(&self, cell: CellId) -> usize {
+        self.built.plan.owners[cell.0 as usize] as usize
+    }
+
+    fn servers(&self, cell: CellId) -> &[ServerId] {
+        &self.built.plan.placement[self.owner(cell)]
+    }
+
+    fn graph(&self, cell: CellId) -> &trellis_graph::Graph {
+        &self.built.partitions[self.owner(cell)].assembled.graph
+    }
+}

@@ -1,0 +1,160 @@
+//! The last stage: merges each vertex's own edges with those offered back to it, and writes a
+//! partition's records in slot order.
+
+use std::sync::Arc;
+
+use rayon::prelude::*;
+use trellis_graph::{DEFAULT_MAX_DEGREE, Graph, Shelf, Vertex, build_cell};
+use trellis_store::{Blobs, SegmentEntry, SegmentWriter};
+use trellis_types::Address;
+
+use crate::builder::{Builder, Offer, Parcel, Workpiece, records, split_row};
+use crate::error::{Error, Result, expect};
+use crate::link::{Edges, NO_EDGE};
+use crate::seal::Slot;
+
+/// How many of its own edges a vertex keeps, however many it is offered.
+const EDGES_KEPT: usize = 14;
+/// How many of the twins after it a twin has edges to.
+const TWIN_EDGES: usize = 4;
+
+/// All that a partition's first checkpoint is made from.
+pub struct Assembled {
+    pub graph: Graph,
+    pub segment: SegmentEntry,
+    /// The ids that this partition's directory lists, ascending.
+    pub directory: Vec<(u64, Address)>,
+}
+
+/// A cell's shelves, and its rows with the order in which to write them.
+struct AssembledCell {
+    shelves: Vec<Arc<Shelf>>,
+    rows: Vec<u8>,
+    slots: Vec<Slot>,
+}
+
+impl Builder {
+    /// Call for each of [`Self::partitions`], once every builder has linked.
+    pub fn assemble(&self, partition: u32, blobs: &Blobs) -> Result<Assembled> {
+        // What is no longer needed goes at once, to leave the disk and the memory to the results.
+        let workpiece = self.workpiece(partition)?;
+        self.workpieces.lock().remove(&partition);
+        self.codes.lock().take();
+
+        let schema = self.space.schema();
+        let row_bytes = self.record_bytes(Parcel::Rows);
+        let mut next_row = 0;
+        let mut number_rows = |position| {
+            let first_row = next_row;
+            next_row += (workpiece.rows.len(position) / row_bytes) as u32;
+            (position, first_row)
+        };
+        let cells: Vec<(usize, u32)> = (0..workpiece.cells.len()).map(&mut number_rows).collect();
+
+        let mut graph = Graph::new(schema.dim, DEFAULT_MAX_DEGREE);
+        let mut writer = SegmentWriter::new(blobs, &schema)?;
+        for cells in cells.chunks(2 * rayon::current_num_threads()) {
+            let assemble = |&(position, row): &_| self.assemble_cell(&workpiece, position, row);
+            let assembled = cells.par_iter().map(assemble).collect::<Result<Vec<_>>>()?;
+            for (&(position, _), cell) in cells.iter().zip(assembled) {
+                for slot in &cell.slots {
+                    let (id, stored) = split_row(
+                        &cell.rows[slot.arrival.get() as usize * row_bytes..][..row_bytes],
+                    );
+                    writer.push(id, 0, stored)?;
+                }
+                graph.put_cell(workpiece.cells[position], cell.shelves);
+                self.advance(cell.slots.len())?;
+            }
+        }
+        let adopted = graph.adopt_strays().len();
+        tracing::debug!(partition, rows = next_row, adopted, "assembled a partition");
+        Ok(Assembled { graph, segment: writer.finish()?, directory: self.directory(&workpiece)? })
+    }
+
+    fn assemble_cell(
+        &self,
+        workpiece: &Workpiece,
+        position: usize,
+        first_row: u32,
+    ) -> Result<AssembledCell> {
+        let slots: Vec<Slot> = workpiece.slots.with(position, |bytes| records(bytes).to_vec())?;
+        let rows = workpiece.rows.read(position)?;
+        let row_bytes = self.record_bytes(Parcel::Rows);
+        expect(rows.len() == slots.len() * row_bytes, "rows came after sealing")?;
+        let point = |slot: &Slot| {
+            let row = &rows[slot.arrival.get() as usize * row_bytes..][..row_bytes];
+            self.space.point_of_stored(split_row(row).1)
+        };
+        let points: Vec<Vec<f32>> = slots.iter().map(point).collect();
+        let neighbours = self.neighbours(workpiece, position, &slots)?;
+        let vertices: Vec<Vertex> = (first_row..)
+            .zip(points.iter().zip(&neighbours))
+            .map(|(row, (point, neighbours))| Vertex {
+                point,
+                neighbours,
+                place: SegmentWriter::place_of_row(row),
+            })
+            .collect();
+        let shelves = build_cell(workpiece.cells[position], DEFAULT_MAX_DEGREE, &vertices);
+        Ok(AssembledCell { shelves, rows, slots })
+    }
+
+    /// The final edges of each of a cell's slots.
+    fn neighbours(
+        &self,
+        workpiece: &Workpiece,
+        position: usize,
+        slots: &[Slot],
+    ) -> Result<Vec<Vec<Address>>> {
+        let numbering = self.numbering.get().ok_or(Error::Malformed("linking has not begun"))?;
+        let cell = workpiece.cells[position];
+        let edges = workpiece.edges.read(position)?;
+        let edges: &[Edges] = records(&edges);
+        expect(edges.len() == numbering.of(cell).len(), "linking has not ended")?;
+        let mut offers: Vec<Offer> =
+            workpiece.offers.with(position, |bytes| records(bytes).to_vec())?;
+        expect(offers.iter().all(|offer| offer.from.get() < numbering.total()), "an offer")?;
+        offers.sort_unstable_by_key(|offer| (offer.slot.get(), offer.rank, offer.from.get()));
+
+        let mut offers = &offers[..];
+        let mut neighbours = Vec::with_capacity(slots.len());
+        for (slot, own) in (0..).zip(edges) {
+            let offered;
+            (offered, offers) = offers.split_at(offers.partition_point(|offer| offer.slot == slot));
+            let addresses = merge(own, offered).into_iter().map(|number| numbering.address(number));
+            neighbours.push(addresses.collect::<Vec<_>>());
+        }
+
+        // Twins form a chain from their original, and each has the original's ways out as well.
+        let mut first = edges.len();
+        for twins in slots[first..].chunk_by(|a, b| a.original == b.original) {
+            let (original, end) = (twins[0].original.get() as usize, first + twins.len());
+            let outside = neighbours[original].clone();
+            let chained = |next: usize| {
+                let chain =
+                    (next..end).take(TWIN_EDGES).map(|slot| Address { cell, slot: slot as u32 });
+                chain.chain(outside.iter().copied()).take(DEFAULT_MAX_DEGREE).collect()
+            };
+            let mut chain = (first..=end).map(chained);
+            neighbours[original] = chain.next().expect("the range is inclusive");
+            neighbours.extend(chain);
+            first = end;
+        }
+        Ok(neighbours)
+    }
+}
+
+/// Takes a vertex's own best edges, then the edges back to those that value it most, and then its
+/// other edges. The edges back are what makes a vertex reachable that is nobody's near neighbour.
+fn merge(own: &Edges, offers: &[Offer]) -> Vec<u32> {
+    let own = own.iter().take_while(|&&edge| edge != NO_EDGE).map(|edge| edge.get());
+    let back = offers.iter().map(|offer| offer.from.get());
+    let mut merged = Vec::with_capacity(DEFAULT_MAX_DEGREE);
+    for number in own.clone().take(EDGES_KEPT).chain(back).chain(own) {
+        if merged.len() < DEFAULT_MAX_DEGREE && !merged.contains(&number) {
+            merged.push(number);
+        }
+    }
+    merged
+}

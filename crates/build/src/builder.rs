@@ -1,0 +1,291 @@
+//! One server's part in an import: what it keeps, and what other builders can ask of it.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+use trellis_store::{Disk, directory_share};
+use trellis_types::{CellId, Schema, ServerId};
+use trellis_vector::Space;
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, LE, U32, U64, Unaligned};
+
+use crate::codes::code_bytes;
+use crate::error::{Error, Result, expect};
+use crate::link::Numbering;
+use crate::plan::Plan;
+use crate::spool::Spool;
+
+/// No message between builders is much larger, unless a single cell is.
+pub(crate) const MESSAGE_BYTES: usize = 2 << 20;
+pub(crate) const ID_BYTES: usize = 8;
+
+/// How a builder reaches the others, and itself. Calls block, and come from many threads.
+pub trait Peers: Sync {
+    /// Has `server` call [`Builder::accept`].
+    fn deliver(&self, server: ServerId, delivery: Delivery) -> Result<()>;
+
+    /// Has `server` call [`Builder::codes`].
+    fn fetch(&self, server: ServerId, wanted: &[Wanted]) -> Result<Vec<u8>>;
+}
+
+/// What a delivery holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Parcel {
+    /// For cells: an id and a stored vector each.
+    Rows,
+    /// For partitions: the addresses of ids that their directories list.
+    Listings,
+    /// For cells: edges that their vertices could have back to those that chose them.
+    Offers,
+}
+
+/// Fixed-size records for cells or partitions that one server builds.
+#[derive(Clone, Debug)]
+pub struct Delivery {
+    pub parcel: Parcel,
+    /// Each run of `bytes`: the number of its cell or partition, and its length.
+    pub runs: Vec<(u32, u32)>,
+    pub bytes: Vec<u8>,
+}
+
+/// Asks for the codes of some of a cell's slots, or of all its distinct vertices.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Wanted {
+    pub cell: CellId,
+    pub slots: Option<Vec<u32>>,
+}
+
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+pub(crate) struct Listing {
+    pub id: U64<LE>,
+    pub cell: U32<LE>,
+    pub slot: U32<LE>,
+}
+
+/// Tells the vertex in `slot` that vertex number `from` made it its edge number `rank`.
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+pub(crate) struct Offer {
+    pub slot: U32<LE>,
+    pub from: U32<LE>,
+    pub rank: u8,
+}
+
+/// A partition that is being built. Each spool but the directory has a bucket for each cell.
+pub(crate) struct Workpiece {
+    pub cells: Vec<CellId>,
+    /// In the order in which they arrived.
+    pub rows: Spool,
+    pub slots: Spool,
+    pub edges: Spool,
+    pub offers: Spool,
+    pub directory: Spool,
+}
+
+/// Builds the partitions that a plan gives to one server. Dropping it removes its temporary files.
+///
+/// Its stages use the current `rayon` pool. [`Self::accept`] and [`Self::codes`] never do, so two
+/// builders whose pools are waiting for each other cannot deadlock.
+pub struct Builder {
+    pub(crate) plan: Arc<Plan>,
+    pub(crate) space: Space,
+    pub(crate) memory_bytes: usize,
+    /// Each cell's position among those of its partition.
+    pub(crate) positions: Vec<u32>,
+    pub(crate) workpieces: Mutex<BTreeMap<u32, Arc<Workpiece>>>,
+    /// A bucket for each cell of the collection, until every builder has linked.
+    pub(crate) codes: Mutex<Option<Arc<Spool>>>,
+    pub(crate) numbering: OnceLock<Numbering>,
+    /// How much each cell's bucket may gather before a write.
+    pub(crate) buffer_bytes: usize,
+    work_done: AtomicU64,
+    cancelled: AtomicBool,
+}
+
+impl Builder {
+    /// `memory_bytes` is what it may use, besides the graphs that it assembles.
+    pub fn new(
+        me: ServerId,
+        schema: Schema,
+        plan: Arc<Plan>,
+        disk: &Arc<dyn Disk>,
+        memory_bytes: usize,
+    ) -> Result<Self> {
+        expect(plan.is_well_formed() && plan.router.dim() == schema.dim, "the plan")?;
+        let mut cells = vec![Vec::new(); plan.placement.len()];
+        let mut positions = Vec::new();
+        for (cell, &owner) in (0..).zip(&plan.owners) {
+            positions.push(cells[owner as usize].len() as u32);
+            cells[owner as usize].push(CellId(cell));
+        }
+        let mut workpieces = BTreeMap::new();
+        for (partition, cells) in (0..).zip(cells).filter(|&(number, _)| plan.builder(number) == me)
+        {
+            let spool = || Spool::new(disk, cells.len());
+            let (rows, slots, edges, offers) = (spool()?, spool()?, spool()?, spool()?);
+            let directory = Spool::new(disk, 1)?;
+            let workpiece = Workpiece { cells, rows, slots, edges, offers, directory };
+            workpieces.insert(partition, Arc::new(workpiece));
+        }
+        let own_cells: usize = workpieces.values().map(|workpiece| workpiece.cells.len()).sum();
+        Ok(Self {
+            space: Space::new(schema),
+            memory_bytes,
+            positions,
+            workpieces: Mutex::new(workpieces),
+            codes: Mutex::new(Some(Arc::new(Spool::new(disk, plan.owners.len())?))),
+            numbering: OnceLock::new(),
+            buffer_bytes: (memory_bytes / 16 / own_cells.max(1)).clamp(8 << 10, 256 << 10),
+            work_done: AtomicU64::new(0),
+            cancelled: AtomicBool::new(false),
+            plan,
+        })
+    }
+
+    /// The partitions that it has yet to assemble, as positions in the plan.
+    pub fn partitions(&self) -> Vec<u32> {
+        self.workpieces.lock().keys().copied().collect()
+    }
+
+    /// Rises by about one for each row in each of sealing, linking and assembling.
+    pub fn work_done(&self) -> u64 {
+        self.work_done.load(Ordering::Relaxed)
+    }
+
+    /// Makes a stage that is running end soon, with an error.
+    pub fn cancel(&self) {
+        self.cancelled.store(true, Ordering::Relaxed);
+    }
+
+    /// Checks rows, and sends each to the builder of its home cell. Any builder can take any rows.
+    pub fn route(&self, ids: &[u64], vectors: &[f32], peers: &dyn Peers) -> Result<()> {
+        let dim = self.space.schema().dim;
+        expect(vectors.len() == ids.len() * dim, "the rows' length")?;
+        let home = |(&id, vector): (&u64, &[f32])| {
+            let stored = self.space.store(vector).map_err(|reason| Error::BadRow { id, reason })?;
+            let cell = self.plan.router.home(&self.space.point_of_stored(&stored));
+            Ok((cell.0, [&id.to_le_bytes(), &stored[..]].concat()))
+        };
+        let rows = ids.par_iter().zip(vectors.par_chunks_exact(dim)).with_min_len(256).map(home);
+        let mut rows: Vec<(u32, Vec<u8>)> = rows.collect::<Result<_>>()?;
+        rows.sort_by_key(|&(cell, _)| cell);
+        self.post(Parcel::Rows, rows.iter().map(|(cell, row)| (*cell, &row[..])), peers)
+    }
+
+    /// Keeps what another builder has sent.
+    pub fn accept(&self, delivery: &Delivery) -> Result<()> {
+        let mut rest = &delivery.bytes[..];
+        for &(key, len) in &delivery.runs {
+            let run;
+            (run, rest) = rest.split_at_checked(len as usize).ok_or(Error::Malformed("a run"))?;
+            expect(run.len().is_multiple_of(self.record_bytes(delivery.parcel)), "a run's length")?;
+            if delivery.parcel == Parcel::Listings {
+                self.workpiece(key)?.directory.append(0, run, 256 << 10)?;
+                continue;
+            }
+            let owner = self.plan.owners.get(key as usize).ok_or(Error::Malformed("a cell"))?;
+            let workpiece = self.workpiece(*owner)?;
+            let is_rows = delivery.parcel == Parcel::Rows;
+            let spool = if is_rows { &workpiece.rows } else { &workpiece.offers };
+            spool.append(self.positions[key as usize] as usize, run, self.buffer_bytes)?;
+        }
+        Ok(())
+    }
+
+    /// The codes that another builder wants, end to end.
+    pub fn codes(&self, wanted: &[Wanted]) -> Result<Vec<u8>> {
+        let spool = self.code_spool()?;
+        let size = code_bytes(self.space.schema().dim);
+        let mut codes = Vec::new();
+        for Wanted { cell, slots } in wanted {
+            expect((cell.0 as usize) < self.positions.len(), "a cell")?;
+            spool.with(cell.0 as usize, |all| {
+                let Some(slots) = slots else {
+                    codes.extend_from_slice(all);
+                    return Ok(());
+                };
+                for &slot in slots {
+                    let code = all.chunks_exact(size).nth(slot as usize);
+                    codes.extend_from_slice(code.ok_or(Error::Malformed("a slot"))?);
+                }
+                Ok::<_, Error>(())
+            })??;
+        }
+        Ok(codes)
+    }
+
+    /// Delivers records to the builders of their cells or partitions. Equal keys should be adjacent.
+    pub(crate) fn post<'a>(
+        &self,
+        parcel: Parcel,
+        records: impl IntoIterator<Item = (u32, &'a [u8])>,
+        peers: &dyn Peers,
+    ) -> Result<()> {
+        let mut open = BTreeMap::<ServerId, Delivery>::new();
+        let mut full = Vec::new();
+        for (key, record) in records {
+            let server = match parcel {
+                Parcel::Listings => self.plan.builder(key),
+                Parcel::Rows | Parcel::Offers => self.plan.builder_of_cell(CellId(key)),
+            };
+            let empty = || Delivery { parcel, runs: Vec::new(), bytes: Vec::new() };
+            let delivery = open.entry(server).or_insert_with(empty);
+            match delivery.runs.last_mut() {
+                Some((last, len)) if *last == key => *len += record.len() as u32,
+                _ => delivery.runs.push((key, record.len() as u32)),
+            }
+            delivery.bytes.extend_from_slice(record);
+            if delivery.bytes.len() >= MESSAGE_BYTES {
+                full.extend(open.remove_entry(&server));
+            }
+        }
+        full.extend(open);
+        full.into_par_iter().try_for_each(|(server, delivery)| peers.deliver(server, delivery))
+    }
+
+    pub(crate) fn post_listings(&self, listings: &[Listing], peers: &dyn Peers) -> Result<()> {
+        let share = |id: U64<LE>| directory_share(id.get(), self.plan.placement.len()) as u32;
+        let mut keyed: Vec<_> =
+            listings.iter().map(|one| (share(one.id), one.as_bytes())).collect();
+        keyed.sort_unstable_by_key(|&(partition, _)| partition);
+        self.post(Parcel::Listings, keyed, peers)
+    }
+
+    pub(crate) fn workpiece(&self, partition: u32) -> Result<Arc<Workpiece>> {
+        let workpiece = self.workpieces.lock().get(&partition).cloned();
+        workpiece.ok_or(Error::Malformed("that partition is not being built here"))
+    }
+
+    pub(crate) fn code_spool(&self) -> Result<Arc<Spool>> {
+        self.codes.lock().clone().ok_or(Error::Malformed("linking is over"))
+    }
+
+    pub(crate) fn record_bytes(&self, parcel: Parcel) -> usize {
+        match parcel {
+            Parcel::Rows => ID_BYTES + self.space.schema().vector_bytes(),
+            Parcel::Listings => size_of::<Listing>(),
+            Parcel::Offers => size_of::<Offer>(),
+        }
+    }
+
+    /// Counts work, and says whether to go on.
+    pub(crate) fn advance(&self, rows: usize) -> Result<()> {
+        self.work_done.fetch_add(rows as u64, Ordering::Relaxed);
+        if self.cancelled.load(Ordering::Relaxed) { Err(Error::Cancelled) } else { Ok(()) }
+    }
+}
+
+/// Splits a spooled row into its id and its stored vector.
+pub(crate) fn split_row(row: &[u8]) -> (u64, &[u8]) {
+    let (id, stored) = row.split_first_chunk::<ID_BYTES>().expect("a row begins with its id");
+    (u64::from_le_bytes(*id), stored)
+}
+
+/// The records in a spool's bucket, which only ever took whole ones.
+pub(crate) fn records<T: FromBytes + Immutable + Unaligned>(bytes: &[u8]) -> &[T] {
+    <[T]>::ref_from_bytes(bytes).expect("whole records")
+}

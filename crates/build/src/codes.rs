@@ -1,0 +1,54 @@
+//! The form in which builders exchange points: a scale, then a signed byte for each component of
+//! the offset from the cell's centroid. The offset keeps tight clusters as precise as loose ones.
+
+const SCALE_BYTES: usize = 4;
+
+pub fn code_bytes(dim: usize) -> usize {
+    SCALE_BYTES + dim
+}
+
+/// Appends the code of `point` to `codes`.
+pub fn encode(point: &[f32], centroid: &[f32], codes: &mut Vec<u8>) {
+    let offsets = || point.iter().zip(centroid).map(|(x, c)| x - c);
+    let scale = scale_for(offsets(), 127.0);
+    codes.extend(scale.to_le_bytes());
+    codes.extend(offsets().map(|offset| round(offset / scale)));
+}
+
+pub fn decode(code: &[u8], centroid: &[f32], point: &mut [f32]) {
+    let (scale, levels) = split(code);
+    for ((x, &level), c) in point.iter_mut().zip(levels).zip(centroid) {
+        *x = c + scale * f32::from(level as i8);
+    }
+}
+
+/// The points of a run of codes, row after row.
+pub fn decode_all(codes: &[u8], centroid: &[f32]) -> Vec<f32> {
+    let dim = centroid.len();
+    let mut points = vec![0.0; codes.len() / code_bytes(dim) * dim];
+    for (code, point) in codes.chunks_exact(code_bytes(dim)).zip(points.chunks_exact_mut(dim)) {
+        decode(code, centroid, point);
+    }
+    points
+}
+
+/// A code's scale and levels.
+pub fn split(code: &[u8]) -> (f32, &[u8]) {
+    let (scale, levels) = code.split_first_chunk().expect("a code begins with its scale");
+    (f32::from_le_bytes(*scale), levels)
+}
+
+/// The step that brings the largest of `values` to `max_level`.
+#[inline]
+pub fn scale_for(values: impl Iterator<Item = f32>, max_level: f32) -> f32 {
+    // Magnitudes order as their bits do, and a maximum of integers vectorises.
+    let largest = values.map(|value| value.abs().to_bits() as i32).fold(0, i32::max);
+    (f32::from_bits(largest as u32) / max_level).max(f32::MIN_POSITIVE)
+}
+
+/// The low byte of the nearest integer. Unlike `f32::round`, this vectorises on any CPU.
+#[inline]
+pub fn round(value: f32) -> u8 {
+    const ONE_AND_A_HALF_TIMES_TWO_TO_THE_23: f32 = 12_582_912.0;
+    (value + ONE_AND_A_HALF_TIMES_TWO_TO_THE_23).to_bits() as u8
+}

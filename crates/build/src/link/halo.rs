@@ -1,0 +1,99 @@
+//! The codes of just those vertices, from any partition, that some cells have as candidates.
+
+use trellis_types::CellId;
+use trellis_vector::prefetch;
+
+use super::Linker;
+use crate::builder::Wanted;
+use crate::codes::{code_bytes, decode};
+use crate::error::Result;
+
+/// A set of vertex numbers.
+pub struct Members {
+    words: Vec<u64>,
+    count: usize,
+}
+
+impl Members {
+    pub fn new(total: u32) -> Self {
+        Self { words: vec![0; (total as usize).div_ceil(64)], count: 0 }
+    }
+
+    pub fn insert(&mut self, number: u32) {
+        let (word, bit) = (&mut self.words[number as usize / 64], 1 << (number % 64));
+        self.count += usize::from(*word & bit == 0);
+        *word |= bit;
+    }
+
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
+    fn iter(&self) -> impl Iterator<Item = u32> {
+        (0..).zip(&self.words).flat_map(|(at, &word)| {
+            let remaining =
+                std::iter::successors(Some(word), |&rest| Some(rest & rest.wrapping_sub(1)));
+            remaining.take_while(|&rest| rest != 0).map(move |rest| at * 64 + rest.trailing_zeros())
+        })
+    }
+}
+
+pub struct Halo<'a> {
+    linker: &'a Linker<'a>,
+    /// Each word of the members' bits, and how many members come before it.
+    words: Vec<(u64, u32)>,
+    /// For each member, the position of its cell in `cells`.
+    homes: Vec<u32>,
+    /// Each cell that has members: how many members come before it, and its members' codes.
+    cells: Vec<(CellId, u32, bytes::Bytes)>,
+}
+
+impl<'a> Halo<'a> {
+    pub fn fetch(linker: &'a Linker<'a>, members: Members) -> Result<Self> {
+        let mut wanted: Vec<Wanted> = Vec::new();
+        let (mut homes, mut firsts) = (Vec::with_capacity(members.count), Vec::new());
+        let mut numbers = 0..0;
+        for number in members.iter() {
+            if !numbers.contains(&number) {
+                let cell = linker.numbering.address(number).cell;
+                numbers = linker.numbering.of(cell);
+                wanted.push(Wanted { cell, slots: None });
+                firsts.push(homes.len() as u32);
+            }
+            let home = wanted.len() - 1;
+            wanted[home].slots.get_or_insert_default().push(number - numbers.start);
+            homes.push(home as u32);
+        }
+        let cells: Vec<CellId> = wanted.iter().map(|wanted| wanted.cell).collect();
+        let fetched = linker.fetch(wanted, |_, codes| codes)?;
+        let cells = cells.into_iter().zip(firsts).zip(fetched);
+        let cells = cells.map(|((cell, first), codes)| (cell, first, codes)).collect();
+
+        let mut before = 0;
+        let count = |word: u64| {
+            before += word.count_ones();
+            (word, before - word.count_ones())
+        };
+        Ok(Self { linker, words: members.words.into_iter().map(count).collect(), homes, cells })
+    }
+
+    /// Decodes members into `points`, row after row.
+    pub fn decode(&self, numbers: &[u32], points: &mut Vec<f32>) {
+        let router = &self.linker.builder.plan.router;
+        let (dim, size) = (router.dim(), code_bytes(router.dim()));
+        // Finding all of the codes first lets their cache misses overlap.
+        let locate = |&number: &u32| {
+            let (word, before) = self.words[number as usize / 64];
+            let member = before + (word & ((1 << (number % 64)) - 1)).count_ones();
+            let (cell, first, codes) = &self.cells[self.homes[member as usize] as usize];
+            let code = &codes[(member - first) as usize * size..][..size];
+            prefetch(code);
+            (code, router.centroid(*cell))
+        };
+        let located: Vec<_> = numbers.iter().map(locate).collect();
+        points.resize(numbers.len() * dim, 0.0);
+        for ((code, centroid), point) in located.into_iter().zip(points.chunks_exact_mut(dim)) {
+            decode(code, centroid, point);
+        }
+    }
+}

@@ -1,0 +1,269 @@
+//! Chooses each vertex's edges, a batch of adjacent cells at a time.
+//!
+//! The cells near a batch pass through memory in waves, each fetched from its builder and scored
+//! against the vertices that have it among their nearest. Then only the winners' codes are fetched
+//! again, for pruning. Nothing here cares which partition a candidate is in.
+
+mod halo;
+mod numbering;
+mod prune;
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use rayon::prelude::*;
+use rustc_hash::FxHashMap;
+use trellis_graph::DEFAULT_MAX_DEGREE;
+use trellis_types::{CellId, ServerId};
+use trellis_vector::Scoring;
+use zerocopy::{IntoBytes, LE, U32};
+
+use self::halo::{Halo, Members};
+pub use self::numbering::Numbering;
+use self::prune::prune;
+use crate::builder::{Builder, MESSAGE_BYTES, Offer, Parcel, Peers, Wanted, Workpiece};
+use crate::codes::{code_bytes, decode_all};
+use crate::dense::{Lists, Targets};
+use crate::error::{Result, expect};
+
+/// How many of its nearest cells a vertex is compared with.
+const CELLS_SCANNED: usize = 32;
+/// How many of its nearest vertices it chooses its edges from.
+const CANDIDATES: usize = 64;
+/// The targets of this many of its best edges are offered an edge back.
+const EDGES_OFFERED: usize = 16;
+
+/// A vertex's edges, as numbers, most useful first. Unused ones are [`NO_EDGE`].
+pub(crate) type Edges = [U32<LE>; DEFAULT_MAX_DEGREE];
+pub(crate) const NO_EDGE: U32<LE> = U32::MAX_VALUE;
+
+impl Builder {
+    /// Call once every builder has sealed, with the sizes of all cells.
+    pub fn link(&self, sizes: &[u32], peers: &dyn Peers) -> Result<()> {
+        expect(sizes.len() == self.positions.len(), "the cells' sizes")?;
+        expect(self.numbering.set(Numbering::new(sizes)?).is_ok(), "linking has begun already")?;
+        let numbering = self.numbering.get().expect("it was just set");
+        let linker = Linker { builder: self, numbering, peers };
+        let workpieces: Vec<_> = self.workpieces.lock().values().cloned().collect();
+        // A repeated id should end the import before its longest stage rather than after.
+        workpieces.iter().try_for_each(|workpiece| self.directory(workpiece).map(drop))?;
+
+        let vertex_bytes = 8 * CANDIDATES + 4 * CELLS_SCANNED;
+        for workpiece in &workpieces {
+            let vertices: usize =
+                workpiece.cells.iter().map(|&cell| numbering.of(cell).len()).sum();
+            let batches = (vertices * vertex_bytes).div_ceil(self.memory_bytes / 3).max(1);
+            for cells in workpiece.cells.chunks(workpiece.cells.len().div_ceil(batches).max(1)) {
+                let sources = linker.find_candidates(cells)?;
+                linker.choose_edges(workpiece, sources)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+struct Linker<'a> {
+    builder: &'a Builder,
+    numbering: &'a Numbering,
+    peers: &'a dyn Peers,
+}
+
+/// A cell whose vertices are being linked.
+struct Source {
+    cell: CellId,
+    /// For each other cell, the slots that have yet to be compared with it.
+    visits: FxHashMap<CellId, Vec<u32>>,
+    /// Each vertex's nearest, which include itself.
+    candidates: Lists,
+}
+
+impl Linker<'_> {
+    fn find_candidates(&self, cells: &[CellId]) -> Result<Vec<Source>> {
+        let mut sources: Vec<Source> =
+            cells.par_iter().map(|&cell| self.start(cell)).collect::<Result<_>>()?;
+        let mut demand = FxHashMap::<CellId, usize>::default();
+        for (&cell, slots) in sources.iter().flat_map(|source| &source.visits) {
+            *demand.entry(cell).or_default() += slots.len();
+        }
+        // The most wanted come first, because near candidates raise the bar for the rest.
+        let mut targets: Vec<(CellId, usize)> = demand.into_iter().collect();
+        targets.sort_unstable_by_key(|&(cell, visits)| (Reverse(visits), cell));
+        let all_visits: usize = targets.iter().map(|&(_, visits)| visits).sum();
+        let vertices: usize = cells.iter().map(|&cell| self.numbering.of(cell).len()).sum();
+
+        let bytes =
+            |&(cell, _): &(CellId, usize)| self.numbering.of(cell).len() * self.code_bytes();
+        let (mut visited, mut reported) = (0, 0);
+        for wave in split_by_size(&targets, self.builder.memory_bytes / 8, bytes) {
+            let wanted = wave.iter().map(|&(cell, _)| Wanted { cell, slots: None }).collect();
+            let fetched = self.fetch(wanted, |cell, codes| (cell, self.targets(cell, &codes)))?;
+            sources.par_iter_mut().with_max_len(1).try_for_each(|source| {
+                let points = decode_all(&self.own_codes(source.cell)?, self.centroid(source.cell));
+                for (cell, targets) in &fetched {
+                    if let Some(slots) = source.visits.remove(cell) {
+                        targets.scan(&points, &slots, &mut source.candidates);
+                    }
+                }
+                self.builder.advance(0)
+            })?;
+            visited += wave.iter().map(|&(_, visits)| visits).sum::<usize>();
+            let done = (vertices as f64 * visited as f64 / all_visits as f64) as usize;
+            self.builder.advance(done - std::mem::replace(&mut reported, done))?;
+        }
+        self.builder.advance(vertices - reported)?;
+        Ok(sources)
+    }
+
+    /// Compares a cell's vertices with each other, and finds which other cells each must visit.
+    fn start(&self, cell: CellId) -> Result<Source> {
+        self.builder.advance(0)?;
+        let router = &self.builder.plan.router;
+        let codes = self.own_codes(cell)?;
+        let points = decode_all(&codes, self.centroid(cell));
+        let slots: Vec<u32> = (0..self.numbering.of(cell).len() as u32).collect();
+        expect(points.len() == slots.len() * router.dim(), "a cell's size")?;
+        let mut candidates = Lists::new(slots.len(), CANDIDATES);
+        self.targets(cell, &codes).scan(&points, &slots, &mut candidates);
+
+        let mut visits = FxHashMap::<CellId, Vec<u32>>::default();
+        let scanned = CELLS_SCANNED;
+        for (slot, point) in (0..).zip(points.chunks_exact(router.dim())) {
+            for (other, _) in router.nearest(Scoring::L2, point, scanned) {
+                if other != cell {
+                    visits.entry(other).or_default().push(slot);
+                }
+            }
+        }
+        visits.values_mut().for_each(Vec::shrink_to_fit);
+        Ok(Source { cell, visits, candidates })
+    }
+
+    /// Prunes as many cells at a time as there is room for the candidates of.
+    fn choose_edges(&self, workpiece: &Workpiece, mut sources: Vec<Source>) -> Result<()> {
+        const CELLS_PER_POST: usize = 64;
+        let room = self.builder.memory_bytes / 5 / self.code_bytes();
+        while !sources.is_empty() {
+            let (mut members, mut group) = (Members::new(self.numbering.total()), Vec::new());
+            while members.count() <= room
+                && let Some(source) = sources.pop()
+            {
+                for (slot, own) in self.numbering.of(source.cell).enumerate() {
+                    members.insert(own);
+                    source.candidates.of(slot).for_each(|number| members.insert(number));
+                }
+                group.push(source);
+            }
+            let halo = Halo::fetch(self, members)?;
+            for sources in group.chunks(CELLS_PER_POST) {
+                let prune = |source| self.prune_cell(workpiece, source, &halo);
+                let offers = sources.par_iter().with_max_len(1).map(prune);
+                let mut offers = offers.collect::<Result<Vec<_>>>()?.concat();
+                offers.par_sort_unstable_by_key(|&(cell, _)| cell);
+                let offers = offers.iter().map(|(cell, offer)| (cell.0, offer.as_bytes()));
+                self.builder.post(Parcel::Offers, offers, self.peers)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Spools a cell's edges, and returns the offers of edges back.
+    fn prune_cell(
+        &self,
+        workpiece: &Workpiece,
+        source: &Source,
+        halo: &Halo,
+    ) -> Result<Vec<(CellId, Offer)>> {
+        let (mut all_edges, mut offers) = (Vec::<Edges>::new(), Vec::new());
+        let (mut numbers, mut points) = (Vec::new(), Vec::new());
+        for (slot, own) in self.numbering.of(source.cell).enumerate() {
+            numbers.clear();
+            numbers.push(own);
+            numbers.extend(source.candidates.of(slot).filter(|&number| number != own));
+            halo.decode(&numbers, &mut points);
+            let (point, candidates) = points.split_at(self.builder.plan.router.dim());
+            let mut edges = [NO_EDGE; DEFAULT_MAX_DEGREE];
+            for (rank, chosen) in
+                prune(point, candidates, DEFAULT_MAX_DEGREE).into_iter().enumerate()
+            {
+                edges[rank] = numbers[1 + chosen].into();
+                if rank < EDGES_OFFERED {
+                    let target = self.numbering.address(numbers[1 + chosen]);
+                    let offer =
+                        Offer { slot: target.slot.into(), from: own.into(), rank: rank as u8 };
+                    offers.push((target.cell, offer));
+                }
+            }
+            all_edges.push(edges);
+        }
+        let position = self.builder.positions[source.cell.0 as usize] as usize;
+        workpiece.edges.append(position, all_edges.as_bytes(), 0)?;
+        self.builder.advance(0)?;
+        Ok(offers)
+    }
+
+    /// Fetches codes from their builders, and returns what `convert` makes of each cell's, in order.
+    fn fetch<T: Send>(
+        &self,
+        wanted: Vec<Wanted>,
+        convert: impl Fn(CellId, Bytes) -> T + Sync,
+    ) -> Result<Vec<T>> {
+        let bytes = |wanted: &Wanted| {
+            let count =
+                wanted.slots.as_ref().map_or(self.numbering.of(wanted.cell).len(), Vec::len);
+            count * self.code_bytes()
+        };
+        let order: FxHashMap<CellId, usize> =
+            wanted.iter().map(|wanted| wanted.cell).zip(0..).collect();
+        let mut by_server = BTreeMap::<ServerId, Vec<Wanted>>::new();
+        for wanted in wanted {
+            by_server
+                .entry(self.builder.plan.builder_of_cell(wanted.cell))
+                .or_default()
+                .push(wanted);
+        }
+        let requests = by_server.iter().flat_map(|(&server, wanted)| {
+            split_by_size(wanted, MESSAGE_BYTES, bytes).map(move |wanted| (server, wanted))
+        });
+        let fetch = |(server, wanted): (ServerId, &[Wanted])| {
+            let mut codes = Bytes::from(self.peers.fetch(server, wanted)?);
+            expect(codes.len() == wanted.iter().map(bytes).sum::<usize>(), "the codes' length")?;
+            let mut convert = |wanted: &Wanted| convert(wanted.cell, codes.split_to(bytes(wanted)));
+            Ok(wanted.iter().map(|wanted| (order[&wanted.cell], convert(wanted))).collect())
+        };
+        let replies = requests.collect::<Vec<_>>().into_par_iter().map(fetch);
+        let mut converted: Vec<(usize, T)> =
+            replies.collect::<Result<Vec<Vec<_>>>>()?.into_iter().flatten().collect();
+        converted.sort_unstable_by_key(|&(position, _)| position);
+        Ok(converted.into_iter().map(|(_, converted)| converted).collect())
+    }
+
+    fn own_codes(&self, cell: CellId) -> Result<Vec<u8>> {
+        Ok(self.builder.code_spool()?.read(cell.0 as usize)?)
+    }
+
+    fn targets(&self, cell: CellId, codes: &[u8]) -> Targets<'_> {
+        Targets::new(codes, self.centroid(cell), self.numbering.of(cell).start)
+    }
+
+    fn centroid(&self, cell: CellId) -> &[f32] {
+        self.builder.plan.router.centroid(cell)
+    }
+
+    fn code_bytes(&self) -> usize {
+        code_bytes(self.builder.plan.router.dim())
+    }
+}
+
+/// Splits `items` into runs that each end with the item that takes their size past `limit`.
+fn split_by_size<T>(
+    items: &[T],
+    limit: usize,
+    size: impl Fn(&T) -> usize,
+) -> impl Iterator<Item = &[T]> {
+    let mut total = 0;
+    items.split_inclusive(move |item| {
+        total += size(item);
+        total > limit && std::mem::take(&mut total) > 0
+    })
+}

@@ -1,0 +1,131 @@
+//! A whole import inside one process, for tests, experiments and the simulator. It runs the same
+//! builders as a cluster does, and joins them with function calls.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rayon::prelude::*;
+use trellis_store::{Blobs, Disk, Index, Manifest, MemoryDisk};
+use trellis_types::{PartitionId, Schema, ServerId};
+
+use crate::assemble::Assembled;
+use crate::builder::{Builder, Delivery, Peers, Wanted};
+use crate::error::{Result, expect};
+use crate::plan::{Plan, Shape};
+use crate::seal::Sealed;
+use crate::truth::{Probe, Truth};
+
+/// How to build. Start from [`Options::new`].
+pub struct Options {
+    pub schema: Schema,
+    /// Each server, and the disk on which it writes the partitions that it builds.
+    pub servers: BTreeMap<ServerId, Arc<dyn Disk>>,
+    /// The partitions are numbered on from this.
+    pub first_partition: PartitionId,
+    /// Replaces the usual shape for this many rows and servers.
+    pub shape: Option<Shape>,
+    /// What each server's builder may use.
+    pub memory_bytes: usize,
+    /// Rows whose exact neighbours are wanted.
+    pub probes: Vec<Probe>,
+}
+
+impl Options {
+    /// For servers numbered from 1, each with a disk in memory.
+    pub fn new(schema: Schema, servers: u32) -> Self {
+        let disk = || Arc::new(MemoryDisk::default()) as Arc<dyn Disk>;
+        Self {
+            schema,
+            servers: (1..=servers).map(|id| (ServerId(id), disk())).collect(),
+            first_partition: PartitionId(1),
+            shape: None,
+            memory_bytes: 512 << 20,
+            probes: Vec::new(),
+        }
+    }
+}
+
+pub struct BuiltCollection {
+    pub plan: Arc<Plan>,
+    /// In the order of the plan's placement.
+    pub partitions: Vec<BuiltPartition>,
+    /// One for each probe.
+    pub truths: Vec<Truth>,
+}
+
+pub struct BuiltPartition {
+    pub id: PartitionId,
+    pub schema: Schema,
+    /// On the disk of the server that built it.
+    pub blobs: Blobs,
+    pub assembled: Assembled,
+}
+
+impl BuiltPartition {
+    /// Checkpoints the partition, without its directory, and loads that as a replica would.
+    pub fn index(&self) -> Result<Index> {
+        let manifest = Manifest::first(&self.blobs, &self.assembled.graph, self.assembled.segment)?;
+        Ok(Index::load(&self.blobs, self.schema, &manifest)?)
+    }
+}
+
+/// Imports `vectors`, which holds a row for each of `ids`. The same input gives the same result.
+pub fn build_in_process(
+    options: &Options,
+    ids: &[u64],
+    vectors: &[f32],
+) -> Result<BuiltCollection> {
+    const BATCH_ROWS: usize = 8192;
+    let (schema, dim) = (options.schema, options.schema.dim);
+    expect(vectors.len() == ids.len() * dim, "the rows' length")?;
+    let plan = Arc::new(plan(options, ids, vectors)?);
+    let start =
+        |(&id, disk)| Ok((id, Builder::new(id, schema, plan.clone(), disk, options.memory_bytes)?));
+    let builders = Builders(options.servers.iter().map(start).collect::<Result<_>>()?);
+
+    let any = &builders.0[&plan.builder(0)];
+    let batches = ids.par_chunks(BATCH_ROWS).zip(vectors.par_chunks(BATCH_ROWS * dim));
+    batches.try_for_each(|(ids, vectors)| any.route(ids, vectors, &builders))?;
+
+    let mut sealed = Sealed::default();
+    for builder in builders.0.values() {
+        sealed.merge(builder.seal(&options.probes, &builders)?);
+    }
+    for builder in builders.0.values() {
+        builder.link(&sealed.sizes, &builders)?;
+    }
+
+    let assemble = |partition: u32| {
+        let id = PartitionId(options.first_partition.0 + partition);
+        let server = plan.builder(partition);
+        let blobs = Blobs::new(options.servers[&server].clone(), id);
+        let assembled = builders.0[&server].assemble(partition, &blobs)?;
+        Ok(BuiltPartition { id, schema, blobs, assembled })
+    };
+    let partitions = (0..plan.placement.len() as u32).map(assemble).collect::<Result<_>>()?;
+    Ok(BuiltCollection { plan, partitions, truths: sealed.truths })
+}
+
+fn plan(options: &Options, ids: &[u64], vectors: &[f32]) -> Result<Plan> {
+    let dim = options.schema.dim;
+    let shape =
+        options.shape.unwrap_or_else(|| Shape::new(ids.len() as u64, options.servers.len()));
+    let count = ids.len().min(shape.sample_rows(dim, options.memory_bytes) as usize);
+    let rows = || (0..count).map(|nth| nth * ids.len() / count);
+    let sample_ids: Vec<u64> = rows().map(|row| ids[row]).collect();
+    let sample: Vec<f32> = rows().flat_map(|row| &vectors[row * dim..][..dim]).copied().collect();
+    let servers: Vec<_> = options.servers.keys().map(|&id| (id, None)).collect();
+    Plan::new(options.schema, shape, &sample_ids, &sample, &servers)
+}
+
+struct Builders(BTreeMap<ServerId, Builder>);
+
+impl Peers for Builders {
+    fn deliver(&self, server: ServerId, delivery: Delivery) -> Result<()> {
+        self.0[&server].accept(&delivery)
+    }
+
+    fn fetch(&self, server: ServerId, wanted: &[Wanted]) -> Result<Vec<u8>> {
+        self.0[&server].codes(wanted)
+    }
+}

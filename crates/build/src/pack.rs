@@ -1,0 +1,62 @@
+//! Orders a cell's vertices so that those which one search reads tend to share a disk block.
+//!
+//! Each vertex stands in for a query that reads it and its nearest few. A block is grown by adding
+//! the vertex that is read by most of the queries that already have to fetch that block.
+
+use std::cmp::Reverse;
+
+use crate::codes::{code_bytes, decode_all};
+use crate::dense::{Lists, Targets};
+
+/// How many vertices of the cell such a query reads.
+const READ_TOGETHER: usize = 12;
+
+/// An order of the rows of `codes`. The first of them lands at `first_row` of the segment.
+pub fn pack(codes: &[u8], centroid: &[f32], first_row: usize, block_rows: usize) -> Vec<u32> {
+    let count = codes.len() / code_bytes(centroid.len());
+    let mut seeds: Vec<u32> = (0..count as u32).collect();
+    if block_rows == 1 {
+        return seeds;
+    }
+    let mut reads = Lists::new(count, READ_TOGETHER);
+    Targets::new(codes, centroid, 0).scan(&decode_all(codes, centroid), &seeds, &mut reads);
+    let mut readers = vec![Vec::new(); count];
+    for query in 0..count {
+        reads.of(query).for_each(|vertex| readers[vertex as usize].push(query));
+    }
+    // The most read vertices choose their company first.
+    seeds.sort_by_key(|&vertex| Reverse(readers[vertex as usize].len()));
+    let mut seeds = seeds.into_iter();
+
+    let mut order = Vec::with_capacity(count);
+    let mut placed = vec![false; count];
+    let mut last_block_fetched = vec![usize::MAX; count];
+    let mut savings = vec![0u32; count];
+    let mut frontier: Vec<u32> = Vec::new();
+    for row in first_row..first_row + count {
+        if row % block_rows == 0 {
+            frontier.drain(..).for_each(|vertex| savings[vertex as usize] = 0);
+        }
+        let best = (0..frontier.len()).max_by_key(|&at| savings[frontier[at] as usize]);
+        let vertex = match best {
+            Some(at) => frontier.swap_remove(at),
+            None => seeds.find(|&seed| !placed[seed as usize]).expect("a vertex for each row"),
+        };
+        placed[vertex as usize] = true;
+        order.push(vertex);
+        for &query in &readers[vertex as usize] {
+            if std::mem::replace(&mut last_block_fetched[query], row / block_rows)
+                == row / block_rows
+            {
+                continue;
+            }
+            for other in reads.of(query).filter(|&other| !placed[other as usize]) {
+                if savings[other as usize] == 0 {
+                    frontier.push(other);
+                }
+                savings[other as usize] += 1;
+            }
+        }
+    }
+    order
+}

@@ -1,0 +1,129 @@
+//! Decides, from a sample, where everything will go: the cells, the partitions and their replicas.
+
+mod coverage;
+mod cut;
+mod neighbourhood;
+mod place;
+
+use std::sync::Arc;
+
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+use trellis_graph::Router;
+use trellis_types::{CellId, Schema, ServerId};
+use trellis_vector::Space;
+
+use self::neighbourhood::Neighbourhoods;
+use crate::error::{Error, Result, expect};
+
+const ROWS_PER_CELL: u64 = 1750;
+/// A small collection gets smaller cells, down to this, so that it still has several partitions.
+const MIN_ROWS_PER_CELL: u64 = 64;
+const MIN_CELLS_PER_PARTITION: u64 = 4;
+const PARTITIONS_PER_SERVER: u64 = 4;
+/// Even one server gets this many, so that there is something to give to servers that join later.
+const MIN_PARTITIONS: u64 = 8;
+const MAX_ROWS_PER_PARTITION: u64 = 4_000_000;
+const SAMPLE_ROWS_PER_CELL: u64 = 64;
+const MIN_SAMPLE_ROWS: u64 = 32_768;
+
+/// How finely a collection is divided.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shape {
+    pub cells: usize,
+    pub partitions: usize,
+}
+
+impl Shape {
+    pub fn new(rows: u64, servers: usize) -> Self {
+        let servers = servers as u64;
+        let per_server = rows.div_ceil(MAX_ROWS_PER_PARTITION * servers).max(PARTITIONS_PER_SERVER);
+        let partitions = (per_server * servers).max(MIN_PARTITIONS);
+        let small_cells = (rows / MIN_ROWS_PER_CELL).min(partitions * MIN_CELLS_PER_PARTITION);
+        let cells = (rows / ROWS_PER_CELL).max(small_cells).max(1);
+        let partitions = partitions.min(cells.div_ceil(MIN_CELLS_PER_PARTITION));
+        Self { cells: cells as usize, partitions: partitions as usize }
+    }
+
+    /// How many rows [`Plan::new`] would like to see, if it can have `memory_bytes`.
+    pub fn sample_rows(&self, dim: usize, memory_bytes: usize) -> u64 {
+        // A row is held as it came and as a point, and has a neighbourhood in two forms.
+        let affordable = (memory_bytes / (8 * dim + 300)) as u64;
+        let cells = self.cells as u64;
+        (cells * SAMPLE_ROWS_PER_CELL).max(MIN_SAMPLE_ROWS).min(affordable).max(4 * cells)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Plan {
+    pub router: Arc<Router>,
+    /// The partition of each cell, as a position in `placement`.
+    pub owners: Vec<u32>,
+    /// The servers of each partition. The first builds it.
+    pub placement: Vec<Vec<ServerId>>,
+}
+
+impl Plan {
+    /// Plans from the rows of a sample, for servers with their zones. The same input gives the same plan.
+    pub fn new(
+        schema: Schema,
+        shape: Shape,
+        ids: &[u64],
+        vectors: &[f32],
+        servers: &[(ServerId, Option<&str>)],
+    ) -> Result<Self> {
+        assert!(!servers.is_empty());
+        expect(vectors.len() == ids.len() * schema.dim, "the sample's length")?;
+        if ids.is_empty() {
+            return Err(Error::NoRows);
+        }
+        let space = Space::new(schema);
+        let mut points = vec![0.0; vectors.len()];
+        let rows = ids.par_iter().zip(vectors.par_chunks_exact(schema.dim));
+        rows.zip(points.par_chunks_exact_mut(schema.dim)).try_for_each(
+            |((&id, vector), point)| {
+                let stored = space.store(vector).map_err(|reason| Error::BadRow { id, reason })?;
+                point.copy_from_slice(&space.point_of_stored(&stored));
+                Ok::<_, Error>(())
+            },
+        )?;
+        let router = Router::train(schema.dim, &points, shape.cells.min(ids.len()));
+        let neighbourhoods = Neighbourhoods::of_points(&router, &points);
+        drop(points);
+
+        // A server with no zone is a zone to itself.
+        let zone = |(own, &(_, name)): (usize, &(ServerId, Option<&str>))| {
+            servers.iter().position(|&(_, other)| name.is_some() && other == name).unwrap_or(own)
+                as u32
+        };
+        let zones: Vec<u32> = servers.iter().enumerate().map(zone).collect();
+        let mut rng = SmallRng::seed_from_u64(0);
+        let mut owners = cut::cut(&neighbourhoods, shape.partitions, &mut rng);
+        let mut placement = place::deal(shape.partitions, &zones);
+        place::anneal(&mut placement, &neighbourhoods, &owners, &zones, &mut rng);
+        let coverage = place::regroup(&mut owners, &neighbourhoods, &placement, servers.len());
+        place::choose_builders(&mut placement, servers.len());
+        tracing::info!(shape.cells, shape.partitions, coverage, "planned an import");
+
+        let name =
+            |replicas: Vec<u32>| replicas.into_iter().map(|at| servers[at as usize].0).collect();
+        let placement = placement.into_iter().map(name).collect();
+        Ok(Self { router: Arc::new(router), owners, placement })
+    }
+
+    pub fn builder(&self, partition: u32) -> ServerId {
+        self.placement[partition as usize][0]
+    }
+
+    pub(crate) fn builder_of_cell(&self, cell: CellId) -> ServerId {
+        self.builder(self.owners[cell.0 as usize])
+    }
+
+    pub(crate) fn is_well_formed(&self) -> bool {
+        self.owners.len() == self.router.cell_count()
+            && self.owners.iter().all(|&owner| (owner as usize) < self.placement.len())
+            && self.placement.iter().all(|servers| !servers.is_empty())
+    }
+}

@@ -1,0 +1,75 @@
+//! A model of where queries will look: for each sampled point, a share for each of its nearest cells.
+
+use rayon::prelude::*;
+use trellis_graph::Router;
+use trellis_vector::Scoring;
+
+/// How many cells a neighbourhood spans.
+const CELLS: usize = 16;
+/// The last of those cells gets `exp(-DECAY)` times the share of the first.
+const DECAY: f32 = 3.0;
+/// What a neighbourhood's shares add up to, at most. Any sum of them fits a byte.
+pub const WHOLE: f32 = 255.0;
+
+/// A cell's or a partition's share of one query's neighbourhood.
+#[derive(Clone, Copy, Debug)]
+pub struct Share {
+    pub query: u32,
+    pub weight: u8,
+}
+
+/// The neighbourhoods of a sample of queries.
+pub struct Neighbourhoods {
+    /// For each query, its cells and their shares, its home first.
+    pub cells: Vec<Vec<(u32, u8)>>,
+    /// How many of the queries each cell is the home of, which estimates its size.
+    pub sizes: Vec<u32>,
+}
+
+impl Neighbourhoods {
+    pub fn of_points(router: &Router, points: &[f32]) -> Self {
+        let cells = points.par_chunks_exact(router.dim()).map(|point| shares(router, point));
+        Self::new(cells.collect(), router.cell_count())
+    }
+
+    pub fn new(cells: Vec<Vec<(u32, u8)>>, cell_count: usize) -> Self {
+        let mut sizes = vec![0; cell_count];
+        for near in &cells {
+            sizes[near[0].0 as usize] += 1;
+        }
+        Self { cells, sizes }
+    }
+
+    /// For each group of cells, its shares in about `limit` of the queries, and how many those were.
+    pub fn by_group(
+        &self,
+        limit: usize,
+        groups: usize,
+        group_of: impl Fn(u32) -> u32,
+    ) -> (Vec<Vec<Share>>, usize) {
+        let mut shares = vec![Vec::<Share>::new(); groups];
+        let queries = self.cells.iter().step_by(self.cells.len().div_ceil(limit).max(1));
+        let count = queries.len();
+        for (query, near) in (0..).zip(queries) {
+            for &(cell, weight) in near {
+                let shares = &mut shares[group_of(cell) as usize];
+                match shares.last_mut() {
+                    Some(last) if last.query == query => last.weight += weight,
+                    _ => shares.push(Share { query, weight }),
+                }
+            }
+        }
+        (shares, count)
+    }
+}
+
+/// A neighbour falls across a boundary about as often as the query is near it, so a cell's share
+/// decays with how much farther its centroid is than the nearest. The scale is the query's own.
+fn shares(router: &Router, point: &[f32]) -> Vec<(u32, u8)> {
+    let near = router.nearest(Scoring::L2, point, CELLS);
+    let first = near[0].1;
+    let span = (near[near.len() - 1].1 - first).max(f32::MIN_POSITIVE);
+    let odds = |distance: f32| (-DECAY * (distance - first) / span).exp();
+    let total: f32 = near.iter().map(|&(_, distance)| odds(distance)).sum();
+    near.iter().map(|&(cell, distance)| (cell.0, (WHOLE * odds(distance) / total) as u8)).collect()
+}

@@ -1,0 +1,166 @@
+//! Places replicas so that one server holds as much as possible of each query's neighbourhood.
+//!
+//! Keeping adjacent partitions together is not enough: that alone makes triples of identical
+//! servers, when three replicas that each keep different company cover more neighbourhoods.
+
+use rand::RngExt;
+use rand::rngs::SmallRng;
+
+use super::coverage::Coverage;
+use super::neighbourhood::{Neighbourhoods, WHOLE};
+
+/// How many servers keep each partition, if there are that many.
+const REPLICAS: usize = 3;
+const QUERIES_PER_PARTITION: usize = 150;
+const SWAPS_PER_REPLICA: usize = 400;
+/// Temperatures are in units of a partition's share of all neighbourhoods.
+const FIRST_TEMPERATURE: f32 = 0.04;
+const LAST_TEMPERATURE: f32 = 0.002;
+
+const REGROUP_QUERIES: usize = 500_000;
+const REGROUP_PASSES: usize = 6;
+/// A cell leaves a partition that is a tenth larger than another at a loss of a tenth of this,
+/// in units of its own share of all neighbourhoods.
+const STIFFNESS: f32 = 1.0;
+
+/// The servers of each partition, as positions in `zones`, which numbers each server's zone.
+pub type Placement = Vec<Vec<u32>>;
+
+/// Deals replicas out evenly, each partition's to as many zones as there are.
+pub fn deal(partitions: usize, zones: &[u32]) -> Placement {
+    let mut counts = vec![0; zones.len()];
+    let mut placement = vec![Vec::new(); partitions];
+    for servers in &mut placement {
+        for _ in 0..REPLICAS.min(zones.len()) {
+            let shares_zone = |new: u32| servers.iter().any(|&old| same_zone(zones, old, new));
+            let free = (0..zones.len() as u32).filter(|server| !servers.contains(server));
+            let server = free.min_by_key(|&server| (shares_zone(server), counts[server as usize]));
+            let server = server.expect("there are at least as many servers as replicas");
+            counts[server as usize] += 1;
+            servers.push(server);
+        }
+    }
+    placement
+}
+
+/// Anneals by swapping pairs of replicas, which keeps each server's count.
+pub fn anneal(
+    placement: &mut Placement,
+    neighbourhoods: &Neighbourhoods,
+    owners: &[u32],
+    zones: &[u32],
+    rng: &mut SmallRng,
+) {
+    let (partitions, replicas) = (placement.len(), placement[0].len());
+    let limit = QUERIES_PER_PARTITION * partitions;
+    let (shares, queries) =
+        neighbourhoods.by_group(limit, partitions, |cell| owners[cell as usize]);
+    let mut coverage = Coverage::new(queries, zones.len());
+    for (shares, servers) in shares.iter().zip(&*placement) {
+        coverage.shift(shares, &[], servers);
+    }
+
+    let unit = WHOLE * queries as f32 / partitions as f32;
+    let swaps = SWAPS_PER_REPLICA * replicas * partitions;
+    for swap in 0..swaps {
+        let [a, b] = [(); 2].map(|()| rng.random_range(0..partitions));
+        let [i, j] = [(); 2].map(|()| rng.random_range(0..replicas));
+        let (from, to) = (placement[a][i], placement[b][j]);
+        if !may_move(&placement[a], from, to, zones) || !may_move(&placement[b], to, from, zones) {
+            continue;
+        }
+        let cooled = swap as f32 / swaps as f32;
+        let temperature =
+            unit * FIRST_TEMPERATURE * (LAST_TEMPERATURE / FIRST_TEMPERATURE).powf(cooled);
+        let gain =
+            coverage.shift(&shares[a], &[from], &[to]) + coverage.gain(&shares[b], &[to], &[from]);
+        if rng.random::<f32>() < (gain as f32 / temperature).exp() {
+            coverage.shift(&shares[b], &[to], &[from]);
+            (placement[a][i], placement[b][j]) = (to, from);
+        } else {
+            coverage.shift(&shares[a], &[to], &[from]);
+        }
+    }
+}
+
+/// Moves cells between partitions now that their servers are known, because a cut between two
+/// partitions on the same server costs nothing. Returns the coverage that results.
+pub fn regroup(
+    owners: &mut [u32],
+    neighbourhoods: &Neighbourhoods,
+    placement: &Placement,
+    servers: usize,
+) -> f32 {
+    let (shares, queries) = neighbourhoods.by_group(REGROUP_QUERIES, owners.len(), |cell| cell);
+    let mut coverage = Coverage::new(queries, servers);
+    let scale = placement.len() as f32 / neighbourhoods.cells.len() as f32;
+    let size = |cell: usize| neighbourhoods.sizes[cell] as f32 * scale;
+    let mut fills = vec![0.0; placement.len()];
+    for (cell, &owner) in owners.iter().enumerate() {
+        coverage.shift(&shares[cell], &[], &placement[owner as usize]);
+        fills[owner as usize] += size(cell);
+    }
+
+    let mut adjacent = vec![Vec::new(); owners.len()];
+    for near in &neighbourhoods.cells {
+        adjacent[near[0].0 as usize].extend(near.iter().take(3).map(|&(cell, _)| cell));
+    }
+    let unit = WHOLE * queries as f32 / placement.len() as f32 * STIFFNESS;
+    for _ in 0..REGROUP_PASSES {
+        for (cell, shares) in shares.iter().enumerate() {
+            let from = owners[cell] as usize;
+            fills[from] -= size(cell);
+            let mut choices: Vec<_> =
+                adjacent[cell].iter().map(|&other| owners[other as usize] as usize).collect();
+            choices.sort_unstable();
+            choices.dedup();
+            let mut best = (0.0, from);
+            for to in choices {
+                let gain = coverage.gain(shares, &placement[from], &placement[to]) as f32;
+                let worth = gain - unit * size(cell) * (fills[to] - fills[from]);
+                if worth > best.0 {
+                    best = (worth, to);
+                }
+            }
+            coverage.shift(shares, &placement[from], &placement[best.1]);
+            owners[cell] = best.1 as u32;
+            fills[best.1] += size(cell);
+        }
+    }
+    coverage.mean()
+}
+
+/// Puts first, in each partition's servers, the one that is to build it, spreading that work evenly.
+pub fn choose_builders(placement: &mut Placement, servers: usize) {
+    let mut counts = vec![0; servers];
+    for replicas in placement.iter() {
+        counts[replicas[0] as usize] += 1;
+    }
+    // Handing over between equals as well lets a surplus travel to a server that is not adjacent.
+    for round in 0..1000 {
+        let (least, most) = (counts.iter().min(), counts.iter().max());
+        if most.zip(least).is_none_or(|(most, least)| most - least <= 1) {
+            break;
+        }
+        for replicas in placement.iter_mut() {
+            let other = round % replicas.len();
+            if counts[replicas[other] as usize] < counts[replicas[0] as usize] {
+                counts[replicas[0] as usize] -= 1;
+                counts[replicas[other] as usize] += 1;
+                replicas.swap(0, other);
+            }
+        }
+    }
+}
+
+/// Whether a partition on `servers` stays on as many servers and zones if one replica moves.
+fn may_move(servers: &[u32], from: u32, to: u32, zones: &[u32]) -> bool {
+    let crowding = |moved: u32| {
+        servers.iter().filter(|&&other| other != from && same_zone(zones, other, moved)).count()
+    };
+    !servers.contains(&to) && crowding(to) <= crowding(from)
+}
+
+fn same_zone(zones: &[u32], a: u32, b: u32) -> bool {
+    zones[a as usize] == zones[b as usize]
+}

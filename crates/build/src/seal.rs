@@ -1,0 +1,174 @@
+//! Once every row has reached its builder: gives each a slot, and makes each cell's codes.
+//!
+//! Rows with the same code are *twins*. Only the first takes part in linking, or else a thousand
+//! copies of one vector would be each other's only candidates, and cost a million comparisons.
+
+use rayon::prelude::*;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use trellis_store::SegmentWriter;
+use trellis_types::{Address, CellId};
+use zerocopy::{FromBytes, Immutable, IntoBytes, LE, U32, Unaligned};
+
+use crate::builder::{Builder, Listing, Parcel, Peers, Workpiece, records, split_row};
+use crate::codes::{code_bytes, encode};
+use crate::error::{Error, Result};
+use crate::pack::pack;
+use crate::truth::{Finder, Probe, Row, Truth};
+
+/// What a builder, or several merged, learned by sealing.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Sealed {
+    pub rows: u64,
+    /// For each cell of the collection, how many distinct vertices it has here.
+    pub sizes: Vec<u32>,
+    /// One for each probe.
+    pub truths: Vec<Truth>,
+}
+
+impl Sealed {
+    pub fn merge(&mut self, other: Self) {
+        self.rows = self.rows.saturating_add(other.rows);
+        self.sizes.resize(other.sizes.len(), 0);
+        self.truths.resize(other.truths.len(), Truth::default());
+        self.sizes.iter_mut().zip(other.sizes).for_each(|(size, other)| *size = other.max(*size));
+        self.truths.iter_mut().zip(other.truths).for_each(|(truth, other)| truth.merge(other));
+    }
+}
+
+/// A slot of a sealed cell. Distinct vertices come first, and then each one's twins together.
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, Unaligned)]
+#[repr(C)]
+pub(crate) struct Slot {
+    /// The row's position in the cell's bucket.
+    pub arrival: U32<LE>,
+    /// The slot of the first vertex with the same code, which may be this one.
+    pub original: U32<LE>,
+}
+
+impl Builder {
+    /// Call once every [`Self::route`], on every builder, has returned.
+    pub fn seal(&self, probes: &[Probe], peers: &dyn Peers) -> Result<Sealed> {
+        let finder = Finder::new(&self.space, probes)?;
+        let workpieces: Vec<_> = self.workpieces.lock().values().cloned().collect();
+        let mut cells = Vec::new();
+        let mut rows = 0;
+        for workpiece in &workpieces {
+            let mut first_row = 0;
+            for position in 0..workpiece.cells.len() {
+                cells.push((&**workpiece, position, first_row));
+                first_row += workpiece.rows.len(position) / self.record_bytes(Parcel::Rows);
+            }
+            rows += first_row;
+        }
+
+        // Other builders ask for codes again and again, so as many as can be spared stay in memory.
+        let size = code_bytes(self.space.schema().dim);
+        let cells_in_memory = cells.len() * (self.memory_bytes / 3 / size) / rows.max(1);
+        let (spool, mut sizes) = (self.code_spool()?, vec![0; self.positions.len()]);
+        let seal =
+            |(number, &(workpiece, position, first_row)): (usize, &(&Workpiece, usize, usize))| {
+                let (codes, listings) = self.seal_cell(workpiece, position, first_row, &finder)?;
+                let cell = workpiece.cells[position].0 as usize;
+                spool.append(
+                    cell,
+                    &codes,
+                    if number < cells_in_memory { codes.len() } else { 0 },
+                )?;
+                self.advance(listings.len())?;
+                Ok((cell, codes.len() / size, listings))
+            };
+        const CELLS_PER_POST: usize = 128;
+        for (first, cells) in (0..).step_by(CELLS_PER_POST).zip(cells.chunks(CELLS_PER_POST)) {
+            let numbered = (first..first + cells.len()).into_par_iter().zip(cells);
+            let mut listings = Vec::new();
+            for (cell, distinct, more) in numbered.map(seal).collect::<Result<Vec<_>>>()? {
+                sizes[cell] = distinct as u32;
+                listings.extend(more);
+            }
+            self.post_listings(&listings, peers)?;
+        }
+        Ok(Sealed { rows: rows as u64, sizes, truths: finder.finish() })
+    }
+
+    /// The ids that a partition's directory lists, ascending. Complete once all builders have sealed.
+    pub(crate) fn directory(&self, workpiece: &Workpiece) -> Result<Vec<(u64, Address)>> {
+        let entry = |listing: &Listing| {
+            let address = Address { cell: CellId(listing.cell.get()), slot: listing.slot.get() };
+            (listing.id.get(), address)
+        };
+        let mut entries: Vec<_> =
+            workpiece.directory.with(0, |bytes| records(bytes).iter().map(entry).collect())?;
+        entries.par_sort_unstable_by_key(|&(id, _)| id);
+        match entries.windows(2).find(|pair| pair[0].0 == pair[1].0) {
+            Some(pair) => Err(Error::RepeatedId(pair[0].0)),
+            None => Ok(entries),
+        }
+    }
+
+    /// Returns the codes of the cell's distinct vertices, and the addresses of all its rows.
+    fn seal_cell(
+        &self,
+        workpiece: &Workpiece,
+        position: usize,
+        first_row: usize,
+        finder: &Finder,
+    ) -> Result<(Vec<u8>, Vec<Listing>)> {
+        let cell = workpiece.cells[position];
+        let centroid = self.plan.router.centroid(cell);
+        let (dim, size) = (centroid.len(), code_bytes(centroid.len()));
+        let bytes = workpiece.rows.read(position)?;
+        let rows: Vec<_> =
+            bytes.chunks_exact(self.record_bytes(Parcel::Rows)).map(split_row).collect();
+        let mut points = Vec::with_capacity(rows.len() * dim);
+        let mut codes = Vec::with_capacity(rows.len() * size);
+        for (_, stored) in &rows {
+            let point = self.space.point_of_stored(stored);
+            encode(&point, centroid, &mut codes);
+            points.extend(point);
+        }
+        let code = |arrival: u32| &codes[arrival as usize * size..][..size];
+
+        // Sorting by id makes the result the same in whatever order the rows arrived.
+        let mut arrivals: Vec<u32> = (0..rows.len() as u32).collect();
+        arrivals.sort_unstable_by_key(|&arrival| rows[arrival as usize].0);
+        let mut twins = FxHashMap::<&[u8], Vec<u32>>::default();
+        arrivals.retain(|&arrival| match twins.get_mut(code(arrival)) {
+            Some(twins) => {
+                twins.push(arrival);
+                false
+            }
+            None => twins.insert(code(arrival), Vec::new()).is_none(),
+        });
+        let codes_of =
+            |arrivals: &[u32]| arrivals.iter().map(|&a| code(a)).collect::<Vec<_>>().concat();
+        let block_rows = SegmentWriter::rows_per_block(&self.space.schema());
+        let order = pack(&codes_of(&arrivals), centroid, first_row, block_rows);
+        let originals: Vec<u32> = order.into_iter().map(|at| arrivals[at as usize]).collect();
+
+        let slot = |arrival: u32, original: u32| Slot {
+            arrival: arrival.into(),
+            original: original.into(),
+        };
+        let mut slots: Vec<Slot> =
+            (0..).zip(&originals).map(|(own, &arrival)| slot(arrival, own)).collect();
+        for (original, &arrival) in (0..).zip(&originals) {
+            slots.extend(twins[code(arrival)].iter().map(|&twin| slot(twin, original)));
+        }
+        workpiece.slots.append(position, slots.as_bytes(), 0)?;
+
+        let row = |slot: &Slot| {
+            let arrival = slot.arrival.get() as usize;
+            let (id, stored) = rows[arrival];
+            Row { id, stored, point: &points[arrival * dim..][..dim] }
+        };
+        let rows: Vec<Row> = slots.iter().map(row).collect();
+        finder.visit(Address { cell, slot: 0 }, &rows);
+        let listing = |(slot, row): (u32, &Row)| Listing {
+            id: row.id.into(),
+            cell: cell.0.into(),
+            slot: slot.into(),
+        };
+        Ok((codes_of(&originals), (0..).zip(&rows).map(listing).collect()))
+    }
+}

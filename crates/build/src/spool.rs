@@ -1,0 +1,101 @@
+//! Temporary storage, so that a builder's memory holds only what it is working on.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use trellis_store::{Disk, Error, File, PAGE_BYTES, Pages, Result};
+
+/// Numbered buckets of bytes in one file, which goes when the spool is dropped.
+pub struct Spool {
+    disk: Arc<dyn Disk>,
+    name: String,
+    file: Arc<dyn File>,
+    end: AtomicU64,
+    buckets: Vec<Mutex<Bucket>>,
+}
+
+#[derive(Default)]
+struct Bucket {
+    written: Vec<Extent>,
+    tail: Vec<u8>,
+}
+
+#[derive(Clone, Copy)]
+struct Extent {
+    offset: u64,
+    len: usize,
+    checksum: u32,
+}
+
+impl Spool {
+    pub fn new(disk: &Arc<dyn Disk>, buckets: usize) -> Result<Self> {
+        let (name, file) = disk.create_temporary()?;
+        let buckets = (0..buckets).map(|_| Mutex::default()).collect();
+        Ok(Self { disk: disk.clone(), name, file, end: AtomicU64::new(0), buckets })
+    }
+
+    /// Adds to a bucket, which keeps up to `buffer_bytes` of its latest bytes in memory.
+    pub fn append(&self, bucket: usize, bytes: &[u8], buffer_bytes: usize) -> Result<()> {
+        let mut bucket = self.buckets[bucket].lock();
+        let len = bucket.tail.len() + bytes.len();
+        if len <= buffer_bytes {
+            if len > bucket.tail.capacity() {
+                let spare = (2 * bucket.tail.len()).clamp(len, buffer_bytes) - bucket.tail.len();
+                bucket.tail.reserve_exact(spare);
+            }
+            bucket.tail.extend_from_slice(bytes);
+            return Ok(());
+        }
+        let mut pages = Pages::zeroed(len);
+        pages[..bucket.tail.len()].copy_from_slice(&bucket.tail);
+        pages[bucket.tail.len()..len].copy_from_slice(bytes);
+        let offset = self.end.fetch_add(pages.len() as u64, Ordering::Relaxed);
+        self.file.write_at(&pages, offset)?;
+        bucket.written.push(Extent { offset, len, checksum: crc32fast::hash(&pages[..len]) });
+        bucket.tail.clear();
+        Ok(())
+    }
+
+    pub fn len(&self, bucket: usize) -> usize {
+        self.buckets[bucket].lock().len()
+    }
+
+    pub fn read(&self, bucket: usize) -> Result<Vec<u8>> {
+        self.with(bucket, <[u8]>::to_vec)
+    }
+
+    /// Shows `visit` the whole of a bucket, without a copy if that is all in memory.
+    pub fn with<T>(&self, bucket: usize, visit: impl FnOnce(&[u8]) -> T) -> Result<T> {
+        let bucket = self.buckets[bucket].lock();
+        if bucket.written.is_empty() {
+            return Ok(visit(&bucket.tail));
+        }
+        let mut bytes = Vec::with_capacity(bucket.len());
+        let mut pages = Pages::zeroed(PAGE_BYTES);
+        for extent in &bucket.written {
+            pages.resize(extent.len);
+            self.file.read_at(&mut pages, extent.offset)?;
+            if crc32fast::hash(&pages[..extent.len]) != extent.checksum {
+                let reason = format!("wrong checksum at byte {}", extent.offset);
+                return Err(Error::Damaged { file: self.name.clone(), reason });
+            }
+            bytes.extend_from_slice(&pages[..extent.len]);
+        }
+        bytes.extend_from_slice(&bucket.tail);
+        Ok(visit(&bytes))
+    }
+}
+
+impl Bucket {
+    fn len(&self) -> usize {
+        self.written.iter().map(|extent| extent.len).sum::<usize>() + self.tail.len()
+    }
+}
+
+impl Drop for Spool {
+    fn drop(&mut self) {
+        // If this fails, the next start removes the file.
+        let _ = self.disk.remove(&self.name);
+    }
+}

@@ -1,0 +1,264 @@
+//! Whole builds in one process, judged by the graph and the records that they leave.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use trellis_build::{BuiltCollection, Error, Options, Plan, Probe, Shape, build_in_process};
+use trellis_standin::{DIM, Standin, Stream, exact_neighbours};
+use trellis_store::{Index, Located, directory_share};
+use trellis_types::{Address, Datatype, Metric, Schema, ServerId};
+use trellis_vector::{BadVector, Space};
+
+fn l2(dim: usize) -> Schema {
+    Schema { dim, metric: Metric::L2, datatype: Datatype::F32 }
+}
+
+fn standin(rows: u64) -> Vec<f32> {
+    Standin::new(1).rows(Stream::BASE, 0..rows)
+}
+
+fn uniform(count: usize) -> Vec<f32> {
+    let mut rng = SmallRng::seed_from_u64(count as u64);
+    (0..count).map(|_| rng.random_range(-1.0..1.0)).collect()
+}
+
+/// A finished build whose ids are its row numbers.
+struct Subject {
+    built: BuiltCollection,
+    space: Space,
+    indexes: Vec<Index>,
+    addresses: Vec<Address>,
+    stored: BTreeMap<Address, Vec<u8>>,
+}
+
+impl Subject {
+    /// Builds, and checks all that must hold of any build.
+    fn new(options: &Options, vectors: &[f32]) -> Self {
+        let ids: Vec<u64> = (0..(vectors.len() / options.schema.dim) as u64).collect();
+        let built = build_in_process(options, &ids, vectors).unwrap();
+        let space = Space::new(options.schema);
+        let indexes: Vec<Index> =
+            built.partitions.iter().map(|part| part.index().unwrap()).collect();
+        let mut listed = BTreeMap::new();
+        for (position, partition) in built.partitions.iter().enumerate() {
+            assert!(partition.assembled.directory.is_sorted());
+            for &(id, address) in &partition.assembled.directory {
+                assert_eq!(directory_share(id, indexes.len()), position);
+                assert_eq!(listed.insert(id, address), None);
+            }
+        }
+        assert!(listed.keys().eq(&ids));
+        assert_eq!(
+            indexes.iter().map(|index| index.graph.counts().wired).sum::<usize>(),
+            ids.len()
+        );
+        let addresses = listed.into_values().collect();
+        let mut subject = Self { built, space, indexes, addresses, stored: BTreeMap::new() };
+
+        for (id, vector) in (0..).zip(vectors.chunks(options.schema.dim)) {
+            let address = subject.addresses[id as usize];
+            assert_eq!(address.cell, subject.built.plan.router.home(&subject.space.point(vector)));
+            let Some(Located::Disk(handle)) = subject.index(address).locate(address) else {
+                panic!("row {id} is not on disk");
+            };
+            let record = handle.read().unwrap();
+            assert_eq!((record.id, &record.vector), (id, &subject.space.store(vector).unwrap()));
+            subject.stored.insert(address, record.vector);
+        }
+        for &address in &subject.addresses {
+            let targets = subject.neighbours(address);
+            assert!(targets.iter().all(|to| *to != address && subject.stored.contains_key(to)));
+            assert_eq!(BTreeSet::from_iter(&targets).len(), targets.len());
+        }
+        assert!(subject.indexes.iter().all(|index| index.graph.strays().is_empty()));
+        subject
+    }
+
+    fn index(&self, address: Address) -> &Index {
+        &self.indexes[self.built.plan.owners[address.cell.0 as usize] as usize]
+    }
+
+    fn neighbours(&self, address: Address) -> Vec<Address> {
+        self.index(address).graph.neighbours(address).collect()
+    }
+
+    /// The distances that a plain best-first walk finds, from one vertex of the query's home cell.
+    fn search(&self, query: &[f32], width: usize) -> Vec<f32> {
+        let cell = self.built.plan.router.home(&self.space.point(query));
+        let start = self.stored.range(..=Address { cell, slot: 0 }).last();
+        let start = start.map_or(self.addresses[0], |(&address, _)| address);
+        let score = |address| (self.space.distance(query, &self.stored[&address]), address, false);
+        let (mut beam, mut seen) = (vec![score(start)], BTreeSet::from([start]));
+        while let Some((_, address, expanded)) = beam.iter_mut().find(|entry| !entry.2) {
+            *expanded = true;
+            let neighbours = self.neighbours(*address);
+            beam.extend(neighbours.into_iter().filter(|&next| seen.insert(next)).map(score));
+            beam.sort_by(|a, b| a.0.total_cmp(&b.0));
+            beam.truncate(width);
+        }
+        beam.into_iter().map(|entry| entry.0).collect()
+    }
+
+    fn recall(&self, queries: &[f32], width: usize) -> f64 {
+        let queries = queries.chunks(self.space.schema().dim);
+        let hits = |query: &[f32]| {
+            let mut all: Vec<f32> =
+                self.stored.values().map(|stored| self.space.distance(query, stored)).collect();
+            let tenth = *all.select_nth_unstable_by(9, f32::total_cmp).1;
+            self.search(query, width).iter().take(10).filter(|&&found| found <= tenth).count()
+        };
+        queries.clone().map(hits).sum::<usize>() as f64 / (10 * queries.len()) as f64
+    }
+
+    fn digests(&self) -> Vec<u64> {
+        self.indexes.iter().map(|index| index.graph.digest()).collect()
+    }
+}
+
+#[test]
+fn the_partitions_form_one_graph_that_a_short_walk_can_search() {
+    let subject = Subject::new(&Options::new(l2(DIM), 5), &standin(20_000));
+    assert_eq!(subject.indexes.len(), 20);
+    let crosses = |&from: &Address| {
+        subject.neighbours(from).iter().any(|to| !subject.index(from).graph.holds(to.cell))
+    };
+    assert!(subject.addresses.iter().filter(|from| crosses(from)).count() > 10_000);
+    let recall = subject.recall(&Standin::new(1).rows(Stream::queries(0), 0..200), 24);
+    assert!(recall >= 0.96, "recall {recall}");
+}
+
+#[test]
+fn scarce_memory_changes_nothing_but_the_time() {
+    let vectors = uniform(6000 * 8);
+    let shape = Some(Shape { cells: 24, partitions: 3 });
+    let ample = Options { shape, ..Options::new(l2(8), 2) };
+    // The least that still affords every row as the sample, so that the plans agree.
+    let scarce = Options { shape, memory_bytes: 6000 * 364, ..Options::new(l2(8), 2) };
+    assert_eq!(Subject::new(&ample, &vectors).digests(), Subject::new(&scarce, &vectors).digests());
+}
+
+#[test]
+fn a_builder_with_almost_no_memory_works_from_its_spools() {
+    let options = Options { memory_bytes: 64 << 10, ..Options::new(l2(DIM), 2) };
+    let subject = Subject::new(&options, &standin(4000));
+    let recall = subject.recall(&Standin::new(1).rows(Stream::queries(0), 0..100), 24);
+    assert!(recall >= 0.96, "recall {recall}");
+    for disk in options.servers.values() {
+        assert!(disk.list().unwrap().iter().all(|name| name.starts_with("blob-")));
+    }
+}
+
+#[test]
+fn every_metric_datatype_and_awkward_dimension_gives_a_searchable_graph() {
+    let cases = [
+        (1, Metric::L2, Datatype::F32, 3000),
+        (1, Metric::Cosine, Datatype::F32, 300),
+        (2, Metric::L2, Datatype::F16, 3000),
+        (7, Metric::Cosine, Datatype::F16, 3000),
+        (13, Metric::Dot, Datatype::F32, 3000),
+        (4096, Metric::L2, Datatype::F32, 150),
+    ];
+    for (dim, metric, datatype, rows) in cases {
+        let schema = Schema { dim, metric, datatype };
+        let subject = Subject::new(&Options::new(schema, 3), &uniform(rows * dim));
+        let recall = subject.recall(&uniform(40 * dim), 64);
+        assert!(recall >= 0.95, "recall {recall} for {schema:?}");
+    }
+}
+
+#[test]
+fn a_handful_of_rows_is_enough() {
+    for rows in [1, 2, 3, 17, 130] {
+        let subject = Subject::new(&Options::new(l2(4), 10), &uniform(rows * 4));
+        assert_eq!(subject.search(&[0.0; 4], 200).len(), rows);
+    }
+}
+
+#[test]
+fn thousands_of_duplicates_are_all_found_and_hide_nothing_else() {
+    let mut vectors = standin(3000);
+    let copy = vectors[..DIM].to_vec();
+    vectors.extend(copy.repeat(5000));
+    let subject = Subject::new(&Options::new(l2(DIM), 3), &vectors);
+    assert_eq!(subject.search(&copy, 1000), [0.0; 1000]);
+    let recall = subject.recall(&Standin::new(1).rows(Stream::queries(0), 0..100), 32);
+    assert!(recall >= 0.95, "recall {recall}");
+
+    let all_equal = Subject::new(&Options::new(l2(3), 3), &[1.5; 3 * 2000]);
+    assert_eq!(all_equal.search(&[1.5; 3], 100), [0.0; 100]);
+}
+
+#[test]
+fn a_failed_build_names_the_row_and_leaves_no_file() {
+    let options = Options { memory_bytes: 64 << 10, ..Options::new(l2(4), 3) };
+    let (mut ids, mut vectors): (Vec<u64>, _) = ((0..5000).collect(), uniform(5000 * 4));
+    ids[4000] = 7;
+    assert_eq!(build_in_process(&options, &ids, &vectors).err(), Some(Error::RepeatedId(7)));
+    vectors[4999 * 4 + 2] = f32::NAN;
+    let bad = Error::BadRow { id: 4999, reason: BadVector::NotFinite { index: 2 } };
+    assert_eq!(build_in_process(&options, &ids, &vectors).err(), Some(bad));
+    assert_eq!(build_in_process(&options, &[], &[]).err(), Some(Error::NoRows));
+    assert!(options.servers.values().all(|disk| disk.list().unwrap().is_empty()));
+}
+
+#[test]
+fn probes_learn_their_own_address_and_their_exact_neighbours() {
+    let vectors = standin(3000);
+    for metric in [Metric::L2, Metric::Cosine, Metric::Dot] {
+        let probes = (0..20).zip(vectors.chunks(DIM));
+        let probes = probes.map(|(id, vector)| Probe { id, vector: vector.to_vec() }).collect();
+        let options = Options { probes, ..Options::new(Schema { metric, ..l2(DIM) }, 3) };
+        let subject = Subject::new(&options, &vectors);
+        let exact = exact_neighbours(metric, DIM, &vectors, &vectors[..20 * DIM], 11);
+        for (row, (truth, exact)) in subject.built.truths.iter().zip(exact).enumerate() {
+            assert_eq!(truth.address, Some(subject.addresses[row]));
+            assert_eq!(truth.distances.len(), 10);
+            for (found, exact) in truth.distances.iter().zip(&exact[1..]) {
+                assert!((found - exact.distance).abs() < 1e-5, "{metric:?}: {found}, {exact:?}");
+            }
+        }
+    }
+}
+
+fn plan(servers: &[(ServerId, Option<&str>)]) -> Plan {
+    let ids: Vec<u64> = (0..20_000).collect();
+    let shape = Shape { cells: 400, ..Shape::new(1_000_000, servers.len()) };
+    Plan::new(l2(DIM), shape, &ids, &standin(20_000), servers).unwrap()
+}
+
+#[test]
+fn a_plan_shares_out_rows_and_building_evenly_and_keeps_neighbours_together() {
+    let servers: Vec<_> = (0..10).map(|id| (ServerId(id), None)).collect();
+    let plan = plan(&servers);
+    let (base, space) = (standin(20_000), Space::new(l2(DIM)));
+    let holders = |row: u64| {
+        let cell = plan.router.home(&space.point(&base[row as usize * DIM..][..DIM]));
+        &plan.placement[plan.owners[cell.0 as usize] as usize]
+    };
+    for &(server, _) in &servers {
+        let rows = (0..20_000).filter(|&row| holders(row).contains(&server)).count();
+        assert!((5400..6600).contains(&rows), "server {server} holds {rows} rows");
+        assert_eq!(plan.placement.iter().filter(|replicas| replicas[0] == server).count(), 4);
+    }
+    assert!(plan.placement.iter().all(|replicas| BTreeSet::from_iter(replicas).len() == 3));
+
+    let queries = Standin::new(1).rows(Stream::queries(0), 0..200);
+    let on_best_server = |near: &Vec<trellis_standin::Neighbour>| {
+        let held = |server| near.iter().filter(|hit| holders(hit.id).contains(server)).count();
+        servers.iter().map(|(server, _)| held(server)).max().unwrap()
+    };
+    let exact = exact_neighbours(Metric::L2, DIM, &base, &queries, 10);
+    let held: usize = exact.iter().map(on_best_server).sum();
+    assert!(held >= 1700, "{held} of 2,000 neighbours are on their query's best server");
+}
+
+#[test]
+fn replicas_go_to_different_zones() {
+    let zones = ["a", "a", "b", "b", "c", "c", "c"];
+    let servers: Vec<_> = (0..).zip(zones).map(|(id, zone)| (ServerId(id), Some(zone))).collect();
+    for replicas in plan(&servers).placement {
+        let used: BTreeSet<_> = replicas.iter().map(|server| zones[server.0 as usize]).collect();
+        assert_eq!(used.len(), 3);
+    }
+}

@@ -21,6 +21,7 @@
 mod call;
 mod health;
 mod import;
+mod layouts;
 mod routes;
 mod search;
 mod server;

@@ -9,13 +9,15 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
+use tokio::sync::Notify;
 use trellis_api::{Error, proto};
 
 use crate::call::{Failure, MAX_TRIES};
+use crate::layouts::{Advice, Layouts};
 use crate::server::Server;
 
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
-const SERVERS_TIMEOUT: Duration = Duration::from_secs(2);
+const REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
 const DISCOVER_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Routes {
@@ -26,6 +28,8 @@ pub struct Routes {
     /// Never empty.
     servers: ArcSwap<BTreeMap<u32, Arc<Server>>>,
     turn: AtomicUsize,
+    layouts: Layouts,
+    refresh_now: Arc<Notify>,
 }
 
 impl Routes {
@@ -44,10 +48,17 @@ impl Routes {
     fn start(url: &str, pinned: bool, reply: &proto::Routes) -> Result<Arc<Self>, Error> {
         let seed = Server::new(reply.answered_by, url, reply.threads)?;
         let servers = ArcSwap::from_pointee(BTreeMap::from([(seed.id, seed.clone())]));
-        let routes = Arc::new(Self { seed, pinned, servers, turn: 0.into() });
+        let routes = Arc::new(Self {
+            seed,
+            pinned,
+            servers,
+            turn: 0.into(),
+            layouts: Layouts::default(),
+            refresh_now: Arc::default(),
+        });
         if !pinned {
             routes.learn_servers(reply);
-            tokio::spawn(keep_current(Arc::downgrade(&routes)));
+            tokio::spawn(keep_current(Arc::downgrade(&routes), routes.refresh_now.clone()));
         }
         Ok(routes)
     }
@@ -55,10 +66,19 @@ impl Routes {
     /// The server to coordinate a search for `vector`, apart from those already tried.
     pub fn first_server(
         &self,
-        _collection: &str,
-        _vector: &[f32],
+        collection: &str,
+        vector: &[f32],
         tried: &[u32],
     ) -> Option<Arc<Server>> {
+        if !self.pinned {
+            let servers = self.servers.load();
+            let load = |id| servers.get(&id).filter(|_| !tried.contains(&id))?.health.load();
+            match self.layouts.advise(collection, vector, load) {
+                Advice::StartAt(id) => return servers.get(&id).cloned(),
+                Advice::Fetch => self.refresh_now.notify_one(),
+                Advice::Anywhere => {}
+            }
+        }
         self.any_server(tried)
     }
 
@@ -82,11 +102,32 @@ impl Routes {
 
     /// Fetches the layout of a collection, and from then on keeps it current.
     pub async fn follow(&self, collection: &str) -> Result<(), Error> {
-        if !self.pinned {
-            let request = proto::RoutesRequest { collection: collection.into(), map_version: None };
-            self.fetch(request, DISCOVER_TIMEOUT).await?;
+        if self.pinned {
+            return Ok(());
         }
-        Ok(())
+        let request = self.layouts.request(collection);
+        let timeout =
+            if request.map_version.is_some() { REFRESH_TIMEOUT } else { DISCOVER_TIMEOUT };
+        match self.fetch(request, timeout).await {
+            Ok(reply) => self.layouts.learn(collection, reply),
+            Err(error) => {
+                if error.code.blames_request() {
+                    self.layouts.forget(collection);
+                }
+                Err(error)
+            }
+        }
+    }
+
+    /// If no server answers, the routes at hand are still the best guess, so errors are dropped.
+    async fn refresh(&self) {
+        let collections = self.layouts.followed();
+        if collections.is_empty() {
+            self.fetch(Default::default(), REFRESH_TIMEOUT).await.ok();
+        }
+        for collection in collections {
+            self.follow(&collection).await.ok();
+        }
     }
 
     /// Asks for routes, and updates the servers from them.
@@ -139,11 +180,10 @@ impl Routes {
     }
 }
 
-async fn keep_current(routes: Weak<Routes>) {
+async fn keep_current(routes: Weak<Routes>, refresh_now: Arc<Notify>) {
     loop {
-        tokio::time::sleep(REFRESH_INTERVAL).await;
+        tokio::time::timeout(REFRESH_INTERVAL, refresh_now.notified()).await.ok();
         let Some(routes) = routes.upgrade() else { return };
-        // If no server answers, the routes at hand are still the best guess.
-        routes.fetch(Default::default(), SERVERS_TIMEOUT).await.ok();
+        routes.refresh().await;
     }
 }

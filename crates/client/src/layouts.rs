@@ -1,0 +1,113 @@
+//! The layouts of the collections that this client searches: their routers, and who holds what.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arc_swap::ArcSwap;
+use trellis_api::{CollectionSettings, Error, proto};
+use trellis_graph::Router;
+use trellis_search::{Layout, Placement};
+use trellis_types::{PartitionId, ServerId};
+use trellis_vector::Space;
+
+/// Searches of any further collections still work, but start on any server.
+const MAX_FOLLOWED: usize = 256;
+
+/// `None` stands for a layout that is wanted and not yet fetched.
+#[derive(Default)]
+pub struct Layouts(ArcSwap<BTreeMap<String, Option<Versioned>>>);
+
+#[derive(Clone)]
+struct Versioned {
+    map_version: u64,
+    layout: Layout,
+}
+
+pub enum Advice {
+    StartAt(u32),
+    /// The layout does not help with this search.
+    Anywhere,
+    /// The layout has only now become wanted.
+    Fetch,
+}
+
+impl Layouts {
+    /// Where to start a search. `load` is as for [`Layout::first_server`].
+    pub fn advise(
+        &self,
+        collection: &str,
+        vector: &[f32],
+        load: impl Fn(u32) -> Option<f32>,
+    ) -> Advice {
+        let followed = self.0.load();
+        match followed.get(collection) {
+            // What is wrong with a vector is for a server to say: this layout may be stale.
+            Some(Some(Versioned { layout, .. })) if layout.space.check_query(vector).is_ok() => {
+                let server = layout.first_server(vector, |server| load(server.0));
+                server.map_or(Advice::Anywhere, |server| Advice::StartAt(server.0))
+            }
+            None if followed.len() < MAX_FOLLOWED => {
+                self.change(|followed| _ = followed.entry(collection.to_owned()).or_default());
+                Advice::Fetch
+            }
+            _ => Advice::Anywhere,
+        }
+    }
+
+    pub fn followed(&self) -> Vec<String> {
+        self.0.load().keys().cloned().collect()
+    }
+
+    /// Asks only for what has changed.
+    pub fn request(&self, collection: &str) -> proto::RoutesRequest {
+        let map_version = self.known(collection).map(|known| known.map_version);
+        proto::RoutesRequest { collection: collection.to_owned(), map_version }
+    }
+
+    pub fn learn(&self, collection: &str, reply: proto::Routes) -> Result<(), Error> {
+        let mut next = match (reply.map, self.known(collection)) {
+            (Some(map), _) => decode(map)?,
+            (None, Some(known)) => known,
+            (None, None) => return Ok(()),
+        };
+        let placement = |partition: proto::PartitionRoute| Placement {
+            id: PartitionId(partition.id),
+            servers: partition.servers.into_iter().map(ServerId).collect(),
+        };
+        next.layout.partitions = reply.partitions.into_iter().map(placement).collect();
+        self.change(|followed| _ = followed.insert(collection.to_owned(), Some(next.clone())));
+        Ok(())
+    }
+
+    pub fn forget(&self, collection: &str) {
+        self.change(|followed| _ = followed.remove(collection));
+    }
+
+    fn known(&self, collection: &str) -> Option<Versioned> {
+        self.0.load().get(collection)?.clone()
+    }
+
+    fn change(&self, change: impl Fn(&mut BTreeMap<String, Option<Versioned>>)) {
+        self.0.rcu(|followed| {
+            let mut next = BTreeMap::clone(followed);
+            change(&mut next);
+            next
+        });
+    }
+}
+
+fn decode(map: proto::CellMap) -> Result<Versioned, Error> {
+    let settings = CollectionSettings::try_from(map.settings.unwrap_or_default())?;
+    settings.validate()?;
+    let schema = settings.schema();
+    let router = postcard::from_bytes::<Router>(&map.router).ok().filter(|r| r.dim() == schema.dim);
+    let router =
+        router.ok_or_else(|| Error::unavailable("the router is unreadable; upgrade the client"))?;
+    let layout = Layout {
+        space: Arc::new(Space::new(schema)),
+        router: Arc::new(router),
+        cells: map.cells.into(),
+        partitions: Vec::new(),
+    };
+    Ok(Versioned { map_version: map.version, layout })
+}

@@ -1,6 +1,6 @@
 //! Compiles the protobuf files. `protox` is written in Rust, so the build needs no `protoc`.
 
-const PROTO_FILES: &[&str] = &["trellis.proto"];
+const PROTO_FILES: &[&str] = &["trellis.proto", "import.proto"];
 
 /// The messages that also serve as they are in JSON.
 const REPORTS: &[&str] =

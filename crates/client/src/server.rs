@@ -91,6 +91,11 @@ async fn probe(server: Weak<Server>, penalty: Duration) {
     }
 }
 
+/// A connection of its own to the server at `url`, for a long transfer.
+pub fn bulk_channel_to(url: &str) -> Result<Channel, Error> {
+    Ok(endpoint(url)?.keep_alive_timeout(BULK_PING_TIMEOUT).connect_lazy())
+}
+
 fn endpoint(url: &str) -> Result<Endpoint, Error> {
     let full = if url.contains("://") { url.to_owned() } else { format!("http://{url}") };
     let Some(Ok(endpoint)) = full.starts_with("http://").then(|| Endpoint::from_shared(full))

@@ -1,5 +1,174 @@
-//! Bulk loading of a new collection.
+//! Bulk loading of a new collection. The client only reads rows and sends them: first a sample,
+//! from which one server makes the plan, and then all of them, spread over every server.
 
+mod session;
 mod source;
 
-pub use source::{Progress, RowSource, Rows, SourceError};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, future, stream};
+use tonic::transport::Channel;
+pub use trellis_api::proto::Imported as ImportSummary;
+use trellis_api::proto::import_client::ImportClient;
+use trellis_api::proto::import_event::Event;
+use trellis_api::proto::import_step::Step;
+use trellis_api::proto::{
+    Empty, ImportIntake, ImportStage, ImportStart, RowBatch, SendRowsRequest,
+};
+use trellis_api::{CollectionSettings, Datatype, Error, ErrorCode, Metric, pack_vector};
+
+use self::session::Session;
+pub use self::source::{Progress, RowSource, Rows, SourceError};
+use crate::Client;
+use crate::server::bulk_channel_to;
+
+const BATCH_BYTES: usize = 4 << 20;
+const REACH_TIMEOUT: Duration = Duration::from_secs(5);
+
+type Stub = ImportClient<Channel>;
+
+/// The settings of an imported collection that its rows do not determine.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct ImportOptions {
+    pub metric: Metric,
+    pub datatype: Datatype,
+    pub target_recall: Option<f32>,
+}
+
+impl Client {
+    /// Creates the collection `name` from the rows of `source`, and returns once it can be searched.
+    /// If this fails or is dropped, nothing is left of the collection.
+    pub async fn import(
+        &self,
+        name: &str,
+        options: ImportOptions,
+        source: Arc<dyn RowSource>,
+        progress: impl Fn(Progress) + Send + Sync,
+    ) -> Result<ImportSummary, Error> {
+        let ImportOptions { metric, datatype, target_recall } = options;
+        let defaults = CollectionSettings::new(source.dim().try_into().unwrap_or(u32::MAX));
+        let target_recall = target_recall.unwrap_or(defaults.target_recall);
+        let settings = CollectionSettings { metric, datatype, target_recall, ..defaults };
+        settings.validate()?;
+        let settings = Some(settings.into());
+        let start = ImportStart { collection: name.to_owned(), settings, rows: source.len() };
+
+        let mut session = Session::open(Stub::new(self.channel()), start).await?;
+        let outcome = run(&mut session, &source, &progress).await;
+        session.close().await;
+        outcome
+    }
+}
+
+async fn run(
+    session: &mut Session,
+    source: &Arc<dyn RowSource>,
+    progress: &(impl Fn(Progress) + Sync),
+) -> Result<ImportSummary, Error> {
+    let Event::SampleRows(count) = session.next().await? else { return Err(out_of_turn()) };
+    progress(Progress { stage: "planning", done: 0, total: 1 });
+    for batch in read(source, move |source| source.sample(count)).await? {
+        session.send(Step::Sample(batch)).await?;
+    }
+    session.send(Step::Finished(Empty {})).await?;
+    let Event::Intake(intake) = session.next().await? else { return Err(out_of_turn()) };
+    progress(Progress { stage: "planning", done: 1, total: 1 });
+
+    let servers = reachable(&intake).await.unwrap_or_else(|| vec![session.stub()]);
+    tokio::select! {
+        sent = send_rows(&servers, intake.import, source, progress) => sent?,
+        event = session.next() => return Err(event.err().unwrap_or_else(out_of_turn)),
+    }
+    session.send(Step::Finished(Empty {})).await?;
+    loop {
+        match session.next().await? {
+            Event::Progress(at) => {
+                progress(Progress { stage: describe(at.stage()), done: at.done, total: at.total });
+            }
+            Event::Imported(summary) => return Ok(summary),
+            Event::SampleRows(_) | Event::Intake(_) => return Err(out_of_turn()),
+        }
+    }
+}
+
+/// The servers that take rows, if any. Behind a proxy, their own addresses may be of no use here.
+async fn reachable(intake: &ImportIntake) -> Option<Vec<Stub>> {
+    let reach = async |url: &String| {
+        let mut stub = Stub::new(bulk_channel_to(url).ok()?);
+        let nothing = SendRowsRequest { import: intake.import, rows: None };
+        tokio::time::timeout(REACH_TIMEOUT, stub.send_rows(nothing)).await.ok()?.ok()?;
+        Some(stub)
+    };
+    let stubs = future::join_all(intake.urls.iter().map(reach)).await;
+    Some(stubs.into_iter().flatten().collect::<Vec<_>>()).filter(|stubs| !stubs.is_empty())
+}
+
+async fn send_rows(
+    servers: &[Stub],
+    import: u32,
+    source: &Arc<dyn RowSource>,
+    progress: &(impl Fn(Progress) + Sync),
+) -> Result<(), Error> {
+    let (total, batch_rows) = (source.len(), source.batch_rows().max(1));
+    let send = |batch: u64| {
+        let mut server = servers[batch as usize % servers.len()].clone();
+        let range: Range<u64> = batch * batch_rows..total.min((batch + 1) * batch_rows);
+        async move {
+            let count = range.end - range.start;
+            for rows in read(source, move |source| source.read(range)).await? {
+                server.send_rows(SendRowsRequest { import, rows: Some(rows) }).await?;
+            }
+            Ok::<_, Error>(count)
+        }
+    };
+    let in_flight = (2 * servers.len()).clamp(6, 48);
+    let mut sent =
+        stream::iter(0..total.div_ceil(batch_rows)).map(send).buffer_unordered(in_flight);
+    let mut done = 0;
+    while let Some(count) = sent.next().await {
+        done += count?;
+        progress(Progress { stage: "sending rows", done, total });
+    }
+    Ok(())
+}
+
+/// Reads rows off the runtime's threads, and cuts them into messages.
+async fn read(
+    source: &Arc<dyn RowSource>,
+    read: impl FnOnce(&dyn RowSource) -> Result<Rows, SourceError> + Send + 'static,
+) -> Result<Vec<RowBatch>, Error> {
+    let source = source.clone();
+    let batches = move || {
+        let Rows { ids, vectors } =
+            read(&*source).map_err(|error| Error::invalid(error.to_string()))?;
+        let dim = source.dim();
+        if vectors.len() != ids.len() * dim {
+            return Err(Error::invalid(format!("the source's rows are not all of length {dim}")));
+        }
+        let rows = BATCH_BYTES / (4 * dim + 8);
+        let batch = |(ids, vectors): (&[u64], _)| RowBatch {
+            ids: ids.to_vec(),
+            vectors: pack_vector(vectors),
+        };
+        Ok(ids.chunks(rows).zip(vectors.chunks(rows * dim)).map(batch).collect())
+    };
+    let joined = tokio::task::spawn_blocking(batches).await;
+    joined
+        .map_err(|error| Error::new(ErrorCode::Internal, format!("the source failed: {error}")))?
+}
+
+fn describe(stage: ImportStage) -> &'static str {
+    match stage {
+        ImportStage::Sealing => "ordering cells",
+        ImportStage::Linking => "linking the graph",
+        ImportStage::Writing => "writing partitions",
+        ImportStage::Replicating => "copying replicas",
+        ImportStage::Calibrating => "calibrating",
+    }
+}
+
+fn out_of_turn() -> Error {
+    Error::new(ErrorCode::Internal, "the server spoke out of turn; is it of another version?")
+}

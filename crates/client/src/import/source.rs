@@ -27,7 +27,7 @@ pub trait RowSource: Send + Sync {
 
     /// Ranges that start at a multiple of this many rows and are that long are the cheapest to read.
     fn batch_rows(&self) -> u64 {
-        ((4 << 20) / (4 * self.dim().max(1)) as u64).clamp(1, 16_384)
+        ((4 << 20) / (4 * self.dim() + 8) as u64).clamp(1, 16_384)
     }
 
     /// About `count` distinct rows from all over the source, or every row if there are no more.

@@ -1,0 +1,64 @@
+//! The one call that lasts as long as an import. The server aborts the import when it ends.
+
+use std::time::Duration;
+
+use futures::stream;
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+use tonic::Streaming;
+use trellis_api::Error;
+use trellis_api::proto::import_event::Event;
+use trellis_api::proto::import_step::Step;
+use trellis_api::proto::{Empty, ImportEvent, ImportStart, ImportStep};
+
+use super::{Stub, out_of_turn};
+
+const ALIVE_INTERVAL: Duration = Duration::from_secs(2);
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(15);
+
+pub struct Session {
+    stub: Stub,
+    steps: mpsc::Sender<Step>,
+    events: Streaming<ImportEvent>,
+}
+
+impl Session {
+    pub async fn open(mut stub: Stub, start: ImportStart) -> Result<Self, Error> {
+        let (steps, queued) = mpsc::channel(2);
+        steps.try_send(Step::Start(start)).expect("the queue is empty");
+        let outgoing = stream::unfold(queued, |mut queued| async move {
+            let step = timeout(ALIVE_INTERVAL, queued.recv()).await;
+            let step = step.unwrap_or(Some(Step::Alive(Empty {})))?;
+            Some((ImportStep { step: Some(step) }, queued))
+        });
+        let events = stub.run(outgoing).await?.into_inner();
+        Ok(Self { stub, steps, events })
+    }
+
+    /// The server that conducts the import.
+    pub fn stub(&self) -> Stub {
+        self.stub.clone()
+    }
+
+    /// Sends a step for which the server is waiting, so that all it could say meanwhile is an error.
+    pub async fn send(&mut self, step: Step) -> Result<(), Error> {
+        let steps = self.steps.clone();
+        tokio::select! {
+            biased;
+            Ok(()) = steps.send(step) => Ok(()),
+            event = self.next() => Err(event.err().unwrap_or_else(out_of_turn)),
+        }
+    }
+
+    pub async fn next(&mut self) -> Result<Event, Error> {
+        let ended = || Error::unavailable("the server ended the import early; run it again");
+        self.events.message().await?.ok_or_else(ended)?.event.ok_or_else(out_of_turn)
+    }
+
+    /// Waits for the server to end the call, by when the name of a failed import is free again.
+    pub async fn close(mut self) {
+        drop(self.steps);
+        let drained = async { while let Ok(Some(_)) = self.events.message().await {} };
+        let _ = timeout(CLOSE_TIMEOUT, drained).await;
+    }
+}

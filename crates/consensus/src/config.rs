@@ -1,0 +1,54 @@
+//! The host's settings, and the timing of the protocol.
+//!
+//! Every time-out but the lease is counted in ticks that this server really ran. A server that
+//! was stalled therefore reads its waiting packets before it concludes that anyone is dead.
+
+use std::time::Duration;
+
+use trellis_types::ServerId;
+
+/// The heartbeat period between servers that share a group.
+pub(crate) const TICK: Duration = Duration::from_millis(100);
+pub(crate) const TICKS_PER_SECOND: u64 = 10;
+
+/// The heartbeat period between servers that share no group.
+pub(crate) const DISTANT_BEAT_TICKS: u8 = 5;
+
+/// A follower gives up on a leader that has been silent for this long.
+pub(crate) const LEADER_SILENCE_TICKS: u32 = 8;
+
+/// A leader steps down when it has not heard from a majority for this long.
+pub(crate) const QUORUM_SILENCE_TICKS: u32 = 10;
+
+/// How long a restarted server waits for its remaining witnesses once the first has spoken.
+pub(crate) const WITNESS_WAIT_TICKS: u32 = 8;
+
+/// How long a grant lasts for its holder, from the moment that it asked. A dead replica stalls
+/// its groups' writes for about this long, and a stall of up to a second costs nobody a lease.
+pub(crate) const LEASE: Duration = Duration::from_millis(1200);
+
+/// How long the grantor honours a grant, from the moment that it was asked. The difference
+/// allows one clock to run 10% faster than another.
+pub(crate) const GRANT: Duration = Duration::from_millis(1320);
+
+/// A replica that is this many of the leader's heartbeats behind gets no more grants, so that a
+/// slow replica holds up writes little longer than a dead one.
+pub(crate) const LAG_BEATS: usize = 4;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub server: ServerId,
+    /// Fresh randomness, which **must** differ at every start: it names this run of the server.
+    pub seed: u64,
+    /// How much of a group's log its leader keeps in RAM for members that lag. Other replicas
+    /// keep a sixteenth of it.
+    pub tail_bytes: u64,
+    /// Groups are asked for checkpoints so as to keep the log at about this size.
+    pub log_bytes: u64,
+}
+
+impl Config {
+    pub fn new(server: ServerId, seed: u64) -> Self {
+        Self { server, seed, tail_bytes: 16 << 20, log_bytes: 256 << 20 }
+    }
+}

@@ -1,0 +1,218 @@
+//! A group's clockwork: the beats that its members exchange, and elections when they stop.
+
+use std::collections::VecDeque;
+
+use raft::StateRole;
+use raft::eraftpb::{Message, MessageType};
+use trellis_types::Moment;
+
+use super::Group;
+use crate::config::{LAG_BEATS, LEADER_SILENCE_TICKS};
+use crate::effects::Effects;
+use crate::lease::Stamp;
+use crate::membership::MemberId;
+use crate::wire::{Commit, GroupBeat, MAX_COUNTER, Note, Stance};
+
+/// Voters stand for election one after another, this far apart, so that votes seldom split.
+const TURN_TICKS: u32 = 2;
+
+/// How long a new group waits for its preferred leader, whose server may be slower to create it.
+const FOUNDER_WAIT_TICKS: u32 = 30;
+
+#[derive(Default)]
+pub(super) struct Timers {
+    leader_silent_ticks: u32,
+    /// A voter with no leader stands for election this long after its turn has come.
+    campaign_in_ticks: u32,
+    /// How long it has been waiting for its turn.
+    turn_ticks: u32,
+    last_leader: u64,
+    last_vote: (u64, u64),
+    beat_due: bool,
+    /// What this replica had applied at the leader's latest beats. With no leader it stands
+    /// still, so nobody is found to lag for missing entries that nobody is sending.
+    applied_at_beats: VecDeque<u64>,
+}
+
+impl Group {
+    pub fn tick(&mut self, now: Moment, effects: &mut Effects) {
+        self.leases.expire(now);
+        self.beat_soon();
+        if self.node.raft.state == StateRole::Leader {
+            self.note_leader_beat();
+            self.tick_leader(effects);
+        } else {
+            let timers = &mut self.timers;
+            timers.leader_silent_ticks = timers.leader_silent_ticks.saturating_add(1);
+            if timers.leader_silent_ticks >= LEADER_SILENCE_TICKS {
+                // Having a leader is what makes Raft turn candidates away.
+                self.node.raft.leader_id = raft::INVALID_ID;
+            }
+            match timers.campaign_in_ticks.checked_sub(1) {
+                Some(left) => timers.campaign_in_ticks = left,
+                None => timers.turn_ticks = timers.turn_ticks.saturating_add(1),
+            }
+        }
+        self.trim_tail();
+    }
+
+    fn campaign_in(&mut self, ticks: u32) {
+        (self.timers.campaign_in_ticks, self.timers.turn_ticks) = (ticks, 0);
+    }
+
+    pub(super) fn heard_leader(&mut self) {
+        self.timers.leader_silent_ticks = 0;
+        self.timers.last_leader = self.node.raft.leader_id;
+        // One tick more than the silence, by when the other followers have given up too.
+        self.campaign_in(LEADER_SILENCE_TICKS + 1);
+    }
+
+    /// For a replica that has just restarted, or been told that its leader leads no more.
+    pub(super) fn expect_leader_soon(&mut self) {
+        self.node.raft.leader_id = raft::INVALID_ID;
+        self.campaign_in(if self.membership.voters().eq([self.me]) { 0 } else { 2 });
+    }
+
+    pub(super) fn expect_first_leader(&mut self) {
+        self.campaign_in(if self.is_first_founder() { 0 } else { FOUNDER_WAIT_TICKS });
+    }
+
+    fn is_first_founder(&self) -> bool {
+        self.me.serial == 1 && self.node.raft.term == 1
+    }
+
+    /// Says whether the term or vote has changed, and if so gives that election time to finish.
+    pub(super) fn note_vote(&mut self) -> bool {
+        let vote = (self.node.raft.term, self.node.raft.vote);
+        let changed = std::mem::replace(&mut self.timers.last_vote, vote) != vote;
+        if changed {
+            self.campaign_in(LEADER_SILENCE_TICKS + 1);
+        }
+        changed
+    }
+
+    /// This voter's place in the queue of candidates. It varies by group, to spread the leaders.
+    fn turn(&self) -> u32 {
+        let rivals = self.membership.voters().filter(|id| id.to_raft() != self.timers.last_leader);
+        let count = rivals.clone().count() as u32;
+        match rivals.clone().position(|id| id == self.me) {
+            _ if self.is_first_founder() => 0,
+            Some(place) => (place as u32 + self.id.0 % count) % count,
+            None => count,
+        }
+    }
+
+    /// Raft insists that a new leader's log be synced, and a sole voter wins on the spot.
+    pub(super) fn may_campaign(&self) -> bool {
+        self.membership.is_voter(self.me) && self.node.raft.raft_log.persisted == self.last_index()
+    }
+
+    pub(super) fn campaign_if_due(&mut self) {
+        let due = self.timers.campaign_in_ticks == 0
+            && self.node.raft.state != StateRole::Leader
+            && self.timers.turn_ticks >= TURN_TICKS * self.turn();
+        if due && self.may_campaign() {
+            self.campaign_in(if self.is_first_founder() { 1 } else { 3 });
+            self.node.campaign().expect("standing for election cannot fail");
+        }
+    }
+
+    pub fn beat_soon(&mut self) {
+        (self.timers.beat_due, self.stirred) = (true, true);
+    }
+
+    pub(super) fn beat_if_due(&mut self, now: Moment, effects: &mut Effects) {
+        if !std::mem::take(&mut self.timers.beat_due) {
+            return;
+        }
+        let raft = &self.node.raft;
+        // A replica that is far behind may follow a leader that its membership has yet to include.
+        let leader = (raft.leader_id != 0).then(|| MemberId::from_raft(raft.leader_id));
+        for to in self.others().chain(leader.filter(|&id| self.membership.get(id).is_none())) {
+            let stance = match raft.state {
+                StateRole::Leader => Stance::Leader(self.commit()),
+                _ if leader == Some(to) => Stance::Follower,
+                _ => Stance::Neither,
+            };
+            let beat = GroupBeat {
+                life: self.membership.get(to).map(|member| member.life),
+                term: raft.term,
+                stance,
+                asked: Stamp { run: self.run, at: now },
+                grant: self.leases.grant_for(to),
+                report: self.leases.report(),
+            };
+            self.send(to, Note::Beat(beat), effects);
+        }
+    }
+
+    pub(super) fn commit(&self) -> Commit {
+        let (index, term) = self.node.raft.raft_log.commit_info();
+        Commit { index, term }
+    }
+
+    pub(super) fn handle_beat(
+        &mut self,
+        from: MemberId,
+        beat: GroupBeat,
+        now: Moment,
+        effects: &mut Effects,
+    ) {
+        if self.membership.has_removed(from) {
+            self.send(from, Note::Expelled, effects);
+        }
+        if !(1..MAX_COUNTER).contains(&beat.term) {
+            return;
+        }
+        let message = |msg_type| Message {
+            msg_type,
+            from: from.to_raft(),
+            term: beat.term,
+            ..Message::new()
+        };
+        let raft = &self.node.raft;
+        match beat.stance {
+            Stance::Leader(commit) => {
+                self.step(message(MessageType::MsgHeartbeat));
+                self.learn_commit(commit);
+                self.note_leader_beat();
+            }
+            Stance::Follower if beat.term == raft.term => {
+                self.heard_follower(from, beat.term);
+                self.match_applied(from, beat.report.applied);
+                self.step(message(MessageType::MsgHeartbeatResponse));
+            }
+            _ if beat.term > raft.term && raft.state == StateRole::Leader => {
+                self.step(message(MessageType::MsgHeartbeatResponse));
+            }
+            _ if beat.term >= raft.term && raft.leader_id == from.to_raft() => {
+                self.expect_leader_soon();
+            }
+            _ => {}
+        }
+
+        if self.membership.is_voter(from)
+            && self.keeps_up(beat.report.applied)
+            && self.leases.grant(from, beat.asked, now)
+        {
+            self.beat_soon();
+        }
+        if let Some(grant) = beat.grant {
+            self.leases.handle_grant(from, grant, self.run);
+        }
+        self.leases.handle_report(from, beat.report);
+    }
+
+    fn note_leader_beat(&mut self) {
+        let history = &mut self.timers.applied_at_beats;
+        history.push_back(self.leases.applied());
+        if history.len() > LAG_BEATS {
+            history.pop_front();
+        }
+    }
+
+    /// Whether a member that has applied this much is close enough behind to wait for.
+    pub(super) fn keeps_up(&self, applied: u64) -> bool {
+        self.timers.applied_at_beats.front().is_none_or(|&earlier| applied >= earlier)
+    }
+}

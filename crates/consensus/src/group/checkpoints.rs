@@ -1,0 +1,201 @@
+//! Checkpoints, which let the log and its tail be cut short, and snapshots, which are checkpoints
+//! offered to a member that the tail no longer reaches.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use raft::StateRole;
+
+use super::{Group, start_raft};
+use crate::GroupId;
+use crate::effects::Effects;
+use crate::log::{HardState, Record, RecoveredGroup};
+use crate::membership::MemberId;
+use crate::output::{Checkpoint, Mark, Output, Snapshot};
+use crate::wire::Note;
+use crate::witness::Run;
+
+/// The share of the leader's tail that is kept regardless, for whoever leads next.
+const SPARE_TAIL_DIVISOR: u64 = 16;
+
+/// What a restart would begin from.
+pub(super) struct Saved {
+    checkpoint: Checkpoint,
+    /// The group's `applied_bytes` at the checkpoint.
+    applied_bytes: u64,
+    /// The oldest batch that may hold an entry after the checkpoint.
+    pub needs_batch: Option<u64>,
+    /// The indexes of checkpoints that are on their way to the disk, each with its batch.
+    unsynced: VecDeque<(u64, u64)>,
+}
+
+impl Saved {
+    pub fn new(durable: &RecoveredGroup) -> Self {
+        Self {
+            checkpoint: durable.checkpoint.clone(),
+            applied_bytes: 0,
+            needs_batch: durable.entries.front().map(|&(_, batch)| batch),
+            unsynced: VecDeque::new(),
+        }
+    }
+}
+
+fn with_empty_log(member: MemberId, checkpoint: Checkpoint, vote: (u64, u64)) -> RecoveredGroup {
+    let (term, vote) = if vote.0 >= checkpoint.term { vote } else { (checkpoint.term, 0) };
+    let state = HardState { term, vote, commit: checkpoint.index };
+    RecoveredGroup { member, checkpoint, state, entries: VecDeque::new() }
+}
+
+impl Group {
+    /// Starts a member that has never run, from the group's first checkpoint or a snapshot.
+    pub fn create(snapshot: Snapshot, run: Run, tail_bytes: u64, effects: &mut Effects) -> Self {
+        let Snapshot { group, to, checkpoint } = snapshot;
+        let durable = with_empty_log(to.id, checkpoint, (0, 0));
+        let mut group = Self::new(group, durable, run, tail_bytes);
+        group.asleep_until = Some(group.save_checkpoint(effects));
+        group.expect_first_leader();
+        group
+    }
+
+    pub fn id(&self) -> GroupId {
+        self.id
+    }
+
+    pub fn checkpoint(&self) -> &Checkpoint {
+        &self.saved.checkpoint
+    }
+
+    pub fn needs_batch(&self) -> Option<u64> {
+        self.saved.needs_batch
+    }
+
+    pub(super) fn bytes_since_checkpoint(&self) -> u64 {
+        self.applied_bytes - self.saved.applied_bytes
+    }
+
+    /// Logs all that is durable about this replica but its entries, and returns the batch.
+    pub fn restate(&self, effects: &mut Effects) -> u64 {
+        let checkpoint = self.checkpoint().clone();
+        effects.log.push(Record::Base { group: self.id, member: self.me, checkpoint });
+        effects.log.push(self.state_record())
+    }
+
+    fn save_checkpoint(&mut self, effects: &mut Effects) -> u64 {
+        let batch = self.restate(effects);
+        self.saved.unsynced.push_back((self.checkpoint().index, batch));
+        batch
+    }
+
+    pub(super) fn announce_saved_checkpoints(&mut self, effects: &mut Effects) {
+        let unsynced = &mut self.saved.unsynced;
+        while let Some((index, _)) = unsynced.pop_front_if(|(_, b)| effects.log.is_synced(*b)) {
+            effects.emit(Output::CheckpointSaved { group: self.id, index });
+        }
+    }
+
+    pub fn mark(&self, next_batch: u64) -> Mark {
+        let index = self.applied();
+        Mark {
+            group: self.id,
+            index,
+            member: self.me,
+            term: self.node.raft.raft_log.term(index).expect("the tail keeps the applied term"),
+            membership: self.membership.clone(),
+            batch: self.node.store().batch_of(index + 1).unwrap_or(next_batch),
+            applied_bytes: self.applied_bytes,
+        }
+    }
+
+    pub fn checkpointed(&mut self, mark: Mark, manifest: Bytes, effects: &mut Effects) -> bool {
+        let Mark { index, member, term, membership, batch, applied_bytes, .. } = mark;
+        if member != self.me || index < self.checkpoint().index {
+            return false;
+        }
+        self.saved.checkpoint = Checkpoint { index, term, membership, manifest };
+        self.saved.applied_bytes = applied_bytes;
+        self.saved.needs_batch = (self.last_index() > index).then_some(batch);
+        self.save_checkpoint(effects);
+        true
+    }
+
+    pub(super) fn trim_tail(&mut self) {
+        let applied = self.applied();
+        let on_every_disk = match self.leadership {
+            Some(_) => self.others().map(|id| self.matched(id)).fold(applied, u64::min),
+            None => applied,
+        };
+        let tail = self.node.mut_store();
+        tail.trim(on_every_disk, self.tail_bytes / SPARE_TAIL_DIVISOR);
+        tail.trim(applied, self.tail_bytes);
+    }
+
+    /// Offers a snapshot to each member that needs one, and asks for a checkpoint if that, or
+    /// the length of the log, calls for it.
+    pub fn tend_checkpoint(&mut self, effects: &mut Effects) {
+        let overdue = self.needs_batch().is_some_and(|batch| effects.log.is_overdue(batch));
+        let stranded: Vec<_> = self.others().filter(|&id| self.is_stranded(id)).collect();
+        // The tail must still reach back to the snapshot when the member has fetched it.
+        let reachable = self.checkpoint().index + 1 >= self.node.raft.raft_log.first_index();
+        let recent = reachable && self.bytes_since_checkpoint() < self.tail_bytes / 2;
+        let wanted = overdue || (!stranded.is_empty() && !recent);
+        if wanted && self.applied() > self.checkpoint().index {
+            effects.emit(Output::CheckpointWanted { group: self.id });
+        }
+        for to in stranded.into_iter().filter(|_| reachable).flat_map(|id| self.membership.get(id))
+        {
+            let snapshot = Snapshot { group: self.id, to, checkpoint: self.checkpoint().clone() };
+            self.send(to.id, Note::Offer(Box::new(snapshot)), effects);
+        }
+    }
+
+    fn is_stranded(&self, id: MemberId) -> bool {
+        let Some(leadership) = &self.leadership else { return false };
+        let raft = &self.node.raft;
+        let beyond_tail = |peer: &raft::Progress| peer.next_idx < raft.raft_log.first_index();
+        leadership.absent.contains(&id)
+            || leadership.is_responsive(id) && raft.prs().get(id.to_raft()).is_some_and(beyond_tail)
+    }
+
+    /// Whether a checkpoint holds something that this replica's log does not. If the log has it
+    /// all, it must be kept: the entries that follow may have been acknowledged.
+    fn needs(&mut self, checkpoint: &Checkpoint) -> bool {
+        if self.node.raft.state == StateRole::Leader {
+            return false;
+        }
+        let log = &mut self.node.raft.raft_log;
+        log.maybe_commit(checkpoint.index, checkpoint.term);
+        self.stirred = true;
+        log.committed < checkpoint.index
+    }
+
+    pub(super) fn handle_offer(
+        &mut self,
+        from: MemberId,
+        snapshot: Snapshot,
+        effects: &mut Effects,
+    ) {
+        if self.needs(&snapshot.checkpoint) {
+            effects.emit(Output::Fetch { from: from.server, snapshot });
+        }
+    }
+
+    /// Restarts Raft from a snapshot. A checkpoint is committed whoever sent it and however long
+    /// ago, so terms do not come into it. Grants, given and held, carry over.
+    pub fn install(&mut self, checkpoint: Checkpoint, effects: &mut Effects) -> bool {
+        if !self.needs(&checkpoint) {
+            return false;
+        }
+        self.leases.log_cut_after(checkpoint.index);
+        self.leases.set_applied(checkpoint.index);
+        self.membership = checkpoint.membership.clone();
+        self.saved.checkpoint = checkpoint.clone();
+        (self.saved.applied_bytes, self.saved.needs_batch) = (self.applied_bytes, None);
+        let vote = (self.node.raft.term, self.node.raft.vote);
+        self.node = start_raft(with_empty_log(self.me, checkpoint, vote));
+        self.unsynced.clear();
+        self.held.clear();
+        effects.log.push(Record::Cleared { group: self.id });
+        self.asleep_until = Some(self.save_checkpoint(effects));
+        true
+    }
+}

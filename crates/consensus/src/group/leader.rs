@@ -1,0 +1,270 @@
+//! What only a leader does: take proposals and reads, settle entries, and know when to stop.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use raft::eraftpb::{Message, MessageType};
+use raft::{ReadState, StateRole};
+use trellis_types::ServerId;
+
+use super::Group;
+use crate::config::QUORUM_SILENCE_TICKS;
+use crate::effects::Effects;
+use crate::membership::MemberId;
+use crate::output::{NotTaken, Output, ReadId, Urgency};
+use crate::wire::{Entry, Note};
+use crate::witness::Life;
+
+/// Proposals are refused during a transfer, so one that takes longer than this is abandoned.
+const TRANSFER_TICKS: u32 = 4;
+
+/// A leader whose own disk has been the group's slowest for this long hands over.
+const DISK_STALL_TICKS: u32 = 5;
+
+/// A follower that was heard this recently is taken to be running.
+const RESPONSIVE_TICKS: u32 = 3;
+
+/// The state of one term as leader.
+#[derive(Default)]
+pub(super) struct Leadership {
+    term: u64,
+    /// The host has been told.
+    pub announced: bool,
+    ticks: u32,
+    /// The tick at which each follower was last heard.
+    heard_at: BTreeMap<MemberId, u32>,
+    /// Uncommitted entries that someone is waiting to see settled.
+    prompt: VecDeque<u64>,
+    pub settled: u64,
+    /// Indexes that will be settled once their batch is synced.
+    settling: VecDeque<(u64, u64)>,
+    read_wanted: bool,
+    /// Reads that a majority has confirmed, each with the index that must be applied first.
+    reads: VecDeque<(u64, ReadId)>,
+    transfer_ticks: u32,
+    /// How far the log was synced at the last tick, and for how long that has held things up.
+    disk_stall: (u64, u32),
+    /// Members that have yet to be created.
+    pub absent: BTreeSet<MemberId>,
+    /// Members that will never run again, with their server's present life.
+    pub lost: BTreeMap<MemberId, Life>,
+    pub ticks_since_change: u32,
+}
+
+impl Leadership {
+    pub fn awaits_sync(&self) -> bool {
+        !self.settling.is_empty()
+    }
+
+    fn silent_ticks(&self, id: MemberId) -> u32 {
+        self.ticks - self.heard_at.get(&id).unwrap_or(&0)
+    }
+
+    pub fn is_responsive(&self, id: MemberId) -> bool {
+        self.heard_at.contains_key(&id) && self.silent_ticks(id) <= RESPONSIVE_TICKS
+    }
+}
+
+impl Group {
+    /// The term in which the host knows this replica to lead.
+    pub fn leading_term(&self) -> Option<u64> {
+        let raft = &self.node.raft;
+        let leadership = self.leadership.as_ref()?;
+        let current = raft.state == StateRole::Leader && raft.term == leadership.term;
+        (current && leadership.announced).then_some(leadership.term)
+    }
+
+    fn leadership_mut(&mut self) -> Result<&mut Leadership, NotTaken> {
+        self.leading_term().and(self.leadership.as_mut()).ok_or(NotTaken::NotLeader)
+    }
+
+    pub fn propose(&mut self, data: Bytes, urgency: Urgency) -> Result<u64, NotTaken> {
+        assert!(!data.is_empty(), "an empty entry would never be applied");
+        self.propose_entry(Entry { term: 0, is_membership: false, data }, urgency)
+    }
+
+    /// Only appends, so that all proposals up to the next `advance` share one message.
+    pub(super) fn propose_entry(
+        &mut self,
+        entry: Entry,
+        urgency: Urgency,
+    ) -> Result<u64, NotTaken> {
+        self.leadership_mut()?;
+        let index = self.last_index() + 1;
+        let raft = &mut self.node.raft;
+        if raft.lead_transferee.is_some() || !raft.append_entry(&mut [entry.into_raft(index)]) {
+            return Err(NotTaken::Busy);
+        }
+        if urgency == Urgency::Prompt {
+            self.leadership_mut()?.prompt.push_back(index);
+        }
+        self.stirred = true;
+        Ok(index)
+    }
+
+    pub fn read(&mut self) -> Result<ReadId, NotTaken> {
+        self.leadership_mut()?.read_wanted = true;
+        self.stirred = true;
+        Ok(ReadId(self.next_read))
+    }
+
+    /// Starts and ends terms as leader, as Raft has decided.
+    pub(super) fn track_leadership(&mut self, effects: &mut Effects) {
+        let raft = &self.node.raft;
+        let term = (raft.state == StateRole::Leader).then_some(raft.term);
+        if term == self.leadership.as_ref().map(|leadership| leadership.term) {
+            return;
+        }
+        let prompt = VecDeque::from([self.last_index()]);
+        let next = term.map(|term| Leadership { term, prompt, ..Leadership::default() });
+        if std::mem::replace(&mut self.leadership, next).is_some_and(|last| last.announced) {
+            tracing::info!(group = %self.id, "no longer leading");
+            effects.emit(Output::Deposed { group: self.id });
+        }
+        self.beat_soon();
+    }
+
+    /// Sends the entries and starts the reads that have gathered since the last `advance`.
+    pub(super) fn replicate(&mut self) {
+        let Some(leadership) = &mut self.leadership else { return };
+        if std::mem::take(&mut leadership.read_wanted) {
+            // A context that came round again would let an old answer confirm a new read.
+            self.node.read_index([self.run.0, self.next_read].map(u64::to_le_bytes).concat());
+            self.next_read += 1;
+        }
+        let raft = &mut self.node.raft;
+        if raft.raft_log.unstable_entries().is_empty() {
+            return;
+        }
+        for id in self.membership.ids().filter(|&id| id != self.me).map(MemberId::to_raft) {
+            if raft.prs().get(id).is_some_and(|peer| peer.next_idx <= raft.raft_log.last_index()) {
+                raft.send_append(id);
+            }
+        }
+    }
+
+    pub(super) fn confirm_reads(&mut self, reads: Vec<ReadState>) {
+        let Some(leadership) = &mut self.leadership else { return };
+        for read in reads {
+            let id = read.request_ctx.last_chunk().expect("a context ends with its read's id");
+            leadership.reads.push_back((read.index, ReadId(u64::from_le_bytes(*id))));
+        }
+    }
+
+    /// Tells the host and the followers what Raft's latest progress means for them.
+    pub(super) fn lead(&mut self, effects: &mut Effects) {
+        let (group, applied) = (self.id, self.applied());
+        let Some(leadership) = &mut self.leadership else { return };
+        if !leadership.announced {
+            if !self.node.raft.apply_to_current_term() {
+                return;
+            }
+            leadership.announced = true;
+            tracing::info!(%group, term = leadership.term, "leading");
+            effects.emit(Output::Leading { group, term: leadership.term });
+        }
+        while let Some((_, read)) = leadership.reads.pop_front_if(|(index, _)| *index <= applied) {
+            effects.emit(Output::Readable { group, read });
+        }
+
+        let committed = self.node.raft.raft_log.committed;
+        let newly_committed = leadership.prompt.partition_point(|&index| index <= committed);
+        if newly_committed > 0 {
+            leadership.prompt.drain(..newly_committed);
+            self.others().for_each(|to| self.send(to, Note::Settle(self.commit()), effects));
+        }
+        self.settle(effects);
+    }
+
+    fn settle(&mut self, effects: &mut Effects) {
+        let on_every_disk = self.membership.voters().map(|id| self.matched(id)).min().unwrap_or(0);
+        let Some(leadership) = &mut self.leadership else { return };
+        let fresh = self.leases.settled(&self.membership);
+
+        // An entry that some voter lacks would be lost if another's disk were then rolled back
+        // unnoticed. So it waits until this server has durably witnessed who has it.
+        let awaited = leadership.settling.back().map_or(leadership.settled, |&(index, _)| index);
+        if fresh > on_every_disk.max(awaited) {
+            leadership.settling.push_back((fresh, effects.log.await_witness()));
+        }
+        let mut index = fresh.min(on_every_disk);
+        let synced = |&mut (_, batch): &mut (u64, u64)| effects.log.is_synced(batch);
+        while let Some((witnessed, _)) = leadership.settling.pop_front_if(synced) {
+            index = index.max(witnessed);
+        }
+        if index > leadership.settled {
+            leadership.settled = index;
+            effects.emit(Output::Settled { group: self.id, index });
+        }
+    }
+
+    /// How much of this leader's log a member is known to have synced.
+    pub(super) fn matched(&self, id: MemberId) -> u64 {
+        self.node.raft.prs().get(id.to_raft()).map_or(0, |progress| progress.matched)
+    }
+
+    pub(super) fn heard_follower(&mut self, from: MemberId, term: u64) {
+        if let Some(leadership) = self.leadership.as_mut().filter(|own| own.term == term) {
+            leadership.heard_at.insert(from, leadership.ticks);
+            leadership.absent.remove(&from);
+        }
+    }
+
+    /// What a follower has applied is committed, and so matches this log. This is how the leader
+    /// learns that a snapshot has been installed.
+    pub(super) fn match_applied(&mut self, from: MemberId, applied: u64) {
+        if self.matched(from) < applied && applied <= self.node.raft.raft_log.committed {
+            self.step(Message {
+                msg_type: MessageType::MsgAppendResponse,
+                from: from.to_raft(),
+                term: self.node.raft.term,
+                index: applied,
+                ..Message::new()
+            });
+        }
+    }
+
+    pub(super) fn tick_leader(&mut self, effects: &mut Effects) {
+        self.track_leadership(effects);
+        let Some(leadership) = &mut self.leadership else { return };
+        let raft = &mut self.node.raft;
+        leadership.ticks += 1;
+        leadership.ticks_since_change += 1;
+
+        let heard = |id| id == self.me || leadership.silent_ticks(id) <= QUORUM_SILENCE_TICKS;
+        if !self.membership.majority_value(heard) {
+            return raft.become_follower(raft.term, raft::INVALID_ID);
+        }
+        if raft.pending_read_count() > 0 {
+            raft.ping();
+        }
+        leadership.transfer_ticks += 1;
+        if leadership.transfer_ticks > TRANSFER_TICKS {
+            raft.abort_leader_transfer();
+        }
+
+        let synced = raft.raft_log.persisted;
+        let (last_synced, ticks) = leadership.disk_stall;
+        let stalled = synced == last_synced && synced < raft.raft_log.committed;
+        leadership.disk_stall = (synced, if stalled { ticks + 1 } else { 0 });
+        if stalled && ticks >= DISK_STALL_TICKS {
+            self.hand_over(|_| true);
+        }
+    }
+
+    /// Passes the lead to the most advanced of the eligible voters that are fit to take it.
+    pub fn hand_over(&mut self, eligible: impl Fn(ServerId) -> bool) {
+        let Some(leadership) = &self.leadership else { return };
+        let fit = |&id: &MemberId| {
+            eligible(id.server) && leadership.is_responsive(id) && self.keeps_up(self.matched(id))
+        };
+        let heir = self.membership.voters().filter(fit).max_by_key(|&id| self.matched(id));
+        if let (Some(heir), None) = (heir, self.node.raft.lead_transferee) {
+            self.node.transfer_leader(heir.to_raft());
+            self.stirred = true;
+            if let Some(leadership) = &mut self.leadership {
+                leadership.transfer_ticks = 0;
+            }
+        }
+    }
+}

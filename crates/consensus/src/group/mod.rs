@@ -1,0 +1,379 @@
+//! One replica of one group: Raft, its leases, and the loop that turns their work into outputs.
+//!
+//! The `raft` crate decides what is committed and who leads. It is never ticked: time-outs and
+//! heartbeats are in `beats`, where they are shared between groups and free of ambient randomness.
+
+mod beats;
+mod checkpoints;
+mod leader;
+mod reconfigure;
+mod tail;
+
+use std::collections::{BTreeSet, VecDeque};
+
+use raft::eraftpb::{self, Message, MessageType};
+use raft::{RaftState, RawNode, StateRole};
+use trellis_types::{Moment, ServerId};
+
+use self::beats::Timers;
+use self::checkpoints::Saved;
+use self::leader::Leadership;
+use self::tail::{Tail, entry_bytes};
+use crate::GroupId;
+use crate::effects::Effects;
+use crate::lease::Leases;
+use crate::log::{HardState, Record, RecoveredGroup};
+use crate::membership::{MemberId, Membership};
+use crate::output::{Output, Removal, ReplicaStatus, Status};
+use crate::wire::{Commit, Entry, Envelope, Note, RaftMessage};
+use crate::witness::Run;
+
+/// Messages that wait for a stalled disk beyond this many are dropped, as the network might.
+const MAX_HELD_MESSAGES: usize = 4096;
+
+pub(crate) struct Group {
+    id: GroupId,
+    me: MemberId,
+    run: Run,
+    node: RawNode<Tail>,
+    /// As of the last applied entry.
+    membership: Membership,
+    /// The servers that the host wants as voters, if it has said.
+    desired: Option<BTreeSet<ServerId>>,
+    leases: Leases,
+    published_lease: Moment,
+    timers: Timers,
+    leadership: Option<Leadership>,
+    next_read: u64,
+    saved: Saved,
+    /// The size of all entries applied in this run.
+    applied_bytes: u64,
+    tail_bytes: u64,
+    /// The replica is deaf and mute until this batch, which holds its snapshot, is synced.
+    asleep_until: Option<u64>,
+    /// Batches on their way to the disk, each with the number of Raft's last `Ready` in it.
+    unsynced: VecDeque<(u64, u64)>,
+    /// The batch that holds the latest term and vote.
+    vote_batch: Option<u64>,
+    /// Messages that may leave once their batch is synced.
+    held: VecDeque<(u64, Message)>,
+    /// A leader waits to hear that this index is applied.
+    report_owed: Option<(MemberId, u64)>,
+    reported: u64,
+    expelled: bool,
+    /// Something has happened since the last `advance`.
+    pub stirred: bool,
+}
+
+fn start_raft(durable: RecoveredGroup) -> RawNode<Tail> {
+    let RecoveredGroup { member, checkpoint, state, entries } = durable;
+    let HardState { term, vote, commit } = state;
+    let hard_state = eraftpb::HardState { term, vote, commit, ..Default::default() };
+    let initial = RaftState::new(hard_state, checkpoint.membership.to_raft());
+    let config = raft::Config {
+        id: member.to_raft(),
+        applied: checkpoint.index,
+        pre_vote: true,
+        // Makes a follower that has a leader ignore candidates.
+        check_quorum: true,
+        skip_bcast_commit: true,
+        max_size_per_msg: 1 << 20,
+        max_inflight_msgs: 256,
+        max_uncommitted_size: 8 << 20,
+        ..Default::default()
+    };
+    let tail = Tail::new(initial, (checkpoint.index, checkpoint.term), entries);
+    RawNode::new(&config, tail, &slog::Logger::root(slog::Discard, slog::o!()))
+        .expect("the settings are fixed and the checkpoint was validated")
+}
+
+impl Group {
+    fn new(id: GroupId, durable: RecoveredGroup, run: Run, tail_bytes: u64) -> Self {
+        Self {
+            id,
+            me: durable.member,
+            run,
+            membership: durable.checkpoint.membership.clone(),
+            desired: None,
+            leases: Leases::new(durable.member, durable.checkpoint.index),
+            published_lease: Moment::ZERO,
+            timers: Timers::default(),
+            leadership: None,
+            next_read: 0,
+            saved: Saved::new(&durable),
+            applied_bytes: 0,
+            tail_bytes,
+            asleep_until: None,
+            unsynced: VecDeque::new(),
+            vote_batch: None,
+            held: VecDeque::new(),
+            report_owed: None,
+            reported: 0,
+            expelled: false,
+            stirred: true,
+            node: start_raft(durable),
+        }
+    }
+
+    pub fn recover(
+        id: GroupId,
+        durable: RecoveredGroup,
+        run: Run,
+        tail_bytes: u64,
+        now: Moment,
+    ) -> Self {
+        let mut group = Self::new(id, durable, run, tail_bytes);
+        group.leases = Leases::after_restart(group.me, group.applied(), group.last_index(), now);
+        group.expect_leader_soon();
+        group
+    }
+
+    /// Tells the host that this replica is no more.
+    pub fn dissolve(self, why: Removal, effects: &mut Effects) {
+        let group = self.id;
+        effects.emit(Output::Lease { group, until: Moment::ZERO });
+        if self.leadership.is_some_and(|leadership| leadership.announced) {
+            effects.emit(Output::Deposed { group });
+        }
+        effects.emit(Output::Removed { group, why });
+    }
+
+    pub fn me(&self) -> MemberId {
+        self.me
+    }
+
+    pub fn membership(&self) -> &Membership {
+        &self.membership
+    }
+
+    pub fn is_expelled(&self) -> bool {
+        self.expelled || self.membership.has_removed(self.me)
+    }
+
+    pub fn lease_until(&self) -> Moment {
+        self.published_lease
+    }
+
+    pub fn set_desired(&mut self, servers: &[ServerId]) {
+        self.desired = Some(servers.iter().copied().collect());
+    }
+
+    fn applied(&self) -> u64 {
+        self.leases.applied()
+    }
+
+    fn last_index(&self) -> u64 {
+        self.node.raft.raft_log.last_index()
+    }
+
+    fn others(&self) -> impl Iterator<Item = MemberId> {
+        self.membership.ids().filter(|&id| id != self.me)
+    }
+
+    fn send(&self, to: MemberId, note: Note, effects: &mut Effects) {
+        effects.send(Envelope { group: self.id, from: self.me, to, note });
+    }
+
+    fn state_record(&self) -> Record {
+        let raft = &self.node.raft;
+        let state = HardState { term: raft.term, vote: raft.vote, commit: raft.raft_log.committed };
+        Record::State { group: self.id, state }
+    }
+
+    pub fn status(&self) -> Status {
+        let raft = &self.node.raft;
+        let replica = |id: MemberId| ReplicaStatus {
+            server: id.server,
+            voter: self.membership.is_voter(id),
+            lag: self.applied().saturating_sub(self.leases.applied_by(id)),
+        };
+        Status {
+            term: raft.term,
+            leader: (raft.leader_id != 0).then(|| MemberId::from_raft(raft.leader_id).server),
+            applied: self.applied(),
+            checkpointed: self.checkpoint().index,
+            bytes_since_checkpoint: self.bytes_since_checkpoint(),
+            lease_until: self.published_lease,
+            replicas: self.membership.ids().map(replica).collect(),
+        }
+    }
+
+    pub fn handle_note(&mut self, from: MemberId, note: Note, now: Moment, effects: &mut Effects) {
+        if self.asleep_until.is_some() {
+            return;
+        }
+        self.stirred = true;
+        match note {
+            Note::Raft(message) => self.handle_raft(from, message, effects),
+            Note::Beat(beat) => self.handle_beat(from, beat, now, effects),
+            Note::Settle(commit) => {
+                self.learn_commit(commit);
+                self.report_owed = Some((from, commit.index));
+            }
+            Note::Report(report) => self.leases.handle_report(from, report),
+            Note::Offer(snapshot) => self.handle_offer(from, *snapshot, effects),
+            Note::Absent => self.handle_absent(from),
+            Note::Lost(life) => self.handle_lost(from, life),
+            Note::Expelled => self.expelled = true,
+        }
+    }
+
+    fn handle_raft(&mut self, from: MemberId, message: RaftMessage, effects: &Effects) {
+        let Some(message) = message.into_raft(from, self.last_index()) else { return };
+        let refused = match message.msg_type {
+            MessageType::MsgAppend => effects.log.is_backlogged(),
+            MessageType::MsgTimeoutNow => !self.may_campaign(),
+            _ => false,
+        };
+        if message.msg_type == MessageType::MsgAppendResponse {
+            self.heard_follower(from, message.term);
+        }
+        if !refused {
+            self.step(message);
+        }
+    }
+
+    fn step(&mut self, mut message: Message) {
+        message.to = self.me.to_raft();
+        let (from, term) = (message.from, message.term);
+        // The only error is an answer from a former member, which is rightly ignored.
+        let _ = self.node.step(message);
+        if (from, term) == (self.node.raft.leader_id, self.node.raft.term) {
+            self.heard_leader();
+        }
+    }
+
+    fn learn_commit(&mut self, commit: Commit) {
+        // Raft gives the term of a missing entry as zero.
+        if commit.term > 0 && self.node.raft.state == StateRole::Follower {
+            self.node.raft.raft_log.maybe_commit(commit.index, commit.term);
+        }
+    }
+
+    pub fn handle_synced(&mut self, effects: &mut Effects) {
+        let log = &effects.log;
+        while let Some((_, ready)) = self.unsynced.pop_front_if(|(batch, _)| log.is_synced(*batch))
+        {
+            self.node.on_persist_ready(ready);
+            self.stirred = true;
+        }
+        if self.asleep_until.take_if(|batch| log.is_synced(*batch)).is_some() {
+            self.beat_soon();
+        }
+        while let Some((_, message)) = self.held.pop_front_if(|(b, _)| effects.log.is_synced(*b)) {
+            self.send_raft(message, effects);
+        }
+        self.announce_saved_checkpoints(effects);
+        self.stirred |= self.leadership.as_ref().is_some_and(Leadership::awaits_sync);
+    }
+
+    /// Does all the work that has become possible. Until the server is `admitted`, that is only
+    /// to apply what its own log shows to be committed.
+    pub fn advance(&mut self, admitted: bool, now: Moment, effects: &mut Effects) {
+        self.stirred = false;
+        let awake = admitted && self.asleep_until.is_none();
+        if awake {
+            self.campaign_if_due();
+        }
+        self.track_leadership(effects);
+        self.replicate();
+        while self.node.has_ready() {
+            self.process_ready(effects);
+        }
+        self.track_leadership(effects);
+        self.lead(effects);
+
+        let until = self.leases.lease_until(&self.membership);
+        if admitted && until != self.published_lease {
+            self.published_lease = until;
+            effects.emit(Output::Lease { group: self.id, until });
+        }
+        if awake {
+            self.report_if_owed(effects);
+            self.beat_if_due(now, effects);
+        }
+    }
+
+    fn process_ready(&mut self, effects: &mut Effects) {
+        let mut ready = self.node.ready();
+        let number = ready.number();
+        let entries = ready.take_entries();
+        if ready.must_sync() {
+            // The commit index goes with the entries. Without it a restart could find two
+            // membership changes in the log, and act on the membership before both.
+            let batch = effects.log.push(self.state_record());
+            self.append(entries, effects);
+            if self.note_vote() {
+                self.vote_batch = Some(batch);
+            }
+            self.unsynced.push_back((batch, number));
+        }
+
+        // A leader sends its entries while it writes them, but nothing before its term is safe.
+        let after_vote = self.vote_batch.filter(|&batch| !effects.log.is_synced(batch));
+        let after_all = self.unsynced.back().map(|&(batch, _)| batch);
+        self.dispatch(ready.take_messages(), after_vote, effects);
+        self.dispatch(ready.take_persisted_messages(), after_all, effects);
+
+        self.confirm_reads(ready.take_read_states());
+        let committed = ready.take_committed_entries();
+        self.node.advance_append_async(ready);
+        match self.unsynced.back_mut() {
+            Some((_, last_ready)) => *last_ready = number,
+            None => self.node.on_persist_ready(number),
+        }
+        if !committed.is_empty() {
+            committed.into_iter().for_each(|entry| self.apply(entry, effects));
+            self.node.advance_apply_to(self.applied());
+        }
+    }
+
+    fn append(&mut self, entries: Vec<eraftpb::Entry>, effects: &mut Effects) {
+        let Some(first_index) = entries.first().map(|entry| entry.index) else { return };
+        let entries: Vec<_> = entries.into_iter().map(Entry::from_raft).collect();
+        let batch = effects.log.next_batch();
+        self.node.mut_store().append(first_index, &entries, batch);
+        self.leases.log_cut_after(first_index - 1);
+        self.saved.needs_batch.get_or_insert(batch);
+        effects.log.push(Record::Entries { group: self.id, first_index, entries });
+    }
+
+    fn dispatch(&mut self, messages: Vec<Message>, after: Option<u64>, effects: &mut Effects) {
+        for message in messages {
+            // Only reads need Raft's own answers to heartbeats. Beats stand in for the rest.
+            if message.msg_type == MessageType::MsgHeartbeatResponse && message.context.is_empty() {
+                continue;
+            }
+            match after {
+                None => self.send_raft(message, effects),
+                Some(_) if self.held.len() == MAX_HELD_MESSAGES => {}
+                Some(batch) => self.held.push_back((batch, message)),
+            }
+        }
+    }
+
+    fn send_raft(&self, message: Message, effects: &mut Effects) {
+        let to = MemberId::from_raft(message.to);
+        self.send(to, Note::Raft(RaftMessage::from_raft(message)), effects);
+    }
+
+    fn apply(&mut self, entry: eraftpb::Entry, effects: &mut Effects) {
+        let index = entry.index;
+        let Entry { is_membership, data, .. } = Entry::from_raft(entry);
+        self.leases.set_applied(index);
+        self.applied_bytes += entry_bytes(&data);
+        if is_membership {
+            self.apply_membership(&data, effects);
+        } else if !data.is_empty() {
+            effects.emit(Output::Apply { group: self.id, index, data });
+        }
+    }
+
+    fn report_if_owed(&mut self, effects: &mut Effects) {
+        let Some((leader, index)) = self.report_owed else { return };
+        if self.reported < index.min(self.applied()) {
+            self.reported = self.applied();
+            self.send(leader, Note::Report(self.leases.report()), effects);
+        }
+    }
+}

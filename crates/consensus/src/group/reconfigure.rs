@@ -1,0 +1,130 @@
+//! Changing who belongs to a group, one safe step at a time.
+//!
+//! A replica moves by joining as a learner, catching up and being promoted; only then is the old
+//! one demoted, and later removed. A replica that has lost its state is swapped for a learner.
+
+use raft::StateRole;
+use trellis_types::ServerId;
+
+use super::Group;
+use super::leader::Leadership;
+use crate::config::{GRANT, TICK};
+use crate::effects::Effects;
+use crate::membership::{Change, MemberId, Membership};
+use crate::output::Urgency;
+use crate::wire::Entry;
+use crate::witness::Life;
+
+/// A demoted voter stays on as a learner until its grants have lapsed. Writes wait for it until
+/// then, and would stall if it stopped getting them.
+const LINGER_TICKS: u32 = (GRANT.as_millis() / TICK.as_millis()) as u32 + 3;
+
+impl Group {
+    /// Proposes the next step, if this replica leads. `life_of` knows the servers that are up.
+    pub fn reconfigure(&mut self, life_of: impl Fn(ServerId) -> Option<Life>) {
+        let Some(leadership) = self.leading_term().and(self.leadership.as_ref()) else { return };
+        // Lease rule 6. A new leader's `pending_conf_index` covers all that it inherited.
+        if leadership.settled < self.node.raft.pending_conf_index {
+            return;
+        }
+        let wanted = self.desired.clone().unwrap_or_else(|| self.membership.servers());
+        let is_wanted = |server| wanted.contains(&server);
+        let newcomer = wanted.iter().filter(|&&server| self.membership.on(server).is_none());
+        let newcomer = newcomer.filter_map(|&server| Some((server, life_of(server)?))).next();
+        let complete = !wanted.is_empty()
+            && wanted.iter().all(|&server| self.membership.voters().any(|id| id.server == server));
+
+        let change = (self.repair(leadership, is_wanted))
+            .or(newcomer.map(|(server, life)| Change::AddLearner(server, life)))
+            .or_else(|| self.promotion(leadership, is_wanted))
+            .or_else(|| self.dismissal(leadership, is_wanted, complete));
+        match change {
+            Some(change) => self.propose_change(change),
+            None if complete && !is_wanted(self.me.server) => self.hand_over(is_wanted),
+            None => {}
+        }
+    }
+
+    fn repair(&self, leadership: &Leadership, wanted: impl Fn(ServerId) -> bool) -> Option<Change> {
+        let (id, life) = self.others().find_map(|id| Some((id, *leadership.lost.get(&id)?)))?;
+        Some(if wanted(id.server) { Change::Rebuild(id, life) } else { Change::Remove(id) })
+    }
+
+    fn promotion(
+        &self,
+        leadership: &Leadership,
+        wanted: impl Fn(ServerId) -> bool,
+    ) -> Option<Change> {
+        let ready = |&id: &MemberId| {
+            wanted(id.server)
+                && leadership.is_responsive(id)
+                && self.keeps_up(self.leases.applied_by(id))
+        };
+        self.membership.learners().find(ready).map(Change::Promote)
+    }
+
+    /// Voters go only when every wanted server votes, and the dead go first.
+    fn dismissal(
+        &self,
+        leadership: &Leadership,
+        wanted: impl Fn(ServerId) -> bool,
+        complete: bool,
+    ) -> Option<Change> {
+        let unwanted = || self.others().filter(|id| !wanted(id.server));
+        let voters = unwanted().filter(|&id| complete && self.membership.is_voter(id));
+        let keeps_majority = |&id: &MemberId| {
+            let after = self.membership.after(Change::Demote(id));
+            after.majority_value(|id| id == self.me || leadership.is_responsive(id))
+        };
+        let voter = voters.filter(keeps_majority).min_by_key(|&id| leadership.is_responsive(id));
+        let lingered = leadership.ticks_since_change >= LINGER_TICKS;
+        let learner = unwanted().find(|&id| lingered && !self.membership.is_voter(id));
+        voter.map(Change::Demote).or(learner.map(Change::Remove))
+    }
+
+    fn propose_change(&mut self, change: Change) {
+        let next = self.membership.after(change);
+        let data = postcard::to_stdvec(&next).expect("a membership can be encoded").into();
+        let entry = Entry { term: 0, is_membership: true, data };
+        // If the group is busy, the next tick tries again.
+        if let Ok(index) = self.propose_entry(entry, Urgency::Prompt) {
+            tracing::info!(group = %self.id, ?change, "changing the membership");
+            self.node.raft.pending_conf_index = index;
+        }
+    }
+
+    pub(super) fn apply_membership(&mut self, data: &[u8], effects: &mut Effects) {
+        // No sound leader proposes a change that fails here, and all replicas would skip it alike.
+        let next = postcard::from_bytes(data).ok().filter(Membership::is_valid);
+        let Some(next) = next else { return };
+        let raft = &mut self.node.raft;
+        if raft.state != StateRole::Follower && !next.is_voter(self.me) {
+            raft.become_follower(raft.term, raft::INVALID_ID);
+        }
+        for step in self.membership.raft_steps_to(&next) {
+            self.node.apply_conf_change(&step).expect("every step leaves a voter");
+        }
+        self.leases.forget_removed(&next);
+        self.membership = next;
+        if let Some(leadership) = &mut self.leadership {
+            leadership.ticks_since_change = 0;
+        }
+        // After a restart, the members that could say again that this is committed may be gone.
+        effects.log.push(self.state_record());
+        self.beat_soon();
+    }
+
+    pub(super) fn handle_absent(&mut self, member: MemberId) {
+        if let Some(leadership) = &mut self.leadership {
+            leadership.absent.insert(member);
+        }
+    }
+
+    pub(super) fn handle_lost(&mut self, member: MemberId, life: Life) {
+        if let Some(leadership) = &mut self.leadership {
+            leadership.lost.insert(member, life);
+        } else if self.node.raft.leader_id == member.to_raft() {
+            self.expect_leader_soon();
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! The end of a group's log, in RAM. Raft reads entries from here and never from the disk.
+
+use std::collections::VecDeque;
+
+use raft::eraftpb::{self, Snapshot};
+use raft::{GetEntriesContext, RaftState, Storage, StorageError};
+
+use crate::wire::Entry;
+
+pub(super) struct Tail {
+    /// What Raft starts from.
+    initial: RaftState,
+    /// The index and term of the entry before the first.
+    before: (u64, u64),
+    /// Each with the batch that holds it.
+    entries: VecDeque<(Entry, u64)>,
+    bytes: u64,
+}
+
+/// What an entry with this data costs in RAM.
+pub(super) fn entry_bytes(data: &[u8]) -> u64 {
+    (data.len() + size_of::<(Entry, u64)>()) as u64
+}
+
+impl Tail {
+    pub fn new(initial: RaftState, before: (u64, u64), entries: VecDeque<(Entry, u64)>) -> Self {
+        let bytes = entries.iter().map(|(entry, _)| entry_bytes(&entry.data)).sum();
+        Self { initial, before, entries, bytes }
+    }
+
+    fn first(&self) -> u64 {
+        self.before.0 + 1
+    }
+
+    fn get(&self, index: u64) -> Option<&(Entry, u64)> {
+        self.entries.get(index.checked_sub(self.first())? as usize)
+    }
+
+    pub fn batch_of(&self, index: u64) -> Option<u64> {
+        self.get(index).map(|&(_, batch)| batch)
+    }
+
+    /// Replaces whatever is at or after `first_index`.
+    pub fn append(&mut self, first_index: u64, entries: &[Entry], batch: u64) {
+        let kept = (first_index - self.first()) as usize;
+        self.bytes -= self.entries.drain(kept..).map(|(e, _)| entry_bytes(&e.data)).sum::<u64>();
+        self.bytes += entries.iter().map(|entry| entry_bytes(&entry.data)).sum::<u64>();
+        self.entries.extend(entries.iter().map(|entry| (entry.clone(), batch)));
+    }
+
+    /// Drops old entries, none after `last_index`, until the rest fit in `keep_bytes`.
+    pub fn trim(&mut self, last_index: u64, keep_bytes: u64) {
+        while self.bytes > keep_bytes && self.first() <= last_index {
+            let (entry, _) = self.entries.pop_front().expect("bytes are counted for entries");
+            self.bytes -= entry_bytes(&entry.data);
+            self.before = (self.first(), entry.term);
+        }
+        if self.entries.capacity() > 4 * self.entries.len() {
+            self.entries.shrink_to(2 * self.entries.len());
+        }
+    }
+}
+
+impl Storage for Tail {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        Ok(self.initial.clone())
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_bytes: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<eraftpb::Entry>> {
+        if low < self.first() {
+            return Err(StorageError::Compacted.into());
+        }
+        let mut room_bytes = max_bytes.into().unwrap_or(u64::MAX);
+        let mut entries = Vec::new();
+        for index in low..high {
+            let (entry, _) = self.get(index).ok_or(StorageError::Unavailable)?;
+            entries.push(entry.clone().into_raft(index));
+            match room_bytes.checked_sub(entry_bytes(&entry.data)) {
+                Some(left) => room_bytes = left,
+                None => break,
+            }
+        }
+        Ok(entries)
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        match self.get(index) {
+            Some((entry, _)) => Ok(entry.term),
+            None if index == self.before.0 => Ok(self.before.1),
+            None if index < self.before.0 => Err(StorageError::Compacted.into()),
+            None => Err(StorageError::Unavailable.into()),
+        }
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.first())
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.before.0 + self.entries.len() as u64)
+    }
+
+    /// Snapshots take seconds to fetch, so they travel beside Raft: see `checkpoints`.
+    fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
+        Err(StorageError::SnapshotTemporarilyUnavailable.into())
+    }
+}

@@ -1,0 +1,246 @@
+//! How [`Groups`] takes in packets, ticks and syncs, and turns its groups' work into outputs.
+
+use std::collections::BTreeSet;
+
+use trellis_types::{Moment, ServerId};
+
+use super::{Groups, Standing};
+use crate::config::{TICK, TICKS_PER_SECOND};
+use crate::group::Group;
+use crate::lease::Stamp;
+use crate::log::Record;
+use crate::output::{Output, Removal};
+use crate::wire::{Envelope, Note, Packet, Roles};
+use crate::witness::{Claim, Life, Run, Verdict};
+
+impl Groups {
+    pub fn handle_packet(&mut self, from: ServerId, packet: Packet, now: Moment) {
+        if from == self.config.server {
+            return;
+        }
+        let verdict = self.witness.judge(from, packet.claim);
+        self.peers.set_verdict(from, verdict);
+        // Even a server with an old disk remembers nothing that did not happen.
+        if let Some(own) = packet.beat.as_ref().and_then(|beat| beat.verdict) {
+            self.handle_verdict(from, own);
+        }
+        if verdict.old_disk {
+            return;
+        }
+        if let Some(beat) = packet.beat {
+            self.peers.handle_beat(from, packet.claim.life, beat);
+        }
+        if self.is_admitted() {
+            let genuine = |envelope: &Envelope| envelope.from.server == from;
+            for envelope in packet.envelopes.into_iter().filter(genuine) {
+                self.deliver(envelope, now);
+            }
+        }
+    }
+
+    fn handle_verdict(&mut self, witness: ServerId, verdict: Verdict) {
+        if verdict.run != self.run {
+            return;
+        }
+        if verdict.old_disk {
+            tracing::warn!(%witness, "this server's disk is old: its replicas will be rebuilt");
+            self.begin_new_life();
+        } else if let Standing::Restarted(probation) = &mut self.standing {
+            probation.vouch(witness);
+            self.admit_if_vouched_for();
+        }
+    }
+
+    fn admit_if_vouched_for(&mut self) {
+        if matches!(&self.standing, Standing::Restarted(wait) if wait.is_over(self.peers.servers()))
+        {
+            self.admit();
+        }
+    }
+
+    fn admit(&mut self) {
+        self.standing = Standing::Admitted;
+        self.groups.values_mut().for_each(Group::beat_soon);
+    }
+
+    fn begin_new_life(&mut self) {
+        for group in std::mem::take(&mut self.groups).into_values() {
+            group.dissolve(Removal::OldDisk, &mut self.effects);
+        }
+        self.retired.clear();
+        self.effects.outbox.clear();
+        self.effects.log.discard_open_batch();
+        self.run = Run(self.run.draw("next run"));
+        self.life = Life(self.run.draw("life"));
+        self.standing = Standing::Newborn(self.effects.log.await_witness());
+        self.roles_stale = true;
+        self.peers.beat_all_soon();
+    }
+
+    fn deliver(&mut self, envelope: Envelope, now: Moment) {
+        let id = envelope.group;
+        if let Note::Offer(snapshot) = &envelope.note
+            && !(snapshot.checkpoint.is_valid()
+                && (snapshot.group, snapshot.to.id) == (id, envelope.to))
+        {
+            return;
+        }
+        let hosted = self.groups.get_mut(&id);
+        let hosted_serial = hosted.as_ref().map(|group| group.me().serial);
+        if let Some(group) = hosted.filter(|group| group.me() == envelope.to) {
+            return group.handle_note(envelope.from, envelope.note, now, &mut self.effects);
+        }
+
+        let Some(member) = envelope.addressee() else { return };
+        let answer = if !self.may_play(id, member) || hosted_serial > Some(member.id.serial) {
+            Note::Lost(self.life)
+        } else if let Note::Offer(snapshot) = envelope.note {
+            // A server has one seat in a group, so any earlier member here has been removed.
+            self.retire(id);
+            let from = envelope.from.server;
+            return self.effects.emit(Output::Fetch { from, snapshot: *snapshot });
+        } else {
+            Note::Absent
+        };
+        self.effects.send(Envelope {
+            group: id,
+            from: envelope.to,
+            to: envelope.from,
+            note: answer,
+        });
+    }
+
+    /// All batches up to this one are durable.
+    pub fn handle_synced(&mut self, batch: u64) {
+        if let Some(before_batch) = self.effects.log.handle_synced(batch) {
+            self.effects.emit(Output::Obsolete { before_batch });
+        }
+        if matches!(self.standing, Standing::Newborn(first) if self.effects.log.is_synced(first)) {
+            self.admit();
+        }
+        for group in self.groups.values_mut() {
+            group.handle_synced(&mut self.effects);
+        }
+    }
+
+    pub fn next_tick(&self) -> Moment {
+        self.next_tick
+    }
+
+    /// Does nothing before [`next_tick`](Self::next_tick). Missed ticks are not made up for.
+    pub fn handle_tick(&mut self, now: Moment) {
+        if now < self.next_tick {
+            return;
+        }
+        self.next_tick = (self.next_tick + TICK).max(now + TICK / 2);
+        self.ticks += 1;
+        self.roles_stale = true;
+
+        let members = self.groups.values().flat_map(|group| group.membership().ids());
+        let neighbours: BTreeSet<_> = members.map(|id| id.server).collect();
+        self.peers.tick(self.ticks, &neighbours);
+        if self.ticks.is_multiple_of(TICKS_PER_SECOND) {
+            self.save_witness();
+        }
+        if let Standing::Restarted(probation) = &mut self.standing {
+            probation.tick(self.peers.servers().next().is_none());
+            self.peers.beat_all_soon();
+            self.admit_if_vouched_for();
+        }
+        if !self.is_admitted() {
+            return;
+        }
+
+        let life_of = |server| self.peers.status(server).filter(|peer| peer.up).map(|p| p.life);
+        for group in self.groups.values_mut() {
+            group.tick(now, &mut self.effects);
+            group.reconfigure(life_of);
+            if (self.ticks + u64::from(group.id().0)).is_multiple_of(TICKS_PER_SECOND) {
+                group.tend_checkpoint(&mut self.effects);
+            }
+        }
+    }
+
+    /// The next thing to do. Work is gathered only when the last lot has been taken, so the more
+    /// events are handled between polls, the fewer packets and batches they cost.
+    pub fn poll(&mut self, now: Moment) -> Option<Output> {
+        if self.effects.outputs.is_empty() {
+            self.advance_groups(now);
+            self.seal_batch();
+            self.send_packets(now);
+        }
+        self.effects.outputs.pop_front()
+    }
+
+    fn advance_groups(&mut self, now: Moment) {
+        let admitted = self.is_admitted();
+        let mut expelled = Vec::new();
+        for group in self.groups.values_mut().filter(|group| group.stirred) {
+            let had_lease = group.lease_until() > now;
+            group.advance(admitted, now, &mut self.effects);
+            self.roles_stale |= had_lease != (group.lease_until() > now);
+            if group.is_expelled() {
+                expelled.push(group.id());
+            }
+        }
+        expelled.into_iter().for_each(|group| self.retire(group));
+
+        let changes_leader =
+            |output: &Output| matches!(output, Output::Leading { .. } | Output::Deposed { .. });
+        if std::mem::take(&mut self.roles_stale) || self.effects.outputs.iter().any(changes_leader)
+        {
+            let groups = self.groups.values();
+            self.peers.set_roles(Roles {
+                leads: groups.clone().filter_map(|g| Some((g.id(), g.leading_term()?))).collect(),
+                leases: groups.filter(|g| g.lease_until() > now).map(Group::id).collect(),
+            });
+        }
+    }
+
+    fn save_witness(&mut self) {
+        for (server, lives) in self.witness.take_unsaved() {
+            self.effects.log.push(Record::Witnessed { server, lives });
+        }
+    }
+
+    fn seal_batch(&mut self) {
+        let frees_before = self.effects.log.is_restatement_due().then(|| self.restate());
+        if self.effects.log.take_witness_due() {
+            self.save_witness();
+        }
+        // The disk is the slowest step, so it starts first.
+        if let Some(write) = self.effects.log.seal(self.life, frees_before) {
+            self.effects.outputs.push_front(write);
+        }
+    }
+
+    /// Logs everything but entries again, and returns the oldest batch that is still needed.
+    fn restate(&mut self) -> u64 {
+        for (&group, &serial) in &self.retired {
+            self.effects.log.push(Record::Retired { group, serial });
+        }
+        for group in self.groups.values() {
+            group.restate(&mut self.effects);
+        }
+        self.witness.mark_all_unsaved();
+        let batch = self.effects.log.await_witness();
+        self.groups.values().filter_map(Group::needs_batch).fold(batch, u64::min)
+    }
+
+    fn send_packets(&mut self, now: Moment) {
+        if matches!(self.standing, Standing::Newborn(_)) {
+            return;
+        }
+        let synced = self.effects.log.synced_position();
+        let claim = Claim { life: self.life, run: self.run, started_at: self.started_at, synced };
+        let mut beats = self.peers.take_beats(Stamp { run: self.run, at: now });
+        while let Some((to, envelopes)) = self.effects.outbox.pop_first() {
+            let packet = Packet { claim, beat: beats.remove(&to), envelopes };
+            self.effects.emit(Output::Send { to, packet });
+        }
+        for (to, beat) in beats {
+            let packet = Packet { claim, beat: Some(beat), envelopes: Vec::new() };
+            self.effects.emit(Output::Send { to, packet });
+        }
+    }
+}

@@ -1,0 +1,246 @@
+//! [`Groups`], and what its host may ask of it. How it reacts to events is in `events`.
+
+mod events;
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use trellis_types::{Moment, ServerId};
+
+use crate::GroupId;
+use crate::config::Config;
+use crate::effects::Effects;
+use crate::group::Group;
+use crate::log::{DamagedLog, Record, Recovery, Restart};
+use crate::membership::{Member, Membership};
+use crate::output::{
+    Checkpoint, Mark, NotTaken, Output, ReadId, Removal, Snapshot, Status, Urgency,
+};
+use crate::peers::{PeerStatus, Peers};
+use crate::witness::{Life, Probation, Run, Witness};
+
+/// All of one server's Raft groups.
+///
+/// After any call, or better after many, [`poll`](Self::poll) until it returns `None`.
+pub struct Groups {
+    config: Config,
+    life: Life,
+    run: Run,
+    /// The log's position when this run began.
+    started_at: u64,
+    standing: Standing,
+    groups: BTreeMap<GroupId, Group>,
+    /// For each group, the last member that this life has played and given up.
+    retired: BTreeMap<GroupId, u32>,
+    peers: Peers,
+    witness: Witness,
+    effects: Effects,
+    ticks: u64,
+    next_tick: Moment,
+    /// Leaders or leases may have changed since the peers were told.
+    roles_stale: bool,
+}
+
+/// Whether this server may take part in its groups.
+enum Standing {
+    /// It says nothing until this batch, the first of a new life, is synced.
+    Newborn(u64),
+    Restarted(Probation),
+    Admitted,
+}
+
+impl Groups {
+    /// Starts from what the log holds. Load the [`checkpoints`](Self::checkpoints) before the
+    /// first poll, which begins to apply the entries after them.
+    pub fn new(config: Config, recovery: Recovery, now: Moment) -> Result<Self, DamagedLog> {
+        let Restart { life, mut log, groups, retired, witness } =
+            recovery.finish(config.log_bytes)?;
+        let run = Run(config.seed);
+        let recover =
+            |(id, durable)| (id, Group::recover(id, durable, run, config.tail_bytes, now));
+        let groups: BTreeMap<_, _> = groups.into_iter().map(recover).collect();
+        let mut peers = Peers::new(config.server);
+        let members = groups.values().flat_map(|group| group.membership().servers());
+        members.chain(witness.servers()).for_each(|server| peers.add(server));
+        Ok(Self {
+            life: life.unwrap_or(Life(run.draw("life"))),
+            run,
+            started_at: log.synced_position(),
+            standing: match life {
+                Some(_) => Standing::Restarted(Probation::default()),
+                None => Standing::Newborn(log.await_witness()),
+            },
+            groups,
+            retired,
+            peers,
+            witness,
+            effects: Effects::new(log),
+            ticks: 0,
+            next_tick: now,
+            roles_stale: false,
+            config,
+        })
+    }
+
+    /// The latest checkpoint of every local replica.
+    pub fn checkpoints(&self) -> impl Iterator<Item = (GroupId, &Checkpoint)> {
+        self.groups.iter().map(|(&id, group)| (id, group.checkpoint()))
+    }
+
+    /// Starts this server's replica of a new group, from a checkpoint at index 1. Every founder
+    /// must be given the same founders and the same state. The first is to lead.
+    ///
+    /// Returns `false`, and does nothing, unless this life of this server is a founder that has
+    /// never run. A crash may undo it, so the host must call it again after every restart.
+    pub fn create(
+        &mut self,
+        group: GroupId,
+        founders: &[(ServerId, Life)],
+        manifest: Bytes,
+    ) -> bool {
+        let membership = Membership::founding(founders);
+        let Some(to) = membership.on(self.config.server) else { return false };
+        let checkpoint = Checkpoint { index: 1, term: 1, membership, manifest };
+        !self.groups.contains_key(&group) && self.install(Snapshot { group, to, checkpoint })
+    }
+
+    /// Adopts a snapshot whose files are synced. If this returns `true`, the host must switch to
+    /// the snapshot's state before it polls again.
+    pub fn install(&mut self, snapshot: Snapshot) -> bool {
+        let id = snapshot.group;
+        let removing =
+            |output: &Output| matches!(output, Output::Removed { group, .. } if *group == id);
+        if !self.may_play(id, snapshot.to) || self.effects.outputs.iter().any(removing) {
+            return false;
+        }
+        let Some(group) = self.groups.get_mut(&id) else {
+            let group =
+                Group::create(snapshot, self.run, self.config.tail_bytes, &mut self.effects);
+            self.groups.insert(id, group);
+            return true;
+        };
+        let installed =
+            group.me() == snapshot.to.id && group.install(snapshot.checkpoint, &mut self.effects);
+        if installed {
+            let covered =
+                |output: &Output| matches!(output, Output::Apply { group, .. } if *group == id);
+            self.effects.outputs.retain(|output| !covered(output));
+        }
+        installed
+    }
+
+    /// A member that has lost its state must never run again: it would break its promises.
+    fn may_play(&self, group: GroupId, member: Member) -> bool {
+        member.id.server == self.config.server
+            && member.life == self.life
+            && member.id.serial > self.retired.get(&group).copied().unwrap_or(0)
+    }
+
+    /// Gives up the local replica for good, because it is damaged or its group is no more. If the
+    /// group lives on and wants a replica here, its leader builds a new one.
+    pub fn retire(&mut self, group: GroupId) {
+        let Some(replica) = self.groups.remove(&group) else { return };
+        let serial = replica.me().serial;
+        self.retired.insert(group, serial);
+        self.effects.log.push(Record::Dropped { group });
+        self.effects.log.push(Record::Retired { group, serial });
+        replica.dissolve(Removal::Retired, &mut self.effects);
+        self.roles_stale = true;
+    }
+
+    /// Appends an entry, which must not be empty, and returns its index.
+    pub fn propose(
+        &mut self,
+        group: GroupId,
+        data: Bytes,
+        urgency: Urgency,
+    ) -> Result<u64, NotTaken> {
+        let group = self.groups.get_mut(&group).ok_or(NotTaken::NotLeader)?;
+        if self.effects.log.is_backlogged() {
+            return Err(NotTaken::Busy);
+        }
+        group.propose(data, urgency)
+    }
+
+    /// Starts a linearizable read, which ends in [`Output::Readable`] or [`Output::Deposed`].
+    /// It depends on no clock.
+    pub fn read(&mut self, group: GroupId) -> Result<ReadId, NotTaken> {
+        self.groups.get_mut(&group).ok_or(NotTaken::NotLeader)?.read()
+    }
+
+    /// Says which servers should vote in a group. Whichever replica leads works towards that, so
+    /// tell them all, and again after a restart.
+    pub fn set_replicas(&mut self, group: GroupId, servers: &[ServerId]) {
+        if let Some(group) = self.groups.get_mut(&group) {
+            group.set_desired(servers);
+        }
+    }
+
+    /// Passes the lead to a voter, if this replica has it and that one is up and keeping up.
+    pub fn transfer_leadership(&mut self, group: GroupId, to: ServerId) {
+        if let Some(group) = self.groups.get_mut(&group) {
+            group.hand_over(|server| server == to);
+        }
+    }
+
+    /// Marks the place of a checkpoint. The host must capture its state at the same time, and
+    /// gets `None` if it has yet to poll some of the group's entries.
+    pub fn mark(&self, group: GroupId) -> Option<Mark> {
+        let unapplied =
+            |output: &Output| matches!(output, Output::Apply { group: of, .. } if *of == group);
+        let replica =
+            self.groups.get(&group).filter(|_| !self.effects.outputs.iter().any(unapplied))?;
+        Some(replica.mark(self.effects.log.next_batch()))
+    }
+
+    /// Records a checkpoint whose files are synced. Returns `false` if it has been overtaken.
+    pub fn checkpointed(&mut self, mark: Mark, manifest: Bytes) -> bool {
+        let group = self.groups.get_mut(&mark.group);
+        group.is_some_and(|group| group.checkpointed(mark, manifest, &mut self.effects))
+    }
+
+    pub fn status(&self, group: GroupId) -> Option<Status> {
+        self.groups.get(&group).map(Group::status)
+    }
+
+    /// Says which servers the cluster has. Any other that speaks or shares a group is a peer too.
+    pub fn set_servers(&mut self, servers: &[ServerId]) {
+        self.peers.set_listed(servers);
+    }
+
+    /// Sets the few bytes that ride on every heartbeat.
+    pub fn set_payload(&mut self, payload: Bytes) {
+        self.peers.payload = payload;
+    }
+
+    /// A new life is durable, and may be named as a founder, once the server is admitted.
+    pub fn life(&self) -> Life {
+        self.life
+    }
+
+    /// Whether this server takes part in its groups. After a restart it first asks its peers
+    /// whether its disk is old.
+    pub fn is_admitted(&self) -> bool {
+        matches!(self.standing, Standing::Admitted)
+    }
+
+    /// `None` if nothing has been heard from it in this run.
+    pub fn peer(&self, server: ServerId) -> Option<PeerStatus<'_>> {
+        self.peers.status(server)
+    }
+
+    /// Who leads any group of the cluster with a live majority, as far as this server has heard.
+    pub fn leader(&self, group: GroupId) -> Option<ServerId> {
+        self.peers.leader(group)
+    }
+
+    /// Whether any server, this one included, is up and last said that it may answer for a group.
+    pub fn holds_lease(&self, server: ServerId, group: GroupId) -> bool {
+        self.peers.holds_lease(server, group)
+    }
+
+    /// Changes whenever a peer's life or being up, a leader or a lease holder does.
+    pub fn view_version(&self) -> u64 {
+        self.peers.version()
+    }
+}

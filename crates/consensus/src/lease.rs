@@ -1,0 +1,181 @@
+//! Read leases: when a replica may answer on its own, and when a write may be acknowledged.
+//!
+//! A replica answers while it holds grants from a majority of voters, itself included. Each voter
+//! reports what it has applied and who may hold its grants. An index is **settled** once, for a
+//! majority of voters, the voter and all its holders have applied it. The two majorities share a
+//! voter, which either listed the replica, so the replica has the write, or began granting to it
+//! later, with a floor that includes the write. No rule mentions terms or leaders, so an election
+//! disturbs no lease.
+//!
+//! The rules, each of which `tests::lease_model` shows to be needed:
+//!
+//! 1. A holder counts a grant from when it asked; the grantor from when it was asked, and longer.
+//! 2. An unbroken series of grants has a **floor**, which the holder must have applied: all that
+//!    the grantor had applied when the series began.
+//! 3. A voter vouches for no more than the slowest holder of its grants has applied.
+//! 4. A restarted replica has forgotten its holders, and vouches for nothing until they expire.
+//! 5. It has also forgotten how much it had applied, so it assumes its whole log.
+//! 6. The membership changes one voter at a time, and only when the last change has settled.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use trellis_types::Moment;
+
+use crate::config::{GRANT, LEASE};
+use crate::membership::{MemberId, Membership};
+use crate::witness::Run;
+
+/// A reading of the sender's clock, which means something only in the run that took it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Stamp {
+    pub run: Run,
+    pub at: Moment,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Grant {
+    pub asked: Stamp,
+    pub floor: u64,
+}
+
+/// "Of my grants, only those to `holders` can have a floor below `applied`." Once true, it stays
+/// true, so a report may be late, repeated or from another term.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub applied: u64,
+    /// Each with what it is known to have applied. `None` while the sender cannot tell.
+    pub holders: Option<Vec<(MemberId, u64)>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+struct Given {
+    grant: Grant,
+    until: Moment,
+}
+
+/// One replica's part, as grantor and as holder.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub(crate) struct Leases {
+    me: MemberId,
+    applied: u64,
+    /// The end of the log at the last restart, unless those entries were overwritten since.
+    inherited: u64,
+    /// Until then, grants from before the restart may be in use.
+    unsure_until: Option<Moment>,
+    given: BTreeMap<MemberId, Given>,
+    held: BTreeMap<MemberId, Grant>,
+    reports: BTreeMap<MemberId, Report>,
+}
+
+impl Leases {
+    /// For a member that has never run before.
+    pub fn new(me: MemberId, applied: u64) -> Self {
+        let (given, held, reports) = Default::default();
+        Self { me, applied, inherited: 0, unsure_until: None, given, held, reports }
+    }
+
+    pub fn after_restart(me: MemberId, applied: u64, last_index: u64, now: Moment) -> Self {
+        Self { inherited: last_index, unsure_until: Some(now + GRANT), ..Self::new(me, applied) }
+    }
+
+    pub fn applied(&self) -> u64 {
+        self.applied
+    }
+
+    /// Entries up to `index` are applied. They must also be synced before the next report.
+    pub fn set_applied(&mut self, index: u64) {
+        assert!(index >= self.applied);
+        self.applied = index;
+    }
+
+    /// The log beyond `index` was replaced, so none of that had ever been applied.
+    pub fn log_cut_after(&mut self, index: u64) {
+        self.inherited = self.inherited.min(index);
+    }
+
+    /// No less than this replica has ever reported as applied.
+    fn floor(&self) -> u64 {
+        self.applied.max(self.inherited)
+    }
+
+    /// Renews the grant to `holder`, and says whether that begins a new series.
+    pub fn grant(&mut self, holder: MemberId, asked: Stamp, now: Moment) -> bool {
+        // Keeping the floor low is what lets a survivor that missed the dead leader's last
+        // entries go on answering. A restarted holder starts again, in case its disk lost some.
+        let series = self.given.get(&holder).filter(|given| given.grant.asked.run == asked.run);
+        let floor = series.map(|given| given.grant.floor);
+        let grant = Grant { asked, floor: floor.unwrap_or(self.floor()) };
+        self.given.insert(holder, Given { grant, until: now + GRANT });
+        floor.is_none()
+    }
+
+    pub fn grant_for(&self, holder: MemberId) -> Option<Grant> {
+        let grant = self.given.get(&holder)?.grant;
+        // An inherited floor may have been cut since, and would then never be reached.
+        Some(Grant { floor: grant.floor.min(self.floor()), ..grant })
+    }
+
+    pub fn handle_grant(&mut self, grantor: MemberId, grant: Grant, run: Run) {
+        let newest = self.held.get(&grantor).is_none_or(|held| held.asked.at <= grant.asked.at);
+        if grant.asked.run == run && newest {
+            self.held.insert(grantor, grant);
+        }
+    }
+
+    /// Forgets the grants that nobody can be using any more.
+    pub fn expire(&mut self, now: Moment) {
+        self.given.retain(|_, given| given.until > now);
+        self.unsure_until.take_if(|until| *until <= now);
+    }
+
+    /// Until when this replica may answer, given the membership as of what it has applied.
+    pub fn lease_until(&self, membership: &Membership) -> Moment {
+        if !membership.is_voter(self.me) || self.applied < self.inherited {
+            return Moment::ZERO;
+        }
+        membership.majority_value(|voter| match self.held.get(&voter) {
+            _ if voter == self.me => Moment::NEVER,
+            Some(grant) if self.applied >= grant.floor => grant.asked.at + LEASE,
+            _ => Moment::ZERO,
+        })
+    }
+
+    pub fn report(&self) -> Report {
+        let holders = self.given.keys().map(|&holder| (holder, self.applied_by(holder)));
+        let holders = self.unsure_until.is_none().then(|| holders.collect());
+        Report { applied: self.applied, holders }
+    }
+
+    pub fn handle_report(&mut self, from: MemberId, report: Report) {
+        if report.applied >= self.applied_by(from) {
+            self.reports.insert(from, report);
+        }
+    }
+
+    /// The most that `member` has told this replica that it has applied.
+    pub fn applied_by(&self, member: MemberId) -> u64 {
+        if member == self.me {
+            return self.applied;
+        }
+        self.reports.get(&member).map_or(0, |report| report.applied)
+    }
+
+    /// An index that is settled, given the membership as of what this replica has applied.
+    pub fn settled(&self, membership: &Membership) -> u64 {
+        let own = self.report();
+        let vouched = |voter| {
+            let report = if voter == self.me { Some(&own) } else { self.reports.get(&voter) };
+            let Some(Report { applied, holders: Some(holders) }) = report else { return 0 };
+            let holders = holders.iter().map(|&(id, known)| known.max(self.applied_by(id)));
+            holders.fold(*applied, u64::min)
+        };
+        membership.majority_value(vouched).min(self.applied)
+    }
+
+    /// Drops what came from former members. Grants given to them stay until they expire.
+    pub fn forget_removed(&mut self, membership: &Membership) {
+        self.held.retain(|&id, _| !membership.has_removed(id));
+        self.reports.retain(|&id, _| !membership.has_removed(id));
+    }
+}

@@ -1,0 +1,39 @@
+//! All of one server's Raft groups, over one log, with read leases. No I/O, clock or thread.
+//!
+//! The host feeds [`Groups`] packets, ticks and news of syncs, and carries out its [`Output`]s.
+//! What entries and checkpoints mean is the host's business.
+//!
+//! Three things are added to plain Raft:
+//!
+//! - **Read leases** (`lease`) let every replica answer searches without asking anyone. In return
+//!   a write is acknowledged only once it is *settled*: applied by every replica that may answer.
+//! - **Witnesses** (`witness`) notice a server that comes back with an old disk.
+//! - **Shared heartbeats** (`peers`): one packet for each pair of servers, whatever the number of
+//!   groups, which also tells every server who leads each group and who may answer for it.
+
+mod config;
+mod effects;
+mod group;
+mod groups;
+mod lease;
+mod log;
+mod membership;
+mod output;
+mod peers;
+#[cfg(test)]
+mod tests;
+mod wire;
+mod witness;
+
+pub use config::Config;
+pub use groups::Groups;
+pub use log::{DamagedLog, Recovery};
+pub use output::{
+    Checkpoint, Mark, NotTaken, Output, ReadId, Removal, ReplicaStatus, Snapshot, Status, Urgency,
+};
+pub use peers::PeerStatus;
+pub use wire::Packet;
+pub use witness::Life;
+
+/// Names a Raft group. An id is never used again for another.
+pub type GroupId = trellis_types::PartitionId;

@@ -1,0 +1,75 @@
+//! What goes into the server's one log: batches of records from all of its groups.
+//!
+//! A batch is written whole or not at all. Now and then one **restates** everything but the
+//! entries, after which older batches matter only for entries that no checkpoint covers yet.
+
+mod recovery;
+mod writer;
+
+pub use recovery::{DamagedLog, Recovery};
+pub(crate) use recovery::{RecoveredGroup, Restart};
+use serde::{Deserialize, Serialize};
+use trellis_types::ServerId;
+pub(crate) use writer::LogWriter;
+
+use crate::GroupId;
+use crate::membership::MemberId;
+use crate::output::Checkpoint;
+use crate::wire::Entry;
+use crate::witness::{Claim, Life};
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Batch {
+    number: u64,
+    /// When this changes, all groups of earlier batches are void.
+    life: Life,
+    /// One more than the number of the last batch that made a promise.
+    position: u64,
+    records: Vec<Record>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Record {
+    /// The replica exists, and would restart from this checkpoint.
+    Base {
+        group: GroupId,
+        member: MemberId,
+        checkpoint: Checkpoint,
+    },
+    State {
+        group: GroupId,
+        state: HardState,
+    },
+    /// These replace any entries from `first_index` on.
+    Entries {
+        group: GroupId,
+        first_index: u64,
+        entries: Vec<Entry>,
+    },
+    /// A snapshot has replaced all entries.
+    Cleared {
+        group: GroupId,
+    },
+    /// The replica is gone, and its earlier records are void.
+    Dropped {
+        group: GroupId,
+    },
+    /// This server will never again play this member, or an earlier one.
+    Retired {
+        group: GroupId,
+        serial: u32,
+    },
+    /// What a peer has claimed.
+    Witnessed {
+        server: ServerId,
+        lives: Vec<Claim>,
+    },
+}
+
+/// Raft's durable variables. The commit index is saved only along with something else.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct HardState {
+    pub term: u64,
+    pub vote: u64,
+    pub commit: u64,
+}

@@ -1,0 +1,141 @@
+//! Rebuilds a server's durable state from the batches of its log.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use super::{Batch, HardState, LogWriter, Record};
+use crate::GroupId;
+use crate::membership::MemberId;
+use crate::output::Checkpoint;
+use crate::wire::{Entry, MAX_COUNTER};
+use crate::witness::{Life, Witness};
+
+/// The log cannot be trusted. The server must start again with an empty one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the log is damaged: {0}")]
+pub struct DamagedLog(&'static str);
+
+/// The log, as read so far. The default is that of an empty disk.
+#[derive(Debug, Default)]
+pub struct Recovery {
+    life: Option<Life>,
+    first_batch: u64,
+    batch_bytes: Vec<u32>,
+    position: u64,
+    groups: BTreeMap<GroupId, Fragments>,
+    retired: BTreeMap<GroupId, u32>,
+    witness: Witness,
+}
+
+/// What has been read of one group. Its entries may come before the base that restates it.
+#[derive(Debug, Default)]
+struct Fragments {
+    base: Option<(MemberId, Checkpoint)>,
+    state: HardState,
+    first_index: u64,
+    entries: VecDeque<(Entry, u64)>,
+}
+
+/// A replica's durable state.
+pub(crate) struct RecoveredGroup {
+    pub member: MemberId,
+    pub checkpoint: Checkpoint,
+    pub state: HardState,
+    /// The entries after the checkpoint, each with the batch that holds it.
+    pub entries: VecDeque<(Entry, u64)>,
+}
+
+/// A server's durable state.
+pub(crate) struct Restart {
+    /// `None` on an empty disk.
+    pub life: Option<Life>,
+    pub log: LogWriter,
+    pub groups: BTreeMap<GroupId, RecoveredGroup>,
+    pub retired: BTreeMap<GroupId, u32>,
+    pub witness: Witness,
+}
+
+impl Recovery {
+    /// Takes in the log's next record, which must be durable, and returns its batch number.
+    pub fn replay(&mut self, record: &[u8]) -> Result<u64, DamagedLog> {
+        let batch: Batch =
+            postcard::from_bytes(record).map_err(|_| DamagedLog("a batch is unreadable"))?;
+        if self.batch_bytes.is_empty() {
+            self.first_batch = batch.number.min(MAX_COUNTER);
+        }
+        if batch.number != self.first_batch + self.batch_bytes.len() as u64 {
+            return Err(DamagedLog("a batch is missing"));
+        }
+        self.batch_bytes.push(u32::try_from(record.len()).unwrap_or(u32::MAX));
+        self.position = batch.position;
+        if self.life.replace(batch.life) != Some(batch.life) {
+            self.groups.clear();
+            self.retired.clear();
+        }
+        for record in batch.records {
+            self.replay_record(record, batch.number)?;
+        }
+        Ok(batch.number)
+    }
+
+    fn replay_record(&mut self, record: Record, batch: u64) -> Result<(), DamagedLog> {
+        match record {
+            Record::Base { group, member, checkpoint } => {
+                let group = self.groups.entry(group).or_default();
+                while group.first_index <= checkpoint.index && group.entries.pop_front().is_some() {
+                    group.first_index += 1;
+                }
+                group.base = Some((member, checkpoint));
+            }
+            Record::State { group, state } => self.groups.entry(group).or_default().state = state,
+            Record::Entries { group, first_index, entries } => {
+                let group = self.groups.entry(group).or_default();
+                let kept = first_index.saturating_sub(group.first_index) as usize;
+                if first_index >= MAX_COUNTER {
+                    return Err(DamagedLog("an index is absurd"));
+                } else if group.entries.is_empty() || kept == 0 {
+                    group.first_index = first_index;
+                } else if kept > group.entries.len() {
+                    return Err(DamagedLog("entries are missing"));
+                }
+                group.entries.truncate(kept);
+                group.entries.extend(entries.into_iter().map(|entry| (entry, batch)));
+            }
+            Record::Cleared { group } => self.groups.entry(group).or_default().entries.clear(),
+            Record::Dropped { group } => {
+                self.groups.remove(&group);
+            }
+            Record::Retired { group, serial } => {
+                self.retired.insert(group, serial);
+            }
+            Record::Witnessed { server, lives } => self.witness.restore(server, lives),
+        }
+        Ok(())
+    }
+
+    pub(crate) fn finish(self, log_bytes: u64) -> Result<Restart, DamagedLog> {
+        let groups = self.groups.into_iter().map(|(id, group)| Ok((id, group.finish()?)));
+        Ok(Restart {
+            life: self.life,
+            log: LogWriter::resume(self.first_batch, &self.batch_bytes, self.position, log_bytes),
+            groups: groups.collect::<Result<_, _>>()?,
+            retired: self.retired,
+            witness: self.witness,
+        })
+    }
+}
+
+impl Fragments {
+    fn finish(self) -> Result<RecoveredGroup, DamagedLog> {
+        let Self { base, mut state, first_index, entries } = self;
+        let (member, checkpoint) = base.ok_or(DamagedLog("a group has no checkpoint"))?;
+        if !checkpoint.is_valid() || member.serial == 0 || state.term >= MAX_COUNTER {
+            return Err(DamagedLog("a group's state is absurd"));
+        }
+        let follows_checkpoint = entries.is_empty() || first_index == checkpoint.index + 1;
+        if !follows_checkpoint || state.commit > checkpoint.index + entries.len() as u64 {
+            return Err(DamagedLog("entries are missing"));
+        }
+        state.commit = state.commit.max(checkpoint.index);
+        Ok(RecoveredGroup { member, checkpoint, state, entries })
+    }
+}

@@ -1,0 +1,148 @@
+//! Gathers records into batches, and keeps track of which are synced and which obsolete.
+
+use std::collections::VecDeque;
+
+use super::{Batch, Record};
+use crate::output::Output;
+use crate::witness::Life;
+
+/// How many times everything is restated while one log's worth is written.
+const RESTATEMENTS_PER_LOG: u64 = 16;
+
+/// A batch that is on its way to the disk.
+#[derive(Debug)]
+struct InFlight {
+    position: u64,
+    bytes: u64,
+    frees_before: Option<u64>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct LogWriter {
+    records: Vec<Record>,
+    next_batch: u64,
+    /// The open batch must be written even if it stays empty.
+    awaited: bool,
+    /// The open batch must bring the witness's memory up to date.
+    witness_due: bool,
+    position: u64,
+    synced_position: u64,
+    in_flight: VecDeque<InFlight>,
+    in_flight_bytes: u64,
+    target_bytes: u64,
+    bytes_since_restated: u64,
+    /// The batches of the latest restatements, which measure the log's age in bytes.
+    restated_at: VecDeque<u64>,
+}
+
+impl LogWriter {
+    /// Continues a log whose batches, from `first_batch` on, have these sizes.
+    pub fn resume(first_batch: u64, batch_bytes: &[u32], position: u64, target_bytes: u64) -> Self {
+        let mut log = Self { position, synced_position: position, target_bytes, ..Self::default() };
+        log.next_batch = first_batch;
+        for &bytes in batch_bytes {
+            if log.is_restatement_due() {
+                log.note_restatement();
+            }
+            log.bytes_since_restated += u64::from(bytes);
+            log.next_batch += 1;
+        }
+        log
+    }
+
+    /// Adds a record to the open batch, and returns that batch's number.
+    pub fn push(&mut self, record: Record) -> u64 {
+        self.records.push(record);
+        self.next_batch
+    }
+
+    /// Returns a batch which, once synced, holds all that this server has witnessed so far.
+    pub fn await_witness(&mut self) -> u64 {
+        (self.awaited, self.witness_due) = (true, true);
+        self.next_batch
+    }
+
+    pub fn take_witness_due(&mut self) -> bool {
+        std::mem::take(&mut self.witness_due)
+    }
+
+    pub fn next_batch(&self) -> u64 {
+        self.next_batch
+    }
+
+    pub fn is_synced(&self, batch: u64) -> bool {
+        batch < self.next_batch - self.in_flight.len() as u64
+    }
+
+    /// How far this server may claim that its log goes.
+    pub fn synced_position(&self) -> u64 {
+        self.synced_position
+    }
+
+    /// Whether the disk is so far behind that no more entries should be taken.
+    pub fn is_backlogged(&self) -> bool {
+        self.in_flight_bytes > 64 << 20
+    }
+
+    pub fn is_restatement_due(&self) -> bool {
+        self.bytes_since_restated >= self.target_bytes / RESTATEMENTS_PER_LOG
+    }
+
+    fn note_restatement(&mut self) {
+        self.bytes_since_restated = 0;
+        self.restated_at.push_back(self.next_batch);
+        if self.restated_at.len() as u64 > RESTATEMENTS_PER_LOG {
+            self.restated_at.pop_front();
+        }
+    }
+
+    /// Whether keeping `batch` makes the log longer than it should be.
+    pub fn is_overdue(&self, batch: u64) -> bool {
+        self.restated_at.len() as u64 == RESTATEMENTS_PER_LOG && batch < self.restated_at[0]
+    }
+
+    /// Closes the open batch, unless there is no reason to write it. If it restates everything,
+    /// `frees_before` is the oldest batch that still holds a needed entry.
+    pub fn seal(&mut self, life: Life, frees_before: Option<u64>) -> Option<Output> {
+        if !std::mem::take(&mut self.awaited) && self.records.is_empty() {
+            return None;
+        }
+        if frees_before.is_some() {
+            self.note_restatement();
+        }
+        let number = self.next_batch;
+        self.next_batch += 1;
+        // Were witnessing to count, idle servers would for ever record each other's recording.
+        if self.records.iter().any(|record| !matches!(record, Record::Witnessed { .. })) {
+            self.position = self.next_batch;
+        }
+        let records = std::mem::take(&mut self.records);
+        let batch = Batch { number, life, position: self.position, records };
+        let record = postcard::to_stdvec(&batch).expect("a batch can be encoded");
+        let bytes = record.len() as u64;
+        if frees_before.is_none() {
+            self.bytes_since_restated += bytes;
+        }
+        self.in_flight_bytes += bytes;
+        self.in_flight.push_back(InFlight { position: self.position, bytes, frees_before });
+        Some(Output::Write { batch: number, record })
+    }
+
+    /// Notes a sync, and returns the batch before which all have become obsolete, if any have.
+    pub fn handle_synced(&mut self, batch: u64) -> Option<u64> {
+        assert!(batch < self.next_batch, "batch {batch} was never written");
+        let mut frees_before = None;
+        while !self.is_synced(batch) {
+            let synced = self.in_flight.pop_front().expect("an unsynced batch is in flight");
+            self.synced_position = synced.position;
+            self.in_flight_bytes -= synced.bytes;
+            frees_before = synced.frees_before.or(frees_before);
+        }
+        frees_before
+    }
+
+    /// Drops the open batch's records, which belong to a life that has ended.
+    pub fn discard_open_batch(&mut self) {
+        self.records.retain(|record| matches!(record, Record::Witnessed { .. }));
+    }
+}

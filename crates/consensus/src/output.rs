@@ -1,0 +1,136 @@
+//! What [`Groups`](crate::Groups) asks of its host, and the values that the two exchange.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use trellis_types::{Moment, ServerId};
+
+use crate::GroupId;
+use crate::membership::{Member, MemberId, Membership};
+use crate::wire::{MAX_COUNTER, Packet};
+
+/// One thing for the host to do. Outputs must be carried out **in order**, each before the next:
+/// a packet may tell a peer that the entries before it are applied, or a lease shortened.
+#[derive(Debug)]
+pub enum Output {
+    /// Send this. It may be lost, delayed, duplicated or reordered.
+    Send { to: ServerId, packet: Packet },
+    /// Append `record` to the log, sync it, and call `handle_synced(batch)`. Batches are numbered
+    /// consecutively, across restarts too, and one sync may cover many.
+    Write { batch: u64, record: Vec<u8> },
+    /// The records of all earlier batches may be dropped.
+    Obsolete { before_batch: u64 },
+    /// Apply a committed entry, where searches will see it. Indexes rise, with gaps.
+    Apply { group: GroupId, index: u64, data: Bytes },
+    /// This replica now leads, and has applied everything that earlier leaders committed.
+    Leading { group: GroupId, term: u64 },
+    /// This replica no longer leads. Its reads have failed, and the fate of its unapplied
+    /// proposals is unknown: another entry may be applied at the same index.
+    Deposed { group: GroupId },
+    /// At the leader: no replica will ever again answer without the entries up to `index`.
+    Settled { group: GroupId, index: u64 },
+    /// At the leader: this read and all earlier ones may be answered from the present state.
+    Readable { group: GroupId, read: ReadId },
+    /// The replica may answer until then. This replaces the last value, and may be earlier.
+    Lease { group: GroupId, until: Moment },
+    /// Take a checkpoint, unless one is under way. Repeated every second while it is needed.
+    CheckpointWanted { group: GroupId },
+    /// The log now names this checkpoint durably, so the files of earlier ones may go.
+    CheckpointSaved { group: GroupId, index: u64 },
+    /// Fetch and sync the snapshot's files, then call `install`. The group may be new to this
+    /// server. Repeated every second while it is needed, so it may be ignored while busy.
+    Fetch { from: ServerId, snapshot: Snapshot },
+    /// The replica is gone: drop its state.
+    Removed { group: GroupId, why: Removal },
+}
+
+/// Why a replica is gone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Removal {
+    /// The group went on without it, or the host retired it.
+    Retired,
+    /// This server's disk is older than what it told its peers. The group will rebuild the
+    /// replica if it still has a majority; if not, the files are all that is left, so keep them.
+    OldDisk,
+}
+
+/// How soon a proposal must settle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    /// One round trip after it commits. Someone is waiting.
+    Prompt,
+    /// Within two heartbeats, for half as many messages. The leader applies it just as soon.
+    Lazy,
+}
+
+/// A proposal or read that was refused, and will never take effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NotTaken {
+    #[error("this server does not lead the group")]
+    NotLeader,
+    #[error("the group is changing its leader, or has too much waiting to commit")]
+    Busy,
+}
+
+/// Names a linearizable read. Later reads of a group have ids that are no smaller.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ReadId(pub(crate) u64);
+
+/// A group's state as of one log index. Only the host knows what the manifest means.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub index: u64,
+    pub(crate) term: u64,
+    pub(crate) membership: Membership,
+    pub manifest: Bytes,
+}
+
+impl Checkpoint {
+    /// Whether Raft can start from it. To be asked of any from the network or the disk.
+    pub(crate) fn is_valid(&self) -> bool {
+        let sane = |counter| (1..MAX_COUNTER).contains(counter);
+        sane(&self.index) && sane(&self.term) && self.membership.is_valid()
+    }
+}
+
+/// A leader's checkpoint, offered to a member that its log can no longer help.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub group: GroupId,
+    pub(crate) to: Member,
+    pub checkpoint: Checkpoint,
+}
+
+/// The place in a group's log at which the host captured its state for a checkpoint.
+#[derive(Clone, Debug)]
+pub struct Mark {
+    pub group: GroupId,
+    pub index: u64,
+    pub(crate) member: MemberId,
+    pub(crate) term: u64,
+    pub(crate) membership: Membership,
+    /// No entry after `index` is in an earlier batch.
+    pub(crate) batch: u64,
+    pub(crate) applied_bytes: u64,
+}
+
+/// A local replica's view of its group.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Status {
+    pub term: u64,
+    pub leader: Option<ServerId>,
+    pub applied: u64,
+    pub checkpointed: u64,
+    /// The size of the entries that a restart would apply again.
+    pub bytes_since_checkpoint: u64,
+    pub lease_until: Moment,
+    pub replicas: Vec<ReplicaStatus>,
+}
+
+/// One member of a group, as a local replica sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReplicaStatus {
+    pub server: ServerId,
+    pub voter: bool,
+    /// How many entries fewer than the local replica it is known to have applied.
+    pub lag: u64,
+}

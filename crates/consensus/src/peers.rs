@@ -1,0 +1,194 @@
+//! What heartbeats tell about the other servers: who is up, who leads, and who may answer.
+//!
+//! All of it is a hint for routing. Nothing here decides what is committed or fresh.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use trellis_types::ServerId;
+
+use crate::GroupId;
+use crate::config::{DISTANT_BEAT_TICKS, TICK};
+use crate::lease::Stamp;
+use crate::wire::{Roles, ServerBeat};
+use crate::witness::{Life, Verdict};
+
+/// A peer is down after two of its heartbeat periods and this much more.
+const SLACK_TICKS: u32 = 6;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PeerStatus<'a> {
+    pub up: bool,
+    pub silent_for: Duration,
+    pub life: Life,
+    pub payload: &'a Bytes,
+}
+
+#[derive(Debug, Default)]
+struct Peer {
+    /// Its latest heartbeat.
+    heard: Option<(Life, ServerBeat)>,
+    silent_ticks: u32,
+    /// What this server makes of its disk.
+    verdict: Option<Verdict>,
+    shares_group: bool,
+}
+
+impl Peer {
+    /// Its latest heartbeat, if it is up.
+    fn live_beat(&self) -> Option<&ServerBeat> {
+        let (_, beat) = self.heard.as_ref()?;
+        (self.silent_ticks < 2 * u32::from(beat.period_ticks) + SLACK_TICKS).then_some(beat)
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Peers {
+    me: ServerId,
+    peers: BTreeMap<ServerId, Peer>,
+    /// The servers that the host says there are, once it has.
+    listed: Option<BTreeSet<ServerId>>,
+    beats_due: BTreeSet<ServerId>,
+    roles: Roles,
+    pub payload: Bytes,
+    leaders: BTreeMap<GroupId, (u64, ServerId)>,
+    version: u64,
+}
+
+impl Peers {
+    pub fn new(me: ServerId) -> Self {
+        let (peers, listed, beats_due, roles, payload, leaders, version) = Default::default();
+        Self { me, peers, listed, beats_due, roles, payload, leaders, version }
+    }
+
+    pub fn servers(&self) -> impl Iterator<Item = ServerId> {
+        self.peers.keys().copied()
+    }
+
+    pub fn add(&mut self, server: ServerId) {
+        if server != self.me && !self.peers.contains_key(&server) {
+            self.peers.insert(server, Peer::default());
+            self.beats_due.insert(server);
+        }
+    }
+
+    pub fn set_listed(&mut self, servers: &[ServerId]) {
+        servers.iter().for_each(|&server| self.add(server));
+        self.listed = Some(servers.iter().copied().collect());
+    }
+
+    /// `neighbours` share a group with this server, and get a heartbeat at every tick.
+    pub fn tick(&mut self, tick: u64, neighbours: &BTreeSet<ServerId>) {
+        neighbours.iter().for_each(|&server| self.add(server));
+        let mut changed = false;
+        for (&server, peer) in &mut self.peers {
+            let was_up = peer.live_beat().is_some();
+            peer.silent_ticks = peer.silent_ticks.saturating_add(1);
+            changed |= was_up && peer.live_beat().is_none();
+            let was_neighbour =
+                std::mem::replace(&mut peer.shares_group, neighbours.contains(&server));
+            let its_turn = (tick + u64::from(server.0)).is_multiple_of(DISTANT_BEAT_TICKS.into());
+            if peer.shares_group || was_neighbour || its_turn {
+                self.beats_due.insert(server);
+            }
+        }
+        if let Some(listed) = &self.listed {
+            self.peers.retain(|server, peer| {
+                listed.contains(server) || peer.shares_group || peer.live_beat().is_some()
+            });
+        }
+        if changed {
+            self.refresh();
+        }
+    }
+
+    pub fn beat_all_soon(&mut self) {
+        self.beats_due.extend(self.peers.keys());
+    }
+
+    /// Records what this server makes of a peer's disk. News of that is sent at once.
+    pub fn set_verdict(&mut self, server: ServerId, verdict: Verdict) {
+        if self.peers.entry(server).or_default().verdict.replace(verdict) != Some(verdict) {
+            self.beats_due.insert(server);
+        }
+    }
+
+    pub fn handle_beat(&mut self, from: ServerId, life: Life, beat: ServerBeat) {
+        let peer = self.peers.entry(from).or_default();
+        let overtaken = |(_, last): &(Life, ServerBeat)| {
+            last.sent.run == beat.sent.run && last.sent.at > beat.sent.at
+        };
+        if peer.heard.as_ref().is_some_and(overtaken) {
+            return;
+        }
+        let unchanged = peer.live_beat().is_some_and(|last| last.roles == beat.roles)
+            && peer.heard.as_ref().is_some_and(|(last_life, _)| *last_life == life);
+        (peer.heard, peer.silent_ticks) = (Some((life, beat)), 0);
+        if !unchanged {
+            self.refresh();
+        }
+    }
+
+    /// Sets what this server does for its groups. Everyone hears of a change at once.
+    pub fn set_roles(&mut self, roles: Roles) {
+        if roles != self.roles {
+            self.roles = roles;
+            self.beat_all_soon();
+            self.refresh();
+        }
+    }
+
+    fn refresh(&mut self) {
+        self.version += 1;
+        self.leaders.clear();
+        let others =
+            self.peers.iter().filter_map(|(&id, peer)| Some((id, &peer.live_beat()?.roles)));
+        for (server, roles) in others.chain([(self.me, &self.roles)]) {
+            for &(group, term) in &roles.leads {
+                let leader = self.leaders.entry(group).or_insert((term, server));
+                *leader = (term, server).max(*leader);
+            }
+        }
+    }
+
+    pub fn take_beats(&mut self, sent: Stamp) -> BTreeMap<ServerId, ServerBeat> {
+        let beat = |server| {
+            let peer = self.peers.get(&server)?;
+            let beat = ServerBeat {
+                sent,
+                period_ticks: if peer.shares_group { 1 } else { DISTANT_BEAT_TICKS },
+                verdict: peer.verdict,
+                roles: self.roles.clone(),
+                payload: self.payload.clone(),
+            };
+            Some((server, beat))
+        };
+        std::mem::take(&mut self.beats_due).into_iter().filter_map(beat).collect()
+    }
+
+    pub fn status(&self, server: ServerId) -> Option<PeerStatus<'_>> {
+        let peer = self.peers.get(&server)?;
+        let (life, beat) = peer.heard.as_ref()?;
+        Some(PeerStatus {
+            up: peer.live_beat().is_some(),
+            silent_for: TICK * peer.silent_ticks,
+            life: *life,
+            payload: &beat.payload,
+        })
+    }
+
+    pub fn leader(&self, group: GroupId) -> Option<ServerId> {
+        self.leaders.get(&group).map(|&(_, server)| server)
+    }
+
+    pub fn holds_lease(&self, server: ServerId, group: GroupId) -> bool {
+        let of_peer = || self.peers.get(&server)?.live_beat().map(|beat| &beat.roles);
+        let roles = if server == self.me { Some(&self.roles) } else { of_peer() };
+        roles.is_some_and(|roles| roles.leases.binary_search(&group).is_ok())
+    }
+
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+}

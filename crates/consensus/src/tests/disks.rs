@@ -1,0 +1,113 @@
+//! Servers that come back with an empty or an old disk.
+
+use trellis_types::ServerId;
+
+use super::cluster::{Cluster, GROUP, ms};
+use super::host::{Disk, State};
+
+/// Servers 0 and 1 settle a write that server 2 misses. Returns server 1's disk from before it.
+fn write_on_a_bare_majority(cluster: &mut Cluster) -> Disk {
+    cluster.kill(2);
+    cluster.write();
+    cluster.run_for(ms(2000));
+    cluster.start(2);
+    cluster.isolate(2);
+    let old = cluster.servers[1].disk.clone();
+    cluster.write();
+    old
+}
+
+fn nobody_serves(cluster: &mut Cluster) -> bool {
+    cluster.leaders(GROUP).is_empty() && (0..3).all(|server| !cluster.answers(server))
+}
+
+#[test]
+fn an_empty_or_old_disk_is_rebuilt_under_a_new_life() {
+    for (server, empty) in [(0, true), (0, false), (1, true), (1, false)] {
+        let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+        let life = cluster.groups(server).life();
+        let disk = if empty { Disk::new() } else { cluster.servers[server].disk.clone() };
+        cluster.write();
+        cluster.run_for(ms(200));
+
+        cluster.restart_with(server, disk);
+        assert!(cluster.write() < ms(2000));
+        cluster.wait_until("it answers", |c| c.answers(server));
+        assert_ne!(cluster.groups(server).life(), life);
+    }
+}
+
+#[test]
+fn a_plain_restart_keeps_the_life_and_needs_no_snapshot() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    let life = cluster.groups(1).life();
+    cluster.kill(1);
+    cluster.start(1);
+    assert!(!cluster.groups(1).is_admitted());
+    cluster.wait_until("it answers", |c| c.answers(1));
+    assert_eq!((cluster.groups(1).life(), cluster.counts.snapshots), (life, 0));
+}
+
+#[test]
+fn a_wiped_founder_cannot_be_created_again() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    let founders = [0, 1, 2].map(|s| (ServerId(s), cluster.groups(s as usize).life()));
+    cluster.restart_with(1, Disk::new());
+    let manifest = State::default().to_manifest();
+    assert!(!cluster.act(1, |process| process.groups.create(GROUP, &founders, manifest)));
+}
+
+#[test]
+fn a_wiped_server_does_not_make_a_majority_with_one_that_missed_a_write() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    write_on_a_bare_majority(&mut cluster);
+    cluster.kill(0);
+    cluster.restart_with(1, Disk::new());
+    cluster.cuts.clear();
+    cluster.keep("nobody serves", ms(5000), nobody_serves);
+
+    cluster.start(0);
+    cluster.wait_until("all answer", |c| (0..3).all(|server| c.answers(server)));
+}
+
+#[test]
+fn a_server_outside_the_group_is_witness_enough() {
+    let mut cluster = Cluster::with_group(4, &[0, 1, 2]);
+    let old = write_on_a_bare_majority(&mut cluster);
+    cluster.run_for(ms(600));
+    cluster.kill(0);
+    cluster.restart_with(1, old);
+    cluster.cuts.clear();
+    cluster.keep("nobody serves", ms(5000), nobody_serves);
+}
+
+#[test]
+fn the_leader_is_a_witness_even_after_a_power_cut_straight_after_the_write() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    let old = write_on_a_bare_majority(&mut cluster);
+    let life = cluster.groups(1).life();
+    (0..3).for_each(|server| cluster.kill(server));
+
+    // The two that lack the write come back first, but wait for the third.
+    cluster.cuts.clear();
+    cluster.restart_with(1, old);
+    cluster.start(2);
+    cluster.keep("nobody serves", ms(600), nobody_serves);
+    cluster.start(0);
+    cluster.wait_until("all answer", |c| (0..3).all(|server| c.answers(server)));
+    assert_ne!(cluster.groups(1).life(), life);
+}
+
+#[test]
+fn a_witness_that_comes_late_is_still_believed() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    let old = write_on_a_bare_majority(&mut cluster);
+    let life = cluster.groups(1).life();
+    cluster.kill(0);
+    cluster.restart_with(1, old);
+    cluster.cuts.clear();
+    cluster.wait_until("it stops waiting", |c| c.groups(1).is_admitted());
+
+    cluster.start(0);
+    cluster.wait_until("it is found out", |c| c.groups(1).life() != life);
+}

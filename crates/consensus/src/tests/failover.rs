@@ -1,0 +1,134 @@
+//! Servers that die, freeze, slow down or are cut off.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use trellis_types::ServerId;
+
+use super::cluster::{Cluster, GROUP, ms};
+use crate::Urgency;
+
+const GRACE: Duration = ms(2000);
+
+#[test]
+fn writes_resume_within_the_grace_period_whoever_fails_and_however() {
+    let faults: [fn(&mut Cluster, usize); 4] = [
+        Cluster::kill,
+        Cluster::isolate,
+        |cluster, server| cluster.freeze(server, ms(60_000)),
+        |cluster, server| cluster.servers[server].sync_time = ms(60_000),
+    ];
+    for (kind, fault) in faults.into_iter().enumerate() {
+        for (victim, phase_ms) in (0..3).flat_map(|victim| [0, 30, 60, 90].map(|ms| (victim, ms))) {
+            let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+            cluster.run_for(ms(1000 + phase_ms));
+            fault(&mut cluster, victim);
+            let stall = cluster.write();
+            assert!(stall < GRACE, "fault {kind} on server {victim} stalled writes {stall:?}");
+        }
+    }
+}
+
+#[test]
+fn both_survivors_answer_throughout_an_election_even_if_one_missed_the_last_entry() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    cluster.cuts.insert((0, 2));
+    let index = cluster.propose(0, GROUP, Urgency::Prompt).unwrap();
+    cluster.wait_until("server 1 has applied it", |c| c.status(1).unwrap().applied == index);
+    cluster.kill(0);
+
+    cluster.keep("both answer", ms(4000), |c| c.answers(1) && c.answers(2));
+    assert_eq!(cluster.leaders(GROUP), [1]);
+}
+
+#[test]
+fn stalls_of_a_busy_host_cost_no_lease_and_no_election() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    cluster.keep("all answer", ms(60_000), |c| {
+        for server in 0..3 {
+            if c.is_running(server) && c.rng.random_bool(0.2) {
+                if server == 0 {
+                    c.propose(0, GROUP, Urgency::Prompt).unwrap();
+                }
+                let stall = ms(c.rng.random_range(100..=200));
+                c.freeze(server, stall);
+            }
+        }
+        (0..3).all(|server| c.answers(server))
+    });
+    assert_eq!(cluster.counts.elections, 1);
+}
+
+#[test]
+fn a_deposed_leader_neither_answers_nor_reads() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    cluster.freeze(0, ms(3000));
+    cluster.isolate(0);
+    cluster.write();
+    assert!(!cluster.answers(0));
+
+    // It wakes up still believing that it leads.
+    cluster.wait_until("it wakes", |c| c.is_running(0));
+    assert!(cluster.leaders(GROUP).contains(&0));
+    cluster.read(0, GROUP);
+    cluster.wait_until("it steps down", |c| !c.leaders(GROUP).contains(&0));
+    assert_eq!(cluster.counts.reads, 0);
+}
+
+#[test]
+fn a_follower_that_cannot_hear_the_leader_loses_its_lease_and_disturbs_nobody() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    cluster.cuts.insert((0, 2));
+    assert!(cluster.write() < GRACE);
+    assert!(!cluster.answers(2));
+
+    cluster.cuts.clear();
+    cluster.wait_until("it answers again", |c| c.answers(2));
+    assert_eq!(cluster.counts.elections, 1);
+}
+
+#[test]
+fn a_follower_that_the_leader_cannot_hear_does_not_stop_writes() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    cluster.cuts.insert((2, 0));
+    for _ in 0..20 {
+        assert!(cluster.write() < GRACE);
+    }
+}
+
+#[test]
+fn a_minority_neither_settles_nor_answers_and_resumes_with_the_majority() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    cluster.kill(1);
+    cluster.kill(2);
+    assert_eq!(cluster.try_write(GROUP, GRACE), None);
+    assert!(cluster.leaders(GROUP).is_empty() && !cluster.answers(0));
+
+    cluster.start(1);
+    assert!(cluster.write() < GRACE);
+}
+
+#[test]
+fn a_power_cut_to_all_loses_nothing_and_a_bare_majority_resumes() {
+    for returning in [&[0, 1, 2][..], &[0, 1], &[1, 2]] {
+        let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+        cluster.write();
+        let before = cluster.state(0, GROUP);
+        (0..3).for_each(|server| cluster.kill(server));
+        returning.iter().for_each(|&server| cluster.start(server));
+
+        let began = cluster.now;
+        cluster.wait_until("all answer", |c| returning.iter().all(|&server| c.answers(server)));
+        assert_eq!(cluster.state(1, GROUP), before);
+        cluster.write();
+        assert!(cluster.now - began < GRACE, "{returning:?} took {:?}", cluster.now - began);
+    }
+}
+
+#[test]
+fn the_lead_is_handed_over_with_hardly_a_pause() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    cluster.act(0, |process| process.groups.transfer_leadership(GROUP, ServerId(2)));
+    assert!(cluster.write() < ms(50));
+    assert_eq!(cluster.leaders(GROUP), [2]);
+}

@@ -1,0 +1,74 @@
+//! Replicas that join, move and leave.
+
+use super::cluster::{Cluster, GROUP, ms};
+
+/// Whether exactly `servers` hold replicas, and all of them answer.
+fn runs_on(cluster: &Cluster, servers: &[usize]) -> bool {
+    (0..cluster.servers.len()).filter(|&server| cluster.is_running(server)).all(|server| {
+        if servers.contains(&server) {
+            cluster.answers(server)
+        } else {
+            cluster.status(server).is_none()
+        }
+    })
+}
+
+/// Moves the group while writing to it, and returns the slowest write's time in milliseconds.
+fn move_to(cluster: &mut Cluster, servers: &[usize]) -> u128 {
+    let mut slowest = ms(0);
+    cluster.wait_until("the group has moved", |c| {
+        c.set_replicas(GROUP, servers);
+        slowest = slowest.max(c.write());
+        c.run_for(ms(50));
+        runs_on(c, servers)
+    });
+    slowest.as_millis()
+}
+
+#[test]
+fn a_sole_voter_grows_to_three_and_shrinks_to_another() {
+    let mut cluster = Cluster::with_group(3, &[0]);
+    move_to(&mut cluster, &[0, 1, 2]);
+    move_to(&mut cluster, &[2]);
+    assert_eq!(cluster.status(2).unwrap().replicas.len(), 1);
+}
+
+#[test]
+fn a_whole_group_moves_without_stalling_writes() {
+    let mut cluster = Cluster::with_group(6, &[0, 1, 2]);
+    cluster.fetch_time = ms(3000);
+    assert!(move_to(&mut cluster, &[3, 4, 5]) < 100);
+}
+
+#[test]
+fn a_dead_replica_is_replaced_and_drops_its_state_when_it_returns() {
+    let mut cluster = Cluster::with_group(4, &[0, 1, 2]);
+    cluster.kill(2);
+    move_to(&mut cluster, &[0, 1, 3]);
+    cluster.wait_until("it is removed", |c| c.status(0).unwrap().replicas.len() == 3);
+
+    cluster.start(2);
+    cluster.wait_until("it has left", |c| {
+        assert!(!c.answers(2));
+        c.status(2).is_none()
+    });
+}
+
+#[test]
+fn no_voter_leaves_until_its_successor_votes() {
+    let mut cluster = Cluster::with_group(4, &[0, 1, 2]);
+    cluster.kill(3);
+    cluster.set_replicas(GROUP, &[0, 1, 3]);
+    cluster.keep("the old three answer", ms(5000), |c| runs_on(c, &[0, 1, 2]));
+}
+
+#[test]
+fn a_retired_replica_is_rebuilt_on_the_same_server() {
+    for damaged in [0, 1] {
+        let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+        cluster.act(damaged, |process| process.groups.retire(GROUP));
+        assert!(!cluster.answers(damaged));
+        cluster.wait_until("it answers again", |c| c.answers(damaged));
+        assert_eq!(cluster.counts.snapshots, 1);
+    }
+}

@@ -1,0 +1,9 @@
+//! Whole clusters in virtual time, and a model of the lease protocol.
+
+mod cluster;
+mod disks;
+mod failover;
+mod host;
+mod membership;
+mod random;
+mod replication;

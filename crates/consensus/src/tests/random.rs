@@ -1,0 +1,163 @@
+//! Random faults under load, with the checks of `cluster` after every event.
+//!
+//! `TRELLIS_SEEDS=0..5000` runs more seeds than the default.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use rand::RngExt;
+use rand::seq::SliceRandom;
+use trellis_types::{PartitionId, ServerId};
+
+use super::cluster::{Cluster, SYNC, ms};
+use super::host::Disk;
+use crate::{GroupId, Urgency};
+
+const SERVERS: usize = 5;
+const GROUPS: [GroupId; 2] = [PartitionId(0), PartitionId(1)];
+
+struct Trial {
+    cluster: Cluster,
+    placement: BTreeMap<GroupId, Vec<usize>>,
+}
+
+impl Trial {
+    fn new(seed: u64) -> Self {
+        let mut cluster = Cluster::new(SERVERS, seed);
+        let placement = BTreeMap::from([(GROUPS[0], vec![0, 1, 2]), (GROUPS[1], vec![3, 2, 1])]);
+        placement.iter().for_each(|(&group, servers)| cluster.create(group, servers));
+        for server in 0..SERVERS {
+            cluster.servers[server].clock_rate = cluster.rng.random_range(96..=104);
+        }
+        Self { cluster, placement }
+    }
+
+    fn load(&mut self, steps: u32) {
+        let cluster = &mut self.cluster;
+        for _ in 0..steps {
+            for (&group, servers) in &self.placement {
+                cluster.set_replicas(group, servers);
+                for leader in cluster.leaders(group) {
+                    // A refusal is as good an outcome as any.
+                    match cluster.rng.random_range(0..4) {
+                        0 => cluster.read(leader, group),
+                        1 => drop(cluster.propose(leader, group, Urgency::Lazy)),
+                        _ => drop(cluster.propose(leader, group, Urgency::Prompt)),
+                    }
+                }
+            }
+            let pause = ms(cluster.rng.random_range(0..40));
+            cluster.run_for(pause);
+        }
+    }
+
+    fn inject_fault(&mut self) {
+        let cluster = &mut self.cluster;
+        let [server, other] = [(); 2].map(|()| cluster.rng.random_range(0..SERVERS));
+        let group = GROUPS[cluster.rng.random_range(0..GROUPS.len())];
+        let span = ms(cluster.rng.random_range(0..3000));
+        match cluster.rng.random_range(0..14) {
+            0 => cluster.kill(server),
+            1 => {
+                cluster.kill(server);
+                cluster.start(server);
+            }
+            2 if cluster.rng.random_bool(0.3) => (0..SERVERS).for_each(|s| cluster.kill(s)),
+            3 => cluster.freeze(server, span),
+            4 => cluster.isolate(server),
+            5 => drop(cluster.cuts.insert((server, other))),
+            6 => cluster.mishaps = cluster.rng.random_range(0.0..0.2),
+            7 => cluster.servers[server].sync_time = span / 4,
+            8 if cluster.is_running(server) => cluster.act(server, |process| {
+                process.groups.transfer_leadership(group, ServerId(other as u32));
+            }),
+            9 | 10 => {
+                let mut servers = Vec::from_iter(0..SERVERS);
+                servers.shuffle(&mut cluster.rng);
+                servers.truncate(cluster.rng.random_range(1..=4));
+                self.placement.insert(group, servers);
+            }
+            _ => self.heal(),
+        }
+    }
+
+    fn heal(&mut self) {
+        let cluster = &mut self.cluster;
+        cluster.cuts.clear();
+        cluster.mishaps = 0.0;
+        for server in 0..SERVERS {
+            cluster.servers[server].sync_time = SYNC;
+            if cluster.servers[server].process.is_none() {
+                cluster.start(server);
+            }
+        }
+    }
+
+    /// Heals everything, and waits until each group is whole, in its place, and takes writes.
+    fn recover(&mut self) {
+        self.heal();
+        for (&group, servers) in &self.placement {
+            self.cluster.wait_until("the group is whole", |c| {
+                c.set_replicas(group, servers);
+                let in_place = |leader: usize| {
+                    let replicas = c.groups(leader).status(group).unwrap().replicas;
+                    replicas.len() == servers.len() && replicas.iter().all(|r| r.voter)
+                };
+                c.leaders(group).into_iter().any(in_place)
+                    && servers.iter().all(|&server| c.answers_for(server, group))
+            });
+            self.cluster.try_write(group, ms(10_000)).expect("the group takes writes");
+        }
+    }
+
+    /// Swaps a disk for an empty or an old one, at a time when that loses only a minority.
+    fn lose_a_disk(&mut self) {
+        let server = self.cluster.rng.random_range(0..SERVERS);
+        let old = self.cluster.servers[server].disk.clone();
+        self.placement.values_mut().for_each(|servers| {
+            *servers = vec![server, (server + 1) % SERVERS, (server + 2) % SERVERS]
+        });
+        self.recover();
+        self.load(10);
+        let disk = if self.cluster.rng.random() { old } else { Disk::new() };
+        self.cluster.restart_with(server, disk);
+    }
+}
+
+fn run(seed: u64) -> Cluster {
+    let mut trial = Trial::new(seed);
+    for _ in 0..3 {
+        for _ in 0..20 {
+            trial.inject_fault();
+            let steps = trial.cluster.rng.random_range(0..60);
+            trial.load(steps);
+        }
+        trial.recover();
+        trial.lose_a_disk();
+        trial.load(20);
+        trial.recover();
+    }
+    trial.cluster
+}
+
+fn seeds() -> Range<u64> {
+    let Ok(range) = std::env::var("TRELLIS_SEEDS") else { return 0..40 };
+    let (start, end) = range.split_once("..").expect("a range such as 0..100");
+    start.parse().unwrap()..end.parse().unwrap()
+}
+
+#[test]
+fn random_faults_never_lose_a_write_or_allow_a_stale_answer() {
+    for seed in seeds() {
+        println!("seed {seed}");
+        let counts = run(seed).counts;
+        assert!(counts.reads > 0 && counts.snapshots > 0, "the trial did too little");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let outcome =
+        |cluster: Cluster| (cluster.now, cluster.counts.packets, cluster.servers[0].disk.clone());
+    assert!(outcome(run(7)) == outcome(run(7)));
+}

@@ -1,0 +1,127 @@
+//! A healthy group: what writes cost, and how its log is kept short.
+
+use trellis_types::{PartitionId, ServerId};
+
+use super::cluster::{Cluster, DELAY, GROUP, SYNC, ms};
+use crate::{NotTaken, Urgency};
+
+#[test]
+fn the_first_founder_leads_and_only_it_takes_proposals() {
+    let mut cluster = Cluster::with_group(3, &[2, 0, 1]);
+    assert_eq!(cluster.leaders(GROUP), [2]);
+    assert_eq!(cluster.propose(0, GROUP, Urgency::Prompt), Err(NotTaken::NotLeader));
+}
+
+#[test]
+fn a_write_settles_one_round_trip_after_it_commits() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    for _ in 0..50 {
+        cluster.run_for(ms(7));
+        // It may have to wait for one sync that is already under way.
+        assert!(cluster.write() <= 4 * DELAY + 2 * SYNC);
+    }
+}
+
+#[test]
+fn a_prompt_write_costs_eight_packets_and_a_lazy_one_four() {
+    let packets = |urgency: Option<Urgency>| {
+        let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+        let before = cluster.counts.packets;
+        for _ in 0..1000 {
+            urgency.map(|urgency| cluster.propose(0, GROUP, urgency).unwrap());
+            cluster.run_for(ms(10));
+        }
+        cluster.counts.packets - before
+    };
+    let per_write = |urgency| (packets(Some(urgency)) - packets(None) + 500) / 1000;
+    assert_eq!((per_write(Urgency::Prompt), per_write(Urgency::Lazy)), (8, 4));
+}
+
+#[test]
+fn a_lazy_write_settles_with_the_heartbeats() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    let index = cluster.propose(0, GROUP, Urgency::Lazy).unwrap();
+    cluster.run_for(ms(220));
+    assert_eq!(cluster.settled(GROUP), index);
+}
+
+#[test]
+fn idle_servers_sync_nothing_and_send_no_more_for_more_groups() {
+    let idle_cost = |groups| {
+        let mut cluster = Cluster::new(3, 1);
+        (0..groups).for_each(|group| cluster.create(PartitionId(group), &[0, 1, 2]));
+        cluster.run_for(ms(3000));
+        let before = (cluster.counts.packets, cluster.counts.syncs);
+        cluster.run_for(ms(10_000));
+        (cluster.counts.packets - before.0, cluster.counts.syncs - before.1)
+    };
+    assert_eq!(idle_cost(1), (600, 0));
+    assert_eq!(idle_cost(20), (600, 0));
+}
+
+#[test]
+fn a_sole_voter_writes_reads_and_restarts() {
+    let mut cluster = Cluster::with_group(1, &[0]);
+    cluster.read(0, GROUP);
+    assert_eq!(cluster.counts.reads, 1);
+
+    let before = cluster.state(0, GROUP);
+    cluster.kill(0);
+    cluster.start(0);
+    cluster.wait_until("it answers", |c| c.answers(0));
+    assert_eq!(cluster.state(0, GROUP), before);
+    cluster.write();
+}
+
+#[test]
+fn the_log_stays_short_even_if_one_group_is_idle() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    let idle = PartitionId(1);
+    cluster.create(idle, &[0, 1, 2]);
+    cluster.try_write(idle, ms(1000)).unwrap();
+    for _ in 0..10_000 {
+        cluster.write();
+    }
+    let log_bytes: usize = cluster.servers[0].disk.iter().map(|(_, record)| record.len()).sum();
+    assert!(log_bytes < 128 << 10, "{log_bytes} bytes of log");
+
+    // What was dropped is not missed.
+    let before = [GROUP, idle].map(|group| cluster.state(0, group));
+    cluster.kill(0);
+    cluster.start(0);
+    cluster.wait_until("it is back", |c| [GROUP, idle].map(|group| c.state(0, group)) == before);
+}
+
+#[test]
+fn a_follower_gets_a_snapshot_only_when_the_tail_has_left_it_behind() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    for (missed_writes, snapshots) in [(50, 0), (1000, 1)] {
+        cluster.kill(2);
+        for _ in 0..missed_writes {
+            cluster.write();
+        }
+        cluster.start(2);
+        cluster.wait_until("it answers", |c| c.answers(2));
+        assert_eq!(cluster.counts.snapshots, snapshots);
+    }
+}
+
+#[test]
+fn a_server_outside_the_group_knows_who_leads_and_who_answers() {
+    let mut cluster = Cluster::with_group(4, &[0, 1, 2]);
+    cluster.act(1, |process| process.groups.set_payload("hello".into()));
+    cluster.run_for(ms(600));
+    let outsider = cluster.groups(3);
+    assert_eq!(outsider.leader(GROUP), Some(ServerId(0)));
+    assert!(outsider.holds_lease(ServerId(1), GROUP));
+    assert_eq!(outsider.peer(ServerId(1)).unwrap().payload, "hello");
+
+    // The leader outlives its majority, and says so.
+    cluster.kill(1);
+    cluster.kill(2);
+    cluster.run_for(ms(1700));
+    let outsider = cluster.groups(3);
+    assert_eq!(outsider.leader(GROUP), None);
+    assert!((0..3).all(|server| !outsider.holds_lease(ServerId(server), GROUP)));
+    assert!(!outsider.peer(ServerId(1)).unwrap().up);
+}

@@ -1,0 +1,203 @@
+//! What servers send each other. Raft's own messages are copied into these types, so that its
+//! protobuf decoder never sees bytes from the network, and checked on the way back.
+
+use bytes::Bytes;
+use raft::eraftpb::{self, EntryType, Message, MessageType};
+use serde::{Deserialize, Serialize};
+
+use crate::GroupId;
+use crate::lease::{Grant, Report, Stamp};
+use crate::membership::{Member, MemberId};
+use crate::output::Snapshot;
+use crate::witness::{Claim, Life, Verdict};
+
+/// No real index or term comes near this, and arithmetic below it cannot overflow.
+pub(crate) const MAX_COUNTER: u64 = 1 << 60;
+
+/// All that one server has to say to another at one moment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Packet {
+    pub(crate) claim: Claim,
+    pub(crate) beat: Option<ServerBeat>,
+    pub(crate) envelopes: Vec<Envelope>,
+}
+
+/// The part of a heartbeat that every server gets.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ServerBeat {
+    pub sent: Stamp,
+    /// The next comes within this many ticks.
+    pub period_ticks: u8,
+    pub verdict: Option<Verdict>,
+    pub roles: Roles,
+    pub payload: Bytes,
+}
+
+/// What a server does for its groups, in order of group.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Roles {
+    /// With the term.
+    pub leads: Vec<(GroupId, u64)>,
+    pub leases: Vec<GroupId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Envelope {
+    pub group: GroupId,
+    pub from: MemberId,
+    pub to: MemberId,
+    pub note: Note,
+}
+
+/// A message between two members of a group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Note {
+    Raft(RaftMessage),
+    Beat(GroupBeat),
+    /// Apply up to here, and report at once.
+    Settle(Commit),
+    Report(Report),
+    Offer(Box<Snapshot>),
+    /// The addressee has not been created yet.
+    Absent,
+    /// The addressee will never run again. Its server is now in this life.
+    Lost(Life),
+    /// The addressee has been removed from the group.
+    Expelled,
+}
+
+/// A committed entry. Any log that holds it is committed up to there, whoever says so.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Commit {
+    pub index: u64,
+    pub term: u64,
+}
+
+/// Raft's heartbeat, its answer, and a renewal of leases both ways, in one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct GroupBeat {
+    /// The life of the server that the addressee belongs to, if the sender knows.
+    pub life: Option<Life>,
+    pub term: u64,
+    pub stance: Stance,
+    pub asked: Stamp,
+    pub grant: Option<Grant>,
+    pub report: Report,
+}
+
+/// How the sender of a beat stands to its addressee.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Stance {
+    Leader(Commit),
+    Follower,
+    Neither,
+}
+
+impl Envelope {
+    /// The member that a beat or an offer is meant for, if this is one.
+    pub fn addressee(&self) -> Option<Member> {
+        match &self.note {
+            Note::Beat(beat) => Some(Member { id: self.to, life: beat.life? }),
+            Note::Offer(snapshot) => Some(snapshot.to),
+            _ => None,
+        }
+    }
+}
+
+/// A log entry, whose index follows from its place. A new leader's first entry is empty.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    pub term: u64,
+    /// The data is the group's next membership, and not the host's.
+    pub is_membership: bool,
+    pub data: Bytes,
+}
+
+impl Entry {
+    pub fn from_raft(entry: eraftpb::Entry) -> Self {
+        let is_membership = entry.entry_type == EntryType::EntryConfChangeV2;
+        Self { term: entry.term, is_membership, data: entry.data }
+    }
+
+    pub fn into_raft(self, index: u64) -> eraftpb::Entry {
+        let entry_type =
+            if self.is_membership { EntryType::EntryConfChangeV2 } else { EntryType::EntryNormal };
+        eraftpb::Entry { entry_type, term: self.term, index, data: self.data, ..Default::default() }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RaftMessage {
+    /// An index into [`KINDS`].
+    kind: u8,
+    term: u64,
+    index: u64,
+    log_term: u64,
+    commit: u64,
+    commit_term: u64,
+    rejected_with_hint: Option<u64>,
+    context: Bytes,
+    entries: Vec<Entry>,
+}
+
+/// The only messages that cross the network. Proposals and reads are never forwarded.
+const KINDS: [MessageType; 9] = [
+    MessageType::MsgAppend,
+    MessageType::MsgAppendResponse,
+    MessageType::MsgRequestPreVote,
+    MessageType::MsgRequestPreVoteResponse,
+    MessageType::MsgRequestVote,
+    MessageType::MsgRequestVoteResponse,
+    MessageType::MsgHeartbeat,
+    MessageType::MsgHeartbeatResponse,
+    MessageType::MsgTimeoutNow,
+];
+
+impl RaftMessage {
+    pub fn from_raft(message: Message) -> Self {
+        let kind = KINDS.iter().position(|&kind| kind == message.msg_type);
+        Self {
+            kind: kind.expect("no other kind of message is ever sent") as u8,
+            term: message.term,
+            index: message.index,
+            log_term: message.log_term,
+            commit: message.commit,
+            commit_term: message.commit_term,
+            rejected_with_hint: message.reject.then_some(message.reject_hint),
+            context: message.context,
+            entries: message.entries.into_iter().map(Entry::from_raft).collect(),
+        }
+    }
+
+    /// `None` if no sound peer could have sent it to a replica whose log ends at `last_index`.
+    /// Raft would panic on some of those.
+    pub fn into_raft(self, from: MemberId, last_index: u64) -> Option<Message> {
+        let msg_type = *KINDS.get(usize::from(self.kind))?;
+        let plausible = match msg_type {
+            MessageType::MsgAppend => {
+                self.log_term > 0 && self.entries.iter().all(|e| (1..=self.term).contains(&e.term))
+            }
+            MessageType::MsgAppendResponse => self.index <= last_index,
+            MessageType::MsgHeartbeat => self.commit <= last_index,
+            _ => true,
+        };
+        if !plausible || !(1..MAX_COUNTER).contains(&self.term) || self.index >= MAX_COUNTER {
+            return None;
+        }
+        let entries = self.entries.into_iter().zip(self.index + 1..);
+        Some(Message {
+            msg_type,
+            from: from.to_raft(),
+            term: self.term,
+            index: self.index,
+            log_term: self.log_term,
+            commit: self.commit,
+            commit_term: self.commit_term,
+            reject: self.rejected_with_hint.is_some(),
+            reject_hint: self.rejected_with_hint.unwrap_or(0),
+            context: self.context,
+            entries: entries.map(|(entry, index)| entry.into_raft(index)).collect(),
+            ..Default::default()
+        })
+    }
+}

@@ -1,0 +1,129 @@
+//! Noticing a server that has come back with an old disk.
+//!
+//! Every packet says how far its sender's log is synced, and every receiver remembers that, on its
+//! own disk too. A server that starts from less has forgotten promises: its peers ignore it and
+//! tell it so, and it begins a new [`Life`] with no replicas. A restarted server takes no part in
+//! its groups until its peers have had the chance to say so. journal/old-disks.md has the limits.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use trellis_types::ServerId;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::config::WITNESS_WAIT_TICKS;
+
+/// Disks from earlier lives than these belong to members that were replaced long ago.
+const LIVES_REMEMBERED: usize = 8;
+
+/// A span of one server's unbroken memory. It begins with an empty disk, or one found to be old.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Life(pub u64);
+
+/// One execution of a server, from its start to its end or the end of its life.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Run(pub u64);
+
+impl Run {
+    /// A random number that is fixed for this run and purpose.
+    pub fn draw(self, purpose: &str) -> u64 {
+        xxh3_64_with_seed(purpose.as_bytes(), self.0)
+    }
+}
+
+/// What every packet says about its sender's disk. Positions count batches of the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Claim {
+    pub life: Life,
+    pub run: Run,
+    pub started_at: u64,
+    pub synced: u64,
+}
+
+/// A witness's answer to the claims of one run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Verdict {
+    pub run: Run,
+    pub old_disk: bool,
+}
+
+/// The furthest claim of each recent life of each peer.
+#[derive(Debug, Default)]
+pub(crate) struct Witness {
+    claims: BTreeMap<ServerId, Vec<Claim>>,
+    unsaved: BTreeSet<ServerId>,
+}
+
+impl Witness {
+    /// Judges a claim, and remembers it if it is sound.
+    ///
+    /// A delayed packet from an earlier run is judged old too. That verdict harms nobody, since it
+    /// names a run that has ended.
+    pub fn judge(&mut self, server: ServerId, claim: Claim) -> Verdict {
+        let lives = self.claims.entry(server).or_default();
+        let mut old_disk = false;
+        match lives.iter_mut().find(|known| known.life == claim.life) {
+            Some(known) if known.run != claim.run && claim.started_at < known.synced => {
+                old_disk = true;
+            }
+            Some(known) if known.run == claim.run && claim.synced <= known.synced => {}
+            Some(known) => {
+                *known = claim;
+                self.unsaved.insert(server);
+            }
+            None => {
+                lives.insert(0, claim);
+                lives.truncate(LIVES_REMEMBERED);
+                self.unsaved.insert(server);
+            }
+        }
+        Verdict { run: claim.run, old_disk }
+    }
+
+    pub fn restore(&mut self, server: ServerId, lives: Vec<Claim>) {
+        self.claims.insert(server, lives);
+    }
+
+    pub fn servers(&self) -> impl Iterator<Item = ServerId> {
+        self.claims.keys().copied()
+    }
+
+    pub fn mark_all_unsaved(&mut self) {
+        self.unsaved.extend(self.claims.keys());
+    }
+
+    pub fn take_unsaved(&mut self) -> impl Iterator<Item = (ServerId, Vec<Claim>)> {
+        let servers = std::mem::take(&mut self.unsaved);
+        servers.into_iter().map(|server| (server, self.claims[&server].clone()))
+    }
+}
+
+/// A restarted server's wait to hear that its disk is not old.
+///
+/// It ends when every known peer has vouched for the disk. Waiting for ever would let one dead
+/// server keep a restarted majority down, so it also ends a while after the first has.
+#[derive(Debug, Default)]
+pub(crate) struct Probation {
+    vouched: BTreeSet<ServerId>,
+    waited_ticks: u32,
+}
+
+impl Probation {
+    pub fn vouch(&mut self, witness: ServerId) {
+        self.vouched.insert(witness);
+    }
+
+    /// A server that knows of no peer waits too, since its disk may be from before it had any.
+    pub fn tick(&mut self, alone: bool) {
+        if alone || !self.vouched.is_empty() {
+            self.waited_ticks += 1;
+        }
+    }
+
+    pub fn is_over(&self, mut peers: impl Iterator<Item = ServerId>) -> bool {
+        let unanimous = !self.vouched.is_empty() && peers.all(|peer| self.vouched.contains(&peer));
+        unanimous || self.waited_ticks > WITNESS_WAIT_TICKS
+    }
+}

@@ -1,0 +1,146 @@
+//! The checks that are cheap enough to make on every reply, full or partial.
+
+use serde::Serialize;
+use trellis_api::Hit;
+
+use super::{FIRST_PROBE_ID, Ledger, Span};
+
+/// A way in which an answer can be wrong, as opposed to approximate.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Breach {
+    TooManyHits {
+        hits: usize,
+    },
+    Duplicate {
+        id: u64,
+    },
+    OutOfOrder {
+        id: u64,
+    },
+    /// Its delete was saved before the search was sent.
+    Deleted {
+        id: u64,
+    },
+    NeverWritten {
+        id: u64,
+    },
+    WrongDistance {
+        id: u64,
+        reported: f32,
+        actual: f32,
+    },
+    /// A full reply to a search for a saved vector left it out.
+    Missed {
+        id: u64,
+    },
+    /// It was ranked by a vector that a saved write had replaced.
+    Stale {
+        id: u64,
+    },
+}
+
+/// How many answers were wrong, with the first few of them.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Breaches {
+    pub count: u64,
+    pub examples: Vec<Breach>,
+}
+
+impl Breaches {
+    const MAX_EXAMPLES: usize = 5;
+
+    pub fn record(&mut self, breach: Breach) {
+        self.merge(Self { count: 1, examples: vec![breach] });
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.count += other.count;
+        self.examples.extend(other.examples);
+        self.examples.truncate(Self::MAX_EXAMPLES);
+    }
+}
+
+/// Checks a reply's order, and that each of its ids could have been live during the search.
+pub fn check(hits: &[Hit], k: usize, search: Span, ledger: &Ledger) -> Result<(), Breach> {
+    check_order(hits, k)?;
+    for &Hit { id, .. } in hits.iter().filter(|hit| hit.id < FIRST_PROBE_ID) {
+        if !ledger.may_exist(id, search) {
+            return Err(Breach::NeverWritten { id });
+        }
+        if ledger.was_deleted(id, search) {
+            return Err(Breach::Deleted { id });
+        }
+    }
+    Ok(())
+}
+
+/// Checks that there are at most `k` hits, distinct and nearest first.
+pub fn check_order(hits: &[Hit], k: usize) -> Result<(), Breach> {
+    if hits.len() > k {
+        return Err(Breach::TooManyHits { hits: hits.len() });
+    }
+    for (rank, &Hit { id, distance }) in hits.iter().enumerate() {
+        let earlier = &hits[..rank];
+        if earlier.iter().any(|hit| hit.id == id) {
+            return Err(Breach::Duplicate { id });
+        }
+        if distance.is_nan() || earlier.last().is_some_and(|hit| hit.distance > distance) {
+            return Err(Breach::OutOfOrder { id });
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::ledger::tests::{span_ms, write_from_10_to_20_ms};
+    use super::*;
+    use crate::data::{Population, Write};
+
+    fn hits(pairs: &[(u64, f32)]) -> Vec<Hit> {
+        pairs.iter().map(|&(id, distance)| Hit { id, distance }).collect()
+    }
+
+    #[test]
+    fn ties_pass_but_duplicates_disorder_and_surplus_hits_do_not() {
+        let verdict = |pairs| check_order(&hits(pairs), 3);
+        assert_eq!(verdict(&[(1, 0.1), (3, 0.1), (2, 0.1)]), Ok(()));
+        assert_eq!(verdict(&[(1, 0.1), (2, 0.2), (1, 0.3)]), Err(Breach::Duplicate { id: 1 }));
+        assert_eq!(verdict(&[(1, 0.1), (2, 0.3), (3, 0.2)]), Err(Breach::OutOfOrder { id: 3 }));
+        assert_eq!(verdict(&[(1, f32::NAN)]), Err(Breach::OutOfOrder { id: 1 }));
+        assert_eq!(
+            verdict(&[(1, 0.1), (2, 0.2), (3, 0.3), (4, 0.4)]),
+            Err(Breach::TooManyHits { hits: 4 })
+        );
+    }
+
+    #[test]
+    fn a_deleted_id_is_rejected_once_the_delete_is_saved_and_not_before() {
+        let ledger = Ledger::new(Population::new(1, 100), 0, 5);
+        let id = write_from_10_to_20_ms(&ledger, Write::Delete, 3);
+        let verdict = |search| check(&hits(&[(id, 0.5)]), 10, search, &ledger);
+        assert_eq!(verdict(span_ms(19, 30)), Ok(()));
+        assert_eq!(verdict(span_ms(21, 30)), Err(Breach::Deleted { id }));
+    }
+
+    #[test]
+    fn an_id_that_an_earlier_run_deleted_is_rejected() {
+        let mut population = Population::new(1, 100);
+        population.progress_mut(Write::Delete).next = 7;
+        let [id, spared] = [6, 7].map(|number| population.id_of(Write::Delete, number));
+        let ledger = Ledger::new(population, 0, 0);
+        let verdict = check(&hits(&[(spared, 0.1), (id, 0.5)]), 10, span_ms(0, 1), &ledger);
+        assert_eq!(verdict, Err(Breach::Deleted { id }));
+    }
+
+    #[test]
+    fn an_id_is_rejected_until_its_insert_has_been_sent() {
+        let ledger = Ledger::new(Population::new(1, 100), 5, 0);
+        let id = write_from_10_to_20_ms(&ledger, Write::Insert, 0);
+        let verdict = |id, search| check(&hits(&[(id, 0.5)]), 10, search, &ledger);
+        assert_eq!(verdict(id, span_ms(5, 11)), Ok(()));
+        assert_eq!(verdict(id, span_ms(5, 9)), Err(Breach::NeverWritten { id }));
+        assert_eq!(verdict(9999, span_ms(5, 11)), Err(Breach::NeverWritten { id: 9999 }));
+    }
+}

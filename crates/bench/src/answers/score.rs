@@ -1,0 +1,166 @@
+//! Recall, against exact search over the data that was live when each search ran.
+//!
+//! It is worked out after the run, so that its CPU time disturbs nothing. A hit counts if its true
+//! distance is no more than that of the true k-th neighbour, which makes ties count.
+
+use std::time::Duration;
+
+use rayon::prelude::*;
+use trellis_api::Hit;
+use trellis_standin::{ExactSearch, distance};
+use trellis_types::{Datatype, Metric, Schema};
+
+use super::{Breach, FIRST_PROBE_ID, Ledger, Span};
+use crate::data::{Queries, Vectors};
+
+/// A search that was kept for scoring.
+#[derive(Clone, Debug, Default)]
+pub struct Sample {
+    pub number: u64,
+    pub due: Duration,
+    pub span: Span,
+    /// Empty if the search failed, was late or broke a rule, so that it scores nothing.
+    pub hits: Vec<Hit>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Grade {
+    pub recall: f64,
+    pub breach: Option<Breach>,
+}
+
+pub struct Scorer<'a> {
+    pub schema: Schema,
+    pub k: usize,
+    pub vectors: &'a Vectors,
+    pub queries: &'a Queries,
+}
+
+impl Scorer<'_> {
+    /// For each sample, the distance of the k-th nearest id that was live throughout its search.
+    pub fn radii(&self, samples: &[Sample], ledger: &Ledger) -> Vec<f32> {
+        if samples.is_empty() {
+            return Vec::new();
+        }
+        let queries: Vec<f32> = samples.iter().flat_map(|sample| self.query(sample)).collect();
+        let Schema { metric, dim, .. } = self.schema;
+        let truth = ExactSearch { metric, dim, queries: &queries, k: self.k }.run(
+            ledger.ids(),
+            |first, out| self.vectors.fill(first, out),
+            |query, id| ledger.was_live(id, samples[query].span),
+        );
+        let kth = truth.iter().map(|nearest| nearest.get(self.k - 1));
+        kth.map(|neighbour| neighbour.map_or(f32::INFINITY, |kth| kth.distance)).collect()
+    }
+
+    pub fn grade_all(&self, samples: &[Sample], radii: &[f32]) -> Vec<Grade> {
+        assert_eq!(samples.len(), radii.len());
+        samples.par_iter().zip(radii).map(|(sample, &radius)| self.grade(sample, radius)).collect()
+    }
+
+    fn grade(&self, sample: &Sample, radius: f32) -> Grade {
+        let query = self.query(sample);
+        let mut found = 0;
+        for &hit in &sample.hits {
+            let actual = if hit.id >= FIRST_PROBE_ID {
+                Ok(hit.distance)
+            } else {
+                verify_distance(self.schema, &query, &self.vectors.of(hit.id), hit)
+            };
+            match actual {
+                Ok(actual) => found += u32::from(actual <= radius),
+                Err(breach) => return Grade { recall: 0.0, breach: Some(breach) },
+            }
+        }
+        Grade { recall: f64::from(found) / self.k as f64, breach: None }
+    }
+
+    fn query(&self, sample: &Sample) -> Vec<f32> {
+        self.queries.get(sample.number, sample.due)
+    }
+}
+
+/// The true distance of a hit on `vector`, if the reported one differs from it by rounding alone.
+pub fn verify_distance(
+    schema: Schema,
+    query: &[f32],
+    vector: &[f32],
+    hit: Hit,
+) -> Result<f32, Breach> {
+    let precision = match schema.datatype {
+        Datatype::F32 => 1e-5,
+        Datatype::F16 => 1e-3,
+    };
+    let scale = match schema.metric {
+        Metric::Cosine => 2.0,
+        Metric::L2 | Metric::Dot => query.iter().chain(vector).map(|x| x * x).sum(),
+    };
+    let actual = distance(schema.metric, query, vector);
+    if (hit.distance - actual).abs() <= precision * scale {
+        Ok(actual)
+    } else {
+        Err(Breach::WrongDistance { id: hit.id, reported: hit.distance, actual })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trellis_standin::{Fbin, write_fbin};
+
+    use super::super::ledger::tests::{span_ms, write_from_10_to_20_ms};
+    use super::*;
+    use crate::data::{Population, Write};
+
+    /// Points on a line, which is searched from 0 for the nearest two. The first five are imported.
+    /// Id 0 is deleted, and id 5 inserted, between 10 and 20 ms.
+    const LINE: [f32; 6] = [1.0, 2.0, -2.0, 3.0, 4.0, 0.5];
+
+    fn honest(ids: &[u64]) -> Vec<Hit> {
+        ids.iter().map(|&id| Hit { id, distance: LINE[id as usize].powi(2) }).collect()
+    }
+
+    fn grade(hits: Vec<Hit>, span: Span) -> Grade {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        write_fbin(&file, 6, 1, [LINE.to_vec()]).unwrap();
+        let ledger = Ledger::new(Population::new(1, 5), 1, 1);
+        assert_eq!(Write::BOTH.map(|write| write_from_10_to_20_ms(&ledger, write, 0)), [5, 0]);
+        let scorer = Scorer {
+            schema: Schema { dim: 1, metric: Metric::L2, datatype: Datatype::F32 },
+            k: 2,
+            vectors: &Vectors::File(Fbin::open(&file).unwrap()),
+            queries: &Queries::Listed { dim: 1, vectors: vec![0.0] },
+        };
+        let samples = [Sample { span, hits, ..Sample::default() }];
+        scorer.grade_all(&samples, &scorer.radii(&samples, &ledger))[0]
+    }
+
+    #[test]
+    fn either_of_two_tied_neighbours_counts_and_a_farther_one_does_not() {
+        let recall = |ids| grade(honest(ids), span_ms(1, 2)).recall;
+        assert_eq!([recall(&[0, 1]), recall(&[0, 2]), recall(&[0, 3])], [1.0, 1.0, 0.5]);
+    }
+
+    #[test]
+    fn a_short_reply_scores_what_it_holds_and_an_error_scores_nothing() {
+        assert_eq!(grade(honest(&[0]), span_ms(1, 2)).recall, 0.5);
+        assert_eq!(grade(Vec::new(), span_ms(1, 2)).recall, 0.0);
+    }
+
+    #[test]
+    fn a_search_is_scored_against_the_data_of_its_own_time() {
+        assert_eq!(grade(honest(&[5, 1]), span_ms(21, 22)).recall, 1.0);
+        assert_eq!(grade(honest(&[5, 3]), span_ms(21, 22)).recall, 0.5);
+        // While both writes are in flight, a reply may reflect either, both or neither.
+        for ids in [[0, 1], [1, 2], [5, 0], [5, 1]] {
+            assert_eq!(grade(honest(&ids), span_ms(12, 13)).recall, 1.0);
+        }
+    }
+
+    #[test]
+    fn a_far_id_with_a_doctored_distance_is_a_breach_and_scores_nothing() {
+        let mut hits = honest(&[0, 1]);
+        hits[1].id = 4;
+        let breach = Breach::WrongDistance { id: 4, reported: 4.0, actual: 16.0 };
+        assert_eq!(grade(hits, span_ms(1, 2)), Grade { recall: 0.0, breach: Some(breach) });
+    }
+}

@@ -1,0 +1,275 @@
+//! The command line of `trellis bench`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::value_parser;
+use trellis_api::limits::{DEFAULT_DEADLINE_MS, DEFAULT_K, DEFAULT_TARGET_RECALL};
+use trellis_types::{Datatype, Metric};
+
+use crate::data::{Shape, StateFile};
+
+/// Generates data, drives load and checks the answers. Exits 1 if any answer is wrong.
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    pub(crate) command: Command,
+    /// Print the result as JSON. Progress goes to standard error.
+    #[arg(long, global = true)]
+    pub(crate) json: bool,
+}
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Write the stand-in to base.fbin, queries.fbin and truth.ibin.
+    Generate(Generate),
+    /// Import the stand-in straight from its generator, with no file.
+    Load(Load),
+    /// Ask a list of queries once each and score them all, on the stand-in or on any data.
+    Recall(Recall),
+    /// Hold one load: searches, inserts and deletes, each at its own rate.
+    Run(Run),
+    /// Find the rated load: the highest rate of the main job that meets every condition.
+    Rated(Rated),
+    /// Write and at once search, through different servers, looking for a missed or stale answer.
+    Freshness(Freshness),
+    /// Replace the whole collection several times, then compare it with a fresh import.
+    Replace(Replace),
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Generate {
+    pub dir: PathBuf,
+    /// Vectors in the base, such as 500k or 10M.
+    #[arg(long, default_value = "1M", value_parser = count)]
+    pub rows: u64,
+    #[arg(long, default_value = "10k", value_parser = count)]
+    pub queries: u64,
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+}
+
+/// The collection under test.
+#[derive(Debug, clap::Args)]
+pub struct Place {
+    /// Any server of the cluster.
+    #[arg(long, env = "TRELLIS_URL")]
+    pub url: String,
+    #[arg(long, default_value = "bench")]
+    pub collection: String,
+    /// The file that remembers what earlier runs wrote. [default: COLLECTION.bench.json]
+    #[arg(long, value_name = "FILE")]
+    pub state: Option<PathBuf>,
+    /// The stand-in's seed. After `load` it is taken from the state file.
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+}
+
+impl Place {
+    pub fn state_file(&self) -> StateFile {
+        let default = || format!("{}.bench.json", self.collection).into();
+        StateFile(self.state.clone().unwrap_or_else(default))
+    }
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Load {
+    #[command(flatten)]
+    pub place: Place,
+    /// Vectors to import, such as 500k or 10M.
+    #[arg(long, value_parser = count)]
+    pub rows: u64,
+    /// l2, cosine or dot.
+    #[arg(long, default_value = "l2", value_parser = named::<Metric>)]
+    pub metric: Metric,
+    /// f32 or f16.
+    #[arg(long, default_value = "f32", value_parser = named::<Datatype>)]
+    pub datatype: Datatype,
+    #[arg(long, default_value_t = DEFAULT_TARGET_RECALL)]
+    pub target_recall: f32,
+}
+
+/// How each search is asked.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Asking {
+    #[arg(long, default_value_t = DEFAULT_K, value_parser = value_parser!(u32).range(1..=1000))]
+    pub k: u32,
+    /// A reply that comes later than this after its scheduled send is an error.
+    #[arg(long, default_value_t = DEFAULT_DEADLINE_MS)]
+    #[arg(value_parser = value_parser!(u32).range(1..=60_000))]
+    pub deadline_ms: u32,
+    /// Override the collection's calibrated beam.
+    #[arg(long, value_parser = value_parser!(u32).range(1..=4096))]
+    pub beam: Option<u32>,
+    /// Threads that send searches. [default: one for every 20,000 a second or 64 in flight]
+    #[arg(long, value_parser = value_parser!(u32).range(1..=256))]
+    pub threads: Option<u32>,
+}
+
+impl Asking {
+    pub fn deadline(&self) -> Duration {
+        Duration::from_millis(self.deadline_ms.into())
+    }
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Recall {
+    #[command(flatten)]
+    pub place: Place,
+    #[command(flatten)]
+    pub asking: Asking,
+    /// The .fbin that the collection was imported from, if it is not the stand-in.
+    #[arg(long, value_name = "FILE", requires = "queries")]
+    pub base: Option<PathBuf>,
+    /// The .fbin of queries to go with --base.
+    #[arg(long, value_name = "FILE", requires = "base")]
+    pub queries: Option<PathBuf>,
+    /// Their exact neighbours, as an .ibin. Without it they are computed.
+    #[arg(long, value_name = "FILE", requires = "base")]
+    pub truth: Option<PathBuf>,
+    /// The most queries to ask.
+    #[arg(long, default_value = "10k", value_parser = count)]
+    pub count: u64,
+    /// Searches in flight at once.
+    #[arg(long, default_value = "16", value_parser = count)]
+    pub concurrency: u64,
+    /// Exit 1 if recall is lower than this.
+    #[arg(long, default_value_t = 0.0)]
+    pub at_least: f64,
+}
+
+/// What all runs of the main job have in common.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Job {
+    #[command(flatten)]
+    pub asking: Asking,
+    #[arg(long, value_enum, default_value_t = Shape::Even)]
+    pub traffic: Shape,
+    /// Inserts, as a share of the search rate.
+    #[arg(long, default_value_t = 0.10, value_parser = amount)]
+    pub insert_share: f64,
+    /// Deletes, as a share of the search rate.
+    #[arg(long, default_value_t = 0.05, value_parser = amount)]
+    pub delete_share: f64,
+    /// Points in each upsert, and ids in each delete.
+    #[arg(long, default_value_t = 10, value_parser = value_parser!(u64).range(1..=10_000))]
+    pub write_batch: u64,
+    /// Seconds of load before measuring starts.
+    #[arg(long, default_value = "2", value_parser = seconds)]
+    pub warm_up: Duration,
+    /// Searches to score for recall. [default: 50 for each second, and at least 5,000]
+    #[arg(long, value_parser = count)]
+    pub samples: Option<u64>,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Run {
+    #[command(flatten)]
+    pub place: Place,
+    #[command(flatten)]
+    pub job: Job,
+    /// Searches a second, sent on schedule whatever the replies do (an open loop).
+    #[arg(long, value_parser = amount, required_unless_present = "concurrency")]
+    pub rate: Option<f64>,
+    /// Instead of --rate, keep this many searches in flight (a closed loop).
+    #[arg(long, value_parser = count, conflicts_with = "rate")]
+    pub concurrency: Option<u64>,
+    /// Inserts a second, in place of --insert-share.
+    #[arg(long, value_parser = amount)]
+    pub inserts: Option<f64>,
+    /// Deletes a second, in place of --delete-share.
+    #[arg(long, value_parser = amount)]
+    pub deletes: Option<f64>,
+    #[arg(long, default_value = "60", value_parser = seconds)]
+    pub seconds: Duration,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Rated {
+    #[command(flatten)]
+    pub place: Place,
+    #[command(flatten)]
+    pub job: Job,
+    /// The first rate to try. A good guess saves a few probes.
+    #[arg(long, default_value = "4k", value_parser = count)]
+    pub from: u64,
+    /// How long each probe lasts.
+    #[arg(long, default_value = "6", value_parser = seconds)]
+    pub probe_seconds: Duration,
+    /// How long a rate must be held to count.
+    #[arg(long, default_value = "60", value_parser = seconds)]
+    pub seconds: Duration,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Freshness {
+    #[command(flatten)]
+    pub place: Place,
+    #[command(flatten)]
+    pub job: Job,
+    #[arg(long, default_value = "100k", value_parser = count)]
+    pub rounds: u64,
+    /// Rounds under way at once.
+    #[arg(long, default_value = "32", value_parser = count)]
+    pub lanes: u64,
+    /// Searches a second of the main job, which runs in the background.
+    #[arg(long, default_value = "2k", value_parser = amount)]
+    pub rate: f64,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Replace {
+    #[command(flatten)]
+    pub place: Place,
+    #[command(flatten)]
+    pub asking: Asking,
+    #[arg(long, default_value = "3", value_parser = count)]
+    pub times: u64,
+    /// Queries to ask after each pass.
+    #[arg(long, default_value = "10k", value_parser = count)]
+    pub count: u64,
+}
+
+/// A number that is not negative, which may end in k, M or B.
+fn amount(text: &str) -> Result<f64, String> {
+    let (digits, unit) = [("k", 1e3), ("M", 1e6), ("B", 1e9)]
+        .into_iter()
+        .find_map(|(suffix, unit)| Some((text.strip_suffix(suffix)?, unit)))
+        .unwrap_or((text, 1.0));
+    let number = digits.parse::<f64>().ok().filter(|number| (0.0..1e15).contains(number));
+    number.map(|number| number * unit).ok_or("use a number such as 250, 2.5k or 10M".into())
+}
+
+fn count(text: &str) -> Result<u64, String> {
+    match amount(text)?.round() as u64 {
+        0 => Err("use at least 1".into()),
+        count => Ok(count),
+    }
+}
+
+fn seconds(text: &str) -> Result<Duration, String> {
+    Duration::try_from_secs_f64(amount(text)?).map_err(|error| error.to_string())
+}
+
+/// A value by the name that it has in JSON.
+fn named<T: serde::de::DeserializeOwned>(text: &str) -> Result<T, serde_json::Error> {
+    serde_json::from_value(text.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Args as _;
+
+    use super::*;
+
+    #[test]
+    fn no_two_flags_of_a_command_collide() {
+        Args::augment_args(clap::Command::new("bench")).debug_assert();
+    }
+
+    #[test]
+    fn counts_take_suffixes_and_must_be_positive() {
+        assert_eq!(["7", "2.5k", "10M"].map(count), [Ok(7), Ok(2500), Ok(10_000_000)]);
+        assert!(["0", "-1", "NaN", "inf", "k", "1x"].iter().all(|text| count(text).is_err()));
+    }
+}

@@ -1,0 +1,28 @@
+//! Runs the workload that the command line names, and prints what it found.
+
+use anyhow::{Result, anyhow};
+
+use crate::args::{Args, Command};
+use crate::workload::{Finding, freshness, generate, import, job, rated, recall, replace};
+
+/// Blocks until the workload ends. It makes its own threads, so call it outside any runtime.
+pub fn run(args: Args) -> Result<()> {
+    match &args.command {
+        Command::Generate(options) => print(generate::run(options)?, args.json),
+        Command::Load(options) => print(import::run(options)?, args.json),
+        Command::Recall(options) => print(recall::run(options)?, args.json),
+        Command::Run(options) => print(job::run(options)?, args.json),
+        Command::Rated(options) => print(rated::run(options)?, args.json),
+        Command::Freshness(options) => print(freshness::run(options)?, args.json),
+        Command::Replace(options) => print(replace::run(options)?, args.json),
+    }
+}
+
+fn print(finding: impl Finding, json: bool) -> Result<()> {
+    if json {
+        println!("{}", serde_json::to_string_pretty(&finding)?);
+    } else {
+        print!("{finding}");
+    }
+    finding.failure().map_or(Ok(()), |failure| Err(anyhow!(failure)))
+}

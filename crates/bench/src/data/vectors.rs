@@ -1,0 +1,59 @@
+//! The vector of every id: made by the stand-in's generator, or read from a file.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use trellis_client::{RowSource, Rows, SourceError};
+use trellis_standin::{DIM, Fbin, Standin, Stream};
+
+use super::Population;
+
+pub enum Vectors {
+    Standin(Arc<Standin>),
+    File(Fbin),
+}
+
+impl Vectors {
+    pub fn dim(&self) -> usize {
+        match self {
+            Self::Standin(_) => DIM,
+            Self::File(file) => file.dim,
+        }
+    }
+
+    /// Fills `out` with the vectors of consecutive ids.
+    pub fn fill(&self, first_id: u64, out: &mut [f32]) {
+        match self {
+            Self::Standin(standin) => standin.fill(Stream::BASE, first_id, out),
+            Self::File(file) => file.fill(first_id, out).expect("the base file stays readable"),
+        }
+    }
+
+    pub fn of(&self, id: u64) -> Vec<f32> {
+        let mut vector = vec![0.0; self.dim()];
+        self.fill(id, &mut vector);
+        vector
+    }
+}
+
+/// A population's live rows, made as an import asks for them.
+pub struct LiveRows {
+    pub standin: Arc<Standin>,
+    pub population: Population,
+}
+
+impl RowSource for LiveRows {
+    fn dim(&self) -> usize {
+        DIM
+    }
+
+    fn len(&self) -> u64 {
+        self.population.live()
+    }
+
+    fn read(&self, range: Range<u64>) -> Result<Rows, SourceError> {
+        let ids: Vec<u64> = range.map(|index| self.population.live_id(index)).collect();
+        let rows: Vec<_> = ids.iter().map(|&id| self.standin.row(Stream::BASE, id)).collect();
+        Ok(Rows { ids, vectors: rows.into_flattened() })
+    }
+}

@@ -1,0 +1,20 @@
+//! `trellis bench`: drives load at a cluster, checks every answer and reports what it cost.
+//!
+//! `docs/benchmarks.md` defines each figure. From the bottom up:
+//! - `data` knows the vectors, which of them are live, and the queries.
+//! - `answers` checks every reply and scores a sample against exact search.
+//! - `load` sends searches and writes on a schedule; one such run is a trial.
+//! - `measure` turns what clients and servers saw into a report, and holds it to the conditions.
+//! - `workload` puts trials together: recall, the rated load, freshness and replacement.
+
+mod answers;
+mod args;
+mod command;
+mod data;
+mod load;
+mod measure;
+mod target;
+mod workload;
+
+pub use args::Args;
+pub use command::run;

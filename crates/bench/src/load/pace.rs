@@ -1,0 +1,137 @@
+//! Open-loop pacing: requests leave on a schedule, whether or not earlier ones have been answered.
+
+use std::future::Future;
+use std::io;
+use std::os::fd::OwnedFd;
+use std::time::{Duration, Instant};
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use rand::rngs::Xoshiro256PlusPlus as Random;
+use rand::{RngExt, SeedableRng};
+use rand_distr::Exp1;
+use rustix::time::{
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
+    timerfd_settime,
+};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+
+/// A thread wakes to send no more often than this, so that at high rates one wake-up serves several
+/// requests. The wait counts as part of their latency.
+const MIN_SLEEP: Duration = Duration::from_micros(100);
+/// A thread that has fallen behind still turns to its replies after sending this many.
+const MAX_BURST: usize = 256;
+
+/// Time since a run began.
+#[derive(Clone, Copy)]
+pub struct Clock(Instant);
+
+impl Clock {
+    pub fn start() -> Self {
+        Self(Instant::now())
+    }
+
+    pub fn now(self) -> Duration {
+        self.0.elapsed()
+    }
+}
+
+/// The times of independent arrivals at a mean rate, until `end`. Evenly spaced ones would never
+/// bunch up, and so would flatter the tail.
+pub fn poisson(per_s: f64, end: Duration, seed: u64) -> impl Iterator<Item = Duration> + Clone {
+    let mut random = Random::seed_from_u64(seed);
+    let mut time_s = 0.0;
+    std::iter::from_fn(move || {
+        time_s += random.sample::<f64, _>(Exp1) / per_s;
+        (time_s < end.as_secs_f64()).then(|| Duration::from_secs_f64(time_s))
+    })
+}
+
+/// Starts `request(due)` at each time of the schedule and hands each result to `record`.
+pub async fn open_loop<F: Future>(
+    clock: Clock,
+    schedule: impl Iterator<Item = Duration>,
+    mut request: impl FnMut(Duration) -> F,
+    mut record: impl FnMut(F::Output),
+) -> io::Result<()> {
+    let alarm = Alarm::new()?;
+    let mut schedule = schedule.peekable();
+    let mut in_flight = FuturesUnordered::new();
+    while let Some(&next) = schedule.peek() {
+        alarm.set(next.saturating_sub(clock.now()).max(MIN_SLEEP))?;
+        loop {
+            tokio::select! {
+                biased;
+                Some(result) = in_flight.next() => record(result),
+                rung = alarm.rings() => break rung?,
+            }
+        }
+        let now = clock.now();
+        let due = std::iter::from_fn(|| schedule.next_if(|&due| due <= now));
+        in_flight.extend(due.take(MAX_BURST).map(&mut request));
+    }
+    while let Some(result) = in_flight.next().await {
+        record(result);
+    }
+    Ok(())
+}
+
+/// A kernel timer. Tokio's own rounds up to the millisecond, which is as long as a whole search.
+struct Alarm(AsyncFd<OwnedFd>);
+
+impl Alarm {
+    #[allow(unsafe_code)]
+    fn new() -> io::Result<Self> {
+        let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
+        let timer = timerfd_create(TimerfdClockId::Monotonic, flags)?;
+        // SAFETY: an `OwnedFd` stays open, and is the same descriptor, until it is dropped.
+        Ok(Self(unsafe { AsyncFd::register_with_interest(timer, Interest::READABLE) }?))
+    }
+
+    fn set(&self, after: Duration) -> io::Result<()> {
+        let it_value = Timespec::try_from(after).map_err(io::Error::other)?;
+        let once = Itimerspec { it_value, it_interval: Timespec::default() };
+        timerfd_settime(self.0.get_ref(), TimerfdTimerFlags::empty(), &once)?;
+        Ok(())
+    }
+
+    async fn rings(&self) -> io::Result<()> {
+        // Setting the timer again resets it, so there is nothing to read.
+        self.0.readable().await?.clear_ready();
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::Barrier;
+
+    use super::*;
+
+    #[test]
+    fn arrivals_keep_their_mean_rate_and_bunch_up() {
+        let times: Vec<_> = poisson(1000.0, Duration::from_secs(100), 1).collect();
+        assert!(times.len().abs_diff(100_000) < 1000);
+        let close = times.windows(2).filter(|t| t[1] - t[0] < Duration::from_micros(100)).count();
+        assert!(close.abs_diff(9516) < 400, "{close}");
+        assert_eq!(poisson(0.0, Duration::from_secs(100), 1).count(), 0);
+    }
+
+    #[tokio::test]
+    async fn requests_keep_leaving_while_none_is_answered_and_none_leaves_early() {
+        let schedule = poisson(20_000.0, Duration::from_millis(50), 1);
+        let all_sent = &Barrier::new(schedule.clone().count());
+        let clock = Clock::start();
+        let request = |due| async move {
+            assert!(clock.now() >= due);
+            all_sent.wait().await;
+            due
+        };
+        let mut answered = Vec::new();
+        let run = open_loop(clock, schedule.clone(), request, |due| answered.push(due));
+        tokio::time::timeout(Duration::from_secs(30), run).await.unwrap().unwrap();
+        answered.sort();
+        assert_eq!(answered, schedule.collect::<Vec<_>>());
+    }
+}

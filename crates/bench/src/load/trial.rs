@@ -1,0 +1,196 @@
+//! One trial: its settings, and the threads that carry it out.
+
+use std::cell::RefCell;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::thread::{self, ScopedJoinHandle};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use serde::Serialize;
+
+use super::pace::{Clock, poisson};
+use super::searches::Searcher;
+use super::writes::Writer;
+use crate::answers::Ledger;
+use crate::args::{Asking, Job};
+use crate::data::{Queries, Write};
+use crate::measure::{Monitor, Observed, SearchTally, WriteTally};
+use crate::target::{Connection, Target};
+
+const SEARCHES_PER_THREAD_S: f64 = 20_000.0;
+const IN_FLIGHT_PER_THREAD: u64 = 64;
+
+#[derive(Clone, Copy, Debug, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Pace {
+    /// Searches leave on a schedule. Only this shows the latency that users would see.
+    Open { per_s: f64 },
+    /// Each reply lets the next search go.
+    Closed { in_flight: u64 },
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Trial {
+    pub pace: Pace,
+    pub asking: Asking,
+    pub inserts_per_s: f64,
+    pub deletes_per_s: f64,
+    pub write_batch: u64,
+    pub warm_up: Duration,
+    /// After the warm-up. A trial ends sooner if it runs out of queries or is stopped.
+    pub duration: Duration,
+    /// How many searches to keep for scoring.
+    pub samples: u64,
+}
+
+/// What the threads of a trial share while it runs.
+pub struct Run<'a> {
+    pub trial: &'a Trial,
+    pub target: &'a Target,
+    pub queries: &'a Queries,
+    pub ledger: &'a Ledger,
+    pub clock: Clock,
+    pub unanswered_writes: AtomicU64,
+    stop: &'a AtomicBool,
+}
+
+impl Run<'_> {
+    pub fn is_stopped(&self) -> bool {
+        self.stop.load(Ordering::Relaxed)
+    }
+}
+
+impl Trial {
+    /// The main job at `per_s` searches a second.
+    pub fn of_job(job: &Job, per_s: f64, duration: Duration) -> Self {
+        Self {
+            pace: Pace::Open { per_s },
+            asking: job.asking,
+            inserts_per_s: per_s * job.insert_share,
+            deletes_per_s: per_s * job.delete_share,
+            write_batch: job.write_batch,
+            warm_up: job.warm_up,
+            duration,
+            samples: job.samples.unwrap_or((50 * duration.as_secs()).max(5000)),
+        }
+    }
+
+    /// Asks every query of a list once, keeps them all for scoring, and writes nothing.
+    pub fn of_list(asking: Asking, queries: &Queries, in_flight: u64) -> Self {
+        Self {
+            pace: Pace::Closed { in_flight },
+            asking,
+            inserts_per_s: 0.0,
+            deletes_per_s: 0.0,
+            write_batch: 1,
+            warm_up: Duration::ZERO,
+            duration: Duration::MAX,
+            samples: queries.count(),
+        }
+    }
+
+    pub fn end(&self) -> Duration {
+        self.warm_up + self.duration
+    }
+
+    /// When each call of one kind of write is due.
+    pub fn writes(&self, write: Write) -> impl Iterator<Item = Duration> + use<> {
+        let (per_s, seed) = match write {
+            Write::Insert => (self.inserts_per_s, u64::MAX),
+            Write::Delete => (self.deletes_per_s, u64::MAX - 1),
+        };
+        poisson(per_s / self.write_batch as f64, self.end(), seed)
+    }
+
+    pub fn run(&self, target: &mut Target, queries: &Queries) -> Result<Observed> {
+        self.run_until(&AtomicBool::new(false), target, queries)
+    }
+
+    /// Runs the trial to its end, or until `stop` is set. The target must owe no write.
+    pub fn run_until(
+        &self,
+        stop: &AtomicBool,
+        target: &mut Target,
+        queries: &Queries,
+    ) -> Result<Observed> {
+        let ledger = self.blank_ledger(target)?;
+        let writing = Connection::for_one_thread(&target.url)?;
+        let searching: Vec<_> =
+            (0..self.threads()).map(|_| connect_to_search(target)).collect::<Result<_>>()?;
+        let mut monitor = Monitor::start(target)?;
+
+        let (clock, unanswered_writes) = (Clock::start(), AtomicU64::new(0));
+        let run =
+            &Run { trial: self, target, queries, ledger: &ledger, clock, unanswered_writes, stop };
+        let (searches, writes, elapsed) = thread::scope(|scope| {
+            let writer = scope.spawn(|| writing.runtime.block_on(write_both(run, &writing)));
+            let threads = searching.len() as u64;
+            let searchers: Vec<_> = (0..threads)
+                .zip(&searching)
+                .map(|(thread, Connection { client, runtime })| {
+                    let searcher = Searcher { run, client, thread, threads };
+                    scope.spawn(move || runtime.block_on(searcher.drive()))
+                })
+                .collect();
+            let is_over = || {
+                searchers.iter().all(ScopedJoinHandle::is_finished)
+                    && (writer.is_finished() || clock.now() >= self.end())
+            };
+            let elapsed =
+                monitor.watch(target, clock, self.warm_up, &run.unanswered_writes, is_over);
+            let searches: Result<Vec<_>> = searchers.into_iter().map(join).collect();
+            (searches, join(writer), elapsed)
+        });
+
+        let [(inserts, inserts_end), (deletes, deletes_end)] = writes?;
+        for (write, end) in [(Write::Insert, inserts_end), (Write::Delete, deletes_end)] {
+            let progress = target.population.progress_mut(write);
+            (progress.next, progress.owed) = (end, ledger.unsaved(write, end));
+        }
+        target.save(&target.population)?;
+        let searches = searches?.into_iter().reduce(SearchTally::merge).expect("a thread or more");
+        let measured = elapsed.min(self.end()).saturating_sub(self.warm_up);
+        Ok(Observed { trial: *self, measured, searches, inserts, deletes, monitor, ledger })
+    }
+
+    fn blank_ledger(&self, target: &Target) -> Result<Ledger> {
+        let [inserts, deletes] =
+            Write::BOTH.map(|write| self.writes(write).count() as u64 * self.write_batch);
+        let population = &target.population;
+        let [inserted, deleted] = Write::BOTH.map(|write| population.progress(write).next);
+        ensure!(
+            population.can_reach(inserted + inserts, deleted + deletes),
+            "deletes would run out of ids; insert more, delete less or load a larger collection"
+        );
+        Ok(Ledger::new(population.clone(), inserts, deletes))
+    }
+
+    fn threads(&self) -> u64 {
+        let chosen = self.asking.threads.map(u64::from);
+        match self.pace {
+            Pace::Open { per_s } => {
+                chosen.unwrap_or((per_s / SEARCHES_PER_THREAD_S).ceil().max(1.0) as u64)
+            }
+            Pace::Closed { in_flight } => {
+                chosen.unwrap_or(in_flight.div_ceil(IN_FLIGHT_PER_THREAD)).min(in_flight)
+            }
+        }
+    }
+}
+
+fn connect_to_search(target: &Target) -> Result<Connection> {
+    let connection = Connection::for_one_thread(&target.url)?;
+    connection.runtime.block_on(connection.client.prepare(&target.name))?;
+    Ok(connection)
+}
+
+async fn write_both(run: &Run<'_>, connection: &Connection) -> Result<[(WriteTally, u64); 2]> {
+    let reserved = RefCell::new(run.target.population.clone());
+    let [inserts, deletes] =
+        Write::BOTH.map(|write| Writer { target: run.target, client: &connection.client, write });
+    Ok(futures::try_join!(inserts.drive(run, &reserved), deletes.drive(run, &reserved))?.into())
+}
+
+fn join<T>(thread: ScopedJoinHandle<T>) -> T {
+    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}

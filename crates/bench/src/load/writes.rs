@@ -1,0 +1,144 @@
+//! Inserts and deletes: on a trial's schedule, or as fast as the cluster will take them.
+
+use std::cell::{Cell, RefCell};
+use std::ops::Range;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use futures::{StreamExt, TryStreamExt};
+use trellis_client::{Client, Outcome, Point, WriteResult};
+
+use super::pace::open_loop;
+use super::trial::Run;
+use crate::data::{Population, Write};
+use crate::measure::WriteTally;
+use crate::target::Target;
+
+/// Beyond this many calls of a kind in flight, a scheduled one fails unsent.
+const MAX_CALLS: usize = 4096;
+/// The state file is told of writes before they are sent, this many at a time.
+const RESERVATION: u64 = 10_000;
+
+const BULK_BATCH: u64 = 200;
+const BULK_CALLS: usize = 16;
+const BULK_PATIENCE: Duration = Duration::from_secs(120);
+
+/// Makes one kind of write.
+pub struct Writer<'a> {
+    pub target: &'a Target,
+    pub client: &'a Client,
+    pub write: Write,
+}
+
+impl Writer<'_> {
+    /// Makes the trial's writes, once each, and returns the number after the last.
+    ///
+    /// None is retried, since that would add to an overload. `reserved` is what the state file
+    /// says: if the process is killed, the next one repeats all that may have been sent.
+    pub async fn drive(
+        &self,
+        run: &Run<'_>,
+        reserved: &RefCell<Population>,
+    ) -> Result<(WriteTally, u64)> {
+        let mut next = self.target.population.progress(self.write).next;
+        let mut tally = WriteTally::new(run.trial.warm_up);
+        let mut file_error = None;
+        let calls = &Cell::new(0);
+        let request = |due| {
+            let numbers = next..next + run.trial.write_batch;
+            next = numbers.end;
+            if let Err(error) = self.reserve(&mut reserved.borrow_mut(), next) {
+                file_error = Some(error);
+            }
+            async move { (due, self.send_once(run, numbers, calls).await, run.clock.now()) }
+        };
+        let schedule = run.trial.writes(self.write).take_while(|_| !run.is_stopped());
+        let record = |(due, outcomes, now): (_, Vec<_>, _)| tally.record(due, now, &outcomes);
+        open_loop(run.clock, schedule, request, record).await?;
+        file_error.map_or(Ok((tally, next)), Err)
+    }
+
+    fn reserve(&self, reserved: &mut Population, end: u64) -> Result<()> {
+        let progress = reserved.progress_mut(self.write);
+        if end <= progress.next {
+            return Ok(());
+        }
+        progress.owe_up_to(end + RESERVATION.min(self.target.population.live() / 100));
+        self.target.save(reserved)
+    }
+
+    async fn send_once(
+        &self,
+        run: &Run<'_>,
+        numbers: Range<u64>,
+        calls: &Cell<usize>,
+    ) -> Vec<Outcome> {
+        let Run { ledger, clock, unanswered_writes, .. } = run;
+        let ids = self.ids(numbers.clone());
+        let count = ids.len();
+        let overtakes_insert = self.write == Write::Delete
+            && !ids.iter().all(|&id| ledger.is_saved(Write::Insert, id));
+        if overtakes_insert || calls.get() >= MAX_CALLS {
+            return vec![Outcome::Refused; count];
+        }
+        calls.update(|calls| calls + 1);
+        unanswered_writes.fetch_add(count as u64, Ordering::Relaxed);
+        numbers.clone().for_each(|number| ledger.note_sent(self.write, number, clock.now()));
+        let outcomes: Vec<_> = match self.send(ids).await {
+            Ok(results) => results.iter().map(|result| result.outcome).collect(),
+            Err(_) => vec![Outcome::Refused; count],
+        };
+        for (number, _) in numbers.zip(&outcomes).filter(|item| *item.1 == Outcome::Saved) {
+            ledger.note_saved(self.write, number, clock.now());
+        }
+        unanswered_writes.fetch_sub(count as u64, Ordering::Relaxed);
+        calls.update(|calls| calls - 1);
+        outcomes
+    }
+
+    /// Makes the writes that are owed, repeating each until it is saved.
+    pub async fn insist(&self) -> Result<()> {
+        let owed = &self.target.population.progress(self.write).owed;
+        let batches = owed.iter().flat_map(|range| {
+            let starts = range.clone().step_by(BULK_BATCH as usize);
+            starts.map(|start| start..range.end.min(start + BULK_BATCH))
+        });
+        futures::stream::iter(batches)
+            .map(Ok)
+            .try_for_each_concurrent(BULK_CALLS, |numbers| self.insist_on(self.ids(numbers)))
+            .await
+    }
+
+    async fn insist_on(&self, mut ids: Vec<u64>) -> Result<()> {
+        let started = Instant::now();
+        loop {
+            let mut results = self.send(ids).await?;
+            results.retain(|result| result.outcome != Outcome::Saved);
+            let Some(WriteResult { id, reason, .. }) = results.first() else {
+                return Ok(());
+            };
+            let reason = reason.as_deref().unwrap_or("no reason given");
+            ensure!(started.elapsed() < BULK_PATIENCE, "cannot write id {id}: {reason}");
+            ids = results.iter().map(|result| result.id).collect();
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    }
+
+    fn ids(&self, numbers: Range<u64>) -> Vec<u64> {
+        numbers.map(|number| self.target.population.id_of(self.write, number)).collect()
+    }
+
+    async fn send(&self, ids: Vec<u64>) -> Result<Vec<WriteResult>> {
+        let Target { name, vectors, .. } = self.target;
+        let results = match self.write {
+            Write::Insert => {
+                let points = ids.iter().map(|&id| Point { id, vector: vectors.of(id) }).collect();
+                self.client.upsert(name, points).await?
+            }
+            Write::Delete => self.client.delete(name, ids.clone()).await?,
+        };
+        ensure!(results.iter().map(|result| result.id).eq(ids), "results do not match the request");
+        Ok(results)
+    }
+}

@@ -1,0 +1,107 @@
+//! Watches the servers, and this process, while a trial runs.
+
+use std::collections::BTreeMap;
+use std::net::{TcpStream, ToSocketAddrs};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use rustix::time::{ClockId, clock_gettime};
+use trellis_api::ClusterStatus;
+
+use super::{Backlog, Latencies};
+use crate::load::Clock;
+use crate::target::Target;
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+
+pub struct Monitor {
+    /// At the end of the warm-up.
+    pub first: Reading,
+    pub last: Reading,
+    pub backlogs: Vec<Backlog>,
+    pub peak_rss_bytes: BTreeMap<u32, u64>,
+    /// Of the idle network.
+    pub round_trips: Latencies,
+}
+
+#[derive(Clone)]
+pub struct Reading {
+    pub cluster: ClusterStatus,
+    pub own_cpu: Duration,
+}
+
+impl Reading {
+    fn take(target: &Target) -> Result<Self> {
+        let own_cpu = clock_gettime(ClockId::ProcessCPUTime).try_into()?;
+        Ok(Self { cluster: target.control.cluster()?, own_cpu })
+    }
+}
+
+impl Monitor {
+    pub fn start(target: &Target) -> Result<Self> {
+        let round_trips = round_trips(&target.control.cluster()?);
+        let first = Reading::take(target)?;
+        let (backlogs, peak_rss_bytes) = Default::default();
+        Ok(Self { last: first.clone(), first, backlogs, peak_rss_bytes, round_trips })
+    }
+
+    /// Takes readings until the trial is over, and returns the time at which it was.
+    pub fn watch(
+        &mut self,
+        target: &Target,
+        clock: Clock,
+        warm_up: Duration,
+        unanswered_writes: &AtomicU64,
+        is_over: impl Fn() -> bool,
+    ) -> Duration {
+        let mut warming_up = !warm_up.is_zero();
+        let mut next_look = if warming_up { warm_up } else { LOOK_EVERY };
+        loop {
+            let (over, now) = (is_over(), clock.now());
+            if over || now >= next_look {
+                next_look = now + LOOK_EVERY;
+                let unanswered = unanswered_writes.load(Ordering::Relaxed);
+                // A cluster that is too busy to say how it is will fail the trial by other means.
+                if let Ok(reading) = Reading::take(target) {
+                    if std::mem::take(&mut warming_up) {
+                        self.first = reading.clone();
+                    }
+                    let backlog = Backlog::of(&reading.cluster, &target.name);
+                    self.record(reading, Backlog { unanswered, ..backlog });
+                }
+            }
+            if over {
+                return now;
+            }
+            std::thread::sleep(Duration::from_millis(2));
+        }
+    }
+
+    fn record(&mut self, reading: Reading, backlog: Backlog) {
+        for server in &reading.cluster.servers {
+            let peak = self.peak_rss_bytes.entry(server.id).or_default();
+            *peak = server.rss_bytes.max(*peak);
+        }
+        self.backlogs.push(backlog);
+        self.last = reading;
+    }
+}
+
+/// Times TCP handshakes, which the servers' kernels answer with no help from Trellis.
+fn round_trips(cluster: &ClusterStatus) -> Latencies {
+    const EACH: usize = 5;
+    let mut times = Latencies::default();
+    let addresses = cluster
+        .servers
+        .iter()
+        .filter(|server| server.up)
+        .filter_map(|server| server.url.rsplit("//").next()?.to_socket_addrs().ok()?.next());
+    for address in addresses.flat_map(|address| [address; EACH]) {
+        let started = Instant::now();
+        if let Ok(_open) = TcpStream::connect_timeout(&address, Duration::from_secs(1)) {
+            times.record(started.elapsed());
+        }
+    }
+    times
+}

@@ -1,0 +1,220 @@
+//! The figures of one trial. Their names here are their names in JSON.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::Serialize;
+
+use super::backlog::Trend;
+use super::conditions;
+use super::servers::{Costs, ratio};
+use super::tally::{Spread, Stretch, WINDOW};
+use super::{Latency, Monitor, SearchTally, WriteTally};
+use crate::answers::{Breaches, Grade, Ledger, Scorer};
+use crate::data::Queries;
+use crate::load::{Pace, Trial};
+use crate::target::Target;
+
+/// A trial that has ended and has yet to be scored.
+pub struct Observed {
+    pub trial: Trial,
+    /// How long it ran after its warm-up.
+    pub measured: Duration,
+    pub searches: SearchTally,
+    pub inserts: WriteTally,
+    pub deletes: WriteTally,
+    pub monitor: Monitor,
+    pub ledger: Ledger,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    pub pace: Pace,
+    pub seconds: f64,
+    pub k: u32,
+    /// The fewest that any partition has.
+    pub replicas: usize,
+    #[serde(flatten)]
+    pub figures: Figures,
+    pub servers: Costs,
+    pub generator: Generator,
+    pub network_round_trip_ms: Latency,
+    pub windows: Vec<Window>,
+    /// The conditions of the rated load that the trial did not meet.
+    pub unmet: Vec<String>,
+}
+
+/// What the conditions of the rated load are judged on.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Figures {
+    /// Absent if no search was scored.
+    pub recall: Option<Recall>,
+    pub searches: Searches,
+    pub writes: Writes,
+    pub backlog: Trend,
+    pub wrong_answers: Breaches,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Recall {
+    pub mean: f64,
+    pub standard_error: f64,
+    pub samples: usize,
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Searches {
+    pub sent: u64,
+    pub partial: u64,
+    pub errors: u64,
+    pub error_reasons: BTreeMap<&'static str, u64>,
+    pub full_per_s: f64,
+    pub latency_ms: Latency,
+    pub handoffs: Spread,
+    pub steps: Spread,
+    pub reads: Spread,
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Writes {
+    pub batch: u64,
+    pub inserts_per_s: f64,
+    pub deletes_per_s: f64,
+    pub saved: u64,
+    pub refused: u64,
+    pub unknown: u64,
+    pub latency_ms: Latency,
+}
+
+/// Shows whether the load generator, and not the cluster, was the limit.
+#[derive(Clone, Debug, Serialize)]
+pub struct Generator {
+    pub cores: f64,
+    pub cpu_us_per_search: f64,
+    pub lateness_ms: Latency,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Window {
+    pub from_second: u64,
+    pub sent: u64,
+    pub partial: u64,
+    pub errors: u64,
+    pub p99_ms: f64,
+    pub recall: Option<Recall>,
+}
+
+impl Recall {
+    fn of<'a>(grades: impl Iterator<Item = &'a Grade> + Clone) -> Option<Self> {
+        let samples = grades.clone().count();
+        let mean = grades.clone().map(|grade| grade.recall).sum::<f64>() / samples as f64;
+        let squares: f64 = grades.map(|grade| (grade.recall - mean).powi(2)).sum();
+        (samples > 0).then(|| Self {
+            mean,
+            standard_error: squares.sqrt() / samples as f64,
+            samples,
+        })
+    }
+}
+
+impl Observed {
+    /// Scores the samples by exact search over the data of their time, and reports.
+    pub fn score(&self, target: &Target, queries: &Queries) -> Report {
+        let scorer = self.scorer(target, queries);
+        self.score_within(&scorer, &scorer.radii(&self.searches.samples, &self.ledger))
+    }
+
+    pub fn scorer<'a>(&self, target: &'a Target, queries: &'a Queries) -> Scorer<'a> {
+        let k = self.trial.asking.k as usize;
+        Scorer { schema: target.schema, k, vectors: &target.vectors, queries }
+    }
+
+    /// Reports, given the distance of each sample's true k-th neighbour.
+    pub fn score_within(&self, scorer: &Scorer, radii: &[f32]) -> Report {
+        let grades = scorer.grade_all(&self.searches.samples, radii);
+        let seconds = self.measured.as_secs_f64();
+        let mut figures = Figures {
+            recall: Recall::of(grades.iter()),
+            searches: self.searches(seconds),
+            writes: self.writes(seconds),
+            backlog: Trend::of(
+                &self.monitor.backlogs,
+                self.trial.inserts_per_s + self.trial.deletes_per_s,
+            ),
+            wrong_answers: self.searches.breaches.clone(),
+        };
+        grades
+            .iter()
+            .filter_map(|grade| grade.breach)
+            .for_each(|b| figures.wrong_answers.record(b));
+
+        let Monitor { first, last, round_trips, .. } = &self.monitor;
+        let (sent, own_cpu_s) =
+            (figures.searches.sent, (last.own_cpu - first.own_cpu).as_secs_f64());
+        Report {
+            pace: self.trial.pace,
+            seconds,
+            k: self.trial.asking.k,
+            replicas: last.cluster.partitions.iter().map(|p| p.replicas.len()).min().unwrap_or(0),
+            servers: Costs::of(&self.monitor, seconds, sent, self.inserts.saved),
+            generator: Generator {
+                cores: ratio(own_cpu_s, seconds),
+                cpu_us_per_search: ratio(own_cpu_s * 1e6, sent as f64),
+                lateness_ms: self.searches.lateness.in_ms(),
+            },
+            network_round_trip_ms: round_trips.in_ms(),
+            windows: self.windows(&grades),
+            unmet: conditions::unmet(&figures),
+            figures,
+        }
+    }
+
+    fn searches(&self, seconds: f64) -> Searches {
+        let tally = &self.searches;
+        let mut all = Stretch::default();
+        tally.windows.iter().for_each(|window| all.merge(window));
+        Searches {
+            sent: all.sent,
+            partial: all.partial,
+            errors: all.errors,
+            error_reasons: tally.error_reasons.clone(),
+            full_per_s: ratio((all.sent - all.partial - all.errors) as f64, seconds),
+            latency_ms: all.latencies.in_ms(),
+            handoffs: tally.handoffs.spread(),
+            steps: tally.steps.spread(),
+            reads: tally.reads.spread(),
+        }
+    }
+
+    fn writes(&self, seconds: f64) -> Writes {
+        let Self { inserts, deletes, .. } = self;
+        let mut latencies = inserts.latencies.clone();
+        latencies.merge(&deletes.latencies);
+        Writes {
+            batch: self.trial.write_batch,
+            inserts_per_s: ratio(inserts.saved as f64, seconds),
+            deletes_per_s: ratio(deletes.saved as f64, seconds),
+            saved: inserts.saved + deletes.saved,
+            refused: inserts.refused + deletes.refused,
+            unknown: inserts.unknown + deletes.unknown,
+            latency_ms: latencies.in_ms(),
+        }
+    }
+
+    fn windows(&self, grades: &[Grade]) -> Vec<Window> {
+        let tally = &self.searches;
+        let window = |(index, stretch): (usize, &Stretch)| {
+            let graded = tally.samples.iter().zip(grades);
+            let inside = graded.filter(|(sample, _)| tally.window_of(sample.due) == Some(index));
+            Window {
+                from_second: index as u64 * WINDOW.as_secs(),
+                sent: stretch.sent,
+                partial: stretch.partial,
+                errors: stretch.errors,
+                p99_ms: stretch.latencies.in_ms().p99,
+                recall: Recall::of(inside.map(|(_, grade)| grade)),
+            }
+        };
+        tally.windows.iter().enumerate().map(window).collect()
+    }
+}

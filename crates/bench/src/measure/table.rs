@@ -1,0 +1,169 @@
+//! A report as a table for people.
+
+use std::fmt::{self, Display, Formatter};
+
+use super::report::{Figures, Recall, Report, Window};
+use super::servers::Costs;
+use super::tally::{Latency, Spread};
+use crate::answers::Breaches;
+use crate::load::Pace;
+
+/// One line of a table: a label, then the arguments of `format!`.
+macro_rules! row {
+    ($f:expr, $label:expr, $($value:tt)+) => {
+        writeln!($f, "{:<22}{}", $label, format_args!($($value)+))
+    };
+}
+pub(crate) use row;
+
+pub fn mebibytes(bytes: u64) -> u64 {
+    bytes >> 20
+}
+
+impl Display for Report {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        let Self { pace, seconds, k, replicas, figures, servers, generator, .. } = self;
+        let Figures { recall, searches, writes, backlog, wrong_answers } = figures;
+        row!(f, "load", "{pace} for {seconds:.1} s")?;
+        let (count, live) = (servers.each.len(), backlog.late.live);
+        row!(f, "cluster", "{count} servers, {replicas} replicas of {live} vectors")?;
+        row!(f, "full replies", "{:.0}/s", searches.full_per_s)?;
+        let (partial, errors, sent) = (searches.partial, searches.errors, searches.sent);
+        row!(f, "partial, errors", "{partial}, {errors} of {sent}")?;
+        for (reason, count) in &searches.error_reasons {
+            row!(f, "", "{count} {reason}")?;
+        }
+        if let Some(recall) = recall {
+            row!(f, format!("recall@{k}"), "{recall} over {} searches", recall.samples)?;
+        }
+        row!(f, "wrong answers", "{wrong_answers}")?;
+        row!(f, "search latency", "{}", searches.latency_ms)?;
+        row!(f, "hand-offs", "{}", searches.handoffs)?;
+        row!(f, "vertices expanded", "{}", searches.steps)?;
+        row!(f, "SSD reads", "{}", searches.reads)?;
+        if writes.saved + writes.refused + writes.unknown > 0 {
+            let (inserts, deletes) = (writes.inserts_per_s, writes.deletes_per_s);
+            row!(f, "saved writes", "{inserts:.0} inserts/s, {deletes:.0} deletes/s")?;
+            row!(f, "refused, unknown", "{}, {}", writes.refused, writes.unknown)?;
+            row!(f, "write latency", "{} (batches of {})", writes.latency_ms, writes.batch)?;
+            row!(f, "written to disk", "{:.0} B an insert", servers.written_bytes_per_insert)?;
+            for (label, b) in [("backlog, early", backlog.early), ("backlog, late", backlog.late)] {
+                let queues = format!("{} unanswered, {} unwired", b.unanswered, b.unwired);
+                let (letters, lag, tombstones) = (b.letters, b.lag, b.tombstones);
+                row!(f, label, "{queues}, {letters} letters, lag {lag}, {tombstones} tombstones")?;
+            }
+        }
+        servers.fmt(f)?;
+        let (cpu_us, cores) = (generator.cpu_us_per_search, generator.cores);
+        row!(f, "generator CPU", "{cpu_us:.0} µs a search, {cores:.1} cores")?;
+        row!(f, "generator lateness", "{}", generator.lateness_ms)?;
+        row!(f, "network round trip", "{}", self.network_round_trip_ms)?;
+        row!(f, "rated-load conditions", "{}", self.verdict())?;
+        if self.windows.len() > 1 {
+            writeln!(f, "\nsecond  searches  partial   errors  p99 ms  recall")?;
+            self.windows.iter().try_for_each(|window| writeln!(f, "{window}"))?;
+        }
+        Ok(())
+    }
+}
+
+impl Report {
+    pub fn verdict(&self) -> String {
+        if self.unmet.is_empty() {
+            "met".into()
+        } else {
+            format!("NOT met: {}", self.unmet.join(", "))
+        }
+    }
+
+    /// The trial on one line.
+    pub fn summary(&self) -> String {
+        let Figures { recall, searches, writes, .. } = &self.figures;
+        format!(
+            "{} for {:.0} s: p50 {:.2} ms, p99 {:.2} ms, write p99 {:.1} ms, {:.1} cores, {}{}",
+            self.pace,
+            self.seconds,
+            searches.latency_ms.p50,
+            searches.latency_ms.p99,
+            writes.latency_ms.p99,
+            self.servers.cores,
+            recall.map(|recall| format!("recall {:.4}, ", recall.mean)).unwrap_or_default(),
+            self.verdict(),
+        )
+    }
+}
+
+impl Display for Costs {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        row!(
+            f,
+            "server CPU",
+            "{:.0} µs a search, {:.1} cores",
+            self.cpu_us_per_search,
+            self.cores
+        )?;
+        let (reads, hit_rate) = (self.reads_per_search, 100.0 * self.cache_hit_rate);
+        row!(f, "server reads", "{reads:.1} a search, {hit_rate:.1}% of blocks cached")?;
+        let (expansions, cpu) = (self.busiest_over_mean_expansions, self.busiest_over_mean_cpu);
+        row!(f, "busiest / mean server", "{expansions:.2} by expansions, {cpu:.2} by CPU")?;
+        let (ram, disk) = (self.ram_bytes_per_stored_vector, self.disk_bytes_per_stored_vector);
+        row!(f, "a stored vector", "{ram:.0} B of RAM, {disk:.0} B of disk")?;
+        let tightest =
+            self.each.iter().max_by_key(|s| s.peak_rss_bytes as i64 - s.ssd_profile_bytes as i64);
+        let Some(server) = tightest else { return Ok(()) };
+        row!(
+            f,
+            "ssd profile",
+            "{}: server {} peaked at {} MiB, of {} allowed",
+            if self.within_ssd_profile { "within" } else { "OUTSIDE" },
+            server.id,
+            mebibytes(server.peak_rss_bytes),
+            mebibytes(server.ssd_profile_bytes),
+        )
+    }
+}
+
+impl Display for Window {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        let Self { from_second, sent, partial, errors, p99_ms, recall } = self;
+        write!(f, "{from_second:>6}{sent:>10}{partial:>9}{errors:>9}{p99_ms:>8.2}")?;
+        recall.map_or(Ok(()), |recall| write!(f, "  {recall}"))
+    }
+}
+
+impl Display for Pace {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        match self {
+            Self::Open { per_s } => write!(f, "{per_s:.0} searches/s"),
+            Self::Closed { in_flight } => write!(f, "{in_flight} searches in flight"),
+        }
+    }
+}
+
+impl Display for Recall {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        write!(f, "{:.4} ± {:.4}", self.mean, self.standard_error)
+    }
+}
+
+impl Display for Latency {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        let Self { p50, p99, p999, max } = self;
+        write!(f, "p50 {p50:.2}, p99 {p99:.2}, p99.9 {p999:.2}, max {max:.2} ms")
+    }
+}
+
+impl Display for Spread {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        write!(f, "mean {:.2}, p99 {}", self.mean, self.p99)
+    }
+}
+
+impl Display for Breaches {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        match self.count {
+            0 => f.write_str("none"),
+            count => write!(f, "{count}, such as {:?}", self.examples),
+        }
+    }
+}

@@ -1,0 +1,186 @@
+//! The collection under test: the way to its cluster, and what it is known to hold.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use tokio::runtime::{Builder, Runtime};
+use trellis_client::{Client, ClusterStatus, Collection};
+use trellis_standin::{DIM, Fbin, Standin};
+use trellis_types::{Metric, Schema};
+
+use crate::args::Place;
+use crate::data::{Population, Shape, StateFile, Traffic, Vectors, Write};
+use crate::load::Writer;
+use crate::measure::Backlog;
+
+/// A client with the runtime that it lives on.
+pub struct Connection {
+    pub client: Client,
+    pub runtime: Runtime,
+}
+
+impl Connection {
+    /// For occasional calls and bulk work. It keeps up with the cluster between calls.
+    pub fn shared(url: &str) -> Result<Self> {
+        Self::on(Builder::new_multi_thread().worker_threads(4), url)
+    }
+
+    /// For one thread of load, whose requests then never wait for another thread.
+    pub fn for_one_thread(url: &str) -> Result<Self> {
+        Self::on(&mut Builder::new_current_thread(), url)
+    }
+
+    fn on(builder: &mut Builder, url: &str) -> Result<Self> {
+        let runtime = builder.enable_all().build()?;
+        let client = runtime.block_on(Client::connect(url))?;
+        Ok(Self { client, runtime })
+    }
+
+    pub fn cluster(&self) -> Result<ClusterStatus> {
+        Ok(self.runtime.block_on(self.client.cluster())?)
+    }
+}
+
+pub struct Target {
+    pub url: String,
+    pub name: String,
+    pub schema: Schema,
+    pub control: Connection,
+    pub vectors: Vectors,
+    pub population: Population,
+    /// Absent if the collection is only read.
+    pub state_file: Option<StateFile>,
+}
+
+impl Target {
+    /// A collection of the stand-in. With no state file, it must be just as it was imported.
+    pub fn of_standin(place: &Place) -> Result<Self> {
+        let (control, collection) = describe(place)?;
+        let state_file = place.state_file();
+        let population =
+            state_file.load()?.unwrap_or_else(|| Population::new(place.seed, collection.count));
+        let advice = format!(
+            "`{}` does not hold the stand-in of seed {} as {} describes it; \
+             check --seed and --state, or start again with `trellis bench load`",
+            place.collection,
+            population.seed,
+            state_file.0.display(),
+        );
+        ensure!(collection.dim as usize == DIM, advice);
+        let vectors = Vectors::Standin(Arc::new(Standin::new(population.seed)));
+        let mut target = Self::new(place, control, &collection, vectors, population);
+        target.state_file = Some(state_file);
+        target.verify().context(advice)?;
+        Ok(target)
+    }
+
+    /// A collection that was imported from `base`, and has not been written to since.
+    pub fn of_file(place: &Place, base: Fbin) -> Result<Self> {
+        let (control, collection) = describe(place)?;
+        let Collection { name, count, dim, .. } = &collection;
+        ensure!(
+            (base.rows, base.dim) == (*count, *dim as usize),
+            "`{name}` holds {count} vectors of {dim} components, but --base has {} of {}",
+            base.rows,
+            base.dim,
+        );
+        let population = Population::new(place.seed, base.rows);
+        Ok(Self::new(place, control, &collection, Vectors::File(base), population))
+    }
+
+    fn new(
+        place: &Place,
+        control: Connection,
+        collection: &Collection,
+        vectors: Vectors,
+        population: Population,
+    ) -> Self {
+        let (url, name) = (place.url.clone(), place.collection.clone());
+        let schema = collection.settings().schema();
+        Self { url, name, schema, control, vectors, population, state_file: None }
+    }
+
+    pub fn standin(&self) -> Arc<Standin> {
+        match &self.vectors {
+            Vectors::Standin(standin) => standin.clone(),
+            Vectors::File(_) => unreachable!("only `recall` takes a file, and it brings queries"),
+        }
+    }
+
+    /// Queries that no earlier run has asked.
+    pub fn new_traffic(&mut self, shape: Shape) -> Result<Traffic> {
+        let set = self.take_query_set()?;
+        Ok(Traffic::new(self.standin(), set, shape))
+    }
+
+    pub fn take_query_set(&mut self) -> Result<u32> {
+        let set = self.population.take_query_set();
+        self.save(&self.population)?;
+        Ok(set)
+    }
+
+    pub fn save(&self, population: &Population) -> Result<()> {
+        self.state_file.as_ref().map_or(Ok(()), |file| file.save(population))
+    }
+
+    /// Makes every write that is owed, so that the live set is known exactly.
+    pub fn catch_up(&mut self) -> Result<()> {
+        self.save(&self.population)?;
+        for write in Write::BOTH {
+            let writer = Writer { target: self, client: &self.control.client, write };
+            self.control.runtime.block_on(writer.insist())?;
+            self.population.progress_mut(write).owed.clear();
+        }
+        self.save(&self.population)
+    }
+
+    /// Catches up, and waits for the cluster to finish the work that earlier writes left behind.
+    pub fn settle(&mut self) -> Result<()> {
+        const PATIENCE: Duration = Duration::from_secs(300);
+        self.catch_up()?;
+        let started = Instant::now();
+        loop {
+            let backlog = Backlog::of(&self.control.cluster()?, &self.name);
+            if backlog.unwired == 0 && backlog.letters == 0 {
+                return Ok(());
+            }
+            ensure!(started.elapsed() < PATIENCE, "the cluster does not drain: {backlog:?}");
+            std::thread::sleep(Duration::from_millis(100));
+        }
+    }
+
+    /// Spot-checks the population where it is most likely to be wrong: either side of each counter.
+    fn verify(&self) -> Result<()> {
+        let population = &self.population;
+        let [inserts, deletes] = Write::BOTH.map(|write| population.progress(write));
+        let (mut expected, in_doubt) = (Vec::new(), inserts.owed.len() + deletes.owed.len() > 0);
+        expected.push((population.id_of(Write::Insert, inserts.next), false));
+        if let Some(last) = deletes.next.checked_sub(1).filter(|_| !in_doubt) {
+            expected.push((population.id_of(Write::Delete, last), false));
+        }
+        if let Some(last) = population.live().checked_sub(1) {
+            expected.push((population.live_id(0), true));
+            expected.extend((!in_doubt).then(|| (population.live_id(last), true)));
+        }
+        for (id, live) in expected {
+            let found =
+                self.control.runtime.block_on(self.control.client.get(&self.name, vec![id]))?;
+            let differs = |v| trellis_standin::distance(Metric::L2, v, &self.vectors.of(id)) > 1e-4;
+            match found.first() {
+                None if live => bail!("id {id} is missing"),
+                Some(_) if !live => bail!("id {id} should not be there"),
+                Some(point) if differs(&point.vector) => bail!("id {id} has another vector"),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+fn describe(place: &Place) -> Result<(Connection, Collection)> {
+    let control = Connection::shared(&place.url)?;
+    let collection = control.runtime.block_on(control.client.collection(&place.collection))?;
+    ensure!(collection.count > 0, "`{}` is empty; use `trellis bench load`", place.collection);
+    Ok((control, collection))
+}

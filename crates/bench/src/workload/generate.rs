@@ -1,0 +1,51 @@
+//! Writes the stand-in out as files, for other systems to be measured on.
+
+use std::fmt::{self, Display, Formatter};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+use trellis_standin::{DIM, ExactSearch, Standin, Stream, write_fbin, write_truth};
+use trellis_types::Metric;
+
+use super::Finding;
+use crate::args::Generate;
+use crate::measure::row;
+
+const TRUTH_K: usize = 100;
+const BLOCK_ROWS: u64 = 250_000;
+
+#[derive(Serialize)]
+pub struct Generated {
+    base: PathBuf,
+    queries: PathBuf,
+    truth: PathBuf,
+}
+
+pub fn run(options: &Generate) -> Result<Generated> {
+    let Generate { dir, rows, seed, .. } = options;
+    let [base, queries, truth] = ["base.fbin", "queries.fbin", "truth.ibin"].map(|f| dir.join(f));
+    let standin = Standin::new(*seed);
+    let blocks = (0..*rows)
+        .step_by(BLOCK_ROWS as usize)
+        .map(|first| standin.rows(Stream::BASE, first..(first + BLOCK_ROWS).min(*rows)));
+    let asked = standin.rows(Stream::queries(0), 0..options.queries);
+    let exact = ExactSearch { metric: Metric::L2, dim: DIM, queries: &asked, k: TRUTH_K };
+    let fill = |first, out: &mut [f32]| standin.fill(Stream::BASE, first, out);
+    std::fs::create_dir_all(dir)
+        .and_then(|()| write_fbin(&base, *rows, DIM, blocks))
+        .and_then(|()| write_fbin(&queries, options.queries, DIM, [asked.clone()]))
+        .and_then(|()| write_truth(&truth, &exact.run(0..*rows, fill, |_, _| true)))
+        .with_context(|| format!("writing to {}", dir.display()))?;
+    Ok(Generated { base, queries, truth })
+}
+
+impl Finding for Generated {}
+
+impl Display for Generated {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        row!(f, "base", "{}", self.base.display())?;
+        row!(f, "queries", "{}", self.queries.display())?;
+        row!(f, "truth", "{}", self.truth.display())
+    }
+}

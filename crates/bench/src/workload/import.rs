@@ -1,0 +1,66 @@
+//! Imports the stand-in straight from its generator, so that no raw file takes up the disk.
+
+use std::fmt::{self, Display, Formatter};
+use std::sync::{Arc, Mutex};
+use std::time::Instant;
+
+use anyhow::Result;
+use serde::Serialize;
+use trellis_client::{ImportOptions, Progress};
+use trellis_standin::Standin;
+
+use super::Finding;
+use crate::args::Load;
+use crate::data::{LiveRows, Population};
+use crate::measure::row;
+use crate::target::Connection;
+
+#[derive(Serialize)]
+pub struct Imported {
+    rows: u64,
+    seconds: f64,
+    partitions: u32,
+    beam: u32,
+}
+
+pub fn run(options: &Load) -> Result<Imported> {
+    let Load { place, rows, metric, datatype, target_recall } = options;
+    let control = Connection::shared(&place.url)?;
+    let population = Population::new(place.seed, *rows);
+    let settings =
+        ImportOptions { metric: *metric, datatype: *datatype, target_recall: Some(*target_recall) };
+    let imported = import_live_rows(&control, &place.collection, settings, &population)?;
+    place.state_file().save(&population)?;
+    Ok(imported)
+}
+
+/// Creates the collection `name` with the rows that are live in `population`.
+pub fn import_live_rows(
+    control: &Connection,
+    name: &str,
+    settings: ImportOptions,
+    population: &Population,
+) -> Result<Imported> {
+    let standin = Arc::new(Standin::new(population.seed));
+    let source = Arc::new(LiveRows { standin, population: population.clone() });
+    let (started, current) = (Instant::now(), Mutex::new(""));
+    let announce = move |Progress { stage, .. }| {
+        if std::mem::replace(&mut *current.lock().expect("never poisoned"), stage) != stage {
+            eprintln!("{:>6.1} s  {stage}", started.elapsed().as_secs_f64());
+        }
+    };
+    control.runtime.block_on(control.client.import(name, settings, source, announce))?;
+    let seconds = started.elapsed().as_secs_f64();
+    let made = control.runtime.block_on(control.client.collection(name))?;
+    Ok(Imported { rows: made.count, seconds, partitions: made.partitions, beam: made.beam })
+}
+
+impl Finding for Imported {}
+
+impl Display for Imported {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        row!(f, "imported", "{} vectors in {:.1} s", self.rows, self.seconds)?;
+        row!(f, "partitions", "{}", self.partitions)?;
+        row!(f, "calibrated beam", "{}", self.beam)
+    }
+}

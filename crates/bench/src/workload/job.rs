@@ -1,0 +1,33 @@
+//! The main job at one load: top-k searches over an index that is being written to.
+
+use anyhow::Result;
+
+use super::Finding;
+use crate::args::Run;
+use crate::data::{Queries, Shape};
+use crate::load::{Pace, Trial};
+use crate::measure::Report;
+use crate::target::Target;
+
+pub fn run(options: &Run) -> Result<Report> {
+    let mut trial = Trial::of_job(&options.job, options.rate.unwrap_or(0.0), options.seconds);
+    trial.pace = options.concurrency.map_or(trial.pace, |in_flight| Pace::Closed { in_flight });
+    trial.inserts_per_s = options.inserts.unwrap_or(trial.inserts_per_s);
+    trial.deletes_per_s = options.deletes.unwrap_or(trial.deletes_per_s);
+    hold(&mut Target::of_standin(&options.place)?, &trial, options.job.traffic)
+}
+
+/// Runs a trial from rest, on queries that have not been asked before, and scores it.
+pub fn hold(target: &mut Target, trial: &Trial, shape: Shape) -> Result<Report> {
+    target.settle()?;
+    let queries = Queries::Endless(target.new_traffic(shape)?);
+    Ok(trial.run(target, &queries)?.score(target, &queries))
+}
+
+impl Finding for Report {
+    /// Missing a condition is a measurement. A wrong answer is a bug.
+    fn failure(&self) -> Option<String> {
+        let wrong = &self.figures.wrong_answers;
+        (wrong.count > 0).then(|| format!("wrong answers: {wrong}"))
+    }
+}

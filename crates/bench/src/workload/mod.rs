@@ -1,0 +1,21 @@
+//! One file for each thing that `trellis bench` can be asked to do.
+
+pub mod freshness;
+pub mod generate;
+pub mod import;
+pub mod job;
+pub mod rated;
+pub mod recall;
+pub mod replace;
+
+use std::fmt::Display;
+
+use serde::Serialize;
+
+/// What a workload found. It is printed as a table or as JSON.
+pub trait Finding: Display + Serialize {
+    /// Why the command should exit with an error, once this has been printed.
+    fn failure(&self) -> Option<String> {
+        None
+    }
+}

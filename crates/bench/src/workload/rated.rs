@@ -1,0 +1,146 @@
+//! The search for the rated load. Short probes bracket it, and only a full hold establishes it.
+
+use std::fmt::{self, Display, Formatter};
+
+use anyhow::Result;
+use serde::Serialize;
+
+use super::Finding;
+use super::job::hold;
+use crate::args::Rated;
+use crate::data::Shape;
+use crate::load::Trial;
+use crate::measure::{Report, row};
+use crate::target::Target;
+
+/// Probing ends when a rate that fails is within this factor of one that passes.
+const RESOLUTION: f64 = 1.06;
+/// Overload leaves writes to repeat and queues to drain, so probes climb by less than doubling.
+const CLIMB: f64 = 1.6;
+const MIN_PER_S: f64 = 50.0;
+/// The shares of the best probe's rate at which holds are tried, in turn. A hold meets checkpoints
+/// and reclaiming that a probe is too short to see.
+const HOLD_SHARES: [f64; 7] = [1.0, 0.93, 0.85, 0.75, 0.62, 0.45, 0.25];
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Stage {
+    Probe,
+    Hold,
+}
+
+#[derive(Serialize)]
+pub struct Rating {
+    /// Absent if no rate could be held.
+    rated_per_s: Option<f64>,
+    traffic: Shape,
+    /// Every trial, in order. If there is a rated load, the last is its hold.
+    trials: Vec<Report>,
+}
+
+pub fn run(options: &Rated) -> Result<Rating> {
+    let mut target = Target::of_standin(&options.place)?;
+    let traffic = options.job.traffic;
+    let mut trials = Vec::new();
+    let rated_per_s = find(options.from as f64, |stage, per_s| {
+        let trial = match stage {
+            // Exact search takes longer than a probe does, and recall hardly depends on the rate.
+            Stage::Probe => {
+                Trial { samples: 0, ..Trial::of_job(&options.job, per_s, options.probe_seconds) }
+            }
+            Stage::Hold => Trial::of_job(&options.job, per_s, options.seconds),
+        };
+        let report = hold(&mut target, &trial, traffic)?;
+        eprintln!("{}", report.summary());
+        // No lower rate excuses a wrong answer.
+        let verdict = report.failure().is_none().then_some(report.unmet.is_empty());
+        trials.push(report);
+        Ok(verdict)
+    })?;
+    Ok(Rating { rated_per_s, traffic, trials })
+}
+
+/// Finds the highest rate whose hold passes. `passes` may end the search by giving no verdict.
+fn find(
+    from: f64,
+    mut passes: impl FnMut(Stage, f64) -> Result<Option<bool>>,
+) -> Result<Option<f64>> {
+    let (mut passed, mut failed) = (None, None);
+    let best = loop {
+        let per_s: f64 = match (passed, failed) {
+            (None, None) => from,
+            (Some(passed), None) => passed * CLIMB,
+            (None, Some(failed)) if failed <= MIN_PER_S => return Ok(None),
+            (None, Some(failed)) => failed / 2.0,
+            (Some(passed), Some(failed)) if failed <= passed * RESOLUTION => break passed,
+            (Some(passed), Some(failed)) => f64::sqrt(passed * failed),
+        };
+        match passes(Stage::Probe, per_s.round())? {
+            Some(true) => passed = Some(per_s),
+            Some(false) => failed = Some(per_s),
+            None => return Ok(None),
+        }
+    };
+    for per_s in HOLD_SHARES.map(|share| (share * best).round()) {
+        match passes(Stage::Hold, per_s)? {
+            Some(false) => {}
+            verdict => return Ok(verdict.map(|_| per_s)),
+        }
+    }
+    Ok(None)
+}
+
+impl Finding for Rating {
+    fn failure(&self) -> Option<String> {
+        let none = self.rated_per_s.is_none().then(|| "no rate met every condition".into());
+        self.trials.iter().find_map(Report::failure).or(none)
+    }
+}
+
+impl Display for Rating {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        if let Some(last) = self.trials.last() {
+            writeln!(f, "\n{last}")?;
+        }
+        match self.rated_per_s {
+            Some(per_s) => row!(f, "rated load", "{per_s} searches/s ({:?} traffic)", self.traffic),
+            None => row!(f, "rated load", "none"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The rating of a cluster that takes one rate in a burst and another for long.
+    fn rate(from: f64, burst: f64, sustained: f64) -> Option<f64> {
+        let limit = |stage| if stage == Stage::Probe { burst } else { sustained };
+        find(from, |stage, per_s| Ok(Some(per_s <= limit(stage)))).unwrap()
+    }
+
+    #[test]
+    fn the_limit_is_found_from_below_and_from_above() {
+        for from in [100.0, 23_000.0, 900_000.0] {
+            let found = rate(from, 23_456.0, 23_456.0).unwrap();
+            assert!((23_456.0 / RESOLUTION..=23_456.0).contains(&found), "{found} from {from}");
+        }
+    }
+
+    #[test]
+    fn a_rate_that_only_a_probe_survives_is_not_the_rated_load() {
+        let found = rate(1000.0, 20_000.0, 16_000.0).unwrap();
+        assert!((14_000.0..=16_000.0).contains(&found), "{found}");
+        assert_eq!(rate(1000.0, 20_000.0, 0.0), None);
+        assert_eq!(rate(1000.0, 0.0, 0.0), None);
+    }
+
+    #[test]
+    fn a_wrong_answer_in_a_hold_ends_the_search_with_no_rating() {
+        let mut holds = 0;
+        let found = find(1000.0, |stage, per_s| {
+            holds += u32::from(stage == Stage::Hold);
+            Ok((stage == Stage::Probe).then_some(per_s < 5000.0))
+        });
+        assert_eq!((found.unwrap(), holds), (None, 1));
+    }
+}

@@ -1,12 +1,12 @@
 //! Removing the edges that point at condemned tombstones, so that their slots can be used again.
 //!
-//! Finding them reads every edge of a cell and removing them touches few, so the two are separate
+//! Finding them reads every edge of a shelf and removing them touches few, so the two are separate
 //! steps: searches need only be locked out of the second.
 
-use trellis_types::{Address, CellId};
+use trellis_types::Address;
 
 use crate::graph::Graph;
-use crate::shelf::ShelfId;
+use crate::shelf::{SHELF_SLOTS, Shelf, ShelfId};
 
 /// An edge, named by both its ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -15,21 +15,31 @@ pub struct Link {
     pub to: Address,
 }
 
-impl Graph {
-    /// The edges from `cell` to any address that is `condemned`, in order of their source.
-    pub fn links_to(&self, cell: CellId, condemned: impl Fn(Address) -> bool) -> Vec<Link> {
+impl Shelf {
+    /// The edges to condemned slots, in order of their source. `condemned` lists those on a shelf.
+    pub fn links_to<'a>(&self, condemned: impl Fn(ShelfId) -> &'a [Address]) -> Vec<Link> {
+        // A bit for every value that an edge of this shelf can have.
+        let mut bits = vec![[0u64; SHELF_SLOTS / 64]; self.palette().len()];
+        for (bits, &target) in bits.iter_mut().zip(self.palette()) {
+            for index in condemned(target).iter().map(|&slot| ShelfId::of(slot).1) {
+                bits[index / 64] |= 1 << (index % 64);
+            }
+        }
         let mut links = Vec::new();
-        for shelf in self.shelves(cell) {
-            for index in 0..shelf.slots() {
-                let from = shelf.id().address(index);
-                let targets = shelf.neighbours(index).filter(|&to| condemned(to));
-                links.extend(targets.map(|to| Link { from, to }));
+        for source in 0..self.slots() {
+            for (entry, index) in self.edges(source).iter().map(|e| (e.entry(), e.index())) {
+                if bits[entry][index / 64] >> (index % 64) & 1 == 1 {
+                    let to = self.palette()[entry].address(index);
+                    links.push(Link { from: self.id().address(source), to });
+                }
             }
         }
         links
     }
+}
 
-    /// Removes what [`Graph::links_to`] found. Returns the live vertices that are left with so few
+impl Graph {
+    /// Removes what [`Shelf::links_to`] found. Returns the live vertices that are left with so few
     /// edges that they should be wired again.
     pub fn unlink(&mut self, links: &[Link]) -> Vec<Address> {
         let shelf_of = |link: &Link| ShelfId::of(link.from).0;

@@ -1,0 +1,222 @@
+//! `check`: an audit of a collection's whole graph that never gathers it in one place.
+//!
+//! 1. **Drain.** Leaders are asked to finish all background work, until all say that they have.
+//! 2. **Survey.** Every live replica sends a digest, and every leader a bit for each of its slots.
+//! 3. **Tally.** Each leader is sent the bits of the shelves that it points into, and counts edges.
+//!
+//! Every answer says how many entries the replica had applied. If that ever differs from the drain,
+//! something has been written meanwhile and the check starts again. So a report describes one
+//! moment of the whole collection.
+
+mod audit;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use trellis_types::{Address, Moment, PartitionId, ServerId};
+
+pub(crate) use self::audit::{Census, Occupancy, Tally, census, tally};
+use crate::context::Context;
+use crate::message::Note;
+use crate::{Error, Layout, Reply, Report, RequestId};
+
+/// Questions that have no answer yet are repeated this often.
+const REPEAT: Duration = Duration::from_millis(100);
+/// A question for a tally is large, so it is repeated seldom and only a few are out at once.
+const REPEAT_TALLY: Duration = Duration::from_secs(5);
+const MAX_OPEN_TALLIES: usize = 8;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Question {
+    Drain,
+    /// To be answered once this many entries have been applied.
+    Survey {
+        entries: u64,
+        with_census: bool,
+    },
+    Tally {
+        targets: Vec<(Address, Occupancy)>,
+    },
+}
+
+impl Question {
+    pub fn is_for_leader(&self) -> bool {
+        matches!(self, Self::Drain)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Finding {
+    pub entries: u64,
+    pub answer: Answer,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Answer {
+    Busy,
+    Drained,
+    Surveyed { digest: u64, census: Option<Census> },
+    Tallied(Tally),
+}
+
+/// What is known of one drained partition.
+struct Subject {
+    leader: ServerId,
+    entries: u64,
+    digests: BTreeMap<ServerId, u64>,
+    census: Option<Census>,
+    tally: Option<Tally>,
+    /// When its tally was last asked for.
+    asked: Option<Moment>,
+}
+
+pub(crate) struct Check {
+    pub request: RequestId,
+    pub layout: Arc<Layout>,
+    /// Names this attempt. Answers to earlier ones are ignored.
+    pub attempt: u64,
+    deadline: Moment,
+    next_poll: Moment,
+    subjects: BTreeMap<PartitionId, Subject>,
+}
+
+impl Check {
+    pub fn new(
+        cx: &mut Context,
+        request: RequestId,
+        layout: Arc<Layout>,
+        deadline: Moment,
+    ) -> Self {
+        let (attempt, subjects) = (cx.number(), BTreeMap::new());
+        Self { request, layout, attempt, deadline, next_poll: cx.now, subjects }
+    }
+
+    pub fn handle_finding(
+        &mut self,
+        cx: &mut Context,
+        from: ServerId,
+        partition: PartitionId,
+        finding: Finding,
+    ) {
+        let Finding { entries, answer } = finding;
+        let draining = self.is_draining();
+        match (answer, self.subjects.get_mut(&partition)) {
+            (Answer::Busy, _) if draining => drop(self.subjects.remove(&partition)),
+            (Answer::Drained, _) if draining => {
+                let (digests, census, tally, asked) = (BTreeMap::new(), None, None, None);
+                let subject = Subject { leader: from, entries, digests, census, tally, asked };
+                self.subjects.insert(partition, subject);
+            }
+            (_, Some(subject)) if subject.entries < entries => self.start_again(cx),
+            (Answer::Surveyed { digest, census }, Some(subject)) => {
+                subject.digests.insert(from, digest);
+                subject.census = census.or(subject.census.take());
+            }
+            (Answer::Tallied(tally), Some(subject)) if subject.entries == entries => {
+                subject.tally = Some(tally);
+                self.next_poll = cx.now;
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns the reply, once there is one.
+    pub fn poll(&mut self, cx: &mut Context) -> Option<Reply> {
+        if !cx.due(self.next_poll) {
+            return None;
+        }
+        self.next_poll = cx.now + REPEAT;
+        cx.due(self.next_poll);
+        if self.subjects.values().any(|subject| !cx.atlas.is_up(subject.leader)) {
+            self.start_again(cx);
+        }
+        if cx.now >= self.deadline {
+            let lost = self.layout.partitions.iter().find(|&&p| !cx.atlas.has_majority(p));
+            return Some(Reply::Failed(lost.map_or(Error::NotDrained, |&p| Error::Unavailable(p))));
+        }
+        let done = !self.ask_to_drain(cx) && !self.ask_for_surveys(cx) && !self.ask_for_tallies(cx);
+        done.then(|| Reply::Report(self.report()))
+    }
+
+    fn is_draining(&self) -> bool {
+        self.subjects.len() < self.layout.partitions.len()
+    }
+
+    fn start_again(&mut self, cx: &mut Context) {
+        self.attempt = cx.number();
+        self.subjects.clear();
+    }
+
+    /// Like the two below, returns whether its step is unfinished.
+    fn ask_to_drain(&self, cx: &mut Context) -> bool {
+        // Even the drained are asked again, since the others' mail may give them more to do.
+        for &partition in self.layout.partitions.iter().filter(|_| self.is_draining()) {
+            if let Some(leader) = cx.atlas.leader(partition) {
+                ask(cx, self.attempt, leader, partition, Question::Drain);
+            }
+        }
+        self.is_draining()
+    }
+
+    fn ask_for_surveys(&self, cx: &mut Context) -> bool {
+        let mut unfinished = false;
+        for (&partition, subject) in &self.subjects {
+            let followers = cx.atlas.live_replicas(partition).filter(|&s| s != subject.leader);
+            let replicas = followers.chain([subject.leader]);
+            for server in replicas.filter(|s| !subject.digests.contains_key(s)).collect::<Vec<_>>()
+            {
+                let with_census = server == subject.leader;
+                let question = Question::Survey { entries: subject.entries, with_census };
+                ask(cx, self.attempt, server, partition, question);
+                unfinished = true;
+            }
+        }
+        unfinished
+    }
+
+    fn ask_for_tallies(&mut self, cx: &mut Context) -> bool {
+        let untallied = self.subjects.iter().filter(|(_, subject)| subject.tally.is_none());
+        let open: Vec<_> =
+            untallied.map(|(&partition, _)| partition).take(MAX_OPEN_TALLIES).collect();
+        for partition in &open {
+            let subject = &self.subjects[partition];
+            if subject.asked.is_none_or(|asked| cx.now >= asked + REPEAT_TALLY) {
+                let targets = subject.census.iter().flat_map(|census| &census.targets);
+                let targets = targets.filter_map(|&shelf| self.occupancy(shelf)).collect();
+                ask(cx, self.attempt, subject.leader, *partition, Question::Tally { targets });
+                self.subjects.entry(*partition).and_modify(|subject| subject.asked = Some(cx.now));
+            }
+        }
+        !open.is_empty()
+    }
+
+    fn occupancy(&self, shelf: Address) -> Option<(Address, Occupancy)> {
+        let owner = self.layout.owners.get(shelf.cell.0 as usize)?;
+        let shelves = &self.subjects.get(owner)?.census.as_ref()?.shelves;
+        let at = shelves.binary_search_by_key(&shelf, |&(first, _)| first).ok()?;
+        Some(shelves[at].clone())
+    }
+
+    fn report(&self) -> Report {
+        let (mut report, mut listed) = (Report::default(), 0);
+        for Subject { leader, digests, census, tally, .. } in self.subjects.values() {
+            let diverged = digests.values().filter(|&digest| *digest != digests[leader]);
+            report.diverged_replicas += diverged.count() as u64;
+            if let (Some(census), Some(tally)) = (census, tally) {
+                listed += census.listed;
+                report.live += census.live;
+                report.unreachable += census.unreachable;
+                report.edges += tally.edges;
+                report.cross_edges += tally.cross_edges;
+                report.dangling += tally.dangling;
+            }
+        }
+        Report { unlisted: report.live.abs_diff(listed), ..report }
+    }
+}
+
+fn ask(cx: &mut Context, attempt: u64, to: ServerId, partition: PartitionId, question: Question) {
+    cx.send(to, Note::Question { partition, attempt, question });
+}

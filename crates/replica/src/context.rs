@@ -1,0 +1,131 @@
+//! What every part of the write path shares during a turn: the time, what this server believes
+//! about the cluster, and the means to ask for things to be done.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use trellis_search::WiringRequest;
+use trellis_types::{Moment, PartitionId, ServerId};
+
+use crate::message::{Note, Ticket, Verdict};
+use crate::topology::Atlas;
+use crate::{Job, Message, Reply, RequestId, WiringTicket};
+
+/// Notes for one server are packed into messages of about this size.
+const MESSAGE_BYTES: usize = 256 << 10;
+
+/// What the write path asks of the server around it.
+pub enum Output {
+    /// Never to this server itself.
+    Send {
+        to: ServerId,
+        message: Message,
+    },
+    /// Run it on any thread, and give the result to [`Partitions::handle_done`](crate::Partitions).
+    Job(Job),
+    /// Answer with [`Partitions::handle_neighbours`](crate::Partitions).
+    Wire(WiringTicket, WiringRequest),
+    Reply(RequestId, Reply),
+    /// The replica's files could not be read, and must be repaired or rebuilt.
+    Damaged {
+        partition: PartitionId,
+        error: trellis_store::Error,
+    },
+}
+
+pub(crate) struct Context {
+    pub me: ServerId,
+    pub now: Moment,
+    pub atlas: Atlas,
+    /// Notes from this server to itself, which are handled within the turn.
+    pub loopback: VecDeque<Note>,
+    notes: BTreeMap<ServerId, Vec<Note>>,
+    outputs: Vec<Output>,
+    next_number: u64,
+    wake: Moment,
+}
+
+impl Context {
+    pub fn new(me: ServerId, seed: u64) -> Self {
+        Self {
+            me,
+            now: Moment::ZERO,
+            atlas: Atlas::default(),
+            loopback: VecDeque::new(),
+            notes: BTreeMap::new(),
+            outputs: Vec::new(),
+            next_number: seed >> 1,
+            wake: Moment::NEVER,
+        }
+    }
+
+    /// A number that has not been used in this run, nor, very nearly surely, in an earlier one.
+    pub fn number(&mut self) -> u64 {
+        self.next_number += 1;
+        self.next_number
+    }
+
+    pub fn output(&mut self, output: Output) {
+        self.outputs.push(output);
+    }
+
+    pub fn reply(&mut self, request: RequestId, reply: Reply) {
+        self.output(Output::Reply(request, reply));
+    }
+
+    pub fn send(&mut self, to: ServerId, note: Note) {
+        if to == self.me {
+            self.loopback.push_back(note);
+        } else {
+            self.notes.entry(to).or_default().push(note);
+        }
+    }
+
+    pub fn verdict(&mut self, ticket: Ticket, verdict: Verdict) {
+        self.send(ticket.gateway, Note::Verdict { number: ticket.number, verdict });
+    }
+
+    /// Whether `moment` has come. If not, there will be a turn when it does.
+    pub fn due(&mut self, moment: Moment) -> bool {
+        if moment > self.now {
+            self.wake = self.wake.min(moment);
+        }
+        moment <= self.now
+    }
+
+    /// Asks for another turn at once, to go on with work that was too long for one.
+    pub fn resume_soon(&mut self) {
+        self.wake = self.now;
+    }
+
+    /// Something has happened, which the next poll may have to follow up.
+    pub fn note_event(&mut self, now: Moment) {
+        self.now = now;
+        self.resume_soon();
+    }
+
+    pub fn begin_poll(&mut self, now: Moment) {
+        self.now = now;
+        self.wake = Moment::NEVER;
+    }
+
+    pub fn wake(&self) -> Moment {
+        self.wake
+    }
+
+    pub fn end_poll(&mut self) -> Vec<Output> {
+        for (to, notes) in std::mem::take(&mut self.notes) {
+            let (mut packed, mut bytes) = (Vec::new(), 0);
+            let last = notes.len() - 1;
+            for (position, note) in notes.into_iter().enumerate() {
+                bytes += note.bytes();
+                packed.push(note);
+                if bytes >= MESSAGE_BYTES || position == last {
+                    let message = Message(std::mem::take(&mut packed));
+                    self.outputs.push(Output::Send { to, message });
+                    bytes = 0;
+                }
+            }
+        }
+        std::mem::take(&mut self.outputs)
+    }
+}

@@ -1,0 +1,64 @@
+//! One id of a client's request, on its way through the cluster.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use trellis_types::{CellId, Moment, PartitionId, ServerId};
+
+use crate::message::{Action, Upsert};
+use crate::{Layout, RequestId};
+
+pub(super) struct Errand {
+    pub request: RequestId,
+    pub layout: Arc<Layout>,
+    pub id: u64,
+    pub task: Task,
+    pub deadline: Moment,
+    /// The server that holds its order. While this is set, a write may take effect.
+    pub sent_to: Option<ServerId>,
+    /// The partition that it is waiting for.
+    pub awaited: PartitionId,
+}
+
+pub(super) enum Task {
+    /// The home cell is found only when it is needed, so that a large batch is not one long pause.
+    Upsert {
+        vector: Bytes,
+        home: Option<CellId>,
+    },
+    Delete,
+    Get,
+}
+
+impl Errand {
+    pub fn registrar(&self) -> PartitionId {
+        self.layout.registrar(self.id)
+    }
+
+    pub fn is_get(&self) -> bool {
+        matches!(self.task, Task::Get)
+    }
+
+    /// What it adds to the gateway's memory.
+    pub fn bytes(&self) -> usize {
+        size_of::<Self>()
+            + if let Task::Upsert { vector, .. } = &self.task { vector.len() } else { 0 }
+    }
+
+    pub fn action(&mut self) -> Action {
+        match &mut self.task {
+            Task::Upsert { vector, home } => {
+                let cell = *home.get_or_insert_with(|| self.layout.home(vector));
+                Action::Upsert(Upsert { cell, vector: vector.clone() })
+            }
+            Task::Delete => Action::Delete,
+            Task::Get => Action::Locate,
+        }
+    }
+
+    /// The partition that is to store an upsert's vector.
+    pub fn owner(&mut self) -> Option<PartitionId> {
+        let Action::Upsert(upsert) = self.action() else { return None };
+        Some(self.layout.owner(upsert.cell))
+    }
+}

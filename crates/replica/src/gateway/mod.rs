@@ -1,0 +1,341 @@
+//! The gateway: how any server takes a client's writes and gets.
+//!
+//! Each id of a request becomes an errand, which goes to the leader of the id's directory. A write
+//! is sent again only after a definite "not taken", so it takes effect at most once. One that times
+//! out is refused if no server holds it, and unknown otherwise. A get changes nothing, so it is
+//! simply repeated.
+
+mod batch;
+mod errand;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use trellis_types::{CollectionId, Moment, PartitionId, ServerId};
+
+use self::batch::{Batch, Results};
+use self::errand::{Errand, Task};
+use crate::context::Context;
+use crate::message::{Note, Order, Ticket, Verdict};
+use crate::state::Listing;
+use crate::{Error, Found, Layout, Outcome, Refusal, RequestId, Write};
+
+/// Once errands take this much memory, new requests are turned away.
+const MAX_WAITING_BYTES: usize = 32 << 20;
+/// How many orders one directory's leader may hold from this gateway.
+const WINDOW: usize = 128;
+/// Routing a vector takes some microseconds, and other work waits for the turn to end.
+const ERRANDS_PER_TURN: usize = 256;
+/// The pause before trying again a partition that is between leaders.
+const RETRY_PAUSE: Duration = Duration::from_millis(10);
+/// A get that has had no answer for this long starts again.
+const GET_PATIENCE: Duration = Duration::from_millis(500);
+/// Word of congestion lapses unless it is repeated, in case word of its end is lost.
+const CONGESTION_LAPSES: Duration = Duration::from_secs(1);
+
+/// The errands for one directory.
+#[derive(Default)]
+struct Lane {
+    waiting: VecDeque<u64>,
+    /// The errands that the present leader holds.
+    window: BTreeSet<u64>,
+    leader: Option<ServerId>,
+    paused_until: Moment,
+}
+
+/// The upserts that wait for one partition's wiring to catch up.
+#[derive(Default)]
+struct Congestion {
+    until: Moment,
+    held: Vec<u64>,
+}
+
+/// Queues hold errands by number, and skip those that have finished meanwhile.
+#[derive(Default)]
+pub(crate) struct Gateway {
+    batches: BTreeMap<RequestId, Batch>,
+    errands: BTreeMap<u64, Errand>,
+    waiting_bytes: usize,
+    lanes: BTreeMap<PartitionId, Lane>,
+    congestion: BTreeMap<PartitionId, Congestion>,
+    deadlines: BTreeSet<(Moment, RequestId)>,
+    /// When each get that was sent is to start again, soonest first.
+    repeats: VecDeque<(Moment, u64)>,
+}
+
+impl Gateway {
+    /// Of several writes to one id only the last is sent, and the others share its outcome. That
+    /// is the same as their taking effect in order with no time between them.
+    pub fn write(
+        &mut self,
+        cx: &mut Context,
+        request: RequestId,
+        layout: &Arc<Layout>,
+        writes: Vec<Write>,
+        deadline: Moment,
+    ) -> Result<(), Error> {
+        let task = |write: &Write| match write {
+            Write::Upsert { id, vector } => match layout.space.store(vector) {
+                Ok(stored) => Ok((*id, Task::Upsert { vector: stored.into(), home: None })),
+                Err(why) => Err(Error::Invalid(format!("id {id}: {why}"))),
+            },
+            Write::Delete { id } => Ok((*id, Task::Delete)),
+        };
+        let tasks = writes.iter().map(task).collect::<Result<_, _>>()?;
+        let ids = writes.iter().map(Write::id).collect();
+        let batch = Batch::new(ids, Results::Written(FxHashMap::default()), deadline);
+        let overloaded = self.waiting_bytes >= MAX_WAITING_BYTES;
+        self.start(cx, request, layout, batch, tasks);
+        if overloaded {
+            self.expire(cx, request);
+        }
+        Ok(())
+    }
+
+    pub fn get(
+        &mut self,
+        cx: &mut Context,
+        request: RequestId,
+        layout: &Arc<Layout>,
+        ids: Vec<u64>,
+        deadline: Moment,
+    ) -> Result<(), Error> {
+        if self.waiting_bytes >= MAX_WAITING_BYTES {
+            return Err(Error::Overloaded);
+        }
+        let tasks = ids.iter().map(|&id| (id, Task::Get)).collect();
+        let batch = Batch::new(ids, Results::Found(FxHashMap::default()), deadline);
+        self.start(cx, request, layout, batch, tasks);
+        Ok(())
+    }
+
+    fn start(
+        &mut self,
+        cx: &mut Context,
+        request: RequestId,
+        layout: &Arc<Layout>,
+        mut batch: Batch,
+        tasks: BTreeMap<u64, Task>,
+    ) {
+        if tasks.is_empty() {
+            return cx.reply(request, batch.into_reply());
+        }
+        for (id, task) in tasks {
+            let (number, awaited, deadline) = (cx.number(), layout.registrar(id), batch.deadline);
+            let layout = layout.clone();
+            let errand = Errand { request, layout, id, task, deadline, sent_to: None, awaited };
+            self.waiting_bytes += errand.bytes();
+            self.errands.insert(number, errand);
+            self.lanes.entry(awaited).or_default().waiting.push_back(number);
+            batch.errands.push(number);
+        }
+        batch.unfinished = batch.errands.len();
+        self.deadlines.insert((batch.deadline, request));
+        assert!(self.batches.insert(request, batch).is_none(), "request ids must be distinct");
+    }
+
+    pub fn handle_congestion(&mut self, cx: &Context, partition: PartitionId, congested: bool) {
+        let until = if congested { cx.now + CONGESTION_LAPSES } else { cx.now };
+        self.congestion.entry(partition).or_default().until = until;
+    }
+
+    pub fn handle_verdict(&mut self, cx: &mut Context, number: u64, verdict: Verdict) {
+        let Some(errand) = self.errands.get_mut(&number) else { return };
+        match (verdict, errand.is_get()) {
+            (Verdict::Saved(partition), false) => {
+                self.end_write(cx, number, Outcome::Saved, Some(partition));
+            }
+            (Verdict::Refused(why), false) => {
+                self.end_write(cx, number, Outcome::Refused(why), None)
+            }
+            (Verdict::Located(None), true) => self.end_get(cx, number, None),
+            (Verdict::Located(Some(listing)), true) => fetch(cx, number, errand, listing),
+            (Verdict::Fetched(Some(stored)), true) => self.end_get(cx, number, Some(&stored)),
+            (Verdict::NotTaken, _) | (Verdict::Refused(_) | Verdict::Fetched(None), true) => {
+                self.retry(cx, number);
+            }
+            (verdict, _) => tracing::warn!(?verdict, "ignoring a verdict that does not fit"),
+        }
+    }
+
+    pub fn poll(&mut self, cx: &mut Context) {
+        while let Some(&(_, request)) = self.deadlines.first().filter(|(at, _)| cx.due(*at)) {
+            self.expire(cx, request);
+        }
+        while let Some((_, number)) = self.repeats.pop_front_if(|(at, _)| cx.due(*at)) {
+            self.retry(cx, number);
+        }
+        for (_, ended) in self.congestion.extract_if(.., |_, congestion| cx.due(congestion.until)) {
+            for number in ended.held.into_iter().rev() {
+                if let Some(errand) = self.errands.get(&number) {
+                    self.lanes.entry(errand.registrar()).or_default().waiting.push_front(number);
+                }
+            }
+        }
+        let busy = self.lanes.iter().filter(|(_, l)| !l.waiting.is_empty() || !l.window.is_empty());
+        let busy: Vec<_> = busy.map(|(&partition, _)| partition).collect();
+        let share = ERRANDS_PER_TURN.div_ceil(busy.len().max(1));
+        for partition in busy {
+            self.follow_leader(cx, partition);
+            self.drain_lane(cx, partition, share);
+        }
+    }
+
+    /// Gives up on the requests for a collection that is gone.
+    pub fn forget(&mut self, cx: &mut Context, layout: &Layout) {
+        let of = |collection: CollectionId| move |e: &&Errand| e.layout.collection == collection;
+        let errands = self.errands.values().filter(of(layout.collection));
+        for request in errands.map(|errand| errand.request).collect::<BTreeSet<_>>() {
+            self.expire(cx, request);
+        }
+        self.lanes.retain(|partition, _| !layout.partitions.contains(partition));
+    }
+
+    /// What an earlier leader holds must not keep orders from its successor.
+    fn follow_leader(&mut self, cx: &mut Context, partition: PartitionId) {
+        let lane = self.lanes.entry(partition).or_default();
+        let leader = cx.atlas.leader(partition);
+        let former = std::mem::replace(&mut lane.leader, leader);
+        if former == leader {
+            return;
+        }
+        let held = std::mem::take(&mut lane.window);
+        if former.is_some_and(|server| !cx.atlas.is_up(server)) {
+            for number in held {
+                match self.errands.get(&number).map(Errand::is_get) {
+                    Some(true) => self.retry(cx, number),
+                    Some(false) => self.end_write(cx, number, Outcome::Unknown, None),
+                    None => {}
+                }
+            }
+        }
+    }
+
+    fn drain_lane(&mut self, cx: &mut Context, partition: PartitionId, most: usize) {
+        for _ in 0..most {
+            let lane = self.lanes.entry(partition).or_default();
+            if lane.window.len() >= WINDOW || !cx.due(lane.paused_until) {
+                return;
+            }
+            let Some(number) = lane.waiting.pop_front() else { return };
+            self.dispatch(cx, number);
+        }
+        cx.resume_soon();
+    }
+
+    fn dispatch(&mut self, cx: &mut Context, number: u64) {
+        let Some(errand) = self.errands.get_mut(&number) else { return };
+        let (partition, owner) = (errand.registrar(), errand.owner());
+        if !errand.is_get() {
+            let mut needed = owner.into_iter().chain([partition]);
+            if let Err(why) = needed.try_for_each(|partition| cx.atlas.writable(partition)) {
+                return self.end_write(cx, number, Outcome::Refused(why), None);
+            }
+        }
+        if let Some(congestion) = owner.and_then(|owner| self.congestion.get_mut(&owner)) {
+            return congestion.held.push(number);
+        }
+        let lane = self.lanes.entry(partition).or_default();
+        errand.sent_to = lane.leader;
+        errand.awaited = partition;
+        if errand.is_get() {
+            self.repeats.push_back((cx.now + GET_PATIENCE, number));
+            cx.due(cx.now + GET_PATIENCE);
+        }
+        let Some(leader) = lane.leader else { return };
+        lane.window.insert(number);
+        let ticket = Ticket { gateway: cx.me, number };
+        let order = Order { ticket, id: errand.id, action: errand.action() };
+        // A refusal should arrive before the deadline turns it into an unknown.
+        let patience = (errand.deadline - cx.now) * 3 / 4;
+        cx.send(leader, Note::Order { partition, order, patience });
+    }
+
+    fn retry(&mut self, cx: &Context, number: u64) {
+        let Some(errand) = self.errands.get_mut(&number) else { return };
+        let lane = self.lanes.entry(errand.registrar()).or_default();
+        errand.sent_to = None;
+        lane.window.remove(&number);
+        if !lane.waiting.contains(&number) {
+            lane.waiting.push_front(number);
+        }
+        lane.paused_until = cx.now + RETRY_PAUSE;
+    }
+
+    /// Ends a request now, whatever its errands are doing.
+    fn expire(&mut self, cx: &mut Context, request: RequestId) {
+        for number in self.batches[&request].errands.clone() {
+            let Some(errand) = self.errands.get(&number) else { continue };
+            if errand.is_get() {
+                let batch = self.batches.get_mut(&request).expect("an errand has a batch");
+                batch.results = Results::Failed(Error::Unavailable(errand.awaited));
+                self.end_get(cx, number, None);
+                continue;
+            }
+            let partition = errand.registrar();
+            let between_leaders = self.lanes[&partition].paused_until + RETRY_PAUSE > cx.now;
+            let outcome = match errand.sent_to {
+                Some(_) => Outcome::Unknown,
+                None if between_leaders => Outcome::Refused(Refusal::NoMajority(partition)),
+                None => Outcome::Refused(Refusal::Overloaded),
+            };
+            self.end_write(cx, number, outcome, None);
+        }
+    }
+
+    fn end_write(
+        &mut self,
+        cx: &mut Context,
+        number: u64,
+        outcome: Outcome,
+        partition: Option<PartitionId>,
+    ) {
+        self.end(cx, number, |errand, results| {
+            let partition = partition.or_else(|| errand.owner()).unwrap_or(errand.awaited);
+            if let Results::Written(outcomes) = results {
+                outcomes.insert(errand.id, (outcome, partition));
+            }
+        });
+    }
+
+    fn end_get(&mut self, cx: &mut Context, number: u64, stored: Option<&[u8]>) {
+        self.end(cx, number, |Errand { id, layout, .. }, results| {
+            if let (Some(stored), Results::Found(found)) = (stored, results) {
+                let (vector, partition) =
+                    (layout.space.load(stored), layout.owner(layout.home(stored)));
+                found.insert(*id, Found { id: *id, vector, partition });
+            }
+        });
+    }
+
+    fn end(
+        &mut self,
+        cx: &mut Context,
+        number: u64,
+        record: impl FnOnce(&mut Errand, &mut Results),
+    ) {
+        let mut errand = self.errands.remove(&number).expect("an errand ends once");
+        self.waiting_bytes -= errand.bytes();
+        self.lanes.entry(errand.registrar()).or_default().window.remove(&number);
+        let request = errand.request;
+        let batch = self.batches.get_mut(&request).expect("an errand has a batch");
+        record(&mut errand, &mut batch.results);
+        batch.unfinished -= 1;
+        if batch.unfinished == 0 {
+            let batch = self.batches.remove(&request).expect("it was just seen");
+            self.deadlines.remove(&(batch.deadline, request));
+            cx.reply(request, batch.into_reply());
+        }
+    }
+}
+
+/// Asks for the vector that a get has located. A version never changes, so no lease is needed.
+fn fetch(cx: &mut Context, number: u64, errand: &mut Errand, listing: Listing) {
+    let partition = errand.layout.owner(listing.address.cell);
+    errand.awaited = partition;
+    if let Some(server) = cx.atlas.leader(partition) {
+        cx.send(server, Note::Fetch { partition, number, id: errand.id, listing });
+    }
+}

@@ -1,0 +1,178 @@
+//! The leader's side of the mail: sending letters until they are receipted, and receipting others'.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use trellis_types::{Moment, PartitionId, ServerId};
+
+use super::Proposals;
+use super::registrar::Registrar;
+use crate::context::Context;
+use crate::message::{Note, Verdict};
+use crate::state::{Command, Letter, Outbox, Parcel, Receipt, State};
+
+/// How long letters that no client waits for are left to gather.
+const LINGER: Duration = Duration::from_millis(100);
+/// Letters are sent again after this long without a receipt.
+const RESEND_AFTER: Duration = Duration::from_millis(500);
+/// The shortest time between attempts while a destination's leader is being looked for.
+const REDIRECT_PAUSE: Duration = Duration::from_millis(20);
+/// How many letters may be on their way to one destination.
+const WINDOW: u64 = 1024;
+const MAX_PARCEL_BYTES: usize = 64 << 10;
+
+/// How far the letters to one destination have got.
+#[derive(Default)]
+struct Route {
+    /// The letters before this one have been receipted, and those before `sent` are on their way.
+    receipted: u64,
+    sent: u64,
+    server: Option<ServerId>,
+    /// When the wait for the next receipt began.
+    waiting_since: Moment,
+    /// When the letters that have not been sent must go.
+    leave_at: Option<Moment>,
+}
+
+/// A receipt that may be sent once the entry at `index` has settled.
+struct Owed {
+    index: u64,
+    to: PartitionId,
+    next: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Courier {
+    routes: BTreeMap<PartitionId, Route>,
+    /// For each source, the number after the last letter that has been proposed.
+    accepted: BTreeMap<PartitionId, u64>,
+    owed: VecDeque<Owed>,
+}
+
+impl Courier {
+    pub fn handle_parcel(
+        &mut self,
+        cx: &Context,
+        state: &State,
+        proposals: &mut Proposals,
+        from: PartitionId,
+        mut parcel: Parcel,
+    ) {
+        let applied = state.ledger.mail.expected(from);
+        if parcel.first < applied {
+            // The source has missed a receipt.
+            self.owe_receipt(state, from);
+        }
+        let accepted = self.accepted.entry(from).or_insert(applied);
+        parcel.skip_to(*accepted);
+        *accepted += parcel.letters.len() as u64;
+        if parcel.letters.iter().any(Letter::is_urgent) {
+            proposals.push(Command::Deliver { from, parcel });
+        } else if !parcel.letters.is_empty() {
+            proposals.push_lazily(Command::Deliver { from, parcel }, cx.now);
+        }
+    }
+
+    /// Arranges a receipt for all that has been applied from `to`.
+    pub fn owe_receipt(&mut self, state: &State, to: PartitionId) {
+        let next = state.ledger.mail.expected(to);
+        if !self.owed.iter().any(|owed| owed.to == to && owed.next == next) {
+            self.owed.push_back(Owed { index: state.applied, to, next });
+        }
+    }
+
+    /// Answers the clients whose writes a receipt completes. They need not wait for it to be
+    /// recorded: if this leader dies first, the next will be given the same receipt.
+    pub fn handle_receipt(
+        &mut self,
+        cx: &mut Context,
+        state: &State,
+        registrar: &Registrar,
+        proposals: &mut Proposals,
+        from: PartitionId,
+        receipt: Receipt,
+    ) {
+        let Some(outbox) = state.ledger.mail.outboxes.get(&from) else { return };
+        let route = self.routes.entry(from).or_default();
+        route.receipted = route.receipted.max(outbox.first());
+        // A receipt for letters that this replica has not yet posted was meant for its successor.
+        if receipt.next <= route.receipted || receipt.next > outbox.end() {
+            return;
+        }
+        let mut awaited = false;
+        let count = (receipt.next - route.receipted) as usize;
+        for letter in outbox.letters_from(route.receipted).take(count) {
+            let (Letter::Put { id, .. } | Letter::Drop { id, .. }) = letter else { continue };
+            let intent = &state.ledger.intents[id];
+            if intent.is_last_step(letter) {
+                cx.verdict(intent.ticket, Verdict::Saved(intent.owner));
+            }
+            awaited |= !intent.is_last_step(letter) || registrar.is_awaited(*id);
+        }
+        route.receipted = receipt.next;
+        route.waiting_since = cx.now;
+        proposals.push_lazily(Command::Record { from, receipt }, cx.now);
+        if awaited {
+            proposals.hurry();
+        }
+    }
+
+    pub fn poll(&mut self, cx: &mut Context, state: &State, settled: u64) {
+        let from = state.partition;
+        while let Some(Owed { to, next, .. }) = self.owed.pop_front_if(|o| o.index <= settled) {
+            if let Some(server) = cx.atlas.leader(to) {
+                let receipt = state.ledger.mail.inboxes[&to].receipt(next);
+                cx.send(server, Note::Receipt { from, to, receipt });
+            }
+        }
+        for (&to, outbox) in state.ledger.mail.outboxes.iter().filter(|(_, o)| o.len() > 0) {
+            let route = self.routes.entry(to).or_default();
+            route.receipted = route.receipted.max(outbox.first());
+            route.sent = route.sent.max(route.receipted);
+            if route.receipted < outbox.end() {
+                route.send(cx, outbox, from, to);
+            }
+        }
+    }
+}
+
+impl Route {
+    fn send(&mut self, cx: &mut Context, outbox: &Outbox, from: PartitionId, to: PartitionId) {
+        let Some(server) = cx.atlas.leader(to) else { return };
+        if self.sent > self.receipted {
+            let moved = self.server != Some(server);
+            if cx.due(self.waiting_since + if moved { REDIRECT_PAUSE } else { RESEND_AFTER }) {
+                self.sent = self.receipted;
+                self.leave_at = Some(cx.now);
+            } else if moved {
+                return;
+            }
+        }
+        let end = outbox.end().min(self.receipted + WINDOW);
+        if self.sent >= end {
+            return;
+        }
+        let leave_at = *self.leave_at.get_or_insert(cx.now + LINGER);
+        if !outbox.has_urgent_from(self.sent) && !cx.due(leave_at) {
+            return;
+        }
+        if self.sent == self.receipted {
+            self.waiting_since = cx.now;
+            cx.due(cx.now + RESEND_AFTER);
+        }
+        (self.server, self.leave_at) = (Some(server), None);
+        while self.sent < end {
+            let mut bytes = 0;
+            let fits = |letter: &&Letter| {
+                let before = bytes;
+                bytes += letter.bytes();
+                before < MAX_PARCEL_BYTES
+            };
+            let unsent = outbox.letters_from(self.sent).take((end - self.sent) as usize);
+            let letters: Vec<_> = unsent.take_while(fits).cloned().collect();
+            let parcel = Parcel { first: self.sent, recorded: outbox.first(), letters };
+            self.sent += parcel.letters.len() as u64;
+            cx.send(server, Note::Parcel { from, to, parcel });
+        }
+    }
+}

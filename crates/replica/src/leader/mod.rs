@@ -1,0 +1,152 @@
+//! The duties of a partition's leader. It alone decides; all replicas apply what it proposes.
+//!
+//! Nothing here is replicated or durable. A new leader finds all unfinished work in the state:
+//! letters in the outboxes, fresh and frayed vertices, open sweeps.
+
+mod courier;
+mod proposals;
+mod registrar;
+mod upkeep;
+mod wiring;
+
+use std::time::Duration;
+
+use trellis_consensus::{Groups, ReadId};
+use trellis_graph::Adoption;
+use trellis_search::Neighbour;
+use trellis_store::Result;
+use trellis_types::{Moment, PartitionId};
+
+use self::courier::Courier;
+use self::proposals::Proposals;
+use self::registrar::Registrar;
+use self::upkeep::Upkeep;
+use self::wiring::Wiring;
+pub use self::wiring::WiringTicket;
+use crate::context::Context;
+use crate::message::{Order, Ticket, Verdict};
+use crate::state::{Event, Listing, Parcel, Receipt, State};
+
+pub(crate) struct Leader {
+    /// Tells this leader's jobs from those of an earlier one on the same server.
+    pub reign: u64,
+    settled: u64,
+    proposals: Proposals,
+    registrar: Registrar,
+    courier: Courier,
+    wiring: Wiring,
+    upkeep: Upkeep,
+}
+
+impl Leader {
+    /// `state` must hold everything that earlier leaders committed.
+    pub fn new(cx: &mut Context, state: &State) -> Self {
+        Self {
+            reign: cx.number(),
+            settled: 0,
+            proposals: Proposals::default(),
+            registrar: Registrar::default(),
+            courier: Courier::default(),
+            wiring: Wiring::new(state),
+            upkeep: Upkeep::new(state, cx.now),
+        }
+    }
+
+    /// Hands back every order that is certain not to be in the log.
+    pub fn abdicate(self, cx: &mut Context) {
+        for ticket in self.registrar.tickets().chain(self.proposals.tickets()) {
+            cx.verdict(ticket, Verdict::NotTaken);
+        }
+    }
+
+    pub fn handle_applied(&mut self, state: &State, events: &[Event]) {
+        self.proposals.handle_applied(state.applied);
+        for event in events {
+            match *event {
+                Event::Intended { id, .. } => self.registrar.handle_intended(id),
+                Event::Finished { id } => self.registrar.handle_finished(id),
+                Event::Delivered { from } => self.courier.owe_receipt(state, from),
+                Event::Inserted(vertex) => self.wiring.handle_inserted(vertex),
+                Event::Frayed(vertex) => self.wiring.handle_frayed(vertex),
+                Event::Wired(vertex) => self.wiring.handle_wired(vertex),
+            }
+        }
+    }
+
+    pub fn handle_settled(&mut self, index: u64) {
+        self.settled = self.settled.max(index);
+    }
+
+    pub fn handle_readable(&mut self, cx: &mut Context, read: ReadId) {
+        self.registrar.handle_readable(cx, read);
+    }
+
+    pub fn handle_order(&mut self, cx: &mut Context, order: Order, patience: Duration) {
+        self.registrar.handle_order(cx, order, patience);
+    }
+
+    pub fn handle_looked_up(
+        &mut self,
+        cx: &mut Context,
+        state: &State,
+        listings: Vec<(u64, Result<Option<Listing>>)>,
+    ) {
+        for (id, listing) in listings {
+            self.registrar.handle_looked_up(cx, state, &mut self.proposals, id, listing);
+        }
+    }
+
+    pub fn handle_parcel(
+        &mut self,
+        cx: &Context,
+        state: &State,
+        from: PartitionId,
+        parcel: Parcel,
+    ) {
+        self.courier.handle_parcel(cx, state, &mut self.proposals, from, parcel);
+    }
+
+    pub fn handle_receipt(
+        &mut self,
+        cx: &mut Context,
+        state: &State,
+        from: PartitionId,
+        receipt: Receipt,
+    ) {
+        self.courier.handle_receipt(cx, state, &self.registrar, &mut self.proposals, from, receipt);
+    }
+
+    pub fn handle_neighbours(
+        &mut self,
+        cx: &Context,
+        state: &State,
+        ticket: WiringTicket,
+        found: &[Neighbour],
+    ) {
+        self.wiring.handle_neighbours(cx, state, &mut self.proposals, ticket, found);
+    }
+
+    pub fn handle_strays(&mut self, cx: &Context, plan: &[Adoption]) {
+        self.upkeep.handle_strays(cx, &mut self.proposals, plan);
+    }
+
+    /// Hurries all background work, and says whether none is left.
+    pub fn drain(&mut self, state: &State, now: Moment) -> bool {
+        self.upkeep.hurry(now);
+        self.proposals.is_idle() && state.is_at_rest() && self.upkeep.has_no_strays(state)
+    }
+
+    /// If it proposed an entry, returns its index and the writes that it begins.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        groups: &mut Groups,
+        state: &State,
+    ) -> Option<(u64, Vec<Ticket>)> {
+        self.registrar.poll(cx, groups, state, &mut self.proposals, self.reign);
+        self.courier.poll(cx, state, self.settled);
+        self.wiring.poll(cx, state);
+        self.upkeep.poll(cx, state, &mut self.proposals, self.reign);
+        self.proposals.flush(cx, groups, state.partition)
+    }
+}

@@ -1,0 +1,101 @@
+//! The commands that a leader has decided on, gathered into as few log entries as can be.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use trellis_consensus::{Groups, Urgency};
+use trellis_types::{Moment, PartitionId};
+
+use crate::context::Context;
+use crate::message::Ticket;
+use crate::state::Command;
+
+/// How long a command that no client waits for may wait for an entry to ride in.
+const LINGER: Duration = Duration::from_millis(50);
+/// Commands gather while this many entries are uncommitted, so entries grow with the load.
+const MAX_UNAPPLIED_ENTRIES: usize = 2;
+/// An entry is applied in one go, so its size bounds a pause of the control thread.
+const MAX_ENTRY_BYTES: usize = 256 << 10;
+const BACKED_UP_COMMANDS: usize = 1024;
+/// The pause before offering an entry again to a group that was busy.
+const BUSY_PAUSE: Duration = Duration::from_millis(5);
+
+#[derive(Default)]
+pub(crate) struct Proposals {
+    /// Each source of commands bounds how many it has outstanding.
+    commands: VecDeque<Command>,
+    /// When the commands must go. `None` if there are none.
+    due: Option<Moment>,
+    unapplied: VecDeque<u64>,
+    paused_until: Moment,
+}
+
+impl Proposals {
+    /// Adds a command that a client is waiting for.
+    pub fn push(&mut self, command: Command) {
+        self.commands.push_back(command);
+        self.hurry();
+    }
+
+    /// Adds a command that can wait a little.
+    pub fn push_lazily(&mut self, command: Command, now: Moment) {
+        self.commands.push_back(command);
+        self.due.get_or_insert(now + LINGER);
+    }
+
+    pub fn hurry(&mut self) {
+        self.due = (!self.commands.is_empty()).then_some(Moment::ZERO);
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.commands.is_empty() && self.unapplied.is_empty()
+    }
+
+    /// Whether the log is so far behind that work which can be put off should be.
+    pub fn is_backed_up(&self) -> bool {
+        self.commands.len() >= BACKED_UP_COMMANDS
+    }
+
+    pub fn handle_applied(&mut self, index: u64) {
+        self.unapplied.retain(|&proposed| proposed > index);
+    }
+
+    /// The writes that have not been proposed.
+    pub fn tickets(&self) -> impl Iterator<Item = Ticket> {
+        self.commands.iter().filter_map(Command::ticket)
+    }
+
+    /// Proposes an entry if one is due, and returns its index and the writes that it begins.
+    pub fn flush(
+        &mut self,
+        cx: &mut Context,
+        groups: &mut Groups,
+        partition: PartitionId,
+    ) -> Option<(u64, Vec<Ticket>)> {
+        if self.unapplied.len() >= MAX_UNAPPLIED_ENTRIES
+            || !cx.due(self.due?.max(self.paused_until))
+        {
+            return None;
+        }
+        let (mut entry, mut count, mut urgency) = (Vec::new(), 0, Urgency::Lazy);
+        while let Some(command) = self.commands.get(count).filter(|_| entry.len() < MAX_ENTRY_BYTES)
+        {
+            command.encode(&mut entry);
+            if command.must_settle_promptly() {
+                urgency = Urgency::Prompt;
+            }
+            count += 1;
+        }
+        let Ok(index) = groups.propose(partition, entry.into(), urgency) else {
+            self.paused_until = cx.now + BUSY_PAUSE;
+            cx.due(self.paused_until);
+            return None;
+        };
+        self.unapplied.push_back(index);
+        let tickets = self.commands.drain(..count).filter_map(|command| command.ticket()).collect();
+        if self.commands.is_empty() {
+            self.due = None;
+        }
+        Some((index, tickets))
+    }
+}

@@ -1,0 +1,246 @@
+//! The leader's side of the directory: it takes the orders for each id one at a time.
+//!
+//! An order waits until the id's previous write has finished, and the id's listing is looked up.
+//! A write is then refused, or its intent is proposed. Once that commits, mail does the rest.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use trellis_consensus::{Groups, ReadId};
+use trellis_store::Result;
+use trellis_types::{Moment, PartitionId};
+
+use super::Proposals;
+use crate::context::Context;
+use crate::job::{Job, Work};
+use crate::message::{Action, Order, Ticket, Verdict};
+use crate::state::{Command, Listing, Lookup, State, Table};
+use crate::{Output, Refusal};
+
+const MAX_WAITING_ORDERS: usize = 8192;
+/// How many unfinished writes may wait for any one other partition. The bound is for each, so
+/// that one that is down holds up no writes but its own.
+const MAX_OWED_WRITES: usize = 2048;
+/// Lookups are split into jobs of this many, so that several threads can wait on the disk.
+const LOOKUPS_PER_JOB: usize = 8;
+const EXPIRY_INTERVAL: Duration = Duration::from_millis(100);
+
+struct Waiting {
+    order: Order,
+    deadline: Moment,
+}
+
+/// The orders for one id.
+#[derive(Default)]
+struct Line {
+    waiting: VecDeque<Waiting>,
+    stage: Stage,
+}
+
+#[derive(Default, PartialEq)]
+enum Stage {
+    #[default]
+    Free,
+    /// The disk is being read for the first order in the line.
+    LookingUp,
+    /// An intent has been decided on but not applied.
+    Proposed,
+}
+
+#[derive(Default)]
+pub(super) struct Registrar {
+    lines: BTreeMap<u64, Line>,
+    waiting_orders: usize,
+    /// Ids whose lines may be able to move.
+    ready: Vec<u64>,
+    /// Answers that are true only if this replica still leads, before and after asking whether.
+    unconfirmed: Vec<(Ticket, Verdict)>,
+    confirming: VecDeque<(ReadId, Ticket, Verdict)>,
+    next_expiry: Moment,
+}
+
+impl Registrar {
+    pub fn handle_order(&mut self, cx: &mut Context, order: Order, patience: Duration) {
+        if self.waiting_orders + self.confirming.len() >= MAX_WAITING_ORDERS {
+            return cx.verdict(order.ticket, Verdict::Refused(Refusal::Overloaded));
+        }
+        self.waiting_orders += 1;
+        self.ready.push(order.id);
+        let line = self.lines.entry(order.id).or_default();
+        line.waiting.push_back(Waiting { order, deadline: cx.now + patience });
+    }
+
+    /// Whether an order waits for `id`'s present write to finish.
+    pub fn is_awaited(&self, id: u64) -> bool {
+        self.lines.get(&id).is_some_and(|line| !line.waiting.is_empty())
+    }
+
+    /// The state now has the intent that was proposed for `id`.
+    pub fn handle_intended(&mut self, id: u64) {
+        if let Some(line) = self.lines.get_mut(&id) {
+            line.stage = Stage::Free;
+            self.ready.push(id);
+        }
+    }
+
+    pub fn handle_finished(&mut self, id: u64) {
+        self.ready.push(id);
+    }
+
+    pub fn handle_looked_up(
+        &mut self,
+        cx: &mut Context,
+        state: &State,
+        proposals: &mut Proposals,
+        id: u64,
+        listing: Result<Option<Listing>>,
+    ) {
+        let order = self.take_first(id);
+        self.ready.push(id);
+        match listing {
+            Ok(listing) => self.decide(cx, state, proposals, order, listing),
+            Err(error) => {
+                cx.verdict(order.ticket, Verdict::Refused(Refusal::Unreadable(state.partition)));
+                cx.output(Output::Damaged { partition: state.partition, error });
+            }
+        }
+    }
+
+    pub fn handle_readable(&mut self, cx: &mut Context, read: ReadId) {
+        while let Some((_, ticket, verdict)) = self.confirming.pop_front_if(|c| c.0 <= read) {
+            cx.verdict(ticket, verdict);
+        }
+    }
+
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        groups: &mut Groups,
+        state: &State,
+        proposals: &mut Proposals,
+        reign: u64,
+    ) {
+        if self.waiting_orders > 0 && cx.due(self.next_expiry) {
+            self.expire(cx);
+        }
+        let mut lookups = Vec::new();
+        for id in std::mem::take(&mut self.ready) {
+            lookups.extend(self.advance(cx, state, proposals, id).map(|table| (id, table)));
+        }
+        for lookups in lookups.chunks(LOOKUPS_PER_JOB) {
+            let work = Work::LookUp { reign, lookups: lookups.to_vec() };
+            cx.output(Output::Job(Job::new(state.partition, work)));
+        }
+        self.confirm(cx, groups, state.partition);
+    }
+
+    /// The orders that this replica holds and has not decided to take.
+    pub fn tickets(&self) -> impl Iterator<Item = Ticket> {
+        let waiting = self.lines.values().flat_map(|line| &line.waiting).map(|w| w.order.ticket);
+        let unconfirmed = self.unconfirmed.iter().map(|&(ticket, _)| ticket);
+        waiting.chain(unconfirmed).chain(self.confirming.iter().map(|&(_, ticket, _)| ticket))
+    }
+
+    /// Moves `id`'s line as far as it can go. Returns the table to read, if that is what it needs.
+    fn advance(
+        &mut self,
+        cx: &mut Context,
+        state: &State,
+        proposals: &mut Proposals,
+        id: u64,
+    ) -> Option<Arc<Table>> {
+        loop {
+            let line = self.lines.get_mut(&id).filter(|line| line.stage == Stage::Free)?;
+            if line.waiting.is_empty() {
+                self.lines.remove(&id);
+                return None;
+            }
+            if state.ledger.intents.contains_key(&id) {
+                // The write ahead may be done, with its receipt waiting to be recorded.
+                proposals.hurry();
+                return None;
+            }
+            match state.directory.lookup(id) {
+                Lookup::Known(listing) => {
+                    let order = self.take_first(id);
+                    self.decide(cx, state, proposals, order, listing);
+                }
+                Lookup::OnDisk(table) => {
+                    line.stage = Stage::LookingUp;
+                    return Some(table);
+                }
+            }
+        }
+    }
+
+    fn take_first(&mut self, id: u64) -> Order {
+        let line = self.lines.get_mut(&id).expect("a line stays while it has orders");
+        line.stage = Stage::Free;
+        self.waiting_orders -= 1;
+        line.waiting.pop_front().expect("an order stays while it is looked up").order
+    }
+
+    fn decide(
+        &mut self,
+        cx: &mut Context,
+        state: &State,
+        proposals: &mut Proposals,
+        Order { ticket, id, action }: Order,
+        old: Option<Listing>,
+    ) {
+        let new = match (action, old) {
+            (Action::Locate, _) => return self.unconfirmed.push((ticket, Verdict::Located(old))),
+            (Action::Delete, None) => {
+                return self.unconfirmed.push((ticket, Verdict::Saved(state.partition)));
+            }
+            (Action::Delete, Some(_)) => None,
+            (Action::Upsert(upsert), _) => Some(upsert),
+        };
+        let cells = new.iter().map(|new| new.cell).chain(old.map(|old| old.address.cell));
+        let mut needed = cells.map(|cell| state.layout.owner(cell)).chain([state.partition]);
+        let has_room = |partition| {
+            cx.atlas.writable(partition)?;
+            let owed = state.ledger.mail.outboxes.get(&partition).map_or(0, |o| o.urgent_count());
+            if owed < MAX_OWED_WRITES { Ok(()) } else { Err(Refusal::Overloaded) }
+        };
+        if let Err(why) = needed.try_for_each(has_room) {
+            return cx.verdict(ticket, Verdict::Refused(why));
+        }
+        if self.lines.len() > MAX_WAITING_ORDERS {
+            return cx.verdict(ticket, Verdict::Refused(Refusal::Overloaded));
+        }
+        self.lines.entry(id).or_default().stage = Stage::Proposed;
+        proposals.push(Command::Intend { ticket, id, old, new });
+    }
+
+    /// A deposed leader may not know it yet, so an answer that skips the log is first confirmed.
+    fn confirm(&mut self, cx: &mut Context, groups: &mut Groups, partition: PartitionId) {
+        if self.unconfirmed.is_empty() {
+            return;
+        }
+        let read = groups.read(partition);
+        for (ticket, verdict) in self.unconfirmed.drain(..) {
+            match read {
+                Ok(read) => self.confirming.push_back((read, ticket, verdict)),
+                Err(_) => cx.verdict(ticket, Verdict::NotTaken),
+            }
+        }
+    }
+
+    fn expire(&mut self, cx: &mut Context) {
+        self.next_expiry = cx.now + EXPIRY_INTERVAL;
+        cx.due(self.next_expiry);
+        for (&id, line) in self.lines.iter_mut().filter(|(_, l)| l.stage != Stage::LookingUp) {
+            line.waiting.retain(|waiting| {
+                let expired = waiting.deadline < cx.now;
+                if expired {
+                    self.waiting_orders -= 1;
+                    self.ready.push(id);
+                    cx.verdict(waiting.order.ticket, Verdict::Refused(Refusal::Overloaded));
+                }
+                !expired
+            });
+        }
+    }
+}

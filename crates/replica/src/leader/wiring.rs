@@ -1,0 +1,145 @@
+//! Finding edges for vertices that are fresh or frayed, and slowing writers when that falls behind.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use trellis_graph::{State as Slot, prune};
+use trellis_search::{Neighbour, WiringRequest};
+use trellis_types::{Address, Moment, PartitionId};
+
+use super::Proposals;
+use crate::Output;
+use crate::context::Context;
+use crate::message::Note;
+use crate::state::{Command, Sighting, State};
+
+/// How many near vertices a search brings back for pruning to choose from.
+const CANDIDATES: usize = 64;
+/// Wiring shares its threads with clients' searches, which must not queue behind many.
+const MAX_SEARCHES: usize = 8;
+/// How many vertices may be between the start of their search and their `Wire` command's effect.
+const MAX_UNDER_WAY: usize = 256;
+/// A search that finds nothing has probably been shed. It is repeated after a pause, but only so
+/// many times, because the vertex may really be alone.
+const FRUITLESS_PAUSE: Duration = Duration::from_millis(100);
+const MAX_FRUITLESS_SEARCHES: u32 = 30;
+/// Upserts are held back from when this many vertices are fresh, until half as many are.
+const CONGESTED_FRESH: usize = 1024;
+const CONGESTION_REMINDER: Duration = Duration::from_millis(250);
+
+/// Names one wiring search.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct WiringTicket {
+    pub(crate) partition: PartitionId,
+    number: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Wiring {
+    /// The two queues take turns, so that neither inserts nor deletes can starve the other.
+    fresh: VecDeque<Address>,
+    frayed: VecDeque<Address>,
+    frayed_next: bool,
+    searches: BTreeMap<WiringTicket, (Address, Vec<f32>)>,
+    proposed: BTreeSet<Address>,
+    fruitless_searches: u32,
+    paused_until: Moment,
+    /// When gateways are next to be told of congestion, if there is any.
+    reminder: Option<Moment>,
+}
+
+impl Wiring {
+    pub fn new(state: &State) -> Self {
+        let fresh = state.index.read().graph.addresses(Slot::Fresh).collect();
+        Self { fresh, frayed: state.ledger.frayed.iter().copied().collect(), ..Self::default() }
+    }
+
+    pub fn handle_inserted(&mut self, vertex: Address) {
+        self.fresh.push_back(vertex);
+    }
+
+    pub fn handle_frayed(&mut self, vertex: Address) {
+        self.frayed.push_back(vertex);
+    }
+
+    pub fn handle_wired(&mut self, vertex: Address) {
+        self.proposed.remove(&vertex);
+    }
+
+    pub fn handle_neighbours(
+        &mut self,
+        cx: &Context,
+        state: &State,
+        proposals: &mut Proposals,
+        ticket: WiringTicket,
+        found: &[Neighbour],
+    ) {
+        let Some((vertex, point)) = self.searches.remove(&ticket) else { return };
+        let graph = &state.index.read().graph;
+        if !graph.state(vertex).is_live() || graph.point(vertex).as_ref() != Some(&point) {
+            return; // It was deleted during the search, and the slot may have a new tenant.
+        }
+        if !found.is_empty() {
+            self.fruitless_searches = 0;
+        } else if graph.counts().live() > 1 && self.fruitless_searches < MAX_FRUITLESS_SEARCHES {
+            self.fruitless_searches += u32::from(cx.now >= self.paused_until);
+            self.paused_until = cx.now + FRUITLESS_PAUSE;
+            return self.fresh.push_back(vertex);
+        }
+        let candidates = found.iter().map(|found| (found.address, found.point.as_slice()));
+        let edges = prune(&point, candidates, graph.max_degree()).into_iter().map(|neighbour| {
+            let seen = found.iter().find(|found| found.address == neighbour.address);
+            Sighting { neighbour, epoch: seen.expect("pruning only chooses").epoch }
+        });
+        proposals.push_lazily(Command::Wire { vertex, edges: edges.collect() }, cx.now);
+        self.proposed.insert(vertex);
+        if self.proposed.len() >= MAX_UNDER_WAY / 8 {
+            proposals.hurry();
+        }
+    }
+
+    pub fn poll(&mut self, cx: &mut Context, state: &State) {
+        while self.searches.len() < MAX_SEARCHES
+            && self.searches.len() + self.proposed.len() < MAX_UNDER_WAY
+            && cx.due(self.paused_until)
+            && let Some(vertex) = self.next_vertex()
+        {
+            self.search(cx, state, vertex);
+        }
+        self.report_congestion(cx, state.partition);
+    }
+
+    fn next_vertex(&mut self) -> Option<Address> {
+        self.frayed_next = !self.frayed_next;
+        let frayed = self.frayed.pop_front_if(|_| self.frayed_next || self.fresh.is_empty());
+        frayed.or_else(|| self.fresh.pop_front())
+    }
+
+    fn search(&mut self, cx: &mut Context, state: &State, vertex: Address) {
+        let graph = &state.index.read().graph;
+        let wanted = graph.state(vertex) == Slot::Fresh || state.ledger.frayed.contains(&vertex);
+        let Some(point) = graph.point(vertex).filter(|_| wanted) else { return };
+        let ticket = WiringTicket { partition: state.partition, number: cx.number() };
+        self.searches.insert(ticket, (vertex, point.clone()));
+        let collection = state.layout.collection;
+        cx.output(Output::Wire(
+            ticket,
+            WiringRequest { collection, vertex, point, count: CANDIDATES },
+        ));
+    }
+
+    fn report_congestion(&mut self, cx: &mut Context, partition: PartitionId) {
+        let limit = if self.reminder.is_some() { CONGESTED_FRESH / 2 } else { CONGESTED_FRESH };
+        let congested = self.fresh.len() >= limit;
+        let is_news = match self.reminder {
+            Some(reminder) => !congested || cx.due(reminder),
+            None => congested,
+        };
+        if is_news {
+            self.reminder = congested.then_some(cx.now + CONGESTION_REMINDER);
+            for server in cx.atlas.live_servers() {
+                cx.send(server, Note::Congestion { partition, congested });
+            }
+        }
+    }
+}

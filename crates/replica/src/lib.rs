@@ -1,0 +1,42 @@
+//! The write path: how a write is saved, wired into the graph, and in the end reclaimed.
+//!
+//! An upsert goes through these steps, and a delete through the first three.
+//!
+//! 1. Any server's `gateway` sends it to the leader of the partition that its id hashes to.
+//! 2. That leader's `registrar` looks the id up in the `directory`, and commits an intent.
+//! 3. The intent posts `mail`: a `Put` to the partition of the vector's home cell, and then a `Drop`
+//!    to that of the old vector. The last receipt shows that every search sees the write, and the
+//!    client is told that it is saved.
+//! 4. The vertex is fresh, and searches find it by scanning. Its leader has it wired by a search
+//!    of its own, and mail carries the back-edges to other partitions.
+//! 5. A dropped vertex is a tombstone until every partition has swept its edges to it (`reclaim`).
+//!
+//! `state` is what replicas agree on, and `leader` decides which commands change it. Nothing here
+//! does I/O, reads a clock or starts a thread: [`Partitions`] is told what has happened, and says
+//! what to do.
+
+mod check;
+mod checkpoint;
+mod context;
+mod gateway;
+mod job;
+mod layout;
+mod leader;
+mod message;
+mod partitions;
+mod replica;
+mod request;
+mod state;
+mod topology;
+
+pub use checkpoint::{Capture, Checkpoint, IMPORTED_VERSION, Stored, complete_first_checkpoint};
+pub use context::Output;
+pub use job::{Done, Job};
+pub use layout::Layout;
+pub use leader::WiringTicket;
+pub use message::Message;
+pub use partitions::Partitions;
+pub use request::{
+    Error, Figures, Found, Outcome, Refusal, Reply, Report, RequestId, Write, Written,
+};
+pub use topology::{Placement, Topology};

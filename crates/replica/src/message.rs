@@ -1,0 +1,122 @@
+//! What the write paths of two servers say to each other.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use trellis_types::{CellId, PartitionId, ServerId};
+
+use crate::Refusal;
+use crate::check::{Finding, Question};
+use crate::state::{Listing, Parcel, Receipt};
+
+/// It may be lost or late, but must not arrive twice: a repeated order would be a second write.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Message(pub(crate) Vec<Note>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Note {
+    /// From a gateway to the leader of the id's directory, who has `patience` to take it.
+    Order {
+        partition: PartitionId,
+        order: Order,
+        patience: Duration,
+    },
+    /// From a gateway to a replica of the partition that stores the vector.
+    Fetch {
+        partition: PartitionId,
+        number: u64,
+        id: u64,
+        listing: Listing,
+    },
+    /// To the gateway that issued the ticket with this number.
+    Verdict {
+        number: u64,
+        verdict: Verdict,
+    },
+    Parcel {
+        from: PartitionId,
+        to: PartitionId,
+        parcel: Parcel,
+    },
+    Receipt {
+        from: PartitionId,
+        to: PartitionId,
+        receipt: Receipt,
+    },
+    /// The sender does not lead this partition.
+    Redirect {
+        partition: PartitionId,
+        leader: Option<ServerId>,
+    },
+    /// From a leader to every gateway: whether to hold upserts back until its wiring catches up.
+    Congestion {
+        partition: PartitionId,
+        congested: bool,
+    },
+    Question {
+        partition: PartitionId,
+        attempt: u64,
+        question: Question,
+    },
+    Finding {
+        partition: PartitionId,
+        attempt: u64,
+        finding: Finding,
+    },
+}
+
+impl Note {
+    /// About how large it is once encoded.
+    pub fn bytes(&self) -> usize {
+        64 + match self {
+            Self::Order { order: Order { action: Action::Upsert(upsert), .. }, .. } => {
+                upsert.vector.len()
+            }
+            Self::Verdict { verdict: Verdict::Fetched(Some(vector)), .. } => vector.len(),
+            Self::Parcel { parcel, .. } => parcel.letters.iter().map(|l| l.bytes()).sum(),
+            _ => 0,
+        }
+    }
+}
+
+/// Names one item of a client's request, throughout the cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Ticket {
+    pub gateway: ServerId,
+    pub number: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Order {
+    pub ticket: Ticket,
+    pub id: u64,
+    pub action: Action,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Action {
+    Upsert(Upsert),
+    Delete,
+    /// Say where the id's vector is.
+    Locate,
+}
+
+/// A vector in its stored form, and its home cell.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Upsert {
+    pub cell: CellId,
+    pub vector: Bytes,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Verdict {
+    /// The vector is, or was, in this partition.
+    Saved(PartitionId),
+    Refused(Refusal),
+    /// The order will never take effect, so it is safe to send again.
+    NotTaken,
+    Located(Option<Listing>),
+    /// `None` if this replica does not hold that version.
+    Fetched(Option<Bytes>),
+}

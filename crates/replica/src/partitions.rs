@@ -1,0 +1,345 @@
+//! The whole write path of one server: its replicas, its gateway, and the checks that it runs.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use trellis_consensus::{Groups, ReadId};
+use trellis_search::Neighbour;
+use trellis_store::SharedIndex;
+use trellis_types::{CollectionId, Moment, PartitionId, ServerId};
+
+use crate::check::Check;
+use crate::context::Context;
+use crate::gateway::Gateway;
+use crate::job::Asker;
+use crate::leader::Leader;
+use crate::message::{Note, Ticket, Verdict};
+use crate::replica::Replica;
+use crate::state::State;
+use crate::{
+    Capture, Checkpoint, Done, Error, Figures, Layout, Message, Output, Reply, RequestId, Stored,
+    Topology, WiringTicket, Write,
+};
+
+const MAX_CHECKS: usize = 16;
+
+/// A state machine with no I/O of its own. Give it a turn's events, and then [`poll`](Self::poll).
+pub struct Partitions {
+    cx: Context,
+    layouts: BTreeMap<CollectionId, Arc<Layout>>,
+    replicas: BTreeMap<PartitionId, Replica>,
+    gateway: Gateway,
+    checks: Vec<Check>,
+}
+
+/// What the server holds and believes.
+impl Partitions {
+    /// `seed` must differ from run to run, so that no answer to an earlier run is mistaken.
+    pub fn new(me: ServerId, seed: u64) -> Self {
+        Self {
+            cx: Context::new(me, seed),
+            layouts: BTreeMap::new(),
+            replicas: BTreeMap::new(),
+            gateway: Gateway::default(),
+            checks: Vec::new(),
+        }
+    }
+
+    /// Every server needs every collection, whether or not it holds a replica.
+    pub fn add_collection(&mut self, layout: Arc<Layout>) {
+        self.layouts.insert(layout.collection, layout);
+    }
+
+    /// Drops the collection's replicas, and ends the requests that wait for it.
+    pub fn remove_collection(&mut self, collection: CollectionId) {
+        let Some(layout) = self.layouts.remove(&collection) else { return };
+        layout.partitions.iter().for_each(|&partition| self.remove(partition));
+        self.gateway.forget(&mut self.cx, &layout);
+        for check in self.checks.extract_if(.., |check| check.layout.collection == collection) {
+            self.cx.reply(check.request, Reply::Failed(Error::NoSuchCollection));
+        }
+    }
+
+    pub fn set_topology(&mut self, topology: Topology) {
+        self.cx.atlas.set_topology(topology);
+        self.cx.resume_soon();
+    }
+
+    /// Starts or replaces a replica, from a checkpoint of the log up to `index`.
+    pub fn start(
+        &mut self,
+        collection: CollectionId,
+        partition: PartitionId,
+        index: u64,
+        stored: Stored,
+    ) {
+        self.remove(partition);
+        if let Some(layout) = self.layouts.get(&collection) {
+            let replica = Replica::new(&mut self.cx, partition, layout.clone(), index, stored);
+            self.replicas.insert(partition, replica);
+        }
+    }
+
+    pub fn remove(&mut self, partition: PartitionId) {
+        if let Some(mut replica) = self.replicas.remove(&partition) {
+            // Search threads may hold on to the index, which no write will reach any more.
+            replica.state.index.set_lease_until(Moment::ZERO);
+            replica.step_down(&mut self.cx);
+        }
+    }
+
+    /// What searches read. It is a new one after each [`start`](Self::start).
+    pub fn index(&self, partition: PartitionId) -> Option<&Arc<SharedIndex>> {
+        self.replicas.get(&partition).map(|replica| &replica.state.index)
+    }
+
+    pub fn figures(&self, partition: PartitionId) -> Option<Figures> {
+        self.replicas.get(&partition).map(Replica::figures)
+    }
+
+    /// Whether enough has changed for a checkpoint to be worth its cost.
+    pub fn checkpoint_due(&self, partition: PartitionId) -> bool {
+        self.replicas.get(&partition).is_some_and(|replica| replica.saver.is_due(&replica.state))
+    }
+
+    /// Begins a checkpoint, unless one is under way.
+    pub fn capture(&mut self, partition: PartitionId) -> Option<Capture> {
+        let replica = self.replicas.get_mut(&partition)?;
+        replica.saver.capture(&replica.state)
+    }
+
+    /// Switches to the checkpoint's files and frees what it saved. `None` if it failed.
+    pub fn finish_checkpoint(&mut self, partition: PartitionId, checkpoint: Option<Checkpoint>) {
+        if let Some(replica) = self.replicas.get_mut(&partition) {
+            replica.saver.finish(&mut replica.state, checkpoint);
+        }
+    }
+}
+
+/// Requests. Each gets exactly one [`Output::Reply`], by the end of its time-out.
+impl Partitions {
+    pub fn write(
+        &mut self,
+        request: RequestId,
+        collection: CollectionId,
+        writes: Vec<Write>,
+        timeout: Duration,
+        now: Moment,
+    ) {
+        self.take(request, collection, now, |this, layout| {
+            this.gateway.write(&mut this.cx, request, &layout, writes, now + timeout)
+        });
+    }
+
+    /// Each id is read linearizably.
+    pub fn get(
+        &mut self,
+        request: RequestId,
+        collection: CollectionId,
+        ids: Vec<u64>,
+        timeout: Duration,
+        now: Moment,
+    ) {
+        self.take(request, collection, now, |this, layout| {
+            this.gateway.get(&mut this.cx, request, &layout, ids, now + timeout)
+        });
+    }
+
+    /// Waits for the collection's backlogs to drain, and audits its graph.
+    pub fn check(
+        &mut self,
+        request: RequestId,
+        collection: CollectionId,
+        timeout: Duration,
+        now: Moment,
+    ) {
+        self.take(request, collection, now, |this, layout| {
+            if this.checks.len() >= MAX_CHECKS {
+                return Err(Error::Overloaded);
+            }
+            this.checks.push(Check::new(&mut this.cx, request, layout, now + timeout));
+            Ok(())
+        });
+    }
+
+    fn take(
+        &mut self,
+        request: RequestId,
+        collection: CollectionId,
+        now: Moment,
+        begin: impl FnOnce(&mut Self, Arc<Layout>) -> Result<(), Error>,
+    ) {
+        self.cx.note_event(now);
+        let layout = self.layouts.get(&collection).cloned().ok_or(Error::NoSuchCollection);
+        if let Err(error) = layout.and_then(|layout| begin(self, layout)) {
+            self.cx.reply(request, Reply::Failed(error));
+        }
+    }
+}
+
+/// What the partitions' Raft groups report, in their order.
+impl Partitions {
+    /// Applies a committed entry. Searches see it on return.
+    pub fn apply(&mut self, partition: PartitionId, index: u64, entry: &[u8], now: Moment) {
+        self.cx.note_event(now);
+        if let Some(replica) = self.replicas.get_mut(&partition) {
+            replica.apply(&mut self.cx, index, entry);
+        }
+    }
+
+    /// The replica leads, and has applied all that earlier leaders committed.
+    pub fn handle_leading(&mut self, partition: PartitionId, now: Moment) {
+        self.cx.note_event(now);
+        if let Some(replica) = self.replicas.get_mut(&partition) {
+            replica.step_down(&mut self.cx);
+            replica.leader = Some(Leader::new(&mut self.cx, &replica.state));
+            self.cx.atlas.learn_leader(partition, self.cx.me);
+        }
+    }
+
+    pub fn handle_deposed(&mut self, partition: PartitionId) {
+        self.cx.resume_soon();
+        if let Some(replica) = self.replicas.get_mut(&partition) {
+            replica.step_down(&mut self.cx);
+        }
+    }
+
+    /// No replica will ever again answer a search without the entries up to `index`.
+    pub fn handle_settled(&mut self, partition: PartitionId, index: u64) {
+        self.cx.resume_soon();
+        if let Some((leader, ..)) = self.leading(partition) {
+            leader.handle_settled(index);
+        }
+    }
+
+    pub fn handle_readable(&mut self, partition: PartitionId, read: ReadId) {
+        self.cx.resume_soon();
+        if let Some((leader, _, cx)) = self.leading(partition) {
+            leader.handle_readable(cx, read);
+        }
+    }
+}
+
+/// The other events, and the end of a turn.
+impl Partitions {
+    pub fn handle_message(&mut self, from: ServerId, message: Message, now: Moment) {
+        self.cx.note_event(now);
+        for note in message.0 {
+            self.handle_note(from, note);
+        }
+    }
+
+    pub fn handle_done(&mut self, done: Done, now: Moment) {
+        self.cx.note_event(now);
+        if let Some(replica) = self.replicas.get_mut(&done.partition) {
+            replica.handle_done(&mut self.cx, done.product);
+        }
+    }
+
+    /// Every wiring search must end here, with no neighbours if it failed.
+    pub fn handle_neighbours(&mut self, ticket: WiringTicket, found: Vec<Neighbour>, now: Moment) {
+        self.cx.note_event(now);
+        if let Some((leader, state, cx)) = self.leading(ticket.partition) {
+            leader.handle_neighbours(cx, state, ticket, &found);
+        }
+    }
+
+    /// Proposes and sends what the turn's events call for. Drain `groups` afterwards.
+    pub fn poll(&mut self, groups: &mut Groups, now: Moment) -> Vec<Output> {
+        self.cx.begin_poll(now);
+        self.gateway.poll(&mut self.cx);
+        self.checks.retain_mut(|check| {
+            let reply = check.poll(&mut self.cx);
+            reply.map(|reply| self.cx.reply(check.request, reply)).is_none()
+        });
+        self.handle_loopback();
+        for replica in self.replicas.values_mut() {
+            replica.poll(&mut self.cx, groups);
+        }
+        self.handle_loopback();
+        self.cx.end_poll()
+    }
+
+    /// When to poll again if nothing happens first.
+    pub fn next_timeout(&self) -> Moment {
+        self.cx.wake()
+    }
+
+    fn handle_loopback(&mut self) {
+        while let Some(note) = self.cx.loopback.pop_front() {
+            self.cx.resume_soon();
+            self.handle_note(self.cx.me, note);
+        }
+    }
+
+    fn handle_note(&mut self, sender: ServerId, note: Note) {
+        match note {
+            Note::Order { partition, order, patience } => match self.leading(partition) {
+                Some((leader, _, cx)) => leader.handle_order(cx, order, patience),
+                None => {
+                    self.redirect(sender, partition);
+                    self.cx.verdict(order.ticket, Verdict::NotTaken);
+                }
+            },
+            Note::Fetch { partition, number, id, listing } => {
+                let ticket = Ticket { gateway: sender, number };
+                match self.replicas.get_mut(&partition) {
+                    Some(replica) => replica.handle_fetch(&mut self.cx, ticket, id, listing),
+                    None => {
+                        self.redirect(sender, partition);
+                        self.cx.verdict(ticket, Verdict::Fetched(None));
+                    }
+                }
+            }
+            Note::Verdict { number, verdict } => {
+                self.gateway.handle_verdict(&mut self.cx, number, verdict)
+            }
+            Note::Parcel { from, to, parcel } => {
+                self.cx.atlas.learn_leader(from, sender);
+                match self.leading(to) {
+                    Some((leader, state, cx)) => leader.handle_parcel(cx, state, from, parcel),
+                    None => self.redirect(sender, to),
+                }
+            }
+            Note::Receipt { from, to, receipt } => {
+                if let Some((leader, state, cx)) = self.leading(to) {
+                    leader.handle_receipt(cx, state, from, receipt);
+                }
+            }
+            Note::Redirect { partition, leader } => {
+                self.cx.atlas.redirect(partition, sender, leader);
+            }
+            Note::Congestion { partition, congested } => {
+                self.gateway.handle_congestion(&self.cx, partition, congested);
+            }
+            Note::Question { partition, attempt, question } => {
+                if question.is_for_leader() && self.leading(partition).is_none() {
+                    self.redirect(sender, partition);
+                }
+                if let Some(replica) = self.replicas.get_mut(&partition) {
+                    replica.handle_question(
+                        &mut self.cx,
+                        Asker { server: sender, attempt },
+                        question,
+                    );
+                }
+            }
+            Note::Finding { partition, attempt, finding } => {
+                if let Some(check) = self.checks.iter_mut().find(|check| check.attempt == attempt) {
+                    check.handle_finding(&mut self.cx, sender, partition, finding);
+                }
+            }
+        }
+    }
+
+    fn leading(&mut self, partition: PartitionId) -> Option<(&mut Leader, &State, &mut Context)> {
+        let replica = self.replicas.get_mut(&partition)?;
+        Some((replica.leader.as_mut()?, &replica.state, &mut self.cx))
+    }
+
+    fn redirect(&mut self, sender: ServerId, partition: PartitionId) {
+        let leader = self.cx.atlas.reported_leader(partition);
+        self.cx.send(sender, Note::Redirect { partition, leader });
+    }
+}

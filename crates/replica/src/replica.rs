@@ -1,0 +1,167 @@
+//! One replica: a partition's state, the leader's duties while it leads, and what it does regardless.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use trellis_consensus::Groups;
+use trellis_store::{Located, Record, SharedIndex};
+use trellis_types::PartitionId;
+
+use crate::check::{Answer, Finding, Question};
+use crate::checkpoint::{Saver, Stored};
+use crate::context::Context;
+use crate::job::{Asker, Audit, Job, Product, Wanted, Work};
+use crate::leader::Leader;
+use crate::message::{Note, Ticket, Verdict};
+use crate::state::{Event, Listing, State};
+use crate::{Figures, Layout, Output};
+
+/// Beyond this many reads for gets, more are turned away to be tried again.
+const MAX_FETCHES: usize = 256;
+
+pub(crate) struct Replica {
+    pub state: State,
+    pub leader: Option<Leader>,
+    pub saver: Saver,
+    /// The writes that this replica has proposed and not seen applied, with their log index. It
+    /// outlives leadership: when another entry is applied in a write's place, it was not taken.
+    in_doubt: BTreeMap<Ticket, u64>,
+    fetches: usize,
+    auditing: bool,
+}
+
+impl Replica {
+    pub fn new(
+        cx: &mut Context,
+        partition: PartitionId,
+        layout: Arc<Layout>,
+        applied: u64,
+        stored: Stored,
+    ) -> Self {
+        let Stored { index, directory, ledger } = stored;
+        let index = Arc::new(SharedIndex::new(index));
+        let state =
+            State { partition, layout, index, directory, ledger, applied, events: Vec::new() };
+        let saver = Saver::new(cx.number(), &state);
+        Self { state, leader: None, saver, in_doubt: BTreeMap::new(), fetches: 0, auditing: false }
+    }
+
+    pub fn apply(&mut self, cx: &mut Context, index: u64, entry: &[u8]) {
+        self.state.apply(index, entry);
+        let events = std::mem::take(&mut self.state.events);
+        if let Some(leader) = &mut self.leader {
+            leader.handle_applied(&self.state, &events);
+        }
+        for event in events {
+            if let Event::Intended { ticket, .. } = event {
+                self.in_doubt.remove(&ticket);
+            }
+        }
+        for (ticket, _) in self.in_doubt.extract_if(.., |_, &mut proposed| proposed <= index) {
+            cx.verdict(ticket, Verdict::NotTaken);
+        }
+    }
+
+    pub fn step_down(&mut self, cx: &mut Context) {
+        if let Some(leader) = self.leader.take() {
+            leader.abdicate(cx);
+        }
+    }
+
+    pub fn poll(&mut self, cx: &mut Context, groups: &mut Groups) {
+        let Some(leader) = &mut self.leader else { return };
+        if let Some((index, tickets)) = leader.poll(cx, groups, &self.state) {
+            self.in_doubt.extend(tickets.into_iter().map(|ticket| (ticket, index)));
+        }
+    }
+
+    pub fn handle_fetch(&mut self, cx: &mut Context, ticket: Ticket, id: u64, listing: Listing) {
+        let wanted = Wanted { ticket, id, version: listing.version };
+        match self.state.index.read().locate(listing.address) {
+            Some(Located::Memory(record)) => hand_over(cx, &wanted, Some(record)),
+            Some(Located::Disk(record)) if self.fetches < MAX_FETCHES => {
+                self.fetches += 1;
+                cx.output(Output::Job(Job::new(
+                    self.state.partition,
+                    Work::Fetch { wanted, record },
+                )));
+            }
+            _ => hand_over(cx, &wanted, None),
+        }
+    }
+
+    pub fn handle_question(&mut self, cx: &mut Context, asker: Asker, question: Question) {
+        let State { partition, ledger, directory, .. } = &self.state;
+        let entries = ledger.totals.entries;
+        let audit = match question {
+            Question::Drain => {
+                let drained = self.leader.as_mut().is_some_and(|l| l.drain(&self.state, cx.now));
+                let answer = if drained { Answer::Drained } else { Answer::Busy };
+                return self.answer(cx, &asker, Finding { entries, answer });
+            }
+            Question::Survey { entries: wanted, .. } if entries != wanted => {
+                return self.answer(cx, &asker, Finding { entries, answer: Answer::Busy });
+            }
+            _ if self.auditing => return,
+            Question::Survey { with_census, .. } => Audit::Survey {
+                rest: postcard::to_stdvec(&(ledger, directory.summary())).expect("plain data"),
+                listed: with_census.then_some(directory.summary().count),
+            },
+            Question::Tally { targets } => Audit::Tally { targets },
+        };
+        self.auditing = true;
+        let work =
+            Work::Audit { asker, entries, graph: self.state.index.read().graph.clone(), audit };
+        cx.output(Output::Job(Job::new(*partition, work)));
+    }
+
+    pub fn handle_done(&mut self, cx: &mut Context, product: Product) {
+        match product {
+            Product::Listings { reign, listings } => {
+                if let Some(leader) = self.leader.as_mut().filter(|leader| leader.reign == reign) {
+                    leader.handle_looked_up(cx, &self.state, listings);
+                }
+            }
+            Product::Adoptions { reign, plan } => {
+                if let Some(leader) = self.leader.as_mut().filter(|leader| leader.reign == reign) {
+                    leader.handle_strays(cx, &plan);
+                }
+            }
+            Product::Record { wanted, record } => {
+                self.fetches = self.fetches.saturating_sub(1);
+                hand_over(cx, &wanted, record.as_ref().ok().map(|record| record.as_record()));
+                if let Err(error) = record {
+                    cx.output(Output::Damaged { partition: self.state.partition, error });
+                }
+            }
+            Product::Finding { asker, finding } => {
+                self.auditing = false;
+                self.answer(cx, &asker, finding);
+            }
+        }
+    }
+
+    pub fn figures(&self) -> Figures {
+        let State { index, directory, ledger, .. } = &self.state;
+        let index = index.read();
+        let counts = index.graph.counts();
+        Figures {
+            live: counts.live() as u64,
+            unwired: (counts.fresh + ledger.frayed.len()) as u64,
+            letters: ledger.mail.backlog() as u64,
+            tombstones: counts.tombstones as u64,
+            memory_bytes: (index.memory_bytes() + directory.memory_bytes()) as u64,
+        }
+    }
+
+    fn answer(&self, cx: &mut Context, asker: &Asker, finding: Finding) {
+        let (partition, attempt) = (self.state.partition, asker.attempt);
+        cx.send(asker.server, Note::Finding { partition, attempt, finding });
+    }
+}
+
+/// Answers a fetch. The slot may by now hold another version, or another id.
+fn hand_over(cx: &mut Context, wanted: &Wanted, record: Option<Record<'_>>) {
+    let record = record.filter(|record| (record.id, record.version) == (wanted.id, wanted.version));
+    cx.verdict(wanted.ticket, Verdict::Fetched(record.map(|record| record.vector.to_vec().into())));
+}

@@ -1,0 +1,118 @@
+//! What clients and operators ask of the write path, and what it answers.
+
+use serde::{Deserialize, Serialize};
+use trellis_types::PartitionId;
+
+/// The caller's name for a request. Its [`Reply`] carries the same one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestId(pub u64);
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Write {
+    Upsert { id: u64, vector: Vec<f32> },
+    Delete { id: u64 },
+}
+
+impl Write {
+    pub fn id(&self) -> u64 {
+        match *self {
+            Self::Upsert { id, .. } | Self::Delete { id } => id,
+        }
+    }
+}
+
+/// How one write ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Written {
+    pub id: u64,
+    pub outcome: Outcome,
+    /// The partition that stores the vector, or stored the deleted one. Where a delete found no
+    /// vector or never got so far, the partition whose directory would list the id.
+    pub partition: PartitionId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Saved,
+    /// It will never take effect.
+    Refused(Refusal),
+    /// It may take effect once, later.
+    Unknown,
+}
+
+/// Why a write was not taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("partition {0} has no live majority; try again when its servers are back")]
+    NoMajority(PartitionId),
+    #[error("the disks of partition {0} are full; free some space or add servers")]
+    DiskFull(PartitionId),
+    #[error("writes are arriving faster than they can be indexed; send fewer, or add servers")]
+    Overloaded,
+    #[error("the directory of partition {0} cannot be read; try again when it has been repaired")]
+    Unreadable(PartitionId),
+}
+
+/// A stored vector.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Found {
+    pub id: u64,
+    pub vector: Vec<f32>,
+    pub partition: PartitionId,
+}
+
+/// What `check` found in one collection.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    pub live: u64,
+    pub edges: u64,
+    /// Edges from one partition to another.
+    pub cross_edges: u64,
+    /// Edges to a slot that stores no vertex.
+    pub dangling: u64,
+    /// Live vertices that no walk within their partition leads to.
+    pub unreachable: u64,
+    /// Replicas whose state differs from their leader's after the same commands.
+    pub diverged_replicas: u64,
+    /// The difference between the number of ids in the directories and of live vertices.
+    pub unlisted: u64,
+}
+
+/// Every request gets exactly one.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Reply {
+    /// One for each write, in the order given.
+    Written(Vec<Written>),
+    /// In the order asked for, with absent ids left out.
+    Found(Vec<Found>),
+    Report(Report),
+    /// The request changed nothing.
+    Failed(Error),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error("there is no such collection; create it first")]
+    NoSuchCollection,
+    #[error("{0}")]
+    Invalid(String),
+    #[error("partition {0} did not answer in time; try again when its servers are back")]
+    Unavailable(PartitionId),
+    #[error("the server has too many requests waiting; send fewer at once")]
+    Overloaded,
+    #[error("the backlogs did not drain in time; stop writing to the collection, and check again")]
+    NotDrained,
+}
+
+/// One replica's size and backlogs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Figures {
+    pub live: u64,
+    /// Vertices that wait to be wired, for the first time or again.
+    pub unwired: u64,
+    /// Letters to other partitions that wait for a receipt.
+    pub letters: u64,
+    /// Deleted vertices whose slots are not yet free.
+    pub tombstones: u64,
+    pub memory_bytes: u64,
+}

@@ -1,0 +1,60 @@
+//! The commands of a partition's log. An entry is a list of them.
+
+use serde::{Deserialize, Serialize};
+use trellis_graph::{Adoption, Neighbour};
+use trellis_types::{Address, PartitionId};
+
+use super::{Listing, Parcel, Receipt};
+use crate::message::{Ticket, Upsert};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Command {
+    /// Begin a write of `id`, whose present listing is `old`. Without `new`, it is a delete.
+    Intend { ticket: Ticket, id: u64, old: Option<Listing>, new: Option<Upsert> },
+    /// Do what another partition's letters say.
+    Deliver { from: PartitionId, parcel: Parcel },
+    /// Forget the letters that a receipt covers, and take the next step of their writes.
+    Record { from: PartitionId, receipt: Receipt },
+    /// Give a vertex these edges, and ask their targets for edges back.
+    Wire { vertex: Address, edges: Vec<Sighting> },
+    /// Begin a round of reclaiming, for all present tombstones.
+    Condemn,
+    /// Remove the edges to condemned slots from the next few shelves.
+    Sweep { shelves: u32 },
+    /// Give in-edges to vertices that no walk leads to.
+    Adopt(Vec<Adoption>),
+}
+
+/// A vertex that was seen alive while its partition was in reclaim epoch `epoch`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Sighting {
+    pub neighbour: Neighbour,
+    pub epoch: u64,
+}
+
+impl Command {
+    /// Appends the command to an entry.
+    pub fn encode(&self, entry: &mut Vec<u8>) {
+        postcard::to_io(self, entry).expect("a command can always be encoded");
+    }
+
+    pub fn decode_entry(mut entry: &[u8]) -> postcard::Result<Vec<Self>> {
+        let mut commands = Vec::new();
+        while !entry.is_empty() {
+            let (command, rest) = postcard::take_from_bytes(entry)?;
+            commands.push(command);
+            entry = rest;
+        }
+        Ok(commands)
+    }
+
+    /// The client's write that it begins.
+    pub fn ticket(&self) -> Option<Ticket> {
+        if let Self::Intend { ticket, .. } = self { Some(*ticket) } else { None }
+    }
+
+    /// Whether a client waits until all searches see its effect.
+    pub fn must_settle_promptly(&self) -> bool {
+        matches!(self, Self::Deliver { parcel, .. } if parcel.letters.iter().any(|l| l.is_urgent()))
+    }
+}

@@ -1,0 +1,141 @@
+//! The replicated state of one partition, and how a command changes it.
+//!
+//! Applying a command reads no disk and no clock, so replicas stay identical. It takes the index's
+//! write lock for one small change at a time: this thread is the only writer, so nothing moves
+//! between two holds, and searches are never kept waiting long.
+
+mod command;
+mod directory;
+mod edges;
+mod mail;
+mod reclaim;
+mod writes;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use trellis_store::SharedIndex;
+use trellis_types::{Address, PartitionId};
+
+pub(crate) use self::command::{Command, Sighting};
+pub(crate) use self::directory::{Directory, Fences, Listing, Lookup, Table, TableWriter};
+use self::mail::Mail;
+pub(crate) use self::mail::{Letter, Outbox, Parcel, Receipt};
+use self::reclaim::Reclaim;
+use self::writes::Intent;
+use crate::Layout;
+use crate::message::Ticket;
+
+pub(crate) struct State {
+    pub partition: PartitionId,
+    pub layout: Arc<Layout>,
+    pub index: Arc<SharedIndex>,
+    pub directory: Directory,
+    pub ledger: Ledger,
+    /// The log index that this state reflects.
+    pub applied: u64,
+    /// What the commands since these were last taken have done.
+    pub events: Vec<Event>,
+}
+
+/// All of the state that is neither index nor directory. It is small, and lives in RAM.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Ledger {
+    /// The writes that have begun and not finished, by id.
+    pub intents: BTreeMap<u64, Intent>,
+    last_version: u64,
+    pub mail: Mail,
+    pub reclaim: Reclaim,
+    /// Vertices that sweeps have left with too few edges.
+    pub frayed: BTreeSet<Address>,
+    pub totals: Totals,
+}
+
+/// Counts since the partition began, from which leaders and checkpoints tell how much has changed.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Totals {
+    pub entries: u64,
+    pub entry_bytes: u64,
+    pub inserts: u64,
+    pub deletes: u64,
+    /// Changes to a vertex or its edges, any of which may leave a stray.
+    pub edits: u64,
+}
+
+/// Something that a command did, and that a leader must follow up.
+pub(crate) enum Event {
+    Intended {
+        ticket: Ticket,
+        id: u64,
+    },
+    /// The id's write has finished, so its next may begin.
+    Finished {
+        id: u64,
+    },
+    Delivered {
+        from: PartitionId,
+    },
+    Inserted(Address),
+    Frayed(Address),
+    /// A `Wire` command was applied, whether or not the vertex was still there.
+    Wired(Address),
+}
+
+impl State {
+    pub fn apply(&mut self, index: u64, entry: &[u8]) {
+        assert!(index > self.applied, "entries are applied once, in order");
+        self.applied = index;
+        self.ledger.totals.entries += 1;
+        self.ledger.totals.entry_bytes += entry.len() as u64;
+        match Command::decode_entry(entry) {
+            Ok(commands) => commands.into_iter().for_each(|command| self.obey(command)),
+            // Every replica has the same bytes, and so skips the same entry.
+            Err(error) => tracing::error!(%self.partition, index, %error, "skipping an entry"),
+        }
+    }
+
+    /// Whether it holds no unfinished work.
+    pub fn is_at_rest(&self) -> bool {
+        let (counts, ledger) = (self.index.read().graph.counts(), &self.ledger);
+        counts.fresh + counts.tombstones + ledger.frayed.len() + ledger.mail.backlog() == 0
+            && !ledger.reclaim.is_in_round()
+            && !ledger.reclaim.is_sweeping()
+    }
+
+    fn obey(&mut self, command: Command) {
+        match command {
+            Command::Intend { ticket, id, old, new } => self.intend(ticket, id, old, new),
+            Command::Deliver { from, parcel } => self.deliver(from, parcel),
+            Command::Record { from, receipt } => self.record(from, &receipt),
+            Command::Wire { vertex, edges } => self.wire(vertex, edges),
+            Command::Condemn => self.condemn(),
+            Command::Sweep { shelves } => self.sweep(shelves),
+            Command::Adopt(adoptions) => adoptions.into_iter().for_each(|one| self.adopt(one)),
+        }
+    }
+
+    fn deliver(&mut self, sender: PartitionId, parcel: Parcel) {
+        for (number, letter) in self.ledger.mail.inbox(sender).open(parcel) {
+            match letter {
+                Letter::Put { id, version, cell, vector, replaces } => {
+                    let address = self.put(id, version, cell, &vector, replaces);
+                    self.ledger.mail.inbox(sender).keep_answer(number, address);
+                }
+                Letter::Drop { address, .. } => self.drop_vertex(address),
+                Letter::Link { from, to } => self.link(&from, to),
+                Letter::Condemn { epoch, slots } => self.begin_sweep(sender, epoch, &slots),
+                Letter::Swept { epoch } => self.count_swept(sender, epoch),
+            }
+        }
+        self.events.push(Event::Delivered { from: sender });
+    }
+
+    fn post(&mut self, to: PartitionId, letter: Letter) {
+        self.ledger.mail.outbox(to).post(letter);
+    }
+
+    fn owner(&self, address: Address) -> PartitionId {
+        self.layout.owner(address.cell)
+    }
+}

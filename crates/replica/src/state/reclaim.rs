@@ -1,0 +1,170 @@
+//! Reclaiming the slots of deleted vertices, so that no edge ever points at a reused one.
+//!
+//! A partition works in rounds. It raises its epoch and condemns its tombstones to every partition,
+//! itself included. From then on each admits only edges whose targets were seen alive in the new
+//! epoch, sweeps its shelves once for the edges that it already has, and answers. With the last
+//! answer the slots are free. One cursor serves all sweeps, so a pass costs the same however many
+//! partitions are waiting for it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use trellis_graph::{Link, ShelfId, State as Slot};
+use trellis_types::{Address, CellId, PartitionId};
+
+use super::{Event, Letter, State};
+
+/// Bounds the size of a letter, and the pause in which a round's slots are freed.
+const MAX_ROUND_SLOTS: usize = 1 << 15;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Reclaim {
+    round: Option<Round>,
+    /// The latest epoch that each partition has announced.
+    epochs: BTreeMap<PartitionId, u64>,
+    sweeps: BTreeMap<PartitionId, Sweep>,
+    cursor: Cursor,
+}
+
+/// This partition's own slots, while others sweep.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Round {
+    slots: Arc<[Address]>,
+    unanswered: BTreeSet<PartitionId>,
+}
+
+/// One partition's slots, while this one sweeps.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Sweep {
+    slots: Arc<[Address]>,
+    until: Cursor,
+}
+
+/// The first shelf that this lap of the partition has not swept.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Cursor {
+    lap: u64,
+    cell: CellId,
+    shelf: u32,
+}
+
+impl Reclaim {
+    pub fn epoch_of(&self, partition: PartitionId) -> u64 {
+        self.epochs.get(&partition).copied().unwrap_or(0)
+    }
+
+    pub fn is_in_round(&self) -> bool {
+        self.round.is_some()
+    }
+
+    pub fn is_sweeping(&self) -> bool {
+        !self.sweeps.is_empty()
+    }
+}
+
+impl State {
+    pub(super) fn condemn(&mut self) {
+        if self.ledger.reclaim.is_in_round() {
+            return;
+        }
+        let slots: Arc<[_]> =
+            self.index.read().graph.addresses(Slot::Tombstone).take(MAX_ROUND_SLOTS).collect();
+        let epoch = {
+            let graph = &mut self.index.write().graph;
+            graph.epoch += 1;
+            graph.epoch
+        };
+        let unanswered: BTreeSet<_> = self.layout.partitions.iter().copied().collect();
+        for &partition in &unanswered {
+            self.post(partition, Letter::Condemn { epoch, slots: slots.clone() });
+        }
+        self.ledger.reclaim.round = Some(Round { slots, unanswered });
+    }
+
+    pub(super) fn begin_sweep(&mut self, owner: PartitionId, epoch: u64, slots: &[Address]) {
+        self.ledger.reclaim.epochs.insert(owner, epoch);
+        // Most partitions are far away. Keeping all their slots would take memory in proportion
+        // to the whole collection.
+        let near: BTreeSet<ShelfId> = {
+            let index = self.index.read();
+            let targets = index.graph.all_shelves().flat_map(|shelf| shelf.palette());
+            targets.filter(|target| self.layout.owner(target.cell) == owner).copied().collect()
+        };
+        let is_near = |&slot: &Address| near.contains(&ShelfId::of(slot).0);
+        let slots: Arc<[_]> = slots.iter().copied().filter(is_near).collect();
+        if slots.is_empty() {
+            return self.post(owner, Letter::Swept { epoch });
+        }
+        let cursor = self.ledger.reclaim.cursor;
+        let until = Cursor { lap: cursor.lap + 1, ..cursor };
+        self.ledger.reclaim.sweeps.insert(owner, Sweep { slots, until });
+    }
+
+    pub(super) fn sweep(&mut self, shelves: u32) {
+        for _ in 0..shelves {
+            if !self.ledger.reclaim.is_sweeping() {
+                return;
+            }
+            self.sweep_next_shelf();
+            let Reclaim { sweeps, epochs, cursor, .. } = &mut self.ledger.reclaim;
+            for (owner, _) in sweeps.extract_if(.., |_, sweep| sweep.until <= *cursor) {
+                self.ledger.mail.outbox(owner).post(Letter::Swept { epoch: epochs[&owner] });
+            }
+        }
+    }
+
+    fn sweep_next_shelf(&mut self) {
+        let Cursor { lap, cell, shelf: number } = self.ledger.reclaim.cursor;
+        let index = self.index.read();
+        let next = index.graph.all_shelves().find(|shelf| shelf.id() >= ShelfId { cell, number });
+        let Some(shelf) = next else {
+            self.ledger.reclaim.cursor = Cursor { lap: lap + 1, ..Cursor::default() };
+            return;
+        };
+        let links = shelf.links_to(|target| self.condemned_on(target));
+        let ShelfId { cell, number } = shelf.id();
+        drop(index);
+        self.ledger.reclaim.cursor = Cursor { lap, cell, shelf: number + 1 };
+        self.unlink(&links);
+    }
+
+    pub(super) fn unlink(&mut self, links: &[Link]) {
+        if links.is_empty() {
+            return;
+        }
+        self.ledger.totals.edits += links.len() as u64;
+        let frayed = self.index.write().graph.unlink(links);
+        for vertex in frayed {
+            if self.ledger.frayed.insert(vertex) {
+                self.events.push(Event::Frayed(vertex));
+            }
+        }
+    }
+
+    pub(super) fn is_condemned(&self, address: Address) -> bool {
+        self.condemned_on(ShelfId::of(address).0).contains(&address)
+    }
+
+    fn condemned_on(&self, shelf: ShelfId) -> &[Address] {
+        let sweep = self.ledger.reclaim.sweeps.get(&self.layout.owner(shelf.cell));
+        let slots = sweep.map_or(&[][..], |sweep| &sweep.slots);
+        let slots = &slots[slots.partition_point(|&slot| ShelfId::of(slot).0 < shelf)..];
+        &slots[..slots.partition_point(|&slot| ShelfId::of(slot).0 == shelf)]
+    }
+
+    pub(super) fn count_swept(&mut self, by: PartitionId, epoch: u64) {
+        assert_eq!(epoch, self.index.read().graph.epoch, "a round ends before the next begins");
+        let is_complete = |round: &mut Round| {
+            round.unanswered.remove(&by);
+            round.unanswered.is_empty()
+        };
+        if let Some(round) = self.ledger.reclaim.round.take_if(is_complete) {
+            for slots in round.slots.chunks(64) {
+                let mut index = self.index.write();
+                slots.iter().for_each(|&slot| index.graph.free(slot));
+            }
+            self.ledger.totals.edits += round.slots.len() as u64;
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! What one server believes about the others: where partitions are, who leads them, who is up.
+//!
+//! A stale belief costs time or an early refusal, and never a wrong answer.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use trellis_types::{PartitionId, ServerId};
+
+use crate::Refusal;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Topology {
+    pub partitions: BTreeMap<PartitionId, Placement>,
+    /// Includes this server.
+    pub up: BTreeSet<ServerId>,
+    pub disk_full: BTreeSet<ServerId>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Placement {
+    /// The voters of the partition's group.
+    pub replicas: Vec<ServerId>,
+    pub leader: Option<ServerId>,
+}
+
+/// The topology, corrected by what messages have revealed since.
+#[derive(Default)]
+pub(crate) struct Atlas {
+    topology: Topology,
+    leaders: BTreeMap<PartitionId, ServerId>,
+}
+
+impl Atlas {
+    pub fn set_topology(&mut self, topology: Topology) {
+        // What was learned from messages stands until the topology has news of that partition.
+        self.leaders.retain(|partition, _| {
+            let now = topology.partitions.get(partition);
+            now.is_some() && now == self.topology.partitions.get(partition)
+        });
+        self.topology = topology;
+    }
+
+    pub fn is_up(&self, server: ServerId) -> bool {
+        self.topology.up.contains(&server)
+    }
+
+    pub fn live_servers(&self) -> Vec<ServerId> {
+        self.topology.up.iter().copied().collect()
+    }
+
+    pub fn live_replicas(&self, partition: PartitionId) -> impl Iterator<Item = ServerId> {
+        let placement = self.topology.partitions.get(&partition);
+        placement.into_iter().flat_map(|p| &p.replicas).copied().filter(|&s| self.is_up(s))
+    }
+
+    /// The server most likely to lead `partition`, or else one that can say who does.
+    pub fn leader(&self, partition: PartitionId) -> Option<ServerId> {
+        let learned = self.leaders.get(&partition).copied();
+        let told = self.reported_leader(partition);
+        let likely = learned.into_iter().chain(told).find(|&server| self.is_up(server));
+        likely.or_else(|| self.live_replicas(partition).next())
+    }
+
+    /// The leader according to the topology, without this server's guesses.
+    pub fn reported_leader(&self, partition: PartitionId) -> Option<ServerId> {
+        self.topology.partitions.get(&partition)?.leader
+    }
+
+    pub fn learn_leader(&mut self, partition: PartitionId, leader: ServerId) {
+        self.leaders.insert(partition, leader);
+    }
+
+    /// `asked` does not lead `partition`. Follows its hint, or else turns to the next replica.
+    pub fn redirect(&mut self, partition: PartitionId, asked: ServerId, hint: Option<ServerId>) {
+        let next = || {
+            let later = self.live_replicas(partition).filter(|&server| server > asked).min();
+            later.or_else(|| self.live_replicas(partition).min())
+        };
+        if let Some(leader) = hint.filter(|&server| self.is_up(server)).or_else(next) {
+            self.learn_leader(partition, leader);
+        }
+    }
+
+    fn majority(&self, partition: PartitionId) -> usize {
+        self.topology.partitions.get(&partition).map_or(0, |p| p.replicas.len()) / 2 + 1
+    }
+
+    pub fn has_majority(&self, partition: PartitionId) -> bool {
+        self.live_replicas(partition).count() >= self.majority(partition)
+    }
+
+    /// Whether `partition` looks able to commit a write.
+    pub fn writable(&self, partition: PartitionId) -> Result<(), Refusal> {
+        if !self.has_majority(partition) {
+            return Err(Refusal::NoMajority(partition));
+        }
+        let has_room = |server: &ServerId| !self.topology.disk_full.contains(server);
+        let leader_has_room = self.leader(partition).as_ref().is_none_or(has_room);
+        let with_room = self.live_replicas(partition).filter(has_room).count();
+        if !leader_has_room || with_room < self.majority(partition) {
+            return Err(Refusal::DiskFull(partition));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,284 @@
+//! A small cluster in virtual time. Messages are delayed, reordered and lost, jobs and wiring
+//! searches take a while, and servers crash. A wiring search is answered by brute force.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use trellis_graph::{Router, State};
+use trellis_replica::{
+    Done, Found, Layout, Output, Reply, Report, RequestId, WiringTicket, Write, Written,
+};
+use trellis_search::{Neighbour, WiringRequest};
+use trellis_store::{MemoryDisk, SharedIndex};
+use trellis_types::{CollectionId, Datatype, Metric, Moment, PartitionId, Schema, ServerId};
+use trellis_vector::{Space, squared_distance};
+
+use crate::server::{Errand, Server, Traffic};
+
+pub const SERVERS: u32 = 5;
+pub const TIMEOUT: Duration = Duration::from_secs(5);
+const DIM: usize = 8;
+const CELLS: usize = 10;
+const COLLECTION: CollectionId = CollectionId(1);
+const STEP: Duration = Duration::from_millis(1);
+
+enum Arrival {
+    Traffic(ServerId, Traffic),
+    Done(Done),
+    Neighbours(WiringTicket, Vec<Neighbour>),
+}
+
+pub struct Cluster {
+    pub rng: SmallRng,
+    pub now: Moment,
+    pub layout: Arc<Layout>,
+    /// Partition `n` is on servers `n - 1`, `n` and `n + 1`, counting round.
+    pub placement: BTreeMap<PartitionId, Vec<ServerId>>,
+    pub servers: BTreeMap<ServerId, Server>,
+    pub crashed: BTreeMap<ServerId, Server>,
+    pub loss: f64,
+    pub disk_full: BTreeSet<ServerId>,
+    /// A wiring search answers with what it saw up to this long ago.
+    pub search_time: Duration,
+    pub replies: BTreeMap<RequestId, Reply>,
+    arrivals: BTreeMap<(Moment, u64), (ServerId, Arrival)>,
+    counter: u64,
+}
+
+impl Cluster {
+    pub fn new(seed: u64) -> Self {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let space = Space::new(Schema { dim: DIM, metric: Metric::L2, datatype: Datatype::F32 });
+        let sample: Vec<_> = (0..500).flat_map(|_| space.point(&random_vector(&mut rng))).collect();
+        let partitions: Vec<_> = (1..=SERVERS).map(PartitionId).collect();
+        let replicas = |p: PartitionId| (0..3).map(|n| ServerId((p.0 - 1 + n) % SERVERS)).collect();
+        let placement = partitions.iter().map(|&p| (p, replicas(p))).collect();
+        let owners = partitions.iter().copied().cycle().take(CELLS).collect();
+        let router = Arc::new(Router::train(DIM, &sample, CELLS));
+        let layout = Arc::new(Layout { collection: COLLECTION, space, router, owners, partitions });
+        let mut start = |id| {
+            Server::start(
+                id,
+                &layout,
+                Arc::new(MemoryDisk::new()),
+                Vec::new(),
+                rng.random(),
+                Moment::ZERO,
+            )
+        };
+        let servers = (0..SERVERS).map(ServerId).map(|id| (id, start(id))).collect();
+        let mut cluster = Self {
+            rng,
+            now: Moment::ZERO,
+            layout,
+            placement,
+            servers,
+            crashed: BTreeMap::new(),
+            loss: 0.0,
+            disk_full: BTreeSet::new(),
+            search_time: STEP,
+            replies: BTreeMap::new(),
+            arrivals: BTreeMap::new(),
+            counter: 0,
+        };
+        cluster.found_groups();
+        cluster.run_for(Duration::from_secs(3));
+        cluster
+    }
+
+    fn found_groups(&mut self) {
+        let all: Vec<_> = self.servers.keys().copied().collect();
+        for (&partition, replicas) in &self.placement {
+            let founders: Vec<_> =
+                replicas.iter().map(|id| (*id, self.servers[id].groups.life())).collect();
+            for id in replicas {
+                let groups = &mut self.servers.get_mut(id).unwrap().groups;
+                groups.set_servers(&all);
+                assert!(groups.create(partition, &founders, Default::default()));
+            }
+        }
+        self.servers.values_mut().for_each(Server::load_checkpoints);
+    }
+
+    pub fn crash(&mut self, id: ServerId) {
+        self.crashed.extend(self.servers.remove_entry(&id));
+    }
+
+    pub fn restart(&mut self, id: ServerId) {
+        let Some(Server { disk, log, .. }) = self.crashed.remove(&id) else { return };
+        let mut server = Server::start(id, &self.layout, disk, log, self.rng.random(), self.now);
+        server.groups.set_servers(&(0..SERVERS).map(ServerId).collect::<Vec<_>>());
+        self.servers.insert(id, server);
+        self.arrivals
+            .retain(|_, (to, arrival)| *to != id || matches!(arrival, Arrival::Traffic(..)));
+    }
+
+    pub fn any_server(&mut self) -> ServerId {
+        *self.servers.keys().nth(self.rng.random_range(0..self.servers.len())).unwrap()
+    }
+
+    pub fn vector(&mut self) -> Vec<f32> {
+        random_vector(&mut self.rng)
+    }
+
+    pub fn owner(&self, vector: &[f32]) -> PartitionId {
+        self.layout.owner(self.layout.home(&self.layout.space.store(vector).unwrap()))
+    }
+
+    pub fn begin_write(&mut self, via: ServerId, writes: Vec<Write>) -> RequestId {
+        let request = self.request();
+        self.servers
+            .get_mut(&via)
+            .unwrap()
+            .partitions
+            .write(request, COLLECTION, writes, TIMEOUT, self.now);
+        request
+    }
+
+    pub fn write(&mut self, writes: Vec<Write>) -> Vec<Written> {
+        let via = self.any_server();
+        let request = self.begin_write(via, writes);
+        let Reply::Written(written) = self.wait(request) else { panic!("the write failed") };
+        written
+    }
+
+    pub fn get(&mut self, ids: Vec<u64>) -> Vec<Found> {
+        let (request, via) = (self.request(), self.any_server());
+        self.servers
+            .get_mut(&via)
+            .unwrap()
+            .partitions
+            .get(request, COLLECTION, ids, TIMEOUT, self.now);
+        match self.wait(request) {
+            Reply::Found(found) => found,
+            other => panic!("the get ended in {other:?}"),
+        }
+    }
+
+    pub fn check(&mut self) -> Report {
+        let (request, via) = (self.request(), self.any_server());
+        self.servers.get_mut(&via).unwrap().partitions.check(
+            request,
+            COLLECTION,
+            20 * TIMEOUT,
+            self.now,
+        );
+        match self.wait(request) {
+            Reply::Report(report) => report,
+            other => panic!("the check ended in {other:?}"),
+        }
+    }
+
+    pub fn wait(&mut self, request: RequestId) -> Reply {
+        let deadline = self.now + 21 * TIMEOUT;
+        while !self.replies.contains_key(&request) {
+            assert!(self.now < deadline, "{request:?} got no reply");
+            self.step();
+        }
+        self.replies.remove(&request).unwrap()
+    }
+
+    /// The replicas of `partition` that may answer a search now.
+    pub fn searchable(&self, partition: PartitionId) -> impl Iterator<Item = &Arc<SharedIndex>> {
+        let indexes =
+            self.servers.values().filter_map(move |server| server.partitions.index(partition));
+        indexes.filter(|index| index.lease_until() > self.now)
+    }
+
+    pub fn run_for(&mut self, span: Duration) {
+        let end = self.now + span;
+        while self.now < end {
+            self.step();
+        }
+    }
+
+    pub fn step(&mut self) {
+        self.now += STEP;
+        while let Some(due) = self.arrivals.first_entry().filter(|next| next.key().0 <= self.now) {
+            let (to, arrival) = due.remove();
+            let Some(Server { groups, partitions, .. }) = self.servers.get_mut(&to) else {
+                continue;
+            };
+            match arrival {
+                Arrival::Traffic(from, Traffic::Raft(packet)) => {
+                    groups.handle_packet(from, packet, self.now)
+                }
+                Arrival::Traffic(from, Traffic::Writes(message)) => {
+                    partitions.handle_message(from, message, self.now)
+                }
+                Arrival::Done(done) => partitions.handle_done(done, self.now),
+                Arrival::Neighbours(ticket, found) => {
+                    partitions.handle_neighbours(ticket, found, self.now)
+                }
+            }
+        }
+        for id in self.servers.keys().copied().collect::<Vec<_>>() {
+            let server = self.servers.get_mut(&id).unwrap();
+            if server.groups.next_tick() <= self.now {
+                server.survey(&self.placement, &self.disk_full);
+            }
+            server.turn(self.now).into_iter().for_each(|errand| self.carry_out(id, errand));
+        }
+    }
+
+    fn carry_out(&mut self, id: ServerId, errand: Errand) {
+        match errand {
+            Errand::Send(_, _) if self.rng.random_bool(self.loss) => {}
+            Errand::Send(to, traffic) => {
+                let most = if self.rng.random_bool(self.loss) { 200 * STEP } else { STEP };
+                self.schedule(to, most, Arrival::Traffic(id, traffic));
+            }
+            Errand::Fetch(from, snapshot) => {
+                if let Some(source) = self.servers.get(&from).map(|s| s.blobs(snapshot.group)) {
+                    self.servers.get_mut(&id).unwrap().install(snapshot, &source);
+                }
+            }
+            Errand::Other(Output::Job(job)) => {
+                self.schedule(id, 3 * STEP, Arrival::Done(job.run()))
+            }
+            Errand::Other(Output::Wire(ticket, request)) => {
+                self.schedule(
+                    id,
+                    self.search_time,
+                    Arrival::Neighbours(ticket, self.nearest(&request)),
+                );
+            }
+            Errand::Other(Output::Reply(request, reply)) => {
+                assert!(self.replies.insert(request, reply).is_none(), "a second reply");
+            }
+            Errand::Other(_) => panic!("nothing is damaged"),
+        }
+    }
+
+    fn nearest(&self, request: &WiringRequest) -> Vec<Neighbour> {
+        let mut found = Vec::new();
+        for index in self.placement.keys().filter_map(|&p| self.searchable(p).next()) {
+            let graph = &index.read().graph;
+            let live = graph.addresses(State::Wired).chain(graph.addresses(State::Fresh));
+            found.extend(live.filter(|&address| address != request.vertex).map(|address| {
+                Neighbour { address, point: graph.point(address).unwrap(), epoch: graph.epoch }
+            }));
+        }
+        found.sort_by_cached_key(|found| squared_distance(&found.point, &request.point).to_bits());
+        found.truncate(request.count);
+        found
+    }
+
+    fn schedule(&mut self, to: ServerId, at_most: Duration, arrival: Arrival) {
+        self.counter += 1;
+        let at = self.now + at_most.mul_f64(self.rng.random());
+        self.arrivals.insert((at, self.counter), (to, arrival));
+    }
+
+    fn request(&mut self) -> RequestId {
+        self.counter += 1;
+        RequestId(self.counter)
+    }
+}
+
+fn random_vector(rng: &mut SmallRng) -> Vec<f32> {
+    (0..DIM).map(|_| rng.random()).collect()
+}

@@ -1,0 +1,103 @@
+//! Random writes while messages are lost, leaders change, and servers restart from checkpoints.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::RngExt;
+use trellis_replica::{Outcome, Reply, RequestId, Write};
+use trellis_types::{PartitionId, ServerId};
+
+use crate::assert_sound;
+use crate::cluster::{Cluster, SERVERS, TIMEOUT};
+
+const IDS: u64 = 300;
+
+type Value = Option<Vec<f32>>;
+
+/// What an id may hold. It has one write at a time, but an unknown one may land whenever it likes.
+#[derive(Default)]
+struct Register {
+    saved: Value,
+    unknown: Vec<Value>,
+    writing: Option<(ServerId, RequestId, Value)>,
+}
+
+impl Register {
+    fn follow(&mut self, cluster: &mut Cluster) -> Option<Outcome> {
+        let (via, request, _) = self.writing.as_ref()?;
+        let outcome = match cluster.replies.remove(request) {
+            Some(Reply::Written(written)) => written[0].outcome,
+            Some(other) => panic!("a write ended in {other:?}"),
+            None if cluster.crashed.contains_key(via) => Outcome::Unknown,
+            None => return None,
+        };
+        let (.., value) = self.writing.take()?;
+        match outcome {
+            Outcome::Saved => self.saved = value,
+            Outcome::Unknown => self.unknown.push(value),
+            Outcome::Refused(_) => {}
+        }
+        Some(outcome)
+    }
+
+    fn begin(&mut self, cluster: &mut Cluster, id: u64) {
+        let value = cluster.rng.random_bool(0.7).then(|| cluster.vector());
+        let write =
+            value.clone().map_or(Write::Delete { id }, |vector| Write::Upsert { id, vector });
+        let via = cluster.any_server();
+        self.writing = Some((via, cluster.begin_write(via, vec![write]), value));
+    }
+}
+
+fn disturb(cluster: &mut Cluster) {
+    let (server, other) = (cluster.any_server(), cluster.any_server());
+    let partition = PartitionId(cluster.rng.random_range(1..=SERVERS));
+    match cluster.rng.random_range(0..400) {
+        0 if cluster.crashed.len() < 2 => cluster.crash(server),
+        1..8 => cluster.restart(ServerId(partition.0 - 1)),
+        8..60 => {
+            cluster.servers.get_mut(&server).unwrap().groups.transfer_leadership(partition, other)
+        }
+        60..90 => cluster.servers.get_mut(&server).unwrap().checkpoint(partition),
+        _ => {}
+    }
+}
+
+fn run(seed: u64) {
+    let mut cluster = Cluster::new(seed);
+    (cluster.loss, cluster.search_time) = (0.02, Duration::from_millis(100));
+    let mut registers: BTreeMap<_, _> = (0..IDS).map(|id| (id, Register::default())).collect();
+    let mut saved = 0;
+    for _ in 0..3000 {
+        for _ in 0..3 {
+            let id = cluster.rng.random_range(0..IDS);
+            let register = registers.get_mut(&id).unwrap();
+            if register.writing.is_none() {
+                register.begin(&mut cluster, id);
+            }
+        }
+        disturb(&mut cluster);
+        cluster.run_for(Duration::from_millis(10));
+        let outcomes = registers.values_mut().filter_map(|register| register.follow(&mut cluster));
+        saved += outcomes.filter(|&outcome| outcome == Outcome::Saved).count();
+    }
+    assert!(saved > 1000, "seed {seed}: only {saved} writes were saved");
+
+    cluster.loss = 0.0;
+    (0..SERVERS).for_each(|server| cluster.restart(ServerId(server)));
+    cluster.run_for(2 * TIMEOUT);
+    let found = cluster.get((0..IDS).collect());
+    for (&id, register) in &mut registers {
+        register.follow(&mut cluster);
+        assert!(register.writing.is_none(), "seed {seed}: a write of {id} got no reply");
+        let value = found.iter().find(|found| found.id == id).map(|found| found.vector.clone());
+        let possible = value == register.saved || register.unknown.contains(&value);
+        assert!(possible, "seed {seed}: id {id} holds {value:?}, not {:?}", register.saved);
+    }
+    assert_sound(&mut cluster, found.len());
+}
+
+#[test]
+fn saved_writes_survive_and_refused_ones_never_appear() {
+    (0..8).for_each(run);
+}

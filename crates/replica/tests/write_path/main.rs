@@ -1,0 +1,206 @@
+//! The write path's behaviour, on a cluster of five servers in virtual time.
+
+mod cluster;
+mod faults;
+mod server;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use trellis_graph::State;
+use trellis_replica::{Error, Outcome, Refusal, Reply, Report, Write, Written};
+use trellis_types::{PartitionId, ServerId};
+
+use crate::cluster::Cluster;
+
+fn upserts(cluster: &mut Cluster, ids: impl IntoIterator<Item = u64>) -> Vec<Write> {
+    ids.into_iter().map(|id| Write::Upsert { id, vector: cluster.vector() }).collect()
+}
+
+fn deletes(ids: impl IntoIterator<Item = u64>) -> Vec<Write> {
+    ids.into_iter().map(|id| Write::Delete { id }).collect()
+}
+
+fn save(cluster: &mut Cluster, writes: Vec<Write>) -> Vec<Written> {
+    let written = cluster.write(writes);
+    assert!(written.iter().all(|written| written.outcome == Outcome::Saved), "{written:?}");
+    written
+}
+
+fn insert(cluster: &mut Cluster, ids: impl IntoIterator<Item = u64>) {
+    let writes = upserts(cluster, ids);
+    save(cluster, writes);
+}
+
+fn assert_sound(cluster: &mut Cluster, live: usize) -> Report {
+    let report = cluster.check();
+    let Report { edges, cross_edges, .. } = report;
+    assert_eq!(report, Report { live: live as u64, edges, cross_edges, ..Report::default() });
+    report
+}
+
+/// Every vector that some search could now return for `id`, with how many replicas have it.
+fn copies(cluster: &Cluster, id: u64) -> Vec<(Vec<f32>, usize)> {
+    let mut copies = BTreeMap::<_, usize>::new();
+    for index in cluster.placement.keys().flat_map(|&partition| cluster.searchable(partition)) {
+        let index = index.read();
+        let live = index.graph.addresses(State::Wired).chain(index.graph.addresses(State::Fresh));
+        let records = live.map(|address| index.locate(address).unwrap().read().unwrap());
+        for record in records.filter(|record| record.id == id) {
+            *copies.entry(record.vector).or_default() += 1;
+        }
+    }
+    copies.into_iter().map(|(stored, count)| (cluster.layout.space.load(&stored), count)).collect()
+}
+
+#[test]
+fn every_replica_shows_a_write_by_the_time_that_it_is_saved() {
+    let mut cluster = Cluster::new(1);
+    for id in 0..30 {
+        for _ in 0..3 {
+            let vector = cluster.vector();
+            let written = save(&mut cluster, vec![Write::Upsert { id, vector: vector.clone() }]);
+            assert_eq!(written[0].partition, cluster.owner(&vector));
+            assert_eq!(copies(&cluster, id), [(vector.clone(), 3)]);
+            assert_eq!(cluster.get(vec![id])[0].vector, vector);
+        }
+        save(&mut cluster, deletes([id]));
+        assert_eq!(copies(&cluster, id), []);
+        assert_eq!(cluster.get(vec![id]), []);
+    }
+    assert_sound(&mut cluster, 0);
+}
+
+#[test]
+fn the_last_write_to_an_id_in_a_batch_wins() {
+    let mut cluster = Cluster::new(2);
+    let mut writes = upserts(&mut cluster, [1, 2, 1, 1]);
+    let Write::Upsert { vector: last, .. } = writes[3].clone() else { unreachable!() };
+    writes.extend(deletes([2, 3]));
+    let ids: Vec<_> = save(&mut cluster, writes).iter().map(|written| written.id).collect();
+    assert_eq!(ids, [1, 2, 1, 1, 2, 3]);
+    let found = cluster.get(vec![3, 2, 1]);
+    assert_eq!(
+        found.iter().map(|found| (found.id, &found.vector)).collect::<Vec<_>>(),
+        [(1, &last)]
+    );
+}
+
+#[test]
+fn one_bad_vector_fails_its_whole_batch() {
+    let mut cluster = Cluster::new(3);
+    let mut writes = upserts(&mut cluster, 0..5);
+    writes.push(Write::Upsert { id: 5, vector: vec![1.0] });
+    let request = cluster.begin_write(ServerId(0), writes);
+    assert!(matches!(cluster.wait(request), Reply::Failed(Error::Invalid(_))));
+    assert_sound(&mut cluster, 0);
+}
+
+#[test]
+fn slots_level_off_while_the_collection_is_replaced_again_and_again() {
+    let mut cluster = Cluster::new(4);
+    insert(&mut cluster, 0..1000);
+    for first in (0..4000).step_by(20) {
+        insert(&mut cluster, first + 1000..first + 1020);
+        save(&mut cluster, deletes(first..first + 20));
+        cluster.run_for(Duration::from_millis(100));
+    }
+    let report = assert_sound(&mut cluster, 1000);
+    assert!(report.edges > 10 * report.live && report.cross_edges > 0, "{report:?}");
+    let slots = |&partition| {
+        let index = cluster.searchable(partition).next().unwrap().read();
+        index.graph.all_shelves().map(|shelf| shelf.slots()).sum::<usize>()
+    };
+    let slots: usize = cluster.placement.keys().map(slots).sum();
+    assert!(slots < 1800, "{slots} slots for 1000 vectors");
+}
+
+#[test]
+fn a_slow_wiring_search_adds_no_edge_to_a_slot_that_was_freed_meanwhile() {
+    let mut cluster = Cluster::new(5);
+    insert(&mut cluster, 0..400);
+    assert_sound(&mut cluster, 400);
+    cluster.search_time = Duration::from_secs(10);
+    insert(&mut cluster, 400..420);
+    cluster.run_for(Duration::from_millis(20));
+    cluster.search_time = Duration::ZERO;
+    save(&mut cluster, deletes(0..400));
+    assert_sound(&mut cluster, 20);
+}
+
+#[test]
+fn thousands_of_equal_vectors_are_all_kept_and_reachable() {
+    let mut cluster = Cluster::new(6);
+    let vector = cluster.vector();
+    save(&mut cluster, (0..3000).map(|id| Write::Upsert { id, vector: vector.clone() }).collect());
+    assert_sound(&mut cluster, 3000);
+    save(&mut cluster, deletes(0..1500));
+    assert_sound(&mut cluster, 1500);
+}
+
+#[test]
+fn writers_are_held_back_and_then_refused_when_wiring_stalls() {
+    let mut cluster = Cluster::new(7);
+    cluster.search_time = Duration::from_secs(3600);
+    let vector = cluster.vector();
+    let written =
+        cluster.write((0..5000).map(|id| Write::Upsert { id, vector: vector.clone() }).collect());
+    let count = |outcome| written.iter().filter(|written| written.outcome == outcome).count();
+    let (saved, refused) = (count(Outcome::Saved), count(Outcome::Refused(Refusal::Overloaded)));
+    assert!((1000..2500).contains(&saved) && saved + refused == 5000, "{saved} and {refused}");
+    let a_saved_id = written.iter().find(|written| written.outcome == Outcome::Saved).unwrap().id;
+    save(&mut cluster, deletes([a_saved_id]));
+}
+
+/// Writes some vectors while `refusal` holds for the partitions that it names.
+fn assert_refused_exactly_where_needed(
+    cluster: &mut Cluster,
+    refusal: impl Fn(PartitionId) -> Option<Refusal>,
+) -> usize {
+    let writes = upserts(cluster, 0..200);
+    let mut saved = 0;
+    for Written { id, outcome, partition } in cluster.write(writes) {
+        let why = refusal(partition).or(refusal(cluster.layout.registrar(id)));
+        assert_eq!(outcome, why.map_or(Outcome::Saved, Outcome::Refused));
+        saved += usize::from(why.is_none());
+    }
+    assert!((1..200).contains(&saved));
+    saved
+}
+
+#[test]
+fn a_partition_without_a_majority_refuses_only_the_writes_that_need_it() {
+    let mut cluster = Cluster::new(8);
+    insert(&mut cluster, 1000..1200);
+    let down = [ServerId(0), ServerId(2)];
+    down.into_iter().for_each(|server| cluster.crash(server));
+    cluster.run_for(Duration::from_secs(4));
+    let lost = |partition| (partition == PartitionId(1)).then_some(Refusal::NoMajority(partition));
+    let saved = assert_refused_exactly_where_needed(&mut cluster, lost);
+    down.into_iter().for_each(|server| cluster.restart(server));
+    assert_sound(&mut cluster, 200 + saved);
+}
+
+#[test]
+fn a_leader_with_a_full_disk_refuses_writes() {
+    let mut cluster = Cluster::new(9);
+    cluster.disk_full.insert(ServerId(0));
+    cluster.run_for(Duration::from_millis(200));
+    let full = |partition| (partition == PartitionId(1)).then_some(Refusal::DiskFull(partition));
+    let saved = assert_refused_exactly_where_needed(&mut cluster, full);
+    assert_sound(&mut cluster, saved);
+}
+
+#[test]
+fn check_finds_a_replica_that_differs_from_its_leader() {
+    let mut cluster = Cluster::new(10);
+    insert(&mut cluster, 0..100);
+    assert_sound(&mut cluster, 100);
+    {
+        let follower = cluster.servers[&ServerId(1)].partitions.index(PartitionId(1)).unwrap();
+        let graph = &mut follower.write().graph;
+        let vertex = graph.addresses(State::Wired).next().unwrap();
+        graph.tombstone(vertex);
+    }
+    assert_eq!(cluster.check().diverged_replicas, 1);
+}

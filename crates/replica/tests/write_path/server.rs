@@ -1,0 +1,158 @@
+//! The least that a server can be: the write path over real Raft groups and a disk in memory.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use trellis_consensus::{self as consensus, Config, Groups, Packet, Recovery, Snapshot};
+use trellis_replica::{Layout, Message, Output, Partitions, Placement, Stored, Topology};
+use trellis_store::{Blobs, Manifest, MemoryDisk};
+use trellis_types::{Moment, PartitionId, ServerId};
+
+pub enum Traffic {
+    Raft(Packet),
+    Writes(Message),
+}
+
+/// What a server leaves to the cluster around it.
+pub enum Errand {
+    Send(ServerId, Traffic),
+    Fetch(ServerId, Snapshot),
+    Other(Output),
+}
+
+pub struct Server {
+    pub id: ServerId,
+    pub groups: Groups,
+    pub partitions: Partitions,
+    pub disk: Arc<MemoryDisk>,
+    pub log: Vec<Vec<u8>>,
+    layout: Arc<Layout>,
+}
+
+impl Server {
+    /// Starts from whatever `disk` and `log` hold.
+    pub fn start(
+        id: ServerId,
+        layout: &Arc<Layout>,
+        disk: Arc<MemoryDisk>,
+        log: Vec<Vec<u8>>,
+        seed: u64,
+        now: Moment,
+    ) -> Self {
+        let mut recovery = Recovery::default();
+        for record in &log {
+            recovery.replay(record).unwrap();
+        }
+        let groups = Groups::new(Config::new(id, seed), recovery, now).unwrap();
+        let mut partitions = Partitions::new(id, seed);
+        partitions.add_collection(layout.clone());
+        let mut server = Self { id, groups, partitions, disk, log, layout: layout.clone() };
+        server.load_checkpoints();
+        server
+    }
+
+    pub fn load_checkpoints(&mut self) {
+        let checkpoints: Vec<_> = self.groups.checkpoints().map(|(p, c)| (p, c.clone())).collect();
+        for (partition, checkpoint) in checkpoints {
+            self.load(partition, &checkpoint);
+        }
+    }
+
+    pub fn blobs(&self, partition: PartitionId) -> Blobs {
+        Blobs::new(self.disk.clone(), partition)
+    }
+
+    fn load(&mut self, partition: PartitionId, checkpoint: &consensus::Checkpoint) {
+        let manifest = manifest_of(checkpoint);
+        let stored = Stored::load(&self.blobs(partition), &self.layout, manifest.as_ref()).unwrap();
+        self.partitions.start(self.layout.collection, partition, checkpoint.index, stored);
+    }
+
+    pub fn install(&mut self, snapshot: Snapshot, source: &Blobs) {
+        let (partition, checkpoint) = (snapshot.group, snapshot.checkpoint.clone());
+        for blob in manifest_of(&checkpoint).iter().flat_map(Manifest::blobs) {
+            let mut copy = self.blobs(partition).receiver(&blob).unwrap();
+            copy.write(&source.read(&blob).unwrap()).unwrap();
+            copy.finish().unwrap();
+        }
+        if self.groups.install(snapshot) {
+            self.load(partition, &checkpoint);
+        }
+    }
+
+    pub fn checkpoint(&mut self, partition: PartitionId) {
+        let Some(mark) = self.groups.mark(partition) else { return };
+        let Some(capture) = self.partitions.capture(partition) else { return };
+        let checkpoint = capture.write(&self.blobs(partition)).unwrap();
+        self.groups.checkpointed(mark, checkpoint.manifest().encode().into());
+        self.partitions.finish_checkpoint(partition, Some(checkpoint));
+    }
+
+    pub fn survey(
+        &mut self,
+        placement: &BTreeMap<PartitionId, Vec<ServerId>>,
+        disk_full: &BTreeSet<ServerId>,
+    ) {
+        let servers = placement.values().flatten().copied();
+        let is_up = |&server: &ServerId| {
+            server == self.id || self.groups.peer(server).is_some_and(|peer| peer.up)
+        };
+        let place = |(&partition, replicas): (&PartitionId, &Vec<ServerId>)| {
+            (
+                partition,
+                Placement { replicas: replicas.clone(), leader: self.groups.leader(partition) },
+            )
+        };
+        let (partitions, up) =
+            (placement.iter().map(place).collect(), servers.filter(is_up).collect());
+        self.partitions.set_topology(Topology { partitions, up, disk_full: disk_full.clone() });
+    }
+
+    pub fn turn(&mut self, now: Moment) -> Vec<Errand> {
+        let mut errands = Vec::new();
+        self.groups.handle_tick(now);
+        self.drain_groups(now, &mut errands);
+        // Polling only when asked to shows up any timer that the write path forgets to set.
+        while self.partitions.next_timeout() <= now {
+            errands.extend(self.partitions.poll(&mut self.groups, now).into_iter().map(|output| {
+                match output {
+                    Output::Send { to, message } => Errand::Send(to, Traffic::Writes(message)),
+                    other => Errand::Other(other),
+                }
+            }));
+            self.drain_groups(now, &mut errands);
+        }
+        errands
+    }
+
+    fn drain_groups(&mut self, now: Moment, errands: &mut Vec<Errand>) {
+        use consensus::Output::*;
+        let mut wanted = Vec::new();
+        while let Some(output) = self.groups.poll(now) {
+            match output {
+                Send { to, packet } => errands.push(Errand::Send(to, Traffic::Raft(packet))),
+                Write { batch, record } => {
+                    self.log.push(record);
+                    self.groups.handle_synced(batch);
+                }
+                Apply { group, index, data } => self.partitions.apply(group, index, &data, now),
+                Leading { group, .. } => self.partitions.handle_leading(group, now),
+                Deposed { group } => self.partitions.handle_deposed(group),
+                Settled { group, index } => self.partitions.handle_settled(group, index),
+                Readable { group, read } => self.partitions.handle_readable(group, read),
+                Lease { group, until } => {
+                    self.partitions.index(group).inspect(|index| index.set_lease_until(until));
+                }
+                CheckpointWanted { group } => wanted.push(group),
+                Fetch { from, snapshot } => errands.push(Errand::Fetch(from, snapshot)),
+                Removed { group, .. } => self.partitions.remove(group),
+                Obsolete { .. } | CheckpointSaved { .. } => {}
+            }
+        }
+        wanted.into_iter().for_each(|partition| self.checkpoint(partition));
+    }
+}
+
+fn manifest_of(checkpoint: &consensus::Checkpoint) -> Option<Manifest> {
+    (!checkpoint.manifest.is_empty()).then(|| Manifest::decode(&checkpoint.manifest).unwrap())
+}

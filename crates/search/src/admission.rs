@@ -26,3 +26,19 @@ impl Admission {
         wait < if overloaded { time_left / 6 } else { time_left }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_burst_is_ridden_out_but_a_standing_queue_is_cut_short() {
+        let ms = Duration::from_millis;
+        let mut admission = Admission::default();
+        let mut admits = |wait, at| admission.admits(ms(wait), ms(45), Moment::ZERO + ms(at));
+        assert!(admits(20, 0) && admits(20, 90));
+        assert!(!admits(20, 110) && admits(5, 111) && !admits(20, 112));
+        assert!(admits(1, 120) && admits(20, 121));
+        assert!(!admits(45, 122));
+    }
+}

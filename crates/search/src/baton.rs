@@ -35,16 +35,17 @@ pub struct Message(pub(crate) Body);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Body {
     Baton(Box<Baton>),
-    /// To a wary coordinator: its baton has gone on to this server.
-    Moved {
-        ticket: Ticket,
-        to: ServerId,
-    },
-    /// To the coordinator: the search is over.
-    Finished {
-        ticket: Ticket,
-        outcome: Result<Findings, SearchError>,
-    },
+    News { ticket: Ticket, news: News },
+}
+
+/// What a holder tells a baton's coordinator.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum News {
+    /// The baton has gone on to this server. Only a wary coordinator is told.
+    Moved(ServerId),
+    /// This server could not read a record, and has given the baton up.
+    Dropped(ServerId),
+    Finished(Result<Findings, SearchError>),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -70,3 +70,31 @@ impl Calibration {
         Tuning { beam: BEAMS[self.beams.1], min_gain: MIN_GAINS[self.min_gains.0] }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn calibrate(target: f32, recall: impl Fn(Tuning) -> f32) -> Tuning {
+        let mut calibration = Calibration::new(target);
+        while let Some(tuning) = calibration.next_trial() {
+            calibration.record(Measured { recall: recall(tuning), steps: 0.0, handoffs: 0.0 });
+        }
+        calibration.best()
+    }
+
+    #[test]
+    fn the_target_is_met_with_a_margin_and_little_more() {
+        let recall =
+            |tuning: Tuning| 1.0 - 40.0 / (tuning.beam as f32).powi(2) - tuning.min_gain / 10.0;
+        for target in [0.9, 0.95, 0.99] {
+            let misses = (1.0 - recall(calibrate(target, recall))) / (1.0 - target);
+            assert!((0.55..0.85).contains(&misses), "{misses} of those allowed at {target}");
+        }
+    }
+
+    #[test]
+    fn a_target_out_of_reach_gets_the_most_thorough_settings() {
+        assert_eq!(calibrate(0.95, |_| 0.9), Tuning { beam: 1024, min_gain: 0.01 });
+    }
+}

@@ -66,8 +66,8 @@ impl Coordinator {
         if let Some(search) = self.searches.get_mut(&baton.ticket) {
             search.holder = to;
             if baton.drained.len() > search.baton.drained.len() {
-                let avoid = std::mem::take(&mut search.baton.avoid);
-                search.baton = Baton { avoid, ..baton.clone() };
+                let Baton { avoid, ruled_out, .. } = std::mem::take(&mut search.baton);
+                search.baton = Baton { avoid, ruled_out, ..baton.clone() };
             }
         }
     }
@@ -105,16 +105,24 @@ impl Coordinator {
         Some(search.baton)
     }
 
-    /// Makes every search that was last seen on `server` overdue at once.
+    /// Makes a search overdue at once, and keeps its next baton away from `server`.
+    pub fn record_drop(&mut self, ticket: Ticket, server: ServerId, now: Moment) {
+        let Some(search) = self.searches.get_mut(&ticket) else { return };
+        if !search.baton.ruled_out.contains(&server) {
+            search.baton.ruled_out.push(server);
+            search.holder = server;
+            self.alarms.remove(&(search.alarm, ticket));
+            search.alarm = now;
+            self.alarms.insert((now, ticket));
+        }
+    }
+
+    /// Gives up every baton that was last seen on `server`.
     pub fn record_lost(&mut self, server: ServerId, now: Moment) {
         self.health.record_lost(server, now);
-        for (&ticket, search) in &mut self.searches {
-            if search.holder == server && !search.baton.ruled_out.contains(&server) {
-                search.baton.ruled_out.push(server);
-                self.alarms.remove(&(search.alarm, ticket));
-                search.alarm = now;
-                self.alarms.insert((now, ticket));
-            }
+        let held = self.searches.iter().filter(|(_, search)| search.holder == server);
+        for ticket in held.map(|(&ticket, _)| ticket).collect::<Vec<_>>() {
+            self.record_drop(ticket, server, now);
         }
     }
 

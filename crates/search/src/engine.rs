@@ -10,7 +10,7 @@ use trellis_types::{Moment, PartitionId, ServerId};
 use trellis_vector::Space;
 
 use crate::admission::Admission;
-use crate::baton::{Baton, Body, Endpoint, Findings, Message, Purpose, Ticket};
+use crate::baton::{Baton, Body, Endpoint, Findings, Message, News, Purpose, Ticket};
 use crate::coordinator::{Coordinator, Overdue};
 use crate::request::{Answer, Neighbour, Request, SearchError, WiringRequest};
 use crate::rerank::{self, Shortlist};
@@ -95,7 +95,7 @@ struct Visit {
     space: Arc<Space>,
     shortlist: Shortlist,
     reads_out: usize,
-    unreadable: Vec<PartitionId>,
+    unreadable: bool,
     arrived: Moment,
 }
 
@@ -144,8 +144,7 @@ impl Engine {
     pub fn handle_message(&mut self, view: &View, message: Message, now: Moment) {
         match message.0 {
             Body::Baton(baton) => self.hold(view, baton, now),
-            Body::Moved { ticket, to } => self.coordinator.record_move(ticket, to),
-            Body::Finished { ticket, outcome } => self.conclude(ticket, outcome, now),
+            Body::News { ticket, news } => self.hear(ticket, news, now),
         }
     }
 
@@ -161,7 +160,7 @@ impl Engine {
             Read::Cached(record) | Read::Fetched(record) | Read::Shared(record) => {
                 rerank::rank(&mut visit.baton, &visit.space, record);
             }
-            Read::Failed => visit.unreadable.push(id.partition),
+            Read::Failed => visit.unreadable = true,
         }
         visit.reads_out -= 1;
         if visit.reads_out == 0 {
@@ -227,7 +226,11 @@ impl Engine {
     /// Sends the baton to where it has the most to gain, or ends the search.
     fn pass(&mut self, view: &View, mut baton: Box<Baton>, now: Moment) {
         let Some(collection) = view.collections.get(&baton.collection) else {
-            return self.report(&baton, Err(SearchError::UnknownCollection), now);
+            return self.tell_coordinator(
+                &baton,
+                News::Finished(Err(SearchError::UnknownCollection)),
+                now,
+            );
         };
         for suspect in self.coordinator.health().suspected(now) {
             baton.shun(suspect);
@@ -236,19 +239,19 @@ impl Engine {
         baton.findings.partial |= next.is_some() && baton.time_left.is_zero();
         match next.filter(|_| !baton.time_left.is_zero()) {
             Some(server) if server == self.me.server => self.hold(view, baton, now),
-            Some(server) => self.hand_off(baton, server),
+            Some(server) => self.hand_off(baton, server, now),
             None => {
                 let findings = std::mem::take(&mut baton.findings);
-                self.report(&baton, Ok(findings), now);
+                self.tell_coordinator(&baton, News::Finished(Ok(findings)), now);
             }
         }
     }
 
-    fn hand_off(&mut self, baton: Box<Baton>, server: ServerId) {
+    fn hand_off(&mut self, baton: Box<Baton>, server: ServerId, now: Moment) {
         if baton.coordinator == self.me {
             self.coordinator.record_departure(&baton, server);
         } else if baton.report_moves {
-            self.send(baton.coordinator, Body::Moved { ticket: baton.ticket, to: server });
+            self.tell_coordinator(&baton, News::Moved(server), now);
         }
         self.send(Endpoint { server, thread: self.me.thread }, Body::Baton(baton));
     }
@@ -257,7 +260,7 @@ impl Engine {
     fn hold(&mut self, view: &View, mut baton: Box<Baton>, now: Moment) {
         let collection = match self.welcome(view, &baton, now) {
             Ok(collection) => collection,
-            Err(error) => return self.report(&baton, Err(error), now),
+            Err(error) => return self.tell_coordinator(&baton, News::Finished(Err(error)), now),
         };
         let (drained, steps) = (baton.drained.len(), baton.findings.trace.steps);
         let point = baton.point(&collection.layout);
@@ -276,8 +279,8 @@ impl Engine {
         }
 
         let space = collection.layout.space.clone();
-        let unreadable = Vec::new();
-        let visit = Visit { baton, space, shortlist, reads_out: 0, unreadable, arrived: now };
+        let visit =
+            Visit { baton, space, shortlist, reads_out: 0, unreadable: false, arrived: now };
         self.next_visit += 1;
         self.visits.insert(self.next_visit, visit);
         self.rerank(view, self.next_visit, now);
@@ -307,7 +310,7 @@ impl Engine {
         let visit = self.visits.get_mut(&number).expect("the visit is under way");
         let round = visit.shortlist.next_round(&visit.baton, &visit.space);
         let time_left = visit.baton.time_left.saturating_sub(now - visit.arrived);
-        if !round.is_empty() && !time_left.is_zero() {
+        if !round.is_empty() && !time_left.is_zero() && !visit.unreadable {
             visit.reads_out = round.len();
             self.outputs.extend(round.into_iter().map(|(partition, record)| Output::Read {
                 id: ReadId { visit: number, partition },
@@ -316,24 +319,31 @@ impl Engine {
             return;
         }
         let Visit { mut baton, unreadable, .. } = self.visits.remove(&number).expect("just seen");
+        if unreadable {
+            return self.tell_coordinator(&baton, News::Dropped(self.me.server), now);
+        }
         baton.time_left = time_left;
         baton.findings.partial |= !round.is_empty();
-        unreadable.into_iter().for_each(|partition| baton.findings.miss(partition));
         self.pass(view, baton, now);
     }
 
-    /// Tells the coordinator how the search ended.
-    fn report(&mut self, baton: &Baton, outcome: Result<Findings, SearchError>, now: Moment) {
+    fn tell_coordinator(&mut self, baton: &Baton, news: News, now: Moment) {
         if baton.coordinator == self.me {
-            self.conclude(baton.ticket, outcome, now);
+            self.hear(baton.ticket, news, now);
         } else {
-            self.send(baton.coordinator, Body::Finished { ticket: baton.ticket, outcome });
+            self.send(baton.coordinator, Body::News { ticket: baton.ticket, news });
         }
     }
 
-    fn conclude(&mut self, ticket: Ticket, outcome: Result<Findings, SearchError>, now: Moment) {
-        if let Some(baton) = self.coordinator.finish(ticket, &outcome, now) {
-            self.answer(&baton, outcome);
+    fn hear(&mut self, ticket: Ticket, news: News, now: Moment) {
+        match news {
+            News::Moved(server) => self.coordinator.record_move(ticket, server),
+            News::Dropped(server) => self.coordinator.record_drop(ticket, server, now),
+            News::Finished(outcome) => {
+                if let Some(baton) = self.coordinator.finish(ticket, &outcome, now) {
+                    self.answer(&baton, outcome);
+                }
+            }
         }
     }
 

@@ -1,0 +1,155 @@
+//! Many engines in one thread, joined by a network and a clock that a test controls.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use trellis_build::Plan;
+use trellis_search::{
+    Answer, Collection, Endpoint, Engine, Layout, Message, Neighbour, Output, Placement, Read,
+    Request, SearchError, Ticket, View, WiringRequest,
+};
+use trellis_store::{Index, SharedIndex};
+use trellis_types::{CollectionId, Moment, PartitionId, Schema, ServerId, Tuning};
+use trellis_vector::Space;
+
+pub const COLLECTION: CollectionId = CollectionId(1);
+
+pub struct Rig {
+    pub layout: Layout,
+    pub views: BTreeMap<ServerId, View>,
+    pub now: Moment,
+    /// These servers swallow every message, and nobody is told.
+    pub frozen: BTreeSet<ServerId>,
+    /// These servers fail every read.
+    pub unreadable: BTreeSet<ServerId>,
+    pub bytes_sent: usize,
+    engines: BTreeMap<ServerId, Engine>,
+    in_flight: VecDeque<(ServerId, Message)>,
+    answers: BTreeMap<(ServerId, Ticket), Result<Answer, SearchError>>,
+    neighbours: Vec<Neighbour>,
+}
+
+pub fn request(vector: &[f32], k: usize) -> Request {
+    let (vector, deadline) = (vector.to_vec(), Duration::from_millis(50));
+    Request {
+        collection: COLLECTION,
+        vector,
+        k,
+        deadline,
+        beam: None,
+        min_gain: None,
+        ignore: None,
+    }
+}
+
+impl Rig {
+    /// `indexes` has one for each of the plan's partitions, which are numbered from 1.
+    pub fn new(schema: Schema, plan: &Plan, indexes: &[Index]) -> Self {
+        let placement = |(id, servers): (u32, &Vec<ServerId>)| Placement {
+            id: PartitionId(id),
+            servers: servers.clone(),
+        };
+        let layout = Layout {
+            space: Arc::new(Space::new(schema)),
+            router: plan.router.clone(),
+            cells: plan.owners.as_slice().into(),
+            partitions: (1..).zip(&plan.placement).map(placement).collect(),
+        };
+        let servers: BTreeSet<ServerId> = plan.placement.iter().flatten().copied().collect();
+        let view = |server| {
+            let mut local = BTreeMap::new();
+            for (placement, index) in layout.partitions.iter().zip(indexes) {
+                if placement.servers.contains(&server) {
+                    let shared = SharedIndex::new(index.clone());
+                    shared.set_lease_until(Moment::NEVER);
+                    local.insert(placement.id, Arc::new(shared));
+                }
+            }
+            let collection =
+                Collection { layout: layout.clone(), tuning: Tuning::default(), local };
+            let loads = servers.iter().map(|&server| (server, 0.0)).collect();
+            (server, View { collections: [(COLLECTION, collection)].into(), loads })
+        };
+        let engine = |&server| (server, Engine::new(Endpoint { server, thread: 0 }, 0));
+        Self {
+            views: servers.iter().copied().map(view).collect(),
+            engines: servers.iter().map(engine).collect(),
+            layout,
+            now: Moment::ZERO,
+            frozen: BTreeSet::new(),
+            unreadable: BTreeSet::new(),
+            bytes_sent: 0,
+            in_flight: VecDeque::new(),
+            answers: BTreeMap::new(),
+            neighbours: Vec::new(),
+        }
+    }
+
+    /// Searches as a smart client would.
+    pub fn search(&mut self, request: Request) -> Result<Answer, SearchError> {
+        let load = |server| (!self.frozen.contains(&server)).then_some(0.0);
+        let first = self.layout.first_server(&request.vector, load).expect("a server is up");
+        self.search_via(first, request)
+    }
+
+    pub fn search_via(&mut self, via: ServerId, request: Request) -> Result<Answer, SearchError> {
+        let engine = self.engines.get_mut(&via).expect("a server");
+        let ticket = engine.search(&self.views[&via], request, self.now);
+        self.run(via);
+        self.answers.remove(&(via, ticket)).expect("every search is answered")
+    }
+
+    pub fn wire_via(&mut self, via: ServerId, request: WiringRequest) -> Vec<Neighbour> {
+        self.engines.get_mut(&via).expect("a server").wire(&self.views[&via], request, self.now);
+        self.run(via);
+        std::mem::take(&mut self.neighbours)
+    }
+
+    /// Runs until nothing is left to happen. Time passes only while everything waits.
+    fn run(&mut self, coordinator: ServerId) {
+        loop {
+            self.carry_out(coordinator);
+            while let Some((server, message)) = self.in_flight.pop_front() {
+                let engine = self.engines.get_mut(&server).expect("a server");
+                engine.handle_message(&self.views[&server], message, self.now);
+                self.carry_out(server);
+            }
+            let engine = self.engines.get_mut(&coordinator).expect("a server");
+            match engine.poll_timeout() {
+                Moment::NEVER => return,
+                alarm => self.now = alarm,
+            }
+            engine.handle_timeout(&self.views[&coordinator], self.now);
+        }
+    }
+
+    fn carry_out(&mut self, server: ServerId) {
+        let (engine, view) =
+            (self.engines.get_mut(&server).expect("a server"), &self.views[&server]);
+        while let Some(output) = engine.poll_output() {
+            match output {
+                Output::Send { to, message } => {
+                    let bytes = postcard::to_stdvec(&message).unwrap();
+                    self.bytes_sent += bytes.len();
+                    if !self.frozen.contains(&to.server) {
+                        self.in_flight
+                            .push_back((to.server, postcard::from_bytes(&bytes).unwrap()));
+                    }
+                }
+                Output::Read { id, .. } if self.unreadable.contains(&server) => {
+                    engine.handle_record(view, id, Read::Failed, self.now);
+                }
+                Output::Read { id, record } => {
+                    let record = record.read().unwrap();
+                    engine.handle_record(view, id, Read::Fetched(record.as_record()), self.now);
+                }
+                Output::Answer { ticket, result } => {
+                    let earlier = self.answers.insert((server, ticket), result);
+                    assert!(earlier.is_none(), "a search was answered twice");
+                }
+                Output::Neighbours { neighbours, .. } => self.neighbours = neighbours,
+            }
+        }
+    }
+}

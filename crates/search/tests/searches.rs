@@ -1,0 +1,263 @@
+//! Searches over a real graph on eight engines, healthy and not.
+
+mod rig;
+
+use std::collections::BTreeSet;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use trellis_build::{BuiltCollection, Options, build_in_process};
+use trellis_graph::State;
+use trellis_search::{Answer, Request, SearchError, WiringRequest};
+use trellis_standin::{DIM, Standin, Stream, exact_neighbours};
+use trellis_store::{Index, SharedIndex};
+use trellis_types::{Address, Datatype, Metric, Moment, PartitionId, Schema, ServerId};
+
+use self::rig::{COLLECTION, Rig, request};
+
+const SCHEMA: Schema = Schema { dim: DIM, metric: Metric::L2, datatype: Datatype::F32 };
+const ROWS: u64 = 16_000;
+
+static BASE: LazyLock<Vec<f32>> = LazyLock::new(|| Standin::new(7).rows(Stream::BASE, 0..ROWS));
+static QUERIES: LazyLock<Vec<f32>> =
+    LazyLock::new(|| Standin::new(7).rows(Stream::queries(0), 0..200));
+static BUILT: LazyLock<BuiltCollection> = LazyLock::new(|| build(&BASE));
+
+fn build(vectors: &[f32]) -> BuiltCollection {
+    let ids: Vec<u64> = (0..(vectors.len() / DIM) as u64).collect();
+    build_in_process(&Options::new(SCHEMA, 8), &ids, vectors).unwrap()
+}
+
+fn rig_of(built: &BuiltCollection) -> Rig {
+    let indexes: Vec<Index> = built.partitions.iter().map(|p| p.index().unwrap()).collect();
+    Rig::new(SCHEMA, &built.plan, &indexes)
+}
+
+fn queries() -> impl Iterator<Item = &'static [f32]> {
+    QUERIES.chunks(DIM)
+}
+
+fn ids(answer: &Answer) -> Vec<u64> {
+    answer.hits.iter().map(|hit| hit.id).collect()
+}
+
+fn replicas(rig: &Rig, partition: PartitionId) -> impl Iterator<Item = &SharedIndex> {
+    let locals = rig.views.values().map(|view| &view.collections[&COLLECTION].local);
+    locals.filter_map(move |local| local.get(&partition)).map(|shared| &**shared)
+}
+
+fn home_partition(rig: &Rig, vector: &[f32]) -> PartitionId {
+    let home = rig.layout.router.home(&rig.layout.space.point(vector));
+    rig.layout.partitions[rig.layout.cells[home.0 as usize] as usize].id
+}
+
+/// Saves a vector on every replica, with no edge to or from it.
+fn insert(rig: &Rig, id: u64, version: u64, vector: &[f32]) -> Address {
+    let (point, stored) = (rig.layout.space.point(vector), rig.layout.space.store(vector).unwrap());
+    let save = |shared: &SharedIndex| {
+        let mut index = shared.write();
+        let place = index.records.append(id, version, &stored);
+        index.graph.insert(rig.layout.router.home(&point), &point, place)
+    };
+    replicas(rig, home_partition(rig, vector)).map(save).last().unwrap()
+}
+
+fn recall(answers: &[Answer], k: usize) -> f64 {
+    let truths = exact_neighbours(Metric::L2, DIM, &BASE, &QUERIES, k);
+    let found = answers.iter().zip(&truths).map(|(answer, truth)| {
+        answer.hits.iter().filter(|hit| truth.iter().any(|near| near.id == hit.id)).count()
+    });
+    found.sum::<usize>() as f64 / (answers.len() * k) as f64
+}
+
+#[test]
+fn passing_the_baton_finds_the_neighbours_that_one_server_lacks() {
+    let mut rig = rig_of(&BUILT);
+    for k in [1, 10, 100] {
+        let answers: Vec<_> =
+            queries().map(|query| rig.search(request(query, k)).unwrap()).collect();
+        assert!(recall(&answers, k) >= 0.95, "k = {k}: {}", recall(&answers, k));
+        for answer in &answers {
+            assert!(!answer.partial && answer.hits.is_sorted_by_key(|hit| hit.distance));
+            assert_eq!(ids(answer).into_iter().collect::<BTreeSet<_>>().len(), k);
+        }
+    }
+    let stay = |query| Request { min_gain: Some(f32::MAX), ..request(query, 10) };
+    let answers: Vec<_> = queries().map(|query| rig.search(stay(query)).unwrap()).collect();
+    assert!(answers.iter().all(|answer| answer.trace.handoffs() == 0));
+    assert!(recall(&answers, 10) < 0.9);
+}
+
+#[test]
+fn a_vertex_with_no_edges_is_found_by_its_own_vector_through_every_server() {
+    let mut rig = rig_of(&BUILT);
+    for (id, query) in (ROWS..).zip(queries().take(20)) {
+        let outlier: Vec<f32> = query.iter().map(|x| x * (id % 5 * 40 + 1) as f32).collect();
+        let address = insert(&rig, id, 1, &outlier);
+        // Wired to nothing, it is not even among the fresh.
+        replicas(&rig, home_partition(&rig, &outlier)).for_each(|shared| {
+            shared.write().graph.wire(address, &[]);
+        });
+        for server in 1..=8 {
+            let narrow = Request { beam: Some(1), ..request(&outlier, 1) };
+            assert_eq!(ids(&rig.search_via(ServerId(server), narrow).unwrap()), [id]);
+        }
+    }
+}
+
+#[test]
+fn an_exact_match_is_found_among_vectors_whose_codes_are_the_same() {
+    let mut rig = rig_of(&BUILT);
+    let nudged = |id: u64| {
+        let mut vector = QUERIES[..DIM].to_vec();
+        vector[0] += 1e-6 * (id - ROWS) as f32;
+        vector
+    };
+    (ROWS..ROWS + 1000).for_each(|id| _ = insert(&rig, id, 1, &nudged(id)));
+    for id in (ROWS..ROWS + 1000).step_by(97) {
+        assert_eq!(ids(&rig.search(request(&nudged(id), 1)).unwrap()), [id]);
+    }
+}
+
+#[test]
+fn an_id_that_is_being_overwritten_appears_once_with_its_new_vector() {
+    let mut rig = rig_of(&BUILT);
+    let query = &BASE[..DIM];
+    let new: Vec<f32> = query.iter().map(|x| x * 1.1).collect();
+    insert(&rig, 0, 1, &new);
+    let answer = rig.search(request(query, 10)).unwrap();
+    assert_eq!(ids(&answer).iter().filter(|&&id| id == 0).count(), 1);
+    assert!(answer.hits.len() == 10 && answer.hits[0].distance > 0.0);
+}
+
+#[test]
+fn a_replica_without_a_lease_is_not_searched() {
+    let mut rig = rig_of(&BUILT);
+    let query = &QUERIES[..DIM];
+    let (address, partition) = (insert(&rig, ROWS, 1, query), home_partition(&rig, query));
+    for (nth, shared) in replicas(&rig, partition).enumerate() {
+        match nth {
+            0 => shared.set_lease_until(Moment::ZERO),
+            _ => assert!(shared.write().graph.tombstone(address)),
+        }
+    }
+    for server in 1..=8 {
+        let answer = rig.search_via(ServerId(server), request(query, 10)).unwrap();
+        assert!(!answer.partial && !ids(&answer).contains(&ROWS));
+    }
+}
+
+#[test]
+fn tombstones_do_not_crowd_out_the_living() {
+    let mut rig = rig_of(&BUILT);
+    for placement in &rig.layout.partitions {
+        for shared in replicas(&rig, placement.id) {
+            let mut index = shared.write();
+            let addresses: Vec<Address> = index.graph.addresses(State::Wired).collect();
+            for address in addresses {
+                if index.locate(address).unwrap().read().unwrap().id % 500 != 0 {
+                    index.graph.tombstone(address);
+                }
+            }
+        }
+    }
+    let answer = rig.search(request(&QUERIES[..DIM], 10)).unwrap();
+    assert!(!answer.partial && answer.hits.len() == 10);
+    assert!(ids(&answer).iter().all(|id| id % 500 == 0));
+}
+
+#[test]
+fn asking_for_more_than_there_is_returns_everything() {
+    let mut rig = rig_of(&build(&BASE[..900 * DIM]));
+    let answer = rig.search(request(&QUERIES[..DIM], 1000)).unwrap();
+    assert_eq!((answer.hits.len(), answer.partial), (900, false));
+}
+
+#[test]
+fn a_baton_that_a_frozen_server_swallows_starts_again_elsewhere() {
+    let mut answers = Vec::new();
+    for query in queries() {
+        // A new rig has no suspicions, so each search must find out for itself.
+        let mut rig = rig_of(&BUILT);
+        let healthy = rig.search_via(ServerId(1), request(query, 10)).unwrap();
+        rig.frozen.extend(healthy.trace.servers.iter().rfind(|&&server| server != ServerId(1)));
+        answers.push(rig.search_via(ServerId(1), request(query, 10)).unwrap());
+        assert!(rig.now - Moment::ZERO < Duration::from_millis(50));
+    }
+    assert!(answers.iter().all(|answer| !answer.partial));
+    assert!(recall(&answers, 10) >= 0.95);
+}
+
+#[test]
+fn a_server_that_keeps_swallowing_batons_is_avoided() {
+    let mut rig = rig_of(&BUILT);
+    rig.frozen.insert(ServerId(2));
+    let delayed = queries().filter(|query| {
+        let before = rig.now;
+        assert!(!rig.search_via(ServerId(1), request(query, 10)).unwrap().partial);
+        rig.now > before
+    });
+    assert!((1..=5).contains(&delayed.count()));
+}
+
+#[test]
+fn a_search_that_nobody_finishes_is_answered_by_its_deadline() {
+    let mut rig = rig_of(&BUILT);
+    rig.frozen.extend((2..=8).map(ServerId));
+    let mut cut_short = 0;
+    for query in queries() {
+        let began = rig.now;
+        match rig.search_via(ServerId(1), request(query, 10)) {
+            Ok(answer) if !answer.partial => assert_eq!(answer.trace.servers, [ServerId(1)]),
+            Ok(answer) => cut_short += answer.hits.len().min(1),
+            Err(error) => assert_eq!(error, SearchError::DeadlineExceeded),
+        }
+        assert!(rig.now - began < Duration::from_millis(50));
+    }
+    assert!(cut_short > 0, "a partial reply holds what was found");
+}
+
+#[test]
+fn only_searches_that_need_a_lost_partition_are_partial_and_they_name_it() {
+    let mut rig = rig_of(&BUILT);
+    let lost = home_partition(&rig, &QUERIES[..DIM]);
+    replicas(&rig, lost).for_each(|shared| shared.set_lease_until(Moment::ZERO));
+    let mut full = 0;
+    for query in queries() {
+        let answer = rig.search(request(query, 10)).unwrap();
+        assert_eq!(answer.hits.len(), 10);
+        assert_eq!(answer.missing_partitions, if answer.partial { vec![lost] } else { vec![] });
+        assert!(answer.partial || home_partition(&rig, query) != lost);
+        full += usize::from(!answer.partial);
+    }
+    assert!(full > 100, "{full} of 200 were full");
+}
+
+#[test]
+fn a_search_that_cannot_read_one_replica_reads_another() {
+    let mut rig = rig_of(&BUILT);
+    rig.unreadable.insert(ServerId(3));
+    let answers: Vec<_> = queries().map(|query| rig.search(request(query, 10)).unwrap()).collect();
+    assert!(answers.iter().all(|answer| !answer.partial) && recall(&answers, 10) >= 0.95);
+
+    rig.unreadable.extend((1..=8).map(ServerId));
+    let answer = rig.search(request(&QUERIES[..DIM], 10)).unwrap();
+    assert!(answer.partial && answer.hits.is_empty());
+}
+
+#[test]
+fn wiring_brings_back_near_points_from_several_partitions_but_not_the_vertex_itself() {
+    let mut rig = rig_of(&BUILT);
+    let query = &QUERIES[..DIM];
+    let (vertex, point) = (insert(&rig, ROWS, 1, query), rig.layout.space.point(query));
+    let wiring = WiringRequest { collection: COLLECTION, vertex, point: point.clone(), count: 64 };
+    let neighbours = rig.wire_via(ServerId(1), wiring);
+
+    assert_eq!(neighbours.len(), 64);
+    assert!(neighbours.iter().all(|neighbour| neighbour.address != vertex));
+    let partition = |address: Address| rig.layout.cells[address.cell.0 as usize];
+    assert!(neighbours.iter().any(|neighbour| partition(neighbour.address) != partition(vertex)));
+    let nearest = exact_neighbours(Metric::L2, DIM, &BASE, query, 1)[0][0].distance;
+    let found = trellis_vector::squared_distance(&neighbours[0].point, &point);
+    assert!((found / nearest - 1.0).abs() < 0.1, "{found} against {nearest}");
+}

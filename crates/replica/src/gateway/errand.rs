@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use trellis_types::{CellId, Moment, PartitionId, ServerId};
+use trellis_types::{CellId, Moment, PartitionId};
 
 use crate::message::{Action, Upsert};
 use crate::{Layout, RequestId};
@@ -14,8 +14,8 @@ pub(super) struct Errand {
     pub id: u64,
     pub task: Task,
     pub deadline: Moment,
-    /// The server that holds its order. While this is set, a write may take effect.
-    pub sent_to: Option<ServerId>,
+    /// Whether a server may hold its order. While it is not set, a write cannot take effect.
+    pub sent: bool,
     /// The partition that it is waiting for.
     pub awaited: PartitionId,
 }

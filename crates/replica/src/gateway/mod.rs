@@ -125,7 +125,7 @@ impl Gateway {
         for (id, task) in tasks {
             let (number, awaited, deadline) = (cx.number(), layout.registrar(id), batch.deadline);
             let layout = layout.clone();
-            let errand = Errand { request, layout, id, task, deadline, sent_to: None, awaited };
+            let errand = Errand { request, layout, id, task, deadline, sent: false, awaited };
             self.waiting_bytes += errand.bytes();
             self.errands.insert(number, errand);
             self.lanes.entry(awaited).or_default().waiting.push_back(number);
@@ -238,7 +238,7 @@ impl Gateway {
             return congestion.held.push(number);
         }
         let lane = self.lanes.entry(partition).or_default();
-        errand.sent_to = lane.leader;
+        errand.sent = true;
         errand.awaited = partition;
         if errand.is_get() {
             self.repeats.push_back((cx.now + GET_PATIENCE, number));
@@ -254,13 +254,13 @@ impl Gateway {
     }
 
     fn retry(&mut self, cx: &Context, number: u64) {
-        let Some(errand) = self.errands.get_mut(&number) else { return };
+        let Some(errand) = self.errands.get_mut(&number).filter(|errand| errand.sent) else {
+            return;
+        };
         let lane = self.lanes.entry(errand.registrar()).or_default();
-        errand.sent_to = None;
+        errand.sent = false;
         lane.window.remove(&number);
-        if !lane.waiting.contains(&number) {
-            lane.waiting.push_front(number);
-        }
+        lane.waiting.push_front(number);
         lane.paused_until = cx.now + RETRY_PAUSE;
     }
 
@@ -276,10 +276,10 @@ impl Gateway {
             }
             let partition = errand.registrar();
             let between_leaders = self.lanes[&partition].paused_until + RETRY_PAUSE > cx.now;
-            let outcome = match errand.sent_to {
-                Some(_) => Outcome::Unknown,
-                None if between_leaders => Outcome::Refused(Refusal::NoMajority(partition)),
-                None => Outcome::Refused(Refusal::Overloaded),
+            let outcome = match errand.sent {
+                true => Outcome::Unknown,
+                false if between_leaders => Outcome::Refused(Refusal::NoMajority(partition)),
+                false => Outcome::Refused(Refusal::Overloaded),
             };
             self.end_write(cx, number, outcome, None);
         }

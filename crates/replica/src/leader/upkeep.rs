@@ -21,7 +21,7 @@ const MIN_ROUND_SLOTS: f64 = 8.0;
 /// With no deletes to pace it, a sweep still passes this many shelves a second.
 const IDLE_SHELVES_PER_SECOND: f64 = 5.0;
 /// Sweeping one shelf takes a fraction of a millisecond, on the thread that applies writes.
-const MAX_SHELVES_PER_ENTRY: f64 = 4.0;
+const MAX_SHELVES_PER_ENTRY: f64 = 12.0;
 /// Strays are looked for after this many edits for each live vertex. An insert makes about thirty.
 const EDITS_PER_SURVEY: u64 = 2;
 const MAX_ADOPTIONS_PER_COMMAND: usize = 256;
@@ -131,7 +131,7 @@ impl Upkeep {
         }
         let for_deletes = graph.all_shelves().count() as f64 * deleted as f64 / round_slots;
         self.sweep_credit += for_deletes.max(IDLE_SHELVES_PER_SECOND * INTERVAL.as_secs_f64());
-        let shelves = self.sweep_credit.min(4.0 * MAX_SHELVES_PER_ENTRY).floor();
+        let shelves = self.sweep_credit.min(MAX_SHELVES_PER_ENTRY).floor();
         if shelves >= 1.0 {
             self.sweep_credit -= shelves;
             proposals.push_lazily(Command::Sweep { shelves: shelves as u32 }, cx.now);

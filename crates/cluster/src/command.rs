@@ -1,0 +1,263 @@
+//! The changes that can be made to the metadata, and what each does to it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use trellis_store::BlobId;
+use trellis_types::{CollectionId, PartitionId, ServerId, Tuning};
+
+use crate::planner::{MAX_KEEPERS, spread_leaders};
+use crate::{Collection, Layout, METADATA_GROUP, Metadata, Origin, Partition, Server, Settings};
+
+/// Names one request for a change, however often it is sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Ticket {
+    pub server: ServerId,
+    /// Counts up from a number drawn at random each time the server starts.
+    pub number: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Command {
+    /// Takes in a new server, unless one is known at its endpoint.
+    Admit(Server),
+    /// Records what a known server was restarted with.
+    Describe(ServerId, Server),
+    /// Creates an empty collection of one partition.
+    Create {
+        settings: Settings,
+        placement: Vec<ServerId>,
+        origin: Origin,
+    },
+    /// Deletes a collection, visible or not.
+    Drop {
+        name: String,
+    },
+    /// Begins an import by taking the collection's name.
+    Reserve(Settings),
+    /// Divides a collection that is being imported. `owners` has a position in `placements` for
+    /// each cell.
+    LayOut {
+        collection: CollectionId,
+        router: BlobId,
+        owners: Vec<u32>,
+        placements: Vec<Vec<ServerId>>,
+    },
+    /// Gives a partition its first state.
+    Attach(PartitionId, Origin),
+    Tune(CollectionId, Tuning),
+    /// Ends an import by showing its collection to clients.
+    Publish(CollectionId),
+    /// Ends an import by deleting its collection, unless it has been published.
+    Abort(CollectionId),
+    /// Moves replicas, if the placement is still the one that the plan was made for.
+    Place {
+        group: PartitionId,
+        from: Vec<ServerId>,
+        to: Vec<ServerId>,
+    },
+}
+
+/// The collection that a command concerned, if any.
+pub type Outcome = Result<Option<CollectionId>, Rejection>;
+
+/// Why a command changed nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Rejection {
+    #[error("there is no such collection")]
+    NoSuchCollection,
+    #[error("the name is taken")]
+    NameTaken,
+    #[error("the step does not follow from those before it")]
+    OutOfOrder,
+    #[error("a placement is empty, or names a server twice or one that is unknown")]
+    BadPlacement,
+}
+
+impl Metadata {
+    pub(crate) fn apply(&mut self, ticket: Ticket, command: Command) -> Outcome {
+        let collection = match command {
+            Command::Admit(server) => {
+                self.admit(server);
+                None
+            }
+            Command::Describe(id, server) => {
+                *self.servers.get_mut(&id).ok_or(Rejection::OutOfOrder)? = server;
+                None
+            }
+            Command::Create { settings, placement, origin } => {
+                Some(self.create(settings, placement, origin)?)
+            }
+            Command::Drop { name } => {
+                let id = self.holder_of(&name).ok_or(Rejection::NoSuchCollection)?;
+                self.remove(id);
+                Some(id)
+            }
+            Command::Reserve(settings) => Some(self.add(settings, Some(ticket))?),
+            Command::LayOut { collection, router, owners, placements } => {
+                self.lay_out(collection, Some(router), &owners, placements)?;
+                Some(collection)
+            }
+            Command::Attach(partition, origin) => Some(self.attach(partition, origin)?),
+            Command::Tune(id, tuning) => {
+                self.collection_mut(id)?.tuning = tuning;
+                Some(id)
+            }
+            Command::Publish(id) => {
+                self.publish(id)?;
+                Some(id)
+            }
+            Command::Abort(id) => {
+                self.collection_mut(id)?.importer.ok_or(Rejection::OutOfOrder)?;
+                self.remove(id);
+                Some(id)
+            }
+            Command::Place { group, from, to } => {
+                self.place(group, &from, to)?;
+                None
+            }
+        };
+        self.version += 1;
+        Ok(collection)
+    }
+
+    fn admit(&mut self, server: Server) {
+        if self.server_at(&server.endpoint).is_some() {
+            return;
+        }
+        let id = ServerId(self.servers.keys().next_back().map_or(0, |last| last.0 + 1));
+        self.servers.insert(id, server);
+        if self.keepers.len() < MAX_KEEPERS {
+            self.keepers.push(id);
+        }
+    }
+
+    fn create(
+        &mut self,
+        settings: Settings,
+        placement: Vec<ServerId>,
+        origin: Origin,
+    ) -> Result<CollectionId, Rejection> {
+        if let Some((id, existing)) = self.collection_named(&settings.name)
+            && (existing.schema, existing.target_recall)
+                == (settings.schema, settings.target_recall)
+        {
+            return Ok(id);
+        }
+        self.check_placement(&placement)?;
+        let id = self.add(settings, None)?;
+        let partitions = self.lay_out(id, None, &[0], vec![placement])?;
+        self.attach(partitions[0], origin)
+    }
+
+    fn add(
+        &mut self,
+        settings: Settings,
+        importer: Option<Ticket>,
+    ) -> Result<CollectionId, Rejection> {
+        if self.holder_of(&settings.name).is_some() {
+            return Err(Rejection::NameTaken);
+        }
+        let Settings { name, schema, target_recall } = settings;
+        let tuning = Tuning::default();
+        let id = CollectionId(self.take_id());
+        let collection = Collection { name, schema, target_recall, tuning, importer, layout: None };
+        self.collections.insert(id, collection);
+        Ok(id)
+    }
+
+    fn lay_out(
+        &mut self,
+        collection: CollectionId,
+        router: Option<BlobId>,
+        owners: &[u32],
+        placements: Vec<Vec<ServerId>>,
+    ) -> Result<Vec<PartitionId>, Rejection> {
+        if self.collection_mut(collection)?.layout.is_some() {
+            return Err(Rejection::OutOfOrder);
+        }
+        if owners.is_empty() || owners.iter().any(|&owner| owner as usize >= placements.len()) {
+            return Err(Rejection::BadPlacement);
+        }
+        placements.iter().try_for_each(|placement| self.check_placement(placement))?;
+
+        let mut partitions = Vec::new();
+        for placement in placements {
+            let id = PartitionId(self.take_id());
+            self.partitions.insert(id, Partition { collection, placement, origin: None });
+            partitions.push(id);
+        }
+        spread_leaders(&mut self.partitions);
+        let owners = owners.iter().map(|&owner| partitions[owner as usize]).collect();
+        let layout = Layout { router, owners, partitions: partitions.clone() };
+        self.collection_mut(collection)?.layout = Some(Arc::new(layout));
+        Ok(partitions)
+    }
+
+    fn attach(&mut self, id: PartitionId, origin: Origin) -> Result<CollectionId, Rejection> {
+        let partition = self.partitions.get_mut(&id).ok_or(Rejection::NoSuchCollection)?;
+        if partition.origin.is_some() {
+            return Err(Rejection::OutOfOrder);
+        }
+        partition.origin = Some(Arc::new(origin));
+        Ok(partition.collection)
+    }
+
+    fn publish(&mut self, id: CollectionId) -> Result<(), Rejection> {
+        let unbuilt = self.partitions.values().any(|p| p.collection == id && p.origin.is_none());
+        let collection = self.collection_mut(id)?;
+        if unbuilt || collection.layout.is_none() {
+            return Err(Rejection::OutOfOrder);
+        }
+        collection.importer = None;
+        Ok(())
+    }
+
+    fn place(
+        &mut self,
+        group: PartitionId,
+        from: &[ServerId],
+        to: Vec<ServerId>,
+    ) -> Result<(), Rejection> {
+        self.check_placement(&to)?;
+        // Spreading leaders may have reordered the placement since the plan was made.
+        if BTreeSet::from_iter(self.placement(group)) != BTreeSet::from_iter(from) {
+            return Err(Rejection::OutOfOrder);
+        }
+        if group == METADATA_GROUP {
+            self.keepers = to;
+        } else {
+            self.partitions.get_mut(&group).ok_or(Rejection::NoSuchCollection)?.placement = to;
+            spread_leaders(&mut self.partitions);
+        }
+        Ok(())
+    }
+
+    fn remove(&mut self, id: CollectionId) {
+        self.collections.remove(&id);
+        self.partitions.retain(|_, partition| partition.collection != id);
+    }
+
+    fn check_placement(&self, placement: &[ServerId]) -> Result<(), Rejection> {
+        let known: BTreeSet<_> =
+            placement.iter().filter(|s| self.servers.contains_key(s)).collect();
+        if placement.is_empty() || known.len() < placement.len() {
+            return Err(Rejection::BadPlacement);
+        }
+        Ok(())
+    }
+
+    fn holder_of(&self, name: &str) -> Option<CollectionId> {
+        self.collections.iter().find(|(_, collection)| collection.name == name).map(|(&id, _)| id)
+    }
+
+    fn collection_mut(&mut self, id: CollectionId) -> Result<&mut Collection, Rejection> {
+        self.collections.get_mut(&id).ok_or(Rejection::NoSuchCollection)
+    }
+
+    fn take_id(&mut self) -> u32 {
+        self.next_id += 1;
+        self.next_id - 1
+    }
+}

@@ -1,0 +1,17 @@
+//! What a cluster agrees on, and how it decides where replicas go. There is no I/O here.
+//!
+//! [`Metadata`] changes only by [`Command`]s, which a [`Registry`] applies in the order of one Raft
+//! group's log. It says where each partition's replicas *should* be. Who votes in a partition is
+//! that partition's own business, so searches and writes never wait for the metadata.
+
+mod command;
+mod metadata;
+pub mod planner;
+mod registry;
+
+pub use command::{Command, Outcome, Rejection, Ticket};
+pub use metadata::{
+    ClusterId, Collection, Endpoint, Layout, METADATA_GROUP, Metadata, Origin, Partition, REPLICAS,
+    Server, Settings,
+};
+pub use registry::Registry;

@@ -1,0 +1,168 @@
+//! What the whole cluster agrees on: its servers, its collections, and where their partitions go.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use trellis_consensus::Life;
+use trellis_store::BlobId;
+use trellis_types::{CollectionId, PartitionId, Schema, ServerId, Tuning};
+
+use crate::Ticket;
+
+/// How many servers keep each partition, if the cluster has that many.
+pub const REPLICAS: usize = 3;
+
+/// The Raft group that orders changes to the metadata. No partition has this id.
+pub const METADATA_GROUP: PartitionId = PartitionId(0);
+
+/// Drawn at random by the founder, so that two clusters never take each other's messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterId(pub u64);
+
+impl fmt::Display for ClusterId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+/// The `host:port` at which others reach a server.
+pub type Endpoint = Arc<str>;
+
+/// One version of the cluster's metadata.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Metadata {
+    pub cluster: ClusterId,
+    /// Rises with every change, so of two copies the higher is the newer.
+    pub version: u64,
+    pub servers: BTreeMap<ServerId, Server>,
+    /// The servers that should vote in [`METADATA_GROUP`]. The others hear of changes by gossip.
+    pub keepers: Vec<ServerId>,
+    pub collections: BTreeMap<CollectionId, Collection>,
+    pub partitions: BTreeMap<PartitionId, Partition>,
+    /// Collections and partitions draw their ids from this one counter, so that either can own
+    /// files under its number.
+    pub(crate) next_id: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Server {
+    pub endpoint: Endpoint,
+    pub zone: Option<String>,
+    pub memory_bytes: u64,
+    /// How many threads it searches on.
+    pub threads: u32,
+}
+
+/// What a collection's owner chooses.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Settings {
+    pub name: String,
+    pub schema: Schema,
+    pub target_recall: f32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Collection {
+    pub name: String,
+    pub schema: Schema,
+    pub target_recall: f32,
+    pub tuning: Tuning,
+    /// The request that began its import. While this is set the collection holds its name, but
+    /// clients cannot see it.
+    pub importer: Option<Ticket>,
+    /// Absent until an import has divided the collection.
+    pub layout: Option<Arc<Layout>>,
+}
+
+/// How a collection is divided.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Layout {
+    /// Absent if the collection has a single cell.
+    pub router: Option<BlobId>,
+    /// The partition of each cell.
+    pub owners: Vec<PartitionId>,
+    /// Every partition, in the order in which they share out the hashes of ids.
+    pub partitions: Vec<PartitionId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Partition {
+    pub collection: CollectionId,
+    /// Where its replicas should be, with the one that should lead first. Its Raft group follows
+    /// this, one change at a time.
+    pub placement: Vec<ServerId>,
+    /// Absent until an import has built the partition.
+    pub origin: Option<Arc<Origin>>,
+}
+
+/// How a partition's Raft group begins.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Origin {
+    /// Its first voters. A server that has lost its disk since has another life, and so cannot
+    /// found the group a second time with the state that it began with.
+    pub founders: Vec<(ServerId, Life)>,
+    /// Its first checkpoint. No bytes stand for a partition with no vectors.
+    pub manifest: Bytes,
+    /// The server that wrote the checkpoint's blobs.
+    pub builder: ServerId,
+}
+
+impl Metadata {
+    /// The metadata of a cluster that has just been founded, and the id of its founder.
+    pub fn found(cluster: ClusterId, founder: Server) -> (Self, ServerId) {
+        let id = ServerId(0);
+        let metadata = Self {
+            cluster,
+            version: 0,
+            servers: BTreeMap::from([(id, founder)]),
+            keepers: vec![id],
+            collections: BTreeMap::new(),
+            partitions: BTreeMap::new(),
+            next_id: METADATA_GROUP.0 + 1,
+        };
+        (metadata, id)
+    }
+
+    /// The collection that clients know by this name.
+    pub fn collection_named(&self, name: &str) -> Option<(CollectionId, &Collection)> {
+        self.visible_collections().find(|(_, collection)| collection.name == name)
+    }
+
+    pub fn visible_collections(&self) -> impl Iterator<Item = (CollectionId, &Collection)> {
+        self.collections.iter().filter(|(_, c)| c.importer.is_none()).map(|(&id, c)| (id, c))
+    }
+
+    pub fn server_at(&self, endpoint: &str) -> Option<ServerId> {
+        self.servers.iter().find(|(_, server)| *server.endpoint == *endpoint).map(|(&id, _)| id)
+    }
+
+    /// Where the replicas of a partition, or of the metadata itself, should be.
+    pub fn placement(&self, group: PartitionId) -> &[ServerId] {
+        match self.partitions.get(&group) {
+            Some(partition) => &partition.placement,
+            None if group == METADATA_GROUP => &self.keepers,
+            None => &[],
+        }
+    }
+
+    /// Every Raft group: the metadata's, then the partitions'.
+    pub fn groups(&self) -> impl Iterator<Item = PartitionId> {
+        std::iter::once(METADATA_GROUP).chain(self.partitions.keys().copied())
+    }
+
+    /// The owner of the blob that holds a collection's router.
+    pub fn router_owner(collection: CollectionId) -> PartitionId {
+        PartitionId(collection.0)
+    }
+
+    /// Whether a partition, or an owner of blobs, is gone for good. One that this version is too
+    /// old to know of is not.
+    pub fn is_dropped(&self, owner: PartitionId) -> bool {
+        (METADATA_GROUP.0 + 1..self.next_id).contains(&owner.0)
+            && !self.partitions.contains_key(&owner)
+            && !self.collections.contains_key(&CollectionId(owner.0))
+    }
+}

@@ -1,0 +1,127 @@
+//! Decides where replicas go: for a new collection, when servers join, and when one stays dead.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use trellis_types::{PartitionId, ServerId};
+
+use crate::{Command, METADATA_GROUP, Metadata, Partition, REPLICAS};
+
+/// Five voters let the metadata outlive any two servers, and more would only slow it down.
+pub(crate) const MAX_KEEPERS: usize = 5;
+
+/// An import whose server is silent for this long is aborted, which frees its name and its files.
+const ABORT_IMPORT_AFTER: Duration = Duration::from_secs(10);
+
+/// What the planner is told of the living cluster.
+pub trait Health {
+    /// How long it is since the server was last heard, or `None` if it is up.
+    fn down_for(&self, server: ServerId) -> Option<Duration>;
+    fn has_room(&self, server: ServerId) -> bool;
+    /// Whether the server's replica of the group has caught up.
+    fn serves(&self, server: ServerId, group: PartitionId) -> bool;
+    fn has_leader(&self, group: PartitionId) -> bool;
+}
+
+/// The servers for a new partition. One that is down is chosen only if there is no other.
+pub fn place_new(metadata: &Metadata, health: &impl Health) -> Vec<ServerId> {
+    let counts = replica_counts(metadata);
+    let mut placement = Vec::new();
+    while placement.len() < REPLICAS {
+        let others = metadata.servers.keys().copied().filter(|server| !placement.contains(server));
+        let best = others.min_by_key(|&server| {
+            (!can_receive(health, server), preference(metadata, &counts, &placement, server))
+        });
+        let Some(server) = best else { break };
+        placement.push(server);
+    }
+    placement
+}
+
+/// The changes that the cluster needs now. Call it again when they have been applied.
+///
+/// A server is given one replica at a time, so that rebuilding never takes much of its disk or
+/// network, and the work of replacing a dead server is spread over all the others.
+pub fn plan(metadata: &Metadata, health: &impl Health, rebuild_after: Duration) -> Vec<Command> {
+    let down_for = |server, limit| health.down_for(server).is_some_and(|span| span >= limit);
+    let mut commands: Vec<_> = (metadata.collections.iter())
+        .filter(|(_, c)| c.importer.is_some_and(|by| down_for(by.server, ABORT_IMPORT_AFTER)))
+        .map(|(&id, _)| Command::Abort(id))
+        .collect();
+
+    let counts = replica_counts(metadata);
+    let mut idle: Vec<_> = (metadata.servers.keys().copied())
+        .filter(|&server| can_receive(health, server) && !is_catching_up(metadata, health, server))
+        .collect();
+    // A group without a leader could not follow its placement, and needs its old servers back.
+    for group in metadata.groups().filter(|&group| health.has_leader(group)) {
+        let from = metadata.placement(group).to_vec();
+        let dead = from.iter().copied().find(|&server| down_for(server, rebuild_after));
+        let wanted = if group == METADATA_GROUP { MAX_KEEPERS } else { REPLICAS };
+        let mut to = from.clone();
+        if from.len() >= wanted {
+            to.retain(|&server| Some(server) != dead);
+        }
+        let candidates = idle.iter().copied().filter(|server| !from.contains(server));
+        let best = candidates.min_by_key(|&server| preference(metadata, &counts, &to, server));
+        if let Some(server) = best.filter(|_| to.len() < wanted) {
+            idle.retain(|&other| other != server);
+            to.push(server);
+            commands.push(Command::Place { group, from, to });
+        }
+    }
+    commands
+}
+
+/// Reorders placements until no partition's first server leads two more than another of its own.
+pub(crate) fn spread_leaders(partitions: &mut BTreeMap<PartitionId, Partition>) {
+    let mut leads = BTreeMap::<ServerId, usize>::new();
+    for partition in partitions.values() {
+        *leads.entry(partition.placement[0]).or_default() += 1;
+    }
+    // Every swap lowers the sum of the squares of the counts, so this ends.
+    let mut swapped = true;
+    while std::mem::take(&mut swapped) {
+        for Partition { placement, .. } in partitions.values_mut() {
+            let count = |position: usize| leads.get(&placement[position]).copied().unwrap_or(0);
+            let least = (0..placement.len()).min_by_key(|&position| count(position)).unwrap_or(0);
+            if count(least) + 2 <= count(0) {
+                *leads.entry(placement[0]).or_default() -= 1;
+                *leads.entry(placement[least]).or_default() += 1;
+                placement.swap(0, least);
+                swapped = true;
+            }
+        }
+    }
+}
+
+fn can_receive(health: &impl Health, server: ServerId) -> bool {
+    health.down_for(server).is_none() && health.has_room(server)
+}
+
+fn is_catching_up(metadata: &Metadata, health: &impl Health, server: ServerId) -> bool {
+    metadata.partitions.iter().any(|(&id, partition)| {
+        partition.placement.contains(&server) && health.has_leader(id) && !health.serves(server, id)
+    })
+}
+
+/// Lower is better: a zone that `chosen` lacks comes first, and then few replicas.
+fn preference(
+    metadata: &Metadata,
+    counts: &BTreeMap<ServerId, usize>,
+    chosen: &[ServerId],
+    server: ServerId,
+) -> (usize, usize) {
+    let zone = |server| metadata.servers.get(&server).and_then(|server| server.zone.as_ref());
+    let same_zone =
+        chosen.iter().filter(|&&other| zone(other).is_some() && zone(other) == zone(server));
+    (same_zone.count(), counts.get(&server).copied().unwrap_or(0))
+}
+
+fn replica_counts(metadata: &Metadata) -> BTreeMap<ServerId, usize> {
+    let mut counts = BTreeMap::new();
+    for &server in metadata.partitions.values().flat_map(|partition| &partition.placement) {
+        *counts.entry(server).or_default() += 1;
+    }
+    counts
+}

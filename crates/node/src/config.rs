@@ -1,0 +1,51 @@
+//! A node's settings.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use trellis_cluster::{Endpoint, Server};
+use trellis_store::Log;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// What the cluster is told about this server.
+    pub server: Server,
+    /// Servers of the cluster to join. If there are none, or the first is this server itself, it
+    /// founds a cluster unless one claims it.
+    pub join: Vec<Endpoint>,
+    /// This server's data directory, if blobs may be hard-linked between it and its peers'.
+    pub shared_dir: Option<PathBuf>,
+    /// A server that is silent for this long has its replicas rebuilt elsewhere.
+    pub rebuild_after: Duration,
+    /// How fast this server may fetch blobs to rebuild its replicas.
+    pub rebuild_bytes_per_s: u64,
+    /// Writes are refused once less than this is free, so that the log has room to go on.
+    pub reserved_disk_bytes: u64,
+    pub log_file_bytes: usize,
+    /// Replaces the consensus layer's limits, so that a simulation can reach them.
+    pub adjust_consensus: fn(&mut trellis_consensus::Config),
+}
+
+impl Config {
+    pub fn new(endpoint: impl Into<Endpoint>) -> Self {
+        Self {
+            server: Server {
+                endpoint: endpoint.into(),
+                zone: None,
+                memory_bytes: 1 << 30,
+                threads: 1,
+            },
+            join: Vec::new(),
+            shared_dir: None,
+            rebuild_after: Duration::from_secs(300),
+            rebuild_bytes_per_s: 64 << 20,
+            reserved_disk_bytes: 32 << 20,
+            log_file_bytes: Log::FILE_BYTES,
+            adjust_consensus: |_| {},
+        }
+    }
+
+    pub(crate) fn may_found(&self) -> bool {
+        self.join.first().is_none_or(|first| *first == self.server.endpoint)
+    }
+}

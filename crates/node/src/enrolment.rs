@@ -1,0 +1,124 @@
+//! What a disk says about the server that owns it: its id, its cluster's metadata, and its log.
+//! All of this blocks.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use trellis_cluster::{Metadata, REPLICAS};
+use trellis_consensus::{Groups, Recovery};
+use trellis_store::{Blobs, Disk, Error, Log, read_small_file, write_small_file};
+use trellis_types::{Moment, ServerId};
+
+use crate::{Config, wire};
+
+/// Two copies, because a server that cannot tell whose its log is has to throw the log away.
+const FILES: [&str; 2] = ["enrolment-a", "enrolment-b"];
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error(transparent)]
+    Disk(#[from] Error),
+    #[error(
+        "{0}, and the cluster has too few servers to rebuild this one; \
+         restore its data directory from a backup"
+    )]
+    Irreplaceable(String),
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Enrolment {
+    pub server: ServerId,
+    pub metadata: Arc<Metadata>,
+}
+
+/// All that a member starts from.
+pub struct Recovered {
+    pub enrolment: Enrolment,
+    pub log: Log,
+    pub groups: Groups,
+    pub seed: u64,
+}
+
+impl Enrolment {
+    pub fn save(&self, disk: &Arc<dyn Disk>) -> Result<(), Error> {
+        let bytes = wire::encode(self);
+        FILES.iter().try_for_each(|name| write_small_file(disk, name, &bytes))
+    }
+
+    /// Makes a disk this server's, removing what it held for any other.
+    pub fn begin(&self, disk: &Arc<dyn Disk>) -> Result<(), Error> {
+        // The log goes first: one cluster's enrolment must never be found beside another's log.
+        Log::erase(&**disk)?;
+        for owner in Blobs::owners(&**disk)? {
+            Blobs::new(disk.clone(), owner).retain([])?;
+        }
+        self.save(disk)
+    }
+
+    /// The first sound copy, which is never the older.
+    fn load(disk: &Arc<dyn Disk>) -> Result<Option<Self>, Error> {
+        for name in FILES {
+            match read_small_file(disk, name) {
+                Ok(Some(bytes)) if let Some(enrolment) = wire::decode(&bytes) => {
+                    return Ok(Some(enrolment));
+                }
+                Ok(None) => {}
+                Ok(Some(_)) | Err(Error::Damaged { .. }) => tracing::warn!("{name} is damaged"),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// Whether a disk without an enrolment still holds data, which founding a cluster would destroy.
+pub fn has_remains(disk: &dyn Disk) -> Result<bool, Error> {
+    Ok(disk.list()?.iter().any(|name| FILES.contains(&name.as_str()))
+        || !Blobs::owners(disk)?.is_empty())
+}
+
+/// Reads a disk. `None` if it does not say which server it belongs to.
+pub fn recover(
+    config: &Config,
+    disk: &Arc<dyn Disk>,
+    seed: u64,
+    now: Moment,
+) -> Result<Option<Recovered>, OpenError> {
+    let Some(enrolment) = Enrolment::load(disk)? else { return Ok(None) };
+    let open = || open_log(config, disk, enrolment.server, seed, now);
+    let (log, groups) = match open() {
+        Err(damage @ Error::Damaged { .. }) => {
+            if enrolment.metadata.servers.len() < REPLICAS {
+                return Err(OpenError::Irreplaceable(damage.to_string()));
+            }
+            // With no log the server has a new life, and its groups rebuild it. The blobs stay,
+            // since those that are sound need not be copied again.
+            tracing::error!("{damage}; this server's replicas will be rebuilt from its peers");
+            Log::erase(&**disk)?;
+            open()?
+        }
+        opened => opened?,
+    };
+    Ok(Some(Recovered { enrolment, log, groups, seed }))
+}
+
+fn open_log(
+    config: &Config,
+    disk: &Arc<dyn Disk>,
+    server: ServerId,
+    seed: u64,
+    now: Moment,
+) -> Result<(Log, Groups), Error> {
+    let damaged = |reason: trellis_consensus::DamagedLog| Error::Damaged {
+        file: "the log".into(),
+        reason: reason.to_string(),
+    };
+    let (log, replay) = Log::open(disk.clone(), config.log_file_bytes)?;
+    let mut recovery = Recovery::default();
+    for record in replay.records {
+        recovery.replay(&record).map_err(damaged)?;
+    }
+    let mut consensus = trellis_consensus::Config::new(server, seed);
+    (config.adjust_consensus)(&mut consensus);
+    Ok((log, Groups::new(consensus, recovery, now).map_err(damaged)?))
+}

@@ -1,0 +1,65 @@
+//! What passes between a [`Node`](crate::Node) and its host.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use trellis_cluster::{Endpoint, Metadata};
+use trellis_replica::{Layout, RequestId, WiringTicket};
+use trellis_search::{Neighbour, View, WiringRequest};
+use trellis_store::BlobId;
+use trellis_types::{CollectionId, ServerId};
+
+use crate::{Done, Job, Reply, Request};
+
+pub enum Input {
+    /// What another node sent. It may be late, repeated or garbage.
+    Message(Bytes),
+    Request(RequestId, Request),
+    Done(Done),
+    /// The answer to [`Output::Wire`]. It is empty if the search failed.
+    Wired(WiringTicket, Vec<Neighbour>),
+    /// A search could not read this blob.
+    Damaged(BlobId),
+    /// The busy share of the search threads, from 0 to 1.
+    Load(f32),
+    /// Hand over leadership, and then give [`Output::Stopped`].
+    Shutdown,
+}
+
+pub enum Output {
+    /// It may be lost.
+    Send {
+        to: Endpoint,
+        channel: Channel,
+        message: Bytes,
+    },
+    /// To be run on any thread, and answered with [`Input::Done`]. Jobs may end in any order.
+    Job(Job),
+    Wire(WiringTicket, WiringRequest),
+    /// Every request gets exactly one.
+    Reply(RequestId, Reply),
+    /// Searches should use this from now on.
+    View(Arc<View>),
+    /// `None` while the server belongs to no cluster, or is reading its disk again.
+    Standing(Option<Arc<Standing>>),
+    /// The node has shut down, and has no job left running.
+    Stopped,
+}
+
+/// Messages on different channels should not queue behind one another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Channel {
+    Control,
+    Bulk,
+}
+
+/// A server's place in its cluster.
+pub struct Standing {
+    pub server: ServerId,
+    pub metadata: Arc<Metadata>,
+    /// The collections whose routers have arrived.
+    pub layouts: BTreeMap<CollectionId, Arc<Layout>>,
+    /// Whether every replica placed on this server may answer searches.
+    pub ready: bool,
+}

@@ -1,0 +1,46 @@
+//! Blocking work, which a node hands to its host instead of doing.
+
+use crate::enrolment::{OpenError, Recovered};
+use crate::member::Member;
+
+/// What a job is like. A host should not let one lane's jobs hold up another's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lane {
+    /// Appending to the log. There is one such job at a time.
+    Log,
+    /// A few reads or a small write, for which somebody waits.
+    Quick,
+    /// Reading or writing one chunk of a blob that is being copied.
+    Transfer,
+    /// Loads, checkpoints and audits, which may take seconds.
+    Slow,
+}
+
+pub struct Job {
+    lane: Lane,
+    work: Box<dyn FnOnce() -> Sequel + Send>,
+}
+
+/// A job's result, for the node that gave it out.
+pub struct Done(pub(crate) Sequel);
+
+pub(crate) enum Sequel {
+    /// The disk has been read, and the node can start from it.
+    Recovered(Box<Result<Option<Recovered>, OpenError>>),
+    /// What the member does with the result. It is written beside the work that it follows.
+    Then(Box<dyn FnOnce(&mut Member) + Send>),
+}
+
+impl Job {
+    pub(crate) fn new(lane: Lane, work: impl FnOnce() -> Sequel + Send + 'static) -> Self {
+        Self { lane, work: Box::new(work) }
+    }
+
+    pub fn lane(&self) -> Lane {
+        self.lane
+    }
+
+    pub fn run(self) -> Done {
+        Done((self.work)())
+    }
+}

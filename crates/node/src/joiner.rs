@@ -1,0 +1,92 @@
+//! A server whose disk names no cluster: a new one, or one that has lost its disk.
+//!
+//! It cannot tell which. So it listens before it founds a cluster: one that it belongs to is still
+//! sending heartbeats to its address, and takes it back under its old id.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use trellis_cluster::{ClusterId, Endpoint, Metadata};
+use trellis_types::Moment;
+
+use crate::enrolment::Enrolment;
+use crate::wire::{self, Envelope};
+use crate::{Config, Output};
+
+const KNOCK_EVERY: Duration = Duration::from_millis(100);
+/// Long enough for two of the slowest heartbeats.
+const LISTEN_BEFORE_FOUNDING: Duration = Duration::from_millis(1200);
+const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
+const MAX_DOORS: usize = 16;
+
+pub struct Joiner {
+    config: Arc<Config>,
+    /// Where to knock.
+    doors: Vec<Endpoint>,
+    knock_at: Moment,
+    found_at: Moment,
+    complain_at: Moment,
+    welcome: Option<Enrolment>,
+}
+
+impl Joiner {
+    pub fn new(config: Arc<Config>, may_found: bool, now: Moment) -> Self {
+        Self {
+            doors: config
+                .join
+                .iter()
+                .filter(|&door| *door != config.server.endpoint)
+                .cloned()
+                .collect(),
+            knock_at: now,
+            found_at: if may_found { now + LISTEN_BEFORE_FOUNDING } else { Moment::NEVER },
+            complain_at: now + COMPLAIN_EVERY,
+            welcome: None,
+            config,
+        }
+    }
+
+    pub fn handle_message(&mut self, mut bytes: &[u8]) {
+        match wire::take(&mut bytes) {
+            Some(Envelope::Mail(header)) => {
+                self.found_at = Moment::NEVER;
+                if !self.doors.contains(&header.endpoint) {
+                    self.doors.insert(0, header.endpoint);
+                    self.doors.truncate(MAX_DOORS + self.config.join.len());
+                }
+            }
+            Some(Envelope::Welcome(metadata)) => {
+                let server = metadata.server_at(&self.config.server.endpoint);
+                self.welcome = server.map(|server| Enrolment { server, metadata });
+            }
+            Some(Envelope::Knock(_)) | None => {}
+        }
+    }
+
+    /// Knocks, and returns the server's enrolment once it has one.
+    pub fn poll(&mut self, seed: u64, now: Moment, outputs: &mut Vec<Output>) -> Option<Enrolment> {
+        if let Some(enrolment) = self.welcome.take() {
+            tracing::info!(cluster = %enrolment.metadata.cluster, id = %enrolment.server, "joined");
+            return Some(enrolment);
+        }
+        if now >= self.found_at {
+            let (metadata, server) = Metadata::found(ClusterId(seed), self.config.server.clone());
+            tracing::info!(cluster = %metadata.cluster, "no cluster claims this server; founding one");
+            return Some(Enrolment { server, metadata: Arc::new(metadata) });
+        }
+        if now >= self.knock_at {
+            self.knock_at = now + KNOCK_EVERY;
+            let knock = Envelope::Knock(self.config.server.clone());
+            outputs.extend(self.doors.iter().map(|door| knock.send_to(door.clone())));
+        }
+        if now >= self.complain_at {
+            self.complain_at = now + COMPLAIN_EVERY;
+            tracing::warn!(asking = ?self.doors, "still waiting for a cluster to take this server in");
+        }
+        None
+    }
+
+    pub fn next_timeout(&self) -> Moment {
+        self.knock_at.min(self.found_at)
+    }
+}

@@ -1,0 +1,27 @@
+//! The whole control plane of one server, as a state machine with no I/O of its own.
+//!
+//! A host gives a [`Node`] its [`Input`]s, and then calls [`Node::poll`] for the [`Output`]s that
+//! they call for: messages, blocking [`Job`]s, replies, and the view that searches work from. The
+//! real server and the simulator are both such hosts.
+
+mod config;
+mod enrolment;
+mod io;
+mod job;
+mod joiner;
+mod member;
+mod node;
+mod request;
+mod status;
+mod wire;
+
+pub use config::Config;
+pub use enrolment::OpenError;
+pub use io::{Channel, Input, Output, Standing};
+pub use job::{Done, Job, Lane};
+pub use node::Node;
+pub use request::{Error, Reply, Request};
+pub use status::{PartitionStatus, ServerStatus, Status};
+pub use trellis_replica::{
+    Found, Outcome, Refusal, Report, RequestId, WiringTicket, Write, Written,
+};

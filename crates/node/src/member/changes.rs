@@ -1,0 +1,293 @@
+//! Changes to the metadata: how any server proposes one, and how the keepers commit it.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use trellis_cluster::{
+    Command, METADATA_GROUP, Origin, Outcome, Registry, Settings, Ticket, planner,
+};
+use trellis_consensus::{Output as Event, Urgency};
+use trellis_store::Manifest;
+use trellis_types::{Moment, PartitionId, ServerId};
+
+use super::Member;
+use crate::wire::{self, Message, MetadataMessage};
+use crate::{Error, Reply, RequestId};
+
+const REPEAT_AFTER: Duration = Duration::from_millis(300);
+/// Long enough for several elections.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(8);
+const MAX_PROPOSALS: usize = 256;
+
+pub struct Changes {
+    /// Present on a keeper.
+    registry: Option<Registry>,
+    is_checkpoint_wanted: bool,
+    next_ticket: Ticket,
+    proposals: BTreeMap<Ticket, Proposal>,
+    /// The imports that this run of the server began, and whether each is still being driven.
+    imports: BTreeMap<Ticket, Weak<()>>,
+}
+
+struct Proposal {
+    command: Command,
+    request: Option<RequestId>,
+    /// `None` until it has been sent, after which it may take effect.
+    sent_at: Option<Moment>,
+    deadline: Moment,
+    /// The outcome, and the version that shows it.
+    decided: Option<(Outcome, u64)>,
+}
+
+impl Changes {
+    pub fn new(server: ServerId, seed: u64) -> Self {
+        Self {
+            registry: None,
+            is_checkpoint_wanted: false,
+            next_ticket: Ticket { server, number: seed },
+            proposals: BTreeMap::new(),
+            imports: BTreeMap::new(),
+        }
+    }
+}
+
+/// Any server's side.
+impl Member {
+    pub(super) fn create_collection(&mut self, request: RequestId, settings: Settings) {
+        let placement = planner::place_new(&self.metadata, self);
+        let origin = self.origin(&placement, Bytes::new());
+        self.propose(Some(request), Command::Create { settings, placement, origin });
+    }
+
+    pub(super) fn reserve(&mut self, request: RequestId, settings: Settings, importer: Weak<()>) {
+        self.changes.imports.insert(self.changes.next_ticket, importer);
+        self.propose(Some(request), Command::Reserve(settings));
+    }
+
+    pub(super) fn attach(
+        &mut self,
+        request: RequestId,
+        partition: PartitionId,
+        manifest: &Manifest,
+    ) {
+        let origin = self.origin(self.metadata.placement(partition), manifest.encode().into());
+        if origin.founders.is_empty() {
+            return self.cx.reply(request, Reply::Failed(Error::NoSuchCollection));
+        }
+        self.propose(Some(request), Command::Attach(partition, origin));
+    }
+
+    /// A server that has never been heard has no known life, and joins the group later instead.
+    fn origin(&self, placement: &[ServerId], manifest: Bytes) -> Origin {
+        let life_of = |server| {
+            let own = (server == self.cx.me).then(|| self.groups.life());
+            own.or_else(|| self.groups.peer(server).map(|peer| peer.life))
+        };
+        let founders =
+            placement.iter().filter_map(|&server| Some((server, life_of(server)?))).collect();
+        Origin { founders, manifest, builder: self.cx.me }
+    }
+
+    /// Proposes something that this server will think of again if it fails.
+    pub(super) fn propose_unasked(&mut self, command: Command) {
+        if !self.changes.proposals.values().any(|proposal| proposal.command == command) {
+            self.propose(None, command);
+        }
+    }
+
+    pub(super) fn propose(&mut self, request: Option<RequestId>, command: Command) {
+        let ticket = self.changes.next_ticket;
+        self.changes.next_ticket.number = ticket.number.wrapping_add(1);
+        let deadline = self.cx.now + GIVE_UP_AFTER;
+        let proposal = Proposal { command, request, sent_at: None, deadline, decided: None };
+        if self.changes.proposals.len() >= MAX_PROPOSALS {
+            return self.end_proposal(&proposal, Reply::Failed(Error::Overloaded));
+        }
+        self.changes.proposals.insert(ticket, proposal);
+        self.send_proposals();
+    }
+
+    /// Repeats the proposals that are overdue, and fails those whose time is up.
+    pub(super) fn tend_proposals(&mut self) {
+        let now = self.cx.now;
+        self.fail_proposals(|proposal| now >= proposal.deadline);
+        self.send_proposals();
+    }
+
+    pub(super) fn fail_all_proposals(&mut self) {
+        self.fail_proposals(|_| true);
+    }
+
+    fn fail_proposals(&mut self, is_over: impl Fn(&Proposal) -> bool) {
+        let over: Vec<_> =
+            self.changes.proposals.extract_if(.., |_, proposal| is_over(proposal)).collect();
+        for (_, proposal) in over {
+            let keepers = &self.metadata.keepers;
+            let keepers = keepers.iter().map(ServerId::to_string).collect::<Vec<_>>().join(", ");
+            let advice =
+                format!("most of servers {keepers} must be up to change the cluster's metadata");
+            let error = match proposal.sent_at {
+                Some(_) => Error::TimedOut(format!("the change may yet take effect; {advice}")),
+                None => Error::Unavailable(advice),
+            };
+            self.end_proposal(&proposal, Reply::Failed(error));
+        }
+    }
+
+    fn send_proposals(&mut self) {
+        let Some(leader) = self.groups.leader(METADATA_GROUP) else { return };
+        let now = self.cx.now;
+        let mut due = Vec::new();
+        for (&ticket, proposal) in &mut self.changes.proposals {
+            if proposal.decided.is_none()
+                && proposal.sent_at.is_none_or(|at| now >= at + REPEAT_AFTER)
+            {
+                proposal.sent_at = Some(now);
+                due.push(MetadataMessage::Propose(ticket, proposal.command.clone()));
+            }
+        }
+        due.into_iter().for_each(|message| self.tell(leader, message));
+    }
+
+    fn tell(&mut self, to: ServerId, message: MetadataMessage) {
+        if to == self.cx.me {
+            self.handle_metadata_message(to, message);
+        } else {
+            self.cx.send(to, Message::Metadata(message));
+        }
+    }
+
+    pub(super) fn handle_metadata_message(&mut self, from: ServerId, message: MetadataMessage) {
+        match message {
+            MetadataMessage::Want => self.send_metadata(from),
+            MetadataMessage::Copy(metadata) => self.offer_metadata(metadata),
+            MetadataMessage::Propose(ticket, command) => {
+                // If it is not taken, the proposer sends it again to whoever leads by then.
+                let entry = wire::encode(&(ticket, command));
+                let _ = self.groups.propose(METADATA_GROUP, entry, Urgency::Prompt);
+            }
+            MetadataMessage::Decided { ticket, outcome, version } => {
+                if let Some(proposal) = self.changes.proposals.get_mut(&ticket) {
+                    proposal.decided = Some((outcome, version));
+                    self.answer_decided_proposals();
+                }
+            }
+        }
+    }
+
+    /// A proposer is answered once its own metadata shows the change, so that it can build on it.
+    pub(super) fn answer_decided_proposals(&mut self) {
+        let version = self.metadata.version;
+        let shown =
+            |proposal: &Proposal| proposal.decided.filter(|&(_, shown_by)| shown_by <= version);
+        let done: Vec<_> = self
+            .changes
+            .proposals
+            .extract_if(.., |_, proposal| shown(proposal).is_some())
+            .collect();
+        for (_, proposal) in done {
+            let reply = match proposal.decided.expect("it was shown").0 {
+                Ok(collection) => Reply::Changed { collection, version },
+                Err(rejection) => Reply::Failed(rejection.into()),
+            };
+            self.end_proposal(&proposal, reply);
+        }
+    }
+
+    fn end_proposal(&mut self, proposal: &Proposal, reply: Reply) {
+        if let Some(request) = proposal.request {
+            self.cx.reply(request, reply);
+        }
+    }
+
+    /// Aborts this server's imports that nothing drives, those of its earlier runs included.
+    pub(super) fn abort_abandoned_imports(&mut self) {
+        self.changes.imports.retain(|_, importer| importer.strong_count() > 0);
+        for (&id, collection) in &self.metadata.clone().collections {
+            if collection.importer.is_some_and(|by| {
+                by.server == self.cx.me && !self.changes.imports.contains_key(&by)
+            }) {
+                self.propose_unasked(Command::Abort(id));
+            }
+        }
+    }
+
+    /// Proposes what the cluster needs, as far as that is this server's business.
+    pub(super) fn plan(&mut self) {
+        if self.metadata.servers.get(&self.cx.me) != Some(&self.cx.config.server) {
+            self.propose_unasked(Command::Describe(self.cx.me, self.cx.config.server.clone()));
+        }
+        let leads = self.groups.leader(METADATA_GROUP) == Some(self.cx.me);
+        if leads && self.changes.proposals.is_empty() {
+            for command in planner::plan(&self.metadata, self, self.cx.config.rebuild_after) {
+                tracing::info!(?command, "planned");
+                self.propose(None, command);
+            }
+        }
+    }
+}
+
+/// A keeper's side. The registry is small, so a checkpoint's manifest is the registry itself.
+impl Member {
+    /// Starts the registry from the log, or else founds it if this server has founded the cluster.
+    pub(super) fn open_registry(&mut self) {
+        if self.metadata.version == 0 {
+            let manifest = wire::encode(&Registry::new(self.metadata.clone()));
+            self.groups.create(METADATA_GROUP, &[(self.cx.me, self.groups.life())], manifest);
+        }
+        let checkpoint = self.groups.checkpoints().find(|&(group, _)| group == METADATA_GROUP);
+        match checkpoint.map(|(_, checkpoint)| wire::decode(&checkpoint.manifest)) {
+            Some(Some(registry)) => self.set_registry(registry),
+            Some(None) => self.groups.retire(METADATA_GROUP),
+            None => {}
+        }
+    }
+
+    pub(super) fn handle_registry_event(&mut self, event: Event) {
+        match event {
+            Event::Apply { data, .. } => self.apply_change(&data),
+            Event::CheckpointWanted { .. } => self.changes.is_checkpoint_wanted = true,
+            Event::Fetch { snapshot, .. } => {
+                if let Some(registry) = wire::decode(&snapshot.checkpoint.manifest)
+                    && self.groups.install(snapshot)
+                {
+                    self.set_registry(registry);
+                }
+            }
+            Event::Removed { .. } => self.changes.registry = None,
+            _ => {}
+        }
+    }
+
+    pub(super) fn checkpoint_registry(&mut self) {
+        if std::mem::take(&mut self.changes.is_checkpoint_wanted)
+            && let (Some(registry), Some(mark)) =
+                (&self.changes.registry, self.groups.mark(METADATA_GROUP))
+        {
+            self.groups.checkpointed(mark, wire::encode(registry));
+        }
+    }
+
+    fn set_registry(&mut self, registry: Registry) {
+        self.offer_metadata(Arc::clone(registry.metadata()));
+        self.groups.set_replicas(METADATA_GROUP, &self.metadata.keepers);
+        self.changes.registry = Some(registry);
+    }
+
+    fn apply_change(&mut self, entry: &[u8]) {
+        let (Some(registry), Some((ticket, command))) =
+            (&mut self.changes.registry, wire::decode(entry))
+        else {
+            return;
+        };
+        let outcome = registry.apply(ticket, command);
+        let metadata = registry.metadata().clone();
+        let decided = MetadataMessage::Decided { ticket, outcome, version: metadata.version };
+        self.offer_metadata(metadata);
+        if self.groups.leader(METADATA_GROUP) == Some(self.cx.me) {
+            self.tell(ticket.server, decided);
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! How every server comes by the metadata, whether or not it votes on it.
+//!
+//! A version is saved to disk before it is used. So a server that restarts knows all that it ever
+//! acted on, and can serve with no help from the metadata's group.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use trellis_cluster::{Command, METADATA_GROUP, Metadata, Server};
+use trellis_types::{Moment, ServerId};
+
+use super::Member;
+use crate::Lane;
+use crate::enrolment::Enrolment;
+use crate::wire::{Envelope, Message, MetadataMessage};
+
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
+
+pub struct Gossip {
+    /// The newest version that has arrived. It is in use once it has been saved.
+    newest: Arc<Metadata>,
+    /// The newest version that any peer has been heard to hold.
+    rumoured: u64,
+    ask_at: Moment,
+    is_saving: bool,
+    /// The version in use could not be saved.
+    is_unsaved: bool,
+}
+
+impl Gossip {
+    pub fn new(metadata: Arc<Metadata>) -> Self {
+        Self {
+            rumoured: metadata.version,
+            newest: metadata,
+            ask_at: Moment::ZERO,
+            is_saving: false,
+            is_unsaved: false,
+        }
+    }
+
+    pub fn rumoured_version(&self) -> u64 {
+        self.rumoured
+    }
+}
+
+impl Member {
+    pub(super) fn hear_of_version(&mut self, holder: ServerId, version: u64) {
+        let gossip = &mut self.gossip;
+        gossip.rumoured = gossip.rumoured.max(version);
+        if version > gossip.newest.version && self.cx.now >= gossip.ask_at {
+            gossip.ask_at = self.cx.now + ASK_AGAIN_AFTER;
+            self.cx.send(holder, Message::Metadata(MetadataMessage::Want));
+        }
+    }
+
+    pub(super) fn send_metadata(&mut self, to: ServerId) {
+        self.cx.send(to, Message::Metadata(MetadataMessage::Copy(self.gossip.newest.clone())));
+    }
+
+    pub(super) fn offer_metadata(&mut self, metadata: Arc<Metadata>) {
+        if metadata.version > self.gossip.newest.version
+            && metadata.cluster == self.metadata.cluster
+        {
+            (self.gossip.newest, self.gossip.ask_at) = (metadata, Moment::ZERO);
+            self.save_metadata();
+        }
+    }
+
+    /// Tries again to save a version that is in use.
+    pub(super) fn tend_gossip(&mut self) {
+        if self.gossip.is_unsaved {
+            self.save_metadata();
+        }
+    }
+
+    fn save_metadata(&mut self) {
+        if std::mem::replace(&mut self.gossip.is_saving, true) {
+            return;
+        }
+        let enrolment = Enrolment { server: self.cx.me, metadata: self.gossip.newest.clone() };
+        let disk = self.cx.disk.clone();
+        let save = move || (enrolment.save(&disk), enrolment.metadata);
+        self.cx.spawn(Lane::Quick, save, |member, (result, metadata)| {
+            // A server with a full disk must still learn of the deletion that will make room.
+            (member.gossip.is_saving, member.gossip.is_unsaved) = (false, result.is_err());
+            if metadata.version > member.metadata.version {
+                member.adopt(metadata);
+            }
+            if member.gossip.newest.version > member.metadata.version {
+                member.save_metadata();
+            }
+        });
+    }
+
+    /// Starts to act on a version.
+    pub(super) fn adopt(&mut self, metadata: Arc<Metadata>) {
+        let servers: Vec<_> = metadata.servers.keys().copied().collect();
+        self.groups.set_servers(&servers);
+        for group in metadata.groups() {
+            self.groups.set_replicas(group, metadata.placement(group));
+        }
+        self.cx.post.set_metadata(metadata.clone());
+        if self.groups.leader(METADATA_GROUP) == Some(self.cx.me) {
+            // The header tells of the new version sooner than the next heartbeat would.
+            let others = servers.iter().filter(|&&server| server != self.cx.me);
+            others.for_each(|&server| self.cx.post.greet(server));
+        }
+        self.metadata = metadata;
+        self.forget_dropped_collections();
+        self.answer_decided_proposals();
+        self.is_stale = true;
+    }
+
+    /// Takes a server in: under its old id if its endpoint is known, and otherwise under a new one.
+    pub(super) fn handle_knock(&mut self, server: Server) {
+        match self.metadata.server_at(&server.endpoint) {
+            // The id's owner has moved, and the metadata is about to say so.
+            Some(id)
+                if id == self.cx.me || self.cx.post.endpoint_of(id) != Some(&server.endpoint) => {}
+            Some(_) => self
+                .cx
+                .outputs
+                .push(Envelope::Welcome(self.metadata.clone()).send_to(server.endpoint)),
+            None => self.propose_unasked(Command::Admit(server)),
+        }
+    }
+}

@@ -1,0 +1,387 @@
+//! A server that belongs to a cluster. This file holds its turn: what each input is passed to, and
+//! the order in which the work is then done.
+
+mod changes;
+mod collections;
+mod context;
+mod gossip;
+mod leadership;
+mod log_writer;
+mod post;
+mod publish;
+mod repair;
+mod replicas;
+mod roster;
+mod survey;
+mod transfer;
+mod upkeep;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use trellis_cluster::{METADATA_GROUP, Metadata};
+use trellis_consensus::{Groups, Output as Event};
+use trellis_replica::Partitions;
+use trellis_store::Disk;
+use trellis_types::{Moment, ServerId};
+
+use self::changes::Changes;
+use self::collections::Collections;
+use self::context::Context;
+use self::gossip::Gossip;
+use self::log_writer::LogWriter;
+use self::post::Post;
+use self::publish::Published;
+use self::replicas::{Replicas, Stage};
+use self::roster::Roster;
+use self::survey::Surveys;
+use self::transfer::Transfers;
+use self::upkeep::Upkeep;
+use crate::enrolment::{Enrolment, Recovered};
+use crate::job::Sequel;
+use crate::wire::{self, Envelope, Header, Message, Pulse};
+use crate::{Config, Done, Error, Input, Lane, Output, Reply, Request, RequestId};
+
+/// How often the planner runs and the disk is inspected.
+const ROUNDS_EVERY: Duration = Duration::from_secs(1);
+/// A server that is leaving stays for this long, so that searches stop coming and end.
+const LINGER: Duration = Duration::from_millis(300);
+/// It stays for this much longer if it still leads a group that another could.
+const HAND_OVER_WITHIN: Duration = Duration::from_millis(1500);
+
+#[derive(Clone, Copy)]
+pub enum Ending {
+    /// It was asked to shut down.
+    Left,
+    LogFailed,
+    /// It founded a cluster by mistake, and its true one has turned up.
+    Claimed,
+}
+
+pub struct Member {
+    cx: Context,
+    metadata: Arc<Metadata>,
+    groups: Groups,
+    partitions: Partitions,
+
+    log: LogWriter,
+    gossip: Gossip,
+    changes: Changes,
+    roster: Roster,
+    collections: Collections,
+    replicas: Replicas,
+    transfers: Transfers,
+    upkeep: Upkeep,
+    surveys: Surveys,
+    published: Published,
+
+    pulse: Pulse,
+    /// Something has changed that the view or the pulse may show, or that lets a replica start.
+    is_stale: bool,
+    /// The versions of Raft's and the roster's knowledge when the view was last made.
+    seen_versions: (u64, u64),
+    rounds_at: Moment,
+    complain_at: Moment,
+    leaving_since: Option<Moment>,
+    ending: Option<Ending>,
+}
+
+impl Member {
+    pub fn new(
+        config: Arc<Config>,
+        disk: Arc<dyn Disk>,
+        recovered: Recovered,
+        now: Moment,
+    ) -> Self {
+        let Recovered { enrolment: Enrolment { server: me, metadata }, log, groups, seed } =
+            recovered;
+        let post = Post::new(me, config.server.endpoint.clone(), seed, metadata.clone());
+        let mut member = Self {
+            cx: Context { me, config, disk, now, post, outputs: Vec::new() },
+            metadata: metadata.clone(),
+            partitions: Partitions::new(me, seed),
+            log: LogWriter::new(log),
+            gossip: Gossip::new(metadata.clone()),
+            changes: Changes::new(me, seed),
+            roster: Roster::new(now),
+            collections: Collections::default(),
+            replicas: Replicas::recover(&groups),
+            transfers: Transfers::default(),
+            upkeep: Upkeep::default(),
+            surveys: Surveys::new(seed),
+            published: Published::default(),
+            pulse: Pulse::default(),
+            is_stale: true,
+            seen_versions: (0, 0),
+            rounds_at: now,
+            complain_at: now,
+            leaving_since: None,
+            ending: None,
+            groups,
+        };
+        member.open_registry();
+        member.adopt(metadata);
+        member
+    }
+
+    pub fn handle(&mut self, input: Input, now: Moment) {
+        self.cx.now = now;
+        match input {
+            Input::Message(bytes) => self.handle_envelope(&bytes),
+            Input::Request(id, request) => self.handle_request(id, request),
+            Input::Done(Done(Sequel::Then(then))) => then(self),
+            Input::Done(Done(Sequel::Recovered(_))) => {
+                unreachable!("a member starts after recovery")
+            }
+            Input::Wired(ticket, neighbours) => {
+                self.partitions.handle_neighbours(ticket, neighbours, now)
+            }
+            Input::Damaged(blob) => self.handle_bad_blob(&blob),
+            // Steps of 5% keep an idle cluster from making a new view at every heartbeat.
+            Input::Load(load) => {
+                self.pulse.load_percent = 5 * (load.clamp(0.0, 1.0) * 20.0).round() as u8
+            }
+            Input::Shutdown => {
+                self.leaving_since.get_or_insert(now);
+                self.is_stale = true;
+            }
+        }
+    }
+
+    /// Ends a turn. After an [`Ending`] the member has answered every request, and must be dropped.
+    pub fn poll(&mut self, now: Moment, outputs: &mut Vec<Output>) -> Option<Ending> {
+        self.cx.now = now;
+        let is_tick = now >= self.groups.next_tick();
+        self.groups.handle_tick(now);
+        self.drain_groups();
+        self.replay_backlogs();
+        if is_tick || self.is_stale || self.groups.view_version() != self.seen_versions.0 {
+            self.refresh();
+        }
+        if is_tick {
+            self.tick();
+        }
+        if self.ending.is_some() {
+            self.close();
+        }
+        self.poll_partitions();
+        self.drain_groups();
+        for (then, result) in self.transfers.poll(&mut self.cx) {
+            then(self, result);
+        }
+        self.poll_surveys();
+        self.log.poll(&mut self.cx);
+        outputs.append(&mut self.cx.outputs);
+        self.cx.post.flush(outputs);
+        self.ending
+    }
+
+    pub fn next_timeout(&self) -> Moment {
+        if self.is_stale
+            || self.groups.view_version() != self.seen_versions.0
+            || self.replicas.is_replaying()
+        {
+            return self.cx.now;
+        }
+        self.groups
+            .next_tick()
+            .min(self.partitions.next_timeout())
+            .min(self.transfers.next_timeout())
+    }
+
+    fn handle_request(&mut self, id: RequestId, request: Request) {
+        let now = self.cx.now;
+        if self.leaving_since.is_some() {
+            return self.cx.reply(id, Reply::Failed(Error::not_a_member()));
+        }
+        if let Request::Write { collection, .. }
+        | Request::Get { collection, .. }
+        | Request::Check { collection, .. } = request
+            && self.metadata.collections.contains_key(&collection)
+            && !self.collections.open.contains_key(&collection)
+        {
+            let reason = "this server is still loading the collection; try again, or try another";
+            return self.cx.reply(id, Reply::Failed(Error::Unavailable(reason.into())));
+        }
+        match request {
+            Request::Write { collection, writes, timeout } => {
+                self.partitions.write(id, collection, writes, timeout, now)
+            }
+            Request::Get { collection, ids, timeout } => {
+                self.partitions.get(id, collection, ids, timeout, now)
+            }
+            Request::Check { collection, timeout } => {
+                self.partitions.check(id, collection, timeout, now)
+            }
+            Request::Status => self.surveys.request(id),
+            Request::Create(settings) => self.create_collection(id, settings),
+            Request::Reserve { settings, importer } => self.reserve(id, settings, importer),
+            Request::Attach(partition, manifest) => self.attach(id, partition, &manifest),
+            Request::Change(command) => self.propose(Some(id), command),
+        }
+    }
+
+    fn handle_envelope(&mut self, mut bytes: &[u8]) {
+        match wire::take(&mut bytes) {
+            Some(Envelope::Knock(server)) => self.handle_knock(server),
+            Some(Envelope::Mail(header)) if header.cluster != self.metadata.cluster => {
+                self.handle_stranger(&header)
+            }
+            Some(Envelope::Mail(header))
+                if header.to == self.cx.me && header.from != self.cx.me =>
+            {
+                let is_new = self.cx.post.receive(&header);
+                self.hear_of_version(header.from, header.metadata_version);
+                while let Some(message) = wire::take(&mut bytes) {
+                    self.handle_message(header.from, message, is_new);
+                }
+            }
+            Some(Envelope::Mail(_) | Envelope::Welcome(_)) | None => {}
+        }
+    }
+
+    fn handle_message(&mut self, from: ServerId, message: Message, is_new: bool) {
+        match message {
+            Message::Consensus(packet) => self.groups.handle_packet(from, packet, self.cx.now),
+            // A write that arrived twice could undo a later one. All else may safely be repeated.
+            Message::Replica(message) if is_new => {
+                self.partitions.handle_message(from, message, self.cx.now)
+            }
+            Message::Replica(_) => {}
+            Message::Metadata(message) => self.handle_metadata_message(from, message),
+            Message::Transfer(message) => {
+                self.transfers.handle_message(&mut self.cx, from, message)
+            }
+            Message::Survey { round } => {
+                self.cx.send(from, Message::Summary { round, summary: self.summary() })
+            }
+            Message::Summary { round, summary } => {
+                self.surveys.handle_summary(from, round, summary)
+            }
+        }
+    }
+
+    /// Another cluster has a server at this address. If this one was founded while that one could
+    /// not be heard, and nothing has been put in it, the mistake can be undone.
+    fn handle_stranger(&mut self, header: &Header) {
+        if self.metadata.servers.len() == 1 && self.metadata.collections.is_empty() {
+            tracing::warn!(cluster = %header.cluster, "a cluster claims this server; going back to it");
+            self.ending = Some(Ending::Claimed);
+        } else if self.cx.now >= self.complain_at {
+            self.complain_at = self.cx.now + Duration::from_secs(10);
+            tracing::error!(
+                "{} of cluster {} expects one of its own here, but this data directory belongs to \
+                 cluster {}; empty the directory to rejoin that cluster, or use another address",
+                header.endpoint,
+                header.cluster,
+                self.metadata.cluster,
+            );
+        }
+    }
+
+    fn drain_groups(&mut self) {
+        while let Some(event) = self.groups.poll(self.cx.now) {
+            match event {
+                Event::Send { to, packet } => self.cx.send(to, Message::Consensus(packet)),
+                Event::Write { batch, record } => self.log.push(batch, record),
+                Event::Obsolete { before_batch } => self.log.release_before(before_batch),
+                Event::Apply { group, .. }
+                | Event::Leading { group, .. }
+                | Event::Deposed { group }
+                | Event::Settled { group, .. }
+                | Event::Readable { group, .. }
+                | Event::Lease { group, .. }
+                | Event::CheckpointWanted { group }
+                | Event::CheckpointSaved { group, .. }
+                | Event::Fetch { snapshot: trellis_consensus::Snapshot { group, .. }, .. }
+                | Event::Removed { group, .. } => {
+                    if group == METADATA_GROUP {
+                        self.handle_registry_event(event);
+                    } else {
+                        self.handle_replica_event(group, event);
+                    }
+                }
+            }
+        }
+    }
+
+    fn poll_partitions(&mut self) {
+        use trellis_replica::Output as Step;
+        for step in self.partitions.poll(&mut self.groups, self.cx.now) {
+            match step {
+                Step::Send { to, message } => self.cx.send(to, Message::Replica(message)),
+                Step::Job(job) => {
+                    let lane = if job.is_quick() { Lane::Quick } else { Lane::Slow };
+                    self.cx.spawn(
+                        lane,
+                        move || job.run(),
+                        |member, done| member.partitions.handle_done(done, member.cx.now),
+                    );
+                }
+                Step::Wire(ticket, request) => self.cx.outputs.push(Output::Wire(ticket, request)),
+                Step::Reply(id, reply) => self.cx.reply(id, reply.into()),
+                Step::Damaged { partition, error } => self.handle_damage(partition, &error),
+            }
+        }
+    }
+
+    /// Brings the pulse, the roster and all that is published up to date.
+    fn refresh(&mut self) {
+        self.pulse.condition = wire::Condition {
+            disk_full: self.upkeep.is_short_of_room || self.log.is_full(),
+            leaving: self.leaving_since.is_some(),
+            unloaded: self.replicas.those(|replica| replica.stage != Stage::Current),
+            damaged: self.replicas.those(|replica| replica.damage.is_known()),
+        };
+        self.groups.set_payload(wire::encode(&self.pulse));
+        self.roster.refresh(&self.cx, &self.metadata, &self.groups, &self.pulse);
+        self.open_collections();
+        self.start_replicas();
+
+        let versions = (self.groups.view_version(), self.roster.version());
+        let is_news = std::mem::replace(&mut self.seen_versions, versions) != versions;
+        if std::mem::take(&mut self.is_stale) || is_news {
+            self.publish_view();
+            self.publish_topology();
+        } else {
+            self.publish_loads();
+        }
+        self.publish_standing();
+    }
+
+    fn tick(&mut self) {
+        let now = self.cx.now;
+        self.checkpoint_registry();
+        self.checkpoint_next();
+        self.collect_garbage();
+        self.repair_replicas();
+        self.abort_abandoned_imports();
+        self.tend_proposals();
+        let is_handing_over = self.give_up_unfit_leads();
+        let patience = if is_handing_over { LINGER + HAND_OVER_WITHIN } else { LINGER };
+        if self.leaving_since.is_some_and(|since| now >= since + patience) {
+            self.ending = Some(Ending::Left);
+        }
+        if now >= self.rounds_at {
+            self.rounds_at = now + ROUNDS_EVERY;
+            self.collections.retry_failures();
+            self.tend_gossip();
+            self.inspect_disk();
+            self.return_leads();
+            self.plan();
+            // A group's voters can change with no news in the heartbeats.
+            self.publish_topology();
+        }
+    }
+
+    /// Gives up every lease, and ends every request.
+    fn close(&mut self) {
+        for id in std::mem::take(&mut self.collections.open).into_keys() {
+            self.partitions.remove_collection(id);
+        }
+        self.fail_all_proposals();
+        for id in self.surveys.take_requests() {
+            self.cx.reply(id, Reply::Failed(Error::not_a_member()));
+        }
+    }
+}

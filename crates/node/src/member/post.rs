@@ -1,0 +1,192 @@
+//! A member's mail. What one turn sends to a peer leaves in one envelope, and an envelope that the
+//! network repeats is recognised.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use trellis_cluster::{Endpoint, Metadata};
+use trellis_types::ServerId;
+
+use crate::wire::{Envelope, Header, Message};
+use crate::{Channel, Output};
+
+/// An envelope is closed once it is this large.
+const ENVELOPE_BYTES: usize = 1 << 20;
+/// How many of a peer's runs are remembered. A message would have to outlive that many restarts to
+/// be taken twice.
+const REMEMBERED_RUNS: usize = 16;
+
+pub struct Post {
+    me: ServerId,
+    endpoint: Endpoint,
+    run: u64,
+    metadata: Arc<Metadata>,
+    peers: BTreeMap<ServerId, Peer>,
+    open: BTreeMap<(ServerId, Channel), Vec<u8>>,
+    closed: Vec<Output>,
+}
+
+#[derive(Default)]
+struct Peer {
+    /// Where it last wrote from, which is newer than what the metadata says.
+    endpoint: Option<Endpoint>,
+    sent: u64,
+    /// The one that was heard last comes first.
+    runs: VecDeque<(u64, Window)>,
+}
+
+impl Post {
+    pub fn new(me: ServerId, endpoint: Endpoint, run: u64, metadata: Arc<Metadata>) -> Self {
+        Self {
+            me,
+            endpoint,
+            run,
+            metadata,
+            peers: BTreeMap::new(),
+            open: BTreeMap::new(),
+            closed: Vec::new(),
+        }
+    }
+
+    pub fn set_metadata(&mut self, metadata: Arc<Metadata>) {
+        self.metadata = metadata;
+    }
+
+    pub fn endpoint_of(&self, server: ServerId) -> Option<&Endpoint> {
+        let heard = self.peers.get(&server).and_then(|peer| peer.endpoint.as_ref());
+        heard.or_else(|| self.metadata.servers.get(&server).map(|server| &server.endpoint))
+    }
+
+    pub fn send(&mut self, to: ServerId, channel: Channel, message: &Message) {
+        let envelope = self.envelope(to, channel);
+        append(envelope, message);
+        if envelope.len() >= ENVELOPE_BYTES {
+            let envelope = self.open.remove(&(to, channel)).unwrap_or_default();
+            self.close(to, channel, envelope);
+        }
+    }
+
+    /// Sends a header, even if there is nothing else to send.
+    pub fn greet(&mut self, to: ServerId) {
+        self.envelope(to, Channel::Control);
+    }
+
+    /// Notes an envelope, and says whether it is certain not to have been seen before.
+    pub fn receive(&mut self, header: &Header) -> bool {
+        let peer = self.peers.entry(header.from).or_default();
+        let known = peer.runs.iter().position(|&(run, _)| run == header.run);
+        let (run, mut window) =
+            known.and_then(|at| peer.runs.remove(at)).unwrap_or((header.run, Window::default()));
+        let is_new = window.admit(header.sequence);
+        peer.runs.push_front((run, window));
+        peer.runs.truncate(REMEMBERED_RUNS);
+        peer.endpoint = Some(header.endpoint.clone());
+        // One that was meant for an earlier run of this server may have been seen by that run.
+        let is_for_this_run = header.to_run == self.run;
+        if known.is_none() {
+            self.greet(header.from);
+        }
+        is_new && is_for_this_run
+    }
+
+    pub fn flush(&mut self, outputs: &mut Vec<Output>) {
+        for ((to, channel), envelope) in std::mem::take(&mut self.open) {
+            self.close(to, channel, envelope);
+        }
+        outputs.append(&mut self.closed);
+    }
+
+    fn envelope(&mut self, to: ServerId, channel: Channel) -> &mut Vec<u8> {
+        self.open.entry((to, channel)).or_insert_with(|| {
+            let peer = self.peers.entry(to).or_default();
+            peer.sent += 1;
+            let header = Header {
+                cluster: self.metadata.cluster,
+                from: self.me,
+                to,
+                endpoint: self.endpoint.clone(),
+                run: self.run,
+                to_run: peer.runs.front().map_or(0, |&(run, _)| run),
+                sequence: peer.sent,
+                metadata_version: self.metadata.version,
+            };
+            let mut envelope = Vec::with_capacity(1024);
+            append(&mut envelope, &Envelope::Mail(header));
+            envelope
+        })
+    }
+
+    fn close(&mut self, to: ServerId, channel: Channel, envelope: Vec<u8>) {
+        if let Some(to) = self.endpoint_of(to).cloned() {
+            self.closed.push(Output::Send { to, channel, message: envelope.into() });
+        }
+    }
+}
+
+fn append(envelope: &mut Vec<u8>, value: &impl serde::Serialize) {
+    postcard::to_io(value, envelope).expect("plain data can always be encoded");
+}
+
+/// The sequence numbers that have been seen. Any that is too old to tell counts as seen.
+#[derive(Default)]
+struct Window {
+    highest: u64,
+    /// Bit `n` stands for `highest - n`.
+    seen: u128,
+}
+
+impl Window {
+    fn admit(&mut self, sequence: u64) -> bool {
+        let shifted = |bits: u128, by: u64| if by < 128 { bits << by } else { 0 };
+        if sequence > self.highest {
+            self.seen = shifted(self.seen, sequence - self.highest);
+            self.highest = sequence;
+        }
+        let bit = shifted(1, self.highest - sequence);
+        let is_new = bit & !self.seen != 0;
+        self.seen |= bit;
+        is_new
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trellis_cluster::ClusterId;
+
+    use super::*;
+    use crate::{Config, wire};
+
+    fn post(me: u32, run: u64) -> Post {
+        let server = Config::new("founder:1").server;
+        let (metadata, _) = Metadata::found(ClusterId(1), server);
+        Post::new(ServerId(me), format!("server:{me}").into(), run, Arc::new(metadata))
+    }
+
+    fn header(from: &mut Post, to: u32) -> Header {
+        let mut outputs = Vec::new();
+        from.greet(ServerId(to));
+        from.flush(&mut outputs);
+        let [Output::Send { message, .. }] = &outputs[..] else { panic!("not one envelope") };
+        let Some(Envelope::Mail(header)) = wire::decode(message) else { panic!("not mail") };
+        header
+    }
+
+    #[test]
+    fn an_envelope_is_new_once_even_out_of_order_and_across_the_receivers_restart() {
+        let (mut receiver, mut sender) = (post(0, 10), post(1, 20));
+        receiver.receive(&header(&mut sender, 0));
+        sender.receive(&header(&mut receiver, 1));
+
+        let (first, second) = (header(&mut sender, 0), header(&mut sender, 0));
+        assert!(receiver.receive(&second) && receiver.receive(&first));
+        assert!(!receiver.receive(&second) && !receiver.receive(&first));
+        assert!(!post(0, 11).receive(&second));
+    }
+
+    #[test]
+    fn a_number_too_old_to_remember_counts_as_seen() {
+        let mut window = Window::default();
+        assert!(window.admit(200) && window.admit(73));
+        assert!(!window.admit(72));
+    }
+}

@@ -1,0 +1,155 @@
+//! Turns what a member knows into what others work from: the view for searches, the topology for
+//! writes, and the server's standing for its API.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use trellis_cluster::METADATA_GROUP;
+use trellis_cluster::planner::Health;
+use trellis_replica::Topology;
+use trellis_search::{Collection, Layout, Placement, View};
+use trellis_types::{CollectionId, PartitionId, ServerId};
+
+use super::Member;
+use super::collections::Open;
+use crate::{Output, Standing};
+
+#[derive(Default)]
+pub struct Published {
+    view: Arc<View>,
+    standing: Option<Arc<Standing>>,
+    was_ever_ready: bool,
+}
+
+impl Published {
+    pub fn is_ready(&self) -> bool {
+        self.standing.as_ref().is_some_and(|standing| standing.ready)
+    }
+}
+
+impl Member {
+    pub(super) fn publish_view(&mut self) {
+        let collections = (self.collections.open.iter())
+            .map(|(&id, open)| (id, self.searchable(id, open)))
+            .collect();
+        self.set_view(View { collections, loads: self.loads() });
+    }
+
+    pub(super) fn publish_loads(&mut self) {
+        let loads = self.loads();
+        if loads != self.published.view.loads {
+            self.set_view(View { collections: self.published.view.collections.clone(), loads });
+        }
+    }
+
+    fn set_view(&mut self, view: View) {
+        self.published.view = Arc::new(view);
+        self.cx.outputs.push(Output::View(self.published.view.clone()));
+    }
+
+    fn loads(&self) -> BTreeMap<ServerId, f32> {
+        self.roster
+            .pulses()
+            .map(|(server, pulse)| (server, f32::from(pulse.load_percent) / 100.0))
+            .collect()
+    }
+
+    fn searchable(&self, id: CollectionId, open: &Open) -> Collection {
+        let partitions = &open.layout.partitions;
+        let layout = Layout {
+            space: open.space.clone(),
+            router: open.layout.router.clone(),
+            cells: open.cells.clone(),
+            partitions: partitions
+                .iter()
+                .map(|&id| Placement { id, servers: self.searchers_of(id) })
+                .collect(),
+        };
+        let local =
+            partitions.iter().filter_map(|&id| Some((id, self.partitions.index(id)?.clone())));
+        Collection { layout, tuning: self.metadata.collections[&id].tuning, local: local.collect() }
+    }
+
+    /// The servers to send a partition's searches to. One that is leaving or has a bad block is a
+    /// last resort.
+    fn searchers_of(&self, partition: PartitionId) -> Vec<ServerId> {
+        let is_fit = |&server: &ServerId| {
+            self.roster
+                .condition(server)
+                .is_some_and(|c| !c.leaving && !c.damaged.contains(&partition))
+        };
+        let (fit, unfit): (Vec<_>, _) = self.servers_serving(partition).partition(is_fit);
+        if fit.is_empty() { unfit } else { fit }
+    }
+
+    pub(super) fn servers_serving(&self, group: PartitionId) -> impl Iterator<Item = ServerId> {
+        self.metadata
+            .placement(group)
+            .iter()
+            .copied()
+            .filter(move |&server| self.serves(server, group))
+    }
+
+    /// The voters of a group, if it has a replica here.
+    pub(super) fn voters(&self, group: PartitionId) -> Option<Vec<ServerId>> {
+        let replicas = self.groups.status(group)?.replicas;
+        Some(
+            replicas.iter().filter(|replica| replica.voter).map(|replica| replica.server).collect(),
+        )
+    }
+
+    pub(super) fn publish_topology(&mut self) {
+        let placement = |id| trellis_replica::Placement {
+            replicas: self.voters(id).unwrap_or_else(|| self.metadata.placement(id).to_vec()),
+            leader: self.groups.leader(id),
+        };
+        let up = || self.roster.pulses().map(|(server, _)| server);
+        let topology = Topology {
+            partitions: self.metadata.partitions.keys().map(|&id| (id, placement(id))).collect(),
+            up: up().collect(),
+            disk_full: up().filter(|&server| !self.has_room(server)).collect(),
+        };
+        self.partitions.set_topology(topology);
+    }
+
+    pub(super) fn publish_standing(&mut self) {
+        let ready = self.is_ready();
+        self.published.was_ever_ready |= ready;
+        let open = &self.collections.open;
+        let is_current = |last: &Arc<Standing>| {
+            (last.ready, last.metadata.version) == (ready, self.metadata.version)
+                && last.layouts.keys().eq(open.keys())
+        };
+        if !self.published.standing.as_ref().is_some_and(is_current) {
+            let layouts = open.iter().map(|(&id, open)| (id, open.layout.clone())).collect();
+            let standing =
+                Standing { server: self.cx.me, metadata: self.metadata.clone(), layouts, ready };
+            self.published.standing = Some(Arc::new(standing));
+            self.cx.outputs.push(Output::Standing(self.published.standing.clone()));
+        }
+    }
+
+    fn is_ready(&self) -> bool {
+        let me = self.cx.me;
+        let serves_its_share = |id| {
+            let is_served =
+                |&p: &PartitionId| !self.metadata.placement(p).contains(&me) || self.serves(me, p);
+            self.collections
+                .open
+                .get(&id)
+                .is_some_and(|open| open.layout.partitions.iter().all(is_served))
+        };
+        // These are asked only at first, so that trouble with the metadata's group later on does
+        // not take every server out of a load balancer.
+        let has_settled_in = || {
+            let votes = || self.voters(METADATA_GROUP).is_some_and(|voters| voters.contains(&me));
+            self.metadata.version >= self.gossip.rumoured_version()
+                && (!self.metadata.keepers.contains(&me) || votes())
+        };
+        self.groups.is_admitted()
+            && self.leaving_since.is_none()
+            && self.roster.pulses().count() >= self.metadata.servers.len().min(2)
+            && (self.published.was_ever_ready || has_settled_in())
+            && self.metadata.visible_collections().all(|(id, _)| serves_its_share(id))
+    }
+}

@@ -1,0 +1,355 @@
+//! The life of a local replica: how it starts, is loaded, follows its Raft group, and ends.
+//!
+//! A replica votes as soon as its log is read, but answers only once its state is in memory and
+//! has caught up. Its files are worked on by one [`Chore`] at a time.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use trellis_consensus::{Groups, Output as Event, Snapshot};
+use trellis_replica::{Layout, Stored};
+use trellis_store::{BlobId, Error, Manifest};
+use trellis_types::{Moment, PartitionId, ServerId};
+
+use super::Member;
+use super::repair::Damage;
+use super::transfer::Purpose;
+use crate::Lane;
+
+/// How many replicas may be fetched at once.
+const MAX_ARRIVALS: usize = 3;
+/// How much of a backlog one turn applies, so that heartbeats go on meanwhile.
+const REPLAY_BYTES_PER_TURN: usize = 256 << 10;
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Chore {
+    /// Fetching and reading a first checkpoint or a snapshot.
+    Arrive,
+    Load,
+    Checkpoint,
+    Collect,
+    Mend,
+}
+
+#[derive(Default)]
+pub struct Replicas {
+    pub all: BTreeMap<PartitionId, Replica>,
+    pub chores: BTreeMap<PartitionId, Chore>,
+    /// When to try again to found or load a replica.
+    retry_at: BTreeMap<PartitionId, Moment>,
+    /// The partitions that it is too late to found, because this server has been in them.
+    founded: BTreeSet<PartitionId>,
+}
+
+#[derive(Default)]
+pub struct Replica {
+    pub stage: Stage,
+    /// The index and manifest of every checkpoint that a restart might find in the log.
+    pub checkpoints: Vec<(u64, Bytes)>,
+    /// Entries that were committed before the state was in memory. Raft holds them in any case,
+    /// since there can be no checkpoint meanwhile.
+    backlog: VecDeque<(u64, Bytes)>,
+    leads: bool,
+    settled: u64,
+    lease_until: Moment,
+    pub is_checkpoint_wanted: bool,
+    pub checkpoint_at: Moment,
+    pub has_garbage: bool,
+    pub damage: Damage,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Stage {
+    #[default]
+    OnDisk,
+    Replaying,
+    Current,
+}
+
+impl Replicas {
+    pub fn recover(groups: &Groups) -> Self {
+        let mut replicas = Self::default();
+        for (id, checkpoint) in
+            groups.checkpoints().filter(|&(id, _)| id != trellis_cluster::METADATA_GROUP)
+        {
+            let checkpoints = vec![(checkpoint.index, checkpoint.manifest.clone())];
+            replicas
+                .all
+                .insert(id, Replica { checkpoints, has_garbage: true, ..Replica::default() });
+            replicas.founded.insert(id);
+        }
+        replicas
+    }
+
+    pub fn those(&self, is_wanted: impl Fn(&Replica) -> bool) -> Vec<PartitionId> {
+        self.all.iter().filter(|(_, replica)| is_wanted(replica)).map(|(&id, _)| id).collect()
+    }
+
+    pub fn is_replaying(&self) -> bool {
+        self.all.values().any(|replica| replica.stage == Stage::Replaying)
+    }
+
+    pub fn doing(&self, chore: Chore) -> usize {
+        self.chores.values().filter(|&&other| other == chore).count()
+    }
+
+    /// Takes a partition's files for a chore, unless another has them.
+    pub fn begin(&mut self, id: PartitionId, chore: Chore) -> bool {
+        let is_free = !self.chores.contains_key(&id);
+        self.chores.entry(id).or_insert(chore);
+        is_free
+    }
+
+    pub fn disk_bytes(&self, id: PartitionId) -> u64 {
+        self.all.get(&id).map_or(0, |replica| replica.blobs().iter().map(|blob| blob.len).sum())
+    }
+}
+
+impl Replica {
+    /// The blobs of the newest checkpoint.
+    pub fn blobs(&self) -> Vec<BlobId> {
+        self.checkpoints.last().map(|(_, manifest)| blobs_of(manifest)).unwrap_or_default()
+    }
+}
+
+pub fn blobs_of(manifest: &[u8]) -> Vec<BlobId> {
+    Manifest::decode(manifest).map(|manifest| manifest.blobs().collect()).unwrap_or_default()
+}
+
+impl Member {
+    pub(super) fn handle_replica_event(&mut self, id: PartitionId, event: Event) {
+        if let Event::Fetch { from, snapshot } = event {
+            return self.fetch_snapshot(from, snapshot);
+        }
+        let Some(replica) = self.replicas.all.get_mut(&id) else { return };
+        let (is_current, now) = (replica.stage == Stage::Current, self.cx.now);
+        match event {
+            Event::Apply { index, data, .. } if is_current => {
+                self.partitions.apply(id, index, &data, now)
+            }
+            Event::Apply { index, data, .. } => replica.backlog.push_back((index, data)),
+            Event::Leading { .. } => {
+                replica.leads = true;
+                if is_current {
+                    self.partitions.handle_leading(id, now);
+                }
+            }
+            Event::Deposed { .. } => {
+                (replica.leads, replica.settled) = (false, 0);
+                self.partitions.handle_deposed(id);
+            }
+            Event::Settled { index, .. } => {
+                replica.settled = index;
+                self.partitions.handle_settled(id, index);
+            }
+            Event::Readable { read, .. } => self.partitions.handle_readable(id, read),
+            Event::Lease { until, .. } => {
+                replica.lease_until = until;
+                if let Some(index) = self.partitions.index(id).filter(|_| is_current) {
+                    index.set_lease_until(until);
+                }
+            }
+            Event::CheckpointWanted { .. } => replica.is_checkpoint_wanted = true,
+            Event::CheckpointSaved { index, .. } => {
+                replica.checkpoints.retain(|&(of, _)| of >= index);
+                replica.has_garbage = true;
+            }
+            Event::Removed { why, .. } => {
+                tracing::info!(partition = %id, ?why, "replica removed");
+                self.replicas.all.remove(&id);
+                self.partitions.remove(id);
+                self.is_stale = true;
+            }
+            Event::Send { .. }
+            | Event::Write { .. }
+            | Event::Obsolete { .. }
+            | Event::Fetch { .. } => {}
+        }
+    }
+
+    pub(super) fn retire_dropped_replicas(&mut self) {
+        let is_kept = |id: &PartitionId| !self.metadata.is_dropped(*id);
+        self.replicas.all.keys().filter(|id| !is_kept(id)).for_each(|&id| self.groups.retire(id));
+        self.replicas.founded.retain(is_kept);
+        self.replicas.retry_at.retain(|id, _| is_kept(id));
+    }
+
+    /// Loads the replicas that are on disk, and founds those that this server should.
+    pub(super) fn start_replicas(&mut self) {
+        let founder = (self.cx.me, self.groups.life());
+        for (&id, partition) in &self.metadata.clone().partitions {
+            if self.replicas.retry_at.get(&id).is_some_and(|&at| self.cx.now < at) {
+                continue;
+            }
+            match (self.replicas.all.get(&id), &partition.origin) {
+                (Some(replica), _)
+                    if replica.stage == Stage::OnDisk && !replica.damage.is_known() =>
+                {
+                    self.load(id)
+                }
+                (None, Some(origin))
+                    if origin.founders.contains(&founder)
+                        && !self.replicas.founded.contains(&id) =>
+                {
+                    let (origin, manifest) = (origin.clone(), origin.manifest.clone());
+                    self.receive(id, origin.builder, 1, manifest, Purpose::Start, move |member| {
+                        member.replicas.founded.insert(id);
+                        member.groups.create(id, &origin.founders, origin.manifest.clone())
+                    });
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Raft repeats its offer, so one that cannot be taken up now is ignored.
+    fn fetch_snapshot(&mut self, from: ServerId, snapshot: Snapshot) {
+        let (id, checkpoint) = (snapshot.group, snapshot.checkpoint.clone());
+        self.receive(id, from, checkpoint.index, checkpoint.manifest, Purpose::Repair, move |member| {
+            tracing::info!(partition = %id, index = checkpoint.index, %from, "installing a snapshot");
+            member.groups.install(snapshot)
+        });
+    }
+
+    /// Fetches a checkpoint and reads it, and starts the replica from it if Raft then `accepts`.
+    fn receive(
+        &mut self,
+        id: PartitionId,
+        from: ServerId,
+        index: u64,
+        manifest: Bytes,
+        purpose: Purpose,
+        accepts: impl FnOnce(&mut Self) -> bool + Send + 'static,
+    ) {
+        let Some(layout) = self.layout_of(id) else { return };
+        let placement = self.metadata.placement(id);
+        let can_begin = placement.contains(&self.cx.me)
+            && !self.pulse.condition.disk_full
+            && self.replicas.doing(Chore::Arrive) < MAX_ARRIVALS;
+        if !(can_begin && self.replicas.begin(id, Chore::Arrive)) {
+            return;
+        }
+        let others = placement.iter().copied().filter(|&server| self.roster.is_up(server));
+        let sources = std::iter::once(from).chain(others);
+        self.transfers.fetch(
+            &mut self.cx,
+            id,
+            blobs_of(&manifest),
+            sources,
+            purpose,
+            move |member, fetched| {
+                if let Err(failure) = fetched {
+                    return member.try_again_later(id, &failure);
+                }
+                member.read_checkpoint(
+                    id,
+                    layout.clone(),
+                    manifest.clone(),
+                    move |member, stored| match stored {
+                        Ok(stored) if !member.metadata.is_dropped(id) => {
+                            // What Raft has yet to say of the old state must not reach the new.
+                            member.drain_groups();
+                            if accepts(member) {
+                                let replica = member.replicas.all.entry(id).or_default();
+                                replica.checkpoints.push((index, manifest));
+                                replica.backlog.clear();
+                                replica.damage = Damage::default();
+                                member.start_replica(&layout, id, index, stored);
+                            }
+                        }
+                        Ok(_) => {}
+                        Err(error) => member.try_again_later(id, &error),
+                    },
+                );
+            },
+        );
+    }
+
+    fn load(&mut self, id: PartitionId) {
+        let (Some(layout), Some((index, manifest))) =
+            (self.layout_of(id), self.replicas.all[&id].checkpoints.last().cloned())
+        else {
+            return;
+        };
+        if !self.replicas.begin(id, Chore::Load) {
+            return;
+        }
+        self.read_checkpoint(id, layout.clone(), manifest, move |member, stored| match stored {
+            _ if !member.replicas.all.contains_key(&id) => {}
+            Ok(stored) => member.start_replica(&layout, id, index, stored),
+            Err(error) => {
+                member.try_again_later(id, &error);
+                member.handle_damage(id, &error);
+            }
+        });
+    }
+
+    /// Ends the partition's chore.
+    fn read_checkpoint(
+        &mut self,
+        id: PartitionId,
+        layout: Arc<Layout>,
+        manifest: Bytes,
+        then: impl FnOnce(&mut Self, Result<Stored, Error>) + Send + 'static,
+    ) {
+        let blobs = self.cx.blobs(id);
+        let lane = if manifest.is_empty() { Lane::Quick } else { Lane::Slow };
+        let read = move || {
+            let manifest =
+                (!manifest.is_empty()).then(|| Manifest::decode(&manifest)).transpose()?;
+            Stored::load(&blobs, &layout, manifest.as_ref())
+        };
+        self.cx.spawn(lane, read, move |member, stored| {
+            member.replicas.chores.remove(&id);
+            member.is_stale = true;
+            then(member, stored);
+        });
+    }
+
+    fn try_again_later(&mut self, id: PartitionId, why: &dyn std::error::Error) {
+        tracing::warn!(partition = %id, "cannot start the replica yet: {why}");
+        self.replicas.chores.remove(&id);
+        self.replicas.retry_at.insert(id, self.cx.now + RETRY_AFTER);
+    }
+
+    fn start_replica(&mut self, layout: &Layout, id: PartitionId, index: u64, stored: Stored) {
+        self.partitions.start(layout.collection, id, index, stored);
+        self.groups.set_replicas(id, self.metadata.placement(id));
+        self.replicas.founded.insert(id);
+        self.replicas.all.entry(id).and_modify(|replica| replica.stage = Stage::Replaying);
+    }
+
+    /// Applies a share of the backlogs. A replica gets its lease and its lead only after the last
+    /// entry, since until then it knows less than Raft has vouched for.
+    pub(super) fn replay_backlogs(&mut self) {
+        let (mut budget_bytes, now) = (REPLAY_BYTES_PER_TURN, self.cx.now);
+        for (&id, replica) in
+            self.replicas.all.iter_mut().filter(|(_, r)| r.stage == Stage::Replaying)
+        {
+            while let Some((index, data)) = replica.backlog.pop_front_if(|_| budget_bytes > 0) {
+                self.partitions.apply(id, index, &data, now);
+                budget_bytes = budget_bytes.saturating_sub(data.len());
+            }
+            if !replica.backlog.is_empty() {
+                continue;
+            }
+            (replica.stage, replica.backlog) = (Stage::Current, VecDeque::new());
+            self.is_stale = true;
+            if let Some(index) = self.partitions.index(id) {
+                index.set_lease_until(replica.lease_until);
+            }
+            if replica.leads {
+                self.partitions.handle_leading(id, now);
+                self.partitions.handle_settled(id, replica.settled);
+            }
+        }
+    }
+
+    fn layout_of(&self, id: PartitionId) -> Option<Arc<Layout>> {
+        let collection = self.metadata.partitions.get(&id)?.collection;
+        Some(self.collections.open.get(&collection)?.layout.clone())
+    }
+}

@@ -1,0 +1,92 @@
+//! What heartbeats say of each server, this one included.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use trellis_cluster::Metadata;
+use trellis_cluster::planner::Health;
+use trellis_consensus::Groups;
+use trellis_types::{Moment, PartitionId, ServerId};
+
+use super::{Context, Member};
+use crate::wire::{self, Condition, Pulse};
+
+pub struct Roster {
+    started: Moment,
+    up: BTreeMap<ServerId, Present>,
+    /// Rises when a server comes or goes, or its condition changes.
+    version: u64,
+}
+
+struct Present {
+    since: Moment,
+    pulse: Pulse,
+}
+
+impl Roster {
+    pub fn new(now: Moment) -> Self {
+        Self { started: now, up: BTreeMap::new(), version: 0 }
+    }
+
+    pub fn refresh(&mut self, cx: &Context, metadata: &Metadata, groups: &Groups, own: &Pulse) {
+        for &server in metadata.servers.keys() {
+            let heard = || {
+                groups
+                    .peer(server)
+                    .filter(|peer| peer.up)
+                    .map(|peer| wire::decode(peer.payload).unwrap_or_default())
+            };
+            let pulse = if server == cx.me { Some(own.clone()) } else { heard() };
+            let before = self.up.remove(&server);
+            let condition = pulse.as_ref().map(|pulse| &pulse.condition);
+            self.version +=
+                u64::from(condition != before.as_ref().map(|before| &before.pulse.condition));
+            let since = before.map_or(cx.now, |before| before.since);
+            self.up.extend(pulse.map(|pulse| (server, Present { since, pulse })));
+        }
+    }
+
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    /// The servers that are up.
+    pub fn pulses(&self) -> impl Iterator<Item = (ServerId, &Pulse)> {
+        self.up.iter().map(|(&server, present)| (server, &present.pulse))
+    }
+
+    pub fn is_up(&self, server: ServerId) -> bool {
+        self.up.contains_key(&server)
+    }
+
+    pub fn up_since(&self, server: ServerId) -> Moment {
+        self.up.get(&server).map_or(Moment::NEVER, |present| present.since)
+    }
+
+    /// `None` if the server is down.
+    pub fn condition(&self, server: ServerId) -> Option<&Condition> {
+        self.up.get(&server).map(|present| &present.pulse.condition)
+    }
+}
+
+impl Health for Member {
+    fn down_for(&self, server: ServerId) -> Option<Duration> {
+        let never_heard = self.cx.now - self.roster.started;
+        let silence = || self.groups.peer(server).map_or(never_heard, |peer| peer.silent_for);
+        (!self.roster.is_up(server)).then(silence)
+    }
+
+    fn has_room(&self, server: ServerId) -> bool {
+        self.roster.condition(server).is_some_and(|condition| !condition.disk_full)
+    }
+
+    fn serves(&self, server: ServerId, group: PartitionId) -> bool {
+        let is_loaded = |condition: &Condition| !condition.unloaded.contains(&group);
+        self.groups.holds_lease(server, group)
+            && self.roster.condition(server).is_some_and(is_loaded)
+    }
+
+    fn has_leader(&self, group: PartitionId) -> bool {
+        self.groups.leader(group).is_some()
+    }
+}

@@ -1,0 +1,296 @@
+//! Copying blobs from peers, one chunk at a time.
+//!
+//! The receiver asks for every chunk, so it alone sets the pace, and a source keeps no state. A
+//! blob's name is its hash, so any peer that has it will do, even for the rest of a copy that
+//! another began.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use bytes::Bytes;
+use trellis_store::{BLOCK_PAYLOAD_BYTES, BlobId, BlobWriter, Error};
+use trellis_types::{Moment, PartitionId, ServerId};
+
+use super::{Context, Member};
+use crate::wire::{Message, TransferMessage};
+use crate::{Channel, Lane};
+
+const CHUNK_BYTES: usize = 256 * BLOCK_PAYLOAD_BYTES;
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+/// A fetch fails when every source has failed this often in a row.
+const TRIES_PER_SOURCE: usize = 2;
+/// Requests beyond this are ignored, and come again.
+const MAX_CHUNKS_BEING_READ: usize = 16;
+/// How long after sending a chunk a source keeps that partition's old blobs for the receiver.
+const KEEP_FOR_RECEIVER: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    /// Something new, which a user waits for. It goes at full speed.
+    Start,
+    /// A rebuild or a repair. It is paced, and trusts no local copy that it has not read through.
+    Repair,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    #[error("no peer could send blob {0}")]
+    NoSource(BlobId),
+    #[error(transparent)]
+    Disk(#[from] Error),
+}
+
+type Then = Box<dyn FnOnce(&mut Member, Result<(), Failure>) + Send>;
+
+#[derive(Default)]
+pub struct Transfers {
+    /// By the owner of their blobs.
+    fetches: BTreeMap<PartitionId, Fetch>,
+    finished: Vec<(Then, Result<(), Failure>)>,
+    /// When the pace of repairs allows the next chunk.
+    next_repair_at: Moment,
+    chunks_being_read: usize,
+    wanted_until: BTreeMap<PartitionId, Moment>,
+}
+
+struct Fetch {
+    purpose: Purpose,
+    /// The one to ask comes first.
+    sources: Vec<ServerId>,
+    failures: usize,
+    may_link: bool,
+    /// The one being copied comes last.
+    missing: Vec<BlobId>,
+    writer: Option<BlobWriter>,
+    step: Step,
+    then: Then,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Step {
+    /// A job is at work.
+    OnDisk,
+    ToAsk,
+    Asked {
+        until: Moment,
+    },
+}
+
+impl Transfers {
+    /// Gets those of one owner's blobs that are not here. An owner has one fetch at a time.
+    pub fn fetch(
+        &mut self,
+        cx: &mut Context,
+        owner: PartitionId,
+        mut wanted: Vec<BlobId>,
+        sources: impl IntoIterator<Item = ServerId>,
+        purpose: Purpose,
+        then: impl FnOnce(&mut Member, Result<(), Failure>) + Send + 'static,
+    ) {
+        let mut fetch = Fetch {
+            purpose,
+            sources: Vec::new(),
+            failures: 0,
+            may_link: cx.config.shared_dir.is_some(),
+            missing: Vec::new(),
+            writer: None,
+            step: Step::OnDisk,
+            then: Box::new(then),
+        };
+        for source in sources {
+            if source != cx.me && !fetch.sources.contains(&source) {
+                fetch.sources.push(source);
+            }
+        }
+        assert!(self.fetches.insert(owner, fetch).is_none(), "two fetches for one owner");
+
+        let blobs = cx.blobs(owner);
+        let inspect = move || {
+            let mut any_damaged = false;
+            wanted.retain(|id| {
+                let Ok(blob) = blobs.open(id) else { return true };
+                let is_damaged = purpose == Purpose::Repair && blob.verify().is_err();
+                any_damaged |= is_damaged;
+                is_damaged
+            });
+            (wanted, any_damaged)
+        };
+        let lane = if purpose == Purpose::Repair { Lane::Slow } else { Lane::Transfer };
+        cx.spawn(lane, inspect, move |member, (missing, any_damaged)| {
+            let fetch = member.transfers.fetch_mut(owner);
+            // A link would not replace the damaged file, and may well be that very file.
+            fetch.may_link &= !any_damaged;
+            (fetch.missing, fetch.step) = (missing, Step::ToAsk);
+        });
+    }
+
+    /// Whether a peer is in the middle of copying this owner's blobs.
+    pub fn is_wanted(&mut self, owner: PartitionId, now: Moment) -> bool {
+        self.wanted_until.retain(|_, until| now < *until);
+        self.wanted_until.contains_key(&owner)
+    }
+
+    pub fn handle_message(&mut self, cx: &mut Context, from: ServerId, message: TransferMessage) {
+        match message {
+            TransferMessage::Want { blob, offset, may_link } => {
+                self.serve(cx, from, blob, offset, may_link)
+            }
+            TransferMessage::Chunk { blob, offset, bytes } => {
+                if let Some(fetch) = self
+                    .awaiting(&blob)
+                    .filter(|f| f.offset() == offset && !bytes.is_empty() || blob.len == 0)
+                {
+                    fetch.write(cx, blob, bytes);
+                }
+            }
+            TransferMessage::Shared { blob, directory } => {
+                if let Some(fetch) = self.awaiting(&blob).filter(|fetch| fetch.may_link) {
+                    fetch.link(cx, blob, directory);
+                }
+            }
+            TransferMessage::Lacking { blob } => {
+                if let Some(fetch) = self.awaiting(&blob).filter(|fetch| fetch.sources[0] == from) {
+                    fetch.turn_to_next_source();
+                }
+            }
+        }
+    }
+
+    /// Asks for the chunks that are due, and returns the fetches that have ended.
+    pub fn poll(&mut self, cx: &mut Context) -> Vec<(Then, Result<(), Failure>)> {
+        let mut ended = Vec::new();
+        for (&owner, fetch) in &mut self.fetches {
+            if matches!(fetch.step, Step::Asked { until } if cx.now >= until) {
+                fetch.turn_to_next_source();
+            }
+            let is_paced = fetch.purpose == Purpose::Repair;
+            match fetch.missing.last().copied() {
+                _ if fetch.step != Step::ToAsk => {}
+                None => ended.push((owner, Ok(()))),
+                Some(blob) if fetch.failures >= TRIES_PER_SOURCE * fetch.sources.len() => {
+                    ended.push((owner, Err(Failure::NoSource(blob))));
+                }
+                Some(_) if is_paced && cx.now < self.next_repair_at => {}
+                Some(blob) => {
+                    let (offset, may_link) = (fetch.offset(), fetch.may_link);
+                    if is_paced {
+                        let bytes = blob.len.saturating_sub(offset).min(CHUNK_BYTES as u64);
+                        let nanos = bytes * 1_000_000_000 / cx.config.rebuild_bytes_per_s.max(1);
+                        self.next_repair_at = cx.now + Duration::from_nanos(nanos);
+                    }
+                    let want = TransferMessage::Want { blob, offset, may_link };
+                    cx.send(fetch.sources[0], Message::Transfer(want));
+                    fetch.step = Step::Asked { until: cx.now + ANSWER_TIMEOUT };
+                }
+            }
+        }
+        ended.into_iter().for_each(|(owner, result)| self.finish(owner, result));
+        std::mem::take(&mut self.finished)
+    }
+
+    pub fn next_timeout(&self) -> Moment {
+        let timeout = |fetch: &Fetch| match fetch.step {
+            Step::OnDisk => Moment::NEVER,
+            Step::ToAsk => self.next_repair_at,
+            Step::Asked { until } => until,
+        };
+        self.fetches.values().map(timeout).min().unwrap_or(Moment::NEVER)
+    }
+
+    fn serve(&mut self, cx: &mut Context, to: ServerId, blob: BlobId, offset: u64, may_link: bool) {
+        if self.chunks_being_read >= MAX_CHUNKS_BEING_READ {
+            return;
+        }
+        self.chunks_being_read += 1;
+        let blobs = cx.blobs(blob.owner);
+        let shared_dir = cx.config.shared_dir.clone().filter(|_| may_link);
+        let read = move || -> Result<_, Error> {
+            let source = blobs.open(&blob)?;
+            Ok(match shared_dir {
+                Some(directory) => TransferMessage::Shared { blob, directory },
+                None => {
+                    let bytes = source.read_range(offset, CHUNK_BYTES)?.into();
+                    TransferMessage::Chunk { blob, offset, bytes }
+                }
+            })
+        };
+        cx.spawn(Lane::Transfer, read, move |member, answer| {
+            member.transfers.chunks_being_read -= 1;
+            if answer.is_ok() {
+                member.transfers.wanted_until.insert(blob.owner, member.cx.now + KEEP_FOR_RECEIVER);
+            } else {
+                member.handle_bad_blob(&blob);
+            }
+            let answer = answer.unwrap_or(TransferMessage::Lacking { blob });
+            member.cx.post.send(to, Channel::Bulk, &Message::Transfer(answer));
+        });
+    }
+
+    fn awaiting(&mut self, blob: &BlobId) -> Option<&mut Fetch> {
+        let fetch = self.fetches.get_mut(&blob.owner)?;
+        (matches!(fetch.step, Step::Asked { .. }) && fetch.missing.last() == Some(blob))
+            .then_some(fetch)
+    }
+
+    fn fetch_mut(&mut self, owner: PartitionId) -> &mut Fetch {
+        self.fetches.get_mut(&owner).expect("a fetch outlives its jobs")
+    }
+
+    fn finish(&mut self, owner: PartitionId, result: Result<(), Failure>) {
+        self.finished.extend(self.fetches.remove(&owner).map(|fetch| (fetch.then, result)));
+    }
+}
+
+impl Fetch {
+    fn offset(&self) -> u64 {
+        self.writer.as_ref().map_or(0, BlobWriter::position)
+    }
+
+    fn turn_to_next_source(&mut self) {
+        self.sources.rotate_left(1);
+        self.failures += 1;
+        self.step = Step::ToAsk;
+    }
+
+    /// `writer` is absent if the blob is complete.
+    fn advance(&mut self, writer: Option<BlobWriter>) {
+        if writer.is_none() {
+            self.missing.pop();
+        }
+        (self.writer, self.failures, self.step) = (writer, 0, Step::ToAsk);
+    }
+
+    fn write(&mut self, cx: &mut Context, blob: BlobId, bytes: Bytes) {
+        let (blobs, writer) = (cx.blobs(blob.owner), self.writer.take());
+        self.step = Step::OnDisk;
+        let write = move || {
+            let mut writer = writer.map_or_else(|| blobs.receiver(&blob), Ok)?;
+            writer.write(&bytes)?;
+            if writer.position() < blob.len {
+                Ok(Some(writer))
+            } else {
+                writer.finish().map(|_| None)
+            }
+        };
+        cx.spawn(Lane::Transfer, write, move |member, written| match written {
+            Ok(writer) => member.transfers.fetch_mut(blob.owner).advance(writer),
+            Err(error) => member.transfers.finish(blob.owner, Err(Failure::Disk(error))),
+        });
+    }
+
+    fn link(&mut self, cx: &mut Context, blob: BlobId, directory: PathBuf) {
+        let blobs = cx.blobs(blob.owner);
+        self.step = Step::OnDisk;
+        let link = move || blobs.link_from(&directory, &blob).is_ok() && blobs.contains(&blob);
+        cx.spawn(Lane::Transfer, link, move |member, is_linked| {
+            let fetch = member.transfers.fetch_mut(blob.owner);
+            if is_linked {
+                fetch.advance(None);
+            } else {
+                // The peer is on another host or file system after all.
+                (fetch.may_link, fetch.step) = (false, Step::ToAsk);
+            }
+        });
+    }
+}

@@ -1,0 +1,135 @@
+//! Keeps the disk in order: takes checkpoints, removes the blobs that none needs, and watches the
+//! free space.
+
+use std::time::Duration;
+
+use trellis_cluster::planner::Health;
+use trellis_store::{BlobId, Blobs, Error};
+use trellis_types::PartitionId;
+
+use super::Member;
+use super::replicas::{Chore, Stage, blobs_of};
+use crate::Lane;
+
+const RETRY_CHECKPOINT_AFTER: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub struct Upkeep {
+    pub is_short_of_room: bool,
+    is_inspecting: bool,
+    /// Replicas take turns, starting after this one.
+    last_checkpointed: PartitionId,
+}
+
+impl Member {
+    /// One at a time, which bounds both the RAM that copies take and the disk's queue.
+    pub(super) fn checkpoint_next(&mut self) {
+        if self.replicas.doing(Chore::Checkpoint) > 0 {
+            return;
+        }
+        let due = self.replicas.all.iter().filter(|&(&id, replica)| {
+            replica.stage == Stage::Current
+                && self.cx.now >= replica.checkpoint_at
+                && !self.replicas.chores.contains_key(&id)
+                && (replica.is_checkpoint_wanted || self.partitions.checkpoint_due(id))
+        });
+        let next =
+            due.map(|(&id, _)| id).min_by_key(|&id| (id <= self.upkeep.last_checkpointed, id));
+        let Some((id, mark)) = next.and_then(|id| Some((id, self.groups.mark(id)?))) else {
+            return;
+        };
+        let Some(capture) = self.partitions.capture(id) else { return };
+
+        self.replicas.begin(id, Chore::Checkpoint);
+        self.upkeep.last_checkpointed = id;
+        let (blobs, started) = (self.cx.blobs(id), self.cx.now);
+        self.cx.spawn(Lane::Slow, move || capture.write(&blobs), move |member, written| {
+            member.replicas.chores.remove(&id);
+            let Some(replica) = member.replicas.all.get_mut(&id) else { return };
+            (replica.is_checkpoint_wanted, replica.has_garbage) = (false, true);
+            match written {
+                Ok(checkpoint) => {
+                    tracing::debug!(partition = %id, took = ?(member.cx.now - started), "checkpointed");
+                    let (index, manifest) = (mark.index, bytes::Bytes::from(checkpoint.manifest().encode()));
+                    member.groups.checkpointed(mark, manifest.clone());
+                    replica.checkpoints.push((index, manifest));
+                    member.partitions.finish_checkpoint(id, Some(checkpoint));
+                }
+                Err(error) => {
+                    tracing::warn!(partition = %id, "a checkpoint failed: {error}");
+                    replica.checkpoint_at = member.cx.now + RETRY_CHECKPOINT_AFTER;
+                    member.partitions.finish_checkpoint(id, None);
+                    member.handle_damage(id, &error);
+                }
+            }
+        });
+    }
+
+    pub(super) fn collect_garbage(&mut self) {
+        for id in
+            self.replicas.those(|replica| replica.has_garbage && replica.stage == Stage::Current)
+        {
+            let keep = self.replicas.all[&id]
+                .checkpoints
+                .iter()
+                .flat_map(|(_, manifest)| blobs_of(manifest));
+            if self.remove_blobs_but(id, keep.collect()) {
+                self.replicas.all.entry(id).and_modify(|replica| replica.has_garbage = false);
+            }
+        }
+    }
+
+    /// Measures the free space, and looks for blobs that belong to no replica.
+    pub(super) fn inspect_disk(&mut self) {
+        if std::mem::replace(&mut self.upkeep.is_inspecting, true) {
+            return;
+        }
+        let disk = self.cx.disk.clone();
+        let inspect = move || Ok::<_, Error>((disk.free_bytes()?, Blobs::owners(&*disk)?));
+        self.cx.spawn(Lane::Quick, inspect, |member, found| {
+            member.upkeep.is_inspecting = false;
+            let Ok((free_bytes, owners)) = found else { return };
+            member.upkeep.is_short_of_room = free_bytes < member.cx.config.reserved_disk_bytes;
+            for owner in owners {
+                if !member.replicas.all.contains_key(&owner) && member.is_unneeded_here(owner) {
+                    member.remove_blobs_but(owner, Vec::new());
+                }
+            }
+        });
+        // A group that replaced this server while it was dead may have forgotten to tell it.
+        for id in self.replicas.those(|_| true) {
+            if self.is_unneeded_here(id) {
+                self.groups.retire(id);
+            }
+        }
+    }
+
+    /// What is left of a replica may be the last copy, until all the others are known to be well.
+    fn is_unneeded_here(&self, owner: PartitionId) -> bool {
+        let placement = self.metadata.placement(owner);
+        let is_well_elsewhere = |&server: &_| server != self.cx.me && self.serves(server, owner);
+        self.metadata.is_dropped(owner)
+            || (!placement.is_empty() && placement.iter().all(is_well_elsewhere))
+    }
+
+    /// Returns whether it could begin.
+    fn remove_blobs_but(&mut self, owner: PartitionId, keep: Vec<BlobId>) -> bool {
+        if self.transfers.is_wanted(owner, self.cx.now)
+            || !self.replicas.begin(owner, Chore::Collect)
+        {
+            return false;
+        }
+        let blobs = self.cx.blobs(owner);
+        self.cx.spawn(
+            Lane::Transfer,
+            move || blobs.retain(keep),
+            move |member, result| {
+                member.replicas.chores.remove(&owner);
+                if let Err(error) = result {
+                    tracing::warn!(%owner, "cannot remove old blobs: {error}");
+                }
+            },
+        );
+        true
+    }
+}

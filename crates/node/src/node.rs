@@ -1,0 +1,165 @@
+//! The stages of a server's life: joining, being a member, and starting over.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use trellis_store::Disk;
+use trellis_types::Moment;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::enrolment::{self, Enrolment, OpenError, Recovered};
+use crate::job::Sequel;
+use crate::joiner::Joiner;
+use crate::member::{Ending, Member};
+use crate::{Config, Done, Error, Input, Job, Lane, Output, Reply};
+
+/// The pause before a disk that has failed is tried again.
+const RETRY_DISK_AFTER: Duration = Duration::from_secs(1);
+
+pub struct Node {
+    config: Arc<Config>,
+    disk: Arc<dyn Disk>,
+    seed: u64,
+    stage: Stage,
+    outputs: Vec<Output>,
+    running_jobs: usize,
+    shutting_down: bool,
+}
+
+enum Stage {
+    Joining(Joiner),
+    Member(Box<Member>),
+    /// The disk will be read again at this time, or once the last job has stopped touching it.
+    Resting {
+        until: Moment,
+    },
+    Recovering,
+    Stopping,
+    Stopped,
+}
+
+impl Node {
+    /// Reads the disk, which blocks. `seed` is all of the node's randomness, and must differ from
+    /// one start to the next.
+    pub fn open(
+        config: Config,
+        disk: Arc<dyn Disk>,
+        seed: u64,
+        now: Moment,
+    ) -> Result<Self, OpenError> {
+        let mut node = Self {
+            config: Arc::new(config),
+            disk,
+            seed,
+            stage: Stage::Recovering,
+            outputs: Vec::new(),
+            running_jobs: 0,
+            shutting_down: false,
+        };
+        let seed = node.next_seed();
+        let recovered = enrolment::recover(&node.config, &node.disk, seed, now)?;
+        let may_found = node.config.may_found() && !enrolment::has_remains(&*node.disk)?;
+        node.start(recovered, may_found, now);
+        Ok(node)
+    }
+
+    pub fn handle(&mut self, input: Input, now: Moment) {
+        if matches!(input, Input::Done(_)) {
+            self.running_jobs -= 1;
+        }
+        self.shutting_down |= matches!(input, Input::Shutdown);
+        match (&mut self.stage, input) {
+            (Stage::Member(member), input) => member.handle(input, now),
+            (Stage::Joining(joiner), Input::Message(bytes)) => joiner.handle_message(&bytes),
+            (Stage::Recovering, Input::Done(Done(Sequel::Recovered(result)))) => match *result {
+                Ok(recovered) => self.start(recovered, false, now),
+                Err(error) => {
+                    tracing::error!("cannot use the data directory: {error}");
+                    self.stage = Stage::Resting { until: now + RETRY_DISK_AFTER };
+                }
+            },
+            (_, Input::Request(id, _)) => {
+                self.outputs.push(Output::Reply(id, Reply::Failed(Error::not_a_member())));
+            }
+            _ => {}
+        }
+    }
+
+    /// Ends a turn: runs the timers that are due, and returns all that the inputs so far call for.
+    pub fn poll(&mut self, now: Moment) -> Vec<Output> {
+        if self.shutting_down && !matches!(self.stage, Stage::Member(_) | Stage::Stopped) {
+            self.stage = Stage::Stopping;
+        }
+        let is_idle = self.running_jobs == 0;
+        match &mut self.stage {
+            Stage::Joining(joiner) => {
+                if let Some(enrolment) = joiner.poll(self.seed, now, &mut self.outputs) {
+                    self.recover(Some(enrolment), now);
+                }
+            }
+            Stage::Member(member) => {
+                if let Some(ending) = member.poll(now, &mut self.outputs) {
+                    self.outputs.extend([Output::View(Arc::default()), Output::Standing(None)]);
+                    self.stage = match ending {
+                        Ending::Left => Stage::Stopping,
+                        Ending::LogFailed => Stage::Resting { until: now + RETRY_DISK_AFTER },
+                        Ending::Claimed => {
+                            Stage::Joining(Joiner::new(self.config.clone(), false, now))
+                        }
+                    };
+                }
+            }
+            Stage::Resting { until } if is_idle && now >= *until => self.recover(None, now),
+            Stage::Stopping if is_idle => {
+                self.stage = Stage::Stopped;
+                self.outputs.push(Output::Stopped);
+            }
+            Stage::Resting { .. } | Stage::Recovering | Stage::Stopping | Stage::Stopped => {}
+        }
+        self.running_jobs += self.outputs.iter().filter(|o| matches!(o, Output::Job(_))).count();
+        std::mem::take(&mut self.outputs)
+    }
+
+    /// When to poll again if no input comes.
+    pub fn next_timeout(&self) -> Moment {
+        match &self.stage {
+            Stage::Joining(joiner) => joiner.next_timeout(),
+            Stage::Member(member) => member.next_timeout(),
+            Stage::Resting { until } if self.running_jobs == 0 => *until,
+            Stage::Stopping if self.running_jobs == 0 => Moment::ZERO,
+            Stage::Resting { .. } | Stage::Recovering | Stage::Stopping | Stage::Stopped => {
+                Moment::NEVER
+            }
+        }
+    }
+
+    fn start(&mut self, recovered: Option<Recovered>, may_found: bool, now: Moment) {
+        let config = self.config.clone();
+        self.stage = match recovered {
+            Some(recovered) => {
+                Stage::Member(Box::new(Member::new(config, self.disk.clone(), recovered, now)))
+            }
+            None => Stage::Joining(Joiner::new(config, may_found, now)),
+        };
+    }
+
+    /// Reads the disk again, after giving it a new enrolment if there is one.
+    fn recover(&mut self, enrolment: Option<Enrolment>, now: Moment) {
+        if self.running_jobs > 0 {
+            // The jobs of a member that has just ended. The cluster will welcome this server again.
+            return;
+        }
+        let (config, disk, seed) = (self.config.clone(), self.disk.clone(), self.next_seed());
+        self.stage = Stage::Recovering;
+        self.outputs.push(Output::Job(Job::new(Lane::Log, move || {
+            let begun = enrolment.map_or(Ok(()), |enrolment| enrolment.begin(&disk));
+            let recover = |()| enrolment::recover(&config, &disk, seed, now);
+            Sequel::Recovered(Box::new(begun.map_err(OpenError::from).and_then(recover)))
+        })));
+    }
+
+    fn next_seed(&mut self) -> u64 {
+        self.seed = xxh3_64(&self.seed.to_le_bytes());
+        self.seed
+    }
+}

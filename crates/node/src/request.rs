@@ -1,0 +1,113 @@
+//! What clients, operators and imports ask of a node, and what it answers.
+
+use std::sync::Weak;
+use std::time::Duration;
+
+use trellis_cluster::{Command, Rejection, Settings};
+use trellis_replica::{Found, Report, Write, Written};
+use trellis_store::Manifest;
+use trellis_types::{CollectionId, PartitionId};
+
+use crate::Status;
+
+#[derive(Debug)]
+pub enum Request {
+    Write {
+        collection: CollectionId,
+        writes: Vec<Write>,
+        timeout: Duration,
+    },
+    Get {
+        collection: CollectionId,
+        ids: Vec<u64>,
+        timeout: Duration,
+    },
+    Check {
+        collection: CollectionId,
+        timeout: Duration,
+    },
+    /// Asks every live server how it is.
+    Status,
+    /// Creates an empty collection. The same settings again are a success.
+    Create(Settings),
+    /// Begins an import. Unless it has been published, it is aborted once `importer` is dropped.
+    Reserve {
+        settings: Settings,
+        importer: Weak<()>,
+    },
+    /// Gives a partition its first checkpoint, whose blobs are on this server.
+    Attach(PartitionId, Manifest),
+    /// Any change to the metadata that needs nothing added by the node.
+    Change(Command),
+}
+
+#[derive(Debug)]
+pub enum Reply {
+    /// One for each write, in the order given.
+    Written(Vec<Written>),
+    /// In the order asked for, with absent ids left out.
+    Found(Vec<Found>),
+    Report(Report),
+    Status(Status),
+    /// The change is committed, and this server's metadata has it.
+    Changed {
+        collection: Option<CollectionId>,
+        version: u64,
+    },
+    Failed(Error),
+}
+
+/// Why a request failed, in words that say what to change.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error("there is no such collection; create it first")]
+    NoSuchCollection,
+    #[error("a collection of that name exists or is being imported; delete it or use another name")]
+    NameTaken,
+    /// The request is wrong, and changed nothing.
+    #[error("{0}")]
+    Invalid(String),
+    /// The request was not taken, and changed nothing.
+    #[error("{0}")]
+    Unavailable(String),
+    #[error("the server has too many requests waiting; send fewer at once")]
+    Overloaded,
+    /// The request may yet take effect.
+    #[error("{0}")]
+    TimedOut(String),
+}
+
+impl Error {
+    pub fn not_a_member() -> Self {
+        Self::Unavailable("this server is joining or leaving its cluster; try another".into())
+    }
+}
+
+impl From<Rejection> for Error {
+    fn from(rejection: Rejection) -> Self {
+        match rejection {
+            Rejection::NoSuchCollection => Self::NoSuchCollection,
+            Rejection::NameTaken => Self::NameTaken,
+            Rejection::OutOfOrder | Rejection::BadPlacement => Self::Invalid(rejection.to_string()),
+        }
+    }
+}
+
+impl From<trellis_replica::Reply> for Reply {
+    fn from(reply: trellis_replica::Reply) -> Self {
+        use trellis_replica::{Error as Failure, Reply as Answer};
+        match reply {
+            Answer::Written(written) => Self::Written(written),
+            Answer::Found(found) => Self::Found(found),
+            Answer::Report(report) => Self::Report(report),
+            Answer::Failed(failure) => Self::Failed(match failure {
+                Failure::NoSuchCollection => Error::NoSuchCollection,
+                Failure::Invalid(reason) => Error::Invalid(reason),
+                Failure::Overloaded => Error::Overloaded,
+                Failure::Unavailable(_) | Failure::NotDrained => {
+                    Error::Unavailable(failure.to_string())
+                }
+            }),
+        }
+    }
+}

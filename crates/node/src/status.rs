@@ -1,0 +1,62 @@
+//! What a server can tell an operator about its cluster.
+
+use serde::{Deserialize, Serialize};
+use trellis_cluster::ClusterId;
+use trellis_types::{CollectionId, PartitionId, ServerId};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub cluster: ClusterId,
+    /// The server whose knowledge this is.
+    pub server: ServerId,
+    pub metadata_leader: Option<ServerId>,
+    pub servers: Vec<ServerStatus>,
+    /// The partitions of the collections that clients can see.
+    pub partitions: Vec<PartitionStatus>,
+    /// What an operator should know, in plain sentences.
+    pub warnings: Vec<String>,
+}
+
+/// What only the server itself knows is zero, empty or false if it did not answer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ServerStatus {
+    pub id: ServerId,
+    pub endpoint: String,
+    pub zone: Option<String>,
+    pub threads: u32,
+    pub up: bool,
+    /// Whether every replica placed on it may answer searches.
+    pub ready: bool,
+    pub disk_full: bool,
+    pub memory_budget_bytes: u64,
+    /// What its replicas hold in RAM.
+    pub replica_bytes: u64,
+    /// The size on disk of its replicas' checkpoints.
+    pub index_bytes: u64,
+    /// Live vectors, over all of its replicas.
+    pub stored_vectors: u64,
+    pub metadata_version: u64,
+    /// The collections of which it sees every partition led, and every live replica serving.
+    pub served: Vec<CollectionId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartitionStatus {
+    pub id: PartitionId,
+    pub collection: CollectionId,
+    pub collection_name: String,
+    pub replicas: Vec<ServerId>,
+    /// The replicas that may answer searches now.
+    pub serving: Vec<ServerId>,
+    pub leader: Option<ServerId>,
+    /// Live vectors.
+    pub count: u64,
+    /// How many log entries the slowest replica is behind.
+    pub lag: u64,
+    /// Vectors that are saved and wait to be wired.
+    pub unwired: u64,
+    /// Letters to other partitions that wait for a receipt.
+    pub letters: u64,
+    /// Deleted vectors whose slots are not yet free.
+    pub tombstones: u64,
+}

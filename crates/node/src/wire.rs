@@ -1,0 +1,145 @@
+//! What nodes send one another: an [`Envelope`], and after [`Envelope::Mail`] any number of
+//! [`Message`]s, each in postcard.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use trellis_cluster::{ClusterId, Command, Endpoint, Metadata, Outcome, Server, Ticket};
+use trellis_consensus::Packet;
+use trellis_replica::Figures;
+use trellis_store::BlobId;
+use trellis_types::{CollectionId, PartitionId, ServerId};
+
+use crate::{Channel, Output};
+
+#[derive(Serialize, Deserialize)]
+pub enum Envelope {
+    /// From a server that belongs to no cluster, or has forgotten which.
+    Knock(Server),
+    /// The answer to a knock, once the metadata lists the endpoint that knocked.
+    Welcome(Arc<Metadata>),
+    Mail(Header),
+}
+
+impl Envelope {
+    pub fn send_to(&self, to: Endpoint) -> Output {
+        Output::Send { to, channel: Channel::Control, message: encode(self) }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Header {
+    pub cluster: ClusterId,
+    pub from: ServerId,
+    pub to: ServerId,
+    /// The sender's, so that it can be answered by a server whose metadata is stale or lost.
+    pub endpoint: Endpoint,
+    /// Drawn at random each time the sender starts.
+    pub run: u64,
+    /// The receiver's run, as the sender last heard it.
+    pub to_run: u64,
+    pub sequence: u64,
+    /// Whoever sees a version newer than its own asks for it. That is all the gossip there is.
+    pub metadata_version: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Message {
+    Consensus(Packet),
+    Replica(trellis_replica::Message),
+    Metadata(MetadataMessage),
+    Transfer(TransferMessage),
+    Survey { round: u64 },
+    Summary { round: u64, summary: Summary },
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum MetadataMessage {
+    Want,
+    Copy(Arc<Metadata>),
+    /// For the leader of the metadata's group.
+    Propose(Ticket, Command),
+    Decided {
+        ticket: Ticket,
+        outcome: Outcome,
+        version: u64,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum TransferMessage {
+    Want {
+        blob: BlobId,
+        offset: u64,
+        may_link: bool,
+    },
+    Chunk {
+        blob: BlobId,
+        offset: u64,
+        bytes: Bytes,
+    },
+    /// The blob may be hard-linked from this directory.
+    Shared {
+        blob: BlobId,
+        directory: PathBuf,
+    },
+    /// The blob is missing here, or damaged at the offset asked for.
+    Lacking {
+        blob: BlobId,
+    },
+}
+
+/// What a server says of itself on every heartbeat.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Pulse {
+    pub load_percent: u8,
+    pub condition: Condition,
+}
+
+/// The part of a [`Pulse`] that seldom changes.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Condition {
+    pub disk_full: bool,
+    pub leaving: bool,
+    /// Replicas that vote, but whose state is not in memory.
+    pub unloaded: Vec<PartitionId>,
+    /// Replicas with a blob that cannot be read.
+    pub damaged: Vec<PartitionId>,
+}
+
+/// What a server says of itself when it is asked.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Summary {
+    pub metadata_version: u64,
+    pub ready: bool,
+    pub served: Vec<CollectionId>,
+    pub replicas: Vec<ReplicaSummary>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ReplicaSummary {
+    pub partition: PartitionId,
+    pub leads: bool,
+    pub applied: u64,
+    pub lag: u64,
+    pub disk_bytes: u64,
+    pub figures: Figures,
+}
+
+pub fn encode(value: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(value).expect("plain data can always be encoded").into()
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    postcard::from_bytes(bytes).ok()
+}
+
+/// Decodes the value at the front of `bytes`, and moves past it.
+pub fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
+    let (value, rest) = postcard::take_from_bytes(bytes).ok()?;
+    *bytes = rest;
+    Some(value)
+}

@@ -124,7 +124,9 @@ mod x86 {
         let (low, high) = weights.split_at(levels.len());
         let registers = levels.as_chunks::<16>().0.iter();
         let mut sums = _mm256_setzero_si256();
-        for ((levels, low), high) in registers.zip(low.as_chunks::<16>().0).zip(high.as_chunks::<16>().0) {
+        for ((levels, low), high) in
+            registers.zip(low.as_chunks::<16>().0).zip(high.as_chunks::<16>().0)
+        {
             // SAFETY: each load reads one array of 16 bytes.
             let (packed, weights) = unsafe {
                 let weights = _mm256_loadu2_m128i(high.as_ptr().cast(), low.as_ptr().cast());

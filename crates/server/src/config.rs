@@ -1,0 +1,108 @@
+//! A server's settings.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use trellis_cluster::{Endpoint, Server};
+
+use crate::memory;
+
+/// What a server with no data uses, and a little to work with.
+const MIN_MEMORY_BYTES: u64 = 64 << 20;
+const MAX_THREADS: usize = 256;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub data_dir: PathBuf,
+    /// The `host:port` that serves HTTP, gRPC and peers. Port 0 takes any free one.
+    pub listen: String,
+    /// The `host:port` that others use, if it is not `listen`. Needed when listening on 0.0.0.0.
+    pub advertise: Option<String>,
+    /// Servers of the cluster to join. With none, a server that no cluster claims founds one.
+    pub join: Vec<String>,
+    /// Replicas of a partition go to different zones where they can.
+    pub zone: Option<String>,
+    /// The most that the process may use. By default, half of the machine or of its cgroup.
+    pub memory_bytes: Option<u64>,
+    /// Search threads. By default, one for each core.
+    pub threads: Option<usize>,
+    /// Hard-link blobs from peers on this host instead of copying them. It saves disk, and gives
+    /// up the copies' independence.
+    pub share_files: bool,
+    /// A server that is silent for this long has its replicas rebuilt elsewhere.
+    pub rebuild_after: Duration,
+    /// How fast this server may fetch blobs to rebuild a replica.
+    pub rebuild_bytes_per_s: u64,
+}
+
+impl Config {
+    pub fn new(data_dir: impl Into<PathBuf>, listen: impl Into<String>) -> Self {
+        Self {
+            data_dir: data_dir.into(),
+            listen: listen.into(),
+            advertise: None,
+            join: Vec::new(),
+            zone: None,
+            memory_bytes: None,
+            threads: None,
+            share_files: false,
+            rebuild_after: Duration::from_secs(300),
+            rebuild_bytes_per_s: 64 << 20,
+        }
+    }
+
+    /// Checks the settings and fills in the defaults, for a server that is listening on `bound`.
+    pub(crate) fn resolve(&self, bound: SocketAddr) -> anyhow::Result<trellis_node::Config> {
+        let endpoint = match &self.advertise {
+            Some(advertise) => endpoint(advertise)?,
+            None if self.listen.ends_with(":0") => bound.to_string().into(),
+            None => endpoint(&self.listen)?,
+        };
+        // A server on its own needs no address that works from elsewhere, which suits containers.
+        ensure!(
+            self.advertise.is_some() || !bound.ip().is_unspecified() || self.join.is_empty(),
+            "other servers cannot reach {endpoint}: say what they should use with --advertise"
+        );
+        let memory_bytes = self.memory_bytes.map_or_else(memory::default_budget_bytes, Ok)?;
+        ensure!(
+            memory_bytes >= MIN_MEMORY_BYTES,
+            "--memory must be at least {} MiB",
+            MIN_MEMORY_BYTES >> 20
+        );
+        let cores = || std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS);
+        let threads = self.threads.unwrap_or_else(cores);
+        ensure!((1..=MAX_THREADS).contains(&threads), "--threads must be from 1 to {MAX_THREADS}");
+
+        let shared_dir = self.share_files.then(|| std::path::absolute(&self.data_dir));
+        Ok(trellis_node::Config {
+            server: Server {
+                endpoint: endpoint.clone(),
+                zone: self.zone.clone(),
+                memory_bytes,
+                threads: threads as u32,
+            },
+            join: self
+                .join
+                .iter()
+                .map(|address| self::endpoint(address))
+                .collect::<Result<_, _>>()?,
+            shared_dir: shared_dir.transpose().context("cannot resolve the data directory")?,
+            rebuild_after: self.rebuild_after,
+            rebuild_bytes_per_s: self.rebuild_bytes_per_s,
+            ..trellis_node::Config::new(endpoint)
+        })
+    }
+}
+
+/// Accepts a server's URL too, since that is what `status` and `cluster.json` show.
+fn endpoint(address: &str) -> anyhow::Result<Endpoint> {
+    let endpoint = address.trim_start_matches("http://").trim_end_matches('/');
+    let has_port = |(host, port): (&str, &str)| !host.is_empty() && port.parse::<u16>().is_ok();
+    ensure!(
+        endpoint.rsplit_once(':').is_some_and(has_port),
+        "{address:?} is not of the form host:port"
+    );
+    Ok(endpoint.into())
+}

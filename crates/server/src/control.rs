@@ -1,0 +1,151 @@
+//! The control thread: it sleeps until there is something to do, gives the [`Node`] all that has
+//! arrived, and carries out what the node asks.
+//!
+//! Its CPU time is taken from searches, and most of that goes on waking up and on system calls,
+//! which cost the same for one write as for fifty. So when it is busy it spaces its turns out.
+
+use std::collections::HashMap;
+use std::io;
+use std::time::Duration;
+
+use mio::{Events, Poll};
+use trellis_node::{Input, Node, Output, RequestId};
+use trellis_store::now;
+use trellis_types::Moment;
+
+use crate::Handle;
+use crate::inbox::{Caller, Event};
+use crate::jobs::Jobs;
+use crate::peers::Peers;
+use crate::searcher::Searchers;
+
+/// The mean time between turns never falls below this. A write takes about a dozen in a row.
+const TURN_SPACING: Duration = Duration::from_micros(500);
+/// How many turns may come at once after a lull, so that a lone write is not slowed at all.
+const TURN_BURST: u32 = 32;
+const MEASURE_LOAD_EVERY: Duration = Duration::from_millis(90);
+
+pub struct Control {
+    node: Node,
+    poll: Poll,
+    peers: Peers,
+    jobs: Jobs,
+    handle: Handle,
+    searchers: Searchers,
+    callers: HashMap<RequestId, Caller>,
+    last_request: u64,
+    measure_load_at: Moment,
+    /// When the turns so far would have ended, had they all been evenly spaced.
+    paced_until: Moment,
+}
+
+impl Control {
+    pub fn new(node: Node, poll: Poll, handle: Handle, searchers: Searchers) -> io::Result<Self> {
+        Ok(Self {
+            peers: Peers::new(poll.registry().try_clone()?, handle.inbox().clone()),
+            jobs: Jobs::spawn(handle.inbox(), handle.threads())?,
+            callers: HashMap::new(),
+            last_request: 0,
+            measure_load_at: Moment::ZERO,
+            paced_until: Moment::ZERO,
+            node,
+            poll,
+            handle,
+            searchers,
+        })
+    }
+
+    pub fn run(mut self) -> io::Result<()> {
+        let mut ready = Events::with_capacity(1024);
+        loop {
+            self.wait(&mut ready)?;
+            // The time is read after the bytes. Were the process paused between the two, the node
+            // would otherwise date a lease that it grants from before the request for it.
+            let mut messages = Vec::new();
+            for socket in &ready {
+                self.peers.handle_ready(socket, |message| messages.push(message));
+            }
+            let (events, turn) = (self.handle.inbox().take(), now());
+            messages
+                .into_iter()
+                .for_each(|message| self.node.handle(Input::Message(message), turn));
+            events.into_iter().for_each(|event| self.handle_event(event, turn));
+            if turn >= self.measure_load_at {
+                self.measure_load_at = turn + MEASURE_LOAD_EVERY;
+                self.node.handle(Input::Load(self.searchers.load()), turn);
+            }
+            if !self.finish_turn() {
+                return Ok(());
+            }
+        }
+    }
+
+    fn wait(&mut self, ready: &mut Events) -> io::Result<()> {
+        let start = now();
+        self.paced_until = self.paced_until.max(start) + TURN_SPACING;
+        let pause = self.paced_until - (start + TURN_SPACING * TURN_BURST);
+        if !pause.is_zero() {
+            std::thread::sleep(pause);
+        }
+        let is_idle = self.handle.inbox().doze();
+        let timeout =
+            if is_idle { self.node.next_timeout() - (start + pause) } else { Duration::ZERO };
+        match self.poll.poll(ready, Some(timeout)) {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => Ok(()),
+            result => result,
+        }
+    }
+
+    fn handle_event(&mut self, event: Event, turn: Moment) {
+        match event {
+            Event::Input(input) => self.node.handle(input, turn),
+            Event::Request(request, caller) => {
+                self.last_request += 1;
+                self.callers.insert(RequestId(self.last_request), caller);
+                self.node.handle(Input::Request(RequestId(self.last_request), request), turn);
+            }
+            Event::Accepted(stream) => self.peers.accept(stream),
+            Event::Dialed(token, stream) => self.peers.handle_dialed(token, stream),
+        }
+    }
+
+    /// Returns `false` once the node has stopped.
+    fn finish_turn(&mut self) -> bool {
+        // The node's notes to itself take another poll each, which need not wait for a turn.
+        for _ in 0..3 {
+            let turn = now();
+            for output in self.node.poll(turn) {
+                if matches!(output, Output::Stopped) {
+                    return false;
+                }
+                self.carry_out(output);
+            }
+            if self.node.next_timeout() > turn {
+                break;
+            }
+        }
+        self.peers.flush();
+        true
+    }
+
+    fn carry_out(&mut self, output: Output) {
+        match output {
+            Output::Send { to, channel, message } => self.peers.send(to, channel, &message),
+            Output::Job(job) => self.jobs.run(job),
+            Output::Wire(ticket, request) => {
+                let inbox = self.handle.inbox().clone();
+                self.searchers.wire(request, move |found| {
+                    inbox.push(Event::Input(Input::Wired(ticket, found)))
+                });
+            }
+            Output::Reply(id, reply) => {
+                let caller = self.callers.remove(&id).expect("a request is answered once");
+                // The caller may have stopped waiting.
+                let _ = caller.reply.send(reply);
+            }
+            Output::View(view) => self.handle.shared_view().store(view),
+            Output::Standing(standing) => self.handle.set_standing(standing),
+            Output::Stopped => {}
+        }
+    }
+}

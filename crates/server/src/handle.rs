@@ -1,0 +1,266 @@
+//! How the API reaches the control thread, and reads what that has published.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use tokio::sync::{Semaphore, oneshot, watch};
+use tokio::time::{Instant, sleep, timeout};
+use trellis_cluster::{Collection, Command, Endpoint, Metadata, Server, Settings};
+use trellis_node::{
+    Error, Found, Reply, Report, Request, ServerStatus, Standing, Status, Write, Written,
+};
+use trellis_search::View;
+use trellis_store::Disk;
+use trellis_types::{CollectionId, Schema, ServerId};
+
+use crate::Config;
+use crate::inbox::{Caller, Event, Inbox};
+use crate::memory::Memory;
+
+const MAX_REQUESTS: usize = 8192;
+const CHECK_TIMEOUT: Duration = Duration::from_secs(600);
+/// How long a change that has been made waits to reach the last live server, before it is reported
+/// as made all the same.
+pub(crate) const SPREAD_TIMEOUT: Duration = Duration::from_secs(5);
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Clone)]
+pub struct Handle(Arc<Shared>);
+
+struct Shared {
+    config: Config,
+    server: Server,
+    disk: Arc<dyn Disk>,
+    memory: Arc<Memory>,
+    inbox: Inbox,
+    permits: Arc<Semaphore>,
+    view: Arc<ArcSwap<View>>,
+    standing: watch::Sender<Option<Arc<Standing>>>,
+}
+
+/// Sends a request, and unwraps the one kind of reply that it can have.
+macro_rules! ask {
+    ($handle:expr, $request:expr, $reply:pat => $value:expr) => {
+        match $handle.request($request).await? {
+            $reply => Ok::<_, Error>($value),
+            other => unreachable!("the wrong kind of reply: {other:?}"),
+        }
+    };
+}
+
+/// What the server is, and what it knows.
+impl Handle {
+    pub(crate) fn new(config: Config, server: Server, disk: Arc<dyn Disk>, inbox: Inbox) -> Self {
+        Self(Arc::new(Shared {
+            memory: Arc::new(Memory::new(server.memory_bytes)),
+            permits: Arc::new(Semaphore::new(MAX_REQUESTS)),
+            view: Arc::default(),
+            standing: watch::Sender::new(None),
+            config,
+            server,
+            disk,
+            inbox,
+        }))
+    }
+
+    pub fn config(&self) -> &Config {
+        &self.0.config
+    }
+
+    pub fn endpoint(&self) -> &Endpoint {
+        &self.0.server.endpoint
+    }
+
+    pub fn memory_bytes(&self) -> u64 {
+        self.0.server.memory_bytes
+    }
+
+    pub fn threads(&self) -> usize {
+        self.0.server.threads as usize
+    }
+
+    pub fn disk(&self) -> &Arc<dyn Disk> {
+        &self.0.disk
+    }
+
+    pub fn id(&self) -> Result<ServerId, Error> {
+        Ok(self.standing()?.server)
+    }
+
+    pub fn metadata(&self) -> Result<Arc<Metadata>, Error> {
+        Ok(self.standing()?.metadata.clone())
+    }
+
+    pub fn view(&self) -> Arc<View> {
+        self.0.view.load_full()
+    }
+
+    /// Whether this server has joined, and every replica placed on it may answer searches.
+    pub fn is_ready(&self) -> bool {
+        self.standing().is_ok_and(|standing| standing.ready)
+    }
+
+    pub(crate) fn standing(&self) -> Result<Arc<Standing>, Error> {
+        self.0.standing.borrow().clone().ok_or_else(Error::not_a_member)
+    }
+
+    /// Waits for a standing in which `find` finds something.
+    pub(crate) async fn standing_with<T>(&self, mut find: impl FnMut(&Standing) -> Option<T>) -> T {
+        let mut changes = self.0.standing.subscribe();
+        loop {
+            if let Some(found) = changes.borrow_and_update().as_deref().and_then(&mut find) {
+                return found;
+            }
+            changes.changed().await.expect("this handle keeps the sender");
+        }
+    }
+
+    pub(crate) fn set_standing(&self, standing: Option<Arc<Standing>>) {
+        self.0.standing.send_replace(standing);
+    }
+
+    pub(crate) fn shared_view(&self) -> &Arc<ArcSwap<View>> {
+        &self.0.view
+    }
+
+    pub(crate) fn inbox(&self) -> &Inbox {
+        &self.0.inbox
+    }
+
+    pub(crate) fn memory(&self) -> &Arc<Memory> {
+        &self.0.memory
+    }
+}
+
+/// Requests.
+impl Handle {
+    /// Looks up a visible collection. Before it says that there is none, it asks the other servers.
+    pub async fn resolve(&self, name: &str) -> Result<(CollectionId, Collection), Error> {
+        let find = |metadata: Arc<Metadata>| {
+            metadata.collection_named(name).map(|(id, found)| (id, found.clone()))
+        };
+        if let Some(found) = find(self.metadata()?) {
+            return Ok(found);
+        }
+        self.catch_up().await?;
+        find(self.metadata()?).ok_or(Error::NoSuchCollection)
+    }
+
+    /// Returns once every live server can search it and write to it. The same settings again are a
+    /// success.
+    pub async fn create_collection(
+        &self,
+        name: &str,
+        schema: Schema,
+        target_recall: f32,
+    ) -> Result<CollectionId, Error> {
+        // The replicas are placed by this server's metadata, which should list every server.
+        self.catch_up().await?;
+        let settings = Settings { name: name.to_owned(), schema, target_recall };
+        let (id, _) = self.change(Request::Create(settings)).await?;
+        self.everywhere(SPREAD_TIMEOUT, |server| server.served.contains(&id)).await;
+        Ok(id)
+    }
+
+    /// Returns once no live server shows it.
+    pub async fn drop_collection(&self, name: &str) -> Result<(), Error> {
+        self.change_everywhere(Command::Drop { name: name.to_owned() }).await
+    }
+
+    /// One result for each write, in order. An error means that none was taken.
+    pub async fn write(
+        &self,
+        collection: CollectionId,
+        writes: Vec<Write>,
+        timeout: Duration,
+    ) -> Result<Vec<Written>, Error> {
+        ask!(self, Request::Write { collection, writes, timeout }, Reply::Written(written) => written)
+    }
+
+    /// Absent ids are left out.
+    pub async fn get(
+        &self,
+        collection: CollectionId,
+        ids: Vec<u64>,
+        timeout: Duration,
+    ) -> Result<Vec<Found>, Error> {
+        ask!(self, Request::Get { collection, ids, timeout }, Reply::Found(found) => found)
+    }
+
+    pub async fn status(&self) -> Result<Status, Error> {
+        ask!(self, Request::Status, Reply::Status(status) => status)
+    }
+
+    /// Live vectors, as the partitions count them now.
+    pub async fn count(&self, collection: CollectionId) -> Result<u64, Error> {
+        let partitions = self.status().await?.partitions;
+        Ok(partitions.iter().filter(|p| p.collection == collection).map(|p| p.count).sum())
+    }
+
+    pub async fn check(&self, collection: CollectionId) -> Result<Report, Error> {
+        ask!(self, Request::Check { collection, timeout: CHECK_TIMEOUT }, Reply::Report(report) => report)
+    }
+
+    /// Changes a collection's metadata, and returns its id and a version that shows the change.
+    pub(crate) async fn change(&self, request: Request) -> Result<(CollectionId, u64), Error> {
+        ask!(self, request, Reply::Changed { collection: Some(id), version } => (id, version))
+    }
+
+    pub(crate) async fn change_everywhere(&self, command: Command) -> Result<(), Error> {
+        let (_, version) = self.change(Request::Change(command)).await?;
+        self.everywhere(SPREAD_TIMEOUT, |server| server.metadata_version >= version).await;
+        Ok(())
+    }
+
+    /// Waits until something is true of every live server, and says whether it came true in time.
+    pub(crate) async fn everywhere(
+        &self,
+        patience: Duration,
+        is_so: impl Fn(&ServerStatus) -> bool,
+    ) -> bool {
+        let started = Instant::now();
+        while started.elapsed() < patience {
+            if self
+                .status()
+                .await
+                .is_ok_and(|status| status.servers.iter().filter(|server| server.up).all(&is_so))
+            {
+                return true;
+            }
+            sleep(
+                (started.elapsed() / 4)
+                    .clamp(Duration::from_millis(10), Duration::from_millis(200)),
+            )
+            .await;
+        }
+        false
+    }
+
+    /// Waits until this server's metadata is as new as any live server's was.
+    async fn catch_up(&self) -> Result<(), Error> {
+        let servers = self.status().await?.servers;
+        let is_alone = servers.len() > 1 && servers.iter().filter(|server| server.up).count() == 1;
+        let newest = servers.iter().map(|server| server.metadata_version).max().unwrap_or(0);
+        let caught_up =
+            self.standing_with(|standing| (standing.metadata.version >= newest).then_some(()));
+        if is_alone || timeout(CATCH_UP_TIMEOUT, caught_up).await.is_err() {
+            return Err(Error::Unavailable(
+                "this server is out of touch with its cluster; try another".into(),
+            ));
+        }
+        Ok(())
+    }
+
+    async fn request(&self, request: Request) -> Result<Reply, Error> {
+        let permit = self.0.permits.clone().try_acquire_owned().map_err(|_| Error::Overloaded)?;
+        let (reply, answer) = oneshot::channel();
+        self.0.inbox.push(Event::Request(request, Caller { reply, _permit: permit }));
+        match answer.await {
+            Ok(Reply::Failed(error)) => Err(error),
+            Ok(reply) => Ok(reply),
+            // The node answers all that it has taken before it stops.
+            Err(_) => Err(Error::not_a_member()),
+        }
+    }
+}

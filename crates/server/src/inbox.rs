@@ -1,0 +1,67 @@
+//! How other threads reach the control thread.
+//!
+//! The queue is bounded by its senders: requests by the [`Handle`](crate::Handle)'s permits, and
+//! the rest by the work that the control thread itself gave out.
+
+use std::io;
+use std::sync::Arc;
+
+use mio::{Registry, Token, Waker};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use trellis_node::{Input, Reply, Request};
+
+pub const WAKE_TOKEN: Token = Token(0);
+
+pub enum Event {
+    Input(Input),
+    Request(Request, Caller),
+    Accepted(std::net::TcpStream),
+    Dialed(Token, io::Result<mio::net::TcpStream>),
+}
+
+/// Where a request's reply goes.
+pub struct Caller {
+    pub reply: oneshot::Sender<Reply>,
+    /// Held until the reply, even if the caller has stopped waiting for it.
+    pub _permit: OwnedSemaphorePermit,
+}
+
+#[derive(Clone)]
+pub struct Inbox(Arc<(Mutex<Queue>, Waker)>);
+
+#[derive(Default)]
+struct Queue {
+    events: Vec<Event>,
+    asleep: bool,
+}
+
+impl Inbox {
+    pub fn new(registry: &Registry) -> io::Result<Self> {
+        Ok(Self(Arc::new((Mutex::default(), Waker::new(registry, WAKE_TOKEN)?))))
+    }
+
+    /// Makes a system call only if the control thread is asleep.
+    pub fn push(&self, event: Event) {
+        let (queue, waker) = &*self.0;
+        let mut queue = queue.lock();
+        queue.events.push(event);
+        if std::mem::take(&mut queue.asleep) {
+            drop(queue);
+            waker.wake().expect("an eventfd can always be written");
+        }
+    }
+
+    /// Whether the control thread may sleep. If so, the next event wakes it.
+    pub fn doze(&self) -> bool {
+        let mut queue = self.0.0.lock();
+        queue.asleep = queue.events.is_empty();
+        queue.asleep
+    }
+
+    pub fn take(&self) -> Vec<Event> {
+        let mut queue = self.0.0.lock();
+        queue.asleep = false;
+        std::mem::take(&mut queue.events)
+    }
+}

@@ -1,0 +1,123 @@
+//! One Trellis server: the threads and sockets around the state machines that do the thinking.
+//!
+//! | Threads | File | Work |
+//! |---|---|---|
+//! | the caller's | `listener`, `memory` | accepts connections, keeps the memory budget |
+//! | `control` | `control`, `peers` | drives the [`Node`]: Raft, writes, metadata, recovery |
+//! | `log`, `lookup`, `transfer`, `background` | `jobs` | the node's blocking jobs |
+//! | `search-N` | `searcher` | the API, batons, and reads for searches |
+
+mod config;
+mod control;
+mod handle;
+mod inbox;
+mod jobs;
+mod listener;
+mod memory;
+mod peers;
+mod reservation;
+mod searcher;
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::oneshot;
+use trellis_node::{Input, Node};
+use trellis_store::{Disk, RealDisk};
+
+pub use crate::config::Config;
+use crate::control::Control;
+pub use crate::handle::Handle;
+use crate::inbox::{Event, Inbox};
+pub use crate::memory::MemoryLoan;
+pub use crate::reservation::Reservation;
+pub use crate::searcher::{Searcher, Searchers};
+
+/// Runs a server until SIGTERM or SIGINT, and returns once it has handed over its leads. It takes
+/// charge of the process, which should exit afterwards.
+pub fn serve(config: Config) -> anyhow::Result<()> {
+    prepare_process();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(run(config));
+    runtime.shutdown_background();
+    result
+}
+
+async fn run(config: Config) -> anyhow::Result<()> {
+    let (mut terminate, mut interrupt) =
+        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let listener = listener::bind(&config.listen).await?;
+    let (handle, searchers, mut stopped) = start(config, &listener)?;
+    tracing::info!(endpoint = %handle.endpoint(), memory_mib = handle.memory_bytes() >> 20, "listening");
+
+    tokio::spawn(listener::accept_all(listener, handle.inbox().clone(), searchers));
+    tokio::spawn(handle.memory().clone().keep_budget());
+    tokio::spawn(handle.clone().remove_stale_scratch());
+    loop {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+            result = &mut stopped => return result?.context("the control thread failed"),
+        }
+        tracing::info!("shutting down");
+        handle.inbox().push(Event::Input(Input::Shutdown));
+    }
+}
+
+type Stopped = oneshot::Receiver<std::io::Result<()>>;
+
+fn start(config: Config, listener: &TcpListener) -> anyhow::Result<(Handle, Searchers, Stopped)> {
+    let node_config = config.resolve(listener.local_addr()?)?;
+    let server = node_config.server.clone();
+    let disk: Arc<dyn Disk> = Arc::new(RealDisk::open(&config.data_dir)?);
+    let seed = getrandom::u64().map_err(|error| anyhow::anyhow!("no randomness: {error}"))?;
+    let node = Node::open(node_config, disk.clone(), seed, trellis_store::now())
+        .with_context(|| format!("cannot start from {}", config.data_dir.display()))?;
+
+    let poll = mio::Poll::new()?;
+    let handle = Handle::new(config, server, disk, Inbox::new(poll.registry())?);
+    let searchers = spawn_searchers(&handle)?;
+    let control = Control::new(node, poll, handle.clone(), searchers.clone())?;
+    let (report, stopped) = oneshot::channel();
+    std::thread::Builder::new().name("control".into()).spawn(move || report.send(control.run()))?;
+    Ok((handle, searchers, stopped))
+}
+
+fn spawn_searchers(handle: &Handle) -> std::io::Result<Searchers> {
+    let (for_identity, for_addresses, inbox) =
+        (handle.clone(), handle.clone(), handle.inbox().clone());
+    Searchers::spawn(searcher::Setup {
+        threads: handle.threads() as u16,
+        view: handle.shared_view().clone(),
+        cache: handle.memory().cache().clone(),
+        identity: Box::new(move || {
+            let standing = for_identity.standing().ok()?;
+            Some((standing.metadata.cluster.0, standing.server))
+        }),
+        address_of: Box::new(move |server| {
+            Some(for_addresses.metadata().ok()?.servers.get(&server)?.endpoint.to_string())
+        }),
+        on_damage: Box::new(move |_, error| {
+            if let trellis_store::Error::BadBlob { blob, .. } = error {
+                inbox.push(Event::Input(Input::Damaged(blob)));
+            }
+        }),
+        api: Box::new(|_| Box::new(|_| Box::pin(async {}))),
+    })
+}
+
+fn prepare_process() {
+    // A server that has lost a thread would look alive to its peers, which is worse than dying.
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+    // The usual soft limit of 1,024 is less than a large cluster's connections alone.
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    memory::tune_allocator();
+}

@@ -1,0 +1,88 @@
+//! How messages are laid on a connection between two servers' control threads.
+//!
+//! A connection opens with [`GREETING`], and then carries frames in one direction: a length of
+//! four bytes, little-endian, and that many bytes.
+
+use bytes::{Buf, Bytes, BytesMut};
+
+/// No HTTP request begins with this byte.
+pub const PEER_PREFIX: u8 = 0xF7;
+/// The last byte is the protocol's version.
+pub const GREETING: [u8; 4] = [PEER_PREFIX, b'T', b'R', 1];
+/// Far above any honest message. The largest is the metadata.
+const MAX_FRAME_BYTES: usize = 64 << 20;
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Violation {
+    #[error("it speaks another version of the protocol")]
+    Greeting,
+    #[error("it sent a frame of {0} bytes")]
+    TooLong(usize),
+}
+
+pub fn encode(message: &[u8], into: &mut BytesMut) {
+    into.extend_from_slice(&(message.len() as u32).to_le_bytes());
+    into.extend_from_slice(message);
+}
+
+/// Cuts a stream into frames. It allocates for bytes that have arrived, never for a mere length.
+#[derive(Default)]
+pub struct Decoder {
+    greeted: bool,
+    pending: BytesMut,
+}
+
+impl Decoder {
+    pub fn feed(&mut self, bytes: &[u8], mut deliver: impl FnMut(Bytes)) -> Result<(), Violation> {
+        self.pending.extend_from_slice(bytes);
+        while let Some(&head) = self.pending.first_chunk::<4>() {
+            if !self.greeted {
+                self.greeted = true;
+                (head == GREETING).then_some(()).ok_or(Violation::Greeting)?;
+                self.pending.advance(head.len());
+                continue;
+            }
+            let len = u32::from_le_bytes(head) as usize;
+            if len > MAX_FRAME_BYTES {
+                return Err(Violation::TooLong(len));
+            }
+            if self.pending.len() < head.len() + len {
+                return Ok(());
+            }
+            self.pending.advance(head.len());
+            deliver(self.pending.split_to(len).freeze());
+        }
+        if self.pending.is_empty() {
+            // An idle connection should not keep the buffer of its largest frame.
+            self.pending = BytesMut::new();
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn frames_survive_any_cutting_of_the_stream() {
+        let messages = [&b"one"[..], b"", b"three, which is longer"];
+        let mut stream = BytesMut::from(&GREETING[..]);
+        messages.iter().for_each(|message| encode(message, &mut stream));
+        for piece_bytes in 1..=stream.len() {
+            let (mut decoder, mut got) = (Decoder::default(), Vec::new());
+            for piece in stream.chunks(piece_bytes) {
+                decoder.feed(piece, |frame| got.push(frame)).unwrap();
+            }
+            assert_eq!(got, messages);
+        }
+    }
+
+    #[test]
+    fn another_version_and_an_absurd_length_are_refused() {
+        let feed = |bytes: &[u8]| Decoder::default().feed(bytes, |_| panic!("delivered"));
+        assert_eq!(feed(&[PEER_PREFIX, b'T', b'R', 0]), Err(Violation::Greeting));
+        let absurd = [GREETING, u32::MAX.to_le_bytes()].concat();
+        assert_eq!(feed(&absurd), Err(Violation::TooLong(u32::MAX as usize)));
+    }
+}

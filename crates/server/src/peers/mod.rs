@@ -1,0 +1,141 @@
+//! The control thread's connections to other servers.
+//!
+//! Each carries messages one way. Blobs have a connection of their own, so that a heartbeat never
+//! queues behind one. All that a turn sends to a peer goes out in one write.
+
+mod frame;
+mod link;
+
+use std::collections::HashMap;
+use std::io::{self, ErrorKind, Read};
+use std::time::Duration;
+
+use bytes::Bytes;
+use mio::event::Event as Readiness;
+use mio::net::TcpStream;
+use mio::{Interest, Registry, Token};
+use socket2::{SockRef, TcpKeepalive};
+use trellis_cluster::Endpoint;
+use trellis_node::Channel;
+
+use self::frame::Decoder;
+pub use self::frame::PEER_PREFIX;
+use self::link::Link;
+use crate::inbox::{Event, Inbox, WAKE_TOKEN};
+
+const READ_BYTES: usize = 256 << 10;
+/// Two for each server of the largest cluster, and room for those that are dying.
+const MAX_CONNECTIONS: usize = 4096;
+/// How long an incoming connection may be idle before the kernel asks whether its peer is there.
+const KEEPALIVE_AFTER: Duration = Duration::from_secs(30);
+
+pub struct Peers {
+    registry: Registry,
+    inbox: Inbox,
+    last_token: usize,
+    tokens: HashMap<(Endpoint, Channel), Token>,
+    outgoing: HashMap<Token, Link>,
+    unflushed: Vec<Token>,
+    incoming: HashMap<Token, (TcpStream, Decoder)>,
+    buffer: Vec<u8>,
+}
+
+impl Peers {
+    pub fn new(registry: Registry, inbox: Inbox) -> Self {
+        Self {
+            registry,
+            inbox,
+            last_token: WAKE_TOKEN.0,
+            tokens: HashMap::new(),
+            outgoing: HashMap::new(),
+            unflushed: Vec::new(),
+            incoming: HashMap::new(),
+            buffer: vec![0; READ_BYTES],
+        }
+    }
+
+    /// Queues a message for the next [`Self::flush`]. It may be lost.
+    pub fn send(&mut self, to: Endpoint, channel: Channel, message: &[u8]) {
+        let token = match self.tokens.get(&(to.clone(), channel)) {
+            Some(&token) => token,
+            None if self.tokens.len() >= MAX_CONNECTIONS => return,
+            None => {
+                let token = self.new_token();
+                self.tokens.insert((to.clone(), channel), token);
+                token
+            }
+        };
+        let link = self.outgoing.entry(token).or_insert_with(Link::new);
+        if link.push(message) {
+            let inbox = self.inbox.clone();
+            let dial = move || inbox.push(Event::Dialed(token, link::dial(&to)));
+            if std::thread::Builder::new().name("dial".into()).spawn(dial).is_err() {
+                link.close();
+            }
+        }
+        self.unflushed.push(token);
+    }
+
+    pub fn flush(&mut self) {
+        for token in self.unflushed.drain(..) {
+            self.outgoing.entry(token).and_modify(Link::flush);
+        }
+    }
+
+    pub fn handle_dialed(&mut self, token: Token, stream: io::Result<TcpStream>) {
+        let Some(link) = self.outgoing.get_mut(&token) else { return };
+        let registered = stream.and_then(|mut stream| {
+            let interest = Interest::READABLE | Interest::WRITABLE;
+            self.registry.register(&mut stream, token, interest).map(|()| stream)
+        });
+        match registered {
+            Ok(stream) => link.open(stream),
+            Err(_) => link.close(),
+        }
+    }
+
+    pub fn accept(&mut self, stream: std::net::TcpStream) {
+        let (mut stream, token) = (TcpStream::from_std(stream), self.new_token());
+        let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_AFTER);
+        if self.incoming.len() < MAX_CONNECTIONS
+            && SockRef::from(&stream).set_tcp_keepalive(&keepalive).is_ok()
+            && self.registry.register(&mut stream, token, Interest::READABLE).is_ok()
+        {
+            self.incoming.insert(token, (stream, Decoder::default()));
+        }
+    }
+
+    pub fn handle_ready(&mut self, ready: &Readiness, mut deliver: impl FnMut(Bytes)) {
+        let token = ready.token();
+        if let Some(link) = self.outgoing.get_mut(&token) {
+            // A peer never writes on a connection that it accepted, so this is its end.
+            if ready.is_readable() || ready.is_error() { link.close() } else { link.flush() }
+        } else if let Some((stream, decoder)) = self.incoming.get_mut(&token) {
+            let is_open = loop {
+                match stream.read(&mut self.buffer) {
+                    Ok(0) => break false,
+                    Ok(len) => {
+                        if let Err(violation) = decoder.feed(&self.buffer[..len], &mut deliver) {
+                            tracing::warn!("closing a peer's connection: {violation}");
+                            break false;
+                        }
+                        // A short read has emptied the socket, and saves the call that would say so.
+                        if len < READ_BYTES && !ready.is_read_closed() {
+                            break true;
+                        }
+                    }
+                    Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                    Err(error) => break error.kind() == ErrorKind::WouldBlock,
+                }
+            };
+            if !is_open {
+                self.incoming.remove(&token);
+            }
+        }
+    }
+
+    fn new_token(&mut self) -> Token {
+        self.last_token += 1;
+        Token(self.last_token)
+    }
+}

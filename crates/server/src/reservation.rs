@@ -1,0 +1,159 @@
+//! The steps by which an import brings a collection into being, unseen until the last.
+//!
+//! The importing server holds a [`Reservation`]. Every server that builds for it uses the rest.
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use trellis_cluster::{Command, Metadata, Settings};
+use trellis_graph::Router;
+use trellis_node::{Error, Request, Standing};
+use trellis_replica::Layout;
+use trellis_store::{Blobs, Manifest};
+use trellis_types::{CollectionId, PartitionId, Schema, ServerId, Tuning};
+
+use crate::{Handle, MemoryLoan};
+
+const SCRATCH_PREFIX: &str = "import-";
+/// Every replica has to be copied in this time.
+const SERVED_TIMEOUT: Duration = Duration::from_secs(1800);
+const SWEEP_SCRATCH_EVERY: Duration = Duration::from_secs(2);
+
+/// A name that is held for an import. Dropping it before [`publish`](Self::publish) aborts the
+/// import, as does the death of this server.
+pub struct Reservation {
+    handle: Handle,
+    collection: CollectionId,
+    _alive: Arc<()>,
+}
+
+impl Handle {
+    pub async fn reserve(
+        &self,
+        name: &str,
+        schema: Schema,
+        target_recall: f32,
+    ) -> Result<Reservation, Error> {
+        let alive = Arc::new(());
+        let settings = Settings { name: name.to_owned(), schema, target_recall };
+        let (collection, _) =
+            self.change(Request::Reserve { settings, importer: Arc::downgrade(&alive) }).await?;
+        Ok(Reservation { handle: self.clone(), collection, _alive: alive })
+    }
+
+    /// Waits until a collection's layout and router have reached this server.
+    pub async fn layout(&self, collection: CollectionId) -> Result<Arc<Layout>, Error> {
+        self.standing_with(|standing| match standing.layouts.get(&collection) {
+            Some(layout) => Some(Ok(layout.clone())),
+            None => is_dropped(standing, collection).then_some(Err(Error::NoSuchCollection)),
+        })
+        .await
+    }
+
+    /// Where a partition's blobs go. They are removed if its import is aborted.
+    pub fn blobs(&self, partition: PartitionId) -> Blobs {
+        Blobs::new(self.disk().clone(), partition)
+    }
+
+    /// Gives a partition its first state, whose blobs are on this server. Its replicas fetch them
+    /// and start.
+    pub async fn attach(&self, partition: PartitionId, manifest: Manifest) -> Result<(), Error> {
+        self.change(Request::Attach(partition, manifest)).await.map(drop)
+    }
+
+    /// Resolves when the collection has been published or aborted.
+    pub async fn import_ended(&self, collection: CollectionId) {
+        self.standing_with(|standing| has_ended(standing, collection).then_some(())).await;
+    }
+
+    /// A directory for an import's temporary files. It is removed however the import ends.
+    pub fn scratch_dir(&self, collection: CollectionId) -> io::Result<PathBuf> {
+        let path = self.config().data_dir.join(format!("{SCRATCH_PREFIX}{collection}"));
+        std::fs::create_dir_all(&path).map(|()| path)
+    }
+
+    /// How much memory a build could have, if the block cache were emptied.
+    pub fn spare_memory_bytes(&self) -> u64 {
+        self.memory().spare_bytes()
+    }
+
+    pub fn borrow_memory(&self, bytes: u64) -> MemoryLoan {
+        self.memory().lend(bytes)
+    }
+
+    pub(crate) async fn remove_stale_scratch(self) {
+        loop {
+            tokio::time::sleep(SWEEP_SCRATCH_EVERY).await;
+            let (Ok(standing), Ok(names)) = (self.standing(), self.disk().list()) else { continue };
+            for name in names {
+                let id = name.strip_prefix(SCRATCH_PREFIX).and_then(|id| id.parse().ok());
+                if id.is_some_and(|id| has_ended(&standing, CollectionId(id))) {
+                    // If it fails, the next sweep tries again.
+                    let _ = tokio::fs::remove_dir_all(self.config().data_dir.join(name)).await;
+                }
+            }
+        }
+    }
+}
+
+impl Reservation {
+    pub fn collection(&self) -> CollectionId {
+        self.collection
+    }
+
+    /// Divides the collection. `owners` has a position in `placements` for each cell, and the
+    /// partitions' ids are returned in that order.
+    pub async fn lay_out(
+        &self,
+        router: &Router,
+        owners: Vec<u32>,
+        placements: Vec<Vec<ServerId>>,
+    ) -> Result<Vec<PartitionId>, Error> {
+        let collection = self.collection;
+        let blobs = self.handle.blobs(Metadata::router_owner(collection));
+        let bytes = postcard::to_stdvec(router).expect("a router is plain data");
+        let written = tokio::task::spawn_blocking(move || blobs.write(&bytes))
+            .await
+            .expect("a panic aborts the server");
+        let router = written.map_err(|error| Error::Unavailable(error.to_string()))?;
+        self.handle
+            .change(Request::Change(Command::LayOut { collection, router, owners, placements }))
+            .await?;
+        Ok(self.handle.layout(collection).await?.partitions.clone())
+    }
+
+    /// Waits until every live server can search the collection by its id.
+    pub async fn served(&self) -> Result<(), Error> {
+        let served = self
+            .handle
+            .everywhere(SERVED_TIMEOUT, |server| server.served.contains(&self.collection));
+        let too_slow = || {
+            Error::Unavailable("the new replicas did not all start; see `trellis status`".into())
+        };
+        tokio::select! {
+            served = served => served.then_some(()).ok_or_else(too_slow),
+            () = self.handle.import_ended(self.collection) => Err(Error::NoSuchCollection),
+        }
+    }
+
+    pub async fn set_tuning(&self, tuning: Tuning) -> Result<(), Error> {
+        self.handle.change(Request::Change(Command::Tune(self.collection, tuning))).await.map(drop)
+    }
+
+    /// Returns once every live server shows the collection.
+    pub async fn publish(self) -> Result<(), Error> {
+        self.handle.change_everywhere(Command::Publish(self.collection)).await
+    }
+}
+
+fn is_dropped(standing: &Standing, collection: CollectionId) -> bool {
+    standing.metadata.is_dropped(Metadata::router_owner(collection))
+}
+
+fn has_ended(standing: &Standing, collection: CollectionId) -> bool {
+    let known = standing.metadata.collections.get(&collection);
+    is_dropped(standing, collection)
+        || known.is_some_and(|collection| collection.importer.is_none())
+}

@@ -1,0 +1,236 @@
+//! One search thread's loop: it feeds events to the engine, and carries out what the engine asks.
+
+use std::collections::VecDeque;
+use std::os::fd::{AsFd, OwnedFd};
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::time::{Instant, sleep};
+use trellis_search::{
+    Answer, Endpoint, Engine, Neighbour, Output, Read, ReadId, SearchError, Ticket, View,
+};
+use trellis_store::{Reader, now};
+use trellis_types::Moment;
+
+use super::links::{self, Links};
+use super::{Callback, Event, Report, Searcher, ServeApi, Setup};
+
+/// How long the driver works before it lets the thread's sockets be served.
+const TURN: Duration = Duration::from_micros(400);
+const MAX_QUEUED: usize = 16_384;
+const MAX_SLEEP: Duration = Duration::from_secs(60);
+
+/// A read, and whether it was the one to ask the disk for its block.
+pub(super) type ReadTag = (ReadId, bool);
+
+pub(super) struct Driver {
+    thread: u16,
+    setup: Arc<Setup>,
+    searchers: Vec<Searcher>,
+    serve_api: ServeApi,
+    reader: Reader<ReadTag>,
+    report: Arc<Mutex<Report>>,
+    /// `None` until the server has joined a cluster.
+    joined: Option<(Engine, Links)>,
+    /// Work that has not begun, with when it arrived. It waits behind searches that are under way.
+    queue: VecDeque<(Event, Moment)>,
+    answers: FxHashMap<Ticket, Callback<Result<Answer, SearchError>>>,
+    wirings: FxHashMap<Ticket, Callback<Vec<Neighbour>>>,
+}
+
+impl Driver {
+    pub fn new(
+        thread: u16,
+        setup: Arc<Setup>,
+        searchers: Vec<Searcher>,
+        reader: Reader<ReadTag>,
+        report: Arc<Mutex<Report>>,
+    ) -> Self {
+        let serve_api = (setup.api)(searchers[usize::from(thread)].clone());
+        let (joined, queue, answers, wirings) = Default::default();
+        Self {
+            thread,
+            setup,
+            searchers,
+            serve_api,
+            reader,
+            report,
+            joined,
+            queue,
+            answers,
+            wirings,
+        }
+    }
+
+    pub async fn run(mut self, mut inbox: UnboundedReceiver<(Event, Moment)>) {
+        let reads = watch(&self.reader).expect("a reader can be polled");
+        let (mut timer, mut timer_at) = (pin!(sleep(MAX_SLEEP)), Moment::NEVER);
+        let mut events = Vec::new();
+        loop {
+            if self.queue.is_empty() {
+                tokio::select! {
+                    biased;
+                    _ = inbox.recv_many(&mut events, usize::MAX) => {}
+                    Ok(mut ready) = reads.readable() => ready.clear_ready(),
+                    () = &mut timer => timer_at = Moment::NEVER,
+                }
+            } else {
+                tokio::task::yield_now().await;
+                events.extend(std::iter::from_fn(|| inbox.try_recv().ok()));
+            }
+            let wake = self.turn(events.drain(..));
+            // Waking early is harmless, so the timer is seldom touched.
+            if wake < timer_at || timer.is_elapsed() {
+                timer_at = wake;
+                timer.as_mut().reset(Instant::now() + (wake - now()).min(MAX_SLEEP));
+            }
+        }
+    }
+
+    /// Does one turn's work, and returns when the next is due if nothing else happens.
+    fn turn(&mut self, events: impl Iterator<Item = (Event, Moment)>) -> Moment {
+        self.join();
+        let view = self.setup.view.load();
+        for (event, arrived) in events {
+            let is_new_work = match &event {
+                Event::Search { .. } | Event::Wire { .. } => true,
+                Event::Message(message) => message.is_new_work(),
+                _ => false,
+            };
+            match event {
+                Event::Search { reply, .. } if self.queue.len() >= MAX_QUEUED => {
+                    reply(Err(SearchError::Overloaded));
+                }
+                Event::Message(_) if is_new_work && self.queue.len() >= MAX_QUEUED => {}
+                event if is_new_work => self.queue.push_back((event, arrived)),
+                event => self.handle(&view, event, Duration::ZERO),
+            }
+        }
+        self.complete_reads(&view);
+
+        let began = now();
+        let mut time = began;
+        while time - began < TURN
+            && let Some((event, arrived)) = self.queue.pop_front()
+        {
+            self.handle(&view, event, time - arrived);
+            self.reader.submit();
+            time = now();
+        }
+
+        if let Some((engine, _)) = &mut self.joined {
+            engine.handle_timeout(&view, time);
+        }
+        self.carry_out(&view, time);
+        self.reader.submit();
+        let Some((engine, _)) = &mut self.joined else { return Moment::NEVER };
+        engine
+            .set_queue_wait(self.queue.front().map_or(Duration::ZERO, |&(_, since)| time - since));
+        *self.report.lock() = Report { work: engine.work(), wait: engine.wait(time) };
+        engine.poll_timeout()
+    }
+
+    fn join(&mut self) {
+        if self.joined.is_none()
+            && let Some((cluster, server)) = (self.setup.identity)()
+        {
+            let first_ticket = std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), 0);
+            let engine = Engine::new(Endpoint { server, thread: self.thread }, first_ticket);
+            let searcher = self.searchers[usize::from(self.thread)].clone();
+            self.joined = Some((engine, Links::new(cluster, self.setup.clone(), searcher)));
+        }
+    }
+
+    fn handle(&mut self, view: &View, event: Event, waited: Duration) {
+        // Read afresh for each event: a lease is checked against a time after the search arrived.
+        let now = now();
+        match (event, self.joined.as_mut().map(|(engine, _)| engine)) {
+            (Event::Search { mut request, reply }, Some(engine)) => {
+                engine.set_queue_wait(waited);
+                request.deadline = request.deadline.saturating_sub(waited);
+                self.answers.insert(engine.search(view, request, now), reply);
+            }
+            (Event::Wire { request, reply }, Some(engine)) => {
+                self.wirings.insert(engine.wire(view, request, now), reply);
+            }
+            (Event::Message(message), Some(engine)) => {
+                engine.set_queue_wait(waited);
+                engine.handle_message(view, message, now);
+            }
+            (Event::PeerLost(server), Some(engine)) => engine.handle_peer_lost(view, server, now),
+            (Event::Search { reply, .. }, None) => reply(Err(SearchError::UnknownCollection)),
+            (Event::Wire { reply, .. }, None) => reply(Vec::new()),
+            (Event::Message(_) | Event::PeerLost(_), None) => {}
+            (Event::ApiConnection(stream), _) => {
+                if let Ok(stream) = links::adopt(stream) {
+                    tokio::spawn((self.serve_api)(stream));
+                }
+            }
+            (Event::BatonConnection { stream, greeted: true }, _) => {
+                tokio::spawn(links::receive(
+                    stream,
+                    self.searchers[usize::from(self.thread)].clone(),
+                ));
+            }
+            (Event::BatonConnection { stream, greeted: false }, _) => {
+                tokio::spawn(links::greet(stream, (self.setup.identity)(), self.searchers.clone()));
+            }
+        }
+        self.carry_out(view, now);
+    }
+
+    fn complete_reads(&mut self, view: &View) {
+        let Some((engine, _)) = &mut self.joined else { return };
+        let now = now();
+        self.reader.complete(|(id, first), record| {
+            let read = match record {
+                Ok(record) if first => Read::Fetched(record),
+                Ok(record) => Read::Shared(record),
+                Err(error) => {
+                    (self.setup.on_damage)(id.partition(), error);
+                    Read::Failed
+                }
+            };
+            engine.handle_record(view, id, read, now);
+        });
+        self.carry_out(view, now);
+    }
+
+    fn carry_out(&mut self, view: &View, now: Moment) {
+        let Some((engine, links)) = &mut self.joined else { return };
+        while let Some(output) = engine.poll_output() {
+            match output {
+                Output::Send { to, message } => links.send(to, &message),
+                Output::Read { id, record } => {
+                    let cached = self.setup.cache.with(&record, |record| record.into_owned());
+                    if let Some(cached) = cached {
+                        engine.handle_record(view, id, Read::Cached(cached.as_record()), now);
+                    } else {
+                        let first = !self.reader.is_reading(&record);
+                        self.reader.request(record, (id, first));
+                    }
+                }
+                Output::Answer { ticket, result } => {
+                    self.answers.remove(&ticket).expect("one answer for each search")(result);
+                }
+                Output::Neighbours { ticket, neighbours } => {
+                    self.wirings.remove(&ticket).expect("one answer for each search")(neighbours);
+                }
+            }
+        }
+    }
+}
+
+/// Registers a copy of the reader's descriptor with this thread's runtime.
+#[allow(unsafe_code)]
+fn watch(reader: &impl AsFd) -> std::io::Result<AsyncFd<OwnedFd>> {
+    let descriptor = reader.as_fd().try_clone_to_owned()?;
+    // SAFETY: an `OwnedFd` stays open, and stays the same, for as long as the `AsyncFd` owns it.
+    Ok(unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE) }?)
+}

@@ -1,0 +1,211 @@
+//! The search threads. Each has its own runtime, API connections, baton connections, disk queue and
+//! [`Engine`](trellis_search::Engine), so a search never moves between the threads of one server.
+
+mod driver;
+mod links;
+
+use std::net::TcpStream;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+use std::{io, thread};
+
+use arc_swap::ArcSwap;
+use parking_lot::Mutex;
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::LocalSet;
+use trellis_search::{Answer, Message, Neighbour, Request, SearchError, View, WiringRequest, Work};
+use trellis_store::{BlockCache, Reader, now};
+use trellis_types::{Moment, ServerId};
+
+use self::driver::Driver;
+pub use self::links::BATON_PREFIX;
+
+/// How many reads a thread keeps in flight.
+const READ_DEPTH: usize = 64;
+
+type Callback<T> = Box<dyn FnOnce(T) + Send>;
+pub type Serving = Pin<Box<dyn Future<Output = ()> + Send>>;
+/// Serves one API connection to its end.
+pub type ServeApi = Box<dyn Fn(tokio::net::TcpStream) -> Serving>;
+
+pub struct Setup {
+    pub threads: u16,
+    pub view: Arc<ArcSwap<View>>,
+    pub cache: Arc<BlockCache>,
+    /// The cluster's id and this server's, once it has joined.
+    pub identity: Box<dyn Fn() -> Option<(u64, ServerId)> + Send + Sync>,
+    pub address_of: Box<dyn Fn(ServerId) -> Option<String> + Send + Sync>,
+    pub on_damage: Box<dyn Fn(trellis_types::PartitionId, trellis_store::Error) + Send + Sync>,
+    /// Called once on each thread.
+    pub api: Box<dyn Fn(Searcher) -> ServeApi + Send + Sync>,
+}
+
+enum Event {
+    Search {
+        request: Request,
+        reply: Callback<Result<Answer, SearchError>>,
+    },
+    Wire {
+        request: WiringRequest,
+        reply: Callback<Vec<Neighbour>>,
+    },
+    Message(Message),
+    PeerLost(ServerId),
+    ApiConnection(TcpStream),
+    /// `greeted` once its greeting has been read, and has named this thread.
+    BatonConnection {
+        stream: TcpStream,
+        greeted: bool,
+    },
+}
+
+/// A way to search on one thread.
+#[derive(Clone)]
+pub struct Searcher {
+    /// The driver empties this on every turn, into queues that it bounds.
+    events: mpsc::UnboundedSender<(Event, Moment)>,
+}
+
+impl Searcher {
+    /// Calls `reply` once, on the search thread, unless the server stops first.
+    pub fn submit(
+        &self,
+        request: Request,
+        reply: impl FnOnce(Result<Answer, SearchError>) + Send + 'static,
+    ) {
+        self.send(Event::Search { request, reply: Box::new(reply) });
+    }
+
+    pub async fn search(&self, request: Request) -> Result<Answer, SearchError> {
+        let (reply, answer) = oneshot::channel();
+        self.submit(request, |result| drop(reply.send(result)));
+        answer.await.unwrap_or(Err(SearchError::Overloaded))
+    }
+
+    fn send(&self, event: Event) {
+        // A thread stops only with the process.
+        let _ = self.events.send((event, now()));
+    }
+}
+
+/// What a driver tells the rest of the server after each turn.
+#[derive(Clone, Copy, Default)]
+struct Report {
+    work: Work,
+    wait: Duration,
+}
+
+struct Thread {
+    searcher: Searcher,
+    runtime: Handle,
+    report: Arc<Mutex<Report>>,
+}
+
+/// All of a server's search threads.
+#[derive(Clone)]
+pub struct Searchers(Arc<Shared>);
+
+struct Shared {
+    threads: Vec<Thread>,
+    next_for_api: AtomicUsize,
+    next_for_others: AtomicUsize,
+    load: Mutex<LoadMeter>,
+}
+
+#[derive(Default)]
+struct LoadMeter {
+    measured: Moment,
+    busy: Duration,
+    load: f32,
+}
+
+impl Searchers {
+    pub fn spawn(setup: Setup) -> io::Result<Self> {
+        let setup = Arc::new(setup);
+        let (searchers, inboxes): (Vec<_>, Vec<_>) = (0..setup.threads)
+            .map(|_| mpsc::unbounded_channel())
+            .map(|(events, inbox)| (Searcher { events }, inbox))
+            .unzip();
+        let mut threads = Vec::new();
+        for (number, inbox) in (0..).zip(inboxes) {
+            let runtime = Builder::new_current_thread().enable_all().build()?;
+            let reader = Reader::new(setup.cache.clone(), READ_DEPTH)?;
+            let report = Arc::<Mutex<Report>>::default();
+            threads.push(Thread {
+                searcher: searchers[usize::from(number)].clone(),
+                runtime: runtime.handle().clone(),
+                report: report.clone(),
+            });
+            let (setup, searchers) = (setup.clone(), searchers.clone());
+            thread::Builder::new().name(format!("search-{number}")).spawn(move || {
+                let tasks = LocalSet::new();
+                let run = async move {
+                    Driver::new(number, setup, searchers, reader, report).run(inbox).await
+                };
+                let driver = tasks.spawn_local(run);
+                tasks.block_on(&runtime, driver).expect("the driver does not panic");
+            })?;
+        }
+        let (next_for_api, next_for_others, load) = Default::default();
+        Ok(Self(Arc::new(Shared { threads, next_for_api, next_for_others, load })))
+    }
+
+    /// Connections are dealt out in turn, so a client that opens one for each thread uses them all.
+    pub fn accept_api(&self, stream: TcpStream) {
+        self.next(&self.0.next_for_api).send(Event::ApiConnection(stream));
+    }
+
+    /// Takes a connection whose first byte, still unread, is [`BATON_PREFIX`].
+    pub fn accept_batons(&self, stream: TcpStream) {
+        self.any().send(Event::BatonConnection { stream, greeted: false });
+    }
+
+    pub fn wire(
+        &self,
+        request: WiringRequest,
+        reply: impl FnOnce(Vec<Neighbour>) + Send + 'static,
+    ) {
+        self.any().send(Event::Wire { request, reply: Box::new(reply) });
+    }
+
+    pub fn any(&self) -> &Searcher {
+        self.next(&self.0.next_for_others)
+    }
+
+    /// How near to saturation the threads, or the disk behind them, have lately been: from 0 to 1.
+    pub fn load(&self) -> f32 {
+        const SATURATED_WAIT: Duration = Duration::from_millis(8);
+        const SMOOTHING: Duration = Duration::from_millis(400);
+        let threads = &self.0.threads;
+        let count = threads.len() as u32;
+        let busy_time = |thread: &Thread| thread.runtime.metrics().worker_total_busy_duration(0);
+        let busy = threads.iter().map(busy_time).sum::<Duration>() / count;
+        let wait = threads.iter().map(|thread| thread.report.lock().wait).sum::<Duration>() / count;
+
+        let (mut meter, now) = (self.0.load.lock(), now());
+        let span = (now - meter.measured).max(Duration::from_nanos(1));
+        let busy_share = busy.saturating_sub(meter.busy).div_duration_f32(span);
+        let sample = busy_share.max(wait.div_duration_f32(SATURATED_WAIT)).min(1.0);
+        let load = meter.load + (sample - meter.load) * span.div_duration_f32(span + SMOOTHING);
+        *meter = LoadMeter { measured: now, busy, load };
+        load
+    }
+
+    pub fn work(&self) -> Work {
+        let works = self.0.threads.iter().map(|thread| thread.report.lock().work);
+        works.fold(Work::default(), |sum, work| Work {
+            turns: sum.turns + work.turns,
+            steps: sum.steps + work.steps,
+            reads: sum.reads + work.reads,
+            cache_hits: sum.cache_hits + work.cache_hits,
+        })
+    }
+
+    fn next(&self, turn: &AtomicUsize) -> &Searcher {
+        let threads = &self.0.threads;
+        &threads[turn.fetch_add(1, Ordering::Relaxed) % threads.len()].searcher
+    }
+}

@@ -50,9 +50,9 @@ pub fn plan(metadata: &Metadata, health: &impl Health, rebuild_after: Duration) 
         .collect();
 
     let counts = replica_counts(metadata);
-    let mut idle: Vec<_> = (metadata.servers.keys().copied())
-        .filter(|&server| can_receive(health, server) && !is_catching_up(metadata, health, server))
-        .collect();
+    let able = || metadata.servers.keys().copied().filter(|&server| can_receive(health, server));
+    let mut busy: Vec<_> =
+        able().filter(|&server| is_catching_up(metadata, health, server)).collect();
     // A group without a leader could not follow its placement, and needs its old servers back.
     for group in metadata.groups().filter(|&group| health.has_leader(group)) {
         let from = metadata.placement(group).to_vec();
@@ -62,10 +62,13 @@ pub fn plan(metadata: &Metadata, health: &impl Health, rebuild_after: Duration) 
         if from.len() >= wanted {
             to.retain(|&server| Some(server) != dead);
         }
-        let candidates = idle.iter().copied().filter(|server| !from.contains(server));
-        let best = candidates.min_by_key(|&server| preference(metadata, &counts, &to, server));
-        if let Some(server) = best.filter(|_| to.len() < wanted) {
-            idle.retain(|&other| other != server);
+        // It is better to wait for a busy server than to put two replicas in one zone.
+        let best = able().filter(|server| !from.contains(server)).min_by_key(|&server| {
+            let (in_same_zone, replicas) = preference(metadata, &counts, &to, server);
+            (in_same_zone, busy.contains(&server), replicas)
+        });
+        if let Some(server) = best.filter(|server| to.len() < wanted && !busy.contains(server)) {
+            busy.push(server);
             to.push(server);
             commands.push(Command::Place { group, from, to });
         }

@@ -10,12 +10,13 @@ use crate::Lane;
 
 const RETRY_FULL_DISK_AFTER: Duration = Duration::from_millis(200);
 
+/// A batch of the Raft groups is one record of the log, and its number is that record's position.
 pub struct LogWriter {
     /// Absent while a job has it.
     log: Option<Log>,
     /// Raft stops sending to a replica that does not acknowledge, which bounds these.
     waiting: Vec<Vec<u8>>,
-    last_batch: u64,
+    next_batch: u64,
     obsolete_before_batch: u64,
     /// Set while the disk has no room for the records that wait.
     retry_at: Option<Moment>,
@@ -23,17 +24,19 @@ pub struct LogWriter {
 
 impl LogWriter {
     pub fn new(log: Log) -> Self {
+        let next_batch = log.next_position();
         Self {
             log: Some(log),
             waiting: Vec::new(),
-            last_batch: 0,
+            next_batch,
             obsolete_before_batch: 0,
             retry_at: None,
         }
     }
 
     pub fn push(&mut self, batch: u64, record: Vec<u8>) {
-        self.last_batch = batch;
+        assert_eq!(batch, self.next_batch, "batches are numbered as the log's records are");
+        self.next_batch += 1;
         self.waiting.push(record);
     }
 
@@ -50,17 +53,14 @@ impl LogWriter {
             return;
         }
         let Some(mut log) = self.log.take() else { return };
-        let (records, last_batch) = (std::mem::take(&mut self.waiting), self.last_batch);
-        // A batch is one record, and both are numbered consecutively.
-        let needed_records = last_batch + 1 - self.obsolete_before_batch;
-        let floor = (log.next_position() + records.len() as u64).saturating_sub(needed_records);
-        log.release_before(floor.min(log.next_position()));
+        let records = std::mem::take(&mut self.waiting);
+        log.release_before(self.obsolete_before_batch);
         cx.spawn(
             Lane::Log,
             move || (log.append(&records), log, records),
             move |member, (result, log, records)| {
                 member.log.log = Some(log);
-                member.handle_appended(result.map(|_| last_batch), records);
+                member.handle_appended(result, records);
             },
         );
     }
@@ -69,9 +69,9 @@ impl LogWriter {
 impl Member {
     fn handle_appended(&mut self, result: Result<u64, Error>, records: Vec<Vec<u8>>) {
         match result {
-            Ok(batch) => {
+            Ok(next_position) => {
                 self.log.retry_at = None;
-                self.groups.handle_synced(batch);
+                self.groups.handle_synced(next_position - 1);
             }
             Err(Error::Full) => {
                 self.log.retry_at = Some(self.cx.now + RETRY_FULL_DISK_AFTER);

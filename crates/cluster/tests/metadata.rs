@@ -1,0 +1,249 @@
+//! Commands and plans, on a registry with no Raft under it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use trellis_cluster::planner::{self, Health};
+use trellis_cluster::{
+    ClusterId, Command, METADATA_GROUP, Metadata, Origin, Outcome, Registry, Rejection, Server,
+    Settings, Ticket,
+};
+use trellis_store::{Blobs, MemoryDisk};
+use trellis_types::{CollectionId, PartitionId, Schema, ServerId};
+
+const REBUILD_AFTER: Duration = Duration::from_secs(60);
+
+struct Cluster {
+    registry: Registry,
+    tickets: u64,
+    down: BTreeMap<ServerId, Duration>,
+    catching_up: BTreeSet<ServerId>,
+}
+
+impl Health for Cluster {
+    fn down_for(&self, server: ServerId) -> Option<Duration> {
+        self.down.get(&server).copied()
+    }
+
+    fn has_room(&self, _: ServerId) -> bool {
+        true
+    }
+
+    fn serves(&self, server: ServerId, _: PartitionId) -> bool {
+        !self.down.contains_key(&server) && !self.catching_up.contains(&server)
+    }
+
+    fn has_leader(&self, group: PartitionId) -> bool {
+        let placement = self.metadata().placement(group);
+        2 * placement.iter().filter(|server| !self.down.contains_key(server)).count()
+            > placement.len()
+    }
+}
+
+impl Cluster {
+    /// One server for each letter, which names its zone.
+    fn in_zones(zones: &str) -> Self {
+        let mut servers = zones.chars().enumerate().map(|(n, zone)| server(n, zone));
+        let (metadata, _) = Metadata::found(ClusterId(7), servers.next().unwrap());
+        let registry = Registry::new(Arc::new(metadata));
+        let mut cluster =
+            Self { registry, tickets: 0, down: BTreeMap::new(), catching_up: BTreeSet::new() };
+        servers.for_each(|server| assert_eq!(cluster.apply(Command::Admit(server)), Ok(None)));
+        cluster
+    }
+
+    fn metadata(&self) -> &Metadata {
+        self.registry.metadata()
+    }
+
+    fn apply(&mut self, command: Command) -> Outcome {
+        self.tickets += 1;
+        self.registry.apply(Ticket { server: ServerId(0), number: self.tickets }, command)
+    }
+
+    fn creation(&self, name: &str) -> Command {
+        Command::Create {
+            settings: settings(name),
+            placement: planner::place_new(self.metadata(), self),
+            origin: origin(),
+        }
+    }
+
+    fn create(&mut self, name: &str) -> PartitionId {
+        let id = self.apply(self.creation(name)).unwrap().unwrap();
+        self.metadata().collections[&id].layout.as_ref().unwrap().partitions[0]
+    }
+
+    fn lay_out(&mut self, collection: CollectionId, placements: Vec<Vec<ServerId>>) -> Outcome {
+        let router =
+            Blobs::new(Arc::new(MemoryDisk::new()), PartitionId(1)).write(b"router").unwrap();
+        self.apply(Command::LayOut { collection, router, owners: vec![0], placements })
+    }
+
+    fn plan(&self) -> Vec<Command> {
+        planner::plan(self.metadata(), self, REBUILD_AFTER)
+    }
+
+    fn follow_plans(&mut self) {
+        while let Some(command) = self.plan().pop() {
+            self.apply(command).unwrap();
+        }
+    }
+
+    fn zones_of(&self, partition: PartitionId) -> BTreeSet<String> {
+        let placement = self.metadata().placement(partition).iter();
+        placement.filter_map(|id| self.metadata().servers[id].zone.clone()).collect()
+    }
+}
+
+fn server(number: usize, zone: char) -> Server {
+    Server {
+        endpoint: format!("host:{number}").into(),
+        zone: Some(zone.into()),
+        memory_bytes: 1 << 30,
+        threads: 1,
+    }
+}
+
+fn settings(name: &str) -> Settings {
+    let schema = Schema { dim: 4, metric: Default::default(), datatype: Default::default() };
+    Settings { name: name.into(), schema, target_recall: 0.95 }
+}
+
+fn origin() -> Origin {
+    Origin { founders: Vec::new(), manifest: Default::default(), builder: ServerId(0) }
+}
+
+fn ids(servers: &[u32]) -> Vec<ServerId> {
+    servers.iter().copied().map(ServerId).collect()
+}
+
+#[test]
+fn a_server_that_knocks_twice_is_admitted_once_and_only_five_keep_the_metadata() {
+    let mut cluster = Cluster::in_zones("aaaaaaa");
+    cluster.apply(Command::Admit(server(3, 'a'))).unwrap();
+    assert_eq!(cluster.metadata().servers.len(), 7);
+    assert_eq!(cluster.metadata().keepers, ids(&[0, 1, 2, 3, 4]));
+}
+
+#[test]
+fn a_late_repeat_of_a_creation_does_not_bring_a_deleted_collection_back() {
+    let mut cluster = Cluster::in_zones("aaa");
+    let (ticket, creation) =
+        (Ticket { server: ServerId(1), number: 1 }, cluster.creation("photos"));
+    let first = cluster.registry.apply(ticket, creation.clone());
+    cluster.apply(Command::Drop { name: "photos".into() }).unwrap();
+    assert_eq!(cluster.registry.apply(ticket, creation), first);
+    assert!(cluster.metadata().collections.is_empty());
+}
+
+#[test]
+fn creating_again_succeeds_only_with_the_same_settings() {
+    let mut cluster = Cluster::in_zones("a");
+    assert_eq!(cluster.create("photos"), cluster.create("photos"));
+    let settings = Settings { target_recall: 0.5, ..settings("photos") };
+    let other = Command::Create { settings, placement: ids(&[0]), origin: origin() };
+    assert_eq!(cluster.apply(other), Err(Rejection::NameTaken));
+}
+
+#[test]
+fn an_import_holds_its_name_unseen_until_every_partition_is_attached_and_it_is_published() {
+    let mut cluster = Cluster::in_zones("aaa");
+    let id = cluster.apply(Command::Reserve(settings("photos"))).unwrap().unwrap();
+    assert_eq!(cluster.apply(cluster.creation("photos")), Err(Rejection::NameTaken));
+    assert_eq!(cluster.lay_out(id, vec![ids(&[0, 1, 1])]), Err(Rejection::BadPlacement));
+    cluster.lay_out(id, vec![ids(&[0, 1, 2]); 2]).unwrap();
+
+    for partition in Vec::from_iter(cluster.metadata().partitions.keys().copied()) {
+        assert_eq!(cluster.apply(Command::Publish(id)), Err(Rejection::OutOfOrder));
+        cluster.apply(Command::Attach(partition, origin())).unwrap();
+    }
+    assert!(cluster.metadata().collection_named("photos").is_none());
+    cluster.apply(Command::Publish(id)).unwrap();
+    assert_eq!(cluster.apply(Command::Abort(id)), Err(Rejection::OutOfOrder));
+    assert!(cluster.metadata().collection_named("photos").is_some());
+}
+
+#[test]
+fn an_import_whose_server_stays_silent_is_aborted() {
+    let mut cluster = Cluster::in_zones("aaa");
+    let id = cluster.apply(Command::Reserve(settings("photos"))).unwrap().unwrap();
+    cluster.down.insert(ServerId(0), Duration::from_secs(2));
+    assert_eq!(cluster.plan(), []);
+    cluster.down.insert(ServerId(0), Duration::from_secs(20));
+    assert_eq!(cluster.plan(), [Command::Abort(id)]);
+}
+
+#[test]
+fn stale_metadata_does_not_take_a_newer_partition_for_a_dropped_one() {
+    let mut cluster = Cluster::in_zones("a");
+    let stale = cluster.metadata().clone();
+    let partition = cluster.create("photos");
+    assert!(!stale.is_dropped(partition) && !cluster.metadata().is_dropped(partition));
+    cluster.apply(Command::Drop { name: "photos".into() }).unwrap();
+    assert!(
+        cluster.metadata().is_dropped(partition) && !cluster.metadata().is_dropped(METADATA_GROUP)
+    );
+}
+
+#[test]
+fn leaders_are_spread_even_if_every_placement_names_the_same_server_first() {
+    let mut cluster = Cluster::in_zones("aaa");
+    let id = cluster.apply(Command::Reserve(settings("photos"))).unwrap().unwrap();
+    cluster.lay_out(id, vec![ids(&[0, 1, 2]); 12]).unwrap();
+    for server in ids(&[0, 1, 2]) {
+        let partitions = cluster.metadata().partitions.values();
+        assert_eq!(partitions.filter(|partition| partition.placement[0] == server).count(), 4);
+    }
+}
+
+#[test]
+fn replicas_are_topped_up_to_three_as_servers_join() {
+    let mut cluster = Cluster::in_zones("a");
+    let partition = cluster.create("photos");
+    for (number, replicas) in [(1, 2), (2, 3), (3, 3)] {
+        cluster.apply(Command::Admit(server(number, 'a'))).unwrap();
+        cluster.follow_plans();
+        assert_eq!(cluster.metadata().placement(partition).len(), replicas);
+    }
+}
+
+#[test]
+fn a_dead_server_is_replaced_within_its_zone_but_not_before_its_time() {
+    let mut cluster = Cluster::in_zones("aabbcc");
+    let partitions = ["one", "two", "three", "four"].map(|name| cluster.create(name));
+    cluster.down.insert(ServerId(4), REBUILD_AFTER / 2);
+    assert_eq!(cluster.plan(), []);
+
+    cluster.down.insert(ServerId(4), REBUILD_AFTER);
+    cluster.follow_plans();
+    for group in cluster.metadata().groups() {
+        assert!(!cluster.metadata().placement(group).contains(&ServerId(4)));
+    }
+    assert!(partitions.iter().all(|&partition| cluster.zones_of(partition).len() == 3));
+}
+
+#[test]
+fn a_server_is_given_one_replica_at_a_time() {
+    let mut cluster = Cluster::in_zones("aaa");
+    for name in ["one", "two", "three"] {
+        cluster.create(name);
+    }
+    cluster.apply(Command::Admit(server(3, 'a'))).unwrap();
+    cluster.down.insert(ServerId(0), REBUILD_AFTER);
+    let [first] = cluster.plan().try_into().unwrap();
+    cluster.apply(first).unwrap();
+    cluster.catching_up.insert(ServerId(3));
+    assert_eq!(cluster.plan(), []);
+    cluster.catching_up.clear();
+    assert_eq!(cluster.plan().len(), 1);
+}
+
+#[test]
+fn a_partition_without_a_majority_keeps_waiting_for_its_own_servers() {
+    let mut cluster = Cluster::in_zones("aaaaa");
+    cluster.create("photos");
+    cluster.down.extend([(ServerId(0), REBUILD_AFTER), (ServerId(1), REBUILD_AFTER)]);
+    assert_eq!(cluster.plan(), []);
+}

@@ -27,13 +27,13 @@ use crate::membership::{MemberId, Membership};
 use crate::witness::Run;
 
 /// A reading of the sender's clock, which means something only in the run that took it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Stamp {
     pub run: Run,
     pub at: Moment,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Grant {
     pub asked: Stamp,
     pub floor: u64,
@@ -41,21 +41,21 @@ pub(crate) struct Grant {
 
 /// "Of my grants, only those to `holders` can have a floor below `applied`." Once true, it stays
 /// true, so a report may be late, repeated or from another term.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Report {
     pub applied: u64,
     /// Each with what it is known to have applied. `None` while the sender cannot tell.
     pub holders: Option<Vec<(MemberId, u64)>>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Given {
     grant: Grant,
     until: Moment,
 }
 
 /// One replica's part, as grantor and as holder.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Leases {
     me: MemberId,
     applied: u64,

@@ -23,7 +23,7 @@ const LIVES_REMEMBERED: usize = 8;
 pub struct Life(pub u64);
 
 /// One execution of a server, from its start to its end or the end of its life.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Run(pub u64);
 
 impl Run {

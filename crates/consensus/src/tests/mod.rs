@@ -3,7 +3,9 @@
 mod cluster;
 mod disks;
 mod failover;
+mod garbage;
 mod host;
+mod lease_model;
 mod membership;
 mod random;
 mod replication;

@@ -1,8 +1,6 @@
-//! Servers, disks and a network in virtual time. After every event it checks that:
-//!
-//! - all replicas apply the same entries, so none that was settled is ever lost;
-//! - a replica with a lease has applied everything that was ever settled;
-//! - a linearizable read sees everything that was applied anywhere before it began.
+//! Servers, disks and a network in virtual time: the verbs that scenarios are written in.
+
+mod events;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -11,8 +9,9 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use trellis_types::{Moment, PartitionId, ServerId};
 
+use self::events::Event;
 use super::host::{Disk, Process, State};
-use crate::{GroupId, Groups, Life, Mark, NotTaken, Output, ReadId, Snapshot, Status, Urgency};
+use crate::{GroupId, Groups, Life, NotTaken, ReadId, Status, Urgency};
 
 pub const GROUP: GroupId = PartitionId(0);
 
@@ -23,14 +22,6 @@ pub const fn ms(millis: u64) -> Duration {
 /// One way across the network, at least.
 pub const DELAY: Duration = ms(1);
 pub const SYNC: Duration = ms(2);
-
-enum Event {
-    Packet(ServerId, Vec<u8>),
-    Tick,
-    Synced(u64),
-    Checkpointed(Mark, State),
-    Fetched(Snapshot),
-}
 
 pub struct Server {
     pub disk: Disk,
@@ -70,6 +61,8 @@ pub struct Cluster {
     pub mishaps: f64,
     pub fetch_time: Duration,
     pub counts: Counts,
+    /// If set, every packet sent is added to it, with its sender and addressee.
+    pub wiretap: Option<Vec<(usize, usize, Vec<u8>)>>,
     histories: BTreeMap<GroupId, History>,
     /// By time and serial: the server, the run that the event is for if it matters, the event.
     events: BTreeMap<(Moment, u64), (usize, Option<u64>, Event)>,
@@ -97,6 +90,7 @@ impl Cluster {
             mishaps: 0.0,
             fetch_time: ms(300),
             counts: Counts::default(),
+            wiretap: None,
             histories: BTreeMap::new(),
             events: BTreeMap::new(),
             serial: 0,
@@ -282,188 +276,6 @@ impl Cluster {
         while self.now < end {
             assert!(holds(self), "with {:?} to go, it is not so that {what}", end - self.now);
             self.run_for(ms(5));
-        }
-    }
-
-    pub fn run_for(&mut self, span: Duration) {
-        let end = self.now + span;
-        while let Some(next) = self.events.first_entry().filter(|next| next.key().0 <= end) {
-            let ((at, serial), (server, run, event)) = next.remove_entry();
-            self.now = at;
-            let Server { process, frozen_until, .. } = &self.servers[server];
-            if *frozen_until > at {
-                self.events.insert((*frozen_until, serial), (server, run, event));
-            } else if process.as_ref().is_some_and(|p| run.is_none_or(|run| run == p.seed)) {
-                self.handle(server, event);
-            }
-        }
-        self.now = end;
-    }
-
-    fn schedule(&mut self, after: Duration, server: usize, event: Event) {
-        let run = self.servers[server].process.as_ref().map(|process| process.seed);
-        let run = run.filter(|_| !matches!(event, Event::Packet(..)));
-        self.serial += 1;
-        self.events.insert((self.now + after, self.serial), (server, run, event));
-    }
-
-    pub fn act<T>(&mut self, server: usize, action: impl FnOnce(&mut Process) -> T) -> T {
-        let result = action(self.servers[server].process.as_mut().expect("the server runs"));
-        self.drain(server);
-        result
-    }
-
-    fn handle(&mut self, server: usize, event: Event) {
-        let now = self.clock(server);
-        let Server { process: Some(process), disk, .. } = &mut self.servers[server] else { return };
-        match event {
-            Event::Packet(from, bytes) => {
-                process.groups.handle_packet(from, postcard::from_bytes(&bytes).unwrap(), now);
-            }
-            Event::Tick => {
-                process.groups.handle_tick(now);
-                let wait = process.groups.next_tick() - now;
-                self.schedule(wait + Duration::from_micros(1), server, Event::Tick);
-            }
-            Event::Synced(batch) => {
-                let count = process.unsynced.partition_point(|(number, _)| *number <= batch);
-                disk.extend(process.unsynced.drain(..count));
-                process.syncing = false;
-                process.groups.handle_synced(batch);
-                self.counts.syncs += 1;
-            }
-            Event::Checkpointed(mark, state) => {
-                process.replicas.entry(mark.group).and_modify(|replica| replica.busy = false);
-                process.groups.checkpointed(mark, state.to_manifest());
-            }
-            Event::Fetched(snapshot) => {
-                let (group, manifest) = (snapshot.group, snapshot.checkpoint.manifest.clone());
-                if process.groups.install(snapshot) {
-                    process.replicas.entry(group).or_default().state =
-                        State::from_manifest(&manifest);
-                    self.counts.snapshots += 1;
-                }
-            }
-        }
-        self.drain(server);
-    }
-
-    fn drain(&mut self, server: usize) {
-        let (now, mut checkpoints_wanted) = (self.clock(server), Vec::new());
-        while let Some(output) = self.process(server).groups.poll(now) {
-            match output {
-                Output::CheckpointWanted { group } => checkpoints_wanted.push(group),
-                output => self.carry_out(server, output),
-            }
-        }
-        for group in checkpoints_wanted {
-            let process = self.process(server);
-            let Some(mark) = process.groups.mark(group) else { continue };
-            let replica = process.replica(group);
-            if !std::mem::replace(&mut replica.busy, true) {
-                let state = replica.state;
-                self.schedule(ms(50), server, Event::Checkpointed(mark, state));
-            }
-        }
-        let process = self.process(server);
-        if let Some(&(batch, _)) = process.unsynced.back().filter(|_| !process.syncing) {
-            process.syncing = true;
-            self.schedule(self.servers[server].sync_time, server, Event::Synced(batch));
-        }
-        self.check_leases();
-    }
-
-    fn process(&mut self, server: usize) -> &mut Process {
-        self.servers[server].process.as_mut().expect("the server runs")
-    }
-
-    fn carry_out(&mut self, server: usize, output: Output) {
-        match output {
-            Output::Send { to, packet } => {
-                self.transmit(server, to.0 as usize, postcard::to_stdvec(&packet).unwrap());
-            }
-            Output::Write { batch, record } => {
-                self.process(server).unsynced.push_back((batch, record))
-            }
-            Output::Obsolete { before_batch } => {
-                // A real log frees only whole files.
-                let before_batch = before_batch.saturating_sub(self.rng.random_range(0..20));
-                self.servers[server].disk.retain(|(batch, _)| *batch >= before_batch);
-            }
-            Output::Apply { group, index, data } => {
-                let state = &mut self.process(server).replica(group).state;
-                state.apply(index, &data);
-                let (state, states) = (*state, &mut self.history(group).states);
-                let is_newest = states.last_key_value().is_none_or(|(&last, _)| last < index);
-                if is_newest {
-                    states.insert(index, state);
-                }
-                assert_eq!(states.get(&index), Some(&state), "server {server} has diverged");
-            }
-            Output::Leading { group, .. } => {
-                self.process(server).replica(group).leading = true;
-                self.counts.elections += 1;
-                self.assert_fresh(server, group, self.last_settled_entry(group));
-            }
-            Output::Deposed { group } => {
-                self.process(server).replica(group).leading = false;
-                self.history(group).reads.retain(|read| read.0 != server);
-            }
-            Output::Settled { group, index } => {
-                self.history(group).settled = self.settled(group).max(index);
-            }
-            Output::Readable { group, read } => {
-                let reads = &mut self.history(group).reads;
-                let done = reads.extract_if(.., |&mut (at, id, _)| at == server && id <= read);
-                for (_, _, newest) in done.collect::<Vec<_>>() {
-                    self.assert_fresh(server, group, newest);
-                    self.counts.reads += 1;
-                }
-            }
-            Output::Lease { group, until } => {
-                self.process(server).replica(group).lease_until = until
-            }
-            Output::Fetch { snapshot, .. } => {
-                self.schedule(self.fetch_time, server, Event::Fetched(snapshot));
-            }
-            Output::Removed { group, .. } => drop(self.process(server).replicas.remove(&group)),
-            Output::CheckpointWanted { .. } | Output::CheckpointSaved { .. } => {}
-        }
-    }
-
-    fn transmit(&mut self, from: usize, to: usize, bytes: Vec<u8>) {
-        self.counts.packets += 1;
-        if self.cuts.contains(&(from, to)) || self.rng.random_bool(self.mishaps) {
-            return;
-        }
-        for _ in 0..1 + usize::from(self.rng.random_bool(self.mishaps)) {
-            let late = self.rng.random_bool(self.mishaps);
-            let delay = DELAY + ms(if late { self.rng.random_range(0..3000) } else { 0 });
-            self.schedule(delay, to, Event::Packet(ServerId(from as u32), bytes.clone()));
-        }
-    }
-
-    fn history(&mut self, group: GroupId) -> &mut History {
-        self.histories.get_mut(&group).expect("the group was created")
-    }
-
-    fn last_settled_entry(&self, group: GroupId) -> u64 {
-        let history = &self.histories[&group];
-        history.states.range(..=history.settled).next_back().map_or(0, |(&index, _)| index)
-    }
-
-    fn assert_fresh(&self, server: usize, group: GroupId, index: u64) {
-        let applied = self.state(server, group).map_or(0, |state| state.last_index);
-        assert!(applied >= index, "server {server} would answer at {applied}, not {index}");
-    }
-
-    /// Frozen servers count too: their search threads may be the first to wake.
-    fn check_leases(&self) {
-        for &group in self.histories.keys() {
-            let settled = self.last_settled_entry(group);
-            for server in (0..self.servers.len()).filter(|&s| self.answers_for(s, group)) {
-                self.assert_fresh(server, group, settled);
-            }
         }
     }
 }

@@ -46,7 +46,8 @@ impl Routes {
     }
 
     fn start(url: &str, pinned: bool, reply: &proto::Routes) -> Result<Arc<Self>, Error> {
-        let seed = Server::new(reply.answered_by, url, reply.threads)?;
+        let own = reply.servers.iter().find(|server| server.id == reply.answered_by);
+        let seed = Server::new(reply.answered_by, url, own.map_or(1, |own| own.threads))?;
         let servers = ArcSwap::from_pointee(BTreeMap::from([(seed.id, seed.clone())]));
         let routes = Arc::new(Self {
             seed,
@@ -166,8 +167,7 @@ impl Routes {
                 Some(server) if server.url == route.url || server.id == self.seed.id => {
                     Ok(server.clone())
                 }
-                // Servers are usually alike, and a wrong guess only spreads the load less evenly.
-                _ => Server::new(route.id, &route.url, reply.threads),
+                _ => Server::new(route.id, &route.url, route.threads),
             };
             if let Ok(server) = server {
                 server.health.hear_report(route.load);

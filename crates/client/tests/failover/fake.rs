@@ -135,14 +135,10 @@ impl Trellis for Service {
             id,
             url: url.clone(),
             load: Some(0.0),
+            threads: 1,
         };
         let servers = (0..).zip(&self.0.urls).map(route).collect();
-        Ok(Response::new(proto::Routes {
-            answered_by: self.0.id,
-            threads: 1,
-            servers,
-            ..Default::default()
-        }))
+        Ok(Response::new(proto::Routes { answered_by: self.0.id, servers, ..Default::default() }))
     }
 
     async fn search_stream(

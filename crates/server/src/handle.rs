@@ -1,6 +1,6 @@
 //! How the API reaches the control thread, and reads what that has published.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
@@ -14,9 +14,9 @@ use trellis_search::View;
 use trellis_store::Disk;
 use trellis_types::{CollectionId, Schema, ServerId};
 
-use crate::Config;
 use crate::inbox::{Caller, Event, Inbox};
 use crate::memory::Memory;
+use crate::{Config, Searchers};
 
 const MAX_REQUESTS: usize = 8192;
 const CHECK_TIMEOUT: Duration = Duration::from_secs(600);
@@ -34,6 +34,8 @@ struct Shared {
     disk: Arc<dyn Disk>,
     memory: Arc<Memory>,
     inbox: Inbox,
+    /// Set before any connection is accepted. The search threads need a handle to start.
+    searchers: OnceLock<Searchers>,
     permits: Arc<Semaphore>,
     view: Arc<ArcSwap<View>>,
     standing: watch::Sender<Option<Arc<Standing>>>,
@@ -56,6 +58,7 @@ impl Handle {
             memory: Arc::new(Memory::new(server.memory_bytes)),
             permits: Arc::new(Semaphore::new(MAX_REQUESTS)),
             view: Arc::default(),
+            searchers: OnceLock::new(),
             standing: watch::Sender::new(None),
             config,
             server,
@@ -82,6 +85,14 @@ impl Handle {
 
     pub fn disk(&self) -> &Arc<dyn Disk> {
         &self.0.disk
+    }
+
+    pub fn searchers(&self) -> &Searchers {
+        self.0.searchers.wait()
+    }
+
+    pub(crate) fn set_searchers(&self, searchers: Searchers) {
+        self.0.searchers.get_or_init(|| searchers);
     }
 
     pub fn id(&self) -> Result<ServerId, Error> {
@@ -259,8 +270,8 @@ impl Handle {
         match answer.await {
             Ok(Reply::Failed(error)) => Err(error),
             Ok(reply) => Ok(reply),
-            // The node answers all that it has taken before it stops.
-            Err(_) => Err(Error::not_a_member()),
+            // A control thread that fails may already have passed the request on.
+            Err(_) => Err(Error::TimedOut("the server stopped before it knew the outcome".into())),
         }
     }
 }

@@ -7,6 +7,7 @@
 //! | `log`, `lookup`, `transfer`, `background` | `jobs` | the node's blocking jobs |
 //! | `search-N` | `searcher` | the API, batons, and reads for searches |
 
+mod api;
 mod config;
 mod control;
 mod handle;
@@ -27,6 +28,7 @@ use tokio::sync::oneshot;
 use trellis_node::{Input, Node};
 use trellis_store::{Disk, RealDisk};
 
+use crate::api::Api;
 pub use crate::config::Config;
 use crate::control::Control;
 pub use crate::handle::Handle;
@@ -79,6 +81,7 @@ fn start(config: Config, listener: &TcpListener) -> anyhow::Result<(Handle, Sear
     let poll = mio::Poll::new()?;
     let handle = Handle::new(config, server, disk, Inbox::new(poll.registry())?);
     let searchers = spawn_searchers(&handle)?;
+    handle.set_searchers(searchers.clone());
     let control = Control::new(node, poll, handle.clone(), searchers.clone())?;
     let (report, stopped) = oneshot::channel();
     std::thread::Builder::new().name("control".into()).spawn(move || report.send(control.run()))?;
@@ -88,6 +91,7 @@ fn start(config: Config, listener: &TcpListener) -> anyhow::Result<(Handle, Sear
 fn spawn_searchers(handle: &Handle) -> std::io::Result<Searchers> {
     let (for_identity, for_addresses, inbox) =
         (handle.clone(), handle.clone(), handle.inbox().clone());
+    let api = Api::new(handle.clone());
     Searchers::spawn(searcher::Setup {
         threads: handle.threads() as u16,
         view: handle.shared_view().clone(),
@@ -104,7 +108,10 @@ fn spawn_searchers(handle: &Handle) -> std::io::Result<Searchers> {
                 inbox.push(Event::Input(Input::Damaged(blob)));
             }
         }),
-        api: Box::new(|_| Box::new(|_| Box::pin(async {}))),
+        api: Box::new(move |searcher| {
+            let api = api.clone();
+            Box::new(move |stream| Box::pin(api.clone().serve_connection(stream, searcher.clone())))
+        }),
     })
 }
 

@@ -1,0 +1,104 @@
+//! The gRPC service of `trellis.proto`.
+
+use std::sync::Arc;
+
+use tonic::codegen::BoxStream;
+use tonic::{Request, Response, Status, Streaming};
+use trellis_api::proto::trellis_server::{Trellis, TrellisServer};
+use trellis_api::{Error, limits, proto};
+
+use super::service::Service;
+use super::stream::Answers;
+use crate::searcher::Searcher;
+
+type Reply<T> = Result<Response<T>, Status>;
+
+pub struct Grpc(Arc<Service>);
+
+pub fn server(service: Arc<Service>) -> TrellisServer<Grpc> {
+    TrellisServer::new(Grpc(service)).max_decoding_message_size(limits::MAX_BODY_BYTES)
+}
+
+fn reply<T>(result: Result<impl Into<T>, Error>) -> Reply<T> {
+    Ok(Response::new(result?.into()))
+}
+
+fn with_searcher<T>(mut request: Request<T>) -> (Searcher, T) {
+    let searcher = request.extensions_mut().remove().expect("its connection adds one");
+    (searcher, request.into_inner())
+}
+
+#[tonic::async_trait]
+impl Trellis for Grpc {
+    async fn create_collection(
+        &self,
+        request: Request<proto::CreateCollectionRequest>,
+    ) -> Reply<proto::Collection> {
+        let proto::CreateCollectionRequest { collection, settings } = request.into_inner();
+        reply(self.0.create_collection(&collection, settings.unwrap_or_default().try_into()?).await)
+    }
+
+    async fn get_collection(
+        &self,
+        request: Request<proto::CollectionName>,
+    ) -> Reply<proto::Collection> {
+        reply(self.0.collection(&request.get_ref().collection).await)
+    }
+
+    async fn delete_collection(
+        &self,
+        request: Request<proto::CollectionName>,
+    ) -> Reply<proto::Collection> {
+        reply(self.0.delete_collection(&request.get_ref().collection).await)
+    }
+
+    async fn list_collections(&self, _: Request<proto::Empty>) -> Reply<proto::CollectionList> {
+        let collections = self.0.collections().await?.collections.into_iter().map(Into::into);
+        Ok(Response::new(proto::CollectionList { collections: collections.collect() }))
+    }
+
+    async fn upsert(&self, request: Request<proto::UpsertRequest>) -> Reply<proto::WriteReply> {
+        let proto::UpsertRequest { collection, points } = request.into_inner();
+        reply(self.0.upsert(&collection, points.into_iter().map(Into::into).collect()).await)
+    }
+
+    async fn delete(&self, request: Request<proto::IdsRequest>) -> Reply<proto::WriteReply> {
+        let proto::IdsRequest { collection, ids } = request.into_inner();
+        reply(self.0.delete(&collection, ids).await)
+    }
+
+    async fn get(&self, request: Request<proto::IdsRequest>) -> Reply<proto::GetReply> {
+        let proto::IdsRequest { collection, ids } = request.into_inner();
+        reply(self.0.get(&collection, ids).await)
+    }
+
+    async fn search(&self, request: Request<proto::SearchRequest>) -> Reply<proto::SearchReply> {
+        let (searcher, mut search) = with_searcher(request);
+        let collection = std::mem::take(&mut search.collection);
+        reply(self.0.search(&searcher, &collection, search.into()).await)
+    }
+
+    async fn search_stream(
+        &self,
+        request: Request<Streaming<proto::SearchBatch>>,
+    ) -> Reply<BoxStream<proto::AnswerBatch>> {
+        let (searcher, searches) = with_searcher(request);
+        Ok(Response::new(Box::pin(Answers::new(self.0.clone(), searcher, searches))))
+    }
+
+    async fn get_cluster(&self, _: Request<proto::Empty>) -> Reply<proto::ClusterStatus> {
+        reply(self.0.cluster().await)
+    }
+
+    async fn get_usage(&self, _: Request<proto::Empty>) -> Reply<proto::Usage> {
+        Ok(Response::new(self.0.usage()))
+    }
+
+    async fn check(&self, request: Request<proto::CollectionName>) -> Reply<proto::CheckReport> {
+        reply(self.0.check(&request.get_ref().collection).await)
+    }
+
+    async fn get_routes(&self, request: Request<proto::RoutesRequest>) -> Reply<proto::Routes> {
+        reply(self.0.routes(request.into_inner()).await)
+    }
+}

@@ -1,0 +1,166 @@
+//! Reading requests and writing errors, so that every failure has the one documented shape.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::{FromRequest, FromRequestParts, Path, Request};
+use axum::http::StatusCode;
+use axum::http::header::EXPECT;
+use axum::http::request::Parts;
+use axum::response::{IntoResponse, Response};
+use futures::StreamExt;
+use hyper::body::Body as _;
+use serde::de::DeserializeOwned;
+use trellis_api::limits::{self, MAX_BODY_BYTES};
+use trellis_api::{Error, ErrorBody, ErrorCode};
+use utoipa::openapi::{self, Content, Ref, RefOr, ResponseBuilder};
+use utoipa::{IntoParams, IntoResponses};
+
+const BODY_TIMEOUT: Duration = Duration::from_secs(60);
+/// Most clients do not read a reply until they have sent the whole body, and would see only a
+/// broken connection. So one that is too large is still read, up to this size, and thrown away.
+const MAX_DISCARDED_BYTES: usize = 1 << 30;
+/// Parsing more than this would hold up the thread's searches for over a millisecond.
+const MAX_INLINE_BYTES: usize = 128 << 10;
+const MAX_MESSAGE_CHARS: usize = 300;
+
+/// An error on its way to an HTTP client.
+pub struct Failed(Error);
+
+impl From<Error> for Failed {
+    fn from(error: Error) -> Self {
+        Self(error)
+    }
+}
+
+impl IntoResponse for Failed {
+    fn into_response(self) -> Response {
+        let status = StatusCode::from_u16(self.0.code.http_status()).expect("a valid status");
+        (status, Json(ErrorBody { error: self.0 })).into_response()
+    }
+}
+
+/// The failures of any route, for the OpenAPI document.
+pub struct Failures;
+
+impl IntoResponses for Failures {
+    fn responses() -> BTreeMap<String, RefOr<openapi::Response>> {
+        let failure = |(statuses, meaning): (&str, &str)| {
+            let body = Content::new(Some(Ref::from_schema_name("ErrorBody")));
+            let response = ResponseBuilder::new().description(meaning);
+            (statuses.to_owned(), response.content("application/json", body).into())
+        };
+        [("4XX", "The request changed nothing"), ("5XX", "The cluster cannot do it now")]
+            .map(failure)
+            .into()
+    }
+}
+
+#[derive(IntoParams)]
+#[into_params(parameter_in = Path)]
+pub struct Name {
+    /// The collection's name.
+    #[param(pattern = "^[A-Za-z0-9_-][A-Za-z0-9_.-]*$", max_length = 128, example = "photos")]
+    pub collection: String,
+}
+
+impl<S: Send + Sync> FromRequestParts<S> for Name {
+    type Rejection = Failed;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Failed> {
+        match Path::from_request_parts(parts, state).await {
+            Ok(Path(collection)) => Ok(Self { collection }),
+            Err(_) => Err(Error::invalid("give the collection a name in ASCII").into()),
+        }
+    }
+}
+
+/// A JSON body. The `Content-Type` is not looked at, so that plain `curl -d` works.
+pub struct Body<T>(pub T);
+
+impl<S: Sync, T: DeserializeOwned + Send + 'static> FromRequest<S> for Body<T> {
+    type Rejection = Failed;
+
+    async fn from_request(request: Request, _: &S) -> Result<Self, Failed> {
+        let too_slow = |_| Error::invalid(format!("send the whole body within {BODY_TIMEOUT:?}"));
+        let bytes = tokio::time::timeout(BODY_TIMEOUT, read(request)).await.map_err(too_slow)??;
+        if bytes.len() <= MAX_INLINE_BYTES {
+            return Ok(Self(parse(&bytes)?));
+        }
+        let parsed = tokio::task::spawn_blocking(move || parse(&bytes)).await;
+        Ok(Self(parsed.map_err(|error| Error::new(ErrorCode::Internal, error.to_string()))??))
+    }
+}
+
+async fn read(request: Request) -> Result<Vec<u8>, Error> {
+    let announced = usize::try_from(request.body().size_hint().lower()).unwrap_or(usize::MAX);
+    let waits_for_leave = request.headers().contains_key(EXPECT);
+    if waits_for_leave || announced > MAX_DISCARDED_BYTES {
+        limits::body(announced)?;
+    }
+    let mut chunks = request.into_body().into_data_stream();
+    let (mut bytes, mut received) = (Vec::new(), 0);
+    while received <= MAX_DISCARDED_BYTES
+        && let Some(chunk) = chunks.next().await
+    {
+        let Ok(chunk) = chunk else {
+            limits::body(announced)?;
+            return Err(Error::invalid("the body was cut short; send it again"));
+        };
+        received += chunk.len();
+        if received.max(announced) <= MAX_BODY_BYTES {
+            bytes.extend_from_slice(&chunk);
+        }
+    }
+    limits::body(received).map(|()| bytes)
+}
+
+fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
+    // Serde would also take an array of the fields' values.
+    if !bytes.trim_ascii_start().starts_with(b"{") {
+        return Err(Error::invalid(
+            "send a JSON object as the body; /openapi.json gives its fields",
+        ));
+    }
+    serde_json::from_slice(bytes).map_err(|error| explain::<T>(bytes, &error))
+}
+
+/// Parses again to find the field at fault, which would slow down every good request.
+fn explain<T: DeserializeOwned>(bytes: &[u8], error: &serde_json::Error) -> Error {
+    let again =
+        serde_path_to_error::deserialize::<_, T>(&mut serde_json::Deserializer::from_slice(bytes));
+    let path = again.err().map(|error| error.path().to_string());
+    let place = path.filter(|path| path != "." && !path.contains('?'));
+    let place = place.map_or_else(|| "the body".to_owned(), |path| format!("`{path}`"));
+    let problem: String = format!("{place}: {error}").chars().take(MAX_MESSAGE_CHARS).collect();
+    let advice = match error.is_data() {
+        true => "/openapi.json gives the fields and their types",
+        false => "send valid JSON, which has no NaN or Infinity",
+    };
+    Error::invalid(format!("{problem}; {advice}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use trellis_api::UpsertRequest;
+
+    use super::*;
+
+    fn message(body: &str) -> String {
+        parse::<UpsertRequest>(body.as_bytes()).unwrap_err().message
+    }
+
+    #[test]
+    fn an_error_names_the_field_at_fault() {
+        let nan = message(r#"{"points": [{"id": 1, "vector": [0, NaN]}]}"#);
+        assert!(nan.starts_with("`points[0].vector[1]`") && nan.contains("NaN"), "{nan}");
+        assert!(message(r#"{"points": [{"id": -1}]}"#).starts_with("`points[0].id`"));
+        assert!(message("{}").contains("missing field `points`"));
+    }
+
+    #[test]
+    fn an_error_does_not_echo_a_huge_value() {
+        assert!(message(&format!(r#"{{"points": "{}"}}"#, "x".repeat(100_000))).len() < 400);
+    }
+}

@@ -1,0 +1,201 @@
+//! The HTTP routes. `/openapi.json` is generated from the annotations here, so it cannot drift.
+
+mod json;
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::http::{Method, Uri};
+use axum::response::IntoResponse;
+use axum::routing::get;
+use axum::{Extension, Json, Router};
+use trellis_api::{
+    CheckReport, ClusterStatus, Collection, CollectionList, CollectionSettings, Error, ErrorBody,
+    ErrorCode, GetReply, Health, IdsRequest, SearchReply, SearchRequest, UpsertRequest, WriteReply,
+};
+use utoipa::OpenApi;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use self::json::{Body, Failed, Failures, Name};
+use super::service::Service;
+use crate::searcher::Searcher;
+
+type Shared = State<Arc<Service>>;
+type Reply<T> = Result<Json<T>, Failed>;
+
+const OPENMETRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "Trellis", description = "Vector search over one graph on many servers."),
+    components(schemas(ErrorBody))
+)]
+struct Document;
+
+pub fn routes(service: Arc<Service>) -> Router {
+    let (router, document) = OpenApiRouter::with_openapi(Document::openapi())
+        .routes(routes!(list_collections))
+        .routes(routes!(create_collection, get_collection, delete_collection))
+        .routes(routes!(upsert))
+        .routes(routes!(delete))
+        .routes(routes!(get_points))
+        .routes(routes!(search))
+        .routes(routes!(check))
+        .routes(routes!(cluster))
+        .routes(routes!(healthz))
+        .routes(routes!(readyz))
+        .routes(routes!(metrics))
+        .split_for_parts();
+    let document = Arc::new(document);
+    router
+        .route("/openapi.json", get(async move || Json(document)))
+        .fallback(no_such_route)
+        .method_not_allowed_fallback(no_such_method)
+        .with_state(service)
+}
+
+/// List the collections
+#[utoipa::path(get, path = "/v1/collections", tag = "collections",
+    responses((status = OK, description = "Every collection", body = CollectionList), Failures))]
+async fn list_collections(State(service): Shared) -> Reply<CollectionList> {
+    Ok(Json(service.collections().await?))
+}
+
+/// Create a collection
+///
+/// It takes writes and searches at once. Repeating the call with the same settings changes nothing.
+#[utoipa::path(put, path = "/v1/collections/{collection}", tag = "collections", params(Name),
+    request_body = CollectionSettings,
+    responses((status = OK, description = "The collection", body = Collection), Failures))]
+async fn create_collection(
+    State(service): Shared,
+    name: Name,
+    Body(settings): Body<CollectionSettings>,
+) -> Reply<Collection> {
+    Ok(Json(service.create_collection(&name.collection, settings).await?))
+}
+
+/// Describe a collection
+#[utoipa::path(get, path = "/v1/collections/{collection}", tag = "collections", params(Name),
+    responses((status = OK, description = "Its settings and count", body = Collection), Failures))]
+async fn get_collection(State(service): Shared, name: Name) -> Reply<Collection> {
+    Ok(Json(service.collection(&name.collection).await?))
+}
+
+/// Delete a collection with all its points
+#[utoipa::path(delete, path = "/v1/collections/{collection}", tag = "collections", params(Name),
+    responses((status = OK, description = "What it was", body = Collection), Failures))]
+async fn delete_collection(State(service): Shared, name: Name) -> Reply<Collection> {
+    Ok(Json(service.delete_collection(&name.collection).await?))
+}
+
+/// Insert or overwrite points
+///
+/// If any point is invalid, none is written. Otherwise each has an outcome of its own.
+#[utoipa::path(post, path = "/v1/collections/{collection}/upsert", tag = "points", params(Name),
+    request_body = UpsertRequest,
+    responses((status = OK, description = "Each point's outcome", body = WriteReply), Failures))]
+async fn upsert(
+    State(service): Shared,
+    name: Name,
+    Body(request): Body<UpsertRequest>,
+) -> Reply<WriteReply> {
+    Ok(Json(service.upsert(&name.collection, request.points).await?))
+}
+
+/// Delete points
+///
+/// Deleting an id that is absent is saved, like any other delete.
+#[utoipa::path(post, path = "/v1/collections/{collection}/delete", tag = "points", params(Name),
+    request_body = IdsRequest,
+    responses((status = OK, description = "Each id's outcome", body = WriteReply), Failures))]
+async fn delete(
+    State(service): Shared,
+    name: Name,
+    Body(request): Body<IdsRequest>,
+) -> Reply<WriteReply> {
+    Ok(Json(service.delete(&name.collection, request.ids).await?))
+}
+
+/// Get points by id
+#[utoipa::path(post, path = "/v1/collections/{collection}/get", tag = "points", params(Name),
+    request_body = IdsRequest,
+    responses((status = OK, description = "Those that exist", body = GetReply), Failures))]
+async fn get_points(
+    State(service): Shared,
+    name: Name,
+    Body(request): Body<IdsRequest>,
+) -> Reply<GetReply> {
+    Ok(Json(service.get(&name.collection, request.ids).await?))
+}
+
+/// Find the nearest points
+#[utoipa::path(post, path = "/v1/collections/{collection}/search", tag = "points", params(Name),
+    request_body = SearchRequest,
+    responses((status = OK, description = "Full or partial", body = SearchReply), Failures))]
+async fn search(
+    State(service): Shared,
+    Extension(searcher): Extension<Searcher>,
+    name: Name,
+    Body(request): Body<SearchRequest>,
+) -> Reply<SearchReply> {
+    Ok(Json(service.search(&searcher, &name.collection, request).await?))
+}
+
+/// Audit a collection's graph
+///
+/// It first waits for backlogs to drain, which they may never do while writes go on.
+#[utoipa::path(post, path = "/v1/collections/{collection}/check", tag = "cluster", params(Name),
+    responses((status = OK, description = "What was found", body = CheckReport), Failures))]
+async fn check(State(service): Shared, name: Name) -> Reply<CheckReport> {
+    Ok(Json(service.check(&name.collection).await?))
+}
+
+/// Describe the servers and partitions
+#[utoipa::path(get, path = "/v1/cluster", tag = "cluster",
+    responses((status = OK, description = "As this server sees it", body = ClusterStatus), Failures))]
+async fn cluster(State(service): Shared) -> Reply<ClusterStatus> {
+    Ok(Json(service.cluster().await?))
+}
+
+/// Whether the process is alive
+#[utoipa::path(get, path = "/healthz", tag = "cluster",
+    responses((status = OK, description = "It is", body = Health)))]
+async fn healthz(State(service): Shared) -> Json<Health> {
+    Json(service.health())
+}
+
+/// Whether the server should be sent traffic
+#[utoipa::path(get, path = "/readyz", tag = "cluster",
+    responses((status = OK, description = "It has joined and caught up", body = Health), Failures))]
+async fn readyz(State(service): Shared) -> Reply<Health> {
+    match service.health() {
+        health @ Health { ready: true, .. } => Ok(Json(health)),
+        Health { server: None, .. } => Err(Error::unavailable(
+            "this server has not joined a cluster yet; wait, or check --join",
+        ))?,
+        _ => {
+            Err(Error::unavailable("this server's replicas are not current; use another for now"))?
+        }
+    }
+}
+
+/// This server's metrics, for Prometheus
+#[utoipa::path(get, path = "/metrics", tag = "cluster", responses(
+    (status = OK, description = "OpenMetrics text", content_type = "application/openmetrics-text", body = String)))]
+async fn metrics(State(service): Shared) -> impl IntoResponse {
+    ([(CONTENT_TYPE, OPENMETRICS)], service.render_metrics().await)
+}
+
+async fn no_such_route(uri: Uri) -> Failed {
+    let message = format!("there is no route {}; /openapi.json lists them", uri.path());
+    Error::new(ErrorCode::NotFound, message).into()
+}
+
+async fn no_such_method(method: Method, uri: Uri) -> Failed {
+    let message =
+        format!("{} does not take {method}; use a method in the Allow header", uri.path());
+    Error::new(ErrorCode::MethodNotAllowed, message).into()
+}

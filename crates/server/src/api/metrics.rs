@@ -1,0 +1,145 @@
+//! `/metrics`. Calls are counted as they end; everything else is read when Prometheus asks.
+
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use prometheus_client::encoding::text::encode;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+use trellis_api::proto::Usage;
+use trellis_api::{ClusterStatus, Outcome, PartitionStatus, ServerStatus};
+use trellis_search::Answer;
+
+use super::service::Service;
+
+pub struct Metrics {
+    searches: Outcomes,
+    writes: Outcomes,
+    search_seconds: Histogram,
+    handoffs: Counter,
+}
+
+/// A counter with one label of three values, which are looked up once and not on every call.
+struct Outcomes {
+    family: Family<[(&'static str, &'static str); 1], Counter>,
+    counters: [Counter; 3],
+}
+
+impl Outcomes {
+    fn new(names: [&'static str; 3]) -> Self {
+        let family = Family::<_, Counter>::default();
+        Self {
+            counters: names.map(|name| family.get_or_create_owned(&[("outcome", name)])),
+            family,
+        }
+    }
+}
+
+impl Default for Metrics {
+    fn default() -> Self {
+        Self {
+            searches: Outcomes::new(["full", "partial", "error"]),
+            writes: Outcomes::new(["saved", "refused", "unknown"]),
+            search_seconds: Histogram::new(exponential_buckets(125e-6, 2.0, 14)),
+            handoffs: Counter::default(),
+        }
+    }
+}
+
+impl Metrics {
+    pub fn count_search(&self, answer: Option<&Answer>, took: Duration) {
+        let [full, partial, error] = &self.searches.counters;
+        answer.map_or(error, |answer| if answer.partial { partial } else { full }).inc();
+        self.handoffs.inc_by(answer.map_or(0, |answer| answer.trace.handoffs() as u64));
+        self.search_seconds.observe(took.as_secs_f64());
+    }
+
+    pub fn count_write(&self, outcome: Outcome) {
+        let [saved, refused, unknown] = &self.writes.counters;
+        match outcome {
+            Outcome::Saved => saved.inc(),
+            Outcome::Refused => refused.inc(),
+            Outcome::Unknown => unknown.inc(),
+        };
+    }
+
+    pub fn searches(&self) -> u64 {
+        self.searches.counters.iter().map(Counter::get).sum()
+    }
+
+    fn register(&self, registry: &mut Registry) {
+        registry.register("searches", "Searches coordinated", self.searches.family.clone());
+        registry.register(
+            "writes",
+            "Items written through this server",
+            self.writes.family.clone(),
+        );
+        registry.register("search_seconds", "Time to answer", self.search_seconds.clone());
+        registry.register("handoffs", "Baton moves in searches coordinated", self.handoffs.clone());
+    }
+}
+
+impl Service {
+    pub async fn render_metrics(&self) -> String {
+        let (usage, me) = (self.usage(), self.health().server);
+        let ClusterStatus { servers, mut partitions, .. } =
+            self.cluster_without_usage().await.unwrap_or_default();
+        let server = servers.into_iter().find(|server| Some(server.id) == me).unwrap_or_default();
+        let mut root = Registry::default();
+        root.register("process_cpu_seconds", "CPU time", ConstCounter::new(usage.cpu_seconds));
+        root.register("process_resident_memory_bytes", "RSS", ConstGauge::new(usage.rss_bytes));
+
+        let registry = root.sub_registry_with_prefix("trellis");
+        self.metrics.register(registry);
+        register_server(registry, &server, &usage);
+        registry.register("load", "Busy share of search threads", ConstGauge::new(self.load()));
+        // Each partition is reported by its leader alone, so that a sum over servers is right.
+        partitions.retain(|partition| partition.leader == Some(server.id));
+        register_partitions(registry, &partitions);
+
+        let mut text = String::new();
+        encode(&mut text, &root).expect("a string takes any write");
+        text
+    }
+}
+
+fn register_server(registry: &mut Registry, server: &ServerStatus, usage: &Usage) {
+    for (name, help, value) in [
+        ("search_steps", "Vertices expanded", usage.expansions),
+        ("block_reads", "Blocks read from SSD", usage.reads),
+        ("cache_hits", "Blocks found in the cache", usage.cache_hits),
+        ("written_bytes", "Bytes written to disk", usage.written_bytes),
+    ] {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+    for (name, help, value) in [
+        ("ready", "1 if every replica here may answer searches", server.ready.into()),
+        ("memory_budget_bytes", "The most that the process may use", server.memory_budget_bytes),
+        ("index_bytes", "The size on disk of the replicas here", server.index_bytes),
+        ("stored_vectors", "Live vectors in the replicas here", server.stored_vectors),
+    ] {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+}
+
+fn register_partitions(registry: &mut Registry, partitions: &[PartitionStatus]) {
+    let mut gauge = |name: &str, help: &str, value: fn(&PartitionStatus) -> u64| {
+        let family = Family::<[(&str, String); 2], Gauge<u64, AtomicU64>>::default();
+        for partition in partitions {
+            let labels = [
+                ("collection", partition.collection.clone()),
+                ("partition", partition.id.to_string()),
+            ];
+            family.get_or_create(&labels).set(value(partition));
+        }
+        registry.register(format!("partition_{name}"), help, family);
+    };
+    gauge("vectors", "Live vectors", |p| p.count);
+    gauge("lag", "Log entries that the slowest replica has yet to apply", |p| p.lag);
+    gauge("wiring_backlog", "Saved vectors that are not yet wired", |p| p.wiring_backlog);
+    gauge("mail_backlog", "Letters that are not yet delivered", |p| p.mail_backlog);
+    gauge("tombstones", "Deleted vectors whose slots are not yet free", |p| p.tombstones);
+}

@@ -1,0 +1,135 @@
+//! What a server tells operators and clients about itself and its cluster.
+
+use futures::future::join_all;
+use trellis_api::proto::{self, Usage};
+use trellis_api::{
+    ClusterStatus, CollectionSettings, Error, Health, PartitionStatus, ServerStatus,
+};
+use trellis_types::ServerId;
+
+use super::service::{Service, from_node};
+
+impl Service {
+    pub fn health(&self) -> Health {
+        Health { server: self.handle.id().ok().map(|id| id.0), ready: self.handle.is_ready() }
+    }
+
+    /// The load that this server last told its peers of.
+    pub fn load(&self) -> f32 {
+        let told = self.handle.id().ok().and_then(|id| self.handle.view().loads.get(&id).copied());
+        told.unwrap_or_default()
+    }
+
+    pub async fn cluster(&self) -> Result<ClusterStatus, Error> {
+        let (mut cluster, me) = (self.cluster_without_usage().await?, self.health().server);
+        let completed = cluster.servers.into_iter().map(|server| async move {
+            let usage = match server.up {
+                _ if Some(server.id) == me => Some(self.usage()),
+                true => self.peers.usage(&server.url).await,
+                false => None,
+            };
+            let Usage {
+                cpu_seconds,
+                rss_bytes,
+                written_bytes,
+                searches,
+                expansions,
+                reads,
+                cache_hits,
+            } = usage.unwrap_or_default();
+            ServerStatus {
+                cpu_seconds,
+                rss_bytes,
+                written_bytes,
+                searches,
+                expansions,
+                reads,
+                cache_hits,
+                ..server
+            }
+        });
+        cluster.servers = join_all(completed).await;
+        Ok(cluster)
+    }
+
+    pub async fn cluster_without_usage(&self) -> Result<ClusterStatus, Error> {
+        let status = self.handle.status().await.map_err(from_node)?;
+        let servers = status.servers.into_iter().map(|server| ServerStatus {
+            id: server.id.0,
+            url: url(&server.endpoint),
+            up: server.up,
+            ready: server.ready,
+            zone: server.zone.unwrap_or_default(),
+            memory_budget_bytes: server.memory_budget_bytes,
+            index_bytes: server.index_bytes,
+            stored_vectors: server.stored_vectors,
+            ..Default::default()
+        });
+        let partitions = status.partitions.into_iter().map(|partition| PartitionStatus {
+            id: partition.id.0,
+            collection: partition.collection_name,
+            replicas: numbers(&partition.replicas),
+            serving: numbers(&partition.serving),
+            leader: partition.leader.map(|leader| leader.0),
+            count: partition.count,
+            lag: partition.lag,
+            wiring_backlog: partition.unwired,
+            mail_backlog: partition.letters,
+            tombstones: partition.tombstones,
+        });
+        let (servers, partitions) = (servers.collect(), partitions.collect());
+        Ok(ClusterStatus { servers, partitions, warnings: status.warnings })
+    }
+
+    pub async fn routes(&self, request: proto::RoutesRequest) -> Result<proto::Routes, Error> {
+        let (metadata, view) = (self.handle.metadata().map_err(from_node)?, self.handle.view());
+        let servers = metadata.servers.iter().map(|(id, server)| proto::ServerRoute {
+            id: id.0,
+            url: url(&server.endpoint),
+            load: view.loads.get(id).copied(),
+            threads: server.threads,
+        });
+        let mut routes = proto::Routes {
+            answered_by: self.handle.id().map_err(from_node)?.0,
+            servers: servers.collect(),
+            ..Default::default()
+        };
+        if request.collection.is_empty() {
+            return Ok(routes);
+        }
+
+        let (id, collection) = self.resolve(&request.collection).await?;
+        let loading = || Error::unavailable("this server is still catching up; try another");
+        let layout = self.handle.view().collections.get(&id).ok_or_else(loading)?.layout.clone();
+        let partitions = layout.partitions.iter().map(|partition| proto::PartitionRoute {
+            id: partition.id.0,
+            servers: numbers(&partition.servers),
+        });
+        routes.partitions = partitions.collect();
+        // A collection keeps its cells for life, so its id is version enough.
+        let version = u64::from(id.0);
+        if request.map_version != Some(version) {
+            let trellis_types::Schema { dim, metric, datatype } = collection.schema;
+            let target_recall = collection.target_recall;
+            let settings = CollectionSettings { dim: dim as u32, metric, datatype, target_recall };
+            let encode = move || proto::CellMap {
+                version,
+                settings: Some(settings.into()),
+                router: postcard::to_stdvec(&*layout.router)
+                    .expect("a router is plain data")
+                    .into(),
+                cells: layout.cells.to_vec(),
+            };
+            routes.map = tokio::task::spawn_blocking(encode).await.ok();
+        }
+        Ok(routes)
+    }
+}
+
+fn url(endpoint: &str) -> String {
+    format!("http://{endpoint}")
+}
+
+fn numbers(servers: &[ServerId]) -> Vec<u32> {
+    servers.iter().map(|server| server.0).collect()
+}

@@ -1,0 +1,180 @@
+//! The calls on collections and points, whichever protocol brought them.
+//!
+//! Each checks its whole input before it changes anything, so that an error never means "partly".
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use trellis_api::{
+    CheckReport, Collection, CollectionList, CollectionSettings, Error, ErrorCode, GetReply,
+    Outcome, Point, StoredPoint, WriteReply, WriteResult, limits, validate_name,
+};
+use trellis_replica::{Found, Write, Written};
+use trellis_types::CollectionId;
+use trellis_vector::Space;
+
+use super::metrics::Metrics;
+use super::usage::Peers;
+use crate::Handle;
+
+const GET_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub struct Service {
+    pub handle: Handle,
+    pub metrics: Metrics,
+    pub peers: Peers,
+}
+
+impl Service {
+    pub fn new(handle: Handle) -> Self {
+        Self { handle, metrics: Metrics::default(), peers: Peers::default() }
+    }
+
+    pub async fn create_collection(
+        &self,
+        name: &str,
+        settings: CollectionSettings,
+    ) -> Result<Collection, Error> {
+        validate_name(name)?;
+        settings.validate()?;
+        let created =
+            self.handle.create_collection(name, settings.schema(), settings.target_recall);
+        created.await.map_err(about(name))?;
+        self.collection(name).await
+    }
+
+    pub async fn collection(&self, name: &str) -> Result<Collection, Error> {
+        let (id, collection) = self.resolve(name).await?;
+        let count = self.handle.count(id).await.map_err(about(name))?;
+        let schema = collection.schema;
+        Ok(Collection {
+            name: collection.name,
+            dim: schema.dim as u32,
+            metric: schema.metric,
+            datatype: schema.datatype,
+            target_recall: collection.target_recall,
+            count,
+            partitions: collection.layout.map_or(0, |layout| layout.partitions.len() as u32),
+            beam: collection.tuning.beam,
+        })
+    }
+
+    pub async fn collections(&self) -> Result<CollectionList, Error> {
+        let metadata = self.handle.metadata().map_err(from_node)?;
+        let described = metadata.visible_collections().map(|(_, collection)| async {
+            match self.collection(&collection.name).await {
+                Err(error) if error.code == ErrorCode::NotFound => Ok(None),
+                described => described.map(Some),
+            }
+        });
+        let mut collections: Vec<_> =
+            try_join_all(described).await?.into_iter().flatten().collect();
+        collections.sort_by(|a, b| a.name.cmp(&b.name));
+        Ok(CollectionList { collections })
+    }
+
+    pub async fn delete_collection(&self, name: &str) -> Result<Collection, Error> {
+        let collection = self.collection(name).await?;
+        self.handle.drop_collection(name).await.map_err(about(name))?;
+        Ok(collection)
+    }
+
+    pub async fn upsert(&self, name: &str, points: Vec<Point>) -> Result<WriteReply, Error> {
+        limits::batch("points", points.len())?;
+        let (id, collection) = self.resolve(name).await?;
+        let space = Space::new(collection.schema);
+        for (index, point) in points.iter().enumerate() {
+            let place = |bad| Error::invalid(format!("`points[{index}]` (id {}): {bad}", point.id));
+            space.store(&point.vector).map_err(place)?;
+        }
+        let writes = points.into_iter().map(|Point { id, vector }| Write::Upsert { id, vector });
+        self.write(name, id, writes.collect()).await
+    }
+
+    pub async fn delete(&self, name: &str, ids: Vec<u64>) -> Result<WriteReply, Error> {
+        limits::batch("ids", ids.len())?;
+        let (id, _) = self.resolve(name).await?;
+        self.write(name, id, ids.into_iter().map(|id| Write::Delete { id }).collect()).await
+    }
+
+    pub async fn get(&self, name: &str, ids: Vec<u64>) -> Result<GetReply, Error> {
+        limits::batch("ids", ids.len())?;
+        let (id, collection) = self.resolve(name).await?;
+        let most = limits::MAX_BODY_BYTES / (size_of::<f32>() * collection.schema.dim);
+        if ids.len() > most {
+            let message =
+                format!("the reply could be too large; get at most {most} ids in one call");
+            return Err(Error::new(ErrorCode::TooLarge, message));
+        }
+        let found = self.handle.get(id, ids, GET_TIMEOUT).await.map_err(about(name))?;
+        let point =
+            |Found { id, vector, partition }| StoredPoint { id, vector, partition: partition.0 };
+        Ok(GetReply { points: found.into_iter().map(point).collect() })
+    }
+
+    pub async fn check(&self, name: &str) -> Result<CheckReport, Error> {
+        let (id, _) = self.resolve(name).await?;
+        let report = self.handle.check(id).await.map_err(about(name))?;
+        Ok(CheckReport {
+            live: report.live,
+            edges: report.edges,
+            cross_edges: report.cross_edges,
+            dangling: report.dangling,
+            unreachable: report.unreachable,
+            diverged_replicas: report.diverged_replicas,
+            unlisted: report.unlisted,
+        })
+    }
+
+    pub async fn resolve(
+        &self,
+        name: &str,
+    ) -> Result<(CollectionId, trellis_cluster::Collection), Error> {
+        validate_name(name)?;
+        self.handle.resolve(name).await.map_err(about(name))
+    }
+
+    async fn write(
+        &self,
+        name: &str,
+        id: CollectionId,
+        writes: Vec<Write>,
+    ) -> Result<WriteReply, Error> {
+        let written = self.handle.write(id, writes, limits::WRITE_TIMEOUT).await;
+        let results: Vec<_> = written.map_err(about(name))?.into_iter().map(result).collect();
+        results.iter().for_each(|result| self.metrics.count_write(result.outcome));
+        Ok(WriteReply { results })
+    }
+}
+
+fn result(Written { id, outcome, partition }: Written) -> WriteResult {
+    let (outcome, reason) = match outcome {
+        trellis_replica::Outcome::Saved => (Outcome::Saved, None),
+        trellis_replica::Outcome::Refused(why) => (Outcome::Refused, Some(why.to_string())),
+        trellis_replica::Outcome::Unknown => {
+            (Outcome::Unknown, Some("it was not confirmed in time, and may yet take effect".into()))
+        }
+    };
+    WriteResult { id, outcome, partition: Some(partition.0), reason }
+}
+
+/// Like [`from_node`], for a call about the collection `name`.
+fn about(name: &str) -> impl Fn(trellis_node::Error) -> Error {
+    move |error| match error {
+        trellis_node::Error::NoSuchCollection => Error::no_such_collection(name),
+        error => from_node(error),
+    }
+}
+
+pub fn from_node(error: trellis_node::Error) -> Error {
+    use trellis_node::Error as Node;
+    let code = match error {
+        Node::NoSuchCollection => ErrorCode::NotFound,
+        Node::NameTaken => ErrorCode::AlreadyExists,
+        Node::Invalid(_) => ErrorCode::InvalidArgument,
+        Node::Unavailable(_) => ErrorCode::Unavailable,
+        Node::Overloaded => ErrorCode::Overloaded,
+        Node::TimedOut(_) => ErrorCode::DeadlineExceeded,
+    };
+    Error::new(code, error.to_string())
+}

@@ -1,0 +1,56 @@
+//! What servers have used of their machines, as the kernel and the search threads count it.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
+use tokio::time::timeout;
+use tonic::transport::{Channel, Endpoint};
+use trellis_api::proto::trellis_client::TrellisClient;
+use trellis_api::proto::{Empty, Usage};
+
+use super::service::Service;
+
+/// A frozen server that is not yet known to be down delays a status by this much.
+const PEER_TIMEOUT: Duration = Duration::from_millis(500);
+
+impl Service {
+    pub fn usage(&self) -> Usage {
+        let (cpu, work) = (clock_gettime(ClockId::ProcessCPUTime), self.handle.searchers().work());
+        Usage {
+            cpu_seconds: cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9,
+            rss_bytes: proc_field("status", "VmRSS:").unwrap_or(0) << 10,
+            written_bytes: proc_field("io", "write_bytes:").unwrap_or(0),
+            searches: self.metrics.searches(),
+            expansions: work.steps,
+            reads: work.reads,
+            cache_hits: work.cache_hits,
+        }
+    }
+}
+
+fn proc_field(file: &str, name: &str) -> Option<u64> {
+    let text = fs::read_to_string(format!("/proc/self/{file}")).ok()?;
+    text.lines().find_map(|line| line.strip_prefix(name))?.split_whitespace().next()?.parse().ok()
+}
+
+/// Connections for asking other servers. The node cannot bring their usage with the rest of a
+/// status, because it knows nothing of the process that it runs in.
+#[derive(Default)]
+pub struct Peers(Mutex<BTreeMap<String, Channel>>);
+
+impl Peers {
+    pub async fn usage(&self, url: &str) -> Option<Usage> {
+        let endpoint = Endpoint::from_shared(url.to_owned()).ok()?;
+        let connect = || endpoint.connect_lazy();
+        let channel = self.0.lock().entry(url.to_owned()).or_insert_with(connect).clone();
+        let answer = timeout(PEER_TIMEOUT, TrellisClient::new(channel).get_usage(Empty {})).await;
+        let Ok(Ok(usage)) = answer else {
+            self.0.lock().remove(url);
+            return None;
+        };
+        Some(usage.into_inner())
+    }
+}

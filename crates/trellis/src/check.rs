@@ -1,0 +1,39 @@
+//! `trellis check`: audits a collection's graph.
+
+use anyhow::{Result, ensure};
+use indicatif::HumanCount;
+use trellis_client::CheckReport;
+
+use crate::remote::{Remote, print};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    remote: Remote,
+    /// The collection to audit
+    #[arg(long)]
+    collection: String,
+    /// Print the report as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let report = args.remote.connect().await?.check(&args.collection).await?;
+    print(&if args.json { serde_json::to_string_pretty(&report)? } else { describe(&report) })?;
+    ensure!(report.is_clean(), "`{}` is damaged", args.collection);
+    Ok(())
+}
+
+fn describe(report: &CheckReport) -> String {
+    let lines = [
+        (report.live, "live vectors"),
+        (report.edges, "edges"),
+        (report.cross_edges, "edges between partitions"),
+        (report.dangling, "dangling edges"),
+        (report.unreachable, "unreachable vectors"),
+        (report.diverged_replicas, "diverged replicas"),
+        (report.unlisted, "ids missing from, or left over in, the directory"),
+    ];
+    lines.map(|(count, what)| format!("{:>15}  {what}", HumanCount(count).to_string())).join("\n")
+}

@@ -1,0 +1,106 @@
+//! `trellis import`: creates a collection from a file.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use indicatif::{HumanCount, ProgressBar, ProgressStyle};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use trellis_client::{Client, Datatype, ImportOptions, ImportSummary, Metric, Progress, RowSource};
+
+use crate::files::{self, Columns};
+use crate::remote::{Remote, print};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    remote: Remote,
+    /// The collection to create
+    #[arg(long)]
+    collection: String,
+    /// A .fbin, .npy or Parquet file. Ids are row numbers, unless a Parquet file has its own
+    file: PathBuf,
+    /// How nearness is measured
+    #[arg(long, default_value = "l2", value_parser = one_of::<Metric>(&["l2", "cosine", "dot"]))]
+    metric: Metric,
+    /// How vectors are stored
+    #[arg(long, default_value = "f32", value_parser = one_of::<Datatype>(&["f32", "f16"]))]
+    datatype: Datatype,
+    /// The recall@10 that searches are calibrated to reach [default: 0.95]
+    #[arg(long, value_name = "RECALL")]
+    target_recall: Option<f32>,
+    #[command(flatten)]
+    columns: Columns,
+}
+
+/// Parses a flag's value by the name that it has in JSON.
+fn one_of<T>(names: &'static [&'static str]) -> impl TypedValueParser<Value = T>
+where
+    T: DeserializeOwned + Clone + Send + Sync + 'static,
+{
+    PossibleValuesParser::new(names).try_map(|name| serde_json::from_value(name.into()))
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let Args { remote, collection, file, metric, datatype, target_recall, columns } = args;
+    let source = files::open(&file, &columns)
+        .with_context(|| format!("cannot import {}", file.display()))?;
+    let (client, began) = (remote.connect().await?, Instant::now());
+    let options = ImportOptions { metric, datatype, target_recall };
+    let summary = import(&client, &collection, options, source).await?;
+    print(&format!(
+        "`{collection}` is searchable: {} vectors in {} partitions, imported in {:.1?}.",
+        HumanCount(summary.rows),
+        summary.partitions,
+        began.elapsed()
+    ))
+}
+
+/// Imports with a progress bar for each stage, or a line for each if nobody is watching.
+pub async fn import(
+    client: &Client,
+    collection: &str,
+    options: ImportOptions,
+    source: Arc<dyn RowSource>,
+) -> Result<ImportSummary> {
+    let stages = Arc::new(Mutex::new(Stages::default()));
+    let shown = stages.clone();
+    let imported = client.import(collection, options, source, move |p| shown.lock().show(p)).await;
+    stages.lock().end_stage(imported.is_ok());
+    Ok(imported?)
+}
+
+#[derive(Default)]
+struct Stages {
+    current: Option<(&'static str, ProgressBar)>,
+}
+
+impl Stages {
+    fn show(&mut self, Progress { stage, done, total }: Progress) {
+        if self.current.as_ref().is_some_and(|(current, _)| *current != stage) {
+            self.end_stage(true);
+        }
+        let (_, bar) = self.current.get_or_insert_with(|| {
+            let template = "  {prefix:<24} {elapsed:>6} [{bar:30}] {percent:>3}%";
+            let style = ProgressStyle::with_template(template).expect("a valid template");
+            let bar =
+                ProgressBar::new(total).with_style(style.progress_chars("=> ")).with_prefix(stage);
+            bar.enable_steady_tick(Duration::from_millis(200));
+            (stage, bar)
+        });
+        bar.set_length(total);
+        bar.set_position(done);
+    }
+
+    fn end_stage(&mut self, completed: bool) {
+        if let Some((stage, bar)) = self.current.take() {
+            bar.finish_and_clear();
+            if completed {
+                eprintln!("  {stage:<24} {:>6.1} s", bar.elapsed().as_secs_f64());
+            }
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! The `trellis` program: the server, and the commands that operate it. Each has its own module.
+
+mod check;
+mod cluster;
+mod demo;
+mod files;
+mod import;
+mod remote;
+mod serve;
+mod status;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Parser;
+
+/// Vector search over one graph on many servers. To see it work, run `trellis demo`.
+#[derive(Parser)]
+#[command(name = "trellis", version)]
+enum Command {
+    /// Start a local cluster, load it, search and write, kill a server, and clean up
+    Demo(demo::Args),
+    /// Run one server
+    Serve(serve::Args),
+    /// Run a cluster of servers on this host
+    #[command(subcommand)]
+    Cluster(cluster::Command),
+    /// Create a collection from a .fbin, .npy or Parquet file
+    Import(import::Args),
+    /// Show the servers, partitions, leaders, lag and backlogs
+    Status(status::Args),
+    /// Wait for backlogs to drain, then audit a collection's graph; exit 1 on damage
+    Check(check::Args),
+    /// Generate data, drive load and check the answers
+    Bench(Box<trellis_bench::Args>),
+}
+
+fn main() -> ExitCode {
+    let outcome = match Command::parse() {
+        Command::Demo(args) => block_on(demo::run(args)),
+        Command::Serve(args) => serve::run(args),
+        Command::Cluster(command) => cluster::run(command),
+        Command::Import(args) => block_on(import::run(args)),
+        Command::Status(args) => block_on(status::run(args)),
+        Command::Check(args) => block_on(check::run(args)),
+        Command::Bench(args) => trellis_bench::run(*args),
+    };
+    match outcome {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
+    let runtime = tokio::runtime::Runtime::new()?;
+    let outcome = runtime.block_on(command);
+    // An interrupted command may have left threads reading or computing.
+    runtime.shutdown_background();
+    outcome
+}

@@ -1,0 +1,46 @@
+//! What the commands that talk to a cluster share: finding it, and printing what it says.
+
+use std::io::{self, ErrorKind, Write};
+
+use anyhow::Result;
+use comfy_table::{CellAlignment, Table, presets};
+use trellis_client::Client;
+
+#[derive(clap::Args)]
+pub struct Remote {
+    /// Any server of the cluster, or several with commas between
+    #[arg(long, env = "TRELLIS_URL", default_value = "http://127.0.0.1:7700")]
+    url: String,
+}
+
+impl Remote {
+    /// Talks to the named server alone, so that a report is that server's own view.
+    pub async fn connect(&self) -> Result<Client> {
+        Ok(Client::pinned(&self.url).await?)
+    }
+}
+
+/// A table whose first `text_columns` are aligned left, and whose numbers are aligned right.
+pub fn table(
+    header: &[&str],
+    text_columns: usize,
+    rows: impl IntoIterator<Item = Vec<String>>,
+) -> String {
+    let mut table = Table::new();
+    table.load_preset(presets::NOTHING).set_header(header).add_rows(rows);
+    for (index, column) in table.column_iter_mut().enumerate() {
+        column.set_padding((0, 2));
+        if index >= text_columns {
+            column.set_cell_alignment(CellAlignment::Right);
+        }
+    }
+    table.trim_fmt()
+}
+
+/// Like `println!`, but content if the reader has left, as `head` does.
+pub fn print(text: &str) -> Result<()> {
+    match writeln!(io::stdout(), "{text}") {
+        Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,127 @@
+//! `trellis serve`: one server. A flag beats the environment, which beats the TOML file.
+
+use std::io::{self, IsTerminal};
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{fs, process, thread};
+
+use anyhow::{Context, Result};
+use bytesize::ByteSize;
+use serde::Deserialize;
+use tracing_subscriber::EnvFilter;
+use trellis_server::Config;
+
+const DEFAULT_LISTEN: &str = "127.0.0.1:7700";
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    settings: Settings,
+    /// A TOML file whose keys are the flags above, with `_` for `-`
+    #[arg(long, env = "TRELLIS_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// Exit when standard input closes, so as never to outlive the program that started this one
+    #[arg(long, hide = true)]
+    exit_with_stdin: bool,
+}
+
+#[derive(clap::Args, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Settings {
+    /// The directory for this server's data, which no other server may use
+    #[arg(long, env = "TRELLIS_DATA", value_name = "DIR")]
+    data: Option<PathBuf>,
+    /// The host:port for HTTP, gRPC and other servers [default: 127.0.0.1:7700]
+    #[arg(long, env = "TRELLIS_LISTEN", value_name = "ADDR")]
+    listen: Option<String>,
+    /// The host:port that others use to reach it, if that is not --listen
+    #[arg(long, env = "TRELLIS_ADVERTISE", value_name = "ADDR")]
+    advertise: Option<String>,
+    /// Servers of the cluster to join; with none, a new server founds a cluster
+    #[arg(long, env = "TRELLIS_JOIN", value_name = "ADDR", value_delimiter = ',')]
+    join: Vec<String>,
+    /// All that the process may use, such as 8GiB [default: half of the machine's]
+    #[arg(long, env = "TRELLIS_MEMORY", value_name = "SIZE")]
+    memory: Option<ByteSize>,
+    /// Its failure zone; a partition's replicas go to different zones where they can
+    #[arg(long, env = "TRELLIS_ZONE", value_name = "NAME")]
+    zone: Option<String>,
+    /// Search threads [default: one for each core]
+    #[arg(long, env = "TRELLIS_THREADS", value_name = "N")]
+    threads: Option<NonZeroUsize>,
+    /// Hard-link files from servers on this host instead of copying them
+    #[arg(long, env = "TRELLIS_SHARE_FILES")]
+    share_files: bool,
+    /// How long a server may be silent before its replicas are rebuilt elsewhere [default: 300]
+    #[arg(long, env = "TRELLIS_REBUILD_AFTER_S", value_name = "SECONDS")]
+    rebuild_after_s: Option<u64>,
+    /// How much this server may fetch each second to rebuild a replica [default: 64MiB]
+    #[arg(long, env = "TRELLIS_REBUILD_RATE", value_name = "SIZE")]
+    rebuild_rate: Option<ByteSize>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let file = args.config.as_deref().map(Settings::read).transpose()?.unwrap_or_default();
+    let config = args.settings.over(file)?;
+    let filter = EnvFilter::try_from_env("TRELLIS_LOG").unwrap_or_else(|_| "info".into());
+    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+    log.with_ansi(io::stderr().is_terminal()).init();
+    if args.exit_with_stdin {
+        thread::spawn(|| {
+            io::copy(&mut io::stdin(), &mut io::sink()).ok();
+            process::exit(0);
+        });
+    }
+    trellis_server::serve(config)
+}
+
+impl Settings {
+    fn read(path: &Path) -> Result<Self> {
+        let read = || anyhow::Ok(toml::from_str(&fs::read_to_string(path)?)?);
+        read().with_context(|| format!("cannot use {}", path.display()))
+    }
+
+    /// These settings, with `file` filling the gaps and the defaults filling the rest.
+    fn over(self, file: Self) -> Result<Config> {
+        let data = self.data.or(file.data).context("give the data directory with --data")?;
+        let listen = self.listen.or(file.listen).unwrap_or_else(|| DEFAULT_LISTEN.to_owned());
+        let join = if self.join.is_empty() { file.join } else { self.join };
+        // A server's URL is the address that its users have at hand, so take that too.
+        let address =
+            |peer: &String| peer.trim_start_matches("http://").trim_end_matches('/').to_owned();
+        let rebuild_after = self.rebuild_after_s.or(file.rebuild_after_s).map(Duration::from_secs);
+        let rebuild_rate = self.rebuild_rate.or(file.rebuild_rate).map(|size| size.as_u64());
+        let defaults = Config::new(data, listen);
+        Ok(Config {
+            advertise: self.advertise.or(file.advertise),
+            join: join.iter().map(address).collect(),
+            zone: self.zone.or(file.zone),
+            memory_bytes: self.memory.or(file.memory).map(|size| size.as_u64()),
+            threads: self.threads.or(file.threads).map(NonZeroUsize::get),
+            share_files: self.share_files || file.share_files,
+            rebuild_after: rebuild_after.unwrap_or(defaults.rebuild_after),
+            rebuild_bytes_per_s: rebuild_rate.unwrap_or(defaults.rebuild_bytes_per_s),
+            ..defaults
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn flags_beat_the_file_and_the_file_beats_the_defaults() {
+        let file = "data = '/d'\nzone = 'a'\nmemory = '2GiB'\njoin = ['http://peer:1/']";
+        let flags = Settings { zone: Some("b".into()), ..Settings::default() };
+        let config = flags.over(toml::from_str(file).unwrap()).unwrap();
+        assert_eq!((config.zone.as_deref(), config.memory_bytes), (Some("b"), Some(2 << 30)));
+        assert_eq!((config.join, &*config.listen), (vec!["peer:1".to_owned()], DEFAULT_LISTEN));
+    }
+
+    #[test]
+    fn a_misspelt_key_is_refused() {
+        assert!(toml::from_str::<Settings>("memroy = '2GiB'").is_err());
+    }
+}

@@ -1,0 +1,94 @@
+//! `trellis status`: the cluster as one server sees it.
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use indicatif::HumanCount;
+use trellis_client::{ClusterStatus, PartitionStatus, ServerStatus};
+
+use crate::remote::{Remote, print, table};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    remote: Remote,
+    /// Print what GET /v1/cluster returns
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let status = args.remote.connect().await?.cluster().await?;
+    print(&if args.json { serde_json::to_string_pretty(&status)? } else { describe(&status) })
+}
+
+fn describe(status: &ClusterStatus) -> String {
+    let header = [
+        "SERVER", "URL", "ZONE", "STATE", "REPLICAS", "LEADS", "VECTORS", "DISK", "MEMORY",
+        "SEARCHES",
+    ];
+    let mut sections =
+        vec![table(&header, 4, status.servers.iter().map(|s| server_row(s, status)))];
+    sections.push(if status.partitions.is_empty() {
+        "There are no collections yet.".to_owned()
+    } else {
+        let header = [
+            "PARTITION",
+            "COLLECTION",
+            "REPLICAS",
+            "LEADER",
+            "VECTORS",
+            "LAG",
+            "UNWIRED",
+            "MAIL",
+            "TOMBSTONES",
+        ];
+        table(&header, 4, status.partitions.iter().map(partition_row))
+    });
+    if status.partitions.iter().any(|p| p.replicas.iter().any(|id| !p.serving.contains(id))) {
+        sections.push("A replica in parentheses is not answering searches.".to_owned());
+    }
+    sections.extend(status.warnings.iter().map(|warning| format!("warning: {warning}")));
+    sections.join("\n\n")
+}
+
+fn server_row(server: &ServerStatus, status: &ClusterStatus) -> Vec<String> {
+    let state = match (server.up, server.ready) {
+        (false, _) => "DOWN",
+        (true, false) => "catching up",
+        (true, true) => "ready",
+    };
+    let partitions = status.partitions.iter();
+    let mut row = vec![
+        server.id.to_string(),
+        server.url.clone(),
+        if server.zone.is_empty() { "-".to_owned() } else { server.zone.clone() },
+        state.to_owned(),
+        partitions.clone().filter(|p| p.replicas.contains(&server.id)).count().to_string(),
+        partitions.filter(|p| p.leader == Some(server.id)).count().to_string(),
+    ];
+    if server.up {
+        row.extend([
+            HumanCount(server.stored_vectors).to_string(),
+            ByteSize(server.index_bytes).to_string(),
+            format!("{} of {}", ByteSize(server.rss_bytes), ByteSize(server.memory_budget_bytes)),
+            HumanCount(server.searches).to_string(),
+        ]);
+    }
+    row
+}
+
+fn partition_row(partition: &PartitionStatus) -> Vec<String> {
+    let replica =
+        |id| if partition.serving.contains(id) { format!("{id}") } else { format!("({id})") };
+    let mut row = vec![
+        partition.id.to_string(),
+        partition.collection.clone(),
+        partition.replicas.iter().map(replica).collect::<Vec<_>>().join(" "),
+        partition.leader.map_or_else(|| "NONE".to_owned(), |leader| leader.to_string()),
+    ];
+    let PartitionStatus { count, lag, wiring_backlog, mail_backlog, tombstones, .. } = *partition;
+    row.extend(
+        [count, lag, wiring_backlog, mail_backlog, tombstones].map(|n| HumanCount(n).to_string()),
+    );
+    row
+}

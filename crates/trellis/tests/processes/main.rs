@@ -1,0 +1,10 @@
+//! Tests of the `trellis` program as its users meet it: real processes, over real sockets.
+//!
+//! They share one binary so that it is linked once. Each starts a small cluster of its own.
+
+mod bad_input;
+mod grpc;
+mod harness;
+mod http;
+mod import;
+mod operate;

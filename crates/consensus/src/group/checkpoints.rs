@@ -17,6 +17,9 @@ use crate::witness::Run;
 
 /// The share of the leader's tail that is kept regardless, for whoever leads next.
 const SPARE_TAIL_DIVISOR: u64 = 16;
+/// How many times longer the tail may grow for a member that is running and catching up. If the
+/// tail moves on while it fetches a snapshot, it has to fetch another, and may never be done.
+const CATCH_UP_TAIL_FACTOR: u64 = 8;
 
 /// What a restart would begin from.
 pub(super) struct Saved {
@@ -120,13 +123,19 @@ impl Group {
 
     pub(super) fn trim_tail(&mut self) {
         let applied = self.applied();
-        let on_every_disk = match self.leadership {
-            Some(_) => self.others().map(|id| self.matched(id)).fold(applied, u64::min),
-            None => applied,
-        };
+        let (mut on_every_disk, mut on_running_disks) = (applied, applied);
+        if let Some(leadership) = &self.leadership {
+            for id in self.others() {
+                on_every_disk = on_every_disk.min(self.matched(id));
+                if leadership.absent.contains(&id) || leadership.is_responsive(id) {
+                    on_running_disks = on_running_disks.min(self.matched(id));
+                }
+            }
+        }
         let tail = self.node.mut_store();
         tail.trim(on_every_disk, self.tail_bytes / SPARE_TAIL_DIVISOR);
-        tail.trim(applied, self.tail_bytes);
+        tail.trim(on_running_disks, self.tail_bytes);
+        tail.trim(applied, self.tail_bytes * CATCH_UP_TAIL_FACTOR);
     }
 
     /// Offers a snapshot to each member that needs one, and asks for a checkpoint if that, or

@@ -1,0 +1,70 @@
+//! One small checker for each promise. They judge the clients' history, and know nothing of how
+//! the system works.
+
+mod register;
+mod replies;
+mod searches;
+#[cfg(test)]
+mod tests;
+
+use std::fmt;
+
+use trellis_types::Metric;
+
+use crate::history::History;
+
+/// What a run can be caught at.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Rule {
+    /// Each id is a linearizable register, which includes that a saved write survives.
+    Linearizable,
+    /// A vector that was refused, or never sent, is never returned.
+    RefusedStaysOut,
+    /// No search returns a vector after its delete or overwrite was saved.
+    DeletedStaysOut,
+    /// A full search for a saved vector returns it.
+    SavedIsFound,
+    /// Hits are distinct, in order, and no more than were asked for.
+    HitsAreOrdered,
+    OneReplyInTime,
+    /// With at most one server in trouble, writes are saved and searches are full.
+    Available,
+    /// When the faults end, the cluster becomes whole again with no operator.
+    Recovers,
+    /// `check` finds no dangling edge, unreachable vertex or diverged replica.
+    GraphIsSound,
+    /// The production code neither panics nor spins.
+    Runs,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Breach {
+    pub rule: Rule,
+    pub evidence: String,
+}
+
+impl Rule {
+    pub(crate) fn broken<T>(self, evidence: String) -> Result<T, Breach> {
+        Err(Breach { rule: self, evidence })
+    }
+}
+
+impl fmt::Display for Breach {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?}: {}", self.rule, self.evidence)
+    }
+}
+
+/// Checks all that must hold at every moment, and so of an unfinished run too.
+/// Returns how many searches had a saved vector that they were bound to find.
+pub(crate) fn safety(history: &History, metric: Metric) -> Result<u64, Breach> {
+    let stories = history.stories();
+    stories.iter().try_for_each(|(&id, story)| register::check(id, story))?;
+    searches::check(history, &stories, metric)
+}
+
+/// Checks what must hold once every request has had time to end.
+pub(crate) fn timeliness(history: &History) -> Result<(), Breach> {
+    replies::one_in_time(history)?;
+    replies::available(history)
+}

@@ -1,0 +1,84 @@
+//! Whether one id's writes and gets have a linearization: Wing and Gong's search, with memory.
+//!
+//! No vector is written twice, which tames the writes whose outcome is unknown. An upsert that no
+//! get saw can be left out. A delete matters only just before a get that saw nothing.
+
+use rustc_hash::FxHashSet;
+
+use super::{Breach, Rule};
+use crate::history::{Story, Time};
+
+/// An operation that has to be given a place in the order.
+struct Step {
+    is_write: bool,
+    /// Which of the story's changes wrote the vector, or `None` for no vector.
+    value: Option<usize>,
+    sent: Time,
+    ended: Time,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Progress {
+    placed: Vec<bool>,
+    value: Option<usize>,
+    /// Unknown deletes are all alike once sent, so the earliest are used first.
+    deletes_used: usize,
+}
+
+pub(super) fn check(id: u64, story: &Story) -> Result<(), Breach> {
+    let mut steps = Vec::new();
+    for reading in &story.readings {
+        let mut changes = story.changes.iter();
+        let value = match reading.vector {
+            None => None,
+            seen => match changes.position(|change| change.vector == seen && !change.refused) {
+                None => return Rule::RefusedStaysOut.broken(format!("id {id}: {reading:?}")),
+                writer => writer,
+            },
+        };
+        steps.push(Step { is_write: false, value, sent: reading.sent, ended: reading.answered });
+    }
+    let mut unknown_deletes = Vec::new();
+    for (number, change) in story.changes.iter().enumerate().filter(|(_, c)| !c.refused) {
+        let value = change.vector.map(|_| number);
+        if change.is_saved() || value.is_some() && steps.iter().any(|step| step.value == value) {
+            steps.push(Step { is_write: true, value, sent: change.sent, ended: change.saved });
+        } else if value.is_none() {
+            unknown_deletes.push(change.sent);
+        }
+    }
+    match first_dead_end(&steps, &unknown_deletes) {
+        None => Ok(()),
+        Some(at) => {
+            Rule::Linearizable.broken(format!("id {id}: no order explains the reply at {at:?}"))
+        }
+    }
+}
+
+/// The end of the operation that no order gets past, if there is one.
+fn first_dead_end(steps: &[Step], unknown_deletes: &[Time]) -> Option<Time> {
+    let mut pending =
+        vec![Progress { placed: vec![false; steps.len()], value: None, deletes_used: 0 }];
+    let (mut tried, mut farthest) = (FxHashSet::default(), Time::ZERO);
+    while let Some(progress) = pending.pop() {
+        let unplaced = || steps.iter().enumerate().filter(|&(n, _)| !progress.placed[n]);
+        // Whatever comes next was sent before any of the rest had ended.
+        let horizon = unplaced().map(|(_, step)| step.ended).min()?;
+        farthest = farthest.max(horizon);
+        for (number, step) in unplaced().filter(|(_, step)| step.sent <= horizon) {
+            let mut next = progress.clone();
+            if !step.is_write && step.value != progress.value {
+                let delete = unknown_deletes.get(progress.deletes_used);
+                if step.value.is_some() || delete.is_none_or(|&sent| sent > horizon) {
+                    continue;
+                }
+                next.deletes_used += 1;
+            }
+            (next.placed[number], next.value) = (true, step.value);
+            if tried.insert(next.clone()) {
+                pending.push(next);
+            }
+        }
+    }
+    Some(farthest)
+}

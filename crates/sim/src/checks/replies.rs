@@ -1,0 +1,43 @@
+//! That requests end, in time, and well when they have no excuse.
+
+use std::time::Duration;
+
+use trellis_node::Outcome;
+
+use super::{Breach, Rule};
+use crate::history::{Calm, History, Operation, Response};
+
+/// A server's clock may run 4% slow, and its timers fire a little late.
+fn allowed(deadline: Duration) -> Duration {
+    deadline * 105 / 100 + Duration::from_millis(2)
+}
+
+pub(super) fn one_in_time(history: &History) -> Result<(), Breach> {
+    let is_sound = |operation: &Operation| match operation.responses[..] {
+        [(at, _)] => operation.stalled || at - operation.sent <= allowed(operation.deadline),
+        _ => false,
+    };
+    match history.operations.iter().find(|operation| !is_sound(operation)) {
+        Some(operation) => Rule::OneReplyInTime.broken(format!("{operation:?}")),
+        None => Ok(()),
+    }
+}
+
+pub(super) fn available(history: &History) -> Result<(), Breach> {
+    for operation in history.operations.iter().filter(|operation| !operation.stalled) {
+        let Some((at, response)) = operation.response() else { continue };
+        let served = match response {
+            Response::Written(outcomes) => outcomes.iter().all(|&item| item == Outcome::Saved),
+            Response::Hits(answer) => !answer.partial,
+            Response::Got(_) => true,
+            Response::Failed(_) | Response::Lost => false,
+        };
+        let excused = |calm: &Calm| {
+            calm.troubled == Some(operation.server) || operation.sent < calm.from || calm.to <= at
+        };
+        if !served && !history.calm.iter().all(excused) {
+            return Rule::Available.broken(format!("{operation:?}"));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,143 @@
+//! What searches may and must return. A hit's distance tells which of its id's vectors it stands for.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use trellis_search::{Answer, Hit};
+use trellis_types::Metric;
+
+use super::{Breach, Rule};
+use crate::history::{Call, Change, History, Operation, Story, Time};
+
+type Stories<'a> = BTreeMap<u64, Story<'a>>;
+
+/// For an id and one of its changes, when a client first had proof that it had taken effect.
+struct Proofs(BTreeMap<(u64, usize), Time>);
+
+pub(super) fn check(history: &History, stories: &Stories, metric: Metric) -> Result<u64, Breach> {
+    let proofs = Proofs::gather(history, stories, metric);
+    let mut upserts = BTreeMap::new();
+    for (&id, story) in stories {
+        for (number, change) in story.changes.iter().enumerate() {
+            upserts.extend(change.vector.map(|vector| (bits(vector), (id, number))));
+        }
+    }
+    let mut obligations = 0;
+    for (search, query, answered, answer) in history.searches() {
+        check_order(search, answer)?;
+        for hit in &answer.hits {
+            let mut meant = meanings(stories, hit, query, answered, metric).peekable();
+            if meant.peek().is_none() {
+                return Rule::RefusedStaysOut.broken(format!("{hit:?} of {search:?}"));
+            }
+            if meant
+                .all(|number| proofs.is_replaced(hit.id, &stories[&hit.id], number, search.sent))
+            {
+                return Rule::DeletedStaysOut.broken(format!("{hit:?} of {search:?}"));
+            }
+        }
+        if let Some(&(id, number)) = upserts.get(&bits(query))
+            && !answer.partial
+            && proofs.is_current(id, &stories[&id], number, search.sent, answered)
+        {
+            obligations += 1;
+            if !answer.hits.iter().any(|hit| hit.id == id) {
+                return Rule::SavedIsFound.broken(format!("id {id} is not in {search:?}"));
+            }
+        }
+    }
+    Ok(obligations)
+}
+
+fn check_order(search: &Operation, answer: &Answer) -> Result<(), Breach> {
+    let ids: BTreeSet<u64> = answer.hits.iter().map(|hit| hit.id).collect();
+    let too_many = matches!(search.call, Call::Search { k, .. } if answer.hits.len() > k);
+    if too_many || ids.len() < answer.hits.len() || !answer.hits.is_sorted_by_key(|h| h.distance) {
+        return Rule::HitsAreOrdered.broken(format!("{search:?}"));
+    }
+    Ok(())
+}
+
+impl Proofs {
+    fn gather(history: &History, stories: &Stories, metric: Metric) -> Self {
+        let mut proofs = BTreeMap::new();
+        let mut prove = |key, at: Time| {
+            let earliest = proofs.entry(key).or_insert(at);
+            *earliest = at.min(*earliest);
+        };
+        for (&id, story) in stories {
+            for (number, change) in story.changes.iter().enumerate() {
+                prove((id, number), change.saved);
+                let seen = story
+                    .readings
+                    .iter()
+                    .filter(|r| r.vector.is_some() && r.vector == change.vector);
+                seen.for_each(|reading| prove((id, number), reading.answered));
+            }
+        }
+        for (_, query, answered, answer) in history.searches() {
+            for hit in &answer.hits {
+                if let [number] =
+                    meanings(stories, hit, query, answered, metric).collect::<Vec<_>>()[..]
+                {
+                    prove((hit.id, number), answered);
+                }
+            }
+        }
+        Self(proofs)
+    }
+
+    /// Whether a later write was saved, or a later get saw something else, before `time`.
+    fn is_replaced(&self, id: u64, story: &Story, number: usize, time: Time) -> bool {
+        let (effective, vector) = (self.0[&(id, number)], story.changes[number].vector);
+        story.changes.iter().any(|later| effective < later.sent && later.saved < time)
+            || (story.readings.iter())
+                .any(|get| effective < get.sent && get.answered < time && get.vector != vector)
+    }
+
+    /// Whether a write was saved before `from`, and no other can have followed it by `to`.
+    fn is_current(&self, id: u64, story: &Story, number: usize, from: Time, to: Time) -> bool {
+        let write = &story.changes[number];
+        let harmless = |(other, change): (usize, &Change)| {
+            other == number
+                || change.refused
+                || change.sent > to
+                || self.0[&(id, other)] < write.sent
+        };
+        write.saved < from && story.changes.iter().enumerate().all(harmless)
+    }
+}
+
+/// The changes of the hit's id that could have put a vector at that distance from the query.
+fn meanings(
+    stories: &Stories,
+    hit: &Hit,
+    query: &[f32],
+    answered: Time,
+    metric: Metric,
+) -> impl Iterator<Item = usize> {
+    let changes = stories.get(&hit.id).into_iter().flat_map(|story| &story.changes);
+    let explains = move |vector| {
+        let truth = distance(metric, query, vector);
+        (truth - f64::from(hit.distance)).abs() <= 1e-5 * (1.0 + truth.abs())
+    };
+    changes.enumerate().filter_map(move |(number, change)| {
+        let possible = !change.refused && change.sent <= answered;
+        (possible && explains(change.vector?)).then_some(number)
+    })
+}
+
+/// Written out again, so that the check does not rest on the code that it checks.
+fn distance(metric: Metric, a: &[f32], b: &[f32]) -> f64 {
+    let dot = |a: &[f32], b: &[f32]| -> f64 {
+        a.iter().zip(b).map(|(&x, &y)| f64::from(x) * f64::from(y)).sum()
+    };
+    match metric {
+        Metric::L2 => dot(a, a) + dot(b, b) - 2.0 * dot(a, b),
+        Metric::Cosine => 1.0 - dot(a, b) / (dot(a, a) * dot(b, b)).sqrt(),
+        Metric::Dot => -dot(a, b),
+    }
+}
+
+fn bits(vector: &[f32]) -> Vec<u32> {
+    vector.iter().map(|component| component.to_bits()).collect()
+}

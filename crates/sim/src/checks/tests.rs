@@ -1,0 +1,116 @@
+//! Each checker accepts a history that is barely right, and rejects one that is barely wrong.
+
+use trellis_node::{Outcome, Refusal, Write};
+use trellis_search::{Answer, Hit, Trace};
+use trellis_types::Metric;
+
+use super::Rule;
+use crate::history::{Call, Calm, History, Operation, Response, Time};
+
+const SAVED: Outcome = Outcome::Saved;
+const UNKNOWN: Outcome = Outcome::Unknown;
+const REFUSED: Outcome = Outcome::Refused(Refusal::Overloaded);
+
+/// An operation that takes a second from `sent_s`. All are on id 7, in one dimension.
+fn operation(sent_s: f32, call: Call, response: Response) -> Operation {
+    let (sent, deadline) = (Time::from_secs_f32(sent_s), Time::from_secs(1));
+    let responses = vec![(sent + deadline, response)];
+    Operation { server: 0, call, sent, deadline, responses, stalled: false }
+}
+
+fn put(sent_s: f32, value: f32, outcome: Outcome) -> Operation {
+    let write = Write::Upsert { id: 7, vector: vec![value] };
+    operation(sent_s, Call::Write(vec![write]), Response::Written(vec![outcome]))
+}
+
+fn delete(sent_s: f32, outcome: Outcome) -> Operation {
+    operation(sent_s, Call::Write(vec![Write::Delete { id: 7 }]), Response::Written(vec![outcome]))
+}
+
+fn get(sent_s: f32, value: Option<f32>) -> Operation {
+    operation(sent_s, Call::Get(7), Response::Got(value.map(|value| vec![value])))
+}
+
+fn search(sent_s: f32, query: f32, found: &[f32], partial: bool) -> Operation {
+    let hits = found.iter().map(|value| Hit { id: 7, distance: (value - query).powi(2) }).collect();
+    let answer = Answer { hits, partial, missing_partitions: vec![], trace: Trace::default() };
+    operation(sent_s, Call::Search { vector: vec![query], k: 10 }, Response::Hits(answer))
+}
+
+/// The history is calm from 100 s on.
+fn broken(operations: impl Into<Vec<Operation>>) -> Option<Rule> {
+    let calm = vec![Calm { from: Time::from_secs(100), to: Time::MAX, troubled: None }];
+    let history = History { operations: operations.into(), calm };
+    let verdict = super::safety(&history, Metric::L2).and_then(|_| super::timeliness(&history));
+    verdict.err().map(|breach| breach.rule)
+}
+
+#[test]
+fn a_saved_write_must_be_read_once_it_is_acknowledged() {
+    assert_eq!(broken([put(0., 1., SAVED), get(0.5, None)]), None);
+    assert_eq!(broken([put(0., 1., SAVED), get(2., None)]), Some(Rule::Linearizable));
+}
+
+#[test]
+fn an_unknown_write_may_take_effect_late_but_only_once() {
+    let mut late = vec![put(0., 1., UNKNOWN), put(2., 2., SAVED), get(4., Some(1.))];
+    assert_eq!(broken(late.clone()), None);
+    late.extend([put(6., 3., SAVED), get(8., Some(1.))]);
+    assert_eq!(broken(late), Some(Rule::Linearizable));
+
+    let mut late = vec![delete(0., UNKNOWN), put(2., 2., SAVED), get(4., None)];
+    assert_eq!(broken(late.clone()), None);
+    late.extend([put(6., 3., SAVED), get(8., None)]);
+    assert_eq!(broken(late), Some(Rule::Linearizable));
+}
+
+#[test]
+fn a_refused_write_must_not_be_seen() {
+    for seen in [get(2., Some(1.)), search(2., 0., &[1.], false)] {
+        assert_eq!(broken([put(0., 1., UNKNOWN), seen.clone()]), None);
+        assert_eq!(broken([put(0., 1., REFUSED), seen]), Some(Rule::RefusedStaysOut));
+    }
+}
+
+#[test]
+fn even_a_partial_search_must_not_return_what_was_deleted_or_overwritten() {
+    for removal in [delete(2., SAVED), put(2., 5., SAVED)] {
+        let history = |at| [put(0., 1., SAVED), removal.clone(), search(at, 0., &[1.], true)];
+        assert_eq!(broken(history(2.5)), None);
+        assert_eq!(broken(history(3.5)), Some(Rule::DeletedStaysOut));
+    }
+}
+
+#[test]
+fn a_full_search_must_find_a_saved_vector() {
+    assert_eq!(broken([put(0., 1., SAVED), search(2., 1., &[], true)]), None);
+    assert_eq!(broken([put(0., 1., SAVED), search(2., 1., &[], false)]), Some(Rule::SavedIsFound));
+    assert_eq!(broken([put(0., 1., SAVED), search(2., 1., &[], false), delete(2.5, SAVED)]), None);
+}
+
+#[test]
+fn an_id_must_not_be_returned_twice() {
+    let history = [put(0., 1., SAVED), put(2., 2., SAVED), search(2., 0., &[1., 2.], false)];
+    assert_eq!(broken(history), Some(Rule::HitsAreOrdered));
+}
+
+#[test]
+fn a_reply_must_not_be_missing_repeated_or_late() {
+    let faults: [fn(&mut Operation); 3] = [
+        |operation| operation.responses.clear(),
+        |operation| operation.responses.extend_from_within(..),
+        |operation| operation.deadline /= 2,
+    ];
+    for fault in faults {
+        let mut operation = get(0., None);
+        fault(&mut operation);
+        assert_eq!(broken([operation]), Some(Rule::OneReplyInTime));
+    }
+}
+
+#[test]
+fn a_calm_time_excuses_no_failure() {
+    assert_eq!(broken([put(99.5, 1., UNKNOWN)]), None);
+    assert_eq!(broken([put(101., 1., UNKNOWN)]), Some(Rule::Available));
+    assert_eq!(broken([search(101., 1., &[], true)]), Some(Rule::Available));
+}

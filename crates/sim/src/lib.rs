@@ -1,0 +1,32 @@
+//! A deterministic simulator. It runs the production `Node` and search `Engine` of three to six
+//! servers on one thread, in virtual time, and a seed decides everything that happens.
+//!
+//! # The fault model
+//!
+//! - **Network.** Messages are always delayed and reordered. In a fault they are also lost,
+//!   repeated, seconds late, or cut off in either direction. They are not altered.
+//! - **Processes** crash, in the middle of a job too, or are shut down. They stall as a whole, or
+//!   only in their control thread, or only on their disk.
+//! - **Power** fails on one server or on all at once. Unsynced sectors and names may be lost.
+//! - **Disks** are slow, fill up and fail to sync. One at a time, they come back empty, or old, or
+//!   with bits flipped.
+//! - **Clocks** run up to 4% fast or slow, and start anywhere after a boot. They count through a
+//!   stall, so to the process they seem to jump. They never jump against true time: leases assume so.
+//!
+//! Not simulated: the real server's threads, sockets and block cache, the API, the client library
+//! and the bulk builder. Tests with real processes cover those.
+//!
+//! `run` is the script of a run, `nemesis` brings the faults, and `checks` judges what the clients saw.
+
+mod checks;
+mod dice;
+mod history;
+mod import;
+mod nemesis;
+mod run;
+mod scenario;
+mod workload;
+mod world;
+
+pub use checks::{Breach, Rule};
+pub use run::{Summary, run};

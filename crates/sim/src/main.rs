@@ -1,0 +1,68 @@
+//! Runs a range of seeds in parallel, or replays one with its log.
+
+use std::process::ExitCode;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Instant;
+
+use clap::Parser;
+use rayon::iter::{ParallelBridge, ParallelIterator};
+use trellis_sim::Summary;
+
+/// Simulates a Trellis cluster through faults, and checks its promises.
+#[derive(Parser)]
+struct Args {
+    /// The first seed.
+    #[arg(default_value_t = 0)]
+    first: u64,
+    /// How many seeds to run.
+    #[arg(long, default_value_t = 1)]
+    count: u64,
+    /// Start no more seeds after this many have failed.
+    #[arg(long, default_value_t = 20)]
+    max_failures: usize,
+    /// Print what happens: `info` for faults and elections, `debug` for requests too.
+    #[arg(long, value_name = "FILTER")]
+    log: Option<String>,
+}
+
+fn main() -> ExitCode {
+    let args = Args::parse();
+    if let Some(filter) = &args.log {
+        tracing_subscriber::fmt().with_env_filter(filter).without_time().with_ansi(false).init();
+    }
+    let (start, failures) = (Instant::now(), AtomicUsize::new(0));
+    let passed: Vec<Summary> = (args.first..args.first + args.count)
+        .take_while(|_| failures.load(Ordering::Relaxed) < args.max_failures)
+        .par_bridge()
+        .filter_map(|seed| {
+            let report = |breach: &_| {
+                failures.fetch_add(1, Ordering::Relaxed);
+                println!("seed {seed}: {breach}");
+            };
+            trellis_sim::run(seed).inspect_err(report).ok()
+        })
+        .collect();
+
+    let failures = failures.into_inner();
+    let total = |field: fn(&Summary) -> u64| passed.iter().map(field).sum::<u64>();
+    println!("{} seeds passed and {failures} failed in {:.0?}", passed.len(), start.elapsed());
+    println!(
+        "{} simulated seconds, {} events, {} faults",
+        total(|run| run.simulated.as_secs()),
+        total(|run| run.events),
+        total(|run| run.faults),
+    );
+    println!(
+        "writes: {} saved, {} refused, {} unknown",
+        total(|run| run.saved_writes),
+        total(|run| run.refused_writes),
+        total(|run| run.unknown_writes),
+    );
+    println!(
+        "searches: {} answered, {} bound to find a saved vector, {} hand-offs",
+        total(|run| run.searches),
+        total(|run| run.bound_to_find),
+        total(|run| run.handoffs),
+    );
+    if failures == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

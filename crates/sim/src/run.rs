@@ -1,0 +1,162 @@
+//! The script of one run: form a cluster, import, serve through faults, recover, and audit.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+use trellis_cluster::REPLICAS;
+use trellis_node::{PartitionStatus, Reply, Request};
+
+use crate::checks::{self, Breach, Rule};
+use crate::history::{Call, Calm, Response, Time};
+use crate::import::create_collection;
+use crate::nemesis::{GRACE, Nemesis};
+use crate::world::World;
+
+const TROUBLED_FOR: Duration = Duration::from_secs(15);
+/// How long a cluster with no fault left may take to become whole.
+const RECOVERY: Duration = Duration::from_secs(30);
+/// Longer than any client's deadline.
+const LAST_REPLIES: Duration = Duration::from_millis(3500);
+
+/// What a run did, to show that it was worth passing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Summary {
+    pub simulated: Duration,
+    pub events: u64,
+    pub faults: u64,
+    pub saved_writes: u64,
+    pub refused_writes: u64,
+    pub unknown_writes: u64,
+    pub searches: u64,
+    pub handoffs: u64,
+    /// Full searches for a vector that was certainly stored, all of which found it.
+    pub bound_to_find: u64,
+    /// A hash of every message and when it was sent.
+    pub fingerprint: u64,
+}
+
+/// Runs one seed. The same seed always gives the same result.
+pub fn run(seed: u64) -> Result<Summary, Breach> {
+    let mut world = World::new(seed);
+    tracing::info!("{:?}", world.scenario);
+    let mut nemesis = Nemesis::new(world.scenario.servers);
+    let played = catch_unwind(AssertUnwindSafe(|| play(&mut world, &mut nemesis)));
+    // A wrong answer is the graver breach, and often the cause of whatever stopped the run.
+    let bound_to_find = checks::safety(&world.history, world.scenario.schema.metric)?;
+    played.unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str);
+        let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a panic");
+        Rule::Runs.broken(format!("at {:?}: {text}", world.now()))
+    })?;
+    checks::timeliness(&world.history)?;
+    Ok(Summary { faults: nemesis.faults, bound_to_find, ..summarise(&world) })
+}
+
+fn play(world: &mut World, nemesis: &mut Nemesis) -> Result<(), Breach> {
+    (0..world.scenario.servers).try_for_each(|server| world.start(server))?;
+    wait_until_whole(world)?;
+    create_collection(world)?;
+    wait_until_whole(world)?;
+
+    world.start_clients();
+    let end = world.now() + TROUBLED_FOR;
+    while world.now() < end {
+        nemesis.episode(world)?;
+    }
+    wait_until_whole(world)?;
+    let from = world.now() + GRACE;
+    world.history.calm.push(Calm { from, to: Time::MAX, troubled: None });
+    world.run_for(GRACE + Duration::from_millis(500));
+    world.workload.is_running = false;
+    world.run_for(LAST_REPLIES);
+    audit(world)
+}
+
+/// Waits until every server has been ready, and every partition served thrice, for a second.
+pub(crate) fn wait_until_whole(world: &mut World) -> Result<(), Breach> {
+    let (limit, mut whole_since) = (world.now() + RECOVERY, None);
+    loop {
+        let server = world.dice.below(world.scenario.servers);
+        let reply = world.ask(server, Request::Status)?;
+        if let Some(defect) = defect(&reply, world.scenario.servers) {
+            whole_since = None;
+            if world.now() > limit {
+                return Rule::Recovers.broken(format!("at {limit:?}, {server} says {defect}"));
+            }
+        } else if *whole_since.get_or_insert(world.now()) + Duration::from_secs(1) < world.now() {
+            return Ok(());
+        }
+        world.run_for(Duration::from_millis(200));
+    }
+}
+
+fn defect(reply: &Reply, servers: usize) -> Option<String> {
+    let Reply::Status(status) = reply else { return Some(format!("{reply:?}")) };
+    let is_served = |p: &&PartitionStatus| p.leader.is_some() && p.serving.len() == REPLICAS;
+    if let Some(partition) = status.partitions.iter().find(|p| !is_served(p)) {
+        Some(format!("{partition:?}"))
+    } else if let Some(server) = status.servers.iter().find(|server| !(server.up && server.ready)) {
+        Some(format!("{server:?}"))
+    } else if status.servers.len() != servers {
+        Some(format!("that there are {} servers", status.servers.len()))
+    } else {
+        status.metadata_leader.is_none().then(|| "that the metadata has no leader".into())
+    }
+}
+
+/// Has the graph checked, and then reads every id and looks for every vector one last time.
+fn audit(world: &mut World) -> Result<(), Breach> {
+    let check = Request::Check { collection: world.workload.collection, timeout: RECOVERY };
+    let server = world.dice.below(world.scenario.servers);
+    let report = match world.ask(server, check)? {
+        Reply::Report(report) => report,
+        other => return Rule::Recovers.broken(format!("check ended in {other:?}")),
+    };
+
+    let mut live = 0;
+    for ids in Vec::from_iter(0..world.workload.ids).chunks(32) {
+        let gets: Vec<_> =
+            ids.iter().flat_map(|&id| world.call_any_server(Call::Get(id))).collect();
+        wait_for_replies(world)?;
+        for get in gets {
+            if let Some((_, Response::Got(Some(vector)))) = world.history.operations[get].response()
+            {
+                live += 1;
+                world.call_any_server(Call::Search { vector: vector.clone(), k: 1 });
+                world.run_for(Duration::from_millis(2));
+            }
+        }
+    }
+    wait_for_replies(world)?;
+
+    let damage = report.dangling + report.unreachable + report.diverged_replicas + report.unlisted;
+    if damage > 0 || report.live != live {
+        return Rule::GraphIsSound.broken(format!("{report:?}, and gets find {live} vectors"));
+    }
+    Ok(())
+}
+
+fn wait_for_replies(world: &mut World) -> Result<(), Breach> {
+    let pending =
+        |world: &World| world.history.operations.iter().find(|o| o.responses.is_empty()).cloned();
+    let waited =
+        world.wait_for("replies", LAST_REPLIES, |world| pending(world).is_none().then_some(()));
+    waited.or_else(|_| Rule::OneReplyInTime.broken(format!("{:?}", pending(world))))
+}
+
+fn summarise(world: &World) -> Summary {
+    let (simulated, events, fingerprint) = (world.now(), world.events, world.fingerprint);
+    let mut summary = Summary { simulated, events, fingerprint, ..Summary::default() };
+    for change in world.history.stories().values().flat_map(|story| &story.changes) {
+        match (change.is_saved(), change.refused) {
+            (true, _) => summary.saved_writes += u64::from(change.sent > Time::ZERO),
+            (_, true) => summary.refused_writes += 1,
+            _ => summary.unknown_writes += 1,
+        }
+    }
+    for (.., answer) in world.history.searches() {
+        summary.searches += 1;
+        summary.handoffs += answer.trace.handoffs() as u64;
+    }
+    summary
+}

@@ -1,0 +1,60 @@
+//! What a seed decides before its run begins. Each run has only some kinds of fault, and many of
+//! each: that reaches deeper than a little of everything.
+
+use std::time::Duration;
+
+use trellis_types::{Datatype, Metric, Schema, Tuning};
+
+use crate::dice::Dice;
+use crate::nemesis::Trouble;
+
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub servers: usize,
+    pub schema: Schema,
+    pub tuning: Tuning,
+    /// With none, the collection is created empty instead of imported.
+    pub partitions: usize,
+    pub max_degree: usize,
+    /// Ids below this are imported. Clients use twice as many.
+    pub imported: u64,
+    /// The mean time between clients' requests.
+    pub request_gap: Duration,
+    pub network_delay: Duration,
+    pub disk_delay: Duration,
+    pub rebuild_after: Duration,
+    /// Whether the log is kept so short that checkpoints and snapshots happen all the time.
+    pub short_log: bool,
+    pub troubles: Vec<Trouble>,
+    /// One server is in trouble at a time, so the service is held to being available too.
+    pub gentle: bool,
+}
+
+impl Scenario {
+    pub fn draw(dice: &mut Dice) -> Self {
+        let gentle = dice.chance(0.2);
+        let possible = if gentle { Trouble::GENTLE } else { Trouble::ALL };
+        let mut troubles: Vec<_> = possible.iter().copied().filter(|_| dice.chance(0.4)).collect();
+        troubles.push(dice.pick(possible));
+        let slowest_us = if gentle { 1000 } else { 8000 };
+        Self {
+            servers: dice.pick(&[3, 3, 4, 4, 5, 6]),
+            schema: Schema {
+                dim: dice.pick(&[4, 8, 13]),
+                metric: dice.pick(&[Metric::L2, Metric::L2, Metric::Cosine]),
+                datatype: dice.pick(&[Datatype::F32, Datatype::F16]),
+            },
+            tuning: Tuning { beam: dice.pick(&[12, 24]), min_gain: dice.pick(&[0.02, 0.1]) },
+            partitions: dice.pick(&[0, 1, 2, 3, 3, 4, 4, 6]),
+            max_degree: dice.pick(&[6, 12]),
+            imported: dice.pick(&[40, 150]),
+            request_gap: Duration::from_millis(dice.pick(&[10, 20, 60])),
+            network_delay: Duration::from_micros(dice.pick(&[200, 1000, slowest_us])),
+            disk_delay: Duration::from_micros(dice.pick(&[300, 1000, 2 * slowest_us])),
+            rebuild_after: Duration::from_secs(dice.pick(&[2, 300])),
+            short_log: dice.chance(0.7),
+            troubles,
+            gentle,
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! True time, and the events that lie ahead in it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use trellis_node::{Input, WiringTicket};
+use trellis_search::{ReadId, Request, WiringRequest};
+use trellis_store::RecordHandle;
+use trellis_types::ServerId;
+
+use crate::history::Time;
+
+pub enum Event {
+    /// It is for one run of a server's process, unless it comes over the network.
+    Server { server: usize, run: Option<u32>, happening: Happening },
+    /// Some client makes a request.
+    Client,
+    /// A client checks up on a write that has just been acknowledged.
+    FollowUp { operation: usize },
+}
+
+pub enum Happening {
+    Control(Control),
+    Search(Search),
+    /// A job gets its turn on the disk.
+    Job(u64),
+}
+
+/// What wakes a server's control thread.
+pub enum Control {
+    Input(Input),
+    Alarm,
+}
+
+/// What wakes a server's search thread.
+pub enum Search {
+    Request { operation: usize, request: Request },
+    Wire(WiringTicket, WiringRequest),
+    Message(Bytes),
+    Read(ReadId, RecordHandle),
+    PeerLost(ServerId),
+    Alarm,
+}
+
+#[derive(Default)]
+pub struct Agenda {
+    now: Time,
+    /// Events at the same time happen in the order in which they were added.
+    events: BTreeMap<(Time, u64), Box<Event>>,
+    added: u64,
+}
+
+impl Agenda {
+    pub fn now(&self) -> Time {
+        self.now
+    }
+
+    pub fn add(&mut self, delay: Duration, event: Event) {
+        self.added += 1;
+        self.events.insert((self.now + delay, self.added), Box::new(event));
+    }
+
+    /// Moves time on to the next event, or to `limit` if that comes first.
+    pub fn next(&mut self, limit: Time) -> Option<Event> {
+        let next = self.events.first_entry().filter(|next| next.key().0 <= limit);
+        self.now = next.as_ref().map_or(limit.max(self.now), |next| next.key().0);
+        next.map(|next| *next.remove())
+    }
+}

@@ -1,0 +1,113 @@
+//! Carries the workload's requests to servers, and records what comes back.
+//!
+//! A client is never cut off from its server, so a server that is cut off from its peers keeps
+//! being asked. Clients do not retry.
+
+use std::time::Duration;
+
+use trellis_node::{Input, Outcome, Reply, Request, RequestId};
+
+use super::World;
+use super::agenda::{Control, Event, Happening, Search};
+use super::machine::Stall;
+use crate::history::{Call, Operation, Response};
+
+const SEARCH_DEADLINE: Duration = Duration::from_millis(50);
+/// Shorter and longer than an election.
+const WRITE_DEADLINES: [Duration; 2] = [Duration::from_millis(400), Duration::from_secs(3)];
+/// A write is some twenty messages and syncs in a row, and may queue behind others of its id.
+const WRITE_STEPS: u32 = 100;
+
+impl World {
+    pub fn start_clients(&mut self) {
+        self.workload.is_running = true;
+        self.act_as_client();
+    }
+
+    pub(super) fn act_as_client(&mut self) {
+        if self.workload.is_running {
+            let call = self.workload.next_call(&mut self.dice);
+            self.call_any_server(call);
+            self.agenda.add(self.dice.up_to(2 * self.scenario.request_gap), Event::Client);
+        }
+    }
+
+    /// The moment after an acknowledgement is when a stale replica is most likely to show.
+    pub(super) fn follow_up(&mut self, operation: usize) {
+        let Call::Write(writes) = &self.history.operations[operation].call else { return };
+        let id = writes[self.dice.below(writes.len())].id();
+        for call in self.workload.probes(id, &mut self.dice) {
+            self.call_any_server(call);
+        }
+    }
+
+    pub fn call_any_server(&mut self, call: Call) -> Option<usize> {
+        let server = self.dice.below(self.machines.len());
+        let (operation, sent) = (self.history.operations.len(), self.now());
+        let process = self.machines[server].process.as_mut()?;
+        process.operations.insert(operation);
+        let stalled = process.stall.is_some_and(|stall| stall != Stall::Disk);
+
+        let collection = self.workload.collection;
+        let step = self.scenario.network_delay + self.scenario.disk_delay;
+        let timeout = self.dice.pick(&WRITE_DEADLINES).max(WRITE_STEPS * step);
+        let to_node = |request| {
+            let input = Input::Request(RequestId(operation as u64), request);
+            (timeout, Happening::Control(Control::Input(input)))
+        };
+        let (deadline, happening) = match call.clone() {
+            Call::Write(writes) => to_node(Request::Write { collection, writes, timeout }),
+            Call::Get(id) => to_node(Request::Get { collection, ids: vec![id], timeout }),
+            Call::Search { vector, k } => {
+                let deadline = SEARCH_DEADLINE + 20 * self.scenario.network_delay;
+                let (beam, min_gain, ignore) = (None, None, None);
+                let request = trellis_search::Request {
+                    collection,
+                    vector,
+                    k,
+                    deadline,
+                    beam,
+                    min_gain,
+                    ignore,
+                };
+                (deadline, Happening::Search(Search::Request { operation, request }))
+            }
+        };
+        tracing::debug!(time = ?sent, operation, server, "{call:?}");
+        let responses = Vec::new();
+        self.history.operations.push(Operation {
+            server,
+            call,
+            sent,
+            deadline,
+            responses,
+            stalled,
+        });
+        self.schedule(server, Duration::ZERO, happening);
+        Some(operation)
+    }
+
+    pub(super) fn respond(&mut self, operation: usize, response: Response) {
+        tracing::debug!(operation, "{response:?}");
+        if matches!(&response, Response::Written(outcomes) if outcomes.contains(&Outcome::Saved)) {
+            self.agenda.add(Duration::from_nanos(1), Event::FollowUp { operation });
+        }
+        let (now, record) = (self.now(), &mut self.history.operations[operation]);
+        record.responses.push((now, response));
+        if let Some(process) = &mut self.machines[record.server].process {
+            process.operations.remove(&operation);
+        }
+    }
+}
+
+impl From<Reply> for Response {
+    fn from(reply: Reply) -> Self {
+        match reply {
+            Reply::Written(items) => Self::Written(items.iter().map(|item| item.outcome).collect()),
+            Reply::Found(mut found) => Self::Got(found.pop().map(|found| found.vector)),
+            Reply::Failed(trellis_node::Error::TimedOut(_)) => Self::Lost,
+            Reply::Failed(error) => Self::Failed(error.to_string()),
+            other => panic!("no client asked for {other:?}"),
+        }
+    }
+}

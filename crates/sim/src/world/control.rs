@@ -1,0 +1,97 @@
+//! The host of a server's `Node`: its control thread and its job pool.
+
+use std::time::Duration;
+
+use trellis_node::{Input, Lane, Output};
+
+use super::agenda::{Control, Happening, Search};
+use super::{FIRST_OPERATOR_REQUEST, World, machine_at};
+use crate::history::Time;
+
+/// The longest that one thread takes to notice what another has given it.
+pub(super) const HANDOVER: Duration = Duration::from_micros(200);
+const MAX_SPINS: u32 = 1000;
+
+impl World {
+    pub(super) fn control_turn(&mut self, server: usize, control: Control) {
+        let now = self.now();
+        let moment = self.machines[server].clock.read(now);
+        let process = self.process(server);
+        match control {
+            Control::Input(input) => {
+                process.node.handle(input, moment);
+                // A busy thread takes several inputs in a turn, and the node then batches.
+                if self.dice.chance(0.3) {
+                    let delay = self.dice.up_to(HANDOVER);
+                    return self.set_control_alarm(server, delay);
+                }
+            }
+            Control::Alarm if now < process.control_alarm => return,
+            Control::Alarm => process.control_alarm = Time::MAX,
+        }
+        for output in self.process(server).node.poll(moment) {
+            self.carry_out(server, output);
+        }
+        let Some(process) = &mut self.machines[server].process else { return };
+        let timeout = process.node.next_timeout();
+        process.spins = if timeout <= moment { process.spins + 1 } else { 0 };
+        assert!(process.spins < MAX_SPINS, "the node is spinning");
+        let delay = self.machines[server].clock.until(timeout, now);
+        self.set_control_alarm(server, delay);
+    }
+
+    pub(super) fn set_control_alarm(&mut self, server: usize, delay: Duration) {
+        let at = self.now() + delay;
+        if at < self.process(server).control_alarm {
+            self.process(server).control_alarm = at;
+            self.schedule(server, delay, Happening::Control(Control::Alarm));
+        }
+    }
+
+    fn carry_out(&mut self, server: usize, output: Output) {
+        match output {
+            Output::Send { to, message, .. } => {
+                let arrival = |bytes| Happening::Control(Control::Input(Input::Message(bytes)));
+                self.transmit(server, machine_at(&to), message, arrival);
+            }
+            Output::Job(job) => {
+                let accesses = match job.lane() {
+                    Lane::Log | Lane::Quick | Lane::Transfer => 1,
+                    Lane::Slow => 10,
+                };
+                let delay = self.dice.delay(accesses * self.machines[server].disk_delay);
+                let number = self.take_number();
+                self.process(server).jobs.insert(number, job);
+                self.schedule(server, delay, Happening::Job(number));
+            }
+            Output::Wire(ticket, request) => {
+                let delay = self.dice.delay(HANDOVER);
+                self.schedule(server, delay, Happening::Search(Search::Wire(ticket, request)));
+            }
+            Output::Reply(id, reply) if id.0 >= FIRST_OPERATOR_REQUEST => {
+                self.operator_replies.insert(id, reply);
+            }
+            Output::Reply(id, reply) => self.respond(id.0 as usize, reply.into()),
+            Output::View(view) => self.process(server).view = view,
+            Output::Standing(standing) => {
+                if let Some(standing) = &standing {
+                    self.start_searcher(server, standing.server);
+                }
+                self.process(server).standing = standing;
+            }
+            Output::Stopped => self.end_process(server),
+        }
+    }
+
+    /// A job does all of its work at one instant. Its node hears of that a little later.
+    pub(super) fn run_job(&mut self, server: usize, number: u64) {
+        let done = self.process(server).jobs.remove(&number).expect("a job runs once").run();
+        self.give(server, Input::Done(done));
+    }
+
+    /// Hands an input to the control thread, from another thread of the same process.
+    pub(super) fn give(&mut self, server: usize, input: Input) {
+        let delay = self.dice.delay(HANDOVER);
+        self.schedule(server, delay, Happening::Control(Control::Input(input)));
+    }
+}

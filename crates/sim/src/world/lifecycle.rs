@@ -1,0 +1,106 @@
+//! Starting, stopping and stalling a server's process.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use trellis_node::{Config, Input, Node};
+use trellis_store::{Faults, PAGE_BYTES};
+
+use super::World;
+use super::agenda::{Event, Happening, Search};
+use super::machine::{Clock, Process, Stall};
+use crate::checks::{Breach, Rule};
+use crate::history::Response;
+
+impl World {
+    /// Starts a server that is not running, as its supervisor would.
+    pub fn start(&mut self, server: usize) -> Result<(), Breach> {
+        let (config, seed, now) = (self.config(server), self.dice.seed(), self.now());
+        let _span = tracing::info_span!("start", time = ?now, machine = server).entered();
+        let machine = &mut self.machines[server];
+        if machine.process.is_some() {
+            return Ok(());
+        }
+        machine.disk.reopen();
+        match Node::open(config, Arc::new(machine.disk.clone()), seed, machine.clock.read(now)) {
+            Ok(node) => machine.process = Some(Process::new(node)),
+            Err(error) => return Rule::Recovers.broken(format!("{server} cannot start: {error}")),
+        }
+        machine.runs += 1;
+        self.set_control_alarm(server, Duration::ZERO);
+        Ok(())
+    }
+
+    fn config(&self, server: usize) -> Config {
+        let mut config = Config::new(server.to_string());
+        config.join = (0..self.scenario.servers).map(|peer| peer.to_string().into()).collect();
+        config.rebuild_after = self.scenario.rebuild_after;
+        config.log_file_bytes = 16 * PAGE_BYTES;
+        if self.scenario.short_log {
+            config.adjust_consensus =
+                |limits| (limits.tail_bytes, limits.log_bytes) = (8 << 10, 48 << 10);
+        }
+        config
+    }
+
+    /// Asks a server to stop, which it does in its own time.
+    pub fn shut_down(&mut self, server: usize) {
+        if self.machines[server].process.is_some() {
+            self.give(server, Input::Shutdown);
+        }
+    }
+
+    /// Kills the process in the middle of whatever jobs it has. What they wrote stays unsynced.
+    pub fn crash(&mut self, server: usize) {
+        let machine = &mut self.machines[server];
+        let Some(process) = &mut machine.process else { return };
+        let faults = machine.disk.faults();
+        for job in std::mem::take(&mut process.jobs).into_values() {
+            let most = self.dice.pick(&[2, 30]);
+            let changes_left = Some(self.dice.between(0..=most) as u32);
+            machine.disk.set_faults(Faults { changes_left, ..faults });
+            job.run();
+        }
+        machine.disk.set_faults(faults);
+        self.end_process(server);
+    }
+
+    pub fn cut_power(&mut self, server: usize) {
+        self.crash(server);
+        self.machines[server].disk.cut_power(self.dice.seed());
+        self.machines[server].clock = Clock::boot(self.now(), &mut self.dice);
+    }
+
+    pub(super) fn end_process(&mut self, server: usize) {
+        let process = self.machines[server].process.take().expect("the server is running");
+        process.operations.into_iter().for_each(|lost| self.respond(lost, Response::Lost));
+        let Some(searcher) = process.searcher else { return };
+        // Peers may or may not see their connections close.
+        for peer in 0..self.machines.len() {
+            if let ([Some(delay), _], true) =
+                (self.network.carry(server, peer, &mut self.dice), self.dice.chance(0.5))
+            {
+                let happening = Happening::Search(Search::PeerLost(searcher.server));
+                let run = Some(self.machines[peer].runs);
+                self.agenda.add(delay, Event::Server { server: peer, run, happening });
+            }
+        }
+    }
+
+    /// Stalls part of a process, or with `None` lets all of it go on.
+    pub fn set_stall(&mut self, server: usize, stall: Option<Stall>) {
+        let Some(process) = &mut self.machines[server].process else { return };
+        process.stall = stall;
+        if stall.is_some_and(|stall| stall != Stall::Disk) {
+            for &operation in &process.operations {
+                self.history.operations[operation].stalled = true;
+            }
+        }
+        // Threads wake in any order: a search may well run before the news that it is stale.
+        let mut backlog = std::mem::take(&mut process.backlog);
+        let searches_first = self.dice.chance(0.5);
+        backlog
+            .sort_by_key(|happening| matches!(happening, Happening::Search(_)) != searches_first);
+        backlog.into_iter().for_each(|happening| self.happen(server, happening));
+    }
+}

@@ -1,0 +1,112 @@
+//! A simulated server: a disk, a clock, and perhaps a running process.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use trellis_node::{Job, Node, Standing, WiringTicket};
+use trellis_search::{Engine, Ticket, View};
+use trellis_store::MemoryDisk;
+use trellis_types::{Moment, ServerId};
+
+use super::agenda::Happening;
+use crate::dice::Dice;
+use crate::history::Time;
+
+/// Leases assume that no clock runs 10% faster than another.
+const MAX_DRIFT: f64 = 0.04;
+
+pub struct Machine {
+    pub disk: MemoryDisk,
+    pub disk_delay: Duration,
+    pub clock: Clock,
+    /// How many times its process has been started.
+    pub runs: u32,
+    pub process: Option<Process>,
+}
+
+/// It starts anywhere after a boot, and never runs at quite the true rate.
+pub struct Clock {
+    origin: Moment,
+    booted: Time,
+    rate: f64,
+}
+
+impl Clock {
+    pub fn boot(now: Time, dice: &mut Dice) -> Self {
+        let origin = Moment::ZERO + Duration::from_secs(1) + dice.up_to(Duration::from_secs(30));
+        Self { origin, booted: now, rate: 1.0 + dice.pick(&[-MAX_DRIFT, 0.0001, MAX_DRIFT]) }
+    }
+
+    pub fn read(&self, now: Time) -> Moment {
+        self.origin + (now - self.booted).mul_f64(self.rate)
+    }
+
+    /// The true time until the clock has passed `moment`.
+    pub fn until(&self, moment: Moment, now: Time) -> Duration {
+        (moment - self.read(now)).div_f64(self.rate) + Duration::from_micros(1)
+    }
+}
+
+/// How much of a process has stopped getting the processor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stall {
+    Everything,
+    /// Searches go on, against replicas that hear nothing.
+    ControlThread,
+    /// Heartbeats go on, from a server whose jobs never end.
+    Disk,
+}
+
+impl Stall {
+    pub fn holds(self, happening: &Happening) -> bool {
+        matches!(
+            (self, happening),
+            (Self::Everything, _)
+                | (Self::ControlThread, Happening::Control(_))
+                | (Self::Disk, Happening::Job(_))
+        )
+    }
+}
+
+pub struct Process {
+    pub node: Node,
+    pub standing: Option<Arc<Standing>>,
+    pub view: Arc<View>,
+    /// The search thread starts once the server knows its id.
+    pub searcher: Option<Searcher>,
+    pub jobs: BTreeMap<u64, Job>,
+    pub control_alarm: Time,
+    /// How many times in a row the node has asked to be polled again at once.
+    pub spins: u32,
+    pub stall: Option<Stall>,
+    /// What has happened to the stalled part.
+    pub backlog: Vec<Happening>,
+    /// The clients' operations that it has yet to answer.
+    pub operations: BTreeSet<usize>,
+}
+
+pub struct Searcher {
+    pub server: ServerId,
+    pub engine: Engine,
+    pub alarm: Time,
+    pub searches: BTreeMap<Ticket, usize>,
+    pub wirings: BTreeMap<Ticket, WiringTicket>,
+}
+
+impl Process {
+    pub fn new(node: Node) -> Self {
+        Self {
+            node,
+            standing: None,
+            view: Arc::default(),
+            searcher: None,
+            jobs: BTreeMap::new(),
+            control_alarm: Time::MAX,
+            spins: 0,
+            stall: None,
+            backlog: Vec::new(),
+            operations: BTreeSet::new(),
+        }
+    }
+}

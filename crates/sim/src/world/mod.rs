@@ -1,0 +1,167 @@
+//! The simulated cluster and its event loop. It stands in for the real server's threads, sockets
+//! and disks; everything that decides anything is production code.
+
+mod agenda;
+mod clients;
+mod control;
+mod lifecycle;
+mod machine;
+mod network;
+mod search;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use trellis_node::{Input, Reply, Request, RequestId, Standing};
+use trellis_store::MemoryDisk;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use self::agenda::{Agenda, Control, Event, Happening};
+pub use self::machine::Stall;
+use self::machine::{Clock, Machine, Process};
+use self::network::Network;
+use crate::checks::{Breach, Rule};
+use crate::dice::Dice;
+use crate::history::{History, Time};
+use crate::scenario::Scenario;
+use crate::workload::Workload;
+
+/// Requests with ids from here on are the operator's. Lower ids are positions in the history.
+const FIRST_OPERATOR_REQUEST: u64 = 1 << 32;
+/// How often a condition that is waited for is looked at.
+const GLANCE: Duration = Duration::from_millis(20);
+
+pub struct World {
+    pub scenario: Scenario,
+    pub dice: Dice,
+    pub machines: Vec<Machine>,
+    pub network: Network,
+    pub workload: Workload,
+    pub history: History,
+    /// A hash of every message and when it was sent. Two runs that differ at all differ here.
+    pub fingerprint: u64,
+    pub events: u64,
+    agenda: Agenda,
+    operator_replies: BTreeMap<RequestId, Reply>,
+    next_number: u64,
+}
+
+impl World {
+    pub fn new(seed: u64) -> Self {
+        let mut dice = Dice::new(seed);
+        let scenario = Scenario::draw(&mut dice);
+        let machine = |_| Machine {
+            disk: MemoryDisk::new(),
+            disk_delay: scenario.disk_delay,
+            clock: Clock::boot(Time::ZERO, &mut dice),
+            runs: 0,
+            process: None,
+        };
+        Self {
+            machines: (0..scenario.servers).map(machine).collect(),
+            network: Network::new(scenario.network_delay),
+            workload: Workload::new(&scenario, &mut dice),
+            history: History::default(),
+            fingerprint: 0,
+            events: 0,
+            agenda: Agenda::default(),
+            operator_replies: BTreeMap::new(),
+            next_number: 0,
+            scenario,
+            dice,
+        }
+    }
+
+    pub fn now(&self) -> Time {
+        self.agenda.now()
+    }
+
+    pub fn run_for(&mut self, span: Duration) {
+        let limit = self.now() + span;
+        while let Some(event) = self.agenda.next(limit) {
+            self.events += 1;
+            match event {
+                Event::Server { server, run, happening } => {
+                    if run.is_none_or(|run| run == self.machines[server].runs) {
+                        self.happen(server, happening);
+                    }
+                }
+                Event::Client => self.act_as_client(),
+                Event::FollowUp { operation } => self.follow_up(operation),
+            }
+        }
+    }
+
+    /// Runs until `ready` gives something. It is a breach if that takes longer than `patience`.
+    pub fn wait_for<T>(
+        &mut self,
+        what: &str,
+        patience: Duration,
+        mut ready: impl FnMut(&mut Self) -> Option<T>,
+    ) -> Result<T, Breach> {
+        let limit = self.now() + patience;
+        while self.now() < limit {
+            if let Some(result) = ready(self) {
+                return Ok(result);
+            }
+            self.run_for(GLANCE);
+        }
+        Rule::Recovers.broken(format!("at {limit:?}, still waiting for {what}"))
+    }
+
+    /// Makes a request as an operator or an importer, and runs until it is answered.
+    pub fn ask(&mut self, server: usize, request: Request) -> Result<Reply, Breach> {
+        let id = RequestId(FIRST_OPERATOR_REQUEST + self.take_number());
+        let what = format!("a reply to {request:?}");
+        self.happen(server, Happening::Control(Control::Input(Input::Request(id, request))));
+        self.wait_for(&what, Duration::from_secs(120), |world| world.operator_replies.remove(&id))
+    }
+
+    pub fn standing(&self, server: usize) -> Option<&Standing> {
+        self.machines[server].process.as_ref()?.standing.as_deref()
+    }
+
+    fn happen(&mut self, server: usize, happening: Happening) {
+        let now = self.now();
+        let Some(process) = &mut self.machines[server].process else { return };
+        if process.stall.is_some_and(|stall| stall.holds(&happening)) {
+            return process.backlog.push(happening);
+        }
+        let _span = tracing::info_span!("at", time = ?now, machine = server).entered();
+        match happening {
+            Happening::Control(control) => self.control_turn(server, control),
+            Happening::Search(search) => self.search_turn(server, search),
+            Happening::Job(number) => self.run_job(server, number),
+        }
+    }
+
+    fn process(&mut self, server: usize) -> &mut Process {
+        self.machines[server].process.as_mut().expect("the server is running")
+    }
+
+    /// Has something happen later within a server's present process.
+    fn schedule(&mut self, server: usize, delay: Duration, happening: Happening) {
+        let run = Some(self.machines[server].runs);
+        self.agenda.add(delay, Event::Server { server, run, happening });
+    }
+
+    fn transmit(&mut self, from: usize, to: usize, bytes: Bytes, arrival: fn(Bytes) -> Happening) {
+        self.fingerprint =
+            xxh3_64_with_seed(&bytes, self.fingerprint ^ self.now().as_nanos() as u64);
+        for delay in self.network.carry(from, to, &mut self.dice).into_iter().flatten() {
+            let happening = arrival(bytes.clone());
+            self.agenda.add(delay, Event::Server { server: to, run: None, happening });
+        }
+    }
+
+    fn take_number(&mut self) -> u64 {
+        self.next_number += 1;
+        self.next_number
+    }
+}
+
+/// A machine's endpoint is its number.
+fn machine_at(endpoint: &str) -> usize {
+    endpoint.parse().expect("an endpoint of this simulation")
+}

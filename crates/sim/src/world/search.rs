@@ -1,0 +1,103 @@
+//! The host of a server's search `Engine`: one search thread, with no cache.
+
+use std::collections::BTreeMap;
+
+use trellis_node::Input;
+use trellis_search::{Endpoint, Engine, Output, Read};
+use trellis_types::ServerId;
+
+use super::agenda::{Happening, Search};
+use super::machine::Searcher;
+use super::{World, machine_at};
+use crate::history::{Response, Time};
+
+impl World {
+    pub(super) fn start_searcher(&mut self, machine: usize, server: ServerId) {
+        if self.process(machine).searcher.as_ref().is_none_or(|old| old.server != server) {
+            let engine = Engine::new(Endpoint { server, thread: 0 }, self.dice.seed());
+            let (searches, wirings) = (BTreeMap::new(), BTreeMap::new());
+            self.process(machine).searcher =
+                Some(Searcher { server, engine, alarm: Time::MAX, searches, wirings });
+        }
+    }
+
+    pub(super) fn search_turn(&mut self, server: usize, search: Search) {
+        let now = self.now();
+        let moment = self.machines[server].clock.read(now);
+        let process = self.process(server);
+        let (view, Some(searcher)) = (&process.view, &mut process.searcher) else {
+            if let Search::Request { operation, .. } = search {
+                self.respond(operation, Response::Failed("not a member".into()));
+            }
+            return;
+        };
+        let engine = &mut searcher.engine;
+        match search {
+            Search::Request { operation, request } => {
+                searcher.searches.insert(engine.search(view, request, moment), operation);
+            }
+            Search::Wire(ticket, request) => {
+                searcher.wirings.insert(engine.wire(view, request, moment), ticket);
+            }
+            Search::Message(bytes) => {
+                let message = postcard::from_bytes(&bytes).expect("a peer's message");
+                engine.handle_message(view, message, moment);
+            }
+            Search::Read(id, handle) => match handle.read() {
+                Ok(record) => {
+                    engine.handle_record(view, id, Read::Fetched(record.as_record()), moment)
+                }
+                Err(_) => {
+                    engine.handle_record(view, id, Read::Failed, moment);
+                    self.give(server, Input::Damaged(*handle.blob()));
+                }
+            },
+            Search::PeerLost(peer) => engine.handle_peer_lost(view, peer, moment),
+            Search::Alarm if now < searcher.alarm => return,
+            Search::Alarm => {
+                searcher.alarm = Time::MAX;
+                engine.handle_timeout(view, moment);
+            }
+        }
+        while let Some(output) = self.searcher(server).engine.poll_output() {
+            self.carry_out_for_searcher(server, output);
+        }
+        let timeout = self.searcher(server).engine.poll_timeout();
+        let delay = self.machines[server].clock.until(timeout, now);
+        if now + delay < self.searcher(server).alarm {
+            self.searcher(server).alarm = now + delay;
+            self.schedule(server, delay, Happening::Search(Search::Alarm));
+        }
+    }
+
+    fn searcher(&mut self, server: usize) -> &mut Searcher {
+        self.process(server).searcher.as_mut().expect("the search thread is running")
+    }
+
+    fn carry_out_for_searcher(&mut self, server: usize, output: Output) {
+        match output {
+            Output::Send { to, message } => {
+                let peer = self.standing(server).and_then(|s| s.metadata.servers.get(&to.server));
+                let Some(to) = peer.map(|peer| machine_at(&peer.endpoint)) else { return };
+                let bytes = postcard::to_stdvec(&message).expect("a message is plain data").into();
+                self.transmit(server, to, bytes, |bytes| Happening::Search(Search::Message(bytes)));
+            }
+            Output::Read { id, record } => {
+                // A read is far quicker than a sync.
+                let delay = self.dice.delay(self.machines[server].disk_delay / 8);
+                self.schedule(server, delay, Happening::Search(Search::Read(id, record)));
+            }
+            Output::Answer { ticket, result } => {
+                // The ticket is kept, so that a second answer would be recorded too.
+                let operation = self.searcher(server).searches[&ticket];
+                let failed =
+                    |error: trellis_search::SearchError| Response::Failed(error.to_string());
+                self.respond(operation, result.map_or_else(failed, Response::Hits));
+            }
+            Output::Neighbours { ticket, neighbours } => {
+                let ticket = self.searcher(server).wirings.remove(&ticket).expect("one answer");
+                self.give(server, Input::Wired(ticket, neighbours));
+            }
+        }
+    }
+}

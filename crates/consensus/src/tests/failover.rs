@@ -24,7 +24,8 @@ fn writes_resume_within_the_grace_period_whoever_fails_and_however() {
             cluster.run_for(ms(1000 + phase_ms));
             fault(&mut cluster, victim);
             let stall = cluster.write();
-            assert!(stall < GRACE, "fault {kind} on server {victim} stalled writes {stall:?}");
+            println!("fault {kind} on server {victim} stalled writes for {stall:?}");
+            assert!(stall < GRACE);
         }
     }
 }
@@ -36,6 +37,8 @@ fn both_survivors_answer_throughout_an_election_even_if_one_missed_the_last_entr
     let index = cluster.propose(0, GROUP, Urgency::Prompt).unwrap();
     cluster.wait_until("server 1 has applied it", |c| c.status(1).unwrap().applied == index);
     cluster.kill(0);
+    // A slow disk makes the election outlast every grant that the dead leader gave.
+    cluster.servers[1].sync_time = ms(600);
 
     cluster.keep("both answer", ms(4000), |c| c.answers(1) && c.answers(2));
     assert_eq!(cluster.leaders(GROUP), [1]);

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -15,7 +16,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, LE, U32, U64, Unali
 use crate::codes::code_bytes;
 use crate::error::{Error, Result, expect};
 use crate::link::Numbering;
-use crate::plan::Plan;
+use crate::plan::{Plan, ROWS_PER_CELL};
 use crate::spool::Spool;
 
 /// No message between builders is much larger, unless a single cell is.
@@ -28,7 +29,7 @@ pub trait Peers: Sync {
     fn deliver(&self, server: ServerId, delivery: Delivery) -> Result<()>;
 
     /// Has `server` call [`Builder::codes`].
-    fn fetch(&self, server: ServerId, wanted: &[Wanted]) -> Result<Vec<u8>>;
+    fn fetch(&self, server: ServerId, wanted: &[Wanted]) -> Result<Bytes>;
 }
 
 /// What a delivery holds.
@@ -48,7 +49,7 @@ pub struct Delivery {
     pub parcel: Parcel,
     /// Each run of `bytes`: the number of its cell or partition, and its length.
     pub runs: Vec<(u32, u32)>,
-    pub bytes: Vec<u8>,
+    pub bytes: Bytes,
 }
 
 /// Asks for the codes of some of a cell's slots, or of all its distinct vertices.
@@ -146,6 +147,12 @@ impl Builder {
         })
     }
 
+    /// How many threads can work within `memory_bytes`. Each holds a cell in several forms.
+    pub fn most_threads(dim: usize, memory_bytes: usize) -> usize {
+        let cell_bytes = 2 * ROWS_PER_CELL as usize * (12 * dim + 500);
+        (memory_bytes / 3 / cell_bytes).max(2)
+    }
+
     /// The partitions that it has yet to assemble, as positions in the plan.
     pub fn partitions(&self) -> Vec<u32> {
         self.workpieces.lock().keys().copied().collect()
@@ -225,26 +232,27 @@ impl Builder {
         records: impl IntoIterator<Item = (u32, &'a [u8])>,
         peers: &dyn Peers,
     ) -> Result<()> {
-        let mut open = BTreeMap::<ServerId, Delivery>::new();
+        let mut open = BTreeMap::<ServerId, (Vec<(u32, u32)>, Vec<u8>)>::new();
         let mut full = Vec::new();
         for (key, record) in records {
             let server = match parcel {
                 Parcel::Listings => self.plan.builder(key),
                 Parcel::Rows | Parcel::Offers => self.plan.builder_of_cell(CellId(key)),
             };
-            let empty = || Delivery { parcel, runs: Vec::new(), bytes: Vec::new() };
-            let delivery = open.entry(server).or_insert_with(empty);
-            match delivery.runs.last_mut() {
+            let (runs, bytes) = open.entry(server).or_default();
+            match runs.last_mut() {
                 Some((last, len)) if *last == key => *len += record.len() as u32,
-                _ => delivery.runs.push((key, record.len() as u32)),
+                _ => runs.push((key, record.len() as u32)),
             }
-            delivery.bytes.extend_from_slice(record);
-            if delivery.bytes.len() >= MESSAGE_BYTES {
+            bytes.extend_from_slice(record);
+            if bytes.len() >= MESSAGE_BYTES {
                 full.extend(open.remove_entry(&server));
             }
         }
         full.extend(open);
-        full.into_par_iter().try_for_each(|(server, delivery)| peers.deliver(server, delivery))
+        full.into_par_iter().try_for_each(|(server, (runs, bytes))| {
+            peers.deliver(server, Delivery { parcel, runs, bytes: bytes.into() })
+        })
     }
 
     pub(crate) fn post_listings(&self, listings: &[Listing], peers: &dyn Peers) -> Result<()> {

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use rayon::prelude::*;
 use trellis_store::{Blobs, Disk, Index, Manifest, MemoryDisk};
 use trellis_types::{PartitionId, Schema, ServerId};
@@ -125,7 +126,7 @@ impl Peers for Builders {
         self.0[&server].accept(&delivery)
     }
 
-    fn fetch(&self, server: ServerId, wanted: &[Wanted]) -> Result<Vec<u8>> {
-        self.0[&server].codes(wanted)
+    fn fetch(&self, server: ServerId, wanted: &[Wanted]) -> Result<Bytes> {
+        self.0[&server].codes(wanted).map(Bytes::from)
     }
 }

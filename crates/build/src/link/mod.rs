@@ -226,7 +226,7 @@ impl Linker<'_> {
             split_by_size(wanted, MESSAGE_BYTES, bytes).map(move |wanted| (server, wanted))
         });
         let fetch = |(server, wanted): (ServerId, &[Wanted])| {
-            let mut codes = Bytes::from(self.peers.fetch(server, wanted)?);
+            let mut codes = self.peers.fetch(server, wanted)?;
             expect(codes.len() == wanted.iter().map(bytes).sum::<usize>(), "the codes' length")?;
             let mut convert = |wanted: &Wanted| convert(wanted.cell, codes.split_to(bytes(wanted)));
             Ok(wanted.iter().map(|wanted| (order[&wanted.cell], convert(wanted))).collect())

@@ -18,7 +18,7 @@ use trellis_vector::Space;
 use self::neighbourhood::Neighbourhoods;
 use crate::error::{Error, Result, expect};
 
-const ROWS_PER_CELL: u64 = 1750;
+pub(crate) const ROWS_PER_CELL: u64 = 1750;
 /// A small collection gets smaller cells, down to this, so that it still has several partitions.
 const MIN_ROWS_PER_CELL: u64 = 64;
 const MIN_CELLS_PER_PARTITION: u64 = 4;

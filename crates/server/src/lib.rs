@@ -6,11 +6,13 @@
 //! | `control` | `control`, `peers` | drives the [`Node`]: Raft, writes, metadata, recovery |
 //! | `log`, `lookup`, `transfer`, `background` | `jobs` | the node's blocking jobs |
 //! | `search-N` | `searcher` | the API, batons, and reads for searches |
+//! | `import`, `import-lines` | `import` | this server's part in a bulk import, while one lasts |
 
 mod api;
 mod config;
 mod control;
 mod handle;
+mod import;
 mod inbox;
 mod jobs;
 mod listener;
@@ -56,7 +58,6 @@ async fn run(config: Config) -> anyhow::Result<()> {
 
     tokio::spawn(listener::accept_all(listener, handle.inbox().clone(), searchers));
     tokio::spawn(handle.memory().clone().keep_budget());
-    tokio::spawn(handle.clone().remove_stale_scratch());
     loop {
         tokio::select! {
             _ = terminate.recv() => {}

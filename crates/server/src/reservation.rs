@@ -2,8 +2,6 @@
 //!
 //! The importing server holds a [`Reservation`]. Every server that builds for it uses the rest.
 
-use std::io;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,10 +14,8 @@ use trellis_types::{CollectionId, PartitionId, Schema, ServerId, Tuning};
 
 use crate::{Handle, MemoryLoan};
 
-const SCRATCH_PREFIX: &str = "import-";
 /// Every replica has to be copied in this time.
 const SERVED_TIMEOUT: Duration = Duration::from_secs(1800);
-const SWEEP_SCRATCH_EVERY: Duration = Duration::from_secs(2);
 
 /// A name that is held for an import. Dropping it before [`publish`](Self::publish) aborts the
 /// import, as does the death of this server.
@@ -68,12 +64,6 @@ impl Handle {
         self.standing_with(|standing| has_ended(standing, collection).then_some(())).await;
     }
 
-    /// A directory for an import's temporary files. It is removed however the import ends.
-    pub fn scratch_dir(&self, collection: CollectionId) -> io::Result<PathBuf> {
-        let path = self.config().data_dir.join(format!("{SCRATCH_PREFIX}{collection}"));
-        std::fs::create_dir_all(&path).map(|()| path)
-    }
-
     /// How much memory a build could have, if the block cache were emptied.
     pub fn spare_memory_bytes(&self) -> u64 {
         self.memory().spare_bytes()
@@ -81,20 +71,6 @@ impl Handle {
 
     pub fn borrow_memory(&self, bytes: u64) -> MemoryLoan {
         self.memory().lend(bytes)
-    }
-
-    pub(crate) async fn remove_stale_scratch(self) {
-        loop {
-            tokio::time::sleep(SWEEP_SCRATCH_EVERY).await;
-            let (Ok(standing), Ok(names)) = (self.standing(), self.disk().list()) else { continue };
-            for name in names {
-                let id = name.strip_prefix(SCRATCH_PREFIX).and_then(|id| id.parse().ok());
-                if id.is_some_and(|id| has_ended(&standing, CollectionId(id))) {
-                    // If it fails, the next sweep tries again.
-                    let _ = tokio::fs::remove_dir_all(self.config().data_dir.join(name)).await;
-                }
-            }
-        }
     }
 }
 

@@ -22,6 +22,7 @@ use tokio::net::TcpStream;
 use tonic::server::NamedService;
 
 use self::service::Service;
+pub use self::service::from_node;
 use crate::Handle;
 use crate::searcher::Searcher;
 
@@ -38,9 +39,12 @@ pub struct Api {
 
 impl Api {
     pub fn new(handle: Handle) -> Self {
+        let import = crate::import::service(handle.clone());
         let service = Arc::new(Service::new(handle));
         let grpc = grpc::server(service.clone());
-        let routes = http::routes(service).route_service(&grpc_path(&grpc), grpc);
+        let routes = http::routes(service)
+            .route_service(&grpc_path(&grpc), grpc)
+            .route_service(&grpc_path(&import), import);
         Self { routes: TowerToHyperService::new(routes) }
     }
 

@@ -1,0 +1,244 @@
+//! An import from beginning to end, on the server that the importer called.
+
+use std::pin::pin;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use tokio::time::{sleep, timeout};
+use tonic::Streaming;
+use trellis_api::proto::import_event::Event;
+use trellis_api::proto::import_step::Step;
+use trellis_api::proto::{ImportIntake, ImportStage, ImportStep, Imported};
+use trellis_api::{CollectionSettings, Error, validate_name};
+use trellis_build::{Plan, Sealed, Shape};
+use trellis_types::{CollectionId, Schema, ServerId};
+
+use super::calibrate::{Trials, take_probes};
+use super::importer::{Events, Importer, Sample, out_of_turn};
+use super::orders::{Brief, Line, Order, Task, decode};
+use super::{build_failed, worker};
+use crate::api::from_node;
+use crate::searcher::Searcher;
+use crate::{Handle, Reservation};
+
+const REPORT_INTERVAL: Duration = Duration::from_millis(250);
+const ABORT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Ends with the importer told the outcome, and with the collection either published or gone.
+pub async fn conduct(
+    handle: Handle,
+    searcher: Searcher,
+    steps: Streaming<ImportStep>,
+    events: Events,
+) {
+    let (importer, gone) = Importer::new(steps, events.clone());
+    let mut conductor = Conductor { handle, searcher, importer, reserved: None };
+    let outcome = tokio::select! {
+        outcome = conductor.import() => outcome,
+        error = gone => Err(error),
+    };
+    match outcome {
+        Ok(imported) => conductor.importer.tell(Event::Imported(imported)).await,
+        Err(error) => {
+            tracing::warn!(%error, "an import failed");
+            // Dropping the reservation began the abort. A retry should find the name free.
+            if let Some(collection) = conductor.reserved {
+                let _ = timeout(ABORT_TIMEOUT, conductor.handle.import_ended(collection)).await;
+            }
+            let _ = events.send(Err(error.into())).await;
+        }
+    }
+}
+
+struct Conductor {
+    handle: Handle,
+    searcher: Searcher,
+    importer: Importer,
+    reserved: Option<CollectionId>,
+}
+
+/// A server that takes part.
+struct Member {
+    line: Line,
+    url: String,
+    zone: Option<String>,
+}
+
+impl Conductor {
+    async fn import(&mut self) -> Result<Imported, Error> {
+        let Step::Start(start) = self.importer.next().await? else { return Err(out_of_turn()) };
+        validate_name(&start.collection)?;
+        let settings = CollectionSettings::try_from(start.settings.unwrap_or_default())?;
+        settings.validate()?;
+        let (rows, schema) = (start.rows, settings.schema());
+        if rows > u32::MAX.into() {
+            return Err(build_failed(trellis_build::Error::TooManyRows));
+        }
+        let reservation = self
+            .handle
+            .reserve(&start.collection, schema, settings.target_recall)
+            .await
+            .map_err(from_node)?;
+        let collection = reservation.collection();
+        self.reserved = Some(collection);
+
+        let members = self.members(collection)?;
+        let shape = Shape::new(rows, members.len());
+        let (memory_bytes, pool) = worker::resources(&self.handle, schema.dim)?;
+        let loan = self.handle.borrow_memory(memory_bytes as u64);
+        let mut sample =
+            self.importer.sample(shape.sample_rows(schema.dim, memory_bytes), schema.dim).await?;
+        let probes = take_probes(&mut sample, schema.dim);
+        let plan = plan(&pool, schema, shape, sample, &members).await?;
+        drop((pool, loan));
+        let partitions = plan.placement.len() as u32;
+        self.begin(&reservation, plan, &members).await?;
+
+        let urls = members.iter().map(|member| member.url.clone()).collect();
+        self.importer.tell(Event::Intake(ImportIntake { import: collection.0, urls })).await;
+        let Step::Finished(_) = self.importer.next().await? else { return Err(out_of_turn()) };
+
+        let stages = Stages { importer: &self.importer, members: &members, rows };
+        let mut sealed = Sealed::default();
+        for answer in stages.run(ImportStage::Sealing, Task::Seal(probes.clone())).await? {
+            sealed.merge(decode(&answer)?);
+        }
+        if sealed.rows != rows {
+            return Err(Error::invalid(format!(
+                "{rows} rows were announced, but {} came",
+                sealed.rows
+            )));
+        }
+        stages.run(ImportStage::Linking, Task::Link { sizes: sealed.sizes }).await?;
+        stages.run(ImportStage::Writing, Task::Write).await?;
+        stages
+            .watch(ImportStage::Replicating, async {
+                reservation.served().await.map_err(from_node)
+            })
+            .await?;
+
+        let trials = Trials { searcher: &self.searcher, collection, probes, truths: sealed.truths };
+        let (tuning, measured) = trials.calibrate(settings.target_recall, &self.importer).await?;
+        reservation.set_tuning(tuning).await.map_err(from_node)?;
+        reservation.publish().await.map_err(from_node)?;
+        tracing::info!(start.collection, rows, ?tuning, ?measured, "imported");
+        let (recall, handoffs) = (measured.recall, measured.handoffs);
+        Ok(Imported {
+            rows,
+            partitions,
+            beam: tuning.beam,
+            min_gain: tuning.min_gain,
+            recall,
+            handoffs,
+        })
+    }
+
+    /// The servers that are up. They must be enough to keep each partition as often as is promised.
+    fn members(&self, collection: CollectionId) -> Result<Vec<Member>, Error> {
+        let (metadata, view) = (self.handle.metadata().map_err(from_node)?, self.handle.view());
+        let member = |(&id, server): (&ServerId, &trellis_cluster::Server)| {
+            let url = format!("http://{}", server.endpoint);
+            Ok(Member { line: Line::new(collection, id, &url)?, url, zone: server.zone.clone() })
+        };
+        let up = metadata.servers.iter().filter(|(id, _)| view.loads.contains_key(id));
+        let members = up.map(member).collect::<Result<Vec<_>, Error>>()?;
+        let needed = metadata.servers.len().min(trellis_cluster::REPLICAS);
+        if members.len() < needed {
+            let up = members.len();
+            return Err(Error::unavailable(format!(
+                "an import needs {needed} servers up, not {up}"
+            )));
+        }
+        Ok(members)
+    }
+
+    async fn begin(
+        &self,
+        reservation: &Reservation,
+        plan: Plan,
+        members: &[Member],
+    ) -> Result<(), Error> {
+        let Plan { router, owners, placement } = plan;
+        reservation.lay_out(&router, owners.clone(), placement.clone()).await.map_err(from_node)?;
+        let servers =
+            members.iter().map(|member| (member.line.server, member.url.clone())).collect();
+        order_all(members, &Order::Begin(Brief { owners, placement, servers })).await.map(drop)
+    }
+}
+
+async fn plan(
+    pool: &rayon::ThreadPool,
+    schema: Schema,
+    shape: Shape,
+    sample: Sample,
+    members: &[Member],
+) -> Result<Plan, Error> {
+    let zones: Vec<_> =
+        members.iter().map(|member| (member.line.server, member.zone.clone())).collect();
+    let plan = move || {
+        let zones: Vec<_> = zones.iter().map(|(id, zone)| (*id, zone.as_deref())).collect();
+        Plan::new(schema, shape, &sample.ids, &sample.vectors, &zones)
+    };
+    worker::on_pool(pool, plan).await
+}
+
+struct Stages<'a> {
+    importer: &'a Importer,
+    members: &'a [Member],
+    rows: u64,
+}
+
+impl Stages<'_> {
+    /// Has every worker do one stage, and returns their answers.
+    async fn run(&self, stage: ImportStage, task: Task) -> Result<Vec<Bytes>, Error> {
+        self.watch(stage, order_all(self.members, &Order::Work(task))).await
+    }
+
+    /// Waits for `work`. Asking for progress meanwhile also notices a server that has failed.
+    async fn watch<T>(
+        &self,
+        stage: ImportStage,
+        work: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let (started, before) = (Instant::now(), self.work_done().await?);
+        self.importer.show(stage, 0, self.rows);
+        let mut work = pin!(work);
+        loop {
+            let report = async {
+                sleep(REPORT_INTERVAL).await;
+                self.work_done().await
+            };
+            tokio::select! {
+                done = report => self.importer.show(stage, done?.saturating_sub(before), self.rows),
+                outcome = &mut work => {
+                    let outcome = outcome?;
+                    self.importer.show(stage, self.rows, self.rows);
+                    tracing::info!(?stage, took = ?started.elapsed(), "finished a stage of an import");
+                    return Ok(outcome);
+                }
+            }
+        }
+    }
+
+    async fn work_done(&self) -> Result<u64, Error> {
+        let answers = order_all(self.members, &Order::Work(Task::Report)).await?;
+        answers.iter().try_fold(0u64, |sum, answer| Ok(sum.saturating_add(decode(answer)?)))
+    }
+}
+
+async fn order_all(members: &[Member], order: &Order) -> Result<Vec<Bytes>, Error> {
+    let call = async |Member { line, .. }: &Member| {
+        line.call(order, Bytes::new()).await.map_err(|error| {
+            if error.code.blames_request() {
+                return error;
+            }
+            let server = line.server;
+            Error::new(
+                error.code,
+                format!("the import failed on server {server}, so run it again: {error}"),
+            )
+        })
+    };
+    try_join_all(members.iter().map(call)).await
+}

@@ -1,0 +1,95 @@
+//! The conductor's end of its call with the importer.
+
+use std::time::Duration;
+
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+use tonic::{Status, Streaming};
+use trellis_api::proto::import_event::Event;
+use trellis_api::proto::import_step::Step;
+use trellis_api::proto::{ImportEvent, ImportProgress, ImportStage, ImportStep};
+use trellis_api::{Error, unpack_vector};
+
+/// An importer says something every few seconds, so one that is silent for this long is gone.
+const SILENCE_LIMIT: Duration = Duration::from_secs(30);
+
+pub type Events = mpsc::Sender<Result<ImportEvent, Status>>;
+
+pub struct Importer {
+    steps: mpsc::Receiver<Step>,
+    events: Events,
+}
+
+/// Rows from all over the data. `vectors` holds one for each id.
+#[derive(Default)]
+pub struct Sample {
+    pub ids: Vec<u64>,
+    pub vectors: Vec<f32>,
+}
+
+impl Importer {
+    /// Also returns the future that listens. It must be polled, and ends when the importer is gone.
+    pub fn new(
+        mut stream: Streaming<ImportStep>,
+        events: Events,
+    ) -> (Self, impl Future<Output = Error>) {
+        let (sender, steps) = mpsc::channel(1);
+        let listen = async move {
+            loop {
+                match timeout(SILENCE_LIMIT, stream.message()).await {
+                    Ok(Ok(Some(ImportStep { step: Some(Step::Alive(_)) | None }))) => {}
+                    Ok(Ok(Some(ImportStep { step: Some(step) }))) => {
+                        // Only an importer that speaks out of turn is kept waiting here.
+                        if !matches!(timeout(SILENCE_LIMIT, sender.send(step)).await, Ok(Ok(()))) {
+                            return out_of_turn();
+                        }
+                    }
+                    Ok(Err(status)) => return status.into(),
+                    Ok(Ok(None)) => return Error::unavailable("the importer gave up"),
+                    Err(_) => return Error::unavailable("the importer fell silent; run it again"),
+                }
+            }
+        };
+        (Self { steps, events }, listen)
+    }
+
+    pub async fn next(&mut self) -> Result<Step, Error> {
+        self.steps.recv().await.ok_or_else(out_of_turn)
+    }
+
+    pub async fn tell(&self, event: Event) {
+        // If the importer has gone, the listener ends the import.
+        let _ = self.events.send(Ok(ImportEvent { event: Some(event) })).await;
+    }
+
+    /// Progress is not worth waiting for, so it is dropped if the importer is slow to read.
+    pub fn show(&self, stage: ImportStage, done: u64, total: u64) {
+        let progress = ImportProgress { stage: stage.into(), done: done.min(total), total };
+        let _ = self.events.try_send(Ok(ImportEvent { event: Some(Event::Progress(progress)) }));
+    }
+
+    pub async fn sample(&mut self, rows: u64, dim: usize) -> Result<Sample, Error> {
+        self.tell(Event::SampleRows(rows)).await;
+        let mut sample = Sample::default();
+        loop {
+            let batch = match self.next().await? {
+                Step::Sample(batch) => batch,
+                Step::Finished(_) => return Ok(sample),
+                Step::Start(_) | Step::Alive(_) => return Err(out_of_turn()),
+            };
+            let vectors = unpack_vector(&batch.vectors)?;
+            if vectors.len() != batch.ids.len() * dim {
+                return Err(Error::invalid(format!("send {dim} floats for each id")));
+            }
+            // "About" that many rows is allowed, and more than that is ignored.
+            if (sample.ids.len() as u64) < rows {
+                sample.ids.extend(batch.ids);
+                sample.vectors.extend(vectors);
+            }
+        }
+    }
+}
+
+pub fn out_of_turn() -> Error {
+    Error::invalid("the importer spoke out of turn; import.proto gives the order of the steps")
+}

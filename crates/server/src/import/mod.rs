@@ -1,0 +1,116 @@
+//! Bulk import. The server that the importer calls is the `conductor`: it plans the collection,
+//! takes every server's `worker` through the stages of the build, calibrates, and publishes.
+//!
+//! Nothing is resumed. If any server that takes part fails, or the importer does, the collection
+//! is dropped from the metadata, and each server clears up when it sees that.
+
+mod calibrate;
+mod conductor;
+mod importer;
+mod orders;
+mod worker;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::stream;
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+use tonic::codegen::BoxStream;
+use tonic::{Request, Response, Status, Streaming};
+use trellis_api::proto::import_server::{Import, ImportServer};
+use trellis_api::proto::{BuildMessage, Empty, ImportEvent, ImportStep, SendRowsRequest};
+use trellis_api::{Error, ErrorCode};
+use trellis_types::CollectionId;
+
+use self::orders::{MAX_MESSAGE_BYTES, Order};
+use self::worker::Worker;
+use crate::Handle;
+use crate::searcher::Searcher;
+
+/// The gRPC service. Make one for a server, and clone it.
+pub fn service(handle: Handle) -> ImportServer<Imports> {
+    let imports = Imports { handle, workers: Arc::default() };
+    ImportServer::new(imports).max_decoding_message_size(MAX_MESSAGE_BYTES)
+}
+
+pub struct Imports {
+    handle: Handle,
+    workers: Arc<Mutex<BTreeMap<CollectionId, Arc<Worker>>>>,
+}
+
+#[tonic::async_trait]
+impl Import for Imports {
+    async fn run(
+        &self,
+        request: Request<Streaming<ImportStep>>,
+    ) -> Result<Response<BoxStream<ImportEvent>>, Status> {
+        let searcher = request.extensions().get::<Searcher>().cloned();
+        let searcher = searcher.expect("every request carries its thread's searcher");
+        let (events, mut queued) = mpsc::channel(16);
+        tokio::spawn(conductor::conduct(
+            self.handle.clone(),
+            searcher,
+            request.into_inner(),
+            events,
+        ));
+        Ok(Response::new(Box::pin(stream::poll_fn(move |context| queued.poll_recv(context)))))
+    }
+
+    async fn send_rows(
+        &self,
+        request: Request<SendRowsRequest>,
+    ) -> Result<Response<Empty>, Status> {
+        let SendRowsRequest { import, rows } = request.into_inner();
+        self.worker(CollectionId(import))?.route(rows.unwrap_or_default()).await?;
+        Ok(Response::new(Empty {}))
+    }
+
+    async fn build(
+        &self,
+        request: Request<BuildMessage>,
+    ) -> Result<Response<BuildMessage>, Status> {
+        let BuildMessage { import, header, body } = request.into_inner();
+        let collection = CollectionId(import);
+        let body = match orders::decode(&header)? {
+            Order::Begin(brief) => {
+                let worker = Worker::start(self.handle.clone(), collection, brief).await?;
+                self.keep(collection, worker);
+                Vec::new()
+            }
+            Order::Work(task) => self.worker(collection)?.perform(task, body).await?,
+        };
+        Ok(Response::new(BuildMessage { body: body.into(), ..Default::default() }))
+    }
+}
+
+impl Imports {
+    fn worker(&self, collection: CollectionId) -> Result<Arc<Worker>, Error> {
+        let worker = self.workers.lock().get(&collection).cloned();
+        worker
+            .ok_or_else(|| Error::unavailable("the import has ended, or this server has restarted"))
+    }
+
+    /// Keeps a worker until its import is published or aborted.
+    fn keep(&self, collection: CollectionId, worker: Arc<Worker>) {
+        self.workers.lock().insert(collection, worker.clone());
+        let (handle, workers) = (self.handle.clone(), self.workers.clone());
+        tokio::spawn(async move {
+            handle.import_ended(collection).await;
+            workers.lock().remove(&collection);
+            // Removing large files blocks.
+            tokio::task::spawn_blocking(move || worker.stop());
+        });
+    }
+}
+
+fn build_failed(error: trellis_build::Error) -> Error {
+    use trellis_build::Error::*;
+    let code = match error {
+        BadRow { .. } | RepeatedId(_) | NoRows | TooManyRows | Malformed(_) => {
+            ErrorCode::InvalidArgument
+        }
+        Store(_) | Peer { .. } | Cancelled => ErrorCode::Unavailable,
+    };
+    Error::new(code, error.to_string())
+}

@@ -1,0 +1,100 @@
+//! What the servers of an import say to each other, and the connections that carry it.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tonic::transport::{Channel, Endpoint};
+use trellis_api::Error;
+use trellis_api::proto::BuildMessage;
+use trellis_api::proto::import_client::ImportClient;
+use trellis_build::{Parcel, Probe, Wanted};
+use trellis_types::{CollectionId, ServerId};
+
+/// The largest is the order to seal, with its probes.
+pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A stage may take any time, so only unanswered pings tell that a server is frozen or gone.
+const PING_INTERVAL: Duration = Duration::from_secs(2);
+const PING_TIMEOUT: Duration = Duration::from_secs(30);
+const WINDOW_BYTES: u32 = 4 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub enum Order {
+    Begin(Brief),
+    Work(Task),
+}
+
+/// What a worker needs beyond the collection's layout, which comes with the metadata.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Brief {
+    /// The partition of each cell, as a position in `placement`.
+    pub owners: Vec<u32>,
+    pub placement: Vec<Vec<ServerId>>,
+    /// The servers that take part, and their URLs.
+    pub servers: Vec<(ServerId, String)>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Task {
+    /// Answered with a [`trellis_build::Sealed`].
+    Seal(Vec<Probe>),
+    Link {
+        sizes: Vec<u32>,
+    },
+    /// Assemble each partition, and hand it to its replicas.
+    Write,
+    /// Answered with the work done so far.
+    Report,
+    /// The records are the message's body.
+    Accept {
+        parcel: Parcel,
+        runs: Vec<(u32, u32)>,
+    },
+    /// Answered with the bare codes.
+    Codes(Vec<Wanted>),
+}
+
+/// A connection to one server, for one import.
+#[derive(Clone)]
+pub struct Line {
+    pub server: ServerId,
+    collection: CollectionId,
+    stub: ImportClient<Channel>,
+}
+
+impl Line {
+    /// The connection is made when it is first used, on the runtime that is current now.
+    pub fn new(collection: CollectionId, server: ServerId, url: &str) -> Result<Self, Error> {
+        let endpoint = Endpoint::from_shared(url.to_owned());
+        let channel = endpoint
+            .map_err(|_| Error::invalid(format!("server {server} has the bad URL `{url}`")))?
+            .connect_timeout(CONNECT_TIMEOUT)
+            .http2_keep_alive_interval(PING_INTERVAL)
+            .keep_alive_timeout(PING_TIMEOUT)
+            .initial_stream_window_size(WINDOW_BYTES)
+            .initial_connection_window_size(4 * WINDOW_BYTES)
+            .max_frame_size(256 << 10)
+            .connect_lazy();
+        // A reply is as large as what was asked for, which may be a huge cell's codes.
+        let stub = ImportClient::new(channel).max_decoding_message_size(usize::MAX);
+        Ok(Self { server, collection, stub })
+    }
+
+    /// Never repeats an order, because most must not be carried out twice.
+    pub async fn call(&self, order: &Order, body: Bytes) -> Result<Bytes, Error> {
+        let message =
+            BuildMessage { import: self.collection.0, header: encode(order).into(), body };
+        Ok(self.stub.clone().build(message).await?.into_inner().body)
+    }
+}
+
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("a vector has room")
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
+    postcard::from_bytes(bytes)
+        .map_err(|error| Error::invalid(format!("malformed message: {error}")))
+}

@@ -1,0 +1,213 @@
+//! One server's [`Builder`], with the threads, memory and connections that it needs.
+
+use std::collections::BTreeMap;
+use std::num::NonZero;
+use std::sync::Arc;
+use std::thread;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rayon::{ThreadPool, ThreadPoolBuilder};
+use tokio::sync::{Semaphore, oneshot};
+use trellis_api::proto::RowBatch;
+use trellis_api::{Error, ErrorCode, unpack_vector};
+use trellis_build::{Builder, Delivery, Peers, Plan, Wanted};
+use trellis_replica::{Layout, complete_first_checkpoint};
+use trellis_store::Manifest;
+use trellis_types::{CollectionId, ServerId};
+
+use super::build_failed;
+use super::orders::{Brief, Line, Order, Task, encode};
+use crate::api::from_node;
+use crate::{Handle, MemoryLoan};
+
+/// Searches of other collections go on during an import, and should hardly notice it.
+const NICENESS: i32 = 10;
+/// With less, a build would crawl. A server that is this short of memory overdraws it.
+const MIN_MEMORY_BYTES: usize = 64 << 20;
+/// How many of other builders' requests may each hold a thread and a buffer.
+const REQUESTS_AT_ONCE: usize = 8;
+
+pub struct Worker {
+    handle: Handle,
+    layout: Arc<Layout>,
+    crew: Arc<Crew>,
+    pool: Arc<ThreadPool>,
+    requests: Semaphore,
+    loan: Mutex<Option<MemoryLoan>>,
+}
+
+/// The builder, and its way to the others.
+struct Crew {
+    me: ServerId,
+    builder: Builder,
+    lines: BTreeMap<ServerId, Line>,
+    runtime: tokio::runtime::Handle,
+    /// Dropping this ends the thread that drives the lines.
+    _stop: oneshot::Sender<()>,
+}
+
+/// What a server can set aside for an import, and the threads that can work within that.
+pub fn resources(handle: &Handle, dim: usize) -> Result<(usize, ThreadPool), Error> {
+    // The rest is for the allocator's slack, and for messages in flight.
+    let memory_bytes = (handle.spare_memory_bytes() as usize / 5 * 3).max(MIN_MEMORY_BYTES);
+    let cores = thread::available_parallelism().map_or(1, NonZero::get);
+    // Twice the server's share of the cores, because the threads also wait for disks and peers.
+    let threads = (2 * handle.threads()).min(cores + 2);
+    let pool = ThreadPoolBuilder::new()
+        .num_threads(threads.min(Builder::most_threads(dim, memory_bytes)))
+        .thread_name(|_| "import".into())
+        .start_handler(|_| {
+            // On Linux this concerns the calling thread alone. A refusal does no harm.
+            let _ = rustix::process::nice(NICENESS);
+        });
+    Ok((memory_bytes, pool.build().map_err(no_thread)?))
+}
+
+/// Runs `work` on the pool, and waits without blocking.
+pub async fn on_pool<T: Send + 'static>(
+    pool: &ThreadPool,
+    work: impl FnOnce() -> trellis_build::Result<T> + Send + 'static,
+) -> Result<T, Error> {
+    let (sender, receiver) = oneshot::channel();
+    pool.spawn(move || drop(sender.send(work())));
+    receiver.await.expect("a pool runs all that it is given").map_err(build_failed)
+}
+
+impl Worker {
+    pub async fn start(
+        handle: Handle,
+        collection: CollectionId,
+        brief: Brief,
+    ) -> Result<Arc<Self>, Error> {
+        let (me, layout) =
+            (handle.id().map_err(from_node)?, handle.layout(collection).await.map_err(from_node)?);
+        if brief.placement.len() != layout.partitions.len() {
+            return Err(Error::invalid("the plan is not that of this collection"));
+        }
+        let schema = layout.space.schema();
+        let (memory_bytes, pool) = resources(&handle, schema.dim)?;
+        let loan = Mutex::new(Some(handle.borrow_memory(handle.spare_memory_bytes())));
+
+        // Gigabytes of codes come in over the lines, so they get a thread that serves no searches.
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()
+            .map_err(no_thread)?;
+        let (runtime, driver) = (runtime.handle().clone(), runtime);
+        let (_stop, stopped) = oneshot::channel();
+        let drive = move || drop(driver.block_on(stopped));
+        thread::Builder::new().name("import-lines".into()).spawn(drive).map_err(no_thread)?;
+        let line = |(server, url): &(ServerId, String)| {
+            let _entered = runtime.enter();
+            Ok((*server, Line::new(collection, *server, url)?))
+        };
+        let lines = brief.servers.iter().map(line).collect::<Result<_, Error>>()?;
+
+        let plan = Plan {
+            router: layout.router.clone(),
+            owners: brief.owners,
+            placement: brief.placement,
+        };
+        let disk = handle.disk().clone();
+        let open = move || Builder::new(me, schema, Arc::new(plan), &disk, memory_bytes);
+        let crew =
+            Arc::new(Crew { me, builder: on_pool(&pool, open).await?, lines, runtime, _stop });
+        let requests = Semaphore::new(REQUESTS_AT_ONCE);
+        Ok(Arc::new(Self { handle, layout, crew, pool: Arc::new(pool), requests, loan }))
+    }
+
+    pub async fn route(&self, rows: RowBatch) -> Result<(), Error> {
+        let vectors = unpack_vector(&rows.vectors)?;
+        self.stage(move |crew| crew.builder.route(&rows.ids, &vectors, crew)).await
+    }
+
+    /// Returns the body of the answer.
+    pub async fn perform(&self, task: Task, body: Bytes) -> Result<Vec<u8>, Error> {
+        let nothing = |()| Vec::new();
+        match task {
+            Task::Seal(probes) => {
+                Ok(encode(&self.stage(move |crew| crew.builder.seal(&probes, crew)).await?))
+            }
+            Task::Link { sizes } => {
+                self.stage(move |crew| crew.builder.link(&sizes, crew)).await.map(nothing)
+            }
+            Task::Write => self.write().await.map(nothing),
+            Task::Report => Ok(encode(&self.crew.builder.work_done())),
+            Task::Accept { parcel, runs } => {
+                let delivery = Delivery { parcel, runs, bytes: body };
+                self.serve(move |builder| builder.accept(&delivery)).await.map(nothing)
+            }
+            Task::Codes(wanted) => self.serve(move |builder| builder.codes(&wanted)).await,
+        }
+    }
+
+    /// Makes a stage that is still running give up, so that the builder's files and memory go.
+    pub fn stop(&self) {
+        self.crew.builder.cancel();
+    }
+
+    async fn write(&self) -> Result<(), Error> {
+        for position in self.crew.builder.partitions() {
+            let partition = self.layout.partitions[position as usize];
+            let blobs = self.handle.blobs(partition);
+            let manifest = self.stage(move |crew| {
+                let assembled = crew.builder.assemble(position, &blobs)?;
+                let manifest = Manifest::first(&blobs, &assembled.graph, assembled.segment)?;
+                Ok(complete_first_checkpoint(&blobs, manifest, assembled.directory)?)
+            });
+            self.handle.attach(partition, manifest.await?).await.map_err(from_node)?;
+        }
+        self.loan.lock().take();
+        Ok(())
+    }
+
+    async fn stage<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Crew) -> trellis_build::Result<T> + Send + 'static,
+    ) -> Result<T, Error> {
+        let crew = self.crew.clone();
+        on_pool(&self.pool, move || work(&crew)).await
+    }
+
+    /// Answers another builder. The pool cannot, since all of it may be waiting for that builder.
+    async fn serve<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Builder) -> trellis_build::Result<T> + Send + 'static,
+    ) -> Result<T, Error> {
+        let _turn = self.requests.acquire().await;
+        let crew = self.crew.clone();
+        let served = tokio::task::spawn_blocking(move || work(&crew.builder)).await;
+        served.map_err(|_| Error::unavailable("the server is stopping"))?.map_err(build_failed)
+    }
+}
+
+impl Crew {
+    fn ask(&self, server: ServerId, task: Task, body: Bytes) -> trellis_build::Result<Bytes> {
+        let failed = |reason: String| trellis_build::Error::Peer { server, reason };
+        let line = self.lines.get(&server).ok_or_else(|| failed("it takes no part".into()))?;
+        let answer = self.runtime.block_on(line.call(&Order::Work(task), body));
+        answer.map_err(|error| failed(error.message))
+    }
+}
+
+impl Peers for Crew {
+    fn deliver(&self, server: ServerId, delivery: Delivery) -> trellis_build::Result<()> {
+        if server == self.me {
+            return self.builder.accept(&delivery);
+        }
+        let Delivery { parcel, runs, bytes } = delivery;
+        self.ask(server, Task::Accept { parcel, runs }, bytes).map(drop)
+    }
+
+    fn fetch(&self, server: ServerId, wanted: &[Wanted]) -> trellis_build::Result<Bytes> {
+        if server == self.me {
+            return self.builder.codes(wanted).map(Bytes::from);
+        }
+        self.ask(server, Task::Codes(wanted.to_vec()), Bytes::new())
+    }
+}
+
+fn no_thread(error: impl ToString) -> Error {
+    Error::new(ErrorCode::Overloaded, format!("no thread could be started: {}", error.to_string()))
+}

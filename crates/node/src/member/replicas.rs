@@ -226,7 +226,8 @@ impl Member {
     ) {
         let Some(layout) = self.layout_of(id) else { return };
         let placement = self.metadata.placement(id);
-        let can_begin = placement.contains(&self.cx.me)
+        // A voter that the placement has given up may still be needed for a majority.
+        let can_begin = (placement.contains(&self.cx.me) || purpose == Purpose::Repair)
             && !self.pulse.condition.disk_full
             && self.replicas.doing(Chore::Arrive) < MAX_ARRIVALS;
         if !(can_begin && self.replicas.begin(id, Chore::Arrive)) {

@@ -19,7 +19,7 @@ told so. It then begins a new life, which makes it the case above.
 |---|---|---|
 | Compare what? | Where the run *started* | Its present position soon overtakes the remembered one, and a late witness would see nothing wrong. |
 | What moves the position? | Batches with Raft state | If recording a peer's position moved one's own, idle servers would sync for ever. They sync nothing. |
-| When do witnesses save? | Once a second, and before settling an entry that some voter lacks | Saving before every write costs each a further sync. An entry that is on all three disks survives one's going back anyway. |
+| When do witnesses save? | With every batch, and once a second. An entry that some voter lacks settles only when the leader has saved what it knows of its followers, and a follower what it knows of the leader. | Waiting for that before every write would cost each a further sync. An entry that is on all three disks survives one's going back anyway. |
 | Whom to wait for after a restart? | Every known server, or 0.8 s after the first has answered | Waiting for all lets one dead server keep a majority down. Waiting for a majority of the cluster makes every partition depend on servers that it does not use. |
 
 The wait starts at the first answer, not at the start, so a server that comes up cut off does not sit it out alone.

@@ -57,6 +57,9 @@ pub(crate) enum Note {
     /// Apply up to here, and report at once.
     Settle(Commit),
     Report(Report),
+    /// The sender's log is synced up to this index. Make a durable note of its claim, and say so.
+    Witness(u64),
+    Witnessed(u64),
     Offer(Box<Snapshot>),
     /// The addressee has not been created yet.
     Absent,

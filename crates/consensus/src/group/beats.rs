@@ -54,6 +54,19 @@ impl Group {
             }
         }
         self.trim_tail();
+        let raft = &self.node.raft;
+        tracing::trace!(
+            group = %self.id,
+            me = ?self.me,
+            role = ?raft.state,
+            term = raft.term,
+            last = self.last_index(),
+            committed = raft.raft_log.committed,
+            applied = self.applied(),
+            settled = self.leadership.as_ref().map(|leadership| leadership.settled),
+            voters = ?Vec::from_iter(self.membership.voters()),
+            learners = ?Vec::from_iter(self.membership.learners()),
+        );
     }
 
     fn campaign_in(&mut self, ticks: u32) {

@@ -36,8 +36,10 @@ pub(super) struct Leadership {
     /// Uncommitted entries that someone is waiting to see settled.
     prompt: VecDeque<u64>,
     pub settled: u64,
-    /// Indexes that will be settled once their batch is synced.
+    /// Indexes that will be settled once their batch is synced and this leader has witnesses.
     settling: VecDeque<(u64, u64)>,
+    /// How much of this leader's log each member has durably witnessed.
+    witnessed: BTreeMap<MemberId, u64>,
     read_wanted: bool,
     /// Reads that a majority has confirmed, each with the index that must be applied first.
     reads: VecDeque<(u64, ReadId)>,
@@ -182,19 +184,46 @@ impl Group {
         let fresh = self.leases.settled(&self.membership);
 
         // An entry that some voter lacks would be lost if another's disk were then rolled back
-        // unnoticed. So it waits until this server has durably witnessed who has it.
+        // unnoticed. So it waits until this server has durably witnessed who has it, and others
+        // have durably witnessed this server.
         let awaited = leadership.settling.back().map_or(leadership.settled, |&(index, _)| index);
-        if fresh > on_every_disk.max(awaited) {
+        let needs_witnesses = fresh > on_every_disk.max(awaited);
+        if needs_witnesses {
             leadership.settling.push_back((fresh, effects.log.await_witness()));
         }
         let mut index = fresh.min(on_every_disk);
-        let synced = |&mut (_, batch): &mut (u64, u64)| effects.log.is_synced(batch);
-        while let Some((witnessed, _)) = leadership.settling.pop_front_if(synced) {
+        let witnessed = self.membership.majority_value(|id| match leadership.witnessed.get(&id) {
+            _ if id == self.me => u64::MAX,
+            witnessed => witnessed.copied().unwrap_or(0),
+        });
+        let is_safe = |&mut (index, batch): &mut (u64, u64)| {
+            index <= on_every_disk || index <= witnessed && effects.log.is_synced(batch)
+        };
+        while let Some((witnessed, _)) = leadership.settling.pop_front_if(is_safe) {
             index = index.max(witnessed);
         }
         if index > leadership.settled {
             leadership.settled = index;
             effects.emit(Output::Settled { group: self.id, index });
+        }
+        if needs_witnesses {
+            self.ask_for_witnesses(effects);
+        }
+    }
+
+    fn ask_for_witnesses(&self, effects: &mut Effects) {
+        let Some(&(index, _)) = self.leadership.as_ref().and_then(|l| l.settling.back()) else {
+            return;
+        };
+        self.others().for_each(|to| self.send(to, Note::Witness(index), effects));
+    }
+
+    pub(super) fn handle_witnessed(&mut self, from: MemberId, index: u64) {
+        if let Some(leadership) =
+            self.leadership.as_mut().filter(|_| self.membership.get(from).is_some())
+        {
+            let witnessed = leadership.witnessed.entry(from).or_default();
+            *witnessed = index.max(*witnessed);
         }
     }
 
@@ -226,6 +255,7 @@ impl Group {
 
     pub(super) fn tick_leader(&mut self, effects: &mut Effects) {
         self.track_leadership(effects);
+        self.ask_for_witnesses(effects);
         let Some(leadership) = &mut self.leadership else { return };
         let raft = &mut self.node.raft;
         leadership.ticks += 1;

@@ -60,6 +60,8 @@ pub(crate) struct Group {
     /// A leader waits to hear that this index is applied.
     report_owed: Option<(MemberId, u64)>,
     reported: u64,
+    /// Requests to be a witness, each with the batch after which it can be answered.
+    witnessing: VecDeque<(u64, MemberId, u64)>,
     expelled: bool,
     /// Something has happened since the last `advance`.
     pub stirred: bool,
@@ -109,6 +111,7 @@ impl Group {
             held: VecDeque::new(),
             report_owed: None,
             reported: 0,
+            witnessing: VecDeque::new(),
             expelled: false,
             stirred: true,
             node: start_raft(durable),
@@ -211,6 +214,11 @@ impl Group {
                 self.report_owed = Some((from, commit.index));
             }
             Note::Report(report) => self.leases.handle_report(from, report),
+            Note::Witness(_) if self.witnessing.len() == MAX_HELD_MESSAGES => {}
+            Note::Witness(index) => {
+                self.witnessing.push_back((effects.log.await_witness(), from, index))
+            }
+            Note::Witnessed(index) => self.handle_witnessed(from, index),
             Note::Offer(snapshot) => self.handle_offer(from, *snapshot, effects),
             Note::Absent => self.handle_absent(from),
             Note::Lost(life) => self.handle_lost(from, life),
@@ -262,6 +270,11 @@ impl Group {
         }
         while let Some((_, message)) = self.held.pop_front_if(|(b, _)| effects.log.is_synced(*b)) {
             self.send_raft(message, effects);
+        }
+        while let Some((_, leader, index)) =
+            self.witnessing.pop_front_if(|(b, ..)| effects.log.is_synced(*b))
+        {
+            self.send(leader, Note::Witnessed(index), effects);
         }
         self.announce_saved_checkpoints(effects);
         self.stirred |= self.leadership.as_ref().is_some_and(Leadership::awaits_sync);

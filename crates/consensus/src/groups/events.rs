@@ -205,7 +205,9 @@ impl Groups {
 
     fn seal_batch(&mut self) {
         let frees_before = self.effects.log.is_restatement_due().then(|| self.restate());
-        if self.effects.log.take_witness_due() {
+        // It costs no sync to do this with every batch, and whoever has an entry on disk then
+        // also knows about how far its sender had got.
+        if self.effects.log.is_batch_due() {
             self.save_witness();
         }
         // The disk is the slowest step, so it starts first.

@@ -23,8 +23,6 @@ pub(crate) struct LogWriter {
     next_batch: u64,
     /// The open batch must be written even if it stays empty.
     awaited: bool,
-    /// The open batch must bring the witness's memory up to date.
-    witness_due: bool,
     position: u64,
     synced_position: u64,
     in_flight: VecDeque<InFlight>,
@@ -58,12 +56,13 @@ impl LogWriter {
 
     /// Returns a batch which, once synced, holds all that this server has witnessed so far.
     pub fn await_witness(&mut self) -> u64 {
-        (self.awaited, self.witness_due) = (true, true);
+        self.awaited = true;
         self.next_batch
     }
 
-    pub fn take_witness_due(&mut self) -> bool {
-        std::mem::take(&mut self.witness_due)
+    /// Whether the open batch has a reason to be written.
+    pub fn is_batch_due(&self) -> bool {
+        self.awaited || !self.records.is_empty()
     }
 
     pub fn next_batch(&self) -> u64 {
@@ -104,9 +103,10 @@ impl LogWriter {
     /// Closes the open batch, unless there is no reason to write it. If it restates everything,
     /// `frees_before` is the oldest batch that still holds a needed entry.
     pub fn seal(&mut self, life: Life, frees_before: Option<u64>) -> Option<Output> {
-        if !std::mem::take(&mut self.awaited) && self.records.is_empty() {
+        if !self.is_batch_due() {
             return None;
         }
+        self.awaited = false;
         if frees_before.is_some() {
             self.note_restatement();
         }

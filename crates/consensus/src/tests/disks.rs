@@ -99,6 +99,22 @@ fn the_leader_is_a_witness_even_after_a_power_cut_straight_after_the_write() {
 }
 
 #[test]
+fn a_follower_is_a_witness_for_its_leader_even_after_a_power_cut_straight_after_the_write() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    cluster.isolate(2);
+    cluster.write();
+    let (old, life) = (cluster.servers[0].disk.clone(), cluster.groups(0).life());
+    cluster.write();
+    (0..3).for_each(|server| cluster.kill(server));
+
+    cluster.cuts.clear();
+    cluster.restart_with(0, old);
+    (1..3).for_each(|server| cluster.start(server));
+    cluster.wait_until("it is found out", |c| c.groups(0).life() != life);
+    cluster.wait_until("all answer", |c| (0..3).all(|server| c.answers(server)));
+}
+
+#[test]
 fn a_witness_that_comes_late_is_still_believed() {
     let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
     let old = write_on_a_bare_majority(&mut cluster);

@@ -128,7 +128,8 @@ impl World {
         if process.stall.is_some_and(|stall| stall.holds(&happening)) {
             return process.backlog.push(happening);
         }
-        let _span = tracing::info_span!("at", time = ?now, machine = server).entered();
+        let id = process.searcher.as_ref().map(|searcher| searcher.server.0);
+        let _span = tracing::info_span!("at", time = ?now, machine = server, id).entered();
         match happening {
             Happening::Control(control) => self.control_turn(server, control),
             Happening::Search(search) => self.search_turn(server, search),

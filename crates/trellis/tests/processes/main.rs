@@ -7,4 +7,5 @@ mod grpc;
 mod harness;
 mod http;
 mod import;
+mod import_failures;
 mod operate;

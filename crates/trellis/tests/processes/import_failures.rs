@@ -1,0 +1,143 @@
+//! An import either gives a whole collection or leaves nothing, whatever goes wrong.
+
+use std::fs;
+use std::ops::Range;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use trellis_client::{
+    Client, Error, ErrorCode, ImportOptions, ImportSummary, RowSource, Rows, SourceError,
+};
+
+use crate::harness::{Cluster, Vectors, eventually, hit_ids};
+
+const DIM: usize = 8;
+
+/// Its sample is its first rows, so a flaw in a later one is met while rows are being sent.
+struct Source(Rows);
+
+impl RowSource for Source {
+    fn dim(&self) -> usize {
+        DIM
+    }
+
+    fn len(&self) -> u64 {
+        self.0.ids.len() as u64
+    }
+
+    fn batch_rows(&self) -> u64 {
+        250
+    }
+
+    fn sample(&self, count: u64) -> Result<Rows, SourceError> {
+        self.read(0..count.min(self.len()).min(2000))
+    }
+
+    fn read(&self, range: Range<u64>) -> Result<Rows, SourceError> {
+        let (start, end) = (range.start as usize, range.end as usize);
+        let vectors = self.0.vectors[start * DIM..end * DIM].to_vec();
+        Ok(Rows { ids: self.0.ids[start..end].to_vec(), vectors })
+    }
+}
+
+fn rows(count: u64) -> Rows {
+    Rows { ids: (0..count).collect(), vectors: Vectors::base(count, DIM).values }
+}
+
+/// Imports the collection `c` through the server at `url`, and says when each stage is reached.
+fn import(
+    url: &str,
+    rows: Rows,
+    reached: impl Fn(&str) + Send + Sync,
+) -> Result<ImportSummary, Error> {
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let (client, source) = (Client::pinned(url).await?, Arc::new(Source(rows)));
+        client.import("c", ImportOptions::default(), source, |at| reached(at.stage)).await
+    })
+}
+
+#[track_caller]
+fn wait_until_nothing_is_left(cluster: &Cluster) {
+    let is_data = |name: &str| name.starts_with("blob-") || name.starts_with("tmp-");
+    for (position, server) in cluster.servers().iter().enumerate() {
+        cluster.http(position).describe("c").fails(404, "no collection");
+        eventually("the import's files are gone", || {
+            let mut names =
+                fs::read_dir(&server.data_dir).unwrap().map(|file| file.unwrap().file_name());
+            !names.any(|name| is_data(&name.to_string_lossy()))
+        });
+    }
+}
+
+#[test]
+fn a_bad_row_or_a_repeated_id_is_named_and_the_name_is_free_again_at_once() {
+    let cluster = Cluster::up(3);
+    let (mut not_a_number, mut repeated) = (rows(4000), rows(4000));
+    not_a_number.vectors[3900 * DIM + 5] = f32::NAN;
+    repeated.ids[3900] = 12;
+    for (rows, reason) in [
+        (not_a_number, "the row with id 3900 is bad: component 5 is NaN"),
+        (repeated, "more than one row has the id 12"),
+        (Rows::default(), "there are no rows"),
+    ] {
+        let error = import(cluster.url(0), rows, |_| ()).unwrap_err();
+        assert!(
+            error.code == ErrorCode::InvalidArgument && error.message.contains(reason),
+            "{error}"
+        );
+    }
+    wait_until_nothing_is_left(&cluster);
+}
+
+#[test]
+fn one_row_on_one_server_is_a_collection_that_a_second_import_leaves_alone() {
+    let cluster = Cluster::up(1);
+    import(cluster.url(0), rows(1), |_| ()).unwrap();
+    let error = import(cluster.url(0), rows(100), |_| ()).unwrap_err();
+    assert_eq!(error.code, ErrorCode::AlreadyExists);
+    assert_eq!(hit_ids(&cluster.http(0).search("c", &[0.0; DIM], 10)), [0]);
+}
+
+/// Kills a server as soon as the importer hears of `stage`, and starts it again afterwards.
+fn import_and_kill(
+    cluster: &mut Cluster,
+    victim: usize,
+    stage: &str,
+) -> Result<ImportSummary, Error> {
+    let url = cluster.url(0).to_owned();
+    let unharmed = Mutex::new(Some(&mut *cluster));
+    let outcome = import(&url, rows(6000), |reached| {
+        if let Some(cluster) = unharmed.lock().take_if(|_| reached == stage) {
+            cluster.kill(victim).unwrap();
+        }
+    });
+    assert!(unharmed.into_inner().is_none(), "it ended before {stage}: {outcome:?}");
+    cluster.start().unwrap();
+    outcome
+}
+
+#[test]
+fn the_death_of_a_builder_or_of_the_conductor_leaves_nothing_and_the_import_can_be_done_again() {
+    let mut cluster = Cluster::up(4);
+    for victim in [2, 0] {
+        let error = import_and_kill(&mut cluster, victim, "sending rows").unwrap_err();
+        assert_eq!(error.code, ErrorCode::Unavailable, "{error}");
+        wait_until_nothing_is_left(&cluster);
+    }
+    import(cluster.url(1), rows(6000), |_| ()).unwrap();
+    assert_eq!(cluster.check("c")["live"], 6000);
+}
+
+#[test]
+fn a_death_in_any_later_stage_gives_the_whole_collection_or_nothing() {
+    let mut cluster = Cluster::up(4);
+    let stages = ["linking the graph", "writing partitions", "copying replicas", "calibrating"];
+    for (stage, victim) in stages.into_iter().zip([1, 2, 3, 1]) {
+        // The servers do not wait for the importer to hear of a stage, so they may get past it.
+        if import_and_kill(&mut cluster, victim, stage).is_ok() {
+            assert_eq!(cluster.check("c")["live"], 6000);
+            cluster.http(0).send("DELETE", "/v1/collections/c", "").ok();
+        }
+        wait_until_nothing_is_left(&cluster);
+    }
+}

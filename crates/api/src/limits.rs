@@ -20,7 +20,7 @@ pub const DIM: RangeInclusive<u32> = 1..=MAX_DIM as u32;
 pub const TARGET_RECALL: RangeInclusive<f32> = 0.5..=1.0;
 pub const K: RangeInclusive<u32> = 1..=MAX_K as u32;
 pub const BEAM: RangeInclusive<u32> = 1..=4096;
-pub const DEADLINE_MS: RangeInclusive<u32> = 1..=60_000;
+pub const DEADLINE_MS: RangeInclusive<u32> = 1..=600_000;
 
 pub const DEFAULT_TARGET_RECALL: f32 = 0.95;
 pub const DEFAULT_K: u32 = 10;

@@ -19,7 +19,7 @@ pub struct SearchRequest {
     pub k: u32,
     /// The reply comes within this time, marked partial if the search had to stop early.
     #[serde(default = "default_deadline_ms")]
-    #[schema(minimum = 1, maximum = 60_000, default = 50)]
+    #[schema(minimum = 1, maximum = 600_000, default = 50)]
     pub deadline_ms: u32,
     /// How many candidates the walk keeps, in place of the collection's calibrated number.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -205,7 +205,7 @@ impl LocalCluster {
     fn grow(&mut self, ports: Vec<u16>) -> Result<()> {
         let first = self.servers().len();
         for (index, port) in (first..).zip(ports) {
-            let data_dir = self.dir.join(format!("server-{}", index + 1));
+            let data_dir = self.dir.join(format!("server-{index}"));
             ensure!(!data_dir.exists(), "{} is in the way; remove it", data_dir.display());
             let url = format!("http://127.0.0.1:{port}");
             self.roster.servers.push(LocalServer { id: 0, pid: 0, url, data_dir });

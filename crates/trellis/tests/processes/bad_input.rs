@@ -65,7 +65,7 @@ fn a_value_out_of_range_is_named() {
         ("beam", 0),
         ("beam", 1 << 20),
         ("deadline_ms", 0),
-        ("deadline_ms", 60_001),
+        ("deadline_ms", 600_001),
     ] {
         http.post("c", "search", json!({"vector": [1], field: value})).fails(400, field);
     }

@@ -101,7 +101,6 @@ fn a_request_that_is_not_understood_gets_the_same_shape_of_error() {
 }
 
 #[test]
-#[ignore = "needs the import service"]
 fn a_bad_file_creates_no_collection_and_leaves_its_name_free() {
     let cluster = Cluster::up(3);
     let good = Vectors::base(3000, 8);

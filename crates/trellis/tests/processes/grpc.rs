@@ -105,7 +105,6 @@ async fn a_stream_answers_each_tag_once_and_a_bad_search_spoils_no_other() {
 }
 
 #[tokio::test]
-#[ignore = "needs the import service"]
 async fn the_client_sends_each_search_to_a_server_that_holds_its_neighbourhood() {
     let (cluster, vectors) = (Cluster::up(6), Vectors::base(24_000, 16));
     cluster.import("c", &vectors, &[]);

@@ -13,7 +13,6 @@ use trellis_standin::{distance, exact_neighbours};
 use crate::harness::{Cluster, Vectors, eventually, hit_ids, succeed};
 
 #[test]
-#[ignore = "needs the import service"]
 fn each_format_gives_a_collection_with_its_own_vectors_and_ids() {
     let cluster = Cluster::up(3);
     let [fbin, npy, parquet] = [8, 12, 20].map(|dim| Vectors::base(2500, dim));
@@ -40,7 +39,6 @@ fn each_format_gives_a_collection_with_its_own_vectors_and_ids() {
 }
 
 #[test]
-#[ignore = "needs the import service"]
 fn one_graph_over_six_servers_finds_what_it_holds_and_hands_searches_off() {
     let (cluster, vectors) = (Cluster::up(6), Vectors::base(30_000, 96));
     cluster.import("c", &vectors, &[]);
@@ -62,7 +60,6 @@ fn one_graph_over_six_servers_finds_what_it_holds_and_hands_searches_off() {
 }
 
 #[test]
-#[ignore = "needs the import service"]
 fn every_metric_and_datatype_reaches_the_target_recall_with_true_distances() {
     let cluster = Cluster::up(4);
     let (vectors, queries) = (Vectors::base(12_000, 32), Vectors::queries(300, 32));
@@ -97,7 +94,6 @@ fn every_metric_and_datatype_reaches_the_target_recall_with_true_distances() {
 }
 
 #[test]
-#[ignore = "needs the import service"]
 fn thousands_of_duplicates_are_all_reachable_and_hide_nothing_else() {
     let (cluster, mut vectors) = (Cluster::up(4), Vectors::base(6000, 16));
     let copied = vectors.row(0).to_vec();
@@ -149,7 +145,6 @@ impl RowSource for Stalling {
 }
 
 #[test]
-#[ignore = "needs the import service"]
 fn an_interrupted_import_is_never_visible_and_can_be_done_again() {
     let cluster = Cluster::up(3);
     let (_release, release) = mpsc::channel();

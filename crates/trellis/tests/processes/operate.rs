@@ -75,7 +75,6 @@ fn a_detached_cluster_is_repaired_grown_stopped_and_started_with_its_data() {
 }
 
 #[test]
-#[ignore = "needs the import service"]
 fn an_imported_collection_and_later_writes_survive_killing_every_server() {
     let (mut cluster, vectors) = (Cluster::up(4), Vectors::base(10_000, 16));
     let added = Vectors::queries(100, 16);
@@ -94,7 +93,6 @@ fn an_imported_collection_and_later_writes_survive_killing_every_server() {
 }
 
 #[test]
-#[ignore = "needs the import service"]
 fn a_cluster_of_one_server_works_and_says_that_it_has_no_redundancy() {
     let (cluster, vectors) = (Cluster::up(1), Vectors::base(5000, 16));
     cluster.import("c", &vectors, &[]);
@@ -108,7 +106,6 @@ fn a_cluster_of_one_server_works_and_says_that_it_has_no_redundancy() {
 }
 
 #[test]
-#[ignore = "needs the import service"]
 fn the_demo_runs_to_its_end_and_leaves_nothing_behind() {
     let dir = scratch_dir();
     let printed = succeed(trellis(["demo", "--vectors", "10000"]).env("TMPDIR", dir.path()));
@@ -121,8 +118,12 @@ fn the_demo_runs_to_its_end_and_leaves_nothing_behind() {
 #[test]
 fn an_interrupted_demo_leaves_nothing_behind() {
     let dir = scratch_dir();
-    let mut demo =
-        trellis(["demo"]).env("TMPDIR", dir.path()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut demo = trellis(["demo"])
+        .env("TMPDIR", dir.path())
+        .stdout(Stdio::piped())
+        .stderr(Stdio::null())
+        .spawn()
+        .unwrap();
     let mut lines = BufReader::new(demo.stdout.take().unwrap()).lines().map(Result::unwrap);
     let url =
         lines.find_map(|line| Some(line.split_once(" to http")?.0.trim().to_owned())).unwrap();

@@ -1,9 +1,9 @@
 //! Counts the work of searches over a cluster that is held in one process, at several settings.
 //!
-//!     cargo run --release -p trellis-search --example handoffs -- DATA WORK SERVERS BEAM/GAIN...
+//!     cargo run --release -p trellis-search --example handoffs -- DATA WORK SERVERS BEAM/GAIN[/SLACK]...
 //!
 //! `DATA` holds `base.fbin`, `queries.fbin` and `truth.ibin`. The index is built into `WORK` on the
-//! first run, and kept for the next.
+//! first run, and kept for the next. With `ONE_SERVER` set, one server holds all of that index.
 
 #[allow(dead_code)]
 #[path = "../tests/rig/mod.rs"]
@@ -19,7 +19,7 @@ use trellis_build::{Options, Plan, build_in_process};
 use trellis_search::{Answer, Request};
 use trellis_standin::{Fbin, read_truth};
 use trellis_store::{Blobs, Disk, Index, Manifest, RealDisk};
-use trellis_types::{PartitionId, Schema};
+use trellis_types::{PartitionId, Schema, Tuning};
 
 use self::rig::{Rig, request};
 
@@ -28,24 +28,25 @@ const K: usize = 10;
 fn main() -> Result<()> {
     let args: Vec<String> = std::env::args().skip(1).collect();
     let [data, work, servers, settings @ ..] = &args[..] else {
-        anyhow::bail!("usage: handoffs DATA WORK SERVERS BEAM/GAIN...");
+        anyhow::bail!("usage: handoffs DATA WORK SERVERS BEAM/GAIN[/SLACK]...");
     };
     let data = Path::new(data);
     let queries = Fbin::open(data.join("queries.fbin"))?;
     let schema =
         Schema { dim: queries.dim, metric: Default::default(), datatype: Default::default() };
     let (queries, truth) = (queries.read_all()?, read_truth(data.join("truth.ibin"))?);
-    let (plan, indexes) = open_or_build(schema, data, Path::new(work), servers.parse()?)?;
+    let (mut plan, indexes) = open_or_build(schema, data, Path::new(work), servers.parse()?)?;
 
-    println!("beam  gain recall steps records hand-offs p99 bytes/hop busiest    us");
+    if std::env::var("ONE_SERVER").is_ok() {
+        plan.placement.fill(vec![trellis_types::ServerId(1)]);
+    }
+    println!("setting        recall steps records hand-offs p99 bytes/hop busiest    us");
     for setting in settings {
-        let (beam, gain) = setting.split_once('/').context("a setting is BEAM/GAIN")?;
-        let (beam, gain): (u32, f32) = (beam.parse()?, gain.parse()?);
+        let tuning = Some(parse(setting).context("a setting is BEAM/GAIN or BEAM/GAIN/SLACK")?);
         let began = Instant::now();
         let run = |queries: &[f32]| {
             let mut rig = Rig::new(schema, &plan, &indexes);
-            let tuned =
-                |query| Request { beam: Some(beam), min_gain: Some(gain), ..request(query, K) };
+            let tuned = |query| Request { tuning, ..request(query, K) };
             let answers = queries.chunks(schema.dim).map(|query| rig.search(tuned(query)).unwrap());
             (answers.collect::<Vec<Answer>>(), rig.bytes_sent)
         };
@@ -69,7 +70,7 @@ fn main() -> Result<()> {
         }
         let busiest = turns.values().copied().fold(0.0, f64::max) * turns.len() as f64;
         println!(
-            "{beam:4} {gain:5} {recall:.4} {:5.1} {:7.2} {:9.2} {:3} {:9.0} {:7.2} {micros:5.0}",
+            "{setting:14} {recall:.4} {:5.1} {:7.2} {:9.2} {:3} {:9.0} {:7.2} {micros:5.0}",
             mean(|answer| answer.trace.steps as usize),
             mean(|answer| answer.trace.reads as usize),
             mean(|answer| answer.trace.handoffs()),
@@ -79,6 +80,12 @@ fn main() -> Result<()> {
         );
     }
     Ok(())
+}
+
+fn parse(setting: &str) -> Option<Tuning> {
+    let numbers: Vec<f32> = setting.split('/').map(|n| n.parse().ok()).collect::<Option<_>>()?;
+    let [beam, min_gain] = *numbers.first_chunk()?;
+    Some(Tuning { beam: beam as u32, min_gain, slack: numbers.get(2).copied() })
 }
 
 fn open_or_build(

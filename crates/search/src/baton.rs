@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 use trellis_types::{Address, CellId, CollectionId, PartitionId, ServerId};
 use trellis_vector::Scoring;
 
-use crate::layout::Layout;
+use crate::beam::Width;
+use crate::layout::{Layout, Nearest};
 use crate::request::{Answer, Hit, Neighbour, Request, SearchError, Trace, WiringRequest};
 use crate::view::Collection;
 
@@ -63,13 +64,14 @@ pub(crate) struct Baton {
     pub query: Vec<f32>,
     /// How many results are wanted.
     pub k: usize,
-    pub width: usize,
+    pub width: Width,
     pub min_gain: f32,
     pub ignore: Option<Address>,
 
     /// The best live vertices so far, nearest first, all of them expanded. No visited set travels:
     /// a vertex that fell off the beam would only fall off again.
     pub beam: Vec<Scored>,
+    pub nearest: Nearest,
     /// The query's nearest cells that no holder has had yet, nearest first.
     pub seeds: Vec<Seed>,
     /// Edges into partitions that no holder has had yet.
@@ -157,9 +159,18 @@ impl Baton {
         request: Request,
         collection: &Collection,
     ) -> Self {
-        let Request { vector, k, deadline, beam, min_gain, ignore, .. } = request;
-        let tuning = collection.tuning;
-        let calibrated = tuning.beam as usize + 3 * k.saturating_sub(10) / 2;
+        let Request { vector, k, deadline, beam, ignore, .. } = request;
+        let tuning = request.tuning.unwrap_or(collection.tuning);
+        let within_limits = |width: usize| width.clamp(k, MAX_BEAM as usize);
+        let usual = tuning.beam as usize + 3 * k.saturating_sub(10) / 2;
+        let width = match (beam, tuning.slack) {
+            (Some(beam), _) => Width::fixed(within_limits(beam as usize)),
+            // Slack is calibrated for ten results, and means something else for any other number.
+            (None, Some(slack)) if k == 10 => {
+                Width { least: within_limits(usual / 4), most: within_limits(3 * usual), slack }
+            }
+            (None, _) => Width::fixed(within_limits(usual)),
+        };
         let mut baton = Self {
             ticket,
             coordinator,
@@ -169,8 +180,8 @@ impl Baton {
             // The answer has yet to reach the client when the search ends.
             time_left: deadline - (deadline / 10).min(MAX_REPLY_TIME),
             k,
-            width: beam.map_or(calibrated, |beam| beam as usize).clamp(k, MAX_BEAM as usize),
-            min_gain: min_gain.unwrap_or(tuning.min_gain) * k.max(10) as f32 / 10.0,
+            width,
+            min_gain: tuning.min_gain * k.max(10) as f32 / 10.0,
             ignore,
             ..Self::default()
         };
@@ -193,7 +204,7 @@ impl Baton {
             query: point,
             time_left: WIRING_TIME,
             k: count,
-            width: count.max(collection.tuning.beam as usize),
+            width: Width::fixed(count.max(collection.tuning.beam as usize)),
             min_gain: collection.tuning.min_gain * count as f32 / 10.0,
             ignore: Some(vertex),
             ..Self::default()
@@ -203,7 +214,8 @@ impl Baton {
     }
 
     fn survey(&mut self, layout: &Layout) {
-        (self.seeds, self.gains) = layout.survey(self.scoring(layout), &self.point(layout));
+        let survey = layout.survey(self.scoring(layout), &self.point(layout));
+        (self.nearest, self.seeds, self.gains) = (survey.nearest, survey.seeds, survey.shares);
     }
 
     pub fn shun(&mut self, server: ServerId) {
@@ -239,10 +251,9 @@ impl Baton {
     pub fn is_well_formed(&self, dim: usize) -> bool {
         self.query.len() == dim
             && self.query.iter().all(|x| x.is_finite())
-            && (1..=self.width).contains(&self.k)
-            && self.beam.len() <= self.width
+            && [1, self.k, self.width.least, self.width.most, MAX_BEAM as usize].is_sorted()
+            && self.beam.len() <= self.width.most
             && self.findings.trace.steps < u32::MAX / 2
-            && self.width <= MAX_BEAM as usize
     }
 }
 

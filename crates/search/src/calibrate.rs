@@ -1,22 +1,19 @@
 //! Fits a collection's [`Tuning`] to its target recall, from trial searches of its own data.
 //!
 //! Recall is lost in two ways: to a narrow beam, and to hand-offs that were not made. So first the
-//! beam is widened, with the baton passed freely, until it leaves room for the second loss. Then
-//! the threshold for passing is raised until that room is used up.
+//! beam is fitted, with the baton passed freely, to leave room for the second loss. That part
+//! describes the graph, and stays true when servers come and go. Then the threshold for passing is
+//! raised until the room is used up.
 
 use trellis_types::Tuning;
 
 /// The share of the misses that the target allows which calibration aims to use. The rest is a
 /// margin for chance in the trials, and for queries and data that differ from the sample.
-const MISSES_USED: f32 = 0.76;
+const MISSES_USED: f32 = 0.8;
 /// The share of the allowed misses that the beam alone may cause.
-const MISSES_OF_BEAM: f32 = 0.45;
-
-const BEAMS: [u32; 22] = [
-    16, 20, 24, 28, 32, 36, 40, 46, 52, 58, 64, 72, 80, 96, 112, 128, 160, 200, 256, 384, 512, 1024,
-];
-const MIN_GAINS: [f32; 14] =
-    [0.01, 0.02, 0.035, 0.05, 0.07, 0.09, 0.12, 0.15, 0.19, 0.24, 0.3, 0.38, 0.48, 0.6];
+const MISSES_OF_BEAM: f32 = 0.55;
+/// The threshold at which the baton is passed freely.
+const LEAST_GAIN: f32 = 0.002;
 
 /// The means over one trial's searches.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -26,48 +23,79 @@ pub struct Measured {
     pub handoffs: f32,
 }
 
-/// Two bisections, one after the other.
+/// The settings, in the order in which they are fitted.
+#[derive(Clone, Copy, PartialEq)]
+enum Setting {
+    Beam,
+    Slack,
+    MinGain,
+}
+
+impl Setting {
+    /// The cheapest value to try, the most thorough, and how many trials to bisect between them.
+    fn range(self) -> (f32, f32, u32) {
+        match self {
+            Self::Beam => (12.0, 1024.0, 6),
+            Self::Slack => (0.004, 4.0, 8),
+            Self::MinGain => (1.0, LEAST_GAIN, 6),
+        }
+    }
+
+    fn with(self, tuning: Tuning, value: f32) -> Tuning {
+        match self {
+            Self::Beam => Tuning { beam: value.ceil() as u32, ..tuning },
+            Self::Slack => Tuning { slack: Some(value), ..tuning },
+            Self::MinGain => Tuning { min_gain: value, ..tuning },
+        }
+    }
+}
+
+/// Three bisections, one after another.
 pub struct Calibration {
     target_recall: f32,
-    /// The narrowest beam that is good enough lies in this range, or else it is the widest.
-    beams: (usize, usize),
-    /// The highest threshold that is good enough lies in this range, or else it is the lowest.
-    min_gains: (usize, usize),
+    best: Tuning,
+    best_steps: f32,
+    /// The setting that is being fitted, what is left of its range, and how many trials.
+    fitting: Option<(Setting, (f32, f32, u32))>,
 }
 
 impl Calibration {
     pub fn new(target_recall: f32) -> Self {
-        Self { target_recall, beams: (0, BEAMS.len() - 1), min_gains: (0, MIN_GAINS.len() - 1) }
+        let range = Setting::Beam.range();
+        let best = Tuning { beam: range.1 as u32, slack: None, min_gain: LEAST_GAIN };
+        let fitting = Some((Setting::Beam, range));
+        Self { target_recall, best, best_steps: f32::INFINITY, fitting }
     }
 
     /// The settings to measure next, until there are no more.
     pub fn next_trial(&self) -> Option<Tuning> {
-        let ((narrow, wide), (low, high)) = (self.beams, self.min_gains);
-        if narrow < wide {
-            Some(Tuning { beam: BEAMS[narrow.midpoint(wide)], min_gain: MIN_GAINS[0] })
-        } else if low < high {
-            Some(Tuning { beam: BEAMS[wide], min_gain: MIN_GAINS[low.midpoint(high + 1)] })
-        } else {
-            None
-        }
+        let (setting, (cheap, thorough, _)) = self.fitting?;
+        Some(setting.with(self.best, (cheap * thorough).sqrt()))
     }
 
     /// Takes the result of the trial that [`Self::next_trial`] asked for.
     pub fn record(&mut self, measured: Measured) {
-        let ((narrow, wide), (low, high)) = (self.beams, self.min_gains);
-        let within = |share: f32| 1.0 - measured.recall <= share * (1.0 - self.target_recall);
-        if narrow < wide {
-            let tried = narrow.midpoint(wide);
-            self.beams = if within(MISSES_OF_BEAM) { (narrow, tried) } else { (tried + 1, wide) };
-        } else {
-            let tried = low.midpoint(high + 1);
-            self.min_gains = if within(MISSES_USED) { (tried, high) } else { (low, tried - 1) };
+        let (setting, (cheap, thorough, trials)) = self.fitting.expect("a trial was asked for");
+        let tried = (cheap * thorough).sqrt();
+        let share = if setting == Setting::MinGain { MISSES_USED } else { MISSES_OF_BEAM };
+        let suffices = 1.0 - measured.recall <= share * (1.0 - self.target_recall);
+        // On some data no slack beats a fixed beam.
+        if suffices && (setting != Setting::Slack || measured.steps < self.best_steps) {
+            (self.best, self.best_steps) = (setting.with(self.best, tried), measured.steps);
         }
+        let (cheap, thorough) = if suffices { (cheap, tried) } else { (tried, thorough) };
+        let start = |setting: Setting| Some((setting, setting.range()));
+        self.fitting = match (setting, trials - 1) {
+            (Setting::Beam, 0) => start(Setting::Slack),
+            (Setting::Slack, 0) => start(Setting::MinGain),
+            (Setting::MinGain, 0) => None,
+            (_, left) => Some((setting, (cheap, thorough, left))),
+        };
     }
 
     /// The cheapest settings known to be good enough, or the most thorough if none were.
     pub fn best(&self) -> Tuning {
-        Tuning { beam: BEAMS[self.beams.1], min_gain: MIN_GAINS[self.min_gains.0] }
+        self.best
     }
 }
 
@@ -75,26 +103,41 @@ impl Calibration {
 mod tests {
     use super::*;
 
-    fn calibrate(target: f32, recall: impl Fn(Tuning) -> f32) -> Tuning {
+    fn calibrate(target: f32, measure: impl Fn(Tuning) -> Measured) -> Tuning {
         let mut calibration = Calibration::new(target);
         while let Some(tuning) = calibration.next_trial() {
-            calibration.record(Measured { recall: recall(tuning), steps: 0.0, handoffs: 0.0 });
+            calibration.record(measure(tuning));
         }
         calibration.best()
     }
 
-    #[test]
-    fn the_target_is_met_with_a_margin_and_little_more() {
-        let recall =
-            |tuning: Tuning| 1.0 - 40.0 / (tuning.beam as f32).powi(2) - tuning.min_gain / 10.0;
-        for target in [0.9, 0.95, 0.99] {
-            let misses = (1.0 - recall(calibrate(target, recall))) / (1.0 - target);
-            assert!((0.55..0.85).contains(&misses), "{misses} of those allowed at {target}");
+    /// Data on which a step taken under slack is worth `worth` steps of a fixed beam.
+    fn data(worth: f32) -> impl Fn(Tuning) -> Measured {
+        move |tuning| {
+            let fixed = tuning.beam as f32;
+            let (steps, worth) = tuning.slack.map_or((fixed, 1.0), |slack| (300.0 * slack, worth));
+            let recall = 1.0 - 40.0 / (steps * worth).powi(2) - tuning.min_gain / 10.0;
+            Measured { recall, steps, handoffs: 0.0 }
         }
     }
 
     #[test]
+    fn the_target_is_met_with_a_margin_and_little_more() {
+        for target in [0.9, 0.95, 0.99] {
+            let misses = (1.0 - data(1.3)(calibrate(target, data(1.3))).recall) / (1.0 - target);
+            assert!((0.7..0.81).contains(&misses), "{misses} of those allowed at {target}");
+        }
+    }
+
+    #[test]
+    fn slack_is_used_only_where_it_saves_steps() {
+        assert!(calibrate(0.95, data(1.3)).slack.is_some());
+        assert!(calibrate(0.95, data(0.8)).slack.is_none());
+    }
+
+    #[test]
     fn a_target_out_of_reach_gets_the_most_thorough_settings() {
-        assert_eq!(calibrate(0.95, |_| 0.9), Tuning { beam: 1024, min_gain: 0.01 });
+        let tuning = calibrate(0.95, |_| Measured { recall: 0.9, steps: 1.0, handoffs: 0.0 });
+        assert_eq!(tuning, Tuning { beam: 1024, slack: None, min_gain: LEAST_GAIN });
     }
 }

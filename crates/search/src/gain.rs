@@ -1,42 +1,72 @@
-//! How much a partition that has not been searched is likely to improve the results.
+//! How many of the results a partition that has not been searched is expected to improve.
+//!
+//! Nothing is stored about a remote vertex but its address. Two things still say a good deal: how
+//! well the vertex that points at it ranks, and how near its cell's centroid is to the query. The
+//! formula is a Poisson regression on those (journal/remote-scoring.md). Its scale need not be
+//! right for other data, because the threshold that it is compared with is calibrated.
 
-use trellis_types::PartitionId;
+use rustc_hash::FxHashMap;
+use trellis_types::{CellId, PartitionId};
+use trellis_vector::Scoring;
 
 use crate::baton::Baton;
 use crate::layout::Layout;
 
 /// The gain of a partition that a search cannot be complete without.
 const CERTAIN: f32 = 1e4;
-/// Leads count only from vertices ranked within this many times `k`.
-const PARENT_REACH: usize = 4;
+/// The gain of an edge from the best vertex into a cell that is as near as home.
+const BEST_LEAD: f32 = 0.115;
+/// How fast that falls as the cell gets farther.
+const FALL: f32 = 6.2;
+/// A lead that is worth less than this is not worth its bytes in the baton.
+const NEGLIGIBLE: f32 = 5e-4;
 
-/// Sets the baton's gains, and drops the leads that do not count.
-pub(crate) fn estimate(baton: &mut Baton, layout: &Layout, _point: &[f32]) {
+/// Sets the baton's gains, best first, and drops the leads that no longer matter.
+pub(crate) fn estimate(baton: &mut Baton, layout: &Layout, point: &[f32]) {
+    let scoring = baton.scoring(layout);
+    let Baton { beam, leads, drained, nearest, .. } = baton;
     let k = baton.k.max(10);
-    let parents = &baton.beam[..baton.beam.len().min(PARENT_REACH * k)];
-    let mut gains: Vec<(PartitionId, f32)> = Vec::new();
-    let drained = &baton.drained;
-    let mut add = |partition: Option<PartitionId>, gain: f32| {
-        let Some(partition) = partition.filter(|partition| !drained.contains(partition)) else {
+    let scale = match scoring {
+        Scoring::L2 => nearest.home + beam.get(k - 1).or(beam.last()).map_or(0.0, |kth| kth.score),
+        // Dot products have no natural zero, so the spread of the nearest cells stands in.
+        Scoring::Dot => 4.5 * (nearest.farthest - nearest.home),
+    };
+    let weigh = |cell: CellId| {
+        let partition = layout.partition_of(cell)?;
+        let excess = scoring.score(point, layout.router.centroid(cell)) - nearest.home;
+        Some((partition, (-FALL * excess.max(0.0) / scale.max(f32::MIN_POSITIVE)).exp()))
+    };
+
+    let mut cells = FxHashMap::with_capacity_and_hasher(leads.len(), Default::default());
+    let mut gains = Vec::new();
+    let mut add_unless_drained = |partition, gain| {
+        if !drained.contains(&partition) {
+            add(&mut gains, partition, gain);
+        }
+    };
+    // A lead into a drained partition draws the baton nowhere, but a later holder that has the
+    // partition anyway follows it.
+    leads.retain(|lead| {
+        let rank = beam.partition_point(|parent| parent.score < lead.parent_score);
+        if rank == beam.len() && rank > 0 {
+            return false;
+        }
+        let cell = lead.address.cell;
+        let Some((partition, weight)) = *cells.entry(cell).or_insert_with(|| weigh(cell)) else {
             return false;
         };
-        match gains.iter_mut().find(|(known, _)| *known == partition) {
-            Some((_, sum)) => *sum += gain,
-            None => gains.push((partition, gain)),
-        }
-        true
-    };
-    baton.leads.retain(|lead| {
-        let rank = parents.partition_point(|parent| parent.score < lead.parent_score);
-        let weight = 0.04 / (1.0 + rank as f32 / k as f32).powi(2);
-        rank < parents.len() && add(layout.partition_of(lead.address.cell), weight)
+        let gain = BEST_LEAD * weight / (1.0 + rank as f32 / k as f32);
+        add_unless_drained(partition, gain);
+        gain >= NEGLIGIBLE
     });
-    for seed in baton.seeds.iter().filter(|seed| seed.is_home) {
-        add(layout.partition_of(seed.cell), CERTAIN);
+    if beam.len() < baton.k {
+        layout.partitions.iter().for_each(|placement| add_unless_drained(placement.id, CERTAIN));
     }
-    if baton.beam.len() < baton.k {
-        for placement in &layout.partitions {
-            add(Some(placement.id), CERTAIN);
+    for seed in &baton.seeds {
+        match layout.partition_of(seed.cell) {
+            Some(partition) if seed.is_home => add(&mut gains, partition, CERTAIN),
+            Some(partition) if seed.is_close => add(&mut gains, partition, 4.0 * BEST_LEAD),
+            _ => {}
         }
     }
     gains.sort_by(|a, b| b.1.total_cmp(&a.1));

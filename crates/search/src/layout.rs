@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use trellis_graph::Router;
 use trellis_types::{CellId, PartitionId, ServerId};
 use trellis_vector::{Scoring, Space};
 
 use crate::baton::Seed;
-use crate::route::best_replica;
+use crate::gain;
+use crate::route::{self, best_replica};
 
 /// How many of its nearest cells a search knows.
 const SEEDS: usize = 16;
@@ -30,6 +32,21 @@ pub struct Placement {
     pub servers: Vec<ServerId>,
 }
 
+/// What the router alone says about a point. Home, and its partition, come first in the lists.
+pub(crate) struct Survey {
+    pub nearest: Nearest,
+    pub seeds: Vec<Seed>,
+    /// A guess at each partition's share of the point's neighbours.
+    pub shares: Vec<(PartitionId, f32)>,
+}
+
+/// The scores of the first and the last of a point's nearest cells.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Nearest {
+    pub home: f32,
+    pub farthest: f32,
+}
+
 impl Layout {
     /// The server that should begin a search for a checked `vector`, if any holds a nearby cell.
     ///
@@ -39,8 +56,8 @@ impl Layout {
         vector: &[f32],
         load: impl Fn(ServerId) -> Option<f32>,
     ) -> Option<ServerId> {
-        let (_, shares) = self.survey(self.space.scoring(), &self.space.point(vector));
-        let appeal = |server| Some(crate::route::appeal(load(server)?));
+        let Survey { shares, .. } = self.survey(self.space.scoring(), &self.space.point(vector));
+        let appeal = |server| Some(route::appeal(load(server)?));
         let mut choices =
             shares.iter().map(|&(first, _)| best_replica(self, first, &shares, appeal));
         choices.find_map(|choice| Some(choice?.server))
@@ -57,13 +74,7 @@ impl Layout {
         placement.map_or(&[], |placement| &placement.servers)
     }
 
-    /// A point's nearest cells, and a guess at each partition's share of its neighbours.
-    /// Home, and its partition, come first.
-    pub(crate) fn survey(
-        &self,
-        scoring: Scoring,
-        point: &[f32],
-    ) -> (Vec<Seed>, Vec<(PartitionId, f32)>) {
+    pub(crate) fn survey(&self, scoring: Scoring, point: &[f32]) -> Survey {
         let nearest = self.router.nearest(scoring, point, SEEDS);
         let (home, farthest) = (nearest[0].1, nearest[nearest.len() - 1].1);
         let spread = (farthest - home).max(f32::MIN_POSITIVE);
@@ -74,9 +85,9 @@ impl Layout {
             seeds.push(Seed { cell, is_home: rank == 0, is_close });
             let share = (-3.0 * ((score - home) / spread).max(0.0)).exp();
             if let Some(partition) = self.partition_of(cell) {
-                crate::gain::add(&mut shares, partition, share);
+                gain::add(&mut shares, partition, share);
             }
         }
-        (seeds, shares)
+        Survey { nearest: Nearest { home, farthest }, seeds, shares }
     }
 }

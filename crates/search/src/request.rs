@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trellis_types::{Address, CollectionId, PartitionId, ServerId};
+use trellis_types::{Address, CollectionId, PartitionId, ServerId, Tuning};
 
 /// A search for the `k` nearest vectors.
 #[derive(Clone, Debug)]
@@ -14,10 +14,10 @@ pub struct Request {
     pub k: usize,
     /// The time left to answer in.
     pub deadline: Duration,
-    /// Replaces the collection's calibrated beam.
+    /// Fixes the beam at this width.
     pub beam: Option<u32>,
-    /// Replaces the collection's calibrated threshold for passing the baton.
-    pub min_gain: Option<f32>,
+    /// Replaces the collection's calibrated settings.
+    pub tuning: Option<Tuning>,
     /// A vertex to treat as absent, so that a stored vector can stand in for an unseen query.
     pub ignore: Option<Address>,
 }

@@ -9,7 +9,7 @@ use crate::baton::{Baton, Found};
 use crate::request::Hit;
 
 /// A vertex is read if its estimate is within this many deviations of the k-th exact distance.
-const DOUBT_SIGMAS: f32 = 1.0;
+const DOUBT_SIGMAS: f32 = 1.2;
 /// The k-th exact distance is not known when the shortlist is drawn up, so that casts wider.
 const SHORTLIST_SIGMAS: f32 = 3.0;
 

@@ -63,10 +63,10 @@ struct Walk<'a> {
 
 impl<'a> Walk<'a> {
     fn resume(baton: &'a mut Baton, mut terrain: Terrain<'a>) -> Self {
-        let mut beam = Beam::new(baton.width);
+        let mut beam = Beam::new(baton.k, baton.width);
         for (position, &Scored { score, .. }) in (0..).zip(&baton.beam) {
             let origin = Origin::Carried(position);
-            beam.insert(Candidate { score, origin, live: true, expanded: true });
+            beam.insert(Candidate { score, origin, expanded: true });
         }
         let ignored = baton.ignore.and_then(|address| terrain.find(address));
         Self { baton, terrain, beam, ignored, batch: Vec::with_capacity(128) }
@@ -93,7 +93,7 @@ impl<'a> Walk<'a> {
                 if score <= slack && Some(vertex) != self.ignored {
                     twins.push(vertex);
                 }
-                if twins.len() >= self.baton.width + self.baton.k {
+                if twins.len() >= 2 * self.baton.k + 16 {
                     return twins;
                 }
             }
@@ -118,11 +118,11 @@ impl<'a> Walk<'a> {
     /// search needs no entry point. In the rest only the fresh vertices are, which no edge leads to.
     fn sow_seeds(&mut self) {
         let mut seeds = std::mem::take(&mut self.baton.seeds);
-        let mut needs_a_start = self.beam.live().all(|candidate| candidate.expanded);
+        let mut needs_a_start = self.beam.live().iter().all(|candidate| candidate.expanded);
         seeds.retain(|seed| {
             let Some(partition) = self.terrain.partition_here(seed.cell) else { return true };
-            self.mark_drained(partition);
             if std::mem::take(&mut needs_a_start) || seed.is_close {
+                self.mark_drained(partition);
                 self.scan(seed.cell);
             }
             for shelf in self.terrain.shelves(seed.cell) {
@@ -152,7 +152,7 @@ impl<'a> Walk<'a> {
                 }
             });
         }
-        let best = (self.baton.width + self.baton.width / 4).min(scored.len());
+        let best = self.baton.width.least.max(32).min(scored.len());
         if best < scored.len() {
             scored.select_nth_unstable_by(best, |a, b| a.0.total_cmp(&b.0));
         }
@@ -241,8 +241,11 @@ impl<'a> Walk<'a> {
             return;
         }
         shelf.prefetch_edges(vertex.index());
-        let origin = Origin::Here(vertex);
-        self.beam.insert(Candidate { score, origin, live: state.is_live(), expanded: false });
+        if state.is_live() {
+            self.beam.insert(Candidate { score, origin: Origin::Here(vertex), expanded: false });
+        } else {
+            self.beam.insert_tombstone(vertex, score);
+        }
     }
 
     /// Whether an earlier holder, with a replica of the same partition, has had this vertex.
@@ -274,8 +277,8 @@ impl<'a> Walk<'a> {
         for &twin in twins {
             shortlist.add(self.baton, space, f32::NEG_INFINITY, 0.0, record(twin));
         }
-        let kth = self.beam.live().nth(self.baton.k - 1).map_or(f32::INFINITY, |kth| kth.score);
-        for (rank, candidate) in self.beam.live().enumerate() {
+        let kth = self.beam.live().get(self.baton.k - 1).map_or(f32::INFINITY, |kth| kth.score);
+        for (rank, candidate) in self.beam.live().iter().enumerate() {
             let Origin::Here(vertex) = candidate.origin else { continue };
             let code = self.terrain.site(vertex).shelf.code(vertex.index());
             let sigma = self.terrain.scorer(vertex.site()).sigma(code, candidate.score);
@@ -291,7 +294,7 @@ impl<'a> Walk<'a> {
     /// Keeps the decoded points of the best `k` vertices, wherever they were found.
     fn gather_neighbours(&mut self, point: &[f32]) {
         let mut earlier = std::mem::take(&mut self.baton.findings.neighbours);
-        for candidate in self.beam.live().take(self.baton.k) {
+        for candidate in self.beam.live().iter().take(self.baton.k) {
             let nearby = match candidate.origin {
                 Origin::Here(vertex) => {
                     let site = self.terrain.site(vertex);
@@ -314,7 +317,7 @@ impl<'a> Walk<'a> {
             address: self.address(candidate),
             score: candidate.score,
         };
-        self.baton.beam = self.beam.live().map(scored).collect();
+        self.baton.beam = self.beam.live().iter().map(scored).collect();
     }
 
     fn address(&self, candidate: &Candidate) -> Address {

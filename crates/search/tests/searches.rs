@@ -11,7 +11,7 @@ use trellis_graph::State;
 use trellis_search::{Answer, Request, SearchError, WiringRequest};
 use trellis_standin::{DIM, Standin, Stream, exact_neighbours};
 use trellis_store::{Index, SharedIndex};
-use trellis_types::{Address, Datatype, Metric, Moment, PartitionId, Schema, ServerId};
+use trellis_types::{Address, Datatype, Metric, Moment, PartitionId, Schema, ServerId, Tuning};
 
 use self::rig::{COLLECTION, Rig, request};
 
@@ -82,7 +82,8 @@ fn passing_the_baton_finds_the_neighbours_that_one_server_lacks() {
             assert_eq!(ids(answer).into_iter().collect::<BTreeSet<_>>().len(), k);
         }
     }
-    let stay = |query| Request { min_gain: Some(f32::MAX), ..request(query, 10) };
+    let tuning = Some(Tuning { min_gain: f32::MAX, ..Tuning::default() });
+    let stay = |query| Request { tuning, ..request(query, 10) };
     let answers: Vec<_> = queries().map(|query| rig.search(stay(query)).unwrap()).collect();
     assert!(answers.iter().all(|answer| answer.trace.handoffs() == 0));
     assert!(recall(&answers, 10) < 0.9);

@@ -44,7 +44,11 @@ impl Scenario {
                 metric: dice.pick(&[Metric::L2, Metric::L2, Metric::Cosine]),
                 datatype: dice.pick(&[Datatype::F32, Datatype::F16]),
             },
-            tuning: Tuning { beam: dice.pick(&[12, 24]), min_gain: dice.pick(&[0.02, 0.1]) },
+            tuning: Tuning {
+                beam: dice.pick(&[12, 24]),
+                slack: None,
+                min_gain: dice.pick(&[0.02, 0.1]),
+            },
             partitions: dice.pick(&[0, 1, 2, 3, 3, 4, 4, 6]),
             max_degree: dice.pick(&[6, 12]),
             imported: dice.pick(&[40, 150]),

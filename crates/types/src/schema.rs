@@ -50,6 +50,8 @@ impl Schema {
 pub struct Tuning {
     /// How many candidates the walk keeps.
     pub beam: u32,
+    /// Lets the beam narrow or widen, to hold what scores within this share of the k-th best.
+    pub slack: Option<f32>,
     /// The baton moves only to a server that is expected to improve this many results.
     pub min_gain: f32,
 }
@@ -57,6 +59,6 @@ pub struct Tuning {
 impl Default for Tuning {
     /// Generous, for a collection that has not been calibrated.
     fn default() -> Self {
-        Self { beam: 128, min_gain: 0.02 }
+        Self { beam: 128, slack: None, min_gain: 0.02 }
     }
 }

@@ -8,7 +8,9 @@ use serde::{Deserialize, Serialize};
 /// A reading of one server's monotonic clock, which keeps counting while the process is paused.
 ///
 /// Readings from different servers, or from before a restart, cannot be compared.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct Moment(u64);
 
 impl Moment {

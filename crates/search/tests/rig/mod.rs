@@ -32,15 +32,7 @@ pub struct Rig {
 
 pub fn request(vector: &[f32], k: usize) -> Request {
     let (vector, deadline) = (vector.to_vec(), Duration::from_millis(50));
-    Request {
-        collection: COLLECTION,
-        vector,
-        k,
-        deadline,
-        beam: None,
-        min_gain: None,
-        ignore: None,
-    }
+    Request { collection: COLLECTION, vector, k, deadline, beam: None, tuning: None, ignore: None }
 }
 
 impl Rig {

@@ -28,7 +28,7 @@ impl Target {
             k: search.k as usize,
             deadline: time_left,
             beam: search.beam,
-            min_gain: None,
+            tuning: None,
             ignore: None,
         })
     }

@@ -17,7 +17,7 @@ use crate::searcher::Searcher;
 /// Enough to measure a recall near 0.95 to about 0.002.
 const PROBES: usize = 1500;
 /// About how many trials a calibration takes, for showing progress.
-const TRIALS: u64 = 10;
+const TRIALS: u64 = 20;
 const SEARCHES_AT_ONCE: usize = 32;
 /// Generous, because only full answers say anything about the tuning.
 const SEARCH_DEADLINE: Duration = Duration::from_secs(2);
@@ -94,8 +94,8 @@ impl Trials<'_> {
             vector: self.probes[probe].vector.clone(),
             k: TRUTH_K,
             deadline: SEARCH_DEADLINE,
-            beam: Some(tuning.beam),
-            min_gain: Some(tuning.min_gain),
+            beam: None,
+            tuning: Some(tuning),
             ignore: self.truths[probe].address,
         };
         let give_up = Instant::now() + RETRY_FOR;

@@ -60,14 +60,14 @@ impl World {
             Call::Get(id) => to_node(Request::Get { collection, ids: vec![id], timeout }),
             Call::Search { vector, k } => {
                 let deadline = SEARCH_DEADLINE + 20 * self.scenario.network_delay;
-                let (beam, min_gain, ignore) = (None, None, None);
+                let (beam, tuning, ignore) = (None, None, None);
                 let request = trellis_search::Request {
                     collection,
                     vector,
                     k,
                     deadline,
                     beam,
-                    min_gain,
+                    tuning,
                     ignore,
                 };
                 (deadline, Happening::Search(Search::Request { operation, request }))

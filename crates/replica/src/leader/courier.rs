@@ -11,12 +11,10 @@ use crate::context::Context;
 use crate::message::{Note, Verdict};
 use crate::state::{Command, Letter, Outbox, Parcel, Receipt, State};
 
-/// How long letters that no client waits for are left to gather.
-const LINGER: Duration = Duration::from_millis(100);
+/// Letters that no client waits for leave in rounds, which also notice what has been lost.
+const ROUND_INTERVAL: Duration = Duration::from_millis(100);
 /// Letters are sent again after this long without a receipt.
 const RESEND_AFTER: Duration = Duration::from_millis(500);
-/// The shortest time between attempts while a destination's leader is being looked for.
-const REDIRECT_PAUSE: Duration = Duration::from_millis(20);
 /// How many letters may be on their way to one destination.
 const WINDOW: u64 = 1024;
 const MAX_PARCEL_BYTES: usize = 64 << 10;
@@ -30,8 +28,6 @@ struct Route {
     server: Option<ServerId>,
     /// When the wait for the next receipt began.
     waiting_since: Moment,
-    /// When the letters that have not been sent must go.
-    leave_at: Option<Moment>,
 }
 
 /// A receipt that may be sent once the entry at `index` has settled.
@@ -44,12 +40,19 @@ struct Owed {
 #[derive(Default)]
 pub(super) struct Courier {
     routes: BTreeMap<PartitionId, Route>,
+    /// The destinations that may have urgent letters to send. Most turns concern very few.
+    stirred: Vec<PartitionId>,
+    next_round: Moment,
     /// For each source, the number after the last letter that has been proposed.
     accepted: BTreeMap<PartitionId, u64>,
     owed: VecDeque<Owed>,
 }
 
 impl Courier {
+    pub fn handle_posted(&mut self, to: PartitionId) {
+        self.stirred.push(to);
+    }
+
     pub fn handle_parcel(
         &mut self,
         cx: &Context,
@@ -111,6 +114,7 @@ impl Courier {
         }
         route.receipted = receipt.next;
         route.waiting_since = cx.now;
+        self.stirred.push(from);
         proposals.push_lazily(Command::Record { from, receipt }, cx.now);
         if awaited {
             proposals.hurry();
@@ -125,11 +129,18 @@ impl Courier {
                 cx.send(server, Note::Receipt { from, to, receipt });
             }
         }
-        for (&to, outbox) in state.ledger.mail.outboxes.iter().filter(|(_, o)| o.len() > 0) {
-            let route = self.routes.entry(to).or_default();
+        let outboxes = &state.ledger.mail.outboxes;
+        let is_round = cx.due(self.next_round);
+        if is_round {
+            self.next_round = cx.now + ROUND_INTERVAL;
+            cx.due(self.next_round);
+            self.stirred.extend(outboxes.keys());
+        }
+        for to in self.stirred.drain(..) {
+            let (outbox, route) = (&outboxes[&to], self.routes.entry(to).or_default());
             route.receipted = route.receipted.max(outbox.first());
             route.sent = route.sent.max(route.receipted);
-            if route.receipted < outbox.end() {
+            if route.receipted < outbox.end() && (is_round || outbox.has_urgent_from(route.sent)) {
                 route.send(cx, outbox, from, to);
             }
         }
@@ -139,28 +150,14 @@ impl Courier {
 impl Route {
     fn send(&mut self, cx: &mut Context, outbox: &Outbox, from: PartitionId, to: PartitionId) {
         let Some(server) = cx.atlas.leader(to) else { return };
-        if self.sent > self.receipted {
-            let moved = self.server != Some(server);
-            if cx.due(self.waiting_since + if moved { REDIRECT_PAUSE } else { RESEND_AFTER }) {
-                self.sent = self.receipted;
-                self.leave_at = Some(cx.now);
-            } else if moved {
-                return;
-            }
-        }
-        let end = outbox.end().min(self.receipted + WINDOW);
-        if self.sent >= end {
-            return;
-        }
-        let leave_at = *self.leave_at.get_or_insert(cx.now + LINGER);
-        if !outbox.has_urgent_from(self.sent) && !cx.due(leave_at) {
-            return;
+        let has_moved = self.server.replace(server) != Some(server);
+        if has_moved || cx.now >= self.waiting_since + RESEND_AFTER {
+            self.sent = self.receipted;
         }
         if self.sent == self.receipted {
             self.waiting_since = cx.now;
-            cx.due(cx.now + RESEND_AFTER);
         }
-        (self.server, self.leave_at) = (Some(server), None);
+        let end = outbox.end().min(self.receipted + WINDOW);
         while self.sent < end {
             let mut bytes = 0;
             let fits = |letter: &&Letter| {

@@ -65,6 +65,7 @@ impl Leader {
             match *event {
                 Event::Intended { id, .. } => self.registrar.handle_intended(id),
                 Event::Finished { id } => self.registrar.handle_finished(id),
+                Event::Posted { to } => self.courier.handle_posted(to),
                 Event::Delivered { from } => self.courier.owe_receipt(state, from),
                 Event::Inserted(vertex) => self.wiring.handle_inserted(vertex),
                 Event::Frayed(vertex) => self.wiring.handle_frayed(vertex),

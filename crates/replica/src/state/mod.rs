@@ -73,6 +73,10 @@ pub(crate) enum Event {
     Finished {
         id: u64,
     },
+    /// A letter that a client waits for is in the outbox.
+    Posted {
+        to: PartitionId,
+    },
     Delivered {
         from: PartitionId,
     },
@@ -132,6 +136,9 @@ impl State {
     }
 
     fn post(&mut self, to: PartitionId, letter: Letter) {
+        if letter.is_urgent() {
+            self.events.push(Event::Posted { to });
+        }
         self.ledger.mail.outbox(to).post(letter);
     }
 

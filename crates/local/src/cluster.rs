@@ -36,6 +36,8 @@ pub struct Options {
     pub threads: Option<usize>,
     /// Replicas hard-link their files instead of copying them. Never for tests of faults.
     pub share_files: bool,
+    /// More flags for every `trellis serve`.
+    pub flags: Vec<String>,
     /// The servers outlive this process. Otherwise they end when the cluster is dropped, or when
     /// this process dies in any way.
     pub detached: bool,
@@ -50,6 +52,7 @@ impl Options {
             memory_bytes: None,
             threads: None,
             share_files: false,
+            flags: Vec::new(),
             detached: false,
         }
     }
@@ -91,6 +94,7 @@ impl LocalCluster {
             memory_bytes: options.memory_bytes.unwrap_or(host_bytes / 2 / count as u64),
             threads: options.threads.unwrap_or((available_parallelism()?.get() / count).max(1)),
             share_files: options.share_files,
+            flags: options.flags,
         };
         let Options { binary, detached, .. } = options;
         let dir = dir.canonicalize()?;
@@ -241,6 +245,7 @@ impl LocalCluster {
         if self.roster.share_files {
             command.arg("--share-files");
         }
+        command.args(&self.roster.flags);
         if self.detached {
             command.stdin(Stdio::null());
         } else {

@@ -14,6 +14,8 @@ pub struct Roster {
     /// For each server.
     pub threads: usize,
     pub share_files: bool,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub flags: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -35,6 +35,9 @@ pub struct Config {
     pub rebuild_after: Duration,
     /// How fast this server may fetch blobs to rebuild a replica.
     pub rebuild_bytes_per_s: u64,
+    /// Writes are refused once less than this is free, so that the log and checkpoints can go on.
+    /// By default, 2% of the file system, from 16 MiB to 512 MiB.
+    pub reserved_disk_bytes: Option<u64>,
 }
 
 impl Config {
@@ -50,6 +53,7 @@ impl Config {
             share_files: false,
             rebuild_after: Duration::from_secs(300),
             rebuild_bytes_per_s: 64 << 20,
+            reserved_disk_bytes: None,
         }
     }
 
@@ -91,18 +95,24 @@ impl Config {
             shared_dir: shared_dir.transpose().context("cannot resolve the data directory")?,
             rebuild_after: self.rebuild_after,
             rebuild_bytes_per_s: self.rebuild_bytes_per_s,
+            reserved_disk_bytes: self
+                .reserved_disk_bytes
+                .map_or_else(|| self.default_reserve_bytes(), Ok)?,
             ..trellis_node::Config::new(endpoint)
         })
     }
+
+    fn default_reserve_bytes(&self) -> anyhow::Result<u64> {
+        let usage = rustix::fs::statvfs(&self.data_dir).context("cannot measure the disk")?;
+        Ok((usage.f_blocks * usage.f_frsize / 50).clamp(16 << 20, 512 << 20))
+    }
 }
 
-/// Accepts a server's URL too, since that is what `status` and `cluster.json` show.
 fn endpoint(address: &str) -> anyhow::Result<Endpoint> {
-    let endpoint = address.trim_start_matches("http://").trim_end_matches('/');
     let has_port = |(host, port): (&str, &str)| !host.is_empty() && port.parse::<u16>().is_ok();
     ensure!(
-        endpoint.rsplit_once(':').is_some_and(has_port),
+        address.rsplit_once(':').is_some_and(has_port),
         "{address:?} is not of the form host:port"
     );
-    Ok(endpoint.into())
+    Ok(address.into())
 }

@@ -72,9 +72,9 @@ async fn run(config: Config) -> anyhow::Result<()> {
 type Stopped = oneshot::Receiver<std::io::Result<()>>;
 
 fn start(config: Config, listener: &TcpListener) -> anyhow::Result<(Handle, Searchers, Stopped)> {
+    let disk: Arc<dyn Disk> = Arc::new(RealDisk::open(&config.data_dir)?);
     let node_config = config.resolve(listener.local_addr()?)?;
     let server = node_config.server.clone();
-    let disk: Arc<dyn Disk> = Arc::new(RealDisk::open(&config.data_dir)?);
     let seed = getrandom::u64().map_err(|error| anyhow::anyhow!("no randomness: {error}"))?;
     let node = Node::open(node_config, disk.clone(), seed, trellis_store::now())
         .with_context(|| format!("cannot start from {}", config.data_dir.display()))?;

@@ -59,6 +59,9 @@ struct Settings {
     /// How much this server may fetch each second to rebuild a replica [default: 64MiB]
     #[arg(long, env = "TRELLIS_REBUILD_RATE", value_name = "SIZE")]
     rebuild_rate: Option<ByteSize>,
+    /// Refuse writes once less than this is free [default: 2% of the disk, from 16MiB to 512MiB]
+    #[arg(long, env = "TRELLIS_RESERVE_DISK", value_name = "SIZE")]
+    reserve_disk: Option<ByteSize>,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -102,6 +105,7 @@ impl Settings {
             share_files: self.share_files || file.share_files,
             rebuild_after: rebuild_after.unwrap_or(defaults.rebuild_after),
             rebuild_bytes_per_s: rebuild_rate.unwrap_or(defaults.rebuild_bytes_per_s),
+            reserved_disk_bytes: self.reserve_disk.or(file.reserve_disk).map(|size| size.as_u64()),
             ..defaults
         })
     }

@@ -9,3 +9,4 @@ mod http;
 mod import;
 mod import_failures;
 mod operate;
+mod recovery;

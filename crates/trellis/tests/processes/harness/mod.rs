@@ -29,7 +29,12 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn up(servers: usize) -> Self {
+        Self::up_with(servers, &[])
+    }
+
+    pub fn up_with(servers: usize, flags: &[&str]) -> Self {
         let options = Options {
+            flags: flags.iter().map(|&flag| flag.to_owned()).collect(),
             memory_bytes: Some(1 << 30),
             threads: Some(2),
             ..Options::new(BINARY, servers)

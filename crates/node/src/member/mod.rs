@@ -12,6 +12,7 @@ mod publish;
 mod repair;
 mod replicas;
 mod roster;
+mod scrub;
 mod survey;
 mod transfer;
 mod upkeep;
@@ -34,6 +35,7 @@ use self::post::Post;
 use self::publish::Published;
 use self::replicas::{Replicas, Stage};
 use self::roster::Roster;
+use self::scrub::Scrub;
 use self::survey::Surveys;
 use self::transfer::Transfers;
 use self::upkeep::Upkeep;
@@ -72,6 +74,7 @@ pub struct Member {
     replicas: Replicas,
     transfers: Transfers,
     upkeep: Upkeep,
+    scrub: Scrub,
     surveys: Surveys,
     published: Published,
 
@@ -108,6 +111,7 @@ impl Member {
             replicas: Replicas::recover(&groups),
             transfers: Transfers::default(),
             upkeep: Upkeep::default(),
+            scrub: Scrub::default(),
             surveys: Surveys::new(seed),
             published: Published::default(),
             pulse: Pulse::default(),
@@ -367,6 +371,7 @@ impl Member {
             self.collections.retry_failures();
             self.tend_gossip();
             self.inspect_disk();
+            self.scrub();
             self.return_leads();
             self.plan();
             // A group's voters can change with no news in the heartbeats.

@@ -108,8 +108,9 @@ impl Member {
     fn is_unneeded_here(&self, owner: PartitionId) -> bool {
         let placement = self.metadata.placement(owner);
         let is_well_elsewhere = |&server: &_| server != self.cx.me && self.serves(server, owner);
+        let is_current = self.metadata.version >= self.gossip.rumoured_version();
         self.metadata.is_dropped(owner)
-            || (!placement.is_empty() && placement.iter().all(is_well_elsewhere))
+            || (is_current && !placement.is_empty() && placement.iter().all(is_well_elsewhere))
     }
 
     /// Returns whether it could begin.

@@ -185,11 +185,7 @@ fn a_block_that_goes_bad_under_a_running_server_is_mended_from_a_peer() {
     let sound = fs::read(copy_on(0)).unwrap();
     scribble(&copy_on(1), 30);
 
-    let ids = json!({"ids": Vec::from_iter(0..1000)});
-    eventually("the copy is sound again", || {
-        cluster.http(1).post("c", "get", ids.clone());
-        fs::read(copy_on(1)).unwrap() == sound
-    });
+    eventually("the copy is sound again", || fs::read(copy_on(1)).unwrap() == sound);
     data.change(&cluster.http(1));
     data.assert_whole(&cluster, 1);
 }
@@ -279,6 +275,8 @@ fn a_terminated_server_hands_its_leads_over_and_gets_them_back_when_it_returns()
     });
 
     succeed(Command::new("sh").args(["-c", &format!("kill -TERM {}", manual.0.id())]));
+    // Waiting would close its input, which ends it at once.
+    let _input = manual.0.stdin.take();
     assert!(manual.0.wait().unwrap().success());
     // After a crash the others would go on naming it, or nobody, until they had held an election.
     let heir = partitions(&http)[0]["leader"].clone();

@@ -13,9 +13,6 @@ pub const MAX_BODY_BYTES: usize = 32 << 20;
 pub const MAX_BATCH: usize = 10_000;
 pub const MAX_NAME_BYTES: usize = 128;
 
-/// How long a server waits for a write before it reports the outcome as unknown.
-pub const WRITE_TIMEOUT: Duration = Duration::from_secs(5);
-
 pub const DIM: RangeInclusive<u32> = 1..=MAX_DIM as u32;
 pub const TARGET_RECALL: RangeInclusive<f32> = 0.5..=1.0;
 pub const K: RangeInclusive<u32> = 1..=MAX_K as u32;
@@ -25,6 +22,12 @@ pub const DEADLINE_MS: RangeInclusive<u32> = 1..=600_000;
 pub const DEFAULT_TARGET_RECALL: f32 = 0.95;
 pub const DEFAULT_K: u32 = 10;
 pub const DEFAULT_DEADLINE_MS: u32 = 50;
+
+/// How long a server waits for a batch of writes before it reports the rest as unknown. Writers are
+/// slowed to the pace of wiring, so a large batch takes long even when all is well.
+pub fn write_timeout(items: usize) -> Duration {
+    Duration::from_secs(5) + Duration::from_millis(2) * items.min(MAX_BATCH) as u32
+}
 
 /// Checks the value of the field `name`.
 pub fn within<T>(name: &str, value: T, range: RangeInclusive<T>) -> Result<(), Error>

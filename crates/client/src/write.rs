@@ -7,9 +7,6 @@ use trellis_api::{Error, Outcome, Point, WriteReply, WriteResult, limits, proto}
 use crate::Client;
 use crate::call::{Failure, Retry};
 
-/// A little longer than a server waits before it reports a write as unknown.
-const WRITE_TIMEOUT: Duration = limits::WRITE_TIMEOUT.saturating_add(Duration::from_secs(1));
-
 impl Client {
     /// Inserts or overwrites points, and gives one result for each, in order.
     ///
@@ -27,7 +24,7 @@ impl Client {
         limits::body(prost::Message::encoded_len(&request))?;
         let call = self.routes.call(
             Retry::IfNotTaken,
-            WRITE_TIMEOUT,
+            timeout(&ids),
             request,
             |mut stub, request| async move { stub.upsert(request).await },
         );
@@ -42,12 +39,17 @@ impl Client {
         let request = proto::IdsRequest { collection: collection.to_owned(), ids: ids.clone() };
         let call = self.routes.call(
             Retry::IfNotTaken,
-            WRITE_TIMEOUT,
+            timeout(&ids),
             request,
             |mut stub, request| async move { stub.delete(request).await },
         );
         results(&ids, call.await)
     }
+}
+
+/// A little longer than the server's, so that its word on each item arrives first.
+fn timeout(ids: &[u64]) -> Duration {
+    limits::write_timeout(ids.len()) + Duration::from_secs(1)
 }
 
 fn results(

@@ -46,7 +46,7 @@ async fn main() -> Result<()> {
             .await?;
         Ok(())
     };
-    let stream = async || Ok(drop(client.search(&collection, request()).await?));
+    let stream = async || Ok(client.search(&collection, request()).await.map(drop)?);
 
     println!("protocol  in flight  searches/s  server us  client us");
     for in_flight in [1, 16, 64] {

@@ -177,12 +177,13 @@ impl Demo {
         let point = |id| Point { id, vector: self.data.standin.row(Stream::BASE, id).to_vec() };
         let points: Vec<Point> = ids.clone().map(point).collect();
 
-        let took = save(|| self.client.upsert(COLLECTION, points.clone())).await?;
+        let took = save(|| self.client.upsert(COLLECTION, points.clone())).await?.as_millis();
         let found = self.count_found(&points).await?;
-        say!("  inserted {NEW_POINTS} vectors in {took:.0?}; searches find {found} of them");
-        let took = save(|| self.client.delete(COLLECTION, ids.clone().collect())).await?;
+        say!("  inserted {NEW_POINTS} vectors in {took} ms; searches find {found} of them");
+        let took =
+            save(|| self.client.delete(COLLECTION, ids.clone().collect())).await?.as_millis();
         let left = self.count_found(&points).await?;
-        say!("  deleted them in {took:.0?}; searches find {left} of them");
+        say!("  deleted them in {took} ms; searches find {left} of them");
         ensure!((found, left) == (points.len(), 0), "a search missed a saved write");
         Ok(())
     }

@@ -52,10 +52,10 @@ pub async fn run(args: Args) -> Result<()> {
     let options = ImportOptions { metric, datatype, target_recall };
     let summary = import(&client, &collection, options, source).await?;
     print(&format!(
-        "`{collection}` is searchable: {} vectors in {} partitions, imported in {:.1?}.",
+        "`{collection}` is searchable after {:.1} s (vectors: {}, partitions: {}).",
+        began.elapsed().as_secs_f64(),
         HumanCount(summary.rows),
         summary.partitions,
-        began.elapsed()
     ))
 }
 

@@ -140,7 +140,8 @@ impl Service {
         id: CollectionId,
         writes: Vec<Write>,
     ) -> Result<WriteReply, Error> {
-        let written = self.handle.write(id, writes, limits::WRITE_TIMEOUT).await;
+        let timeout = limits::write_timeout(writes.len());
+        let written = self.handle.write(id, writes, timeout).await;
         let results: Vec<_> = written.map_err(about(name))?.into_iter().map(result).collect();
         results.iter().for_each(|result| self.metrics.count_write(result.outcome));
         Ok(WriteReply { results })

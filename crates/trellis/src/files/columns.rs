@@ -1,6 +1,6 @@
 //! Choosing the columns of a Parquet file that hold its vectors and its ids.
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use parquet::basic::{LogicalType, Type};
 use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor};
 
@@ -9,9 +9,12 @@ pub struct Columns {
     /// A Parquet file's column of vectors [default: `vector`, or its only list of floats]
     #[arg(long, value_name = "NAME")]
     vector_column: Option<String>,
-    /// A Parquet file's column of ids [default: `id`, if there is one]
+    /// A Parquet file's column of ids [default: `id` or `ids`, if there is one]
     #[arg(long, value_name = "NAME")]
     id_column: Option<String>,
+    /// Use row numbers as ids, whatever columns a Parquet file has
+    #[arg(long, conflicts_with = "id_column")]
+    row_ids: bool,
 }
 
 impl Columns {
@@ -32,15 +35,19 @@ impl Columns {
     }
 
     pub fn find_ids(&self, schema: &SchemaDescriptor) -> Result<Option<usize>> {
-        let wanted = self.id_column.as_deref().unwrap_or("id");
-        match (0..schema.num_columns()).find(|&i| schema.get_column_root(i).name() == wanted) {
-            Some(index) if is_integer(&schema.column(index)) => Ok(Some(index)),
-            Some(_) => {
-                bail!("`{wanted}` does not hold integers; name a column that does with --id-column")
+        let name = |index| schema.get_column_root(index).name();
+        let named = |wanted| (0..schema.num_columns()).find(|&index| name(index) == wanted);
+        let found = match self.id_column.as_deref() {
+            _ if self.row_ids => None,
+            Some(wanted) => {
+                Some(named(wanted).with_context(|| format!("it has no column `{wanted}`"))?)
             }
-            None if self.id_column.is_some() => bail!("it has no column `{wanted}`"),
-            None => Ok(None),
+            None => named("id").or_else(|| named("ids")),
+        };
+        if let Some(index) = found.filter(|&index| !is_integer(&schema.column(index))) {
+            bail!("`{}` does not hold integers; give --id-column or --row-ids", name(index));
         }
+        Ok(found)
     }
 }
 

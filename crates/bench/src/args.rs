@@ -53,7 +53,7 @@ pub struct Generate {
 #[derive(Debug, clap::Args)]
 pub struct Place {
     /// Any server of the cluster.
-    #[arg(long, env = "TRELLIS_URL")]
+    #[arg(long, env = "TRELLIS_URL", default_value = "http://127.0.0.1:7700")]
     pub url: String,
     #[arg(long, default_value = "bench")]
     pub collection: String,

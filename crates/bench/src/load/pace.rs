@@ -37,14 +37,16 @@ impl Clock {
     }
 }
 
-/// The times of independent arrivals at a mean rate, until `end`. Evenly spaced ones would never
-/// bunch up, and so would flatter the tail.
+/// The times of independent arrivals until `end`. Evenly spaced ones would never bunch up, and so
+/// would flatter the tail. Their number is exact, so that no trial is lighter than it claims.
 pub fn poisson(per_s: f64, end: Duration, seed: u64) -> impl Iterator<Item = Duration> + Clone {
     let mut random = Random::seed_from_u64(seed);
-    let mut time_s = 0.0;
-    std::iter::from_fn(move || {
-        time_s += random.sample::<f64, _>(Exp1) / per_s;
-        (time_s < end.as_secs_f64()).then(|| Duration::from_secs_f64(time_s))
+    let end_s = end.as_secs_f64();
+    let mut left_s = end_s;
+    (1..=(per_s * end_s).round() as u64).rev().map(move |to_come| {
+        // The earliest of that many uniform times in what is left.
+        left_s *= (-random.sample::<f64, _>(Exp1) / to_come as f64).exp();
+        Duration::from_secs_f64(end_s - left_s)
     })
 }
 
@@ -112,7 +114,8 @@ mod tests {
     #[test]
     fn arrivals_keep_their_mean_rate_and_bunch_up() {
         let times: Vec<_> = poisson(1000.0, Duration::from_secs(100), 1).collect();
-        assert!(times.len().abs_diff(100_000) < 1000);
+        assert_eq!(times.len(), 100_000);
+        assert!((49.5..50.5).contains(&times[50_000].as_secs_f64()));
         let close = times.windows(2).filter(|t| t[1] - t[0] < Duration::from_micros(100)).count();
         assert!(close.abs_diff(9516) < 400, "{close}");
         assert_eq!(poisson(0.0, Duration::from_secs(100), 1).count(), 0);

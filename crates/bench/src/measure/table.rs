@@ -58,7 +58,9 @@ impl Display for Report {
         row!(f, "generator CPU", "{cpu_us:.0} µs a search, {cores:.1} cores")?;
         row!(f, "generator lateness", "{}", generator.lateness_ms)?;
         row!(f, "network round trip", "{}", self.network_round_trip_ms)?;
-        row!(f, "rated-load conditions", "{}", self.verdict())?;
+        if let Pace::Open { .. } = pace {
+            row!(f, "conditions", "{}", self.verdict())?;
+        }
         if self.windows.len() > 1 {
             writeln!(f, "\nsecond  searches  partial   errors  p99 ms  recall")?;
             self.windows.iter().try_for_each(|window| writeln!(f, "{window}"))?;
@@ -68,7 +70,7 @@ impl Display for Report {
 }
 
 impl Report {
-    pub fn verdict(&self) -> String {
+    fn verdict(&self) -> String {
         if self.unmet.is_empty() {
             "met".into()
         } else {

@@ -3,6 +3,7 @@
 //! They share one binary so that it is linked once. Each starts a small cluster of its own.
 
 mod bad_input;
+mod bench;
 mod grpc;
 mod harness;
 mod http;

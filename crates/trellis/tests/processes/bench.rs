@@ -1,0 +1,94 @@
+//! `trellis bench` against real servers: the main job, freshness rounds, and that it notices a
+//! cluster which gives wrong answers.
+
+use std::process::{Command, Stdio};
+
+use serde_json::{Value, json};
+use trellis_standin::DIM;
+
+use crate::harness::{Cluster, PATIENT_MS, Vectors, eventually, fail, json, succeed, trellis};
+
+const ROWS: u64 = 12_000;
+
+fn bench(cluster: &Cluster, words: &str) -> Command {
+    let mut command = trellis(["bench", "--json"]);
+    command.args(words.split(' ')).args(["--url", cluster.url(0)]);
+    command.arg("--state").arg(cluster.path("bench.json"));
+    if !words.starts_with("load") {
+        command.args(["--deadline-ms", &PATIENT_MS.to_string()]);
+    }
+    command
+}
+
+fn report(cluster: &Cluster, words: &str) -> Value {
+    json(&succeed(&mut bench(cluster, words)))
+}
+
+fn loaded(servers: usize) -> Cluster {
+    let cluster = Cluster::up(servers);
+    assert_eq!(report(&cluster, &format!("load --rows {ROWS} --seed 9"))["rows"], ROWS);
+    cluster
+}
+
+#[track_caller]
+fn assert_recall_and_no_wrong_answer(report: &Value) {
+    assert!(report["recall"]["mean"].as_f64().unwrap() >= 0.95, "{report}");
+    assert_eq!(report["wrong_answers"]["count"], 0, "{report}");
+}
+
+#[test]
+fn the_main_job_keeps_its_recall_and_a_second_run_carries_on_from_the_first() {
+    let cluster = loaded(4);
+    for traffic in ["even", "skewed"] {
+        let load = "--rate 400 --inserts 200 --deletes 100 --warm-up 0 --seconds 2";
+        let report = report(&cluster, &format!("run {load} --traffic {traffic}"));
+        assert_recall_and_no_wrong_answer(&report);
+        assert_eq!(report["searches"]["sent"], 800, "{report}");
+        assert_eq!(report["writes"]["saved"], 600, "{report}");
+    }
+    assert_eq!(cluster.check("bench")["live"], ROWS + 2 * (400 - 200));
+}
+
+#[test]
+fn no_freshness_round_misses_a_saved_vector_or_returns_a_stale_one() {
+    let cluster = loaded(4);
+    let rounds = report(&cluster, "freshness --rounds 300 --rate 300 --warm-up 0");
+    assert_eq!((&rounds["completed"], &rounds["wrong_answers"]["count"]), (&json!(300), &json!(0)));
+    assert_eq!(rounds["background"]["wrong_answers"]["count"], 0, "{rounds}");
+    cluster.check("bench");
+}
+
+#[test]
+fn a_run_that_is_killed_leaves_the_next_one_a_known_live_set() {
+    let cluster = loaded(3);
+    let mut run = bench(&cluster, "run --rate 100 --inserts 300 --deletes 150 --seconds 600");
+    let mut run = run.stdout(Stdio::null()).spawn().unwrap();
+    let http = cluster.http(1);
+    eventually("the run has written", || {
+        http.describe("bench").ok()["count"].as_u64().unwrap() > ROWS + 100
+    });
+    run.kill().unwrap();
+    run.wait().unwrap();
+    assert_recall_and_no_wrong_answer(&report(&cluster, "recall --count 1000"));
+}
+
+#[test]
+fn answers_that_hold_an_id_which_was_never_written_fail_the_run() {
+    let cluster = Cluster::up(1);
+    report(&cluster, "load --rows 9");
+    cluster.http(0).save("bench", [(777, Vectors::queries(1, DIM).row(0))]);
+    fail(&mut bench(&cluster, "recall --count 10"), "NeverWritten { id: 777 }");
+}
+
+#[test]
+fn any_imported_file_can_be_scored_but_not_mistaken_for_the_stand_in() {
+    let cluster = Cluster::up(1);
+    cluster.import("bench", &Vectors::base(3000, DIM), &["--metric", "cosine"]);
+    fail(&mut bench(&cluster, "recall --seed 2"), "id 0 has another vector");
+
+    let queries = cluster.path("queries.fbin");
+    std::fs::write(&queries, Vectors::queries(500, DIM).fbin()).unwrap();
+    let mut recall = bench(&cluster, "recall --beam 300");
+    recall.arg("--base").arg(cluster.path("bench.fbin")).arg("--queries").arg(queries);
+    assert_recall_and_no_wrong_answer(&json(&succeed(&mut recall)));
+}

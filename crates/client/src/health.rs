@@ -9,10 +9,11 @@ use tokio::time::Instant;
 
 /// So many overdue searches in a row mean a slow server, not bad luck.
 const MAX_STRIKES: u32 = 8;
-const MIN_PENALTY: Duration = Duration::from_millis(100);
+const MIN_PENALTY: Duration = Duration::from_millis(25);
 const MAX_PENALTY: Duration = Duration::from_millis(1600);
-/// A server that has behaved for this long starts again from the shortest penalty.
-const FORGIVEN_AFTER: Duration = Duration::from_secs(5);
+/// A server that behaves for this long after its acquittal starts again from the shortest penalty.
+/// Every busy host stalls now and then, and shunning it for long would only crowd the others.
+const FORGIVEN_AFTER: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Health {
@@ -22,7 +23,8 @@ pub struct Health {
     strikes: AtomicU32,
     /// The bits of an `f32`.
     load: AtomicU32,
-    last_penalty: Mutex<Option<(Instant, Duration)>>,
+    /// When it was last acquitted, and what its penalty had been.
+    last_acquittal: Mutex<Option<(Instant, Duration)>>,
 }
 
 impl Health {
@@ -57,16 +59,14 @@ impl Health {
         if self.suspect.swap(true, Relaxed) {
             return None;
         }
-        let mut last = self.last_penalty.lock();
-        let penalty = match *last {
+        Some(match *self.last_acquittal.lock() {
             Some((at, penalty)) if now < at + FORGIVEN_AFTER => (penalty * 2).min(MAX_PENALTY),
             _ => MIN_PENALTY,
-        };
-        *last = Some((now, penalty));
-        Some(penalty)
+        })
     }
 
-    pub fn acquit(&self) {
+    pub fn acquit(&self, penalty: Duration, now: Instant) {
+        *self.last_acquittal.lock() = Some((now, penalty));
         self.strikes.store(0, Relaxed);
         self.suspect.store(false, Relaxed);
     }
@@ -78,12 +78,16 @@ mod tests {
 
     #[test]
     fn the_penalty_doubles_with_each_relapse_and_is_forgiven_in_time() {
-        let (health, start) = (Health::default(), Instant::now());
-        let penalty_at = |seconds| {
-            health.acquit();
-            health.suspect(start + Duration::from_secs(seconds)).unwrap().as_millis()
+        let (health, mut now) = (Health::default(), Instant::now());
+        let penalty_after = |behaved_ms| {
+            now += Duration::from_millis(behaved_ms);
+            let penalty = health.suspect(now).unwrap();
+            now += penalty;
+            health.acquit(penalty, now);
+            penalty.as_millis()
         };
-        assert_eq!([0, 1, 2, 3, 4, 5, 20].map(penalty_at), [100, 200, 400, 800, 1600, 1600, 100]);
+        let penalties = [0, 20, 20, 20, 20, 20, 20, 20, 600].map(penalty_after);
+        assert_eq!(penalties, [25, 50, 100, 200, 400, 800, 1600, 1600, 25]);
     }
 
     #[test]

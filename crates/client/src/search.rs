@@ -14,12 +14,17 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep_until};
-use trellis_api::{Error, ErrorCode, SearchReply, SearchRequest, pack_vector, validate_name};
+use trellis_api::{
+    Error, ErrorCode, SearchReply, SearchRequest, limits, pack_vector, validate_name,
+};
 
 use crate::Client;
 use crate::call::MAX_TRIES;
 use crate::server::Server;
 use crate::stream::{Asked, Ending, Query};
+
+/// A timer that fires this late shows that the client itself was kept from running.
+const STALL: Duration = Duration::from_millis(3);
 
 /// Lets one search in twenty be asked twice, and a burst of up to 256.
 pub struct HedgeBudget(AtomicU32);
@@ -76,11 +81,7 @@ impl Client {
             Schedule::new(Instant::now(), Duration::from_millis(request.deadline_ms.into()));
         request.validate()?;
         validate_name(collection)?;
-        trellis_api::limits::within(
-            "the length of `vector`",
-            request.vector.len(),
-            1..=trellis_api::limits::MAX_DIM,
-        )?;
+        limits::within("the length of `vector`", request.vector.len(), 1..=limits::MAX_DIM)?;
         self.hedges.earn();
         let SearchRequest { vector, k, beam, trace, .. } = request;
         let query = Query {
@@ -122,7 +123,7 @@ enum Event {
 impl Search<'_> {
     async fn run(mut self, schedule: Schedule) -> Result<SearchReply, Error> {
         let mut timer = pin!(sleep_until(schedule.hedge_at));
-        let mut overdue = false;
+        let (mut overdue, mut excused) = (false, false);
         self.ask_another();
         while !self.open.is_empty() {
             match poll_fn(|context| self.poll_event(timer.as_mut(), context)).await {
@@ -137,6 +138,11 @@ impl Search<'_> {
                 }
                 Event::Ended(server, ending) => self.handle_setback(&server, ending),
                 Event::Timer if overdue => break,
+                // The silence may be this process's own, with the reply unread in its socket.
+                Event::Timer if !excused && timer.deadline().elapsed() > STALL => {
+                    excused = true;
+                    timer.as_mut().reset((Instant::now() + STALL).min(schedule.give_up_at));
+                }
                 Event::Timer => {
                     overdue = true;
                     timer.as_mut().reset(schedule.give_up_at);

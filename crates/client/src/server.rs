@@ -85,7 +85,7 @@ async fn probe(server: Weak<Server>, penalty: Duration) {
     while let Some(server) = server.upgrade() {
         let mut stub = server.stub();
         if let Ok(Ok(_)) = timeout(PROBE_TIMEOUT, stub.get_routes(RoutesRequest::default())).await {
-            return server.health.acquit();
+            return server.health.acquit(penalty, Instant::now());
         }
         sleep(PROBE_INTERVAL).await;
     }

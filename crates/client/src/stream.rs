@@ -21,6 +21,7 @@ use crate::health::Health;
 use crate::server::Stub;
 
 const MAX_UNSENT: usize = 16_384;
+const MAX_BATCH_SEARCHES: usize = 1024;
 /// Of vectors in one message.
 const MAX_BATCH_BYTES: usize = 256 << 10;
 
@@ -164,16 +165,17 @@ impl Session {
         let mut batch = SearchBatch::default();
         let mut bytes = 0;
         while let Some((tag, query)) = self.outbox.pop_front_if(|(_, query)| {
-            bytes == 0 || (bytes < MAX_BATCH_BYTES && *query.collection == batch.collection)
+            let has_room = bytes < MAX_BATCH_BYTES && batch.searches.len() < MAX_BATCH_SEARCHES;
+            batch.searches.is_empty() || (has_room && *query.collection == batch.collection)
         }) {
             if !self.waiting.contains_key(&tag) {
                 continue;
             }
             let Query { collection, vector, k, beam, trace, answer_by } = query;
-            if bytes == 0 {
+            if batch.searches.is_empty() {
                 batch.collection = collection.to_string();
             }
-            bytes += vector.len().max(1);
+            bytes += vector.len();
             let time_left_us = u32::try_from((answer_by - now).as_micros()).unwrap_or(u32::MAX);
             batch.searches.push(TaggedSearch { tag, vector, k, time_left_us, beam, trace });
         }

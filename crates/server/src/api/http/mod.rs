@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
-use axum::http::{Method, Uri};
-use axum::response::IntoResponse;
+use axum::http::{HeaderMap, Method, Uri};
+use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Json, Router};
 use trellis_api::{
@@ -189,9 +189,15 @@ async fn metrics(State(service): Shared) -> impl IntoResponse {
     ([(CONTENT_TYPE, OPENMETRICS)], service.render_metrics().await)
 }
 
-async fn no_such_route(uri: Uri) -> Failed {
+async fn no_such_route(uri: Uri, headers: HeaderMap) -> Response {
+    if headers
+        .get(CONTENT_TYPE)
+        .is_some_and(|kind| kind.as_bytes().starts_with(b"application/grpc"))
+    {
+        return tonic::Status::unimplemented(format!("there is no call {uri}")).into_http();
+    }
     let message = format!("there is no route {}; /openapi.json lists them", uri.path());
-    Error::new(ErrorCode::NotFound, message).into()
+    Failed::from(Error::new(ErrorCode::NotFound, message)).into_response()
 }
 
 async fn no_such_method(method: Method, uri: Uri) -> Failed {

@@ -11,3 +11,4 @@ mod import;
 mod import_failures;
 mod operate;
 mod recovery;
+mod writes;

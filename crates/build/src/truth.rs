@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use trellis_types::Address;
-use trellis_vector::Space;
+use trellis_vector::{COLUMNS, Columns, Space};
 
 use crate::error::{Error, Result};
 
@@ -83,16 +83,16 @@ impl<'a> Finder<'a> {
 
     /// Compares every probe with `rows`, which are in slot order from `first`.
     pub fn visit(&self, first: Address, rows: &[Row]) {
-        // So few that they stay in the fastest cache while the probes stream past.
-        const TILE_ROWS: usize = 64;
-        let scoring = self.space.scoring();
-        for (start, tile) in (first.slot..).step_by(TILE_ROWS).zip(rows.chunks(TILE_ROWS)) {
+        let mut columns = Columns::new(self.space.schema().dim);
+        for (start, rows) in (first.slot..).step_by(COLUMNS).zip(rows.chunks(COLUMNS)) {
+            rows.iter().enumerate().for_each(|(column, row)| columns.set(column, row.point));
             for search in &self.searches {
-                for (slot, row) in (start..).zip(tile) {
-                    let limit = f32::from_bits(search.limit.load(Ordering::Relaxed));
+                let scores = columns.scores(self.space.scoring(), &search.point);
+                let limit = f32::from_bits(search.limit.load(Ordering::Relaxed));
+                for (slot, (row, score)) in (start..).zip(rows.iter().zip(scores)) {
                     if row.id == search.probe.id {
                         search.truth.lock().address = Some(Address { slot, ..first });
-                    } else if scoring.score(&search.point, row.point) < limit {
+                    } else if score < limit {
                         self.measure(search, row);
                     }
                 }

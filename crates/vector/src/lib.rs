@@ -9,6 +9,7 @@
 //! same to the bit on every CPU.
 
 mod code;
+mod columns;
 mod distance;
 mod kmeans;
 mod rotation;
@@ -17,6 +18,7 @@ mod simd;
 mod space;
 
 pub use code::{code_bytes, decode, encode};
+pub use columns::{COLUMNS, Columns};
 pub use distance::{Scoring, dot, squared_distance};
 pub use kmeans::{Clustering, kmeans, mean};
 pub use scorer::Scorer;

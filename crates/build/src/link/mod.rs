@@ -16,7 +16,7 @@ use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use trellis_graph::DEFAULT_MAX_DEGREE;
 use trellis_types::{CellId, ServerId};
-use trellis_vector::Scoring;
+use trellis_vector::{COLUMNS, Columns, Scoring};
 use zerocopy::{IntoBytes, LE, U32};
 
 use self::halo::{Halo, Members};
@@ -30,7 +30,7 @@ use crate::error::{Result, expect};
 /// How many of its nearest cells a vertex is compared with.
 const CELLS_SCANNED: usize = 32;
 /// How many of its nearest vertices it chooses its edges from.
-const CANDIDATES: usize = 64;
+const CANDIDATES: usize = COLUMNS;
 /// The targets of this many of its best edges are offered an edge back.
 const EDGES_OFFERED: usize = 16;
 
@@ -175,6 +175,7 @@ impl Linker<'_> {
         halo: &Halo,
     ) -> Result<Vec<(CellId, Offer)>> {
         let (mut all_edges, mut offers) = (Vec::<Edges>::new(), Vec::new());
+        let mut columns = Columns::new(self.builder.plan.router.dim());
         let (mut numbers, mut points) = (Vec::new(), Vec::new());
         for (slot, own) in self.numbering.of(source.cell).enumerate() {
             numbers.clear();
@@ -184,7 +185,7 @@ impl Linker<'_> {
             let (point, candidates) = points.split_at(self.builder.plan.router.dim());
             let mut edges = [NO_EDGE; DEFAULT_MAX_DEGREE];
             for (rank, chosen) in
-                prune(point, candidates, DEFAULT_MAX_DEGREE).into_iter().enumerate()
+                prune(point, candidates, DEFAULT_MAX_DEGREE, &mut columns).into_iter().enumerate()
             {
                 edges[rank] = numbers[1 + chosen].into();
                 if rank < EDGES_OFFERED {

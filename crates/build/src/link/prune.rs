@@ -1,49 +1,57 @@
 //! Chooses a vertex's edges from its candidates, most useful first.
+//!
+//! By Vamana's rule a candidate is *covered* if a nearer neighbour is alpha times closer to it than
+//! the vertex is. The first pass takes only what nothing covers at all, which gives edges in every
+//! direction. The later ones relax alpha to fill the room that is left.
 
-use trellis_vector::squared_distance;
+use trellis_vector::{COLUMNS, Columns, Scoring};
 
 const ALPHAS_SQUARED: [f32; 3] = [1.0, 1.2, 1.44];
 
-/// Vamana's rule: a candidate is *covered* if a nearer neighbour is alpha times closer to it than
-/// the vertex is. The first pass takes only what nothing covers at all, which gives edges in every
-/// direction; the later ones relax alpha to fill the room that is left.
-pub fn prune(point: &[f32], candidates: &[f32], max_degree: usize) -> Vec<usize> {
-    struct Candidate<'a> {
-        point: &'a [f32],
-        distance: f32,
-        /// The least squared distance to the first `compared` of the chosen, of those nearer than it.
-        nearest_chosen: f32,
-        compared: usize,
-        taken: bool,
+/// Returns positions in `candidates`, which holds up to [`COLUMNS`] points, nearest first.
+/// `columns` is only room to work in.
+pub fn prune(
+    point: &[f32],
+    candidates: &[f32],
+    max_degree: usize,
+    columns: &mut Columns,
+) -> Vec<usize> {
+    let candidates = candidates.chunks_exact(point.len());
+    for (position, candidate) in candidates.clone().enumerate() {
+        columns.set(position, candidate);
     }
-    let candidate = |other| Candidate {
-        point: other,
-        distance: squared_distance(point, other),
-        nearest_chosen: f32::INFINITY,
-        compared: 0,
-        taken: false,
-    };
-    let mut candidates: Vec<_> = candidates.chunks_exact(point.len()).map(candidate).collect();
-    let mut chosen: Vec<(usize, &[f32])> = Vec::with_capacity(max_degree);
+    let distances = columns.scores(Scoring::L2, point);
+    // For each candidate, the squared distance to the nearest of those chosen that precede it.
+    let mut cover = [f32::INFINITY; COLUMNS];
+    let mut chosen = Vec::with_capacity(max_degree);
     for alpha_squared in ALPHAS_SQUARED {
-        for (position, candidate) in candidates.iter_mut().enumerate() {
-            if candidate.taken {
-                continue;
-            }
-            let covered_within = candidate.distance / alpha_squared;
-            while candidate.nearest_chosen > covered_within && candidate.compared < chosen.len() {
-                let (other_position, other) = chosen[candidate.compared];
-                if other_position < position {
-                    let distance = squared_distance(other, candidate.point);
-                    candidate.nearest_chosen = candidate.nearest_chosen.min(distance);
+        for (position, candidate) in candidates.clone().enumerate() {
+            if chosen.len() < max_degree && alpha_squared * cover[position] > distances[position] {
+                chosen.push(position);
+                // A chosen candidate covers itself too, so no later pass takes it again.
+                let apart = columns.scores(Scoring::L2, candidate);
+                for (cover, apart) in cover.iter_mut().zip(apart).skip(position) {
+                    *cover = cover.min(apart);
                 }
-                candidate.compared += 1;
-            }
-            if candidate.nearest_chosen > covered_within && chosen.len() < max_degree {
-                candidate.taken = true;
-                chosen.push((position, candidate.point));
             }
         }
     }
-    chosen.into_iter().map(|(position, _)| position).collect()
+    chosen
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_direction_comes_before_a_near_repeat_and_what_lies_behind_is_left_out() {
+        let (east, nearly_east, behind_east, west) =
+            ([1.0, 0.0], [0.7, 1.0], [2.0, 0.0], [-3.0, 0.0]);
+        let candidates = [east, nearly_east, behind_east, west];
+        let chosen = |max_degree| {
+            prune(&[0.0; 2], candidates.as_flattened(), max_degree, &mut Columns::new(2))
+        };
+        assert_eq!(chosen(4), [0, 3, 1]);
+        assert_eq!(chosen(2), [0, 3]);
+    }
 }

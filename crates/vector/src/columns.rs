@@ -1,0 +1,60 @@
+//! Scores one point against many at once. With the many laid out side by side, every lane of a
+//! register sums for a point of its own, and nothing has to be folded at the end.
+
+use crate::distance::Scoring;
+use crate::simd::widest;
+
+/// How many points [`Columns`] holds.
+pub const COLUMNS: usize = 64;
+
+type Scores = [f32; COLUMNS];
+
+/// [`COLUMNS`] points, component by component. They start at the origin.
+pub struct Columns(Vec<Component>);
+
+#[derive(Clone)]
+#[repr(align(64))]
+struct Component([f32; COLUMNS]);
+
+impl Columns {
+    pub fn new(dim: usize) -> Self {
+        Self(vec![Component([0.0; COLUMNS]); dim])
+    }
+
+    #[inline]
+    pub fn set(&mut self, column: usize, point: &[f32]) {
+        assert!(column < COLUMNS && point.len() == self.0.len());
+        self.0.iter_mut().zip(point).for_each(|(component, &x)| component.0[column] = x);
+    }
+
+    pub fn scores(&self, scoring: Scoring, point: &[f32]) -> Scores {
+        assert_eq!(point.len(), self.0.len());
+        match scoring {
+            Scoring::L2 => squared_distances(&self.0, point),
+            Scoring::Dot => negated_dots(&self.0, point),
+        }
+    }
+}
+
+widest! {
+    fn squared_distances(components: &[Component], point: &[f32]) -> Scores {
+        sums(components, point, |a, b| (a - b) * (a - b))
+    }
+}
+
+widest! {
+    fn negated_dots(components: &[Component], point: &[f32]) -> Scores {
+        sums(components, point, |a, b| -(a * b))
+    }
+}
+
+#[inline(always)]
+fn sums(components: &[Component], point: &[f32], term: impl Fn(f32, f32) -> f32) -> Scores {
+    let mut sums = [0.0; COLUMNS];
+    for (component, &x) in components.iter().zip(point) {
+        for (sum, &other) in sums.iter_mut().zip(&component.0) {
+            *sum += term(other, x);
+        }
+    }
+    sums
+}

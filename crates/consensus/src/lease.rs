@@ -13,9 +13,10 @@
 //! 2. An unbroken series of grants has a **floor**, which the holder must have applied: all that
 //!    the grantor had applied when the series began.
 //! 3. A voter vouches for no more than the slowest holder of its grants has applied.
-//! 4. A restarted replica has forgotten its holders, and vouches for nothing until they expire.
+//! 4. A restarted replica has forgotten its holders, so until they expire it assumes all members.
 //! 5. It has also forgotten how much it had applied, so it assumes its whole log.
 //! 6. The membership changes one voter at a time, and only when the last change has settled.
+//! 7. A holder that stops may give its grants back, but only those of its own run.
 
 use std::collections::BTreeMap;
 
@@ -52,6 +53,8 @@ pub(crate) struct Report {
 struct Given {
     grant: Grant,
     until: Moment,
+    /// Until then, other runs of the holder than the one that last asked may have grants.
+    others_until: Moment,
 }
 
 /// One replica's part, as grantor and as holder.
@@ -103,11 +106,23 @@ impl Leases {
     pub fn grant(&mut self, holder: MemberId, asked: Stamp, now: Moment) -> bool {
         // Keeping the floor low is what lets a survivor that missed the dead leader's last
         // entries go on answering. A restarted holder starts again, in case its disk lost some.
-        let series = self.given.get(&holder).filter(|given| given.grant.asked.run == asked.run);
-        let floor = series.map(|given| given.grant.floor);
+        let (floor, others_until) = match self.given.get(&holder) {
+            Some(last) if last.grant.asked.run == asked.run => {
+                (Some(last.grant.floor), last.others_until)
+            }
+            last => (None, last.map_or(Moment::ZERO, |last| last.until)),
+        };
         let grant = Grant { asked, floor: floor.unwrap_or(self.floor()) };
-        self.given.insert(holder, Given { grant, until: now + GRANT });
+        self.given.insert(holder, Given { grant, until: now + GRANT, others_until });
         floor.is_none()
+    }
+
+    /// That run of `holder` will never answer again, so writes need not wait for it.
+    pub fn handle_release(&mut self, holder: MemberId, run: Run, now: Moment) {
+        if let Some(given) = self.given.get_mut(&holder).filter(|g| g.grant.asked.run == run) {
+            given.until = given.others_until;
+            self.expire(now);
+        }
     }
 
     pub fn grant_for(&self, holder: MemberId) -> Option<Grant> {
@@ -141,9 +156,15 @@ impl Leases {
         })
     }
 
-    pub fn report(&self) -> Report {
-        let holders = self.given.keys().map(|&holder| (holder, self.applied_by(holder)));
-        let holders = self.unsure_until.is_none().then(|| holders.collect());
+    pub fn report(&self, membership: &Membership) -> Report {
+        let with_progress = |holder| (holder, self.applied_by(holder));
+        let holders = match self.unsure_until {
+            None => Some(self.given.keys().copied().map(with_progress).collect()),
+            // The membership may be older than the one by which it gave grants.
+            Some(_) if self.applied < self.inherited => None,
+            // Whoever has been removed since was first demoted, or had lost its state.
+            Some(_) => Some(membership.ids().map(with_progress).collect()),
+        };
         Report { applied: self.applied, holders }
     }
 
@@ -163,7 +184,7 @@ impl Leases {
 
     /// An index that is settled, given the membership as of what this replica has applied.
     pub fn settled(&self, membership: &Membership) -> u64 {
-        let own = self.report();
+        let own = self.report(membership);
         let vouched = |voter| {
             let report = if voter == self.me { Some(&own) } else { self.reports.get(&voter) };
             let Some(Report { applied, holders: Some(holders) }) = report else { return 0 };

@@ -30,6 +30,7 @@ struct Peer {
     /// Its latest heartbeat.
     heard: Option<(Life, ServerBeat)>,
     silent_ticks: u32,
+    suspected: bool,
     /// What this server makes of its disk.
     verdict: Option<Verdict>,
     shares_group: bool,
@@ -38,7 +39,7 @@ struct Peer {
 impl Peer {
     /// Its latest heartbeat, if it is up.
     fn live_beat(&self) -> Option<&ServerBeat> {
-        let (_, beat) = self.heard.as_ref()?;
+        let (_, beat) = self.heard.as_ref().filter(|_| !self.suspected)?;
         (self.silent_ticks < 2 * u32::from(beat.period_ticks) + SLACK_TICKS).then_some(beat)
     }
 }
@@ -103,6 +104,13 @@ impl Peers {
         }
     }
 
+    pub fn suspect(&mut self, server: ServerId) {
+        if let Some(peer) = self.peers.get_mut(&server).filter(|peer| peer.live_beat().is_some()) {
+            peer.suspected = true;
+            self.refresh();
+        }
+    }
+
     pub fn beat_all_soon(&mut self) {
         self.beats_due.extend(self.peers.keys());
     }
@@ -124,7 +132,7 @@ impl Peers {
         }
         let unchanged = peer.live_beat().is_some_and(|last| last.roles == beat.roles)
             && peer.heard.as_ref().is_some_and(|(last_life, _)| *last_life == life);
-        (peer.heard, peer.silent_ticks) = (Some((life, beat)), 0);
+        (peer.heard, peer.silent_ticks, peer.suspected) = (Some((life, beat)), 0, false);
         if !unchanged {
             self.refresh();
         }

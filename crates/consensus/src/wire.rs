@@ -9,7 +9,7 @@ use crate::GroupId;
 use crate::lease::{Grant, Report, Stamp};
 use crate::membership::{Member, MemberId};
 use crate::output::Snapshot;
-use crate::witness::{Claim, Life, Verdict};
+use crate::witness::{Claim, Life, Run, Verdict};
 
 /// No real index or term comes near this, and arithmetic below it cannot overflow.
 pub(crate) const MAX_COUNTER: u64 = 1 << 60;
@@ -57,6 +57,8 @@ pub(crate) enum Note {
     /// Apply up to here, and report at once.
     Settle(Commit),
     Report(Report),
+    /// This run of the sender will never answer again.
+    Release(Run),
     /// The sender's log is synced up to this index. Make a durable note of its claim, and say so.
     Witness(u64),
     Witnessed(u64),

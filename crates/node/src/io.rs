@@ -15,6 +15,8 @@ use crate::{Done, Job, Reply, Request};
 pub enum Input {
     /// What another node sent. It may be late, repeated or garbage.
     Message(Bytes),
+    /// The connection to this address was closed, so its server has probably stopped.
+    Disconnected(Endpoint),
     Request(RequestId, Request),
     Done(Done),
     /// The answer to [`Output::Wire`]. It is empty if the search failed.

@@ -116,6 +116,7 @@ impl Control {
             let turn = now();
             for output in self.node.poll(turn) {
                 if matches!(output, Output::Stopped) {
+                    self.peers.flush();
                     return false;
                 }
                 self.carry_out(output);

@@ -11,6 +11,7 @@ use crate::config::{LAG_BEATS, LEADER_SILENCE_TICKS};
 use crate::effects::Effects;
 use crate::lease::Stamp;
 use crate::membership::MemberId;
+use crate::output::Output;
 use crate::wire::{Commit, GroupBeat, MAX_COUNTER, Note, Stance};
 
 /// Voters stand for election one after another, this far apart, so that votes seldom split.
@@ -153,7 +154,7 @@ impl Group {
                 stance,
                 asked: Stamp { run: self.run, at: now },
                 grant: self.leases.grant_for(to),
-                report: self.leases.report(),
+                report: self.leases.report(&self.membership),
             };
             self.send(to, Note::Beat(beat), effects);
         }
@@ -214,6 +215,13 @@ impl Group {
             self.leases.handle_grant(from, grant, self.run);
         }
         self.leases.handle_report(from, beat.report);
+    }
+
+    /// Stops answering for the rest of this run, and tells the grantors.
+    pub fn release_lease(&mut self, effects: &mut Effects) {
+        self.published_lease = Moment::ZERO;
+        effects.emit(Output::Lease { group: self.id, until: Moment::ZERO });
+        self.others().for_each(|to| self.send(to, Note::Release(self.run), effects));
     }
 
     fn note_leader_beat(&mut self) {

@@ -213,6 +213,10 @@ impl Group {
                 self.learn_commit(commit);
                 self.report_owed = Some((from, commit.index));
             }
+            Note::Release(run) => {
+                self.leases.handle_release(from, run, now);
+                self.beat_soon();
+            }
             Note::Report(report) => self.leases.handle_report(from, report),
             Note::Witness(_) if self.witnessing.len() == MAX_HELD_MESSAGES => {}
             Note::Witness(index) => {
@@ -386,7 +390,7 @@ impl Group {
         let Some((leader, index)) = self.report_owed else { return };
         if self.reported < index.min(self.applied()) {
             self.reported = self.applied();
-            self.send(leader, Note::Report(self.leases.report()), effects);
+            self.send(leader, Note::Report(self.leases.report(&self.membership)), effects);
         }
     }
 }

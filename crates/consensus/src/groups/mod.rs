@@ -47,6 +47,7 @@ enum Standing {
     Newborn(u64),
     Restarted(Probation),
     Admitted,
+    Left,
 }
 
 impl Groups {
@@ -206,6 +207,21 @@ impl Groups {
     /// Says which servers the cluster has. Any other that speaks or shares a group is a peer too.
     pub fn set_servers(&mut self, servers: &[ServerId]) {
         self.peers.set_listed(servers);
+    }
+
+    /// Takes a server to be down until its next heartbeat, because its connection has closed.
+    pub fn suspect(&mut self, server: ServerId) {
+        self.peers.suspect(server);
+    }
+
+    /// Takes no more part in any group, and gives back the leases, so that writes need not wait
+    /// for them to lapse. For a server that is about to stop.
+    pub fn leave(&mut self) {
+        if self.is_admitted() {
+            self.standing = Standing::Left;
+            self.groups.values_mut().for_each(|group| group.release_lease(&mut self.effects));
+            self.roles_stale = true;
+        }
     }
 
     /// Sets the few bytes that ride on every heartbeat.

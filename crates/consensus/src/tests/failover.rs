@@ -124,8 +124,27 @@ fn a_power_cut_to_all_loses_nothing_and_a_bare_majority_resumes() {
         cluster.wait_until("all answer", |c| returning.iter().all(|&server| c.answers(server)));
         assert_eq!(cluster.state(1, GROUP), before);
         cluster.write();
-        assert!(cluster.now - began < GRACE, "{returning:?} took {:?}", cluster.now - began);
+        let limit = if returning.len() == 3 { ms(600) } else { GRACE };
+        assert!(cluster.now - began < limit, "{returning:?} took {:?}", cluster.now - began);
     }
+}
+
+#[test]
+fn a_follower_that_says_goodbye_stalls_no_write() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    cluster.act(2, |process| process.groups.leave());
+    assert!(!cluster.answers(2));
+    cluster.kill(2);
+    assert!(cluster.write() < ms(50));
+}
+
+#[test]
+fn a_suspected_server_is_down_until_it_is_heard_again() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    cluster.act(1, |process| process.groups.suspect(ServerId(0)));
+    assert_eq!(cluster.groups(1).leader(GROUP), None);
+    cluster.run_for(ms(110));
+    assert_eq!(cluster.groups(1).leader(GROUP), Some(ServerId(0)));
 }
 
 #[test]

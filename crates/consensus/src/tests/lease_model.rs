@@ -30,6 +30,7 @@ enum Flaw {
     RestartForgetsHolders,
     RestartForgetsWhatWasApplied,
     ChangesDoNotWaitToSettle,
+    ReleaseOutlivesRestart,
 }
 
 struct Scenario {
@@ -42,6 +43,8 @@ struct Scenario {
     lapses: u32,
     /// Whether a message may be late. Without this, each arrives at once or never.
     delays: bool,
+    /// Whether the reader may give its grants back, and its requests be late.
+    releases: bool,
     flaw: Option<Flaw>,
 }
 
@@ -54,6 +57,7 @@ struct Replica {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Message {
+    Request(usize, Stamp),
     Grant(usize, Grant),
     Report(usize, Report),
 }
@@ -65,6 +69,8 @@ struct World {
     settled: u64,
     /// One message that the network may deliver at any later time, and repeatedly.
     delayed: Option<Message>,
+    /// The run in which the reader gave its grants back.
+    left: Option<Run>,
     restarts: u8,
     lapses: u32,
 }
@@ -73,8 +79,22 @@ struct World {
 enum Action {
     Commit,
     Apply(usize),
-    Grant { by: usize, delayed: bool },
-    Report { by: usize, delayed: bool },
+    Grant {
+        by: usize,
+        delayed: bool,
+    },
+    Report {
+        by: usize,
+        delayed: bool,
+    },
+    DelayRequest {
+        to: usize,
+    },
+    Leave,
+    /// The network delivers a release from a run that has left, however long ago.
+    Release {
+        to: usize,
+    },
     DeliverDelayed,
     Restart(usize),
     Lapse,
@@ -95,7 +115,16 @@ impl Scenario {
                 .fold(Membership::founding(&everyone), |m, r| m.after(Change::Demote(member(r))))
         };
         let memberships = voters.iter().map(membership).collect();
-        Self { memberships, replicas, reader, restarts: 0, lapses: 1, delays: true, flaw: None }
+        Self {
+            memberships,
+            replicas,
+            reader,
+            restarts: 0,
+            lapses: 1,
+            delays: true,
+            releases: false,
+            flaw: None,
+        }
     }
 
     fn one_write(reader: usize) -> Self {
@@ -105,6 +134,10 @@ impl Scenario {
     /// The reader and its grantor are dropped, and the judge is left to decide alone.
     fn shrinking() -> Self {
         Self::new(&[&[0, 1, 2], &[0, 2], &[0]], 2)
+    }
+
+    fn releasing() -> Self {
+        Self { releases: true, lapses: 0, ..Self::one_write(2) }
     }
 
     fn replacing() -> Self {
@@ -126,7 +159,8 @@ impl Scenario {
 
     fn reader_answers(&self, world: &World) -> bool {
         let reader = &world.replicas[self.reader];
-        reader.leases.lease_until(self.membership(reader)) > self.clock(world, self.reader)
+        world.left != Some(reader.run)
+            && reader.leases.lease_until(self.membership(reader)) > self.clock(world, self.reader)
     }
 
     fn reader_is_behind(&self, world: &World) -> bool {
@@ -152,6 +186,10 @@ impl Scenario {
             return;
         }
         match message {
+            Message::Request(to, asked) => {
+                let now = self.clock(world, to);
+                world.replicas[to].leases.grant(member(self.reader), asked, now);
+            }
             Message::Grant(by, mut grant) => {
                 let (now, run) = (self.clock(world, self.reader), world.replicas[self.reader].run);
                 match self.flaw {
@@ -195,7 +233,15 @@ impl Model for Scenario {
         let replica =
             |index| Replica { leases: Leases::new(member(index), 0), logged: 0, run: Run(0) };
         let replicas = (0..self.replicas).map(replica).collect();
-        vec![World { replicas, committed: 0, settled: 0, delayed: None, restarts: 0, lapses: 0 }]
+        vec![World {
+            replicas,
+            committed: 0,
+            settled: 0,
+            delayed: None,
+            left: None,
+            restarts: 0,
+            lapses: 0,
+        }]
     }
 
     fn actions(&self, world: &World, actions: &mut Vec<Action>) {
@@ -203,6 +249,11 @@ impl Model for Scenario {
         actions.extend(world.delayed.is_some().then_some(Action::DeliverDelayed));
         actions.extend((world.lapses < self.lapses).then_some(Action::Lapse));
         let may_delay = self.delays && world.delayed.is_none();
+        actions.extend((self.releases && world.left.is_none()).then_some(Action::Leave));
+        for to in (0..self.replicas).filter(|&to| self.releases && to != self.reader) {
+            actions.extend(may_delay.then_some(Action::DelayRequest { to }));
+            actions.extend(world.left.map(|_| Action::Release { to }));
+        }
         for (by, replica) in world.replicas.iter().enumerate() {
             actions
                 .extend((replica.leases.applied() < world.committed).then_some(Action::Apply(by)));
@@ -216,6 +267,8 @@ impl Model for Scenario {
 
     fn next_state(&self, world: &World, action: Action) -> Option<World> {
         let mut next = world.clone();
+        let asked =
+            Stamp { run: world.replicas[self.reader].run, at: self.clock(world, self.reader) };
         match action {
             Action::Commit => next.committed += 1,
             Action::Apply(index) => {
@@ -224,18 +277,27 @@ impl Model for Scenario {
                 *logged = leases.applied().max(*logged);
             }
             Action::Grant { by, delayed } => {
-                let (run, at) = (world.replicas[self.reader].run, self.clock(world, self.reader));
-                let leases = &mut next.replicas[by].leases;
-                leases.grant(member(self.reader), Stamp { run, at }, self.clock(world, by));
-                let grant = leases.grant_for(member(self.reader))?;
+                self.send(&mut next, Message::Request(by, asked), false);
+                let grant = next.replicas[by].leases.grant_for(member(self.reader))?;
                 self.send(&mut next, Message::Grant(by, grant), delayed);
             }
             Action::Report { by, delayed } => {
                 self.send(
                     &mut next,
-                    Message::Report(by, world.replicas[by].leases.report()),
+                    Message::Report(
+                        by,
+                        world.replicas[by].leases.report(self.membership(&world.replicas[by])),
+                    ),
                     delayed,
                 );
+            }
+            Action::DelayRequest { to } => self.send(&mut next, Message::Request(to, asked), true),
+            Action::Leave => next.left = Some(asked.run),
+            Action::Release { to } => {
+                let run =
+                    if self.has(Flaw::ReleaseOutlivesRestart) { asked.run } else { world.left? };
+                let now = self.clock(world, to);
+                next.replicas[to].leases.handle_release(member(self.reader), run, now);
             }
             Action::DeliverDelayed => self.send(&mut next, world.delayed.clone()?, false),
             Action::Restart(index) => self.restart(&mut next, index),
@@ -299,6 +361,11 @@ fn nobody_reads_stale_while_a_voter_is_replaced() {
 }
 
 #[test]
+fn nobody_reads_stale_after_giving_grants_back_and_restarting() {
+    assert_safe(Scenario::releasing());
+}
+
+#[test]
 #[ignore = "takes minutes"]
 fn nobody_reads_stale_under_more_faults_at_once() {
     assert_safe(Scenario { restarts: 2, ..Scenario::one_write(2) });
@@ -336,6 +403,11 @@ fn a_restarted_grantor_must_wait_out_its_grants() {
 #[test]
 fn a_restarted_replica_must_assume_that_it_had_applied_its_log() {
     assert_stale_read(Scenario::one_write(2), Flaw::RestartForgetsWhatWasApplied);
+}
+
+#[test]
+fn a_release_must_cover_only_its_own_run() {
+    assert_stale_read(Scenario::releasing(), Flaw::ReleaseOutlivesRestart);
 }
 
 #[test]

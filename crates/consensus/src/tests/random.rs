@@ -59,6 +59,9 @@ impl Trial {
         match cluster.rng.random_range(0..14) {
             0 => cluster.kill(server),
             1 => {
+                if cluster.is_running(server) && cluster.rng.random() {
+                    cluster.act(server, |process| process.groups.leave());
+                }
                 cluster.kill(server);
                 cluster.start(server);
             }

@@ -140,6 +140,9 @@ impl Member {
             Input::Wired(ticket, neighbours) => {
                 self.partitions.handle_neighbours(ticket, neighbours, now)
             }
+            Input::Disconnected(endpoint) => {
+                self.cx.post.servers_at(&endpoint).for_each(|server| self.groups.suspect(server))
+            }
             Input::Damaged(blob) => self.handle_bad_blob(&blob),
             // Steps of 5% keep an idle cluster from making a new view at every heartbeat.
             Input::Load(load) => {
@@ -381,6 +384,7 @@ impl Member {
 
     /// Gives up every lease, and ends every request.
     fn close(&mut self) {
+        self.groups.leave();
         for id in std::mem::take(&mut self.collections.open).into_keys() {
             self.partitions.remove_collection(id);
         }

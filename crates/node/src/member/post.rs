@@ -57,6 +57,10 @@ impl Post {
         heard.or_else(|| self.metadata.servers.get(&server).map(|server| &server.endpoint))
     }
 
+    pub fn servers_at(&self, endpoint: &Endpoint) -> impl Iterator<Item = ServerId> {
+        self.peers.keys().copied().filter(move |&server| self.endpoint_of(server) == Some(endpoint))
+    }
+
     pub fn send(&mut self, to: ServerId, channel: Channel, message: &Message) {
         let envelope = self.envelope(to, channel);
         append(envelope, message);

@@ -16,7 +16,7 @@ use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use socket2::{SockRef, TcpKeepalive};
 use trellis_cluster::Endpoint;
-use trellis_node::Channel;
+use trellis_node::{Channel, Input};
 
 use self::frame::Decoder;
 pub use self::frame::PEER_PREFIX;
@@ -109,7 +109,14 @@ impl Peers {
         let token = ready.token();
         if let Some(link) = self.outgoing.get_mut(&token) {
             // A peer never writes on a connection that it accepted, so this is its end.
-            if ready.is_readable() || ready.is_error() { link.close() } else { link.flush() }
+            if !ready.is_readable() && !ready.is_error() {
+                return link.flush();
+            }
+            link.close();
+            let mut tokens = self.tokens.iter();
+            if let Some(((endpoint, Channel::Control), _)) = tokens.find(|(_, of)| **of == token) {
+                self.inbox.push(Event::Input(Input::Disconnected(endpoint.clone())));
+            }
         } else if let Some((stream, decoder)) = self.incoming.get_mut(&token) {
             let is_open = loop {
                 match stream.read(&mut self.buffer) {

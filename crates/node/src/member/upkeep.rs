@@ -96,9 +96,11 @@ impl Member {
                 }
             }
         });
-        // A group that replaced this server while it was dead may have forgotten to tell it.
+        // A group that replaced this server while it was dead may have forgotten to tell it. One
+        // that still has a leader is being let go in good order: writes wait for its grants.
         for id in self.replicas.those(|_| true) {
-            if self.is_unneeded_here(id) {
+            let is_forsaken = self.groups.status(id).is_some_and(|group| group.leader.is_none());
+            if is_forsaken && self.is_unneeded_here(id) {
                 self.groups.retire(id);
             }
         }

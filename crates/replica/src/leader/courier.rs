@@ -15,6 +15,8 @@ use crate::state::{Command, Letter, Outbox, Parcel, Receipt, State};
 const ROUND_INTERVAL: Duration = Duration::from_millis(100);
 /// Letters are sent again after this long without a receipt.
 const RESEND_AFTER: Duration = Duration::from_millis(500);
+/// Sooner if a client waits, since any change of leader can lose a parcel or its receipt.
+const RESEND_URGENT_AFTER: Duration = Duration::from_millis(70);
 /// How many letters may be on their way to one destination.
 const WINDOW: u64 = 1024;
 const MAX_PARCEL_BYTES: usize = 64 << 10;
@@ -151,7 +153,9 @@ impl Route {
     fn send(&mut self, cx: &mut Context, outbox: &Outbox, from: PartitionId, to: PartitionId) {
         let Some(server) = cx.atlas.leader(to) else { return };
         let has_moved = self.server.replace(server) != Some(server);
-        if has_moved || cx.now >= self.waiting_since + RESEND_AFTER {
+        let is_urgent = outbox.has_urgent_from(self.receipted);
+        let patience = if is_urgent { RESEND_URGENT_AFTER } else { RESEND_AFTER };
+        if has_moved || cx.now >= self.waiting_since + patience {
             self.sent = self.receipted;
         }
         if self.sent == self.receipted {

@@ -288,7 +288,16 @@ impl Group {
         let fit = |&id: &MemberId| {
             eligible(id.server) && leadership.is_responsive(id) && self.keeps_up(self.matched(id))
         };
-        let heir = self.membership.voters().filter(fit).max_by_key(|&id| self.matched(id));
+        // Raft would not let it stand with a change of membership unapplied, and proposals are
+        // refused until the transfer is abandoned.
+        let may_stand =
+            |&id: &MemberId| self.leases.applied_by(id) >= self.node.raft.pending_conf_index;
+        let heir = self
+            .membership
+            .voters()
+            .filter(fit)
+            .filter(may_stand)
+            .max_by_key(|&id| self.matched(id));
         if let (Some(heir), None) = (heir, self.node.raft.lead_transferee) {
             self.node.transfer_leader(heir.to_raft());
             self.stirred = true;

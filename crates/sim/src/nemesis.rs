@@ -171,7 +171,11 @@ impl Nemesis {
             }
             Trouble::Noise => world.network.noise = world.dice.real(0.01..0.3),
             Trouble::SlowDisk => world.machines[server].disk_delay = Duration::from_millis(200),
-            Trouble::FullDisk => disk.set_faults(Faults { full: true, ..disk.faults() }),
+            Trouble::FullDisk => {
+                // Otherwise the log feels it at some later time, from which no grace is counted.
+                let copy_on_write = world.scenario.gentle || world.dice.chance(0.5);
+                disk.set_faults(Faults { full: true, copy_on_write, ..disk.faults() });
+            }
             Trouble::FailingSyncs => disk.set_faults(Faults { fail_syncs: true, ..disk.faults() }),
             Trouble::EmptyDisk => {
                 world.crash(server);

@@ -22,6 +22,8 @@ const ROOMY_BYTES: u64 = 1 << 40;
 pub struct Faults {
     /// No file can be created or grow.
     pub full: bool,
+    /// Writing over old data takes room too, as on btrfs or ZFS.
+    pub copy_on_write: bool,
     pub fail_reads: bool,
     /// Syncs fail, and what they should have saved is lost.
     pub fail_syncs: bool,
@@ -247,10 +249,11 @@ impl File for MemoryFile {
         self.faults.lock().admit_change()?;
         let contents = &mut *self.contents.lock();
         let range = offset as usize..offset as usize + buffer.len();
-        if range.end > contents.bytes.len() {
-            if self.faults.lock().full {
-                return Err(Error::Full);
-            }
+        let (faults, grows) = (*self.faults.lock(), range.end > contents.bytes.len());
+        if faults.full && (grows || faults.copy_on_write) {
+            return Err(Error::Full);
+        }
+        if grows {
             contents.bytes.resize(range.end, 0);
         }
         contents.overwritten.push((range.start, contents.bytes[range.clone()].to_vec()));

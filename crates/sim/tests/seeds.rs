@@ -1,0 +1,26 @@
+//! A short share of the simulator's seeds. `cargo run -p trellis-sim -- --count 10000` runs more.
+
+use rayon::prelude::*;
+use trellis_sim::{Summary, run};
+
+fn pass(seed: u64) -> Summary {
+    run(seed).unwrap_or_else(|breach| {
+        panic!("{breach}\nreplay: cargo run -p trellis-sim -- {seed} --log info")
+    })
+}
+
+#[test]
+fn every_promise_holds_through_faults_that_really_bite() {
+    let runs: Vec<Summary> = (0..48).into_par_iter().map(pass).collect();
+    assert!(runs.iter().all(|run| run.faults > 0 && run.saved_writes > 0 && run.bound_to_find > 0));
+    assert!(runs.iter().any(|run| run.refused_writes > 0 && run.unknown_writes > 0));
+    assert!(runs.iter().any(|run| run.handoffs > 0));
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 100..104 {
+        let (first, again) = rayon::join(|| pass(seed), || pass(seed));
+        assert_eq!(first, again);
+    }
+}

@@ -51,9 +51,9 @@ fn main() -> Result<()> {
             (answers.collect::<Vec<Answer>>(), rig.bytes_sent)
         };
         let (answers, bytes): (Vec<_>, Vec<_>) =
-            queries.par_chunks(1250 * schema.dim).map(run).unzip();
+            queries.par_chunks(2500 * schema.dim).map(run).unzip();
         let (answers, bytes) = (answers.concat(), bytes.iter().sum::<usize>() as f64);
-        let micros = began.elapsed().as_secs_f64() * 1e6 / 1250.0;
+        let micros = began.elapsed().as_secs_f64() * 1e6 / 2500.0;
 
         let count = answers.len() as f64;
         let mean = |of: fn(&Answer) -> usize| answers.iter().map(of).sum::<usize>() as f64 / count;

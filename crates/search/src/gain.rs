@@ -6,7 +6,7 @@
 //! right for other data, because the threshold that it is compared with is calibrated.
 
 use rustc_hash::FxHashMap;
-use trellis_types::{CellId, PartitionId};
+use trellis_types::CellId;
 use trellis_vector::Scoring;
 
 use crate::baton::Baton;
@@ -73,10 +73,10 @@ pub(crate) fn estimate(baton: &mut Baton, layout: &Layout, point: &[f32]) {
     baton.gains = gains;
 }
 
-/// Adds to a partition's entry in a short list.
-pub(crate) fn add(gains: &mut Vec<(PartitionId, f32)>, partition: PartitionId, gain: f32) {
-    match gains.iter_mut().find(|(known, _)| *known == partition) {
+/// Adds to an entry in a short list.
+pub(crate) fn add<K: PartialEq>(gains: &mut Vec<(K, f32)>, key: K, gain: f32) {
+    match gains.iter_mut().find(|(known, _)| *known == key) {
         Some((_, sum)) => *sum += gain,
-        None => gains.push((partition, gain)),
+        None => gains.push((key, gain)),
     }
 }

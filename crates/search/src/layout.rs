@@ -9,7 +9,7 @@ use trellis_vector::{Scoring, Space};
 
 use crate::baton::Seed;
 use crate::gain;
-use crate::route::{self, best_replica};
+use crate::route::{self, Prospects};
 
 /// How many of its nearest cells a search knows.
 const SEEDS: usize = 16;
@@ -22,6 +22,7 @@ pub struct Layout {
     pub router: Arc<Router>,
     /// For each cell, its partition's position in `partitions`.
     pub cells: Arc<[u32]>,
+    /// In ascending order of id.
     pub partitions: Vec<Placement>,
 }
 
@@ -58,9 +59,8 @@ impl Layout {
     ) -> Option<ServerId> {
         let Survey { shares, .. } = self.survey(self.space.scoring(), &self.space.point(vector));
         let appeal = |server| Some(route::appeal(load(server)?));
-        let mut choices =
-            shares.iter().map(|&(first, _)| best_replica(self, first, &shares, appeal));
-        choices.find_map(|choice| Some(choice?.server))
+        let prospects = Prospects::new(self, &shares);
+        shares.iter().find_map(|&(first, _)| prospects.best_of(self.servers_of(first), appeal))
     }
 
     #[inline]
@@ -70,8 +70,8 @@ impl Layout {
     }
 
     pub(crate) fn servers_of(&self, partition: PartitionId) -> &[ServerId] {
-        let placement = self.partitions.iter().find(|placement| placement.id == partition);
-        placement.map_or(&[], |placement| &placement.servers)
+        let position = self.partitions.binary_search_by_key(&partition, |placement| placement.id);
+        position.map_or(&[], |position| &self.partitions[position].servers)
     }
 
     pub(crate) fn survey(&self, scoring: Scoring, point: &[f32]) -> Survey {

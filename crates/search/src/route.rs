@@ -3,6 +3,7 @@
 use trellis_types::{PartitionId, ServerId};
 
 use crate::baton::Baton;
+use crate::gain::add;
 use crate::layout::Layout;
 use crate::view::View;
 
@@ -30,12 +31,15 @@ pub(crate) fn next_stop(
     };
     // Before the first walk the gains are only shares, and some server must take the baton.
     let min_gain = if baton.has_begun() { baton.min_gain } else { 0.0 };
+    let prospects = Prospects::new(layout, &baton.gains);
     let mut missing = Vec::new();
     for &(partition, gain) in &baton.gains {
-        match best_replica(layout, partition, &baton.gains, appeal) {
-            Some(choice) if choice.best_gain > min_gain => return Some(choice.server),
-            None if gain > MISSED_SHARE * min_gain => missing.push(partition),
-            _ => {}
+        let holders = layout.servers_of(partition);
+        let mut usable = holders.iter().filter(|&&server| appeal(server).is_some()).peekable();
+        if usable.peek().is_none() && gain > MISSED_SHARE * min_gain {
+            missing.push(partition);
+        } else if usable.any(|&server| prospects.gain_at(server) > min_gain) {
+            return prospects.best_of(holders, appeal);
         }
     }
     if !baton.has_begun() {
@@ -49,33 +53,36 @@ pub(crate) fn next_stop(
     None
 }
 
-pub(crate) struct Choice {
-    pub server: ServerId,
-    /// The most that any usable replica's server stands to gain, whichever was chosen.
-    pub best_gain: f32,
+/// What there is to gain at each server: the sum over the partitions that it holds.
+pub(crate) struct Prospects {
+    gains: Vec<(ServerId, f32)>,
+    total: f32,
 }
 
-/// Of the servers that hold `partition`, the one that holds the largest share of all the `gains`,
-/// after adding its `appeal`. One that has no appeal is not usable.
-pub(crate) fn best_replica(
-    layout: &Layout,
-    partition: PartitionId,
-    gains: &[(PartitionId, f32)],
-    appeal: impl Fn(ServerId) -> Option<f32>,
-) -> Option<Choice> {
-    let total: f32 = gains.iter().map(|(_, gain)| gain).sum();
-    let (mut best, mut best_gain) = (None, 0.0_f32);
-    for &server in layout.servers_of(partition) {
-        let Some(appeal) = appeal(server) else { continue };
-        let held = gains.iter().filter(|(other, _)| layout.servers_of(*other).contains(&server));
-        let gain: f32 = held.map(|(_, gain)| gain).sum();
-        let merit = gain / total + appeal;
-        if best.is_none_or(|(_, best_merit)| merit > best_merit) {
-            best = Some((server, merit));
+impl Prospects {
+    pub fn new(layout: &Layout, partitions: &[(PartitionId, f32)]) -> Self {
+        let mut gains = Vec::with_capacity(3 * partitions.len());
+        for &(partition, gain) in partitions {
+            layout.servers_of(partition).iter().for_each(|&server| add(&mut gains, server, gain));
         }
-        best_gain = best_gain.max(gain);
+        Self { gains, total: partitions.iter().map(|(_, gain)| gain).sum() }
     }
-    best.map(|(server, _)| Choice { server, best_gain })
+
+    fn gain_at(&self, server: ServerId) -> f32 {
+        self.gains.iter().find(|&&(known, _)| known == server).map_or(0.0, |&(_, gain)| gain)
+    }
+
+    /// The server with the largest share of the gain, once its appeal is added. One that has no
+    /// appeal is not usable.
+    pub fn best_of(
+        &self,
+        servers: &[ServerId],
+        appeal: impl Fn(ServerId) -> Option<f32>,
+    ) -> Option<ServerId> {
+        let merit = |&server| Some((server, self.gain_at(server) / self.total + appeal(server)?));
+        let best = servers.iter().filter_map(merit).max_by(|a, b| a.1.total_cmp(&b.1));
+        best.map(|(server, _)| server)
+    }
 }
 
 /// What a server's load counts for, as a share of the gain in sight. Like the wait in a queue, it

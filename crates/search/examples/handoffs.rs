@@ -11,7 +11,6 @@ mod rig;
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Instant;
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
@@ -43,7 +42,7 @@ fn main() -> Result<()> {
     println!("setting        recall steps records hand-offs p99 bytes/hop busiest    us");
     for setting in settings {
         let tuning = Some(parse(setting).context("a setting is BEAM/GAIN or BEAM/GAIN/SLACK")?);
-        let began = Instant::now();
+        let began = cpu_seconds()?;
         let run = |queries: &[f32]| {
             let mut rig = Rig::new(schema, &plan, &indexes);
             let tuned = |query| Request { tuning, ..request(query, K) };
@@ -53,7 +52,7 @@ fn main() -> Result<()> {
         let (answers, bytes): (Vec<_>, Vec<_>) =
             queries.par_chunks(2500 * schema.dim).map(run).unzip();
         let (answers, bytes) = (answers.concat(), bytes.iter().sum::<usize>() as f64);
-        let micros = began.elapsed().as_secs_f64() * 1e6 / 2500.0;
+        let micros = (cpu_seconds()? - began) * 1e6 / answers.len() as f64;
 
         let count = answers.len() as f64;
         let mean = |of: fn(&Answer) -> usize| answers.iter().map(of).sum::<usize>() as f64 / count;
@@ -80,6 +79,12 @@ fn main() -> Result<()> {
         );
     }
     Ok(())
+}
+
+/// The time that this process has spent outside the kernel.
+fn cpu_seconds() -> Result<f64> {
+    let stat = std::fs::read_to_string("/proc/self/stat")?;
+    Ok(stat.split(' ').nth(13).context("no user time")?.parse::<f64>()? / 100.0)
 }
 
 fn parse(setting: &str) -> Option<Tuning> {

@@ -14,7 +14,7 @@ use crate::route::{self, Prospects};
 /// How many of its nearest cells a search knows.
 const SEEDS: usize = 16;
 /// A cell is close if its centroid is no more than this much farther than home's.
-const CLOSE: f32 = 1.03;
+const CLOSE: f32 = 1.02;
 
 #[derive(Clone)]
 pub struct Layout {

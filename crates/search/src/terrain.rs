@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use trellis_graph::{SHELF_SLOTS, Shelf, ShelfId};
 use trellis_store::{Index, SharedIndex};
 use trellis_types::{Address, CellId, Moment, PartitionId};
-use trellis_vector::{Scorer, Scoring};
+use trellis_vector::{Scorer, Scoring, prefetch};
 
 use crate::layout::Layout;
 use crate::view::Collection;
@@ -96,6 +96,8 @@ pub(crate) struct Terrain<'a> {
     scoring: Scoring,
     point: &'a [f32],
     sites: Vec<Site<'a>>,
+    /// How many of the sites have their scorers.
+    prepared: usize,
     scratch: &'a mut Scratch,
 }
 
@@ -109,7 +111,15 @@ impl<'a> Terrain<'a> {
     ) -> Self {
         scratch.site_of.clear();
         scratch.seen.clear();
-        Self { layout, index_of, scoring, point, sites: Vec::with_capacity(128), scratch }
+        Self {
+            layout,
+            index_of,
+            scoring,
+            point,
+            sites: Vec::with_capacity(256),
+            prepared: 0,
+            scratch,
+        }
     }
 
     /// The partition of a cell, if it is here.
@@ -123,7 +133,8 @@ impl<'a> Terrain<'a> {
         index.map_or(&[], |index| index.graph.shelves(cell))
     }
 
-    /// The number of a shelf's site, or `None` if the shelf is elsewhere.
+    /// The number of a shelf's site, or `None` if the shelf is elsewhere. The shelf itself is not
+    /// touched until [`Self::prepare`].
     #[inline]
     pub fn enter(&mut self, id: ShelfId) -> Option<usize> {
         match self.scratch.site_of.get(&id) {
@@ -133,11 +144,33 @@ impl<'a> Terrain<'a> {
         .map(|site| site as usize)
     }
 
-    /// The vertex at an address that came from another server, and so may name no slot here.
+    /// The vertex at `address`, if its shelf is here. The slot need not exist.
+    #[inline]
     pub fn find(&mut self, address: Address) -> Option<Vertex> {
         let (id, index) = ShelfId::of(address);
-        let site = self.enter(id)?;
-        (index < self.sites[site].shelf.slots()).then(|| Vertex::new(site, index))
+        Some(Vertex::new(self.enter(id)?, index))
+    }
+
+    /// Starts to load the anchors that [`Self::prepare`] will need.
+    pub fn prefetch_anchors(&self) {
+        self.sites[self.prepared..].iter().for_each(|site| prefetch(site.shelf.anchor()));
+    }
+
+    /// Gives a scorer to each site that has none yet.
+    pub fn prepare(&mut self) {
+        let scorers = &mut self.scratch.scorers;
+        scorers.resize_with(scorers.len().max(self.sites.len()), Scorer::default);
+        for (site, scorer) in self.sites.iter().zip(scorers).skip(self.prepared) {
+            scorer.prepare(self.scoring, self.point, site.shelf.anchor());
+        }
+        self.prepared = self.sites.len();
+    }
+
+    /// Enters a shelf that is known to be here, and prepares it at once.
+    pub fn open(&mut self, shelf: &Shelf) -> usize {
+        let site = self.enter(shelf.id()).expect("the shelf is here");
+        self.prepare();
+        site
     }
 
     #[inline]
@@ -147,7 +180,7 @@ impl<'a> Terrain<'a> {
 
     #[inline]
     pub fn scorer(&self, site: usize) -> &Scorer {
-        &self.scratch.scorers[site]
+        &self.scratch.scorers[..self.prepared][site]
     }
 
     pub fn address(&self, vertex: Vertex) -> Address {
@@ -163,6 +196,11 @@ impl<'a> Terrain<'a> {
         new
     }
 
+    /// Marks the first `count` vertices of a site as seen, or nearly as many.
+    pub fn see_first(&mut self, site: usize, count: usize) {
+        self.scratch.seen[site * WORDS_PER_SHELF..][..count / 64].fill(u64::MAX);
+    }
+
     fn enter_first(&mut self, id: ShelfId) -> Option<u32> {
         let site = self.layout.partition_of(id.cell).and_then(|partition| {
             let index = (self.index_of)(partition)?;
@@ -171,10 +209,7 @@ impl<'a> Terrain<'a> {
         let number = site.map(|site| {
             let number = self.sites.len();
             self.sites.push(site);
-            if self.scratch.scorers.len() == number {
-                self.scratch.scorers.push(Scorer::default());
-            }
-            self.scratch.scorers[number].prepare(self.scoring, self.point, site.shelf.anchor());
+            prefetch(site.shelf);
             self.scratch.seen.resize((number + 1) * WORDS_PER_SHELF, 0);
             number as u32
         });

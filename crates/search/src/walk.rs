@@ -1,9 +1,9 @@
 //! One holder's turn with the baton: seed the beam, expand every local candidate, and note the edges
 //! that lead elsewhere. It works on codes in memory alone and never waits.
 
-use trellis_graph::{ShelfId, State};
+use trellis_graph::State;
 use trellis_types::{Address, CellId, Moment, PartitionId};
-use trellis_vector::{Scoring, fingerprint};
+use trellis_vector::{Scoring, fingerprint, prefetch};
 
 use crate::baton::{Baton, Lead, Nearby, Purpose, Scored};
 use crate::beam::{Beam, Candidate, Origin};
@@ -14,6 +14,9 @@ use crate::view::Collection;
 
 /// A cell is scanned whole up to this size. Of a larger one, this many slots are sampled.
 const SCAN_SLOTS: usize = 4096;
+/// How many vertices are expanded together. A walk is bound by the wait for memory, and their
+/// cache misses overlap.
+const STRIDE: usize = 8;
 /// Only a neighbourhood made of little but tombstones takes this many.
 const MAX_STEPS: u32 = 100_000;
 
@@ -57,7 +60,7 @@ struct Walk<'a> {
     terrain: Terrain<'a>,
     beam: Beam,
     ignored: Option<Vertex>,
-    /// Vertices whose codes are on their way into the processor's cache.
+    /// Vertices that have been reached but not yet scored.
     batch: Vec<Vertex>,
 }
 
@@ -84,7 +87,7 @@ impl<'a> Walk<'a> {
         let wanted = fingerprint(point);
         for shelf in self.terrain.shelves(home.cell) {
             for index in shelf.with_fingerprint(wanted) {
-                let site = self.terrain.enter(shelf.id()).expect("the shelf is here");
+                let site = self.terrain.open(shelf);
                 let (scorer, code) = (self.terrain.scorer(site), shelf.code(index));
                 let score = scorer.score(code);
                 // One vertex in 65,536 shares the fingerprint by chance, and is not worth a read.
@@ -127,7 +130,7 @@ impl<'a> Walk<'a> {
             }
             for shelf in self.terrain.shelves(seed.cell) {
                 for index in shelf.fresh() {
-                    let site = self.terrain.enter(shelf.id()).expect("the shelf is here");
+                    let site = self.terrain.open(shelf);
                     self.reach(Vertex::new(site, index));
                 }
             }
@@ -138,36 +141,54 @@ impl<'a> Walk<'a> {
     }
 
     fn scan(&mut self, cell: CellId) {
+        const RUN: usize = 16;
         let shelves = self.terrain.shelves(cell);
         let slots: usize = shelves.iter().map(|shelf| shelf.slots()).sum();
-        // Scoring straight into a wide beam would spend its time shifting candidates along.
-        let mut scored = Vec::with_capacity(slots.min(SCAN_SLOTS));
         for shelf in shelves {
-            let site = self.terrain.enter(shelf.id()).expect("the shelf is here");
+            let site = self.terrain.open(shelf);
             let share = (shelf.slots() * SCAN_SLOTS).div_ceil(slots.max(SCAN_SLOTS));
-            let bound = self.beam.bound();
-            shelf.scan(self.terrain.scorer(site), 0..share, |index, score| {
-                if score < bound {
-                    scored.push((score, Vertex::new(site, index)));
+            let mut scores = vec![0.0; share];
+            shelf.scan(self.terrain.scorer(site), 0..share, |index, score| scores[index] = score);
+
+            // The runs with the best scores go first, and the bound that they set spares the rest.
+            let lowest = |run: &[f32]| run.iter().copied().fold(f32::INFINITY, f32::min);
+            let mut runs: Vec<(f32, usize)> = scores.chunks(RUN).map(lowest).zip(0..).collect();
+            runs.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
+            for (lowest, run) in runs {
+                if lowest >= self.beam.bound() {
+                    break;
                 }
-            });
-        }
-        let best = self.baton.width.least.max(32).min(scored.len());
-        if best < scored.len() {
-            scored.select_nth_unstable_by(best, |a, b| a.0.total_cmp(&b.0));
-        }
-        scored[..best].sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
-        for &(score, vertex) in &scored {
-            if self.terrain.see(vertex) {
-                self.offer(vertex, score);
+                for (index, &score) in scores.iter().enumerate().skip(run * RUN).take(RUN) {
+                    let vertex = Vertex::new(site, index);
+                    if score < self.beam.bound() && self.terrain.see(vertex) {
+                        self.admit(vertex, score);
+                    }
+                }
             }
+            self.terrain.see_first(site, share);
         }
     }
 
     /// Expands candidates, best first, until every local one in the beam has been.
     fn drain(&mut self) {
-        while let Some((vertex, score)) = self.beam.take_next() {
-            self.expand(vertex, score);
+        let mut stride = Vec::with_capacity(STRIDE);
+        loop {
+            stride.extend(std::iter::from_fn(|| self.beam.take_next()).take(STRIDE));
+            if stride.is_empty() {
+                return;
+            }
+            for &(vertex, _) in &stride {
+                self.terrain.site(vertex).shelf.prefetch_edges(vertex.index());
+            }
+            for &(vertex, _) in &stride {
+                let shelf = self.terrain.site(vertex).shelf;
+                let palette = shelf.palette();
+                shelf
+                    .edges(vertex.index())
+                    .iter()
+                    .for_each(|edge| prefetch(&palette[edge.entry()]));
+            }
+            stride.drain(..).for_each(|(vertex, score)| self.expand(vertex, score));
             self.score_batch();
             if self.baton.findings.trace.steps >= MAX_STEPS {
                 self.baton.findings.partial = true;
@@ -180,15 +201,10 @@ impl<'a> Walk<'a> {
         let site = self.terrain.site(vertex);
         self.mark_drained(site.partition);
         self.baton.findings.trace.steps += 1;
-        let palette = site.shelf.palette();
-        for edge in site.shelf.edges(vertex.index()) {
-            let shelf: ShelfId = palette[edge.entry()];
-            match self.terrain.enter(shelf) {
-                Some(site) => self.reach(Vertex::new(site, edge.index())),
-                None => {
-                    let address = shelf.address(edge.index());
-                    self.baton.leads.push(Lead { address, parent_score: score });
-                }
+        for address in site.shelf.neighbours(vertex.index()) {
+            match self.terrain.find(address) {
+                Some(neighbour) => self.reach(neighbour),
+                None => self.baton.leads.push(Lead { address, parent_score: score }),
             }
         }
     }
@@ -210,16 +226,25 @@ impl<'a> Walk<'a> {
 
     #[inline]
     fn reach(&mut self, vertex: Vertex) {
-        let shelf = self.terrain.site(vertex).shelf;
-        // A replica that lags behind another may not have the target of the other's newest edge.
-        if vertex.index() < shelf.slots() && self.terrain.see(vertex) {
-            shelf.prefetch_row(vertex.index());
+        if self.terrain.see(vertex) {
             self.batch.push(vertex);
         }
     }
 
+    /// Scores what has been reached. Every load is asked for before the first is waited for.
     fn score_batch(&mut self) {
         let mut batch = std::mem::take(&mut self.batch);
+        self.terrain.prefetch_anchors();
+        batch.retain(|&vertex| {
+            let shelf = self.terrain.site(vertex).shelf;
+            // A replica that lags behind another may not have the target of the other's newest edge.
+            let exists = vertex.index() < shelf.slots();
+            if exists {
+                shelf.prefetch_row(vertex.index());
+            }
+            exists
+        });
+        self.terrain.prepare();
         for vertex in batch.drain(..) {
             let code = self.terrain.site(vertex).shelf.code(vertex.index());
             self.offer(vertex, self.terrain.scorer(vertex.site()).score(code));
@@ -240,7 +265,6 @@ impl<'a> Walk<'a> {
         if state == State::Free || Some(vertex) == self.ignored || self.is_carried(vertex, score) {
             return;
         }
-        shelf.prefetch_edges(vertex.index());
         if state.is_live() {
             self.beam.insert(Candidate { score, origin: Origin::Here(vertex), expanded: false });
         } else {

@@ -33,16 +33,18 @@ macro_rules! widest {
 }
 pub(crate) use widest;
 
-/// Asks the CPU to start loading `bytes`, or the first few cache lines of a long slice.
+/// Asks the CPU to start loading `value`, or the first few cache lines of a long one.
 #[inline(always)]
-pub fn prefetch(bytes: &[u8]) {
-    let head = &bytes[..bytes.len().min(512)];
-    for _byte in head.iter().step_by(64).chain(head.last()) {
+pub fn prefetch<T: ?Sized>(value: &T) {
+    const LINE: usize = 64;
+    let start = std::ptr::from_ref(value).cast::<i8>();
+    let span = start.addr() % LINE + size_of_val(value).min(512);
+    for _offset in (0..span).step_by(LINE) {
         // SAFETY: SSE is part of x86-64, and a prefetch has no effect that a program can see.
         #[cfg(target_arch = "x86_64")]
         unsafe {
             use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-            _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(_byte).cast());
+            _mm_prefetch::<_MM_HINT_T0>(start.wrapping_add(_offset));
         }
     }
 }
@@ -71,7 +73,7 @@ impl Kernel {
     fn available() -> impl Iterator<Item = Self> {
         let kernels = [
             #[cfg(target_arch = "x86_64")]
-            (is_x86_feature_detected!("avx512bw") && is_x86_feature_detected!("avx512vnni"))
+            (is_x86_feature_detected!("avx512vl") && is_x86_feature_detected!("avx512vnni"))
                 .then_some(Instructions::Vnni),
             #[cfg(target_arch = "x86_64")]
             is_x86_feature_detected!("avx2").then_some(Instructions::Avx2),
@@ -119,6 +121,8 @@ fn weigh_portable(levels: &[u8], weights: &[i8]) -> i32 {
 mod x86 {
     use std::arch::x86_64::*;
 
+    use zerocopy::transmute;
+
     #[target_feature(enable = "avx2")]
     pub fn weigh_avx2(levels: &[u8], weights: &[i8]) -> i32 {
         let (low, high) = weights.split_at(levels.len());
@@ -142,32 +146,44 @@ mod x86 {
     }
 
     #[inline]
-    #[target_feature(enable = "avx512bw,avx512vnni")]
+    #[target_feature(enable = "avx512vl,avx512vnni")]
     pub fn weigh_vnni(levels: &[u8], weights: &[i8]) -> i32 {
         assert_eq!(weights.len(), 2 * levels.len());
         let (low, high) = weights.split_at(levels.len());
-        let nibble = _mm512_set1_epi8(15);
-        let mut sums = _mm512_setzero_si512();
-        let mut start = 0;
-        while start < levels.len() {
-            let mask = u64::MAX >> 64usize.saturating_sub(levels.len() - start);
-            // SAFETY: the three slices are equally long, and the mask leaves out what lies beyond.
-            let (packed, low, high) = unsafe {
-                (
-                    _mm512_maskz_loadu_epi8(mask, levels.as_ptr().add(start).cast()),
-                    _mm512_maskz_loadu_epi8(mask, low.as_ptr().add(start)),
-                    _mm512_maskz_loadu_epi8(mask, high.as_ptr().add(start)),
-                )
-            };
-            let upper = _mm512_srli_epi16::<4>(packed);
-            sums = _mm512_dpbusd_epi32(sums, _mm512_and_si512(packed, nibble), low);
-            sums = _mm512_dpbusd_epi32(sums, _mm512_and_si512(upper, nibble), high);
-            start += 64;
+        // A masked 64-byte load would be simpler, but it waits for the next row's cache line too.
+        let (wide, rest) = levels.as_chunks::<32>();
+        let ((wide_low, rest_low), (wide_high, rest_high)) = (low.as_chunks(), high.as_chunks());
+        let nibble = _mm256_set1_epi8(15);
+        let weigh = |packed, low, high| {
+            let upper = _mm256_and_si256(_mm256_srli_epi16::<4>(packed), nibble);
+            let lower = _mm256_and_si256(packed, nibble);
+            _mm256_dpbusd_epi32(
+                _mm256_dpbusd_epi32(_mm256_setzero_si256(), lower, low),
+                upper,
+                high,
+            )
+        };
+        let mut sums = _mm256_setzero_si256();
+        for ((&packed, &low), &high) in wide.iter().zip(wide_low).zip(wide_high) {
+            let (low, high): ([i8; 32], [i8; 32]) = (low, high);
+            sums = _mm256_add_epi32(
+                sums,
+                weigh(transmute!(packed), transmute!(low), transmute!(high)),
+            );
         }
-        _mm512_reduce_add_epi32(sums)
+        let rests =
+            (rest.first_chunk::<16>(), rest_low.first_chunk::<16>(), rest_high.first_chunk::<16>());
+        if let (Some(&packed), Some(&low), Some(&high)) = rests {
+            let [packed, low, high] = [transmute!(packed), transmute!(low), transmute!(high)];
+            let widen = |half| _mm256_zextsi128_si256(half);
+            sums = _mm256_add_epi32(sums, weigh(widen(packed), widen(low), widen(high)));
+        }
+        let sums = _mm_add_epi32(_mm256_castsi256_si128(sums), _mm256_extracti128_si256::<1>(sums));
+        let sums = _mm_add_epi32(sums, _mm_unpackhi_epi64(sums, sums));
+        _mm_cvtsi128_si32(_mm_add_epi32(sums, _mm_shuffle_epi32::<1>(sums)))
     }
 
-    #[target_feature(enable = "avx512bw,avx512vnni")]
+    #[target_feature(enable = "avx512vl,avx512vnni")]
     pub fn weigh_rows_vnni(rows: &[u8], row_bytes: usize, weights: &[i8], sums: &mut [i32]) {
         for (row, sum) in rows.chunks_exact(row_bytes).zip(sums) {
             // The hardware's own prefetcher stops at each page boundary.

@@ -15,7 +15,7 @@ use crate::{Done, Job, Reply, Request};
 pub enum Input {
     /// What another node sent. It may be late, repeated or garbage.
     Message(Bytes),
-    /// The connection to this address was closed, so its server has probably stopped.
+    /// The connection to this address was closed or refused, so its server has probably stopped.
     Disconnected(Endpoint),
     Request(RequestId, Request),
     Done(Done),

@@ -59,6 +59,7 @@ impl Groups {
     }
 
     fn admit(&mut self) {
+        tracing::info!(replicas = self.groups.len(), "taking part in the cluster");
         self.standing = Standing::Admitted;
         self.groups.values_mut().for_each(Group::beat_soon);
     }

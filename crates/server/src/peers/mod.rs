@@ -90,7 +90,16 @@ impl Peers {
         });
         match registered {
             Ok(stream) => link.open(stream),
-            Err(_) => link.close(),
+            Err(_) => self.close(token),
+        }
+    }
+
+    /// Closes a link that the peer has closed or refused, and tells the node.
+    fn close(&mut self, token: Token) {
+        self.outgoing.entry(token).and_modify(Link::close);
+        let link = self.tokens.iter().find(|(_, of)| **of == token);
+        if let Some(((endpoint, Channel::Control), _)) = link {
+            self.inbox.push(Event::Input(Input::Disconnected(endpoint.clone())));
         }
     }
 
@@ -109,14 +118,7 @@ impl Peers {
         let token = ready.token();
         if let Some(link) = self.outgoing.get_mut(&token) {
             // A peer never writes on a connection that it accepted, so this is its end.
-            if !ready.is_readable() && !ready.is_error() {
-                return link.flush();
-            }
-            link.close();
-            let mut tokens = self.tokens.iter();
-            if let Some(((endpoint, Channel::Control), _)) = tokens.find(|(_, of)| **of == token) {
-                self.inbox.push(Event::Input(Input::Disconnected(endpoint.clone())));
-            }
+            if ready.is_readable() || ready.is_error() { self.close(token) } else { link.flush() }
         } else if let Some((stream, decoder)) = self.incoming.get_mut(&token) {
             let is_open = loop {
                 match stream.read(&mut self.buffer) {

@@ -17,7 +17,8 @@ use crate::data::{Queries, Write};
 use crate::measure::{Monitor, Observed, SearchTally, WriteTally};
 use crate::target::{Connection, Target};
 
-const SEARCHES_PER_THREAD_S: f64 = 20_000.0;
+/// Keeps a thread about half idle, so that searches seldom queue in the generator.
+const SEARCHES_PER_THREAD_S: f64 = 12_500.0;
 const IN_FLIGHT_PER_THREAD: u64 = 64;
 
 #[derive(Clone, Copy, Debug, Serialize)]

@@ -82,12 +82,14 @@ impl Report {
     pub fn summary(&self) -> String {
         let Figures { recall, searches, writes, .. } = &self.figures;
         format!(
-            "{} for {:.0} s: p50 {:.2} ms, p99 {:.2} ms, write p99 {:.1} ms, {:.1} cores, {}{}",
+            "{} for {:.0} s: p50 {:.2} ms, p99 {:.2} ms, write p99 {:.1} ms, \
+             sent late p99 {:.1} ms, {:.1} cores, {}{}",
             self.pace,
             self.seconds,
             searches.latency_ms.p50,
             searches.latency_ms.p99,
             writes.latency_ms.p99,
+            self.generator.lateness_ms.p99,
             self.servers.cores,
             recall.map(|recall| format!("recall {:.4}, ", recall.mean)).unwrap_or_default(),
             self.verdict(),

@@ -49,14 +49,29 @@ pub fn run(options: &Rated) -> Result<Rating> {
             }
             Stage::Hold => Trial::of_job(&options.job, per_s, options.seconds),
         };
-        let report = hold(&mut target, &trial, traffic)?;
-        eprintln!("{}", report.summary());
+        let mut attempt = || -> Result<Report> {
+            let report = hold(&mut target, &trial, traffic)?;
+            eprintln!("{}", report.summary());
+            Ok(report)
+        };
+        let mut report = attempt()?;
+        if stage == Stage::Probe && may_be_a_hiccup(&report) {
+            trials.push(std::mem::replace(&mut report, attempt()?));
+        }
         // No lower rate excuses a wrong answer.
         let verdict = report.failure().is_none().then_some(report.unmet.is_empty());
         trials.push(report);
         Ok(verdict)
     })?;
     Ok(Rating { rated_per_s, traffic, trials })
+}
+
+/// One stall can spoil the p99 of a short probe, and would then cap the whole search. Overload is
+/// different: it slows the median too.
+fn may_be_a_hiccup(report: &Report) -> bool {
+    const CALM_P50_MS: f64 = 3.0;
+    let calm = report.figures.searches.latency_ms.p50 < CALM_P50_MS;
+    calm && !report.unmet.is_empty() && report.failure().is_none()
 }
 
 /// Finds the highest rate whose hold passes. `passes` may end the search by giving no verdict.

@@ -3,7 +3,7 @@
 //!     cargo run --release -p trellis-build --example quality -- DIR --servers 10
 //!
 //! `DIR` holds `base.fbin`, `queries.fbin` and `truth.ibin`. The walk here starts from the best of
-//! the query's home cell, uses exact distances, and keeps the least beam that gives recall 0.95.
+//! the query's home cell, uses exact distances, and widens its beam until recall is 0.95, then 0.98.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::error::Error;
@@ -20,6 +20,7 @@ use trellis_types::{Address, CellId, Datatype, Metric, Schema, ServerId};
 use trellis_vector::{Space, squared_distance};
 
 const K: usize = 10;
+const WALKS: usize = 4000;
 
 #[derive(Parser)]
 struct Args {
@@ -120,20 +121,19 @@ impl Subject {
     }
 
     fn report_walk(&self, queries: &[f32], truth: &[Vec<Address>]) {
-        let mut last = [0.0; 3];
-        for beam in (K..).step_by(4) {
-            let searches = queries.par_chunks_exact(self.space.schema().dim).zip(truth);
+        let (mut beam, mut last) = (K, [0.0; 3]);
+        let mut recalls = [0.95, 0.98].into_iter().peekable();
+        while recalls.peek().is_some() {
+            let searches = queries.par_chunks_exact(self.space.schema().dim).zip(truth).take(WALKS);
             let totals = searches.map(|(query, truth)| self.walk(query, beam, truth));
             let totals = totals.reduce(|| [0; 3], |a, b| std::array::from_fn(|at| a[at] + b[at]));
-            let now = totals.map(|total| total as f64 / truth.len() as f64);
-            let wanted = 0.95 * K as f64;
-            if now[0] >= wanted {
-                let part = if beam == K { 1.0 } else { (wanted - last[0]) / (now[0] - last[0]) };
-                let [_, expanded, scored] =
-                    std::array::from_fn(|at| last[at] + part * (now[at] - last[at]));
-                return println!("recall 0.95: {expanded:.1} expanded, {scored:.0} scored");
+            let now = totals.map(|total| total as f64 / truth.len().min(WALKS) as f64);
+            while let Some(recall) = recalls.next_if(|recall| now[0] >= recall * K as f64) {
+                let part = (recall * K as f64 - last[0]) / (now[0] - last[0]);
+                let between = |at: usize| last[at] + part * (now[at] - last[at]);
+                println!("recall {recall}: {:.1} expanded, {:.0} scored", between(1), between(2));
             }
-            last = now;
+            (beam, last) = (beam + beam / 4, now);
         }
     }
 

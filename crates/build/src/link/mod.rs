@@ -16,19 +16,19 @@ use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use trellis_graph::DEFAULT_MAX_DEGREE;
 use trellis_types::{CellId, ServerId};
-use trellis_vector::{COLUMNS, Columns, Scoring};
+use trellis_vector::{COLUMNS, Columns, squared_distance};
 use zerocopy::{IntoBytes, LE, U32};
 
 use self::halo::{Halo, Members};
 pub use self::numbering::Numbering;
 use self::prune::prune;
 use crate::builder::{Builder, MESSAGE_BYTES, Offer, Parcel, Peers, Wanted, Workpiece};
-use crate::codes::{code_bytes, decode_all};
+use crate::codes::{code_bytes, decode_all, encode};
 use crate::dense::{Lists, Targets};
 use crate::error::{Result, expect};
 
-/// How many of its nearest cells a vertex is compared with.
-const CELLS_SCANNED: usize = 32;
+/// The cells that a vertex visits are among this many that are nearest to its own.
+const NEARBY_CELLS: usize = 4096;
 /// How many of its nearest vertices it chooses its edges from.
 const CANDIDATES: usize = COLUMNS;
 /// The targets of this many of its best edges are offered an edge back.
@@ -37,6 +37,12 @@ const EDGES_OFFERED: usize = 16;
 /// A vertex's edges, as numbers, most useful first. Unused ones are [`NO_EDGE`].
 pub(crate) type Edges = [U32<LE>; DEFAULT_MAX_DEGREE];
 pub(crate) const NO_EDGE: U32<LE> = U32::MAX_VALUE;
+
+/// How many other cells a vertex is compared with. The more cells there are, the more of them a
+/// neighbourhood is spread over.
+fn cells_visited(cells: usize) -> usize {
+    cells.isqrt().clamp(24, 128)
+}
 
 impl Builder {
     /// Call once every builder has sealed, with the sizes of all cells.
@@ -49,7 +55,7 @@ impl Builder {
         // A repeated id should end the import before its longest stage rather than after.
         workpieces.iter().try_for_each(|workpiece| self.directory(workpiece).map(drop))?;
 
-        let vertex_bytes = 8 * CANDIDATES + 4 * CELLS_SCANNED;
+        let vertex_bytes = 8 * CANDIDATES + 4 * cells_visited(sizes.len());
         for workpiece in &workpieces {
             let vertices: usize =
                 workpiece.cells.iter().map(|&cell| numbering.of(cell).len()).sum();
@@ -126,17 +132,33 @@ impl Linker<'_> {
         let mut candidates = Lists::new(slots.len(), CANDIDATES);
         self.targets(cell, &codes).scan(&points, &slots, &mut candidates);
 
+        let (nearby, centroids) = self.nearby_cells(cell);
+        let mut nearest = Lists::new(slots.len(), cells_visited(router.cell_count()));
+        Targets::new(&centroids, self.centroid(cell), 0).scan(&points, &slots, &mut nearest);
         let mut visits = FxHashMap::<CellId, Vec<u32>>::default();
-        let scanned = CELLS_SCANNED;
-        for (slot, point) in (0..).zip(points.chunks_exact(router.dim())) {
-            for (other, _) in router.nearest(Scoring::L2, point, scanned) {
-                if other != cell {
-                    visits.entry(other).or_default().push(slot);
-                }
+        for slot in slots {
+            for position in nearest.of(slot as usize) {
+                visits.entry(nearby[position as usize]).or_default().push(slot);
             }
         }
         visits.values_mut().for_each(Vec::shrink_to_fit);
         Ok(Source { cell, visits, candidates })
+    }
+
+    /// The other cells that a cell's vertices choose among, and their centroids as codes. The router
+    /// is no use here: it is sure of the nearest few, but misses many of the nearest hundred.
+    fn nearby_cells(&self, cell: CellId) -> (Vec<CellId>, Vec<u8>) {
+        let own = self.centroid(cell);
+        let others = (0..self.builder.plan.owners.len() as u32).map(CellId);
+        let mut others: Vec<(f32, CellId)> = others
+            .filter(|&other| other != cell && !self.numbering.of(other).is_empty())
+            .map(|other| (squared_distance(own, self.centroid(other)), other))
+            .collect();
+        others.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
+        others.truncate(NEARBY_CELLS);
+        let mut centroids = Vec::new();
+        others.iter().for_each(|&(_, other)| encode(self.centroid(other), own, &mut centroids));
+        (others.into_iter().map(|(_, other)| other).collect(), centroids)
     }
 
     /// Prunes as many cells at a time as there is room for the candidates of.

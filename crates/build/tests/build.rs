@@ -8,7 +8,7 @@ use trellis_build::{BuiltCollection, Error, Options, Plan, Probe, Shape, build_i
 use trellis_standin::{DIM, Standin, Stream, exact_neighbours};
 use trellis_store::{Index, Located, directory_share};
 use trellis_types::{Address, Datatype, Metric, Schema, ServerId};
-use trellis_vector::{BadVector, Space};
+use trellis_vector::{BadVector, Scoring, Space};
 
 fn l2(dim: usize) -> Schema {
     Schema { dim, metric: Metric::L2, datatype: Datatype::F32 }
@@ -251,6 +251,24 @@ fn a_plan_shares_out_rows_and_building_evenly_and_keeps_neighbours_together() {
     let exact = exact_neighbours(Metric::L2, DIM, &base, &queries, 10);
     let held: usize = exact.iter().map(on_best_server).sum();
     assert!(held >= 1700, "{held} of 2,000 neighbours are on their query's best server");
+}
+
+#[test]
+fn no_server_is_the_best_for_far_more_than_its_share_of_queries() {
+    let servers: Vec<_> = (0..20).map(|id| (ServerId(id), None)).collect();
+    let (plan, space) = (plan(&servers), Space::new(l2(DIM)));
+    let mut loads = [0.0; 20];
+    for query in Standin::new(1).rows(Stream::queries(0), 0..20_000).chunks(DIM) {
+        let mut held = [0; 20];
+        let near = plan.router.nearest(Scoring::L2, &space.point(query), 8);
+        for ((cell, _), weight) in near.into_iter().zip([12, 7, 5, 4, 3, 3, 2, 2]) {
+            let holders = &plan.placement[plan.owners[cell.0 as usize] as usize];
+            holders.iter().for_each(|server| held[server.0 as usize] += weight);
+        }
+        let best = || (0..20).filter(|&server| Some(&held[server]) == held.iter().max());
+        best().for_each(|server| loads[server] += 1.0 / best().count() as f64);
+    }
+    assert!(loads.iter().all(|&load| load <= 1200.0), "{loads:.0?}");
 }
 
 #[test]

@@ -2,6 +2,10 @@
 
 use super::neighbourhood::{Share, WHOLE};
 
+const MAX_BONUS: f32 = u8::MAX as f32 - WHOLE;
+/// How far one adjustment moves the bonus of a server that is the best for no query.
+const BONUS_STEP: f32 = 6.0;
+
 /// Sixteen servers' worth of one query, which the compiler keeps in one register.
 type Lanes = [u8; 16];
 
@@ -12,6 +16,8 @@ pub struct Coverage {
     best: Vec<u8>,
     /// For each server, 1 if it gains the shares being moved, and -1 (wrapped) if it loses them.
     signs: Vec<Lanes>,
+    /// What is added to each server's holdings. See [`Self::favour_the_idle`].
+    bonuses: Vec<u8>,
 }
 
 impl Coverage {
@@ -22,6 +28,7 @@ impl Coverage {
             stride,
             best: vec![0; queries],
             signs: vec![[0; 16]; stride],
+            bonuses: vec![0; servers],
         }
     }
 
@@ -53,10 +60,45 @@ impl Coverage {
         shares.iter().map(gain).sum()
     }
 
+    /// Counts the servers that are the best for few queries as holding more of every one.
+    ///
+    /// Otherwise some servers get the dense cores of the data and all of its searches, and others
+    /// only fringes. With a bonus, a server is worth improving for queries that it does not yet win.
+    pub fn favour_the_idle(&mut self) {
+        let servers = self.bonuses.len();
+        let mut loads = vec![0.0; servers];
+        for query in 0..self.best.len() {
+            let best = self.holdings(query).max();
+            let winners =
+                || self.holdings(query).enumerate().filter(|&(_, held)| Some(held) == best);
+            let share = servers as f32 / (winners().count() * self.best.len()) as f32;
+            winners().for_each(|(server, _)| loads[server] += share);
+        }
+        let wish = |(&bonus, load): (&u8, &f32)| f32::from(bonus) + BONUS_STEP * (1.0 - load);
+        let wishes: Vec<f32> = self.bonuses.iter().zip(&loads).map(wish).collect();
+        let least = wishes.iter().copied().fold(f32::MAX, f32::min);
+        let bonuses: Vec<u8> =
+            wishes.iter().map(|wish| (wish - least).round().min(MAX_BONUS) as u8).collect();
+        for (held, best) in self.held.chunks_exact_mut(self.stride).zip(&mut self.best) {
+            let held = held.as_flattened_mut();
+            for (held, (old, new)) in held.iter_mut().zip(self.bonuses.iter().zip(&bonuses)) {
+                *held = *held - old + new;
+            }
+            *best = held.iter().copied().fold(0, u8::max);
+        }
+        self.bonuses = bonuses;
+    }
+
     /// The part of a neighbourhood that its best server holds, on average.
     pub fn mean(&self) -> f32 {
-        let total: u64 = self.best.iter().map(|&best| u64::from(best)).sum();
-        total as f32 / WHOLE / self.best.len() as f32
+        let best = |query| u64::from(self.holdings(query).fold(0, u8::max));
+        (0..self.best.len()).map(best).sum::<u64>() as f32 / WHOLE / self.best.len() as f32
+    }
+
+    /// What each server really holds of a query's neighbourhood.
+    fn holdings(&self, query: usize) -> impl Iterator<Item = u8> {
+        let held = self.held[query * self.stride..][..self.stride].as_flattened();
+        held.iter().zip(&self.bonuses).map(|(held, bonus)| held - bonus)
     }
 
     fn aim(&mut self, from: &[u32], to: &[u32]) {

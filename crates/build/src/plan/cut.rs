@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 
 use super::neighbourhood::Neighbourhoods;
 
-const SWEEPS: usize = 200;
+const SWEEPS: usize = 60;
 /// Temperatures are in units of a typical cell's ties.
 const FIRST_TEMPERATURE: f32 = 0.12;
 const LAST_TEMPERATURE: f32 = 0.004;

@@ -7,9 +7,9 @@ use trellis_vector::Scoring;
 /// How many cells a neighbourhood spans.
 const CELLS: usize = 16;
 /// The last of those cells gets `exp(-DECAY)` times the share of the first.
-const DECAY: f32 = 3.0;
-/// What a neighbourhood's shares add up to, at most. Any sum of them fits a byte.
-pub const WHOLE: f32 = 255.0;
+const DECAY: f32 = 2.5;
+/// What a neighbourhood's shares add up to, at most. It leaves room in a byte for a bonus.
+pub const WHOLE: f32 = 208.0;
 
 /// A cell's or a partition's share of one query's neighbourhood.
 #[derive(Clone, Copy, Debug)]

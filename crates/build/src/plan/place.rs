@@ -13,12 +13,14 @@ use super::neighbourhood::{Neighbourhoods, WHOLE};
 const REPLICAS: usize = 3;
 const QUERIES_PER_PARTITION: usize = 150;
 const SWAPS_PER_REPLICA: usize = 400;
+const BONUS_ADJUSTMENTS: usize = 50;
 /// Temperatures are in units of a partition's share of all neighbourhoods.
-const FIRST_TEMPERATURE: f32 = 0.04;
+const FIRST_TEMPERATURE: f32 = 0.02;
 const LAST_TEMPERATURE: f32 = 0.002;
 
-const REGROUP_QUERIES: usize = 500_000;
+const REGROUP_QUERIES: usize = 2_000_000;
 const REGROUP_PASSES: usize = 6;
+const ADJUSTMENTS_PER_PASS: usize = 3;
 /// A cell leaves a partition that is a tenth larger than another at a loss of a tenth of this,
 /// in units of its own share of all neighbourhoods.
 const STIFFNESS: f32 = 1.0;
@@ -63,6 +65,9 @@ pub fn anneal(
     let unit = WHOLE * queries as f32 / partitions as f32;
     let swaps = SWAPS_PER_REPLICA * replicas * partitions;
     for swap in 0..swaps {
+        if swap % (swaps / BONUS_ADJUSTMENTS) == 0 {
+            coverage.favour_the_idle();
+        }
         let [a, b] = [(); 2].map(|()| rng.random_range(0..partitions));
         let [i, j] = [(); 2].map(|()| rng.random_range(0..replicas));
         let (from, to) = (placement[a][i], placement[b][j]);
@@ -108,6 +113,9 @@ pub fn regroup(
     let unit = WHOLE * queries as f32 / placement.len() as f32 * STIFFNESS;
     for _ in 0..REGROUP_PASSES {
         for (cell, shares) in shares.iter().enumerate() {
+            if cell % owners.len().div_ceil(ADJUSTMENTS_PER_PASS) == 0 {
+                coverage.favour_the_idle();
+            }
             let from = owners[cell] as usize;
             fills[from] -= size(cell);
             let mut choices: Vec<_> =

@@ -23,6 +23,7 @@ use crate::searcher::Searcher;
 use crate::{Handle, Reservation};
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
+const LATECOMER_TIMEOUT: Duration = Duration::from_secs(3);
 const ABORT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Ends with the importer told the outcome, and with the collection either published or gone.
@@ -83,7 +84,7 @@ impl Conductor {
         let collection = reservation.collection();
         self.reserved = Some(collection);
 
-        let members = self.members(collection)?;
+        let members = self.members(collection).await?;
         let shape = Shape::new(rows, members.len());
         let (memory_bytes, pool) = worker::resources(&self.handle, schema.dim)?;
         let loan = self.handle.borrow_memory(memory_bytes as u64);
@@ -135,7 +136,13 @@ impl Conductor {
     }
 
     /// The servers that are up. They must be enough to keep each partition as often as is promised.
-    fn members(&self, collection: CollectionId) -> Result<Vec<Member>, Error> {
+    async fn members(&self, collection: CollectionId) -> Result<Vec<Member>, Error> {
+        // A server that is left out gets none of the collection, so a brief silence is forgiven.
+        let (registered, asked) =
+            (self.handle.metadata().map_err(from_node)?.servers.len(), Instant::now());
+        while self.handle.view().loads.len() < registered && asked.elapsed() < LATECOMER_TIMEOUT {
+            sleep(REPORT_INTERVAL).await;
+        }
         let (metadata, view) = (self.handle.metadata().map_err(from_node)?, self.handle.view());
         let member = |(&id, server): (&ServerId, &trellis_cluster::Server)| {
             let url = format!("http://{}", server.endpoint);

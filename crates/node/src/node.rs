@@ -23,6 +23,8 @@ pub struct Node {
     stage: Stage,
     outputs: Vec<Output>,
     running_jobs: usize,
+    /// Never once the disk has been seen to hold anything.
+    may_found: bool,
     shutting_down: bool,
 }
 
@@ -54,12 +56,13 @@ impl Node {
             stage: Stage::Recovering,
             outputs: Vec::new(),
             running_jobs: 0,
+            may_found: false,
             shutting_down: false,
         };
         let seed = node.next_seed();
         let recovered = enrolment::recover(&node.config, &node.disk, seed, now)?;
-        let may_found = node.config.may_found() && !enrolment::has_remains(&*node.disk)?;
-        node.start(recovered, may_found, now);
+        node.may_found = node.config.may_found() && !enrolment::has_remains(&*node.disk)?;
+        node.start(recovered, now);
         Ok(node)
     }
 
@@ -72,7 +75,7 @@ impl Node {
             (Stage::Member(member), input) => member.handle(input, now),
             (Stage::Joining(joiner), Input::Message(bytes)) => joiner.handle_message(&bytes),
             (Stage::Recovering, Input::Done(Done(Sequel::Recovered(result)))) => match *result {
-                Ok(recovered) => self.start(recovered, false, now),
+                Ok(recovered) => self.start(recovered, now),
                 Err(error) => {
                     tracing::error!("cannot use the data directory: {error}");
                     self.stage = Stage::Resting { until: now + RETRY_DISK_AFTER };
@@ -133,13 +136,14 @@ impl Node {
         }
     }
 
-    fn start(&mut self, recovered: Option<Recovered>, may_found: bool, now: Moment) {
+    fn start(&mut self, recovered: Option<Recovered>, now: Moment) {
+        self.may_found &= recovered.is_none();
         let config = self.config.clone();
         self.stage = match recovered {
             Some(recovered) => {
                 Stage::Member(Box::new(Member::new(config, self.disk.clone(), recovered, now)))
             }
-            None => Stage::Joining(Joiner::new(config, may_found, now)),
+            None => Stage::Joining(Joiner::new(config, self.may_found, now)),
         };
     }
 

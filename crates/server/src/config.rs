@@ -1,6 +1,6 @@
 //! A server's settings.
 
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -18,7 +18,8 @@ pub struct Config {
     pub data_dir: PathBuf,
     /// The `host:port` that serves HTTP, gRPC and peers. Port 0 takes any free one.
     pub listen: String,
-    /// The `host:port` that others use, if it is not `listen`. Needed when listening on 0.0.0.0.
+    /// The `host:port` that others use, if it is not `listen`. When listening on every interface,
+    /// the default is this host's address on the route to the cluster.
     pub advertise: Option<String>,
     /// Servers of the cluster to join. With none, a server that no cluster claims founds one.
     pub join: Vec<String>,
@@ -61,14 +62,10 @@ impl Config {
     pub(crate) fn resolve(&self, bound: SocketAddr) -> anyhow::Result<trellis_node::Config> {
         let endpoint = match &self.advertise {
             Some(advertise) => endpoint(advertise)?,
+            None if bound.ip().is_unspecified() => self.outward_address(bound).to_string().into(),
             None if self.listen.ends_with(":0") => bound.to_string().into(),
             None => endpoint(&self.listen)?,
         };
-        // A server on its own needs no address that works from elsewhere, which suits containers.
-        ensure!(
-            self.advertise.is_some() || !bound.ip().is_unspecified() || self.join.is_empty(),
-            "other servers cannot reach {endpoint}: say what they should use with --advertise"
-        );
         let memory_bytes = self.memory_bytes.map_or_else(memory::default_budget_bytes, Ok)?;
         ensure!(
             memory_bytes >= MIN_MEMORY_BYTES,
@@ -100,6 +97,18 @@ impl Config {
                 .map_or_else(|| self.default_reserve_bytes(), Ok)?,
             ..trellis_node::Config::new(endpoint)
         })
+    }
+
+    /// This host's address on the route to its cluster, or else on its default route.
+    fn outward_address(&self, bound: SocketAddr) -> SocketAddr {
+        // Connecting a UDP socket sends nothing, and the last address is reserved for examples.
+        let mut destinations = self.join.iter().map(String::as_str).chain(["192.0.2.1:9"]);
+        let ip = destinations.find_map(|destination| {
+            let socket = UdpSocket::bind((bound.ip(), 0)).ok()?;
+            socket.connect(destination).ok()?;
+            Some(socket.local_addr().ok()?.ip().to_canonical())
+        });
+        SocketAddr::new(ip.unwrap_or(Ipv4Addr::LOCALHOST.into()), bound.port())
     }
 
     fn default_reserve_bytes(&self) -> anyhow::Result<u64> {

@@ -5,21 +5,25 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Context;
 use trellis_store::BlockCache;
 
-const MEASURE_EVERY: Duration = Duration::from_millis(250);
-/// Giving pages back locks the allocator's arenas in turn, which searches feel.
-const TRIM_EVERY: Duration = Duration::from_secs(2);
-/// Kept free for what may be allocated between two measurements: this share, or [`MIN_SLACK_BYTES`].
-const SLACK_DIVISOR: u64 = 12;
-const MIN_SLACK_BYTES: u64 = 24 << 20;
+const MEASURE_EVERY: Duration = Duration::from_millis(100);
+/// How often to look for free pages when the cache is empty and the budget is still exceeded.
+const OVER_BUDGET_PAUSE: Duration = Duration::from_secs(5);
+/// The cache leaves this share of the budget free, or [`MIN_SLACK_BYTES`].
+const SLACK_DIVISOR: u64 = 10;
+const MIN_SLACK_BYTES: u64 = 32 << 20;
 
 pub struct Memory {
-    /// The budget less the slack.
+    /// The cache grows until the process is this large.
     target_bytes: u64,
+    /// Above this, the process is brought back to the target. The gap makes that rare, since it
+    /// locks the allocator's arenas in turn. The rest of the slack is for what is allocated between
+    /// two measurements.
+    limit_bytes: u64,
     cache: Arc<BlockCache>,
     lent_bytes: AtomicU64,
 }
@@ -32,8 +36,10 @@ pub struct MemoryLoan {
 
 impl Memory {
     pub fn new(budget_bytes: u64) -> Self {
+        let slack_bytes = (budget_bytes / SLACK_DIVISOR).max(MIN_SLACK_BYTES);
         Self {
-            target_bytes: budget_bytes - (budget_bytes / SLACK_DIVISOR).max(MIN_SLACK_BYTES),
+            target_bytes: budget_bytes - slack_bytes,
+            limit_bytes: budget_bytes - slack_bytes * 2 / 3,
             cache: Arc::new(BlockCache::new(0)),
             lent_bytes: AtomicU64::new(0),
         }
@@ -52,20 +58,35 @@ impl Memory {
     pub fn lend(self: &Arc<Self>, bytes: u64) -> MemoryLoan {
         self.lent_bytes.fetch_add(bytes, Ordering::Relaxed);
         self.cache.set_budget(self.spare_bytes() as usize);
+        release_free_pages();
         MemoryLoan { memory: self.clone(), bytes }
     }
 
     pub async fn keep_budget(self: Arc<Self>) {
-        let mut trimmed = Instant::now();
         loop {
-            // Memory that is free but still resident should go before any cached block does.
-            if resident_bytes() > self.target_bytes && trimmed.elapsed() >= TRIM_EVERY {
-                release_free_pages();
-                trimmed = Instant::now();
-            }
-            self.cache.set_budget(self.spare_bytes() as usize);
-            tokio::time::sleep(MEASURE_EVERY).await;
+            let pause = if resident_bytes() > self.limit_bytes {
+                self.shrink()
+            } else {
+                // An evicted block stays resident until free pages are released. Evicting more on
+                // account of it, at every measurement, would empty the cache to no purpose.
+                self.cache.set_budget(self.cache.used_bytes().max(self.spare_bytes() as usize));
+                MEASURE_EVERY
+            };
+            tokio::time::sleep(pause).await;
         }
+    }
+
+    /// Returns how long to wait before measuring again.
+    fn shrink(&self) -> Duration {
+        release_free_pages();
+        let (cached_bytes, spare_bytes) = (self.cache.used_bytes(), self.spare_bytes() as usize);
+        self.cache.set_budget(spare_bytes);
+        if spare_bytes < cached_bytes {
+            release_free_pages();
+        }
+        tracing::debug!(cached_bytes, spare_bytes, "gave memory back");
+        let is_hopeless = cached_bytes == 0 && resident_bytes() > self.limit_bytes;
+        if is_hopeless { OVER_BUDGET_PAUSE } else { MEASURE_EVERY }
     }
 }
 

@@ -22,8 +22,10 @@ pub struct Config {
     /// Writes are refused once less than this is free, so that the log has room to go on.
     pub reserved_disk_bytes: u64,
     pub log_file_bytes: usize,
-    /// Replaces the consensus layer's limits, so that a simulation can reach them.
-    pub adjust_consensus: fn(&mut trellis_consensus::Config),
+    /// About how large the log may grow. A restart holds all of it in memory for a moment.
+    pub log_bytes: u64,
+    /// How much of each group's log its leader keeps in memory for a replica that is away.
+    pub tail_bytes: u64,
 }
 
 impl Config {
@@ -41,7 +43,8 @@ impl Config {
             rebuild_bytes_per_s: 64 << 20,
             reserved_disk_bytes: 32 << 20,
             log_file_bytes: Log::FILE_BYTES,
-            adjust_consensus: |_| {},
+            log_bytes: 256 << 20,
+            tail_bytes: 16 << 20,
         }
     }
 

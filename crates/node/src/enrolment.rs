@@ -118,7 +118,7 @@ fn open_log(
     for record in replay.records {
         recovery.replay(&record).map_err(damaged)?;
     }
-    let mut consensus = trellis_consensus::Config::new(server, seed);
-    (config.adjust_consensus)(&mut consensus);
+    let (log_bytes, tail_bytes) = (config.log_bytes, config.tail_bytes);
+    let consensus = trellis_consensus::Config { server, seed, log_bytes, tail_bytes };
     Ok((log, Groups::new(consensus, recovery, now).map_err(damaged)?))
 }

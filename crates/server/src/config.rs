@@ -95,6 +95,8 @@ impl Config {
             reserved_disk_bytes: self
                 .reserved_disk_bytes
                 .map_or_else(|| self.default_reserve_bytes(), Ok)?,
+            log_bytes: (memory_bytes / 4).min(512 << 20),
+            tail_bytes: (memory_bytes / 128).min(64 << 20),
             ..trellis_node::Config::new(endpoint)
         })
     }

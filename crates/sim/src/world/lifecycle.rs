@@ -37,8 +37,7 @@ impl World {
         config.rebuild_after = self.scenario.rebuild_after;
         config.log_file_bytes = 16 * PAGE_BYTES;
         if self.scenario.short_log {
-            config.adjust_consensus =
-                |limits| (limits.tail_bytes, limits.log_bytes) = (8 << 10, 48 << 10);
+            (config.tail_bytes, config.log_bytes) = (8 << 10, 48 << 10);
         }
         config
     }

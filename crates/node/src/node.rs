@@ -102,7 +102,7 @@ impl Node {
             }
             Stage::Member(member) => {
                 if let Some(ending) = member.poll(now, &mut self.outputs) {
-                    self.outputs.extend([Output::View(Arc::default()), Output::Standing(None)]);
+                    self.outputs.extend([Output::Standing(None), Output::View(Arc::default())]);
                     self.stage = match ending {
                         Ending::Left => Stage::Stopping,
                         Ending::LogFailed => Stage::Resting { until: now + RETRY_DISK_AFTER },

@@ -68,8 +68,7 @@ impl Service {
             Err(_) if self.handle.is_ready() => return Err(Error::no_such_collection(name)),
             Err(_) => {}
         }
-        let loading = || Error::unavailable("this server is still catching up; try another");
-        self.known_target(name).ok_or_else(loading)
+        self.known_target(name).ok_or_else(not_serving)
     }
 
     /// Turns the engine's answer into the client's reply.
@@ -80,7 +79,8 @@ impl Service {
         began: Instant,
     ) -> Result<SearchReply, Error> {
         self.metrics.count_search(answer.as_ref().ok(), began.elapsed());
-        let Answer { hits, partial, missing_partitions, trace: path } = answer.map_err(refusal)?;
+        let Answer { hits, partial, missing_partitions, trace: path } =
+            answer.map_err(|error| self.refusal(error))?;
         Ok(SearchReply {
             hits: hits.iter().map(|hit| Hit { id: hit.id, distance: hit.distance }).collect(),
             partial,
@@ -94,13 +94,19 @@ impl Service {
             }),
         })
     }
+
+    fn refusal(&self, error: SearchError) -> Error {
+        let code = match error {
+            // A server that is starting or stopping has no collections in its view.
+            SearchError::UnknownCollection if !self.handle.is_ready() => return not_serving(),
+            SearchError::UnknownCollection => ErrorCode::NotFound,
+            SearchError::Overloaded => ErrorCode::Overloaded,
+            SearchError::DeadlineExceeded => ErrorCode::DeadlineExceeded,
+        };
+        Error::new(code, error.to_string())
+    }
 }
 
-fn refusal(error: SearchError) -> Error {
-    let code = match error {
-        SearchError::UnknownCollection => ErrorCode::NotFound,
-        SearchError::Overloaded => ErrorCode::Overloaded,
-        SearchError::DeadlineExceeded => ErrorCode::DeadlineExceeded,
-    };
-    Error::new(code, error.to_string())
+fn not_serving() -> Error {
+    Error::unavailable("this server is starting or stopping; try another")
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use trellis_node::{Outcome, Write};
 use trellis_search::Answer;
+use trellis_types::PartitionId;
 
 /// True time since the run began, which no server can read.
 pub type Time = Duration;
@@ -41,6 +42,8 @@ pub struct Operation {
     pub responses: Vec<(Time, Response)>,
     /// Its server was stalled meanwhile, so only the client library could keep the deadline.
     pub stalled: bool,
+    /// The partitions that list a write's or a get's ids, or have ever been sent a vector for one.
+    pub involves: Vec<PartitionId>,
 }
 
 impl Operation {
@@ -77,7 +80,9 @@ pub struct Story<'a> {
 pub struct Calm {
     pub from: Time,
     pub to: Time,
-    pub troubled: Option<usize>,
+    pub troubled: Vec<usize>,
+    /// These have no majority, and excuse the requests that need them.
+    pub lost: Vec<PartitionId>,
 }
 
 #[derive(Default)]

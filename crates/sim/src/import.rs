@@ -88,6 +88,7 @@ fn route(world: &mut World) -> (Router, Vec<Row>) {
         sent: Time::ZERO,
         deadline: Duration::ZERO,
         stalled: false,
+        involves: Vec::new(),
     });
 
     let points: Vec<f32> = rows.iter().flat_map(|row| row.point.clone()).collect();

@@ -39,10 +39,11 @@ pub struct Summary {
 pub fn run(seed: u64) -> Result<Summary, Breach> {
     let mut world = World::new(seed);
     tracing::info!("{:?}", world.scenario);
-    let mut nemesis = Nemesis::new(world.scenario.servers);
+    let mut nemesis = Nemesis::default();
     let played = catch_unwind(AssertUnwindSafe(|| play(&mut world, &mut nemesis)));
     // A wrong answer is the graver breach, and often the cause of whatever stopped the run.
     let bound_to_find = checks::safety(&world.history, world.scenario.schema.metric)?;
+    world.inspected.clone()?;
     played.unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str);
         let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a panic");
@@ -65,7 +66,7 @@ fn play(world: &mut World, nemesis: &mut Nemesis) -> Result<(), Breach> {
     }
     wait_until_whole(world)?;
     let from = world.now() + GRACE;
-    world.history.calm.push(Calm { from, to: Time::MAX, troubled: None });
+    world.history.calm.push(Calm { from, to: Time::MAX, troubled: Vec::new(), lost: Vec::new() });
     world.run_for(GRACE + Duration::from_millis(500));
     world.workload.is_running = false;
     world.run_for(LAST_REPLIES);

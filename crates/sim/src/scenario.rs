@@ -26,7 +26,7 @@ pub struct Scenario {
     /// Whether the log is kept so short that checkpoints and snapshots happen all the time.
     pub short_log: bool,
     pub troubles: Vec<Trouble>,
-    /// One server is in trouble at a time, so the service is held to being available too.
+    /// There is one fault at a time, so the service is held to being available too.
     pub gentle: bool,
 }
 

@@ -67,7 +67,7 @@ impl Workload {
         vector
     }
 
-    fn latest_vectors(&self, id: u64) -> impl Iterator<Item = &Vec<f32>> {
+    pub fn latest_vectors(&self, id: u64) -> impl Iterator<Item = &Vec<f32>> {
         self.sent.get(&id).into_iter().flatten().rev()
     }
 

@@ -1,6 +1,7 @@
-//! One small checker for each promise. They judge the clients' history, and know nothing of how
-//! the system works.
+//! One small checker for each promise. All but `edges` judge the clients' history, and know
+//! nothing of how the system works.
 
+mod edges;
 mod register;
 mod replies;
 mod searches;
@@ -11,6 +12,7 @@ use std::fmt;
 
 use trellis_types::Metric;
 
+pub(crate) use self::edges::no_dangling_edge;
 use crate::history::History;
 
 /// What a run can be caught at.
@@ -27,11 +29,11 @@ pub enum Rule {
     /// Hits are distinct, in order, and no more than were asked for.
     HitsAreOrdered,
     OneReplyInTime,
-    /// With at most one server in trouble, writes are saved and searches are full.
+    /// Outside the grace period, all that needs no partition without a majority succeeds.
     Available,
     /// When the faults end, the cluster becomes whole again with no operator.
     Recovers,
-    /// `check` finds no dangling edge, unreachable vertex or diverged replica.
+    /// No edge dangles, no vertex is unreachable, and no replica has diverged.
     GraphIsSound,
     /// The production code neither panics nor spins.
     Runs,

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use trellis_node::Outcome;
+use trellis_search::Answer;
 
 use super::{Breach, Rule};
 use crate::history::{Calm, History, Operation, Response};
@@ -26,17 +27,23 @@ pub(super) fn one_in_time(history: &History) -> Result<(), Breach> {
 pub(super) fn available(history: &History) -> Result<(), Breach> {
     for operation in history.operations.iter().filter(|operation| !operation.stalled) {
         let Some((at, response)) = operation.response() else { continue };
+        let applies = |calm: &&Calm| {
+            calm.from <= operation.sent
+                && at < calm.to
+                && !calm.troubled.contains(&operation.server)
+        };
+        let Some(Calm { lost, .. }) = history.calm.iter().find(applies) else { continue };
         let served = match response {
+            Response::Hits(Answer { partial, missing_partitions: missing, .. }) => {
+                !partial || !missing.is_empty() && missing.iter().all(|p| lost.contains(p))
+            }
+            _ if operation.involves.iter().any(|partition| lost.contains(partition)) => true,
             Response::Written(outcomes) => outcomes.iter().all(|&item| item == Outcome::Saved),
-            Response::Hits(answer) => !answer.partial,
             Response::Got(_) => true,
             Response::Failed(_) | Response::Lost => false,
         };
-        let excused = |calm: &Calm| {
-            calm.troubled == Some(operation.server) || operation.sent < calm.from || calm.to <= at
-        };
-        if !served && !history.calm.iter().all(excused) {
-            return Rule::Available.broken(format!("{operation:?}"));
+        if !served {
+            return Rule::Available.broken(format!("with {lost:?} lost, {operation:?}"));
         }
     }
     Ok(())

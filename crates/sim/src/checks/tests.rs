@@ -15,7 +15,7 @@ const REFUSED: Outcome = Outcome::Refused(Refusal::Overloaded);
 fn operation(sent_s: f32, call: Call, response: Response) -> Operation {
     let (sent, deadline) = (Time::from_secs_f32(sent_s), Time::from_secs(1));
     let responses = vec![(sent + deadline, response)];
-    Operation { server: 0, call, sent, deadline, responses, stalled: false }
+    Operation { server: 0, call, sent, deadline, responses, stalled: false, involves: vec![] }
 }
 
 fn put(sent_s: f32, value: f32, outcome: Outcome) -> Operation {
@@ -39,7 +39,8 @@ fn search(sent_s: f32, query: f32, found: &[f32], partial: bool) -> Operation {
 
 /// The history is calm from 100 s on.
 fn broken(operations: impl Into<Vec<Operation>>) -> Option<Rule> {
-    let calm = vec![Calm { from: Time::from_secs(100), to: Time::MAX, troubled: None }];
+    let calm =
+        vec![Calm { from: Time::from_secs(100), to: Time::MAX, troubled: vec![], lost: vec![] }];
     let history = History { operations: operations.into(), calm };
     let verdict = super::safety(&history, Metric::L2).and_then(|_| super::timeliness(&history));
     verdict.err().map(|breach| breach.rule)

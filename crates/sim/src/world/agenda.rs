@@ -14,6 +14,8 @@ use crate::history::Time;
 pub enum Event {
     /// It is for one run of a server's process, unless it comes over the network.
     Server { server: usize, run: Option<u32>, happening: Happening },
+    /// The replicas' graphs are looked at.
+    Inspection,
     /// Some client makes a request.
     Client,
     /// A client checks up on a write that has just been acknowledged.

@@ -3,9 +3,11 @@
 //! A client is never cut off from its server, so a server that is cut off from its peers keeps
 //! being asked. Clients do not retry.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use trellis_node::{Input, Outcome, Reply, Request, RequestId};
+use trellis_node::{Input, Outcome, Reply, Request, RequestId, Write};
+use trellis_types::PartitionId;
 
 use super::World;
 use super::agenda::{Control, Event, Happening, Search};
@@ -20,7 +22,10 @@ const WRITE_STEPS: u32 = 100;
 
 impl World {
     pub fn start_clients(&mut self) {
+        let standing = self.standing(0).expect("the cluster is whole");
+        self.layout = Some(standing.layouts[&self.workload.collection].clone());
         self.workload.is_running = true;
+        self.inspect();
         self.act_as_client();
     }
 
@@ -74,7 +79,7 @@ impl World {
             }
         };
         tracing::debug!(time = ?sent, operation, server, "{call:?}");
-        let responses = Vec::new();
+        let (responses, involves) = (Vec::new(), self.partitions_involved(&call));
         self.history.operations.push(Operation {
             server,
             call,
@@ -82,9 +87,23 @@ impl World {
             deadline,
             responses,
             stalled,
+            involves,
         });
         self.schedule(server, Duration::ZERO, happening);
         Some(operation)
+    }
+
+    fn partitions_involved(&self, call: &Call) -> Vec<PartitionId> {
+        let layout = self.layout.as_ref().expect("clients start after the import");
+        let ids = match call {
+            Call::Write(writes) => writes.iter().map(Write::id).collect(),
+            Call::Get(id) => vec![*id],
+            Call::Search { .. } => Vec::new(),
+        };
+        let owner =
+            |vector: &Vec<f32>| layout.owner(layout.router.home(&layout.space.point(vector)));
+        let of_id = |id| self.workload.latest_vectors(id).map(owner).chain([layout.registrar(id)]);
+        Vec::from_iter(ids.into_iter().flat_map(of_id).collect::<BTreeSet<_>>())
     }
 
     pub(super) fn respond(&mut self, operation: usize, response: Response) {

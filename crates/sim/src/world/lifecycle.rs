@@ -8,7 +8,7 @@ use trellis_store::{Faults, PAGE_BYTES};
 
 use super::World;
 use super::agenda::{Event, Happening, Search};
-use super::machine::{Clock, Process, Stall};
+use super::machine::{Clock, Machine, Process, Stall};
 use crate::checks::{Breach, Rule};
 use crate::history::Response;
 
@@ -29,6 +29,13 @@ impl World {
         machine.runs += 1;
         self.set_control_alarm(server, Duration::ZERO);
         Ok(())
+    }
+
+    /// Adds a machine, which is not running yet.
+    pub fn add_machine(&mut self) {
+        let clock = Clock::boot(self.now(), &mut self.dice);
+        self.machines.push(Machine::new(self.scenario.disk_delay, clock));
+        self.scenario.servers += 1;
     }
 
     fn config(&self, server: usize) -> Config {

@@ -25,6 +25,12 @@ pub struct Machine {
     pub process: Option<Process>,
 }
 
+impl Machine {
+    pub fn new(disk_delay: Duration, clock: Clock) -> Self {
+        Self { disk: MemoryDisk::new(), disk_delay, clock, runs: 0, process: None }
+    }
+}
+
 /// It starts anywhere after a boot, and never runs at quite the true rate.
 pub struct Clock {
     origin: Moment,

@@ -10,18 +10,19 @@ mod network;
 mod search;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use trellis_node::{Input, Reply, Request, RequestId, Standing};
-use trellis_store::MemoryDisk;
+use trellis_replica::Layout;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::agenda::{Agenda, Control, Event, Happening};
 pub use self::machine::Stall;
 use self::machine::{Clock, Machine, Process};
 use self::network::Network;
-use crate::checks::{Breach, Rule};
+use crate::checks::{Breach, Rule, no_dangling_edge};
 use crate::dice::Dice;
 use crate::history::{History, Time};
 use crate::scenario::Scenario;
@@ -31,6 +32,7 @@ use crate::workload::Workload;
 const FIRST_OPERATOR_REQUEST: u64 = 1 << 32;
 /// How often a condition that is waited for is looked at.
 const GLANCE: Duration = Duration::from_millis(20);
+const INSPECT_EVERY: Duration = Duration::from_millis(70);
 
 pub struct World {
     pub scenario: Scenario,
@@ -42,6 +44,10 @@ pub struct World {
     /// A hash of every message and when it was sent. Two runs that differ at all differ here.
     pub fingerprint: u64,
     pub events: u64,
+    /// The first breach that an inspection has found.
+    pub inspected: Result<(), Breach>,
+    /// The layout of the clients' collection.
+    layout: Option<Arc<Layout>>,
     agenda: Agenda,
     operator_replies: BTreeMap<RequestId, Reply>,
     next_number: u64,
@@ -51,13 +57,7 @@ impl World {
     pub fn new(seed: u64) -> Self {
         let mut dice = Dice::new(seed);
         let scenario = Scenario::draw(&mut dice);
-        let machine = |_| Machine {
-            disk: MemoryDisk::new(),
-            disk_delay: scenario.disk_delay,
-            clock: Clock::boot(Time::ZERO, &mut dice),
-            runs: 0,
-            process: None,
-        };
+        let machine = |_| Machine::new(scenario.disk_delay, Clock::boot(Time::ZERO, &mut dice));
         Self {
             machines: (0..scenario.servers).map(machine).collect(),
             network: Network::new(scenario.network_delay),
@@ -65,6 +65,8 @@ impl World {
             history: History::default(),
             fingerprint: 0,
             events: 0,
+            inspected: Ok(()),
+            layout: None,
             agenda: Agenda::default(),
             operator_replies: BTreeMap::new(),
             next_number: 0,
@@ -87,6 +89,7 @@ impl World {
                         self.happen(server, happening);
                     }
                 }
+                Event::Inspection => self.inspect(),
                 Event::Client => self.act_as_client(),
                 Event::FollowUp { operation } => self.follow_up(operation),
             }
@@ -112,10 +115,33 @@ impl World {
 
     /// Makes a request as an operator or an importer, and runs until it is answered.
     pub fn ask(&mut self, server: usize, request: Request) -> Result<Reply, Breach> {
-        let id = RequestId(FIRST_OPERATOR_REQUEST + self.take_number());
         let what = format!("a reply to {request:?}");
-        self.happen(server, Happening::Control(Control::Input(Input::Request(id, request))));
+        let id = self.tell(server, request);
         self.wait_for(&what, Duration::from_secs(120), |world| world.operator_replies.remove(&id))
+    }
+
+    /// Makes a request as an operator who does not wait.
+    pub fn tell(&mut self, server: usize, request: Request) -> RequestId {
+        let id = RequestId(FIRST_OPERATOR_REQUEST + self.take_number());
+        self.happen(server, Happening::Control(Control::Input(Input::Request(id, request))));
+        id
+    }
+
+    fn inspect(&mut self) {
+        let mut replicas = BTreeMap::<_, Vec<_>>::new();
+        for Machine { process, clock, .. } in &self.machines {
+            let collection =
+                process.as_ref().and_then(|p| p.view.collections.get(&self.workload.collection));
+            for (&partition, index) in collection.iter().flat_map(|collection| &collection.local) {
+                if clock.read(self.now()) < index.lease_until() {
+                    replicas.entry(partition).or_default().push(index.read().graph.clone());
+                }
+            }
+        }
+        self.inspected = no_dangling_edge(&replicas);
+        if self.inspected.is_ok() {
+            self.agenda.add(INSPECT_EVERY, Event::Inspection);
+        }
     }
 
     pub fn standing(&self, server: usize) -> Option<&Standing> {
@@ -163,6 +189,6 @@ impl World {
 }
 
 /// A machine's endpoint is its number.
-fn machine_at(endpoint: &str) -> usize {
+pub fn machine_at(endpoint: &str) -> usize {
     endpoint.parse().expect("an endpoint of this simulation")
 }

@@ -1,19 +1,17 @@
-//! Brings trouble, in episodes. Within one, faults overlap freely and may hit every server at once.
-//!
-//! Only the loss of data is rationed, to what the promises cover: one disk in an episode, and not
-//! the next until the cluster has become whole again.
+//! Each kind of trouble: how it begins, and how it ends.
 
 use std::time::Duration;
 
+use trellis_cluster::{Command, Settings};
+use trellis_node::Request;
 use trellis_store::{Disk, Faults, MemoryDisk};
 
+use super::Nemesis;
 use crate::checks::Breach;
-use crate::history::{Calm, Time};
-use crate::run::wait_until_whole;
 use crate::world::{Stall, World};
 
-/// How long after a fault or its repair the service may be slow or partial.
-pub const GRACE: Duration = Duration::from_secs(2);
+const MAX_SERVERS: usize = 7;
+const OTHER_COLLECTION: &str = "other";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Trouble {
@@ -39,6 +37,14 @@ pub enum Trouble {
     OldDisk,
     /// Bits flip in any of the files, whether or not the server is running.
     Rot,
+    /// Every read fails, which a server cannot tell from rot.
+    FailingReads,
+    /// Several servers crash, and take the majority of some partitions and perhaps the metadata's.
+    Outage,
+    /// No fault, but more to go wrong: a server joins.
+    Newcomer,
+    /// Likewise: another collection is created, and later perhaps deleted.
+    OtherCollection,
 }
 
 impl Trouble {
@@ -60,9 +66,12 @@ impl Trouble {
         Self::EmptyDisk,
         Self::OldDisk,
         Self::Rot,
+        Self::FailingReads,
+        Self::Newcomer,
+        Self::OtherCollection,
     ];
 
-    /// Those that touch one server, which the rest should hardly notice.
+    /// Those that the rest of the cluster should serve through, when they come alone.
     pub const GENTLE: &[Self] = &[
         Self::Crash,
         Self::ShutDown,
@@ -75,76 +84,18 @@ impl Trouble {
         Self::FailingSyncs,
         Self::EmptyDisk,
         Self::OldDisk,
+        Self::Outage,
+        Self::Outage,
+        Self::Newcomer,
     ];
 
-    fn loses_data(self) -> bool {
-        matches!(self, Self::EmptyDisk | Self::OldDisk | Self::Rot)
+    pub(super) fn loses_data(self) -> bool {
+        matches!(self, Self::EmptyDisk | Self::OldDisk | Self::Rot | Self::FailingReads)
     }
-}
-
-pub struct Nemesis {
-    /// Copies of each disk from the start of every episode so far.
-    backups: Vec<Vec<MemoryDisk>>,
-    /// Rot can lie unnoticed, so once a disk has some, no other may lose data.
-    rotten: Option<usize>,
-    pub faults: u64,
 }
 
 impl Nemesis {
-    pub fn new(servers: usize) -> Self {
-        Self { backups: vec![Vec::new(); servers], rotten: None, faults: 0 }
-    }
-
-    pub fn episode(&mut self, world: &mut World) -> Result<(), Breach> {
-        for (backups, machine) in self.backups.iter_mut().zip(&world.machines) {
-            backups.push(machine.disk.copy());
-        }
-        match world.scenario.gentle {
-            true => self.one_fault(world),
-            false => self.many_faults(world),
-        }
-    }
-
-    /// Holds one fault for long enough to see the service carry on, and then its repair.
-    fn one_fault(&mut self, world: &mut World) -> Result<(), Breach> {
-        let trouble = world.dice.pick(&world.scenario.troubles);
-        let server = world.dice.below(world.scenario.servers);
-        self.inflict(world, trouble, server);
-        expect_calm(world, server);
-        relieve(world, trouble, server)?;
-        expect_calm(world, server);
-        wait_until_whole(world)
-    }
-
-    fn many_faults(&mut self, world: &mut World) -> Result<(), Breach> {
-        let (mut steps, mut loser) = (Vec::new(), None);
-        for _ in 0..world.dice.between(1..=5) {
-            let trouble = world.dice.pick(&world.scenario.troubles);
-            let mut server = world.dice.below(world.scenario.servers);
-            if trouble.loses_data() {
-                server = *loser.get_or_insert(self.rotten.unwrap_or(server));
-            }
-            let begins = world.dice.up_to(Duration::from_secs(2));
-            let longest = Duration::from_millis(world.dice.pick(&[50, 1500, 4000]));
-            let ends = begins + world.dice.up_to(longest);
-            steps.extend([(begins, false, trouble, server), (ends, true, trouble, server)]);
-        }
-        steps.sort_by_key(|&(at, ends, ..)| (at, ends));
-        let start = world.now();
-        for (at, ends, trouble, server) in steps {
-            world.run_for((start + at).saturating_sub(world.now()));
-            match ends {
-                false => self.inflict(world, trouble, server),
-                true => relieve(world, trouble, server)?,
-            }
-        }
-        if loser.is_some() {
-            wait_until_whole(world)?;
-        }
-        Ok(())
-    }
-
-    fn inflict(&mut self, world: &mut World, trouble: Trouble, server: usize) {
+    pub(super) fn inflict(&mut self, world: &mut World, trouble: Trouble, server: usize) {
         tracing::info!(time = ?world.now(), machine = server, "{trouble:?} begins");
         self.faults += 1;
         let servers = world.scenario.servers;
@@ -177,6 +128,20 @@ impl Nemesis {
                 disk.set_faults(Faults { full: true, copy_on_write, ..disk.faults() });
             }
             Trouble::FailingSyncs => disk.set_faults(Faults { fail_syncs: true, ..disk.faults() }),
+            Trouble::FailingReads => disk.set_faults(Faults { fail_reads: true, ..disk.faults() }),
+            Trouble::Outage => {
+                world.crash(server);
+                for _ in 0..servers / 2 {
+                    let other = world.dice.below(servers);
+                    world.crash(other);
+                }
+            }
+            Trouble::Newcomer if servers < MAX_SERVERS => world.add_machine(),
+            Trouble::Newcomer => {}
+            Trouble::OtherCollection => {
+                let (name, schema) = (OTHER_COLLECTION.into(), world.scenario.schema);
+                world.tell(server, Request::Create(Settings { name, schema, target_recall: 0.95 }));
+            }
             Trouble::EmptyDisk => {
                 world.crash(server);
                 world.machines[server].disk = MemoryDisk::new();
@@ -196,7 +161,7 @@ impl Nemesis {
     }
 }
 
-fn relieve(world: &mut World, trouble: Trouble, server: usize) -> Result<(), Breach> {
+pub(super) fn relieve(world: &mut World, trouble: Trouble, server: usize) -> Result<(), Breach> {
     tracing::info!(time = ?world.now(), machine = server, "{trouble:?} ends");
     let disk = world.machines[server].disk.clone();
     match trouble {
@@ -208,14 +173,24 @@ fn relieve(world: &mut World, trouble: Trouble, server: usize) -> Result<(), Bre
             world.crash(server);
             restart(world, server)?;
         }
-        Trouble::Blackout => (0..world.scenario.servers).try_for_each(|s| restart(world, s))?,
+        Trouble::Blackout | Trouble::Outage => {
+            (0..world.scenario.servers).try_for_each(|s| restart(world, s))?
+        }
         Trouble::Stall(_) => world.set_stall(server, None),
         Trouble::Isolation | Trouble::Split | Trouble::BrokenLinks => world.network.cuts.clear(),
         Trouble::Noise => world.network.noise = 0.0,
         Trouble::SlowDisk => world.machines[server].disk_delay = world.scenario.disk_delay,
         Trouble::FullDisk => disk.set_faults(Faults { full: false, ..disk.faults() }),
         Trouble::FailingSyncs => disk.set_faults(Faults { fail_syncs: false, ..disk.faults() }),
-        Trouble::Rot => {}
+        Trouble::FailingReads => disk.set_faults(Faults { fail_reads: false, ..disk.faults() }),
+        Trouble::Newcomer => {
+            let unborn = (0..world.scenario.servers).find(|&new| world.machines[new].runs == 0);
+            unborn.map_or(Ok(()), |new| restart(world, new))?;
+        }
+        Trouble::OtherCollection if world.dice.chance(0.7) => {
+            world.tell(server, Request::Change(Command::Drop { name: OTHER_COLLECTION.into() }));
+        }
+        Trouble::OtherCollection | Trouble::Rot => {}
     }
     Ok(())
 }
@@ -226,10 +201,4 @@ fn restart(world: &mut World, server: usize) -> Result<(), Breach> {
         world.machines[server].disk.set_faults(Faults::default());
         world.start(server)
     })
-}
-
-fn expect_calm(world: &mut World, troubled: usize) {
-    let from: Time = world.now() + GRACE;
-    world.run_for(GRACE + Duration::from_millis(1500));
-    world.history.calm.push(Calm { from, to: world.now(), troubled: Some(troubled) });
 }

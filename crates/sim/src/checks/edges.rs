@@ -1,0 +1,31 @@
+//! No edge points at a slot that is free for reuse. Clients cannot see this, and `check` cannot once
+//! the slot has been taken again, so this looks inside the replicas while the run goes on.
+
+use std::collections::BTreeMap;
+
+use trellis_cluster::REPLICAS;
+use trellis_graph::{Graph, State};
+use trellis_types::{Address, PartitionId};
+
+use super::{Breach, Rule};
+
+/// `replicas` has the graphs that may answer searches. They are at different points of their logs,
+/// so only what all of a partition's agree on counts.
+pub fn no_dangling_edge(replicas: &BTreeMap<PartitionId, Vec<Graph>>) -> Result<(), Breach> {
+    let complete = || replicas.values().filter(|graphs| graphs.len() >= REPLICAS);
+    let is_free = |slot: Address| {
+        let owner = complete().find(|graphs| graphs[0].holds(slot.cell));
+        owner.is_some_and(|graphs| graphs.iter().all(|graph| graph.state(slot) == State::Free))
+    };
+    for graphs in complete() {
+        for from in graphs[0].addresses(State::Wired) {
+            for to in graphs[0].neighbours(from).filter(|&to| is_free(to)) {
+                if graphs.iter().all(|graph| graph.neighbours(from).any(|target| target == to)) {
+                    return Rule::GraphIsSound
+                        .broken(format!("{from:?} points at the free {to:?}"));
+                }
+            }
+        }
+    }
+    Ok(())
+}

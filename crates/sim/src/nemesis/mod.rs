@@ -1,0 +1,105 @@
+//! Brings trouble, in episodes. Within one, faults overlap freely and may hit every server at once.
+//!
+//! Only the loss of data is rationed, to what the promises cover: one disk in an episode, and not
+//! the next until the cluster has become whole again.
+
+mod trouble;
+
+use std::time::Duration;
+
+use trellis_store::MemoryDisk;
+use trellis_types::PartitionId;
+
+pub use self::trouble::Trouble;
+use self::trouble::relieve;
+use crate::checks::Breach;
+use crate::history::Calm;
+use crate::run::wait_until_whole;
+use crate::world::{World, machine_at};
+
+/// How long after a fault or its repair the service may be slow or partial.
+pub const GRACE: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct Nemesis {
+    /// Copies of each disk from the start of every episode so far.
+    backups: Vec<Vec<MemoryDisk>>,
+    /// Rot can lie unnoticed, so once a disk has some, no other may lose data.
+    rotten: Option<usize>,
+    pub faults: u64,
+}
+
+impl Nemesis {
+    pub fn episode(&mut self, world: &mut World) -> Result<(), Breach> {
+        self.backups.resize(world.machines.len(), Vec::new());
+        for (backups, machine) in self.backups.iter_mut().zip(&world.machines) {
+            backups.push(machine.disk.copy());
+        }
+        match world.scenario.gentle {
+            true => self.one_fault(world),
+            false => self.many_faults(world),
+        }
+    }
+
+    /// Holds one fault for long enough to see the service carry on, and then its repair.
+    fn one_fault(&mut self, world: &mut World) -> Result<(), Breach> {
+        let trouble = world.dice.pick(&world.scenario.troubles);
+        let server = world.dice.below(world.scenario.servers);
+        let placements = placements(world);
+        self.inflict(world, trouble, server);
+        let is_troubled =
+            |&other: &usize| other == server || world.machines[other].process.is_none();
+        let troubled: Vec<usize> = (0..world.scenario.servers).filter(is_troubled).collect();
+        let is_lost = |machines: &[usize]| {
+            2 * machines.iter().filter(|m| troubled.contains(m)).count() > machines.len()
+        };
+        let lost =
+            placements.into_iter().filter(|(_, machines)| is_lost(machines)).map(|(id, _)| id);
+        expect_calm(world, troubled.clone(), lost.collect());
+        relieve(world, trouble, server)?;
+        expect_calm(world, troubled, Vec::new());
+        wait_until_whole(world)
+    }
+
+    fn many_faults(&mut self, world: &mut World) -> Result<(), Breach> {
+        let (mut steps, mut loser) = (Vec::new(), None);
+        for _ in 0..world.dice.between(1..=5) {
+            let trouble = world.dice.pick(&world.scenario.troubles);
+            let mut server = world.dice.below(world.scenario.servers);
+            if trouble.loses_data() {
+                server = *loser.get_or_insert(self.rotten.unwrap_or(server));
+            }
+            let begins = world.dice.up_to(Duration::from_secs(2));
+            let longest = Duration::from_millis(world.dice.pick(&[50, 1500, 4000]));
+            let ends = begins + world.dice.up_to(longest);
+            steps.extend([(begins, false, trouble, server), (ends, true, trouble, server)]);
+        }
+        steps.sort_by_key(|&(at, ends, ..)| (at, ends));
+        let start = world.now();
+        for (at, ends, trouble, server) in steps {
+            world.run_for((start + at).saturating_sub(world.now()));
+            match ends {
+                false => self.inflict(world, trouble, server),
+                true => relieve(world, trouble, server)?,
+            }
+        }
+        if loser.is_some() {
+            wait_until_whole(world)?;
+        }
+        Ok(())
+    }
+}
+
+/// The machines of each partition, in a cluster that is whole.
+fn placements(world: &World) -> Vec<(PartitionId, Vec<usize>)> {
+    let metadata = &world.standing(0).expect("the cluster is whole").metadata;
+    let machine = |server| machine_at(&metadata.servers[server].endpoint);
+    let partitions = metadata.partitions.iter();
+    partitions.map(|(&id, p)| (id, p.placement.iter().map(machine).collect())).collect()
+}
+
+fn expect_calm(world: &mut World, troubled: Vec<usize>, lost: Vec<PartitionId>) {
+    let from = world.now() + GRACE;
+    world.run_for(GRACE + Duration::from_millis(1500));
+    world.history.calm.push(Calm { from, to: world.now(), troubled, lost });
+}

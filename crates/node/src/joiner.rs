@@ -13,7 +13,7 @@ use crate::enrolment::Enrolment;
 use crate::wire::{self, Envelope};
 use crate::{Config, Output};
 
-const KNOCK_EVERY: Duration = Duration::from_millis(100);
+const KNOCK_EVERY: Duration = Duration::from_millis(50);
 /// Long enough for two of the slowest heartbeats.
 const LISTEN_BEFORE_FOUNDING: Duration = Duration::from_millis(1200);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
@@ -26,6 +26,7 @@ pub struct Joiner {
     knock_at: Moment,
     found_at: Moment,
     complain_at: Moment,
+    pass: Option<u64>,
     welcome: Option<Enrolment>,
 }
 
@@ -41,6 +42,7 @@ impl Joiner {
             knock_at: now,
             found_at: if may_found { now + LISTEN_BEFORE_FOUNDING } else { Moment::NEVER },
             complain_at: now + COMPLAIN_EVERY,
+            pass: None,
             welcome: None,
             config,
         }
@@ -59,7 +61,10 @@ impl Joiner {
                 let server = metadata.server_at(&self.config.server.endpoint);
                 self.welcome = server.map(|server| Enrolment { server, metadata });
             }
-            Some(Envelope::Knock(_)) | None => {}
+            Some(Envelope::Pass(pass)) if self.pass.replace(pass).is_none() => {
+                self.knock_at = Moment::ZERO
+            }
+            Some(Envelope::Pass(_) | Envelope::Knock { .. }) | None => {}
         }
     }
 
@@ -76,12 +81,12 @@ impl Joiner {
         }
         if now >= self.knock_at {
             self.knock_at = now + KNOCK_EVERY;
-            let knock = Envelope::Knock(self.config.server.clone());
+            let knock = Envelope::Knock { server: self.config.server.clone(), pass: self.pass };
             outputs.extend(self.doors.iter().map(|door| knock.send_to(door.clone())));
         }
         if now >= self.complain_at {
             self.complain_at = now + COMPLAIN_EVERY;
-            tracing::warn!(asking = ?self.doors, "still waiting for a cluster to take this server in");
+            tracing::warn!(asking = ?self.doors, "no cluster has taken this server in yet; check --join, and that others can reach {}", self.config.server.endpoint);
         }
         None
     }

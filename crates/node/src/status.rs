@@ -28,6 +28,7 @@ pub struct ServerStatus {
     /// Whether every replica placed on it may answer searches.
     pub ready: bool,
     pub disk_full: bool,
+    pub memory_full: bool,
     pub memory_budget_bytes: u64,
     /// What its replicas hold in RAM.
     pub replica_bytes: u64,

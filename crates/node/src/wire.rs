@@ -18,7 +18,13 @@ use crate::{Channel, Output};
 #[derive(Serialize, Deserialize)]
 pub enum Envelope {
     /// From a server that belongs to no cluster, or has forgotten which.
-    Knock(Server),
+    Knock {
+        server: Server,
+        pass: Option<u64>,
+    },
+    /// The answer to a newcomer's first knock. By knocking again with it, the newcomer shows that
+    /// it can be reached, so a wrong address or stray bytes never become a member.
+    Pass(u64),
     /// The answer to a knock, once the metadata lists the endpoint that knocked.
     Welcome(Arc<Metadata>),
     Mail(Header),
@@ -103,6 +109,7 @@ pub struct Pulse {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Condition {
     pub disk_full: bool,
+    pub memory_full: bool,
     pub leaving: bool,
     /// Replicas that vote, but whose state is not in memory.
     pub unloaded: Vec<PartitionId>,

@@ -1,7 +1,7 @@
 //! What clients and operators ask of the write path, and what it answers.
 
 use serde::{Deserialize, Serialize};
-use trellis_types::PartitionId;
+use trellis_types::{PartitionId, ServerId};
 
 /// The caller's name for a request. Its [`Reply`] carries the same one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -47,6 +47,8 @@ pub enum Refusal {
     NoMajority(PartitionId),
     #[error("the disks of partition {0} are full; free some space or add servers")]
     DiskFull(PartitionId),
+    #[error("server {0} has no memory for more vectors; restart it with a larger --memory")]
+    MemoryFull(ServerId),
     #[error("writes are arriving faster than they can be indexed; send fewer, or add servers")]
     Overloaded,
     #[error("the directory of partition {0} cannot be read; try again when it has been repaired")]

@@ -14,6 +14,7 @@ pub struct Topology {
     /// Includes this server.
     pub up: BTreeSet<ServerId>,
     pub disk_full: BTreeSet<ServerId>,
+    pub memory_full: BTreeSet<ServerId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -87,6 +88,17 @@ impl Atlas {
 
     pub fn has_majority(&self, partition: PartitionId) -> bool {
         self.live_replicas(partition).count() >= self.majority(partition)
+    }
+
+    /// Whether every replica of `partition` has the memory for another vector.
+    pub fn growable(&self, partition: PartitionId) -> Result<(), Refusal> {
+        match self
+            .live_replicas(partition)
+            .find(|server| self.topology.memory_full.contains(server))
+        {
+            Some(server) => Err(Refusal::MemoryFull(server)),
+            None => Ok(()),
+        }
     }
 
     /// Whether `partition` looks able to commit a write.

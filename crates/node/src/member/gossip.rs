@@ -6,13 +6,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_cluster::{Command, METADATA_GROUP, Metadata, Server};
+use trellis_cluster::{METADATA_GROUP, Metadata};
 use trellis_types::{Moment, ServerId};
 
 use super::Member;
 use crate::Lane;
 use crate::enrolment::Enrolment;
-use crate::wire::{Envelope, Message, MetadataMessage};
+use crate::wire::{Message, MetadataMessage};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
@@ -109,19 +109,5 @@ impl Member {
         self.forget_dropped_collections();
         self.answer_decided_proposals();
         self.is_stale = true;
-    }
-
-    /// Takes a server in: under its old id if its endpoint is known, and otherwise under a new one.
-    pub(super) fn handle_knock(&mut self, server: Server) {
-        match self.metadata.server_at(&server.endpoint) {
-            // The id's owner has moved, and the metadata is about to say so.
-            Some(id)
-                if id == self.cx.me || self.cx.post.endpoint_of(id) != Some(&server.endpoint) => {}
-            Some(_) => self
-                .cx
-                .outputs
-                .push(Envelope::Welcome(self.metadata.clone()).send_to(server.endpoint)),
-            None => self.propose_unasked(Command::Admit(server)),
-        }
     }
 }

@@ -1,6 +1,7 @@
 //! A server that belongs to a cluster. This file holds its turn: what each input is passed to, and
 //! the order in which the work is then done.
 
+mod admission;
 mod changes;
 mod collections;
 mod context;
@@ -41,7 +42,7 @@ use self::transfer::Transfers;
 use self::upkeep::Upkeep;
 use crate::enrolment::{Enrolment, Recovered};
 use crate::job::Sequel;
-use crate::wire::{self, Envelope, Header, Message, Pulse};
+use crate::wire::{self, Envelope, Message, Pulse};
 use crate::{Config, Done, Error, Input, Lane, Output, Reply, Request, RequestId};
 
 /// How often the planner runs and the disk is inspected.
@@ -230,7 +231,8 @@ impl Member {
 
     fn handle_envelope(&mut self, mut bytes: &[u8]) {
         match wire::take(&mut bytes) {
-            Some(Envelope::Knock(server)) => self.handle_knock(server),
+            Some(Envelope::Knock { server, pass }) => self.handle_knock(server, pass),
+            Some(Envelope::Welcome(metadata)) => self.handle_welcome(&metadata),
             Some(Envelope::Mail(header)) if header.cluster != self.metadata.cluster => {
                 self.handle_stranger(&header)
             }
@@ -243,7 +245,7 @@ impl Member {
                     self.handle_message(header.from, message, is_new);
                 }
             }
-            Some(Envelope::Mail(_) | Envelope::Welcome(_)) | None => {}
+            Some(Envelope::Mail(_) | Envelope::Pass(_)) | None => {}
         }
     }
 
@@ -265,24 +267,6 @@ impl Member {
             Message::Summary { round, summary } => {
                 self.surveys.handle_summary(from, round, summary)
             }
-        }
-    }
-
-    /// Another cluster has a server at this address. If this one was founded while that one could
-    /// not be heard, and nothing has been put in it, the mistake can be undone.
-    fn handle_stranger(&mut self, header: &Header) {
-        if self.metadata.servers.len() == 1 && self.metadata.collections.is_empty() {
-            tracing::warn!(cluster = %header.cluster, "a cluster claims this server; going back to it");
-            self.ending = Some(Ending::Claimed);
-        } else if self.cx.now >= self.complain_at {
-            self.complain_at = self.cx.now + Duration::from_secs(10);
-            tracing::error!(
-                "{} of cluster {} expects one of its own here, but this data directory belongs to \
-                 cluster {}; empty the directory to rejoin that cluster, or use another address",
-                header.endpoint,
-                header.cluster,
-                self.metadata.cluster,
-            );
         }
     }
 
@@ -336,6 +320,7 @@ impl Member {
     fn refresh(&mut self) {
         self.pulse.condition = wire::Condition {
             disk_full: self.upkeep.is_short_of_room || self.log.is_full(),
+            memory_full: self.upkeep.is_short_of_memory,
             leaving: self.leaving_since.is_some(),
             unloaded: self.replicas.those(|replica| replica.stage != Stage::Current),
             damaged: self.replicas.those(|replica| replica.damage.is_known()),
@@ -374,6 +359,7 @@ impl Member {
             self.collections.retry_failures();
             self.tend_gossip();
             self.inspect_disk();
+            self.inspect_memory();
             self.scrub();
             self.return_leads();
             self.plan();

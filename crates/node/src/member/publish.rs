@@ -107,6 +107,9 @@ impl Member {
         let topology = Topology {
             partitions: self.metadata.partitions.keys().map(|&id| (id, placement(id))).collect(),
             up: up().collect(),
+            memory_full: (self.roster.pulses())
+                .filter_map(|(server, pulse)| pulse.condition.memory_full.then_some(server))
+                .collect(),
             disk_full: up().filter(|&server| !self.has_room(server)).collect(),
         };
         self.partitions.set_topology(topology);

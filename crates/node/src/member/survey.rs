@@ -155,6 +155,7 @@ impl Member {
             up: self.roster.is_up(id),
             ready: summary.ready,
             disk_full: self.roster.condition(id).is_some_and(|condition| condition.disk_full),
+            memory_full: self.roster.condition(id).is_some_and(|condition| condition.memory_full),
             memory_budget_bytes: server.memory_bytes,
             replica_bytes: sum(|replica| replica.figures.memory_bytes),
             index_bytes: sum(|replica| replica.disk_bytes),
@@ -208,9 +209,9 @@ fn warnings(status: &Status) -> Vec<String> {
             warnings.push(format!("server {id} ({endpoint}) is down"));
         } else if server.disk_full {
             warnings.push(format!("server {id} ({endpoint}) has a full disk"));
-        } else if server.replica_bytes > server.memory_budget_bytes / 10 * 9 {
+        } else if server.memory_full {
             warnings.push(format!(
-                "the replicas on server {id} ({endpoint}) are outgrowing its memory; raise --memory"
+                "server {id} ({endpoint}) has no memory for more vectors; raise its --memory"
             ));
         }
     }

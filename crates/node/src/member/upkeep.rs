@@ -1,5 +1,5 @@
 //! Keeps the disk in order: takes checkpoints, removes the blobs that none needs, and watches the
-//! free space.
+//! free space and memory.
 
 use std::time::Duration;
 
@@ -16,6 +16,7 @@ const RETRY_CHECKPOINT_AFTER: Duration = Duration::from_secs(3);
 #[derive(Default)]
 pub struct Upkeep {
     pub is_short_of_room: bool,
+    pub is_short_of_memory: bool,
     is_inspecting: bool,
     /// Replicas take turns, starting after this one.
     last_checkpointed: PartitionId,
@@ -104,6 +105,14 @@ impl Member {
                 self.groups.retire(id);
             }
         }
+    }
+
+    /// The block cache gives way to the replicas. Once they need nearly the whole budget, only
+    /// refusing new vectors keeps the server within it.
+    pub(super) fn inspect_memory(&mut self) {
+        let figures = self.replicas.all.keys().filter_map(|&id| self.partitions.figures(id));
+        let used_bytes: u64 = figures.map(|figures| figures.memory_bytes).sum();
+        self.upkeep.is_short_of_memory = used_bytes > self.cx.config.server.memory_bytes / 10 * 9;
     }
 
     /// What is left of a replica may be the last copy, until all the others are known to be well.

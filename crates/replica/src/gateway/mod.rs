@@ -230,7 +230,8 @@ impl Gateway {
         let (partition, owner) = (errand.registrar(), errand.owner());
         if !errand.is_get() {
             let mut needed = owner.into_iter().chain([partition]);
-            if let Err(why) = needed.try_for_each(|partition| cx.atlas.writable(partition)) {
+            let writable = needed.try_for_each(|partition| cx.atlas.writable(partition));
+            if let Err(why) = writable.and(owner.map_or(Ok(()), |owner| cx.atlas.growable(owner))) {
                 return self.end_write(cx, number, Outcome::Refused(why), None);
             }
         }

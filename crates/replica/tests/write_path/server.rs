@@ -105,7 +105,12 @@ impl Server {
         };
         let (partitions, up) =
             (placement.iter().map(place).collect(), servers.filter(is_up).collect());
-        self.partitions.set_topology(Topology { partitions, up, disk_full: disk_full.clone() });
+        self.partitions.set_topology(Topology {
+            partitions,
+            up,
+            disk_full: disk_full.clone(),
+            ..Topology::default()
+        });
     }
 
     pub fn turn(&mut self, now: Moment) -> Vec<Errand> {

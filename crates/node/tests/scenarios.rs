@@ -1,0 +1,246 @@
+//! Short scripts for what random faults seldom reach. Messages and jobs take no time here.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use trellis_cluster::{Metadata, Settings};
+use trellis_node::{
+    Config, Error, Input, Node, Outcome, Output, Refusal, Reply, Request, RequestId, Standing,
+    Write,
+};
+use trellis_store::{Faults, MemoryDisk};
+use trellis_types::{CollectionId, Moment, Schema, ServerId};
+
+const DIM: usize = 64;
+const STEP: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+struct Cluster {
+    /// By the address at which each can really be reached.
+    hosts: BTreeMap<String, Host>,
+    now: Moment,
+    counter: u64,
+    replies: BTreeMap<RequestId, Reply>,
+    sent: Vec<Bytes>,
+}
+
+struct Host {
+    node: Node,
+    disk: Arc<MemoryDisk>,
+    standing: Option<Arc<Standing>>,
+}
+
+impl Cluster {
+    fn of(addresses: &[&str]) -> Self {
+        let mut cluster = Self::default();
+        for address in addresses {
+            cluster.start(address, config(address), Arc::default());
+            cluster.until_ready(address);
+        }
+        cluster
+    }
+
+    fn start(&mut self, address: &str, config: Config, disk: Arc<MemoryDisk>) {
+        self.counter += 1;
+        let node = Node::open(config, disk.clone(), self.counter, self.now).unwrap();
+        self.hosts.insert(address.into(), Host { node, disk, standing: None });
+    }
+
+    fn kill(&mut self, address: &str) -> Arc<MemoryDisk> {
+        Arc::new(self.hosts.remove(address).unwrap().disk.copy())
+    }
+
+    fn give(&mut self, address: &str, input: Input) {
+        if let Some(host) = self.hosts.get_mut(address) {
+            host.node.handle(input, self.now);
+        }
+    }
+
+    fn step(&mut self) {
+        self.now += STEP;
+        for address in Vec::from_iter(self.hosts.keys().cloned()) {
+            for output in self.hosts.get_mut(&address).unwrap().node.poll(self.now) {
+                match output {
+                    Output::Send { to, message, .. } => {
+                        self.sent.push(message.clone());
+                        self.give(&to, Input::Message(message));
+                    }
+                    Output::Job(job) => self.give(&address, Input::Done(job.run())),
+                    Output::Wire(ticket, _) => {
+                        self.give(&address, Input::Wired(ticket, Vec::new()))
+                    }
+                    Output::Reply(id, reply) => assert!(self.replies.insert(id, reply).is_none()),
+                    Output::Standing(standing) => {
+                        self.hosts.get_mut(&address).unwrap().standing = standing
+                    }
+                    Output::View(_) | Output::Stopped => {}
+                }
+            }
+        }
+    }
+
+    fn run_for(&mut self, seconds: u64) {
+        let end = self.now + Duration::from_secs(seconds);
+        self.until("the time is up", |cluster| cluster.now >= end);
+    }
+
+    #[track_caller]
+    fn until(&mut self, what: &str, is_so: impl Fn(&Self) -> bool) {
+        let deadline = self.now + Duration::from_secs(60);
+        while !is_so(self) {
+            assert!(self.now < deadline, "gave up waiting until {what}");
+            self.step();
+        }
+    }
+
+    fn until_ready(&mut self, address: &str) {
+        self.until("it is ready", |cluster| {
+            cluster.hosts[address].standing.as_ref().is_some_and(|s| s.ready)
+        });
+    }
+
+    fn metadata(&self, address: &str) -> &Metadata {
+        &self.hosts[address].standing.as_ref().unwrap().metadata
+    }
+
+    fn ask(&mut self, address: &str, request: Request) -> Reply {
+        self.counter += 1;
+        let id = RequestId(self.counter);
+        self.give(address, Input::Request(id, request));
+        self.until("it replies", |cluster| cluster.replies.contains_key(&id));
+        self.replies.remove(&id).unwrap()
+    }
+
+    fn create(&mut self) -> CollectionId {
+        let Reply::Changed { collection, .. } = self.ask("a", Request::Create(settings())) else {
+            panic!("not created")
+        };
+        self.run_for(2);
+        collection.unwrap()
+    }
+
+    fn write(&mut self, address: &str, collection: CollectionId, write: Write) -> Outcome {
+        let timeout = Duration::from_secs(5);
+        match self.ask(address, Request::Write { collection, writes: vec![write], timeout }) {
+            Reply::Written(written) => written[0].outcome,
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+/// Server `a` founds the cluster.
+fn config(endpoint: &str) -> Config {
+    Config { join: vec!["a".into()], log_file_bytes: 1 << 16, ..Config::new(endpoint) }
+}
+
+fn settings() -> Settings {
+    let schema = Schema { dim: DIM, metric: Default::default(), datatype: Default::default() };
+    Settings { name: "c".into(), schema, target_recall: 0.95 }
+}
+
+fn upsert(id: u64) -> Write {
+    Write::Upsert { id, vector: vec![id as f32; DIM] }
+}
+
+#[test]
+fn a_server_that_cannot_be_reached_at_the_address_it_gives_is_not_admitted() {
+    let mut cluster = Cluster::of(&["a"]);
+    cluster.start("b", config("nowhere"), Arc::default());
+    cluster.run_for(5);
+    assert_eq!(cluster.metadata("a").servers.len(), 1);
+}
+
+#[test]
+fn a_server_that_moves_to_another_address_keeps_its_id_and_its_replicas() {
+    let mut cluster = Cluster::of(&["a", "b", "c"]);
+    let collection = cluster.create();
+    let disk = cluster.kill("b");
+    cluster.start("d", config("d"), disk);
+    cluster.until("all know", |cluster| cluster.metadata("c").server_at("d") == Some(ServerId(1)));
+    cluster.kill("a");
+    cluster.run_for(3);
+    assert_eq!(cluster.write("d", collection, upsert(1)), Outcome::Saved);
+}
+
+#[test]
+fn a_write_whose_sync_fails_is_not_acknowledged_and_the_server_recovers_with_its_disk() {
+    let mut cluster = Cluster::of(&["a"]);
+    let collection = cluster.create();
+    cluster.hosts["a"].disk.set_faults(Faults { fail_syncs: true, ..Faults::default() });
+    assert_eq!(cluster.write("a", collection, upsert(1)), Outcome::Unknown);
+    cluster.run_for(3);
+    assert!(cluster.hosts["a"].standing.is_none());
+
+    cluster.hosts["a"].disk.set_faults(Faults::default());
+    cluster.until_ready("a");
+    assert_eq!(cluster.write("a", collection, upsert(2)), Outcome::Saved);
+}
+
+#[test]
+fn a_lone_server_with_a_damaged_log_refuses_to_start_rather_than_start_empty() {
+    let mut cluster = Cluster::of(&["a"]);
+    cluster.create();
+    let disk = cluster.kill("a");
+    disk.flip_bit("log-000000000000", 200);
+    let error = Node::open(config("a"), disk, 0, Moment::ZERO).err().unwrap();
+    assert!(error.to_string().contains("restore its data directory"), "{error}");
+}
+
+#[test]
+fn a_server_whose_memory_is_full_refuses_new_vectors_but_still_deletes() {
+    let (mut cluster, mut small) = (Cluster::default(), config("a"));
+    small.server.memory_bytes = 100_000;
+    cluster.start("a", small, Arc::default());
+    cluster.until_ready("a");
+    let collection = cluster.create();
+    let mut outcomes = (0..2000).map(|id| cluster.write("a", collection, upsert(id)));
+    assert_eq!(outcomes.next(), Some(Outcome::Saved));
+    assert!(outcomes.any(|outcome| outcome == Outcome::Refused(Refusal::MemoryFull(ServerId(0)))));
+    assert_eq!(cluster.write("a", collection, Write::Delete { id: 0 }), Outcome::Saved);
+}
+
+#[test]
+fn an_import_is_aborted_when_its_importer_is_dropped_or_its_server_restarts() {
+    let mut cluster = Cluster::of(&["a", "b", "c"]);
+    let reserve = |importer: &Arc<()>| Request::Reserve {
+        settings: settings(),
+        importer: Arc::downgrade(importer),
+    };
+    let is_free = |cluster: &Cluster| cluster.metadata("a").collections.is_empty();
+
+    let first = Arc::new(());
+    assert!(matches!(cluster.ask("b", reserve(&first)), Reply::Changed { .. }));
+    cluster.run_for(30);
+    assert!(matches!(cluster.ask("c", reserve(&first)), Reply::Failed(Error::NameTaken)));
+    drop(first);
+    cluster.until("the name is free", is_free);
+
+    let second = Arc::new(());
+    assert!(matches!(cluster.ask("b", reserve(&second)), Reply::Changed { .. }));
+    let disk = cluster.kill("b");
+    cluster.start("b", config("b"), disk);
+    cluster.until("the name is free again", is_free);
+}
+
+#[test]
+fn a_message_that_is_cut_short_or_from_another_cluster_changes_nothing() {
+    let mut other = Cluster { counter: 100, ..Cluster::default() };
+    for address in ["a", "b", "c"] {
+        other.start(address, config(address), Arc::default());
+        other.until_ready(address);
+    }
+    other.create();
+
+    let mut cluster = Cluster::of(&["a", "b"]);
+    let collection = cluster.create();
+    let (before, own) = (cluster.metadata("b").clone(), cluster.sent.clone());
+    let cut_short =
+        own.iter().flat_map(|message| (0..message.len()).map(|len| message.slice(..len)));
+    for message in cut_short.chain(other.sent) {
+        cluster.give("b", Input::Message(message));
+    }
+    assert_eq!(cluster.write("b", collection, upsert(1)), Outcome::Saved);
+    assert_eq!(*cluster.metadata("b"), before);
+}

@@ -8,10 +8,13 @@ use trellis_types::Moment;
 /// A wait shorter than this shows that the thread is keeping up.
 const BRIEF_WAIT: Duration = Duration::from_millis(3);
 const OVERLOADED_AFTER: Duration = Duration::from_millis(100);
+/// Turning searches away shortens the queue, which must not pass for the end of the overload.
+const OVERLOADED_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Admission {
     waiting_since: Option<Moment>,
+    overloaded_until: Moment,
 }
 
 impl Admission {
@@ -21,9 +24,16 @@ impl Admission {
             self.waiting_since = None;
             return true;
         }
-        let overloaded = now - *self.waiting_since.get_or_insert(now) > OVERLOADED_AFTER;
+        let is_standing = now - *self.waiting_since.get_or_insert(now) > OVERLOADED_AFTER;
+        if !is_standing && now >= self.overloaded_until {
+            return wait < time_left;
+        }
         // A search waits in several queues on its way, so it may spend only a share in the first.
-        wait < if overloaded { time_left / 6 } else { time_left }
+        let admits = wait < time_left / 5;
+        if !admits {
+            self.overloaded_until = now + OVERLOADED_FOR;
+        }
+        admits
     }
 }
 
@@ -38,7 +48,8 @@ mod tests {
         let mut admits = |wait, at| admission.admits(ms(wait), ms(45), Moment::ZERO + ms(at));
         assert!(admits(20, 0) && admits(20, 90));
         assert!(!admits(20, 110) && admits(5, 111) && !admits(20, 112));
-        assert!(admits(1, 120) && admits(20, 121));
-        assert!(!admits(45, 122));
+        assert!(admits(1, 120) && !admits(20, 121));
+        assert!(admits(1, 1200) && admits(20, 1201));
+        assert!(!admits(45, 1202));
     }
 }

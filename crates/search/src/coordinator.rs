@@ -85,6 +85,9 @@ impl Coordinator {
         outcome: &Result<Findings, SearchError>,
         now: Moment,
     ) -> Option<Baton> {
+        for &server in outcome.iter().flat_map(|findings| &findings.trace.servers) {
+            self.health.record_heard(server, now);
+        }
         let search = self.searches.get_mut(&ticket)?;
         // A second baton that was turned away says nothing about the first.
         if outcome.is_err() && search.restarts > 0 {
@@ -131,15 +134,32 @@ impl Coordinator {
     }
 
     pub fn poll_overdue(&mut self, now: Moment) -> Option<Overdue> {
-        if now < self.next_alarm() {
-            return None;
-        }
-        let (_, ticket) = self.alarms.pop_first()?;
-        let mut search = self.searches.remove(&ticket).expect("an alarm has a search");
-        if now >= search.deadline {
-            return Some(Overdue::Expired(search.baton));
-        }
+        while now >= self.next_alarm() {
+            let (_, ticket) = self.alarms.pop_first()?;
+            let mut search = self.searches.remove(&ticket).expect("an alarm has a search");
+            if now >= search.deadline {
+                return Some(Overdue::Expired(search.baton));
+            }
+            // To replace a baton that is gone adds no work. To race a slow one does.
+            let is_gone = search.baton.ruled_out.contains(&search.holder)
+                || search.holder != self.me
+                    && self.health.is_silent_since(search.holder, search.started);
+            let restart =
+                (is_gone || self.health.afford_restart()).then(|| self.restart(&mut search, now));
 
+            // The wait doubles from the third baton on, so a search makes few however long it takes.
+            let backoff = 1 << search.restarts.saturating_sub(1).min(16);
+            search.alarm = search.deadline.min(now + self.patience(&search.baton) * backoff);
+            self.alarms.insert((search.alarm, ticket));
+            self.searches.insert(ticket, search);
+            if restart.is_some() {
+                return restart.map(Overdue::Restart);
+            }
+        }
+        None
+    }
+
+    fn restart(&mut self, search: &mut Search, now: Moment) -> Baton {
         // A quiet baton may have gone on from where it was last seen, so nobody is blamed for it.
         if search.baton.report_moves {
             self.health.record_overdue(search.holder, now);
@@ -152,14 +172,7 @@ impl Coordinator {
         search.holder = self.me;
         search.started = now;
         search.restarts += 1;
-
-        // The wait doubles from the third baton on, so a search makes few however long it may take.
-        let backoff = 1 << (search.restarts - 1).min(16);
-        search.alarm = search.deadline.min(now + self.patience(&search.baton) * backoff);
-        self.alarms.insert((search.alarm, ticket));
-        let baton = search.baton.clone();
-        self.searches.insert(ticket, search);
-        Some(Overdue::Restart(baton))
+        search.baton.clone()
     }
 
     fn patience(&self, baton: &Baton) -> Duration {

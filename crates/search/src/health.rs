@@ -13,6 +13,10 @@ const STRIKES: u32 = 3;
 const SUSPECT_FOR: Duration = Duration::from_millis(250);
 /// How long after an overdue baton the coordinator wants to hear of every hand-off.
 const WARY_FOR: Duration = Duration::from_secs(1);
+/// A slow cluster is not helped by more batons, so only this share of searches may have a second,
+/// and a burst of this many.
+const RESTARTS_PER_SEARCH: f32 = 0.02;
+const RESTART_BURST: f32 = 256.0;
 
 #[derive(Default)]
 pub(crate) struct Health {
@@ -21,12 +25,15 @@ pub(crate) struct Health {
     deviation_s: f32,
     records: BTreeMap<ServerId, Record>,
     wary_until: Moment,
+    restarts_owed: f32,
 }
 
 #[derive(Default)]
 struct Record {
     strikes: u32,
     suspect_until: Moment,
+    /// When a baton last came back from the server, on time or not.
+    heard: Moment,
 }
 
 impl Health {
@@ -37,13 +44,30 @@ impl Health {
 
     pub fn record_latency(&mut self, took: Duration) {
         const WEIGHT: f32 = 1.0 / 64.0;
+        self.restarts_owed = (self.restarts_owed - RESTARTS_PER_SEARCH).max(0.0);
         let error = took.as_secs_f32() - self.mean_s;
         self.mean_s += WEIGHT * error;
         self.deviation_s += WEIGHT * (error.abs() - self.deviation_s);
     }
 
     pub fn record_on_time(&mut self, server: ServerId) {
-        self.records.remove(&server);
+        let record = self.records.entry(server).or_default();
+        (record.strikes, record.suspect_until) = (0, Moment::ZERO);
+    }
+
+    pub fn record_heard(&mut self, server: ServerId, now: Moment) {
+        self.records.entry(server).or_default().heard = now;
+    }
+
+    pub fn is_silent_since(&self, server: ServerId, since: Moment) -> bool {
+        self.records.get(&server).is_none_or(|record| record.heard <= since)
+    }
+
+    /// Takes one restart from the budget, if there is one.
+    pub fn afford_restart(&mut self) -> bool {
+        let affordable = self.restarts_owed < RESTART_BURST;
+        self.restarts_owed += f32::from(u8::from(affordable));
+        affordable
     }
 
     pub fn record_overdue(&mut self, server: ServerId, now: Moment) {
@@ -54,12 +78,10 @@ impl Health {
         self.strike(server, STRIKES, now);
     }
 
-    pub fn suspects(&self, server: ServerId, now: Moment) -> bool {
-        self.records.get(&server).is_some_and(|record| now < record.suspect_until)
-    }
-
     pub fn suspected(&self, now: Moment) -> impl Iterator<Item = ServerId> {
-        self.records.keys().copied().filter(move |&server| self.suspects(server, now))
+        // Suspicion never outlasts wariness, so in calm times there is nothing to look through.
+        let records = self.is_wary(now).then_some(&self.records).into_iter().flatten();
+        records.filter(move |(_, record)| now < record.suspect_until).map(|(&server, _)| server)
     }
 
     pub fn become_wary(&mut self, now: Moment) {

@@ -10,6 +10,8 @@ use std::time::Duration;
 use anyhow::Context;
 use trellis_store::BlockCache;
 
+use crate::allocator::release_free_pages;
+
 const MEASURE_EVERY: Duration = Duration::from_millis(100);
 /// How often to look for free pages when the cache is empty and the budget is still exceeded.
 const OVER_BUDGET_PAUSE: Duration = Duration::from_secs(5);
@@ -112,24 +114,4 @@ fn resident_bytes() -> u64 {
 
 fn number_in(path: &str, word: usize) -> Option<u64> {
     std::fs::read_to_string(path).ok()?.split_whitespace().nth(word)?.parse().ok()
-}
-
-/// Left alone, glibc learns to keep freed buffers of up to 32 MiB in each thread's arena.
-#[allow(unsafe_code)]
-pub fn tune_allocator() {
-    // SAFETY: `mallopt` takes no pointer, and locks what it changes.
-    #[cfg(target_env = "gnu")]
-    unsafe {
-        libc::mallopt(libc::M_MMAP_THRESHOLD, 2 << 20);
-        libc::mallopt(libc::M_TRIM_THRESHOLD, 4 << 20);
-    }
-}
-
-#[allow(unsafe_code)]
-fn release_free_pages() {
-    // SAFETY: `malloc_trim` takes no pointer, and touches only memory that is free.
-    #[cfg(target_env = "gnu")]
-    unsafe {
-        libc::malloc_trim(0);
-    }
 }

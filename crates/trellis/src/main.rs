@@ -14,6 +14,9 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Parser;
 
+#[global_allocator]
+static ALLOCATOR: trellis_server::Allocator = trellis_server::Allocator;
+
 /// Vector search over one graph on many servers. To see it work, run `trellis demo`.
 #[derive(Parser)]
 #[command(name = "trellis", version)]

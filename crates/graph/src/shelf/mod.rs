@@ -21,7 +21,7 @@ const INDEX_BITS: u32 = 12;
 pub const SHELF_SLOTS: usize = 1 << INDEX_BITS;
 
 /// Columns grow by this many slots at a time. Doubling would waste a quarter of all memory.
-const GROWTH_SLOTS: usize = 16;
+const GROWTH_SLOTS: usize = 32;
 
 // A row is a little-endian place, a state, a degree and then the code.
 const STATE_AT: usize = 4;
@@ -293,13 +293,14 @@ impl Shelf {
         let slots = self.slots() + 1;
         assert!(slots <= SHELF_SLOTS);
         if slots > self.fingerprints.capacity() {
-            self.reserve(slots.next_multiple_of(GROWTH_SLOTS));
+            self.reserve(slots);
         }
         self.resize(slots);
         self.enlist(slots - 1);
     }
 
     fn reserve(&mut self, slots: usize) {
+        let slots = slots.next_multiple_of(GROWTH_SLOTS);
         self.rows.reserve_exact(self.lines_for(slots) - self.rows.len());
         self.fingerprints.reserve_exact(slots - self.fingerprints.len());
         self.edges.reserve_exact(slots * self.max_degree - self.edges.len());

@@ -14,6 +14,9 @@ pub(super) const FOREIGN_ENTRIES: usize = PALETTE_ENTRIES - 512;
 
 const PALETTE_GROWTH: usize = 16;
 
+/// A vertex's degree is stored in one byte.
+const MAX_DEGREE: usize = u8::MAX as usize;
+
 /// An edge, as the shelf that it leaves stores it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
 #[repr(transparent)]
@@ -44,6 +47,19 @@ impl Edge {
     }
 }
 
+fn packed(address: Address) -> u64 {
+    u64::from(address.cell.0) << 32 | u64::from(address.slot)
+}
+
+/// As `position`, but with no branch inside a chunk, so that the compiler compares it all at once.
+fn position_of<T: Copy + PartialEq>(items: &[T], wanted: T) -> Option<usize> {
+    const CHUNK: usize = 8;
+    let (chunks, _) = items.as_chunks::<CHUNK>();
+    let holds = |chunk: &[T; CHUNK]| chunk.iter().fold(false, |any, &item| any | (item == wanted));
+    let start = chunks.iter().position(holds).unwrap_or(chunks.len()) * CHUNK;
+    Some(start + items[start..].iter().position(|&item| item == wanted)?)
+}
+
 impl Shelf {
     #[inline]
     pub fn palette(&self) -> &[ShelfId] {
@@ -69,13 +85,19 @@ impl Shelf {
     /// Replaces a vertex's edges. One that the palette has no room for is left out.
     pub(crate) fn set_neighbours(&mut self, index: usize, targets: &[Address]) {
         assert!(targets.len() <= self.max_degree);
-        let mut edges = Vec::with_capacity(targets.len());
+        let (mut old, old_degree) = ([0; MAX_DEGREE], self.edges(index).len());
+        old.iter_mut().zip(self.neighbours(index)).for_each(|(old, to)| *old = packed(to));
+        let (mut edges, mut degree) = ([Edge::new(0, 0); MAX_DEGREE], 0);
         for &target in targets {
             // Most changes keep most edges, and those need no search of the palette.
-            let kept = self.neighbours(index).position(|old| old == target);
-            edges.extend(kept.map(|at| self.edges(index)[at]).or_else(|| self.edge_to(target)));
+            let kept = position_of(&old[..old_degree], packed(target));
+            let edge = kept.map(|at| self.edge_room(index)[at]).or_else(|| self.edge_to(target));
+            if let Some(edge) = edge {
+                edges[degree] = edge;
+                degree += 1;
+            }
         }
-        self.set_edges(index, &edges);
+        self.set_edges(index, &edges[..degree]);
     }
 
     pub(super) fn set_edges(&mut self, index: usize, edges: &[Edge]) {
@@ -105,7 +127,7 @@ impl Shelf {
 
     fn edge_to(&mut self, target: Address) -> Option<Edge> {
         let (shelf, index) = ShelfId::of(target);
-        if let Some(entry) = self.palette.iter().position(|&known| known == shelf) {
+        if let Some(entry) = position_of(&self.palette, shelf) {
             return Some(Edge::new(entry, index));
         }
         let limit = if shelf.cell == self.id.cell { PALETTE_ENTRIES } else { FOREIGN_ENTRIES };

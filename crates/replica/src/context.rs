@@ -38,6 +38,8 @@ pub(crate) struct Context {
     pub atlas: Atlas,
     /// Notes from this server to itself, which are handled within the turn.
     pub loopback: VecDeque<Note>,
+    /// How many of this server's leaders have vertices to wire.
+    pub wiring_leaders: usize,
     notes: BTreeMap<ServerId, Vec<Note>>,
     outputs: Vec<Output>,
     next_number: u64,
@@ -51,6 +53,7 @@ impl Context {
             now: Moment::ZERO,
             atlas: Atlas::default(),
             loopback: VecDeque::new(),
+            wiring_leaders: 0,
             notes: BTreeMap::new(),
             outputs: Vec::new(),
             next_number: seed >> 1,

@@ -254,6 +254,8 @@ impl Partitions {
             reply.map(|reply| self.cx.reply(check.request, reply)).is_none()
         });
         self.handle_loopback();
+        let leaders = self.replicas.values().filter_map(|replica| replica.leader.as_ref());
+        self.cx.wiring_leaders = leaders.filter(|leader| leader.is_wiring()).count();
         for replica in self.replicas.values_mut() {
             replica.poll(&mut self.cx, groups);
         }

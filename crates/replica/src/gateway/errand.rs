@@ -13,7 +13,8 @@ pub(super) struct Errand {
     pub layout: Arc<Layout>,
     pub id: u64,
     pub task: Task,
-    pub deadline: Moment,
+    /// A write that has not been taken by then is refused, in time for its client to be told so.
+    pub take_by: Moment,
     /// Whether a server may hold its order. While it is not set, a write cannot take effect.
     pub sent: bool,
     /// The partition that it is waiting for.

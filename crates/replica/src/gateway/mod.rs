@@ -122,10 +122,10 @@ impl Gateway {
         if tasks.is_empty() {
             return cx.reply(request, batch.into_reply());
         }
+        let take_by = cx.now + (batch.deadline - cx.now) * 3 / 4;
         for (id, task) in tasks {
-            let (number, awaited, deadline) = (cx.number(), layout.registrar(id), batch.deadline);
-            let layout = layout.clone();
-            let errand = Errand { request, layout, id, task, deadline, sent: false, awaited };
+            let (number, awaited, layout) = (cx.number(), layout.registrar(id), layout.clone());
+            let errand = Errand { request, layout, id, task, take_by, sent: false, awaited };
             self.waiting_bytes += errand.bytes();
             self.errands.insert(number, errand);
             self.lanes.entry(awaited).or_default().waiting.push_back(number);
@@ -234,6 +234,9 @@ impl Gateway {
             if let Err(why) = writable.and(owner.map_or(Ok(()), |owner| cx.atlas.growable(owner))) {
                 return self.end_write(cx, number, Outcome::Refused(why), None);
             }
+            if cx.now >= errand.take_by {
+                return self.refuse_late(cx, number);
+            }
         }
         if let Some(congestion) = owner.and_then(|owner| self.congestion.get_mut(&owner)) {
             return congestion.held.push(number);
@@ -249,9 +252,7 @@ impl Gateway {
         lane.window.insert(number);
         let ticket = Ticket { gateway: cx.me, number };
         let order = Order { ticket, id: errand.id, action: errand.action() };
-        // A refusal should arrive before the deadline turns it into an unknown.
-        let patience = (errand.deadline - cx.now) * 3 / 4;
-        cx.send(leader, Note::Order { partition, order, patience });
+        cx.send(leader, Note::Order { partition, order, patience: errand.take_by - cx.now });
     }
 
     fn retry(&mut self, cx: &Context, number: u64) {
@@ -273,17 +274,21 @@ impl Gateway {
                 let batch = self.batches.get_mut(&request).expect("an errand has a batch");
                 batch.results = Results::Failed(Error::Unavailable(errand.awaited));
                 self.end_get(cx, number, None);
-                continue;
+            } else if errand.sent {
+                self.end_write(cx, number, Outcome::Unknown, None);
+            } else {
+                self.refuse_late(cx, number);
             }
-            let partition = errand.registrar();
-            let between_leaders = self.lanes[&partition].paused_until + RETRY_PAUSE > cx.now;
-            let outcome = match errand.sent {
-                true => Outcome::Unknown,
-                false if between_leaders => Outcome::Refused(Refusal::NoMajority(partition)),
-                false => Outcome::Refused(Refusal::Overloaded),
-            };
-            self.end_write(cx, number, outcome, None);
         }
+    }
+
+    /// Refuses a write that no server holds, and that has run out of time.
+    fn refuse_late(&mut self, cx: &mut Context, number: u64) {
+        let partition = self.errands[&number].registrar();
+        let between_leaders = cx.now < self.lanes[&partition].paused_until + RETRY_PAUSE;
+        let why =
+            if between_leaders { Refusal::NoMajority(partition) } else { Refusal::Overloaded };
+        self.end_write(cx, number, Outcome::Refused(why), None);
     }
 
     fn end_write(

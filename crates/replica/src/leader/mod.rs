@@ -131,6 +131,10 @@ impl Leader {
         self.upkeep.handle_strays(cx, &mut self.proposals, plan);
     }
 
+    pub fn is_wiring(&self) -> bool {
+        self.wiring.has_work()
+    }
+
     /// Hurries all background work, and says whether none is left.
     pub fn drain(&mut self, state: &State, now: Moment) -> bool {
         self.upkeep.hurry(now);

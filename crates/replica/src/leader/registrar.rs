@@ -122,7 +122,7 @@ impl Registrar {
         reign: u64,
     ) {
         if self.waiting_orders > 0 && cx.due(self.next_expiry) {
-            self.expire(cx);
+            self.expire(cx, state);
         }
         let mut lookups = Vec::new();
         for id in std::mem::take(&mut self.ready) {
@@ -228,18 +228,20 @@ impl Registrar {
         }
     }
 
-    fn expire(&mut self, cx: &mut Context) {
+    /// Refuses the orders that have waited too long, or behind a write that cannot finish.
+    fn expire(&mut self, cx: &mut Context, state: &State) {
         self.next_expiry = cx.now + EXPIRY_INTERVAL;
         cx.due(self.next_expiry);
         for (&id, line) in self.lines.iter_mut().filter(|(_, l)| l.stage != Stage::LookingUp) {
+            let ahead = state.ledger.intents.get(&id);
+            let obstacle = ahead.and_then(|intent| cx.atlas.writable(intent.owner).err());
             line.waiting.retain(|waiting| {
-                let expired = waiting.deadline < cx.now;
-                if expired {
-                    self.waiting_orders -= 1;
-                    self.ready.push(id);
-                    cx.verdict(waiting.order.ticket, Verdict::Refused(Refusal::Overloaded));
-                }
-                !expired
+                let late = (waiting.deadline < cx.now).then_some(Refusal::Overloaded);
+                let Some(why) = obstacle.or(late) else { return true };
+                self.waiting_orders -= 1;
+                self.ready.push(id);
+                cx.verdict(waiting.order.ticket, Verdict::Refused(why));
+                false
             });
         }
     }

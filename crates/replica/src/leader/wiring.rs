@@ -15,8 +15,9 @@ use crate::state::{Command, Sighting, State};
 
 /// How many near vertices a search brings back for pruning to choose from.
 const CANDIDATES: usize = 64;
-/// Wiring shares its threads with clients' searches, which must not queue behind many.
-const MAX_SEARCHES: usize = 8;
+/// Wiring shares its threads with clients' searches, which must not queue behind many. So a
+/// server has this many out at once, shared among those of its leaders that have work.
+const MAX_SEARCHES: usize = 32;
 /// How many vertices may be between the start of their search and their `Wire` command's effect.
 const MAX_UNDER_WAY: usize = 256;
 /// A search that finds nothing has probably been shed. It is repeated after a pause, but only so
@@ -98,8 +99,12 @@ impl Wiring {
         }
     }
 
+    pub fn has_work(&self) -> bool {
+        self.fresh.len() + self.frayed.len() + self.searches.len() > 0
+    }
+
     pub fn poll(&mut self, cx: &mut Context, state: &State) {
-        while self.searches.len() < MAX_SEARCHES
+        while self.searches.len() < MAX_SEARCHES.div_ceil(cx.wiring_leaders.max(1))
             && self.searches.len() + self.proposed.len() < MAX_UNDER_WAY
             && cx.due(self.paused_until)
             && let Some(vertex) = self.next_vertex()

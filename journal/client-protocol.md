@@ -78,7 +78,8 @@ held the host, so these runs cannot tell the freeze from the neighbours.
 mimalloc was the plan. `perf record` on five servers under `trellis bench run --rate 5k` put 7.4% of
 the samples in glibc's allocator and 5.0% in mimalloc, and the CPU for each search was 404 and 403 µs.
 In six pairs of runs mimalloc's servers were 31 to 35 MiB larger, which the ssd profile would take
-from the block cache. So the system's allocator stays.
+from the block cache. So the system's allocator stayed, until 10M vectors told a different story
+(walk-speed.md).
 
 ## What Schemathesis found
 `schemathesis run URL/openapi.json --checks all -n 60` made 947 requests to 13 operations. It found no

@@ -6,6 +6,7 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::ops::Range;
 use std::time::Duration;
 
 use mio::{Events, Poll};
@@ -21,8 +22,12 @@ use crate::searcher::Searchers;
 
 /// The mean time between turns never falls below this. A write takes about a dozen in a row.
 const TURN_SPACING: Duration = Duration::from_micros(500);
-/// How many turns may come at once after a lull, so that a lone write is not slowed at all.
-const TURN_BURST: u32 = 32;
+/// As the search threads' load rises through this range, writes are made to wait for longer, so
+/// that they share turns, packets and syncs, and leave the CPU to searches.
+const CROWDED_LOAD: Range<f32> = 0.4..0.8;
+const CROWDED_TURN_SPACING: Duration = Duration::from_micros(2500);
+/// After a lull, this much spacing is waived, so that a lone write is not slowed at all.
+const TURN_CREDIT: Duration = Duration::from_millis(16);
 const MEASURE_LOAD_EVERY: Duration = Duration::from_millis(90);
 
 pub struct Control {
@@ -37,6 +42,12 @@ pub struct Control {
     measure_load_at: Moment,
     /// When the turns so far would have ended, had they all been evenly spaced.
     paced_until: Moment,
+    spacing: Duration,
+}
+
+fn turn_spacing(load: f32) -> Duration {
+    let crowding = (load - CROWDED_LOAD.start) / (CROWDED_LOAD.end - CROWDED_LOAD.start);
+    TURN_SPACING + (CROWDED_TURN_SPACING - TURN_SPACING).mul_f32(crowding.clamp(0.0, 1.0))
 }
 
 impl Control {
@@ -48,6 +59,7 @@ impl Control {
             last_request: 0,
             measure_load_at: Moment::ZERO,
             paced_until: Moment::ZERO,
+            spacing: TURN_SPACING,
             node,
             poll,
             handle,
@@ -72,7 +84,9 @@ impl Control {
             events.into_iter().for_each(|event| self.handle_event(event, turn));
             if turn >= self.measure_load_at {
                 self.measure_load_at = turn + MEASURE_LOAD_EVERY;
-                self.node.handle(Input::Load(self.searchers.load()), turn);
+                let load = self.searchers.load();
+                self.spacing = turn_spacing(load);
+                self.node.handle(Input::Load(load), turn);
             }
             if !self.finish_turn() {
                 return Ok(());
@@ -82,8 +96,8 @@ impl Control {
 
     fn wait(&mut self, ready: &mut Events) -> io::Result<()> {
         let start = now();
-        self.paced_until = self.paced_until.max(start) + TURN_SPACING;
-        let pause = self.paced_until - (start + TURN_SPACING * TURN_BURST);
+        self.paced_until = self.paced_until.max(start) + self.spacing;
+        let pause = self.paced_until - (start + TURN_CREDIT);
         if !pause.is_zero() {
             std::thread::sleep(pause);
         }

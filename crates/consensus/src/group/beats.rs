@@ -64,7 +64,7 @@ impl Group {
             last = self.last_index(),
             committed = raft.raft_log.committed,
             applied = self.applied(),
-            settled = self.leadership.as_ref().map(|leadership| leadership.settled),
+            settled = self.leadership.as_ref().map(|leadership| leadership.settlement.settled),
             voters = ?Vec::from_iter(self.membership.voters()),
             learners = ?Vec::from_iter(self.membership.learners()),
         );

@@ -1,4 +1,4 @@
-//! What only a leader does: take proposals and reads, settle entries, and know when to stop.
+//! What only a leader does: take proposals and reads, and know when to stop.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -8,11 +8,12 @@ use raft::{ReadState, StateRole};
 use trellis_types::ServerId;
 
 use super::Group;
+use super::settle::Settlement;
 use crate::config::QUORUM_SILENCE_TICKS;
 use crate::effects::Effects;
 use crate::membership::MemberId;
 use crate::output::{NotTaken, Output, ReadId, Urgency};
-use crate::wire::{Entry, Note};
+use crate::wire::Entry;
 use crate::witness::Life;
 
 /// Proposals are refused during a transfer, so one that takes longer than this is abandoned.
@@ -33,13 +34,7 @@ pub(super) struct Leadership {
     ticks: u32,
     /// The tick at which each follower was last heard.
     heard_at: BTreeMap<MemberId, u32>,
-    /// Uncommitted entries that someone is waiting to see settled.
-    prompt: VecDeque<u64>,
-    pub settled: u64,
-    /// Indexes that will be settled once their batch is synced and this leader has witnesses.
-    settling: VecDeque<(u64, u64)>,
-    /// How much of this leader's log each member has durably witnessed.
-    witnessed: BTreeMap<MemberId, u64>,
+    pub settlement: Settlement,
     read_wanted: bool,
     /// Reads that a majority has confirmed, each with the index that must be applied first.
     reads: VecDeque<(u64, ReadId)>,
@@ -54,10 +49,6 @@ pub(super) struct Leadership {
 }
 
 impl Leadership {
-    pub fn awaits_sync(&self) -> bool {
-        !self.settling.is_empty()
-    }
-
     fn silent_ticks(&self, id: MemberId) -> u32 {
         self.ticks - self.heard_at.get(&id).unwrap_or(&0)
     }
@@ -98,7 +89,7 @@ impl Group {
             return Err(NotTaken::Busy);
         }
         if urgency == Urgency::Prompt {
-            self.leadership_mut()?.prompt.push_back(index);
+            self.leadership_mut()?.settlement.prompt.push_back(index);
         }
         self.stirred = true;
         Ok(index)
@@ -117,8 +108,11 @@ impl Group {
         if term == self.leadership.as_ref().map(|leadership| leadership.term) {
             return;
         }
-        let prompt = VecDeque::from([self.last_index()]);
-        let next = term.map(|term| Leadership { term, prompt, ..Leadership::default() });
+        let mut next = term.map(|term| Leadership { term, ..Leadership::default() });
+        if let Some(next) = &mut next {
+            // What it inherits may have clients waiting.
+            next.settlement.prompt.push_back(self.last_index());
+        }
         if std::mem::replace(&mut self.leadership, next).is_some_and(|last| last.announced) {
             tracing::info!(group = %self.id, "no longer leading");
             effects.emit(Output::Deposed { group: self.id });
@@ -168,63 +162,7 @@ impl Group {
         while let Some((_, read)) = leadership.reads.pop_front_if(|(index, _)| *index <= applied) {
             effects.emit(Output::Readable { group, read });
         }
-
-        let committed = self.node.raft.raft_log.committed;
-        let newly_committed = leadership.prompt.partition_point(|&index| index <= committed);
-        if newly_committed > 0 {
-            leadership.prompt.drain(..newly_committed);
-            self.others().for_each(|to| self.send(to, Note::Settle(self.commit()), effects));
-        }
         self.settle(effects);
-    }
-
-    fn settle(&mut self, effects: &mut Effects) {
-        let on_every_disk = self.membership.voters().map(|id| self.matched(id)).min().unwrap_or(0);
-        let Some(leadership) = &mut self.leadership else { return };
-        let fresh = self.leases.settled(&self.membership);
-
-        // An entry that some voter lacks would be lost if another's disk were then rolled back
-        // unnoticed. So it waits until this server has durably witnessed who has it, and others
-        // have durably witnessed this server.
-        let awaited = leadership.settling.back().map_or(leadership.settled, |&(index, _)| index);
-        let needs_witnesses = fresh > on_every_disk.max(awaited);
-        if needs_witnesses {
-            leadership.settling.push_back((fresh, effects.log.await_witness()));
-        }
-        let mut index = fresh.min(on_every_disk);
-        let witnessed = self.membership.majority_value(|id| match leadership.witnessed.get(&id) {
-            _ if id == self.me => u64::MAX,
-            witnessed => witnessed.copied().unwrap_or(0),
-        });
-        let is_safe = |&mut (index, batch): &mut (u64, u64)| {
-            index <= on_every_disk || index <= witnessed && effects.log.is_synced(batch)
-        };
-        while let Some((witnessed, _)) = leadership.settling.pop_front_if(is_safe) {
-            index = index.max(witnessed);
-        }
-        if index > leadership.settled {
-            leadership.settled = index;
-            effects.emit(Output::Settled { group: self.id, index });
-        }
-        if needs_witnesses {
-            self.ask_for_witnesses(effects);
-        }
-    }
-
-    fn ask_for_witnesses(&self, effects: &mut Effects) {
-        let Some(&(index, _)) = self.leadership.as_ref().and_then(|l| l.settling.back()) else {
-            return;
-        };
-        self.others().for_each(|to| self.send(to, Note::Witness(index), effects));
-    }
-
-    pub(super) fn handle_witnessed(&mut self, from: MemberId, index: u64) {
-        if let Some(leadership) =
-            self.leadership.as_mut().filter(|_| self.membership.get(from).is_some())
-        {
-            let witnessed = leadership.witnessed.entry(from).or_default();
-            *witnessed = index.max(*witnessed);
-        }
     }
 
     /// How much of this leader's log a member is known to have synced.

@@ -7,6 +7,7 @@ mod beats;
 mod checkpoints;
 mod leader;
 mod reconfigure;
+mod settle;
 mod tail;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -18,6 +19,7 @@ use trellis_types::{Moment, ServerId};
 use self::beats::Timers;
 use self::checkpoints::Saved;
 use self::leader::Leadership;
+use self::settle::Debts;
 use self::tail::{Tail, entry_bytes};
 use crate::GroupId;
 use crate::effects::Effects;
@@ -57,11 +59,7 @@ pub(crate) struct Group {
     vote_batch: Option<u64>,
     /// Messages that may leave once their batch is synced.
     held: VecDeque<(u64, Message)>,
-    /// A leader waits to hear that this index is applied.
-    report_owed: Option<(MemberId, u64)>,
-    reported: u64,
-    /// Requests to be a witness, each with the batch after which it can be answered.
-    witnessing: VecDeque<(u64, MemberId, u64)>,
+    debts: Debts,
     expelled: bool,
     /// Something has happened since the last `advance`.
     pub stirred: bool,
@@ -109,9 +107,7 @@ impl Group {
             unsynced: VecDeque::new(),
             vote_batch: None,
             held: VecDeque::new(),
-            report_owed: None,
-            reported: 0,
-            witnessing: VecDeque::new(),
+            debts: Debts::default(),
             expelled: false,
             stirred: true,
             node: start_raft(durable),
@@ -209,19 +205,13 @@ impl Group {
         match note {
             Note::Raft(message) => self.handle_raft(from, message, effects),
             Note::Beat(beat) => self.handle_beat(from, beat, now, effects),
-            Note::Settle(commit) => {
-                self.learn_commit(commit);
-                self.report_owed = Some((from, commit.index));
-            }
+            Note::Settle(commit) => self.handle_settle(from, commit),
             Note::Release(run) => {
                 self.leases.handle_release(from, run, now);
                 self.beat_soon();
             }
             Note::Report(report) => self.leases.handle_report(from, report),
-            Note::Witness(_) if self.witnessing.len() == MAX_HELD_MESSAGES => {}
-            Note::Witness(index) => {
-                self.witnessing.push_back((effects.log.await_witness(), from, index))
-            }
+            Note::Witness(index) => self.handle_witness(from, index, effects),
             Note::Witnessed(index) => self.handle_witnessed(from, index),
             Note::Offer(snapshot) => self.handle_offer(from, *snapshot, effects),
             Note::Absent => self.handle_absent(from),
@@ -275,13 +265,9 @@ impl Group {
         while let Some((_, message)) = self.held.pop_front_if(|(b, _)| effects.log.is_synced(*b)) {
             self.send_raft(message, effects);
         }
-        while let Some((_, leader, index)) =
-            self.witnessing.pop_front_if(|(b, ..)| effects.log.is_synced(*b))
-        {
-            self.send(leader, Note::Witnessed(index), effects);
-        }
+        self.testify_if_synced(effects);
         self.announce_saved_checkpoints(effects);
-        self.stirred |= self.leadership.as_ref().is_some_and(Leadership::awaits_sync);
+        self.stirred |= self.leadership.as_ref().is_some_and(|own| own.settlement.awaits_sync());
     }
 
     /// Does all the work that has become possible. Until the server is `admitted`, that is only
@@ -383,14 +369,6 @@ impl Group {
             self.apply_membership(&data, effects);
         } else if !data.is_empty() {
             effects.emit(Output::Apply { group: self.id, index, data });
-        }
-    }
-
-    fn report_if_owed(&mut self, effects: &mut Effects) {
-        let Some((leader, index)) = self.report_owed else { return };
-        if self.reported < index.min(self.applied()) {
-            self.reported = self.applied();
-            self.send(leader, Note::Report(self.leases.report(&self.membership)), effects);
         }
     }
 }

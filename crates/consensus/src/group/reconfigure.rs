@@ -24,7 +24,7 @@ impl Group {
     pub fn reconfigure(&mut self, life_of: impl Fn(ServerId) -> Option<Life>) {
         let Some(leadership) = self.leading_term().and(self.leadership.as_ref()) else { return };
         // Lease rule 6. A new leader's `pending_conf_index` covers all that it inherited.
-        if leadership.settled < self.node.raft.pending_conf_index {
+        if leadership.settlement.settled < self.node.raft.pending_conf_index {
             return;
         }
         let wanted = self.desired.clone().unwrap_or_else(|| self.membership.servers());

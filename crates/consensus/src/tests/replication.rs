@@ -23,6 +23,18 @@ fn a_write_settles_one_round_trip_after_it_commits() {
 }
 
 #[test]
+fn with_a_voter_down_a_write_waits_for_one_more_sync_and_no_more_round_trips() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    cluster.kill(2);
+    cluster.write();
+    let mut times = Vec::from_iter((0..51).map(|_| {
+        cluster.run_for(ms(7));
+        cluster.write()
+    }));
+    assert_eq!(*times.select_nth_unstable(25).1, 4 * DELAY + 2 * SYNC);
+}
+
+#[test]
 fn a_prompt_write_costs_eight_packets_and_a_lazy_one_four() {
     let packets = |urgency: Option<Urgency>| {
         let mut cluster = Cluster::with_group(3, &[0, 1, 2]);

@@ -1,0 +1,136 @@
+//! From committed to settled: the leader has its followers apply and report, and applies the
+//! rules of `lease` to their reports.
+//!
+//! An entry that some voter lacks would be lost if another's disk were then rolled back unnoticed.
+//! So it also waits for **witnesses**: the leader saves how far its followers' logs have got, and
+//! enough followers save how far the leader's has.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use super::{Group, MAX_HELD_MESSAGES};
+use crate::effects::Effects;
+use crate::membership::{MemberId, Membership};
+use crate::output::Output;
+use crate::wire::{Commit, Note};
+
+/// The leader's side.
+#[derive(Default)]
+pub(super) struct Settlement {
+    pub settled: u64,
+    /// Uncommitted entries that someone is waiting to see settled.
+    pub prompt: VecDeque<u64>,
+    /// The last index for which witnesses were sought.
+    sought: u64,
+    /// Indexes that this leader will have witnessed once their batch is synced.
+    saving: VecDeque<(u64, u64)>,
+    /// How far each member, this one included, is a witness.
+    witnessed: BTreeMap<MemberId, u64>,
+}
+
+impl Settlement {
+    pub fn awaits_sync(&self) -> bool {
+        !self.saving.is_empty()
+    }
+
+    fn witnessed(&self, leader: MemberId, membership: &Membership) -> u64 {
+        let by = |id| self.witnessed.get(&id).copied().unwrap_or(0);
+        membership.majority_value(by).min(by(leader))
+    }
+}
+
+/// A follower's side.
+#[derive(Default)]
+pub(super) struct Debts {
+    /// A leader waits to hear that this index is applied.
+    report: Option<(MemberId, u64)>,
+    reported: u64,
+    /// Requests to be a witness: the batch after which it can be answered, the leader, the index.
+    testimony: VecDeque<(u64, MemberId, u64)>,
+}
+
+impl Group {
+    pub(super) fn settle(&mut self, effects: &mut Effects) {
+        let on_every_disk = self.membership.voters().map(|id| self.matched(id)).min().unwrap_or(0);
+        let (committed, applied) = (self.node.raft.raft_log.committed, self.applied());
+        let Some(leadership) = &mut self.leadership else { return };
+        let is_degraded =
+            self.membership.voters().any(|id| id != self.me && !leadership.is_responsive(id));
+        let settlement = &mut leadership.settlement;
+        let fresh = self.leases.settled(&self.membership);
+
+        let newly_committed = settlement.prompt.partition_point(|&index| index <= committed);
+        settlement.prompt.drain(..newly_committed);
+
+        // With a voter down the witnesses are sure to be needed, so they share the round trip.
+        let wanted = if is_degraded && newly_committed > 0 { applied } else { fresh };
+        let seeks_witnesses = wanted > on_every_disk.max(settlement.sought);
+        if seeks_witnesses {
+            settlement.sought = wanted;
+            settlement.saving.push_back((wanted, effects.log.await_witness()));
+        }
+        let synced = |&mut (_, batch): &mut (u64, u64)| effects.log.is_synced(batch);
+        while let Some((index, _)) = settlement.saving.pop_front_if(synced) {
+            settlement.witnessed.insert(self.me, index);
+        }
+
+        let index = fresh.min(on_every_disk.max(settlement.witnessed(self.me, &self.membership)));
+        if index > settlement.settled {
+            settlement.settled = index;
+            effects.emit(Output::Settled { group: self.id, index });
+        }
+        if newly_committed > 0 {
+            self.others().for_each(|to| self.send(to, Note::Settle(self.commit()), effects));
+        }
+        if seeks_witnesses {
+            self.ask_for_witnesses(effects);
+        }
+    }
+
+    /// Called at every tick too, in case a request or its answer was lost.
+    pub(super) fn ask_for_witnesses(&self, effects: &mut Effects) {
+        let Some(Settlement { settled, sought, .. }) =
+            self.leadership.as_ref().map(|leadership| &leadership.settlement)
+        else {
+            return;
+        };
+        if sought > settled {
+            self.others().for_each(|to| self.send(to, Note::Witness(*sought), effects));
+        }
+    }
+
+    pub(super) fn handle_witnessed(&mut self, from: MemberId, index: u64) {
+        if let Some(leadership) = &mut self.leadership
+            && self.membership.is_voter(from)
+        {
+            let witnessed = leadership.settlement.witnessed.entry(from).or_default();
+            *witnessed = index.max(*witnessed);
+        }
+    }
+
+    pub(super) fn handle_settle(&mut self, leader: MemberId, commit: Commit) {
+        self.learn_commit(commit);
+        self.debts.report = Some((leader, commit.index));
+    }
+
+    pub(super) fn report_if_owed(&mut self, effects: &mut Effects) {
+        let Some((leader, index)) = self.debts.report else { return };
+        if self.debts.reported < index.min(self.applied()) {
+            self.debts.reported = self.applied();
+            self.send(leader, Note::Report(self.leases.report(&self.membership)), effects);
+        }
+    }
+
+    pub(super) fn handle_witness(&mut self, leader: MemberId, index: u64, effects: &mut Effects) {
+        if self.debts.testimony.len() < MAX_HELD_MESSAGES {
+            self.debts.testimony.push_back((effects.log.await_witness(), leader, index));
+        }
+    }
+
+    pub(super) fn testify_if_synced(&mut self, effects: &mut Effects) {
+        while let Some((_, leader, index)) =
+            self.debts.testimony.pop_front_if(|(batch, ..)| effects.log.is_synced(*batch))
+        {
+            self.send(leader, Note::Witnessed(index), effects);
+        }
+    }
+}

@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use trellis_types::{Address, CellId};
-use trellis_vector::{mean, squared_distance};
+use trellis_vector::squared_distance;
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::shelf::{Counts, SHELF_SLOTS, Shelf, ShelfId, State};
+use crate::anchor;
+use crate::shelf::{Counts, Shelf, ShelfId, State};
 
 /// The part of a collection's graph that one partition holds.
 ///
@@ -159,6 +160,13 @@ impl Graph {
         self.cells.values().flatten().map(|shelf| shelf.memory_bytes()).sum()
     }
 
+    pub(crate) fn prefetch(&self, address: Address) {
+        let (id, index) = ShelfId::of(address);
+        if let Some(shelf) = self.shelf(id).filter(|shelf| index < shelf.slots()) {
+            shelf.prefetch_row(index);
+        }
+    }
+
     pub(crate) fn set_state(&mut self, address: Address, state: State) {
         *self.counts.of(self.state(address)) -= 1;
         *self.counts.of(state) += 1;
@@ -186,8 +194,8 @@ impl Graph {
             return shelf.id();
         }
         let anchor = match shelves.last() {
-            Some(last) if last.slots() < SHELF_SLOTS => return last.id(),
-            Some(last) => mean(self.dim, (0..last.slots()).step_by(16).map(|i| last.point(i))),
+            Some(last) if !anchor::is_closed(last) => return last.id(),
+            Some(last) => anchor::after(last).unwrap_or_else(|| point.to_vec()),
             None => point.to_vec(),
         };
         let id = ShelfId { cell, number: shelves.len() as u32 };

@@ -7,10 +7,12 @@
 //! Every change is a pure function of the graph and its arguments, so replicas that apply the same
 //! changes in the same order stay identical.
 
+mod anchor;
 mod graph;
 mod reach;
 mod router;
 mod shelf;
+mod surroundings;
 mod sweep;
 mod wiring;
 
@@ -18,8 +20,17 @@ pub use graph::Graph;
 pub use reach::Adoption;
 pub use router::Router;
 pub use shelf::{BadShelf, Counts, Edge, SHELF_SLOTS, Shelf, ShelfId, State, Vertex, build_cell};
-pub use sweep::Link;
+pub use sweep::{Link, Repair};
 pub use wiring::{Neighbour, prune};
 
 /// The most edges that a vertex of a new collection has.
 pub const DEFAULT_MAX_DEGREE: usize = 28;
+
+/// An experiment's setting, from the environment.
+#[macro_export]
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::OnceLock<f32> = std::sync::OnceLock::new();
+        *VALUE.get_or_init(|| std::env::var($name).map_or($default, |text| text.parse().unwrap()))
+    }};
+}

@@ -23,7 +23,8 @@ pub(crate) fn after(shelf: &Shelf) -> Option<Vec<f32>> {
     let sample = (0..shelf.slots()).step_by(shelf.slots() / TRIAL_SLOTS);
     let points: Vec<Vec<f32>> = sample.map(|index| shelf.point(index)).collect();
     let components = 0..shelf.anchor().len();
-    let centre: Vec<f32> = components.map(|i| median(points.iter().map(|point| point[i]))).collect();
+    let centre: Vec<f32> =
+        components.map(|i| median(points.iter().map(|point| point[i]))).collect();
     let spread = median(points.iter().map(|point| squared_distance(point, &centre)));
     (squared_distance(shelf.anchor(), &centre) <= ADRIFT_RATIO * spread).then_some(centre)
 }

@@ -8,7 +8,7 @@ use trellis_vector::squared_distance;
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::anchor;
-use crate::shelf::{Counts, Shelf, ShelfId, State};
+use crate::shelf::{Counts, DEGREE_LIMIT, Shelf, ShelfId, State};
 
 /// The part of a collection's graph that one partition holds.
 ///
@@ -26,7 +26,7 @@ pub struct Graph {
 impl Graph {
     /// A graph with no cells.
     pub fn new(dim: usize, max_degree: usize) -> Self {
-        assert!((2..=u8::MAX.into()).contains(&max_degree));
+        assert!((2..=DEGREE_LIMIT).contains(&max_degree));
         Self { epoch: 0, dim, max_degree, cells: FxHashMap::default(), counts: Counts::default() }
     }
 
@@ -103,7 +103,9 @@ impl Graph {
     }
 
     pub fn neighbours(&self, address: Address) -> impl Iterator<Item = Address> {
-        self.find(address).into_iter().flat_map(|(shelf, index)| shelf.neighbours(index))
+        let found = self.find(address).map(|(shelf, index)| (shelf.edges(index), shelf.palette()));
+        let (edges, palette) = found.unwrap_or_default();
+        edges.iter().map(|edge| edge.target(palette))
     }
 
     /// The addresses of all slots in `state`, in ascending order.
@@ -158,13 +160,6 @@ impl Graph {
     /// The bytes that the shelves have allocated.
     pub fn memory_bytes(&self) -> usize {
         self.cells.values().flatten().map(|shelf| shelf.memory_bytes()).sum()
-    }
-
-    pub(crate) fn prefetch(&self, address: Address) {
-        let (id, index) = ShelfId::of(address);
-        if let Some(shelf) = self.shelf(id).filter(|shelf| index < shelf.slots()) {
-            shelf.prefetch_row(index);
-        }
     }
 
     pub(crate) fn set_state(&mut self, address: Address, state: State) {

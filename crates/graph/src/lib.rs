@@ -9,10 +9,10 @@
 
 mod anchor;
 mod graph;
+mod link;
 mod reach;
 mod router;
 mod shelf;
-mod surroundings;
 mod sweep;
 mod wiring;
 
@@ -20,17 +20,8 @@ pub use graph::Graph;
 pub use reach::Adoption;
 pub use router::Router;
 pub use shelf::{BadShelf, Counts, Edge, SHELF_SLOTS, Shelf, ShelfId, State, Vertex, build_cell};
-pub use sweep::{Link, Repair};
-pub use wiring::{Neighbour, prune};
+pub use sweep::Link;
+pub use wiring::{Neighbour, WIRING_CANDIDATES, prune};
 
 /// The most edges that a vertex of a new collection has.
 pub const DEFAULT_MAX_DEGREE: usize = 28;
-
-/// An experiment's setting, from the environment.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::OnceLock<f32> = std::sync::OnceLock::new();
-        *VALUE.get_or_init(|| std::env::var($name).map_or($default, |text| text.parse().unwrap()))
-    }};
-}

@@ -7,8 +7,9 @@ use trellis_types::Address;
 
 use crate::graph::Graph;
 use crate::shelf::{SHELF_SLOTS, Shelf, ShelfId};
-use crate::surroundings::Surroundings;
-use crate::knob;
+
+/// A vertex left with less than this share of the maximum degree is wired again.
+const FRAYED_BELOW_PERCENT: usize = 70;
 
 /// An edge, named by both its ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,66 +41,26 @@ impl Shelf {
     }
 }
 
-/// A vertex's edges once those to condemned slots are gone.
-#[derive(Clone, Debug)]
-pub struct Repair {
-    vertex: Address,
-    targets: Vec<Address>,
-}
-
 impl Graph {
-    /// Works out how to do without the edges that [`Shelf::links_to`] found.
-    ///
-    /// A lost edge is replaced by one to a neighbour of its target, since the way there is what
-    /// has gone. Only a live vertex of this partition will do: any other may be condemned already.
-    pub fn plan_repairs(&self, links: &[Link]) -> Vec<Repair> {
-        let plan = |lost: &[Link]| {
-            let vertex = lost[0].from;
-            let is_kept = |&target: &Address| lost.iter().all(|link| link.to != target);
-            let mut targets: Vec<Address> = self.neighbours(vertex).filter(is_kept).collect();
-            if self.state(vertex).is_live() {
-                for &link in lost {
-                    for _ in 0..knob!("ADDS", 1.0) as usize {
-                    if targets.len() < self.max_degree() { targets.extend(self.bypass(link, &targets)); }
-                    }
+    /// Removes what [`Shelf::links_to`] found. Returns the live vertices that are left with so few
+    /// edges that they should be wired again.
+    pub fn unlink(&mut self, links: &[Link]) -> Vec<Address> {
+        let shelf_of = |link: &Link| ShelfId::of(link.from).0;
+        let mut frayed = Vec::new();
+        for on_shelf in links.chunk_by(|a, b| shelf_of(a) == shelf_of(b)) {
+            for lost in on_shelf.chunk_by(|a, b| a.from == b.from) {
+                let from = lost[0].from;
+                let is_kept = |&target: &Address| lost.iter().all(|link| link.to != target);
+                let kept: Vec<Address> = self.neighbours(from).filter(is_kept).collect();
+                self.set_neighbours(from, &kept);
+                if 100 * kept.len() < FRAYED_BELOW_PERCENT * self.max_degree()
+                    && self.state(from).is_live()
+                {
+                    frayed.push(from);
                 }
-            }
-            Repair { vertex, targets }
-        };
-        links.chunk_by(|a, b| a.from == b.from).map(plan).collect()
-    }
-
-    /// Carries out a plan made from the graph as it is now. Returns the live vertices that are
-    /// left with so few edges that they should be wired again.
-    pub fn repair(&mut self, repairs: &[Repair]) -> Vec<Address> {
-        let shelf_of = |repair: &Repair| ShelfId::of(repair.vertex).0;
-        for on_shelf in repairs.chunk_by(|a, b| shelf_of(a) == shelf_of(b)) {
-            for Repair { vertex, targets } in on_shelf {
-                self.set_neighbours(*vertex, targets);
             }
             self.shelf_mut(shelf_of(&on_shelf[0])).compact_palette();
         }
-        let frayed = repairs.iter().filter(|repair| repair.targets.len() < knob!("FRAY", 14.0) as usize);
-        frayed.map(|repair| repair.vertex).filter(|&vertex| self.state(vertex).is_live()).collect()
-    }
-
-    /// The nearest replacement for a lost edge that the `kept` ones do not cover.
-    fn bypass(&self, lost: Link, kept: &[Address]) -> Option<Address> {
-        let mend = knob!("MEND", 7.0) as u32;
-        if mend == 0 { return None; }
-        let centre = self.point(lost.from)?;
-        let around = Surroundings::survey(self, &centre, kept);
-        // The neighbours of a target in another partition are not known. A local one's stand in.
-        let via = match self.holds(lost.to.cell) {
-            true => lost.to,
-            false if mend & 2 == 0 => return None,
-            false => around.known.get(lost.to.slot as usize % around.known.len().clamp(1, knob!("VIA", 28.0) as usize))?.address,
-        };
-        let is_new = |option: &Address| *option != lost.from && !kept.contains(option);
-        let options: Vec<Address> = self.neighbours(via).filter(is_new).collect();
-        let options = Surroundings::survey(self, &centre, &options);
-        let mut live = options.known.iter().filter(|known| self.state(known.address).is_live());
-        let best = live.find(|known| mend & 4 == 0 || !around.covers(options.point(known), known.distance, knob!("MA", 1.2)));
-        best.map(|known| known.address)
+        frayed
     }
 }

@@ -2,18 +2,18 @@
 //! on a graph built in bulk, after every vector has been replaced three times, and on one grown
 //! from nothing. All three end up holding the same vectors.
 //!
-//!     cargo run --release -p trellis-build --example churn -- FILE.fbin LIVE [MAX_DEGREE] [dot]
-//!
-//! The file's rows are used in a cycle, so it needs at least twice `LIVE` of them, plus queries.
+//!     cargo run --release -p trellis-build --example churn -- FILE.fbin
 
 mod world;
 
 use std::collections::VecDeque;
 use std::error::Error;
+use std::path::PathBuf;
 
+use clap::Parser;
 use rayon::prelude::*;
 use trellis_build::{Options, Shape, build_in_process};
-use trellis_graph::{DEFAULT_MAX_DEGREE, Graph, Router, State, knob};
+use trellis_graph::{DEFAULT_MAX_DEGREE, Graph, Router, State};
 use trellis_standin::Fbin;
 use trellis_types::{Address, Datatype, Metric, Schema};
 use trellis_vector::{Scoring, Space};
@@ -25,12 +25,12 @@ const RERANKED: usize = 20;
 const TARGET_RECALL: f64 = 0.95;
 const CELL_SIZE: usize = 1750;
 const PARTITIONS: usize = 12;
-const TURNOVERS: usize = 3;
 const RECLAIMS_PER_TURNOVER: usize = 50;
 
 struct Experiment {
     scoring: Scoring,
     space: Space,
+    /// The rows as the file has them. The queries and `rows` are points.
     vectors: Vec<f32>,
     queries: Vec<Vec<f32>>,
     rows: Vec<Vec<f32>>,
@@ -40,31 +40,42 @@ struct Experiment {
     bars: Vec<f32>,
 }
 
-fn main() -> Result<(), Box<dyn Error>> {
-    let args: Vec<String> = std::env::args().collect();
-    let [_, path, live, options @ ..] = &args[..] else {
-        return Err("usage: churn FILE.fbin LIVE [MAX_DEGREE] [dot]".into());
-    };
-    let live: usize = live.parse()?;
-    let scoring = if options.contains(&"dot".into()) { Scoring::Dot } else { Scoring::L2 };
+#[derive(Parser)]
+struct Args {
+    /// An .fbin file. Its rows are used in a cycle, so it needs twice `live` of them, and queries.
+    file: PathBuf,
+    #[arg(long, default_value_t = 100_000)]
+    live: usize,
+    /// How many times over to replace the vectors. With none, only the import is measured.
+    #[arg(long, default_value_t = 3)]
+    turnovers: usize,
+    /// Ranks by dot product.
+    #[arg(long)]
+    dot: bool,
+}
 
-    let file = Fbin::open(path)?;
-    let dim = file.dim;
-    let mut vectors = vec![0.0; dim * (file.rows as usize).min(QUERIES + 2 * live)];
+fn main() -> Result<(), Box<dyn Error>> {
+    let Args { file, live, turnovers, dot } = Args::parse();
+    let (file, scoring) = (Fbin::open(file)?, if dot { Scoring::Dot } else { Scoring::L2 });
+    let mut vectors = vec![0.0; file.dim * (file.rows as usize).min(QUERIES + 2 * live)];
     file.fill(0, &mut vectors)?;
-    let space = Space::new(Schema { dim, metric: Metric::L2, datatype: Datatype::F32 });
-    let mut rows: Vec<Vec<f32>> = vectors.par_chunks(dim).map(|row| space.point(row)).collect();
+    let space = Space::new(Schema { dim: file.dim, metric: Metric::L2, datatype: Datatype::F32 });
+    let mut rows: Vec<Vec<f32>> =
+        vectors.par_chunks(file.dim).map(|row| space.point(row)).collect();
     let queries = rows.split_off(rows.len() - QUERIES);
     let bar = |query: &Vec<f32>| {
-        let mut scores: Vec<f32> = rows[..live].iter().map(|row| scoring.score(query, row)).collect();
+        let mut scores: Vec<f32> =
+            rows[..live].iter().map(|row| scoring.score(query, row)).collect();
         *scores.select_nth_unstable_by(K - 1, f32::total_cmp).1
     };
     let bars = queries.par_iter().map(bar).collect();
+
     let experiment = Experiment { scoring, space, vectors, queries, rows, live, bars };
-    let run = std::env::var("RUN").unwrap_or("bcg".into());
-    if run.contains('b') { experiment.report("bulk", &experiment.bulk(0).0); }
-    if run.contains('c') { experiment.report("churned", &experiment.churned()); }
-    if run.contains('g') { experiment.report("grown", &experiment.grown()); }
+    experiment.report("imported", &experiment.bulk(0).0);
+    if turnovers > 0 {
+        experiment.report("churned", &experiment.churned(turnovers));
+        experiment.report("grown", &experiment.grown());
+    }
     Ok(())
 }
 
@@ -76,7 +87,8 @@ impl Experiment {
         let ids: Vec<u64> = (0..self.live as u64).collect();
         let vectors = ids.iter().flat_map(|&id| &self.vectors[row(id) * dim..][..dim]);
         let mut options = Options::new(self.space.schema(), 1);
-        options.shape = Some(Shape { cells: self.live.div_ceil(CELL_SIZE), partitions: PARTITIONS });
+        options.shape =
+            Some(Shape { cells: self.live.div_ceil(CELL_SIZE), partitions: PARTITIONS });
         let built = build_in_process(&options, &ids, &vectors.copied().collect::<Vec<_>>());
         let built = built.expect("the import succeeds");
         let assembled = || built.partitions.iter().map(|partition| &partition.assembled);
@@ -85,7 +97,8 @@ impl Experiment {
             partitions: assembled().map(|partition| partition.graph.clone()).collect(),
             partition_of_cell: built.plan.owners.clone(),
         };
-        let mut directory: Vec<_> = assembled().flat_map(|partition| &partition.directory).collect();
+        let mut directory: Vec<_> =
+            assembled().flat_map(|partition| &partition.directory).collect();
         directory.sort_unstable();
         for &&(id, address) in &directory {
             world.graph_mut(address.cell).set_place(address, row(id) as u32);
@@ -94,25 +107,35 @@ impl Experiment {
     }
 
     /// Replaces the oldest vector again and again, reclaiming whenever 2% are tombstones.
-    fn churned(&self) -> World {
-        let inserts = knob!("T", 3.0) as usize * self.live;
-        let first = (TURNOVERS * self.rows.len() - inserts) % self.rows.len();
+    fn churned(&self, turnovers: usize) -> World {
+        let inserts = turnovers * self.live;
+        let first = (turnovers * self.rows.len() - inserts) % self.rows.len();
         let (mut world, mut addresses) = self.bulk(first);
         let (mut rewired, mut adopted) = (0, 0);
         for done in 1..=inserts {
             let oldest = addresses.pop_front().expect("a live vertex");
             world.graph_mut(oldest.cell).tombstone(oldest);
-            addresses.push_back(self.insert(&mut world, (first + self.live + done - 1) % self.rows.len()));
+            addresses.push_back(
+                self.insert(&mut world, (first + self.live + done - 1) % self.rows.len()),
+            );
             if done % (self.live / RECLAIMS_PER_TURNOVER) == 0 {
                 for frayed in world.reclaim() {
-                    world.wire(frayed, knob!("BEAM", 64.0) as usize);
+                    world.wire(frayed);
                     rewired += 1;
                 }
-                adopted += world.partitions.iter_mut().map(|graph| graph.adopt_strays().len()).sum::<usize>();
+                adopted += world
+                    .partitions
+                    .iter_mut()
+                    .map(|graph| graph.adopt_strays().len())
+                    .sum::<usize>();
             }
         }
         let per_insert = |count: usize| count as f64 / inserts as f64;
-        print!("{:.3} rewired and {:.3} adopted for each insert; ", per_insert(rewired), per_insert(adopted));
+        println!(
+            "{:.3} rewired and {:.3} adopted for each insert",
+            per_insert(rewired),
+            per_insert(adopted)
+        );
         world
     }
 
@@ -120,11 +143,8 @@ impl Experiment {
     fn grown(&self) -> World {
         let dim = self.space.schema().dim;
         let partitions = vec![Graph::new(dim, DEFAULT_MAX_DEGREE)];
-        let mut world = World { router: Router::single(dim), partitions, partition_of_cell: vec![0] };
-        if knob!("CELLS", 0.0) == 1.0 {
-            world = self.bulk(0).0;
-            world.partitions.fill(Graph::new(dim, DEFAULT_MAX_DEGREE));
-        }
+        let mut world =
+            World { router: Router::single(dim), partitions, partition_of_cell: vec![0] };
         for row in 0..self.live {
             self.insert(&mut world, row);
         }
@@ -135,15 +155,16 @@ impl Experiment {
     fn insert(&self, world: &mut World, row: usize) -> Address {
         let cell = world.router.home(&self.rows[row]);
         let address = world.graph_mut(cell).insert(cell, &self.rows[row], row as u32);
-        world.wire(address, knob!("BEAM", 64.0) as usize);
+        world.wire(address);
         address
     }
 
     /// The mean recall, steps and codes scored at one beam width.
-    fn measure(&self, world: &World, width: usize, scan: usize) -> [f64; 3] {
+    fn measure(&self, world: &World, width: usize) -> [f64; 3] {
         let search = |(query, &bar): (&Vec<f32>, &f32)| {
-            let walk = world.walk(self.scoring, query, width, scan);
-            let rows = walk.found.iter().filter_map(|found| world.graph(found.1.cell).place(found.1));
+            let walk = world.walk(self.scoring, query, width);
+            let rows =
+                walk.found.iter().filter_map(|found| world.graph(found.1.cell).place(found.1));
             let is_hit = |&row: &u32| self.scoring.score(query, &self.rows[row as usize]) <= bar;
             let hits = rows.take(RERANKED).filter(is_hit).count().min(K);
             [hits as f64 / K as f64, walk.steps as f64, walk.scored as f64]
@@ -154,36 +175,19 @@ impl Experiment {
 
     fn report(&self, name: &str, world: &World) {
         assert_eq!(world.addresses(State::Wired).count(), self.live);
-        print!("{name}: "); for scan in [256, 4096] {
- let mut width = K;
-        let mut above = self.measure(world, width, scan);
+        let mut width = K;
+        let mut above = self.measure(world, width);
         let mut below = [0.0; 3];
         while above[0] < TARGET_RECALL && width < 1000 {
             width += width.div_ceil(10);
-            below = std::mem::replace(&mut above, self.measure(world, width, scan));
+            below = std::mem::replace(&mut above, self.measure(world, width));
         }
         let share = ((TARGET_RECALL - below[0]) / (above[0] - below[0])).min(1.0);
         let [recall, steps, scored] = [0, 1, 2].map(|i| below[i] + share * (above[i] - below[i]));
-print!("scan {scan}: {recall:.3} {steps:.1} steps {scored:.0} codes; "); }
-        if knob!("DIAG", 0.0) == 1.0 {
-            let mut indeg = vec![0usize; self.live]; let mut outdeg = vec![0usize; self.live];
-            let row = |a: Address| world.graph(a.cell).place(a).unwrap() as usize;
-            for a in world.addresses(State::Wired) { for t in world.graph(a.cell).neighbours(a) { indeg[row(t)] += 1; outdeg[row(a)] += 1; } }
-            let (mut age, mut deg) = ([[0.0f64; 4]; 5], [[0.0f64; 2]; 8]);
-            for (q, &bar) in self.queries.iter().zip(&self.bars).take(2000) {
-                let found: Vec<usize> = world.walk(self.scoring, q, 16, 4096).found.iter().take(20).map(|f| row(f.1)).collect();
-                for r in (0..self.live).filter(|&r| self.scoring.score(q, &self.rows[r]) <= bar) {
-                    let miss = f64::from(!found.contains(&r));
-                    let a = &mut age[r * 5 / self.live]; a[0] += 1.0; a[1] += miss; a[2] += indeg[r] as f64; a[3] += outdeg[r] as f64;
-                    let d = &mut deg[(indeg[r] / 8).min(7)]; d[0] += 1.0; d[1] += miss;
-                }
-            }
-            println!("\n old..new (miss,in,out) {:.3?}\n by indeg/8 (share,miss) {:.3?}", age.map(|a| [a[1] / a[0], a[2] / a[0], a[3] / a[0]]), deg.map(|d| [d[0] / 20000.0, d[1] / d[0]]));
-        }
         let (degree, crossing) = world.edge_statistics();
         let bytes = world.partitions.iter().map(|graph| graph.memory_bytes()).sum::<usize>();
         println!(
-            "\
+            "{name}: recall {recall:.3} takes {steps:.1} steps and {scored:.0} codes; \
              degree {degree:.1}, {:.0}% crossing, {:.1} bytes a vector",
             100.0 * crossing,
             bytes as f64 / self.live as f64

@@ -1,12 +1,12 @@
 //! A whole collection in one process: its partitions' graphs, and a plain beam search over them.
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use trellis_graph::{Graph, Neighbour, Router, ShelfId, State, prune};
+use trellis_graph::{Graph, Neighbour, Router, ShelfId, State, WIRING_CANDIDATES, prune};
 use trellis_types::{Address, CellId};
 use trellis_vector::{Scorer, Scoring};
 
-/// A search scans this many codes of its home cell for places to start from.
-const SEED_SCAN: usize = 256;
+/// A walk starts from the best of up to this many codes of its home cell, as a real search does.
+const SEED_SCAN: usize = 4096;
 
 pub struct World {
     pub router: Router,
@@ -18,6 +18,7 @@ pub struct Walk {
     /// The live vertices seen, best first.
     pub found: Vec<(f32, Address)>,
     pub steps: usize,
+    /// The codes scored, not counting the seeds.
     pub scored: usize,
 }
 
@@ -34,31 +35,37 @@ impl World {
         self.partitions.iter().flat_map(move |graph| graph.addresses(state))
     }
 
-    pub fn walk(&self, scoring: Scoring, query: &[f32], width: usize, scan: usize) -> Walk {
+    /// The slots to start from: the home cell's, or if that has nothing wired, every cell's entry.
+    fn seeds(&self, home: CellId) -> Vec<Address> {
+        if self.graph(home).entry(home).is_none() {
+            let cells = (0..self.router.cell_count() as u32).map(CellId);
+            return cells.filter_map(|cell| self.graph(cell).entry(cell)).collect();
+        }
+        let shelves = self.graph(home).shelves(home).iter();
+        let slots = shelves.flat_map(|shelf| (0..shelf.slots()).map(|i| shelf.id().address(i)));
+        slots.take(SEED_SCAN).collect()
+    }
+
+    pub fn walk(&self, scoring: Scoring, query: &[f32], width: usize) -> Walk {
         let mut scorers = FxHashMap::<ShelfId, Scorer>::default();
         let mut seen = FxHashSet::default();
         let mut found = Vec::new();
+        // Each candidate's score, its address, and whether it has been expanded.
         let mut beam: Vec<(f32, Address, bool)> = Vec::new();
-        let home = self.router.nearest(scoring, query, 1)[0].0;
-        let mut targets: Vec<Address> = self.graph(home).shelves(home).iter().flat_map(|shelf| (0..shelf.slots()).map(|index| shelf.id().address(index))).take(scan).collect();
-        targets.extend(self.partitions.iter().filter(|_| self.graph(home).entry(home).is_none()).flat_map(|graph| {
-            graph.cells().into_iter().filter_map(|cell| graph.entry(cell))
-        }));
-        let (mut steps, mut seeds) = (0, 0);
+        let mut targets = self.seeds(self.router.nearest(scoring, query, 1)[0].0);
+        let (mut steps, seeds) = (0, targets.len());
         loop {
             for address in targets.drain(..).filter(|&address| seen.insert(address)) {
                 let Some((shelf, index)) = self.graph(address.cell).find(address) else { continue };
                 let prepare = || Scorer::new(scoring, query, shelf.anchor());
-                let score = scorers.entry(shelf.id()).or_insert_with(prepare).score(shelf.code(index));
+                let score =
+                    scorers.entry(shelf.id()).or_insert_with(prepare).score(shelf.code(index));
                 let rank = beam.partition_point(|other| other.0 <= score);
-                 if rank < width {
+                if rank < width {
                     beam.truncate(width - 1);
                     beam.insert(rank, (score, address, false));
                     found.extend(shelf.state(index).is_live().then_some((score, address)));
                 }
-            }
-            if steps == 0 {
-                seeds = seen.len();
             }
             let Some((_, next, expanded)) = beam.iter_mut().find(|entry| !entry.2) else { break };
             *expanded = true;
@@ -70,17 +77,22 @@ impl World {
     }
 
     /// Wires a vertex as its partition's leader would: from codes alone.
-    pub fn wire(&mut self, address: Address, width: usize) {
+    pub fn wire(&mut self, address: Address) {
         let point = self.graph(address.cell).point(address).expect("a vertex");
-        let found = self.walk(Scoring::L2, &point, width, SEED_SCAN).found;
-        let others = found.iter().map(|found| found.1).filter(|&other| other != address).take(trellis_graph::knob!("CAND", 64.0) as usize);
-        let candidates: Vec<_> =
-            others.filter_map(|other| Some((other, self.graph(other.cell).point(other)?))).collect();
+        let found = self.walk(Scoring::L2, &point, WIRING_CANDIDATES).found;
+        let others = found
+            .iter()
+            .map(|found| found.1)
+            .filter(|&other| other != address)
+            .take(WIRING_CANDIDATES);
+        let candidates: Vec<_> = others
+            .filter_map(|other| Some((other, self.graph(other.cell).point(other)?)))
+            .collect();
         let graph = self.graph_mut(address.cell);
         let borrowed = candidates.iter().map(|(other, point)| (*other, &point[..]));
         let chosen = prune(&point, borrowed, graph.max_degree());
         graph.wire(address, &chosen);
-        for Neighbour { address: from, distance } in chosen.into_iter().take(trellis_graph::knob!("BACK", 28.0) as usize) {
+        for Neighbour { address: from, distance } in chosen {
             self.graph_mut(from.cell).link(from, Neighbour { address, distance });
         }
     }
@@ -96,10 +108,13 @@ impl World {
         for graph in &mut self.partitions {
             for shelf in graph.all_shelves().map(|shelf| shelf.id()).collect::<Vec<_>>() {
                 let links = graph.shelf(shelf).expect("a shelf").links_to(on_shelf);
-                frayed.extend(graph.repair(&graph.plan_repairs(&links)));
+                frayed.extend(graph.unlink(&links));
             }
         }
-        condemned.values().flatten().for_each(|&address| self.graph_mut(address.cell).free(address));
+        condemned
+            .values()
+            .flatten()
+            .for_each(|&address| self.graph_mut(address.cell).free(address));
         frayed
     }
 

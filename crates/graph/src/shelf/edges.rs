@@ -1,11 +1,12 @@
 //! Edges in three bytes each. The vertices of a shelf lie close together, so their edges lead to
 //! few other shelves: the shelf lists those once, in its palette, and an edge names an entry.
 
+use arrayvec::ArrayVec;
 use trellis_types::Address;
 use trellis_vector::prefetch;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use super::{DEGREE_AT, INDEX_BITS, SHELF_SLOTS, Shelf, ShelfId};
+use super::{DEGREE_AT, DEGREE_LIMIT, INDEX_BITS, SHELF_SLOTS, Shelf, ShelfId};
 
 pub(super) const PALETTE_ENTRIES: usize = 1 << (24 - INDEX_BITS);
 
@@ -13,9 +14,6 @@ pub(super) const PALETTE_ENTRIES: usize = 1 << (24 - INDEX_BITS);
 pub(super) const FOREIGN_ENTRIES: usize = PALETTE_ENTRIES - 512;
 
 const PALETTE_GROWTH: usize = 16;
-
-/// A vertex's degree is stored in one byte.
-const MAX_DEGREE: usize = u8::MAX as usize;
 
 /// An edge, as the shelf that it leaves stores it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
@@ -38,6 +36,11 @@ impl Edge {
     #[inline]
     pub fn index(self) -> usize {
         self.bits() % SHELF_SLOTS
+    }
+
+    #[inline]
+    pub(crate) fn target(self, palette: &[ShelfId]) -> Address {
+        palette[self.entry()].address(self.index())
     }
 
     #[inline]
@@ -74,7 +77,7 @@ impl Shelf {
     /// The addresses that the vertex's edges lead to.
     #[inline]
     pub fn neighbours(&self, index: usize) -> impl ExactSizeIterator<Item = Address> {
-        self.edges(index).iter().map(|edge| self.palette[edge.entry()].address(edge.index()))
+        self.edges(index).iter().map(|edge| edge.target(&self.palette))
     }
 
     #[inline]
@@ -85,19 +88,14 @@ impl Shelf {
     /// Replaces a vertex's edges. One that the palette has no room for is left out.
     pub(crate) fn set_neighbours(&mut self, index: usize, targets: &[Address]) {
         assert!(targets.len() <= self.max_degree);
-        let (mut old, old_degree) = ([0; MAX_DEGREE], self.edges(index).len());
-        old.iter_mut().zip(self.neighbours(index)).for_each(|(old, to)| *old = packed(to));
-        let (mut edges, mut degree) = ([Edge::new(0, 0); MAX_DEGREE], 0);
+        let before: ArrayVec<u64, DEGREE_LIMIT> = self.neighbours(index).map(packed).collect();
+        let mut edges = ArrayVec::<Edge, DEGREE_LIMIT>::new();
         for &target in targets {
             // Most changes keep most edges, and those need no search of the palette.
-            let kept = position_of(&old[..old_degree], packed(target));
-            let edge = kept.map(|at| self.edge_room(index)[at]).or_else(|| self.edge_to(target));
-            if let Some(edge) = edge {
-                edges[degree] = edge;
-                degree += 1;
-            }
+            let kept = position_of(&before, packed(target));
+            edges.extend(kept.map(|at| self.edge_room(index)[at]).or_else(|| self.edge_to(target)));
         }
-        self.set_edges(index, &edges[..degree]);
+        self.set_edges(index, &edges);
     }
 
     pub(super) fn set_edges(&mut self, index: usize, edges: &[Edge]) {

@@ -6,7 +6,7 @@ use xxhash_rust::xxh3::Xxh3;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::edges::PALETTE_ENTRIES;
-use super::{DEGREE_AT, SHELF_SLOTS, STATE_AT, Shelf, ShelfId, State};
+use super::{DEGREE_AT, DEGREE_LIMIT, SHELF_SLOTS, STATE_AT, Shelf, ShelfId, State};
 
 const _: () = assert!(cfg!(target_endian = "little"), "columns are saved as they lie in memory");
 
@@ -52,7 +52,7 @@ impl Shelf {
         let (header, mut rest) = Header::read_from_prefix(bytes).map_err(|_| CUT_SHORT)?;
         let (dim, slots) = (usize::from(header.dim), usize::from(header.slots));
         if !(1..=MAX_DIM).contains(&dim)
-            || !(1..=u8::MAX.into()).contains(&header.max_degree)
+            || !(2..=DEGREE_LIMIT).contains(&header.max_degree.into())
             || slots > SHELF_SLOTS
             || usize::from(header.palette_entries) > PALETTE_ENTRIES
         {

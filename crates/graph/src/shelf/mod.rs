@@ -20,6 +20,9 @@ pub use format::BadShelf;
 const INDEX_BITS: u32 = 12;
 pub const SHELF_SLOTS: usize = 1 << INDEX_BITS;
 
+/// No graph's maximum degree may be greater.
+pub(crate) const DEGREE_LIMIT: usize = 32;
+
 /// Columns grow by this many slots at a time. Doubling would waste a quarter of all memory.
 const GROWTH_SLOTS: usize = 32;
 

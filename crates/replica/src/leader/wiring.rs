@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use trellis_graph::{State as Slot, prune};
+use trellis_graph::{State as Slot, WIRING_CANDIDATES, prune};
 use trellis_search::{Neighbour, WiringRequest};
 use trellis_types::{Address, Moment, PartitionId};
 
@@ -13,8 +13,6 @@ use crate::context::Context;
 use crate::message::Note;
 use crate::state::{Command, Sighting, State};
 
-/// How many near vertices a search brings back for pruning to choose from.
-const CANDIDATES: usize = 64;
 /// Wiring shares its threads with clients' searches, which must not queue behind many. So a
 /// server has this many out at once, shared among those of its leaders that have work.
 const MAX_SEARCHES: usize = 32;
@@ -129,7 +127,7 @@ impl Wiring {
         let collection = state.layout.collection;
         cx.output(Output::Wire(
             ticket,
-            WiringRequest { collection, vertex, point, count: CANDIDATES },
+            WiringRequest { collection, vertex, point, count: WIRING_CANDIDATES },
         ));
     }
 

@@ -1,0 +1,118 @@
+//! Adding an edge to a vertex that may have no room for it.
+//!
+//! Only edges within the partition can be measured, and no edge stores its length. So a vertex
+//! keeps its edges roughly in order of length, and one that leads elsewhere is judged by its
+//! position among those that can be measured.
+
+use arrayvec::ArrayVec;
+use trellis_types::Address;
+use trellis_vector::{decode, squared_distance};
+
+use crate::graph::Graph;
+use crate::shelf::{DEGREE_LIMIT, Shelf, ShelfId};
+use crate::wiring::Neighbour;
+
+/// How well an edge must be covered to be evicted ahead of longer ones, as in [`crate::prune`].
+const COVER_FACTOR: f32 = 1.1;
+
+/// A vertex's edges, and the one that is on offer.
+type Overfull<T> = ArrayVec<T, { DEGREE_LIMIT + 1 }>;
+
+impl Graph {
+    /// Offers the vertex at `from`, if that is live, one more edge. If it has no room, the least
+    /// useful edge goes, which may be the new one.
+    pub fn link(&mut self, from: Address, to: Neighbour) {
+        let mut targets: Overfull<Address> = self.neighbours(from).collect();
+        if !self.state(from).is_live() || from == to.address || targets.contains(&to.address) {
+            return;
+        }
+        targets.push(to.address);
+        let is_remote = |target: &Address| !self.holds(target.cell);
+        if targets.len() > self.max_degree() {
+            // A lot decides which kind of edge gives way. If only those known to be covered did,
+            // edges that cross partitions would slowly crowd out the rest.
+            let lot = targets[(from.slot ^ to.address.slot) as usize % targets.len()];
+            let survey = Survey::new(self, from, &targets);
+            survey.sort(&mut targets, is_remote(&to.address).then_some(to.distance));
+            let evicted = match is_remote(&lot) {
+                true => targets.iter().copied().rfind(is_remote),
+                false => survey.least_useful(),
+            };
+            targets.retain(|&mut target| target != evicted.unwrap_or(lot));
+        } else if is_remote(&to.address) {
+            Survey::new(self, from, &targets).sort(&mut targets, Some(to.distance));
+        }
+        self.set_neighbours(from, &targets);
+    }
+}
+
+/// A vertex's edges within the partition, measured.
+struct Survey {
+    shortest_first: Overfull<Measured>,
+    /// Where these edges are in the vertex's list, in ascending order.
+    positions: Overfull<usize>,
+    points: Vec<f32>,
+    dim: usize,
+}
+
+struct Measured {
+    target: Address,
+    distance: f32,
+    /// Which row of `points` is the target's.
+    row: usize,
+}
+
+impl Survey {
+    fn new(graph: &Graph, from: Address, targets: &[Address]) -> Self {
+        let mut positions = Overfull::new();
+        let mut slots = Overfull::<(Address, &Shelf, usize)>::new();
+        for (position, &target) in targets.iter().enumerate() {
+            let (id, index) = ShelfId::of(target);
+            if let Some(shelf) = graph.shelf(id).filter(|shelf| index < shelf.slots()) {
+                shelf.prefetch_row(index);
+                positions.push(position);
+                slots.push((target, shelf, index));
+            }
+        }
+        let (dim, centre) = (graph.dim(), graph.point(from).expect("a live vertex"));
+        let mut points = vec![0.0; dim * slots.len()];
+        let mut shortest_first = Overfull::new();
+        for (row, (point, (target, shelf, index))) in points.chunks_mut(dim).zip(slots).enumerate()
+        {
+            decode(shelf.code(index), shelf.anchor(), point);
+            shortest_first.push(Measured {
+                target,
+                distance: squared_distance(&centre, point),
+                row,
+            });
+        }
+        shortest_first.sort_by(|a, b| a.distance.total_cmp(&b.distance));
+        Self { shortest_first, positions, points, dim }
+    }
+
+    /// Sorts the measured edges among their own positions. If the last edge is remote but has a
+    /// `stated` squared length, it moves to where that puts it.
+    fn sort(&self, targets: &mut [Address], stated: Option<f32>) {
+        for (&position, edge) in self.positions.iter().zip(&self.shortest_first) {
+            targets[position] = edge.target;
+        }
+        if let Some(distance) = stated {
+            let shorter = self.shortest_first.partition_point(|edge| edge.distance <= distance);
+            let earliest = self.positions[..shorter].last().map_or(0, |position| position + 1);
+            let latest = self.positions.get(shorter).copied().unwrap_or(targets.len() - 1);
+            targets[earliest.midpoint(latest)..].rotate_right(1);
+        }
+    }
+
+    /// The longest edge that a shorter one covers, or else simply the longest.
+    fn least_useful(&self) -> Option<Address> {
+        let edges = &self.shortest_first;
+        let point = |edge: &Measured| &self.points[edge.row * self.dim..][..self.dim];
+        let is_covered = |&(rank, far): &(usize, &Measured)| {
+            let gap = |near| squared_distance(point(near), point(far));
+            edges[..rank].iter().any(|near| COVER_FACTOR * gap(near) <= far.distance)
+        };
+        let covered = edges.iter().enumerate().rfind(is_covered).map(|(_, edge)| edge);
+        covered.or(edges.last()).map(|edge| edge.target)
+    }
+}

@@ -1,0 +1,91 @@
+//! Shelves: their bytes, their memory, and their limits.
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::Index;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use trellis_graph::{DEFAULT_MAX_DEGREE, Graph, SHELF_SLOTS, Shelf, Vertex, build_cell};
+use trellis_types::{Address, CellId};
+use trellis_vector::{Scorer, Scoring, squared_distance};
+
+use crate::{CELL, near, reclaim};
+
+/// A cell of vertices on a line, each with the edges that `neighbours` gives for its slot.
+fn line(vertices: u32, neighbours: impl Fn(u32) -> Vec<Address>) -> Graph {
+    let lists: Vec<_> = (0..vertices).map(|slot| ([slot as f32], neighbours(slot), slot)).collect();
+    let vertices: Vec<Vertex> = (lists.iter())
+        .map(|(point, neighbours, place)| Vertex { point, neighbours, place: *place })
+        .collect();
+    let mut graph = Graph::new(1, 4);
+    graph.put_cell(CELL, build_cell(CELL, 4, &vertices));
+    graph
+}
+
+#[test]
+fn a_bulk_cell_keeps_its_vertices_in_order_across_shelves() {
+    let edges = |slot: u32| vec![Address { cell: CellId(slot % 7), slot: 3 * slot }];
+    let graph = line(5000, edges);
+    assert_eq!(graph.shelves(CELL).len(), 2);
+    for slot in 0..5000 {
+        let address = Address { cell: CELL, slot };
+        assert_eq!(graph.place(address), Some(slot));
+        assert_eq!(graph.neighbours(address).collect::<Vec<_>>(), edges(slot));
+    }
+}
+
+#[test]
+fn a_full_palette_drops_rare_edges_but_still_admits_adoptions() {
+    let abroad = |cell| Address { cell: CellId(cell), slot: 0 };
+    let mut graph = line(3000, |slot| vec![abroad(2 * slot + 2), abroad(2 * slot + 3), abroad(1)]);
+    let last = Address { cell: CELL, slot: 2999 };
+    assert_eq!(graph.neighbours(last).collect::<Vec<_>>(), [abroad(1)]);
+    graph.adopt_strays();
+    assert_eq!(graph.strays(), []);
+}
+
+#[test]
+fn a_growing_cell_takes_little_more_than_150_bytes_a_vector_and_reuses_its_slots() {
+    const VECTORS: usize = 3 * SHELF_SLOTS + 1;
+    let rng = &mut StdRng::seed_from_u64(1);
+    let mut graph = Graph::new(96, DEFAULT_MAX_DEGREE);
+    let mut fill = |graph: &mut Graph| -> Vec<Address> {
+        (0..VECTORS).map(|_| graph.insert(CELL, &near(&[0.0; 96], 1.0, rng), 0)).collect()
+    };
+    let mut first = fill(&mut graph);
+    assert!(graph.memory_bytes() < 154 * VECTORS, "{} bytes", graph.memory_bytes());
+    first.iter().for_each(|&address| assert!(graph.tombstone(address)));
+    reclaim(&mut graph);
+    let mut second = fill(&mut graph);
+    first.sort();
+    second.sort();
+    assert_eq!(first, second);
+}
+
+#[test]
+fn an_outlier_that_comes_first_does_not_spoil_the_codes_of_the_rest() {
+    let rng = &mut StdRng::seed_from_u64(2);
+    let mut graph = Graph::new(32, 4);
+    graph.insert(CELL, &near(&[0.0; 32], 1e6, rng), 0);
+    let mut is_coded_badly = |_: &usize| {
+        let point = near(&[0.0; 32], 1.0, rng);
+        let address = graph.insert(CELL, &point, 0);
+        squared_distance(&point, &graph.point(address).unwrap()) > 2.0
+    };
+    assert!((0..5000).filter(&mut is_coded_badly).count() < 100);
+}
+
+proptest! {
+    #[test]
+    fn damaged_bytes_are_refused_or_harmless(damage in vec(any::<(Index, u8)>(), 1..4), cut: Index) {
+        let graph = line(5, |slot| vec![Address { cell: CellId(slot), slot }]);
+        let mut bytes = graph.shelves(CELL)[0].to_bytes();
+        prop_assert!(Shelf::from_bytes(&bytes[..cut.index(bytes.len())]).is_err());
+        damage.iter().for_each(|(at, byte)| *at.get_mut(&mut bytes) = *byte);
+        if let Ok(shelf) = Shelf::from_bytes(&bytes) {
+            let scorer = Scorer::new(Scoring::L2, shelf.anchor(), shelf.anchor());
+            shelf.scan(&scorer, 0..shelf.slots(), |index, _| shelf.neighbours(index).for_each(drop));
+            prop_assert_eq!(shelf.to_bytes(), bytes);
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! Which edges are chosen, evicted and swept, and how strays are adopted.
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use trellis_graph::{Graph, Neighbour, State, prune};
+use trellis_types::{Address, CellId};
+
+use crate::{CELL, near, reclaim, wire};
+
+fn abroad(slot: u32) -> Address {
+    Address { cell: CellId(9), slot }
+}
+
+/// A graph whose first vertex, at the origin, has been offered an edge to each of `points` in turn.
+fn star(max_degree: usize, points: &[[f32; 2]]) -> (Graph, Address, Vec<Address>) {
+    let mut graph = Graph::new(2, max_degree);
+    let hub = graph.insert(CELL, &[0.0; 2], 0);
+    graph.wire(hub, &[]);
+    let rim: Vec<Address> = points.iter().map(|point| graph.insert(CELL, point, 0)).collect();
+    for (&address, [x, y]) in rim.iter().zip(points) {
+        graph.link(hub, Neighbour { address, distance: x * x + y * y });
+    }
+    (graph, hub, rim)
+}
+
+#[test]
+fn pruning_prefers_a_new_direction_to_a_nearer_vertex_behind_another() {
+    let points = [[2.0, 0.0], [-5.0, 0.0], [1.0, 0.0], [1.0, 0.0]];
+    let candidates = (0..).map(abroad).zip(points.iter().map(|point| &point[..]));
+    let edge = |slot, distance| Neighbour { address: abroad(slot), distance };
+    assert_eq!(prune(&[0.0; 2], candidates.clone(), 2), [edge(2, 1.0), edge(1, 25.0)]);
+    let all_but_the_duplicate = [edge(2, 1.0), edge(0, 4.0), edge(1, 25.0)];
+    assert_eq!(prune(&[0.0; 2], candidates, 4), all_but_the_duplicate);
+}
+
+#[test]
+fn a_full_vertex_gives_up_a_covered_edge_before_a_longer_one() {
+    let (graph, hub, rim) = star(3, &[[2.0, 0.0], [-5.0, 0.0], [1.0, 0.0], [0.0, 3.0]]);
+    assert_eq!(graph.neighbours(hub).collect::<Vec<_>>(), [rim[2], rim[3], rim[1]]);
+}
+
+#[test]
+fn an_edge_to_another_partition_is_placed_by_its_stated_length() {
+    let (mut graph, hub, rim) = star(4, &[[0.0, 3.0], [1.0, 0.0]]);
+    graph.link(hub, Neighbour { address: abroad(0), distance: 4.0 });
+    assert_eq!(graph.neighbours(hub).collect::<Vec<_>>(), [rim[1], abroad(0), rim[0]]);
+}
+
+#[test]
+fn a_sweep_reports_a_vertex_only_once_it_has_lost_many_edges() {
+    let (mut graph, hub, rim) = star(8, &[[1.0, 1.0]; 8]);
+    graph.tombstone(rim[0]);
+    assert_eq!(reclaim(&mut graph), []);
+    rim[1..5].iter().for_each(|&address| assert!(graph.tombstone(address)));
+    assert_eq!(reclaim(&mut graph), [hub]);
+    assert_eq!(graph.neighbours(hub).collect::<Vec<_>>(), rim[5..]);
+}
+
+#[test]
+fn one_pass_adopts_thousands_of_duplicates_that_have_no_edge_to_spare() {
+    let mut graph = Graph::new(2, 4);
+    let all: Vec<Address> = (0..5000).map(|_| graph.insert(CELL, &[1.0, 2.0], 0)).collect();
+    let first_five = || all[..5].iter().map(|&address| Neighbour { address, distance: 0.0 });
+    for &address in &all {
+        graph.wire(address, &first_five().collect::<Vec<_>>());
+    }
+    assert_eq!(graph.strays(), all[5..]);
+    graph.adopt_strays();
+    assert_eq!(graph.strays(), []);
+}
+
+#[test]
+fn edges_and_slots_level_off_when_every_vertex_is_replaced_again_and_again() {
+    const LIVE: usize = 400;
+    let rng = &mut StdRng::seed_from_u64(1);
+    let mut graph = Graph::new(24, 16);
+    let mut history = Vec::new();
+    for round in 0..4 * LIVE {
+        history.push(graph.insert(CELL, &near(&[0.0; 24], 1.0, rng), 0));
+        wire(&mut graph, history[round]);
+        if round >= LIVE {
+            graph.tombstone(history[round - LIVE]);
+        }
+        if round % 10 == 9 {
+            reclaim(&mut graph).into_iter().for_each(|frayed| wire(&mut graph, frayed));
+        }
+    }
+    let degrees = graph.addresses(State::Wired).map(|address| graph.neighbours(address).count());
+    assert!(degrees.min() >= Some(12));
+    assert_eq!((graph.counts().wired, graph.counts().free), (LIVE, 10));
+}

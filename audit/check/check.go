@@ -1,0 +1,199 @@
+// Package check holds a recorded history against each promise.
+//
+// A breach is a wrong answer, which no load on the host can excuse. A miss is a target of
+// timeliness that was not met, and means something only on a host with cores to spare.
+package check
+
+import (
+	"fmt"
+	"io"
+	"sort"
+	"time"
+
+	"trellis/audit/history"
+)
+
+// grace is how long after a fault, or its repair, slowness and partial replies are excused.
+const grace = 2 * time.Second
+
+// Verdict is what a history shows about one promise.
+type Verdict struct {
+	Promise  int
+	Title    string
+	Breaches []string
+	Misses   []string
+	Figures  []string
+}
+
+func (v *Verdict) breach(format string, args ...any) {
+	v.Breaches = append(v.Breaches, fmt.Sprintf(format, args...))
+}
+
+func (v *Verdict) figure(format string, args ...any) {
+	v.Figures = append(v.Figures, fmt.Sprintf(format, args...))
+}
+
+// target records a figure of timeliness, as a miss unless it was met.
+func (v *Verdict) target(met bool, format string, args ...any) {
+	if met {
+		v.figure(format, args...)
+	} else {
+		v.Misses = append(v.Misses, fmt.Sprintf(format, args...))
+	}
+}
+
+// run is a history, indexed for the checkers.
+type run struct {
+	*history.History
+	collections []*collection
+	searches    []*search
+	registers   []*register
+}
+
+var promises = []struct {
+	number int
+	title  string
+	check  func(*run, *Verdict)
+}{
+	{1, "Saved means saved", checkSaved},
+	{2, "A saved insert can be found", checkFound},
+	{3, "A saved delete is never returned, and each id is linearizable", checkFresh},
+	{4, "Exactly one reply, within the deadline", checkReplies},
+	{5, "No duplicates, and true distances in order", checkHits},
+	{6, "Incomplete is marked partial", checkComplete},
+	{7, "Recall holds while every partition has a majority", checkRecall},
+	{8, "A partition without a majority refuses writes, and service resumes", checkRefusals},
+	{9, "Searches that need such a partition are marked partial", checkMarking},
+	{13, "No dangling link", checkGraph},
+}
+
+// Report is a verdict for each promise.
+type Report []Verdict
+
+// Check judges a history.
+func Check(h *history.History) (report Report) {
+	sort.SliceStable(h.Ops, func(i, j int) bool { return h.Ops[i].Sent < h.Ops[j].Sent })
+	r := &run{History: h}
+	for _, setup := range h.Setup.Collections {
+		c := index(h, setup)
+		r.collections = append(r.collections, c)
+		r.searches = append(r.searches, c.searches...)
+		for _, register := range c.registers {
+			r.registers = append(r.registers, register)
+		}
+	}
+	sort.SliceStable(r.registers, func(i, j int) bool { return r.registers[i].id < r.registers[j].id })
+	for _, promise := range promises {
+		verdict := Verdict{Promise: promise.number, Title: promise.title}
+		for _, mishap := range h.Mishaps {
+			if mishap.Promise == promise.number {
+				verdict.breach("at %.3f: %s", mishap.At.Seconds(), mishap.What)
+			}
+		}
+		promise.check(r, &verdict)
+		report = append(report, verdict)
+	}
+	return report
+}
+
+// Count returns the numbers of breaches and of misses.
+func (r Report) Count() (breaches, misses int) {
+	for _, v := range r {
+		breaches, misses = breaches+len(v.Breaches), misses+len(v.Misses)
+	}
+	return breaches, misses
+}
+
+// Print writes the report, with at most the given number of breaches for each promise.
+func (r Report) Print(out io.Writer, examples int) {
+	for _, v := range r {
+		state := "no breach"
+		if len(v.Breaches) > 0 {
+			state = fmt.Sprintf("BREACHED %d times", len(v.Breaches))
+		}
+		fmt.Fprintf(out, "%2d. %s: %s\n", v.Promise, v.Title, state)
+		for _, figure := range v.Figures {
+			fmt.Fprintln(out, "      "+figure)
+		}
+		for _, miss := range v.Misses {
+			fmt.Fprintln(out, "      MISSED: "+miss)
+		}
+		for i := 0; i < len(v.Breaches) && i < examples; i++ {
+			fmt.Fprintln(out, "      BREACH: "+v.Breaches[i])
+		}
+	}
+	breaches, misses := r.Count()
+	fmt.Fprintf(out, "Safety: %d breaches. Timeliness: %d targets missed.\n", breaches, misses)
+}
+
+func overlaps(op *history.Op, from, to history.Time) bool { return op.Done >= from && op.Sent <= to }
+
+// inGrace reports whether op overlaps the grace period of a fault or of its repair.
+func (r *run) inGrace(op *history.Op) bool {
+	for _, f := range r.Faults {
+		if overlaps(op, f.Began, f.Struck+grace) || overlaps(op, f.Lifted, f.Ended+grace) {
+			return true
+		}
+	}
+	return false
+}
+
+// majoritiesLive reports whether at most one server was harmed during op.
+func (r *run) majoritiesLive(op *history.Op) bool {
+	for _, f := range r.Faults {
+		if f.Severe && overlaps(op, f.Began, f.Settled+grace) {
+			return false
+		}
+	}
+	return true
+}
+
+// viaVictim reports whether op went to a server that was being harmed. The client library would
+// have turned to another; the recorder stays, to hear what that server says.
+func (r *run) viaVictim(op *history.Op) bool {
+	for _, f := range r.Faults {
+		if overlaps(op, f.Began, f.Settled) && contains(f.Servers, op.Server) {
+			return true
+		}
+	}
+	return false
+}
+
+// lostDuring returns the partitions that had no majority all through op, and for the given time
+// before it.
+func (r *run) lostDuring(op *history.Op, since time.Duration) []int {
+	for _, f := range r.Faults {
+		if f.Struck+since < op.Sent && op.Done < f.Lifted {
+			return f.Lost
+		}
+	}
+	return nil
+}
+
+func contains(list []int, x int) bool {
+	for _, y := range list {
+		if x == y {
+			return true
+		}
+	}
+	return false
+}
+
+// share is a count of cases, and of those among them that have some property.
+type share struct{ some, all int }
+
+func (s *share) add(has bool) {
+	s.all++
+	if has {
+		s.some++
+	}
+}
+
+func (s share) atMost(limit float64) bool { return float64(s.some) <= limit*float64(s.all) }
+
+func (s share) String() string {
+	if s.all == 0 {
+		return "0 of 0"
+	}
+	return fmt.Sprintf("%d of %d (%.2f%%)", s.some, s.all, 100*float64(s.some)/float64(s.all))
+}

@@ -1,0 +1,222 @@
+package check
+
+import (
+	"fmt"
+	"math"
+	"sort"
+	"strings"
+
+	"trellis/audit/history"
+)
+
+// write is an upsert or a delete of one id, and what the history proves about when it was in force.
+type write struct {
+	op        *history.Op // nil for the id's state when the run began
+	id        uint64
+	outcome   history.Outcome
+	key       history.Key
+	vector    *history.Vector // nil for a delete
+	print     history.Print   // zero for a delete, like a get of an absent id
+	partition int
+
+	sent     history.Time // it had no effect before this
+	applied  history.Time // it had taken effect by this time: when saved, or if unknown, first got
+	held     history.Time // from applied until this, it was certainly the id's value
+	replaced history.Time // by this time a later write had been saved
+	by       *write       // that later write
+}
+
+// surelyHeld reports whether w was the id's value all through op.
+func (w *write) surelyHeld(op *history.Op) bool { return w.applied < op.Sent && op.Done < w.held }
+
+// maybeHeld reports whether w can have been the id's value at some moment of op.
+func (w *write) maybeHeld(op *history.Op) bool {
+	return w.outcome != history.Refused && w.sent <= op.Done && op.Sent <= w.replaced
+}
+
+func (w *write) String() string {
+	if w.op == nil {
+		return "its first state"
+	}
+	return fmt.Sprintf("%s (%s, vector %d, partition %d)", w.op, w.outcome, w.key, w.partition)
+}
+
+// read is what one get returned for one id.
+type read struct {
+	op        *history.Op
+	found     history.Print
+	partition int
+}
+
+// register is all that was done to one id.
+type register struct {
+	id     uint64
+	writes []*write // in the order sent, after the first state
+	reads  []read
+}
+
+// holding returns the upsert that stored a vector. No id is sent the same vector twice.
+func (r *register) holding(key history.Key) *write {
+	for _, w := range r.writes {
+		if w.vector != nil && w.key == key {
+			return w
+		}
+	}
+	return nil
+}
+
+// explain finds the write behind something that op saw: one that may have been in force if there
+// is any, else the last that fits at all, else nil.
+func (r *register) explain(op *history.Op, fits func(*write) bool) (best *write) {
+	for _, w := range r.writes {
+		if !fits(w) {
+			continue
+		}
+		if w.maybeHeld(op) {
+			return w
+		}
+		if best == nil || w.sent <= op.Done {
+			best = w
+		}
+	}
+	return best
+}
+
+// around lists the writes nearest in time to op, as evidence.
+func (r *register) around(op *history.Op) string {
+	end := sort.Search(len(r.writes), func(i int) bool { return r.writes[i].sent > op.Done })
+	var text strings.Builder
+	for i, w := range r.writes {
+		if end-4 <= i && i <= end {
+			fmt.Fprintf(&text, "\n        %s", w)
+		}
+	}
+	return text.String()
+}
+
+// search is a search that got a reply, or an error.
+type search struct {
+	*history.Op
+	asked   history.Vector
+	sources []*write // for each hit, the write whose vector is at that distance, or nil
+	target  *write   // what an own or noisy search looked for
+	truth   *truth   // set for a fresh search
+}
+
+// collection is the history of one collection, arranged by id.
+type collection struct {
+	name      string
+	registers map[uint64]*register
+	searches  []*search
+}
+
+func index(h *history.History, setup history.Collection) *collection {
+	space := history.NewSpace(h.Setup.Seed)
+	c := &collection{name: setup.Name, registers: map[uint64]*register{}}
+	for id := uint64(0); id < uint64(setup.Rows); id++ {
+		c.register(id).writes[0].store(space, history.Key(id))
+	}
+	for _, op := range h.Ops {
+		if op.Collection == c.name {
+			c.add(space, op)
+		}
+	}
+	for _, r := range c.registers {
+		r.deduce()
+	}
+	parallel(len(c.searches), func(i int) { c.trace(space, c.searches[i]) })
+	c.findTruths()
+	return c
+}
+
+func (c *collection) register(id uint64) *register {
+	if c.registers[id] == nil {
+		first := &write{id: id, outcome: history.Saved, partition: history.NoPartition, sent: -2, applied: -1}
+		c.registers[id] = &register{id: id, writes: []*write{first}}
+	}
+	return c.registers[id]
+}
+
+func (w *write) store(space *history.Space, key history.Key) {
+	vector := space.Vector(key)
+	w.key, w.vector, w.print = key, &vector, history.PrintOf(vector[:])
+}
+
+func (c *collection) add(space *history.Space, op *history.Op) {
+	if op.Kind == history.Search {
+		c.searches = append(c.searches, &search{Op: op})
+	}
+	for _, item := range op.Items {
+		r := c.register(item.ID)
+		if op.Kind == history.Get {
+			if op.Error == "" {
+				r.reads = append(r.reads, read{op, item.Found, item.Partition})
+			}
+			continue
+		}
+		w := &write{op: op, id: item.ID, outcome: item.Outcome, partition: item.Partition, sent: op.Sent, applied: history.Never}
+		if item.Outcome == history.Saved {
+			w.applied = op.Done
+		}
+		if op.Kind == history.Upsert {
+			w.store(space, item.Vector)
+		}
+		r.writes = append(r.writes, w)
+	}
+}
+
+// deduce works out when each write was in force.
+func (r *register) deduce() {
+	lastGot := map[*write]history.Time{}
+	for _, got := range r.reads {
+		for _, w := range r.writes {
+			if got.found == 0 || w.print != got.found || w.outcome == history.Refused {
+				continue
+			}
+			if w.outcome == history.Unknown && got.op.Done < w.applied {
+				w.applied = got.op.Done
+			}
+			if w.outcome == history.Unknown || w.op == nil {
+				w.partition = got.partition
+			}
+			lastGot[w] = got.op.Sent // reads are in the order sent
+		}
+	}
+	for _, w := range r.writes {
+		w.held, w.replaced = history.Never, history.Never
+		for _, other := range r.writes {
+			if other == w || other.outcome == history.Refused {
+				continue
+			}
+			if mayFollow := other.applied >= w.sent; mayFollow && other.sent < w.held {
+				w.held = other.sent
+			}
+			if other.outcome == history.Saved && other.sent > w.applied && other.applied < w.replaced {
+				w.replaced, w.by = other.applied, other
+			}
+		}
+		// A vector that has been replaced never comes back, so it was held until its last get.
+		if got, ok := lastGot[w]; ok && got > w.held && got <= w.replaced {
+			w.held = got
+		}
+	}
+}
+
+// trace ties a search's target and hits to the writes that stored them.
+func (c *collection) trace(space *history.Space, s *search) {
+	s.asked = space.Asked(s.Query)
+	if r := c.registers[s.Query.Target]; r != nil && s.Query.Aim != history.Fresh {
+		s.target = r.holding(s.Query.Vector)
+	}
+	s.sources = make([]*write, len(s.Query.Hits))
+	for i, hit := range s.Query.Hits {
+		if r := c.registers[hit.ID]; r != nil {
+			s.sources[i] = r.explain(s.Op, func(w *write) bool {
+				return w.vector != nil && alike(hit.Distance, s.asked.Distance(w.vector))
+			})
+		}
+	}
+}
+
+// alike reports whether two distances differ by no more than rounding.
+func alike(a, b float32) bool { return math.Abs(float64(a-b)) <= 1e-5*float64(b)+1e-9 }

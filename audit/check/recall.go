@@ -1,0 +1,67 @@
+package check
+
+import (
+	"trellis/audit/history"
+)
+
+const recallTarget = 0.95
+
+// checkComplete is promise 6. Why a search ended cannot be seen from outside, but its effects can:
+// a full reply names no missing partition, is not short, and full replies alone keep their recall
+// in every window, whatever the fault.
+func checkComplete(r *run, v *Verdict) {
+	for _, c := range r.collections {
+		recalls := windows{}
+		for _, s := range c.searches {
+			if !s.Full() {
+				continue
+			}
+			if len(s.Query.Missing) > 0 {
+				v.breach("%s is full but names missing partitions %v", s.Op, s.Query.Missing)
+			}
+			if s.truth != nil {
+				recalls.add(s.Sent, s.recall())
+				if len(s.Query.Hits) < len(s.truth.nearest) {
+					v.breach("%s is full but has only %d hits", s.Op, len(s.Query.Hits))
+				}
+			}
+		}
+		for start, m := range recalls {
+			if m.below(recallTarget) {
+				v.breach("%s: the %.0f full replies in the window from %v have recall %.4f", c.name, m.n, start, m.value())
+			}
+		}
+		all, lowest := recalls.summary()
+		if all.below(recallTarget) {
+			v.breach("%s: all %.0f full replies together have recall %.4f", c.name, all.n, all.value())
+		}
+		v.target(!(lowest < recallTarget), "%s: %.0f full replies have recall %.4f, and %.4f in the worst window", c.name, all.n, all.value(), lowest)
+	}
+}
+
+// checkRecall is promise 7. It scores every fresh search at default settings that went to an
+// unharmed server while each partition had a majority. An error or a late reply scores nothing.
+func checkRecall(r *run, v *Verdict) {
+	for _, c := range r.collections {
+		recalls := windows{}
+		var degraded share
+		for _, s := range c.searches {
+			if s.Query.Deadline != history.DefaultDeadline || !r.majoritiesLive(s.Op) || r.viaVictim(s.Op) {
+				continue
+			}
+			if !r.inGrace(s.Op) {
+				degraded.add(!s.Full() || s.Late())
+			}
+			switch {
+			case s.truth == nil:
+			case s.Error != "" || s.Late():
+				recalls.add(s.Sent, 0)
+			default:
+				recalls.add(s.Sent, s.recall())
+			}
+		}
+		all, lowest := recalls.summary()
+		v.target(!(lowest < recallTarget), "%s: %.0f searches have recall %.4f, and %.4f in the worst window", c.name, all.n, all.value(), lowest)
+		v.target(degraded.atMost(0.001), "%s: partial, late or an error outside grace: %s", c.name, degraded)
+	}
+}

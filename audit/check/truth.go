@@ -1,0 +1,143 @@
+package check
+
+import (
+	"math"
+	"runtime"
+	"sort"
+	"sync"
+	"time"
+
+	"trellis/audit/history"
+)
+
+// window is the span over which recall is averaged.
+const window = 10 * time.Second
+
+// truth is the result of exact search over the vectors that were certainly live all through a
+// search. One that was being written meanwhile is neither required nor held against the reply.
+type truth struct {
+	nearest   []*write
+	distances []float32
+}
+
+func (c *collection) findTruths() {
+	byWindow := map[history.Time][]*search{}
+	for _, s := range c.searches {
+		if s.Query.Aim == history.Fresh {
+			start := s.Sent.Truncate(window)
+			byWindow[start] = append(byWindow[start], s)
+		}
+	}
+	for start, searches := range byWindow {
+		live, vectors := c.liveIn(start, start+window)
+		searches := searches
+		parallel(len(searches), func(i int) { searches[i].truth = exactSearch(searches[i], live, vectors) })
+	}
+}
+
+// liveIn returns the upserts in force at some time in a span, with their vectors side by side.
+func (c *collection) liveIn(from, to history.Time) (live []*write, vectors []history.Vector) {
+	for _, r := range c.registers {
+		for _, w := range r.writes {
+			if w.vector != nil && w.applied < to && from < w.held {
+				live, vectors = append(live, w), append(vectors, *w.vector)
+			}
+		}
+	}
+	return live, vectors
+}
+
+func exactSearch(s *search, live []*write, vectors []history.Vector) *truth {
+	t := &truth{}
+	limit := float32(math.Inf(1))
+	for i := range vectors {
+		distance := s.asked.Distance(&vectors[i])
+		if distance >= limit || !live[i].surelyHeld(s.Op) {
+			continue
+		}
+		at := sort.Search(len(t.distances), func(j int) bool { return t.distances[j] > distance })
+		t.nearest, t.distances = insert(t.nearest, at, live[i]), insert(t.distances, at, distance)
+		if len(t.distances) == history.K {
+			limit = t.distances[history.K-1]
+		}
+	}
+	return t
+}
+
+// insert adds to a list that keeps only its first K.
+func insert[T any](list []T, at int, value T) []T {
+	if len(list) < history.K {
+		list = append(list, value)
+	}
+	copy(list[at+1:], list[at:])
+	list[at] = value
+	return list
+}
+
+// recall is the share of the true neighbours that a reply holds. Ties count.
+func (s *search) recall() float64 {
+	wanted := len(s.truth.distances)
+	if wanted == 0 {
+		return 1
+	}
+	limit, found := s.truth.distances[wanted-1], 0
+	for i, hit := range s.Query.Hits {
+		near := hit.Distance <= limit || alike(hit.Distance, limit)
+		if source := s.sources[i]; near && source != nil && source.maybeHeld(s.Op) && found < wanted {
+			found++
+		}
+	}
+	return float64(found) / float64(wanted)
+}
+
+// mean accumulates an average.
+type mean struct{ n, sum, squares float64 }
+
+func (m *mean) add(x float64) { m.n, m.sum, m.squares = m.n+1, m.sum+x, m.squares+x*x }
+
+func (m mean) value() float64 { return m.sum / m.n }
+
+// below reports whether the average is under a target by more than three standard errors.
+func (m mean) below(target float64) bool {
+	variance := math.Max(0, m.squares/m.n-m.value()*m.value())
+	return m.n >= minSample && m.value()+3*math.Sqrt(variance/m.n) < target
+}
+
+// minSample is the fewest searches from which an average is judged.
+const minSample = 30
+
+// windows is an average for each window, by its start.
+type windows map[history.Time]mean
+
+func (w windows) add(at history.Time, x float64) {
+	m := w[at.Truncate(window)]
+	m.add(x)
+	w[at.Truncate(window)] = m
+}
+
+// summary returns the average over all the windows, and the lowest in any one.
+func (w windows) summary() (all mean, lowest float64) {
+	lowest = math.NaN()
+	for _, m := range w {
+		all = mean{all.n + m.n, all.sum + m.sum, all.squares + m.squares}
+		if m.n >= minSample && !(lowest <= m.value()) {
+			lowest = m.value()
+		}
+	}
+	return all, lowest
+}
+
+func parallel(n int, do func(i int)) {
+	var workers sync.WaitGroup
+	width := runtime.GOMAXPROCS(0)
+	for w := 0; w < width; w++ {
+		workers.Add(1)
+		go func(first int) {
+			defer workers.Done()
+			for i := first; i < n; i += width {
+				do(i)
+			}
+		}(w)
+	}
+	workers.Wait()
+}

@@ -1,0 +1,154 @@
+// Package cluster runs Trellis servers as local processes, and can harm their processes, disks
+// and network.
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"time"
+
+	"trellis/audit/api"
+)
+
+const (
+	firstPort  = 28000
+	portBlocks = 12
+	blockSize  = 32 // one port to claim the block, and two for each server
+)
+
+// Options describe a cluster.
+type Options struct {
+	Binary    api.Binary
+	Dir       string
+	Servers   int
+	Memory    string
+	Threads   int
+	Proxied   bool // servers reach each other through a Network that can be cut
+	OwnDisks  bool // each server gets its own file system, which needs root
+	ServeArgs []string
+}
+
+// Cluster is a set of local servers.
+type Cluster struct {
+	Options
+	Nodes   []*Node
+	Network *Network
+	claim   net.Listener
+}
+
+// Start returns once a new cluster is ready. The caller must Close it.
+func Start(options Options) (*Cluster, error) {
+	if options.Servers < 3 || 2*options.Servers >= blockSize {
+		return nil, fmt.Errorf("a cluster has 3 to %d servers", blockSize/2-1)
+	}
+	c := &Cluster{Options: options}
+	c.Network = newNetwork(c)
+	if err := c.start(); err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *Cluster) start() error {
+	port, err := c.claimPorts()
+	if err != nil {
+		return err
+	}
+	for i := 0; i < c.Servers; i++ {
+		node := &Node{Index: i, cluster: c, listen: address(port + 1 + 2*i)}
+		node.advertise = node.listen
+		if c.Proxied {
+			node.advertise = address(port + 2 + 2*i)
+		}
+		node.Disk = &Disk{root: filepath.Join(c.Dir, fmt.Sprint("server-", i))}
+		c.Nodes = append(c.Nodes, node)
+	}
+	for _, node := range c.Nodes {
+		if err := node.Disk.create(c.OwnDisks); err != nil {
+			return err
+		}
+		if err := node.start(node.Index == 0); err != nil {
+			return err
+		}
+		// One at a time, so that the cluster numbers its servers as we do.
+		if err := api.Await(time.Minute, func() error { return api.Healthy([]string{node.URL()}) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// claimPorts finds a block of ports that no other audit on this host is using.
+func (c *Cluster) claimPorts() (port int, err error) {
+	for block := 0; block < portBlocks; block++ {
+		port = firstPort + block*blockSize
+		if c.claim, err = net.Listen("tcp", address(port)); err == nil {
+			return port, nil
+		}
+	}
+	return 0, errors.New("no block of ports is free")
+}
+
+func address(port int) string { return fmt.Sprint("127.0.0.1:", port) }
+
+// URLs are the servers' own addresses. No cut comes between them and a client.
+func (c *Cluster) URLs() (urls []string) {
+	for _, node := range c.Nodes {
+		urls = append(urls, node.URL())
+	}
+	return urls
+}
+
+// Placement is a partition and the nodes that hold it.
+type Placement struct {
+	Partition int
+	Nodes     []*Node // the leader first
+}
+
+// Placements asks the cluster where its partitions are.
+func (c *Cluster) Placements() (placements []Placement, err error) {
+	status, err := api.GetStatus(c.Nodes[0].URL())
+	if err != nil {
+		return nil, err
+	}
+	byURL := map[string]*Node{}
+	for _, node := range c.Nodes {
+		byURL["http://"+node.advertise] = node
+	}
+	for _, p := range status.Partitions {
+		placement := Placement{Partition: p.ID}
+		for _, id := range p.Replicas {
+			node := byURL[status.URL(id)]
+			if node == nil {
+				return nil, fmt.Errorf("partition %d is on %s", p.ID, status.URL(id))
+			}
+			if p.Leader != nil && *p.Leader == id {
+				placement.Nodes = append([]*Node{node}, placement.Nodes...)
+			} else {
+				placement.Nodes = append(placement.Nodes, node)
+			}
+		}
+		placements = append(placements, placement)
+	}
+	return placements, nil
+}
+
+// Close kills the servers and removes their data. Their logs stay.
+func (c *Cluster) Close() {
+	c.Network.Heal()
+	for _, node := range c.Nodes {
+		node.Kill()
+	}
+	for _, node := range c.Nodes {
+		if err := node.Disk.destroy(); err != nil {
+			fmt.Fprintln(os.Stderr, err)
+		}
+	}
+	if c.claim != nil {
+		c.claim.Close()
+	}
+}

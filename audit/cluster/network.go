@@ -1,0 +1,128 @@
+package cluster
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"strings"
+	"sync"
+	"time"
+)
+
+// Network is a TCP proxy in front of each server, at the address that the server advertises. It
+// needs no privileges. A cut holds bytes back until it is healed, as TCP does over a dead link,
+// so that what was sent into it arrives late.
+type Network struct {
+	cluster *Cluster
+	mu      sync.Mutex
+	healed  *sync.Cond
+	links   map[link]time.Duration // the delay of each harmed link
+}
+
+type link struct{ from, to *Node }
+
+const severed = time.Duration(-1)
+
+func newNetwork(c *Cluster) *Network {
+	n := &Network{cluster: c, links: map[link]time.Duration{}}
+	n.healed = sync.NewCond(&n.mu)
+	return n
+}
+
+// Cut stops what one group sends to another, in that direction only.
+func (n *Network) Cut(from, to []*Node) { n.Delay(from, to, severed) }
+
+// Delay slows what one group sends to another.
+func (n *Network) Delay(from, to []*Node, delay time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, a := range from {
+		for _, b := range to {
+			n.links[link{a, b}] = delay
+		}
+	}
+}
+
+// Heal ends every cut and delay.
+func (n *Network) Heal() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.links = map[link]time.Duration{}
+	n.healed.Broadcast()
+}
+
+// cross returns when bytes have got over a link.
+func (n *Network) cross(l link) {
+	n.mu.Lock()
+	for n.links[l] == severed {
+		n.healed.Wait()
+	}
+	delay := n.links[l]
+	n.mu.Unlock()
+	time.Sleep(delay)
+}
+
+func (n *Network) proxy(server *Node) (io.Closer, error) {
+	listener, err := net.Listen("tcp", server.advertise)
+	if err != nil {
+		return nil, err
+	}
+	go func() {
+		for {
+			conn, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go n.relay(conn, server)
+		}
+	}()
+	return listener, nil
+}
+
+func (n *Network) relay(front net.Conn, server *Node) {
+	defer front.Close()
+	back, err := net.Dial("tcp", server.listen)
+	if err != nil {
+		return
+	}
+	caller := n.caller(front)
+	go n.pump(front, back, link{server, caller})
+	n.pump(back, front, link{caller, server})
+}
+
+func (n *Network) pump(to, from net.Conn, l link) {
+	defer to.Close()
+	buffer := make([]byte, 256<<10)
+	for {
+		size, readErr := from.Read(buffer)
+		n.cross(l)
+		if _, err := to.Write(buffer[:size]); err != nil || readErr != nil {
+			return
+		}
+	}
+}
+
+// caller finds the server that opened a connection, or nil if a client did. Every connection
+// comes from the same address, so it asks the kernel who owns the other end.
+func (n *Network) caller(conn net.Conn) *Node {
+	ends := fmt.Sprintf(":%04X 0100007F:%04X 01 ", conn.RemoteAddr().(*net.TCPAddr).Port, conn.LocalAddr().(*net.TCPAddr).Port)
+	const inodeField = 5 // counted from the end of ends
+	// The table is not a snapshot, and a read can skip a line.
+	for attempt := 0; attempt < 3; attempt++ {
+		table, _ := os.ReadFile("/proc/net/tcp")
+		_, rest, found := strings.Cut(string(table), ends)
+		if !found {
+			continue
+		}
+		line, _, _ := strings.Cut(rest, "\n")
+		socket := fmt.Sprintf("socket:[%s]", strings.Fields(line)[inodeField])
+		for _, node := range n.cluster.Nodes {
+			if node.owns(socket) {
+				return node
+			}
+		}
+		break
+	}
+	return nil
+}

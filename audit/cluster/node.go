@@ -1,0 +1,139 @@
+package cluster
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"trellis/audit/api"
+)
+
+// Node is one server, through all its restarts.
+type Node struct {
+	Index     int
+	Disk      *Disk
+	cluster   *Cluster
+	listen    string
+	advertise string
+	process   atomic.Pointer[process] // nil while it is meant to be down
+}
+
+type process struct {
+	*exec.Cmd
+	exited chan struct{}
+	proxy  io.Closer
+}
+
+// URL is where clients reach the server.
+func (n *Node) URL() string { return "http://" + n.listen }
+
+// Start runs the server, unless it is running.
+func (n *Node) Start() error { return n.start(false) }
+
+func (n *Node) start(founder bool) error {
+	if n.process.Load() != nil {
+		return nil
+	}
+	log, err := os.OpenFile(n.Disk.root+".log", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	fmt.Fprintln(log, "--- started by the audit")
+
+	p := &process{Cmd: exec.Command(string(n.cluster.Binary), n.arguments(founder)...), exited: make(chan struct{})}
+	p.Stdout, p.Stderr = log, log
+	p.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if err := p.Start(); err != nil {
+		return err
+	}
+	go func() {
+		_ = p.Wait() // Died reports the status
+		close(p.exited)
+	}()
+	if n.cluster.Proxied {
+		p.proxy, err = n.cluster.Network.proxy(n)
+	}
+	n.process.Store(p)
+	return err
+}
+
+func (n *Node) arguments(founder bool) []string {
+	c := n.cluster
+	args := []string{"serve", "--data", n.Disk.data(), "--listen", n.listen, "--advertise", n.advertise,
+		"--memory", c.Memory, "--threads", fmt.Sprint(c.Threads)}
+	for _, other := range c.Nodes {
+		if other != n && !founder {
+			args = append(args, "--join", other.advertise)
+		}
+	}
+	return append(args, c.ServeArgs...)
+}
+
+// Signal sends the server a signal, if it is running.
+func (n *Node) Signal(signal syscall.Signal) {
+	if p := n.process.Load(); p != nil {
+		_ = p.Process.Signal(signal) // fails only if it has exited
+	}
+}
+
+// Kill is kill -9. It returns when the process is gone.
+func (n *Node) Kill() { n.Stop(syscall.SIGKILL) }
+
+// Stop sends a signal that ends the server, and waits for it to exit.
+func (n *Node) Stop(signal syscall.Signal) {
+	n.Signal(signal)
+	if p := n.process.Swap(nil); p != nil {
+		<-p.exited
+		if p.proxy != nil {
+			p.proxy.Close()
+		}
+	}
+}
+
+// Died returns an error if the server has exited without being stopped.
+func (n *Node) Died() error {
+	if p := n.process.Load(); p != nil {
+		select {
+		case <-p.exited:
+			return fmt.Errorf("server %d ended by itself: %s", n.Index, p.ProcessState)
+		default:
+		}
+	}
+	return nil
+}
+
+// owns reports whether the server has a file descriptor with the given target.
+func (n *Node) owns(target string) bool {
+	p := n.process.Load()
+	if p == nil {
+		return false
+	}
+	dir := fmt.Sprintf("/proc/%d/fd/", p.Process.Pid)
+	descriptors, _ := os.ReadDir(dir) // none, if it has just exited
+	for _, descriptor := range descriptors {
+		if link, _ := os.Readlink(dir + descriptor.Name()); link == target {
+			return true
+		}
+	}
+	return false
+}
+
+// AwaitFrozen returns once every thread has obeyed a SIGSTOP.
+func (n *Node) AwaitFrozen() error {
+	return api.Await(time.Minute, func() error {
+		threads, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", n.process.Load().Process.Pid))
+		for _, thread := range threads {
+			if status, err := os.ReadFile(thread); err == nil && !bytes.Contains(status, []byte("(stopped)")) {
+				return fmt.Errorf("server %d has not stopped", n.Index)
+			}
+		}
+		return err
+	})
+}

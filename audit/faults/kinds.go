@@ -1,0 +1,246 @@
+package faults
+
+import (
+	"fmt"
+	"strings"
+	"syscall"
+	"time"
+
+	"trellis/audit/cluster"
+)
+
+// Kind is a way to harm a cluster. None loses more than one disk, so all the promises apply.
+type Kind struct {
+	Name     string
+	OwnDisks bool // whether it needs each server to have its own file system
+	apply    func(*strike)
+}
+
+// Kinds lists every fault.
+var Kinds = []Kind{
+	{"kill", false, kill},
+	{"restart", false, restart},
+	{"freeze", false, freeze},
+	{"stutter", false, stutter},
+	{"kill-leaders", false, killLeaders},
+	{"kill-majority", false, killMajority},
+	{"freeze-majority", false, freezeMajority},
+	{"kill-all", false, killAll},
+	{"isolate", false, isolate},
+	{"split", false, split},
+	{"mute", false, mute},
+	{"deafen", false, deafen},
+	{"cut-link", false, cutLink},
+	{"slow", false, slow},
+	{"empty-disk", false, emptyDisk},
+	{"old-disk", false, oldDisk},
+	{"empty-witness", false, emptyWitness},
+	{"old-witness", false, oldWitness},
+	{"damage", false, damage},
+	{"damage-live", false, damageLive},
+	{"full-disk", true, fullDisk},
+	{"failed-disk", true, failedDisk},
+	{"power-cut", true, powerCut},
+	{"power-cut-all", true, powerCutAll},
+}
+
+// Select looks up names with commas between. "all" is every fault that the disks allow, and
+// "none" is none.
+func Select(names string, ownDisks bool) (kinds []Kind, err error) {
+	for _, name := range strings.Split(names, ",") {
+		before := len(kinds)
+		for _, kind := range Kinds {
+			if (name == kind.Name || name == "all") && (ownDisks || !kind.OwnDisks) {
+				kinds = append(kinds, kind)
+			}
+		}
+		if len(kinds) == before && name != "none" {
+			return nil, fmt.Errorf("the fault %q does not exist, or needs -own-disks", name)
+		}
+	}
+	return kinds, nil
+}
+
+func kill(s *strike) {
+	s.kill(s.anyServer())
+	s.hold()
+}
+
+func restart(s *strike) {
+	s.anyServer().Stop(syscall.SIGTERM)
+	s.hold()
+}
+
+func freeze(s *strike) {
+	signal(syscall.SIGSTOP, s.anyServer())
+	s.hold()
+}
+
+// stutter pauses a server again and again, for about as long as leases and elections take.
+func stutter(s *strike) {
+	node := s.anyServer()
+	for i := 0; i < 8; i++ {
+		node.Signal(syscall.SIGSTOP)
+		time.Sleep(time.Duration(s.random.Intn(1200)) * time.Millisecond)
+		node.Signal(syscall.SIGCONT)
+		time.Sleep(time.Duration(s.random.Intn(200)) * time.Millisecond)
+	}
+}
+
+// killLeaders kills a partition's leader and then each possible successor, with little time for
+// the one before to come back.
+func killLeaders(s *strike) {
+	for _, node := range s.victims(s.anyPartition()...) {
+		s.kill(node)
+		time.Sleep(time.Duration(s.random.Intn(1500)) * time.Millisecond)
+		s.try(node.Start())
+	}
+}
+
+func (s *strike) anyMajority() nodes {
+	replicas := s.anyPartition()
+	spared := s.random.Intn(3)
+	return s.victims(replicas[(spared+1)%3], replicas[(spared+2)%3])
+}
+
+func killMajority(s *strike) {
+	down := s.anyMajority()
+	s.kill(down...)
+	s.hold(down...)
+}
+
+func freezeMajority(s *strike) {
+	down := s.anyMajority()
+	signal(syscall.SIGSTOP, down...)
+	for _, node := range down {
+		s.try(node.AwaitFrozen())
+	}
+	s.hold(down...)
+}
+
+func killAll(s *strike) {
+	s.kill(s.victims(s.Nodes...)...)
+	s.hold()
+}
+
+// isolate cuts a leader off together with its clients.
+func isolate(s *strike) {
+	s.isolate(s.victims(s.anyPartition()[0])...)
+	s.hold()
+}
+
+// split leaves each side with the majority of some partitions.
+func split(s *strike) {
+	s.isolate(s.anyMajority()...)
+	s.hold()
+}
+
+func mute(s *strike) {
+	node := s.anyServer()
+	s.Network.Cut(nodes{node}, s.others(node))
+	s.hold()
+}
+
+func deafen(s *strike) {
+	node := s.anyServer()
+	s.Network.Cut(s.others(node), nodes{node})
+	s.hold()
+}
+
+// cutLink parts a leader from one follower, while both still reach the other.
+func cutLink(s *strike) {
+	pair := s.victims(s.anyPartition()[:2]...)
+	s.Network.Cut(pair, pair)
+	s.hold()
+}
+
+func slow(s *strike) {
+	node := s.anyServer()
+	delay := time.Duration(20+s.random.Intn(300)) * time.Millisecond
+	s.Network.Delay(nodes{node}, s.others(node), delay)
+	s.Network.Delay(s.others(node), nodes{node}, delay)
+	s.hold()
+}
+
+func emptyDisk(s *strike) {
+	node := s.anyServer()
+	s.kill(node)
+	s.try(node.Disk.Wipe())
+	s.hold()
+}
+
+// oldDisk brings a server back with a copy from seconds ago, or from an earlier fault.
+func oldDisk(s *strike) {
+	node := s.anyServer()
+	if recent := s.random.Intn(2) == 0; recent || !node.Disk.HasBackup() {
+		s.backUp(node)
+	}
+	s.hold()
+	s.kill(node)
+	s.try(node.Disk.Restore())
+}
+
+func emptyWitness(s *strike) { forgetfulWitness(s, (*cluster.Disk).Wipe) }
+func oldWitness(s *strike)   { forgetfulWitness(s, (*cluster.Disk).Restore) }
+
+// forgetfulWitness has writes saved by only two replicas. One of these forgets them and the other
+// goes down. If the forgetful one votes with the replica that never saw them, they are lost.
+func forgetfulWitness(s *strike, forget func(*cluster.Disk) error) {
+	replicas := s.victims(s.anyPartition()...)
+	keeper, witness, laggard := replicas[0], replicas[1], replicas[2]
+	s.backUp(witness)
+	s.kill(laggard)
+	s.wait()
+	s.kill(keeper, witness)
+	s.try(forget(witness.Disk))
+	s.try(witness.Start())
+	s.try(laggard.Start())
+	s.hold()
+}
+
+func damage(s *strike) {
+	node := s.anyServer()
+	s.kill(node)
+	s.try(node.Disk.Damage(s.random))
+	s.hold()
+}
+
+// damageLive damages files under a running server. The restart that follows has the server look
+// at its disk, so that unnoticed damage does not add up to the loss of several.
+func damageLive(s *strike) {
+	node := s.anyServer()
+	s.try(node.Disk.Damage(s.random))
+	s.hold()
+	s.kill(node)
+}
+
+func fullDisk(s *strike) {
+	node := s.anyServer()
+	s.try(node.Disk.Fill())
+	s.hold()
+	s.try(node.Disk.Free())
+}
+
+// failedDisk leaves a server running while its writes and syncs fail. It is free to exit.
+func failedDisk(s *strike) {
+	node := s.anyServer()
+	s.try(node.Disk.Fail())
+	s.hold()
+	s.kill(node)
+	s.try(node.Disk.Remount())
+}
+
+func powerCut(s *strike)    { cutPower(s, s.anyServer()) }
+func powerCutAll(s *strike) { cutPower(s, s.victims(s.Nodes...)...) }
+
+func cutPower(s *strike, group ...*cluster.Node) {
+	signal(syscall.SIGSTOP, group...)
+	for _, node := range group {
+		s.try(node.Disk.Fail())
+	}
+	s.kill(group...)
+	for _, node := range group {
+		s.try(node.Disk.Remount())
+	}
+	s.hold()
+}

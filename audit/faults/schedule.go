@@ -1,0 +1,97 @@
+// Package faults harms a local cluster, one fault after another, in an order set by a seed.
+package faults
+
+import (
+	"context"
+	"fmt"
+	"log"
+	"math/rand"
+	"time"
+
+	"trellis/audit/api"
+	"trellis/audit/cluster"
+	"trellis/audit/history"
+)
+
+// recoveryLimit is how long a cluster may take to be whole again before it counts as stuck.
+const recoveryLimit = 2 * time.Minute
+
+// Injector applies faults to a cluster and records them.
+type Injector struct {
+	Cluster *cluster.Cluster
+	Log     *history.Log
+	Seed    int64
+	Hold    time.Duration // the longest that a fault stays in force
+	Calm    time.Duration // the pause between a recovery and the next fault
+	count   int64
+}
+
+// Run deals the faults in shuffled rounds, each once in a round, until ctx is done or the
+// cluster fails to recover.
+func (in *Injector) Run(ctx context.Context, kinds []Kind) error {
+	for random := rand.New(rand.NewSource(in.Seed)); len(kinds) > 0; {
+		for _, i := range random.Perm(len(kinds)) {
+			select {
+			case <-ctx.Done():
+				return nil
+			case <-time.After(in.Calm):
+			}
+			hold := in.Hold/8 + time.Duration(random.Int63n(int64(in.Hold)*7/8))
+			if err := in.Inject(kinds[i], func() { time.Sleep(hold) }); err != nil {
+				return err
+			}
+		}
+	}
+	<-ctx.Done()
+	return nil
+}
+
+// Inject strikes, calls hold while the fault is in force, repairs, and waits for recovery.
+func (in *Injector) Inject(kind Kind, hold func()) error {
+	in.count++
+	s := &strike{
+		Cluster: in.Cluster,
+		log:     in.Log,
+		random:  rand.New(rand.NewSource(in.Seed<<20 + in.count)),
+		wait:    hold,
+		record:  history.Fault{Name: kind.Name},
+	}
+	err := api.Await(recoveryLimit, func() (err error) {
+		s.placements, err = in.Cluster.Placements()
+		return err
+	})
+	if err != nil {
+		return err
+	}
+
+	s.record.Began = in.Log.Now()
+	kind.apply(s)
+	s.repair()
+	s.record.Ended = in.Log.Now()
+	if s.err == nil {
+		s.try(api.Await(recoveryLimit, func() error { return in.recovered(s.record) }))
+	}
+	s.record.Settled = in.Log.Now()
+	in.Log.Add(history.Entry{Fault: &s.record})
+	if s.err != nil {
+		return fmt.Errorf("no recovery from %s: %w", s.record, s.err)
+	}
+	log.Printf("%s, whole again %.1f s later", s.record, (s.record.Settled - s.record.Ended).Seconds())
+	return nil
+}
+
+// recovered returns nil if the cluster is whole. A server that has died is a finding, and is
+// started again so that the run can go on.
+func (in *Injector) recovered(after history.Fault) error {
+	for _, node := range in.Cluster.Nodes {
+		if died := node.Died(); died != nil {
+			in.Log.Mishap(8, fmt.Sprintf("%v, after %s", died, after))
+			node.Kill()
+			time.Sleep(time.Second)
+			if err := node.Start(); err != nil {
+				return err
+			}
+		}
+	}
+	return api.Healthy(in.Cluster.URLs())
+}

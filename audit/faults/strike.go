@@ -1,0 +1,117 @@
+package faults
+
+import (
+	"math/rand"
+	"syscall"
+
+	"trellis/audit/cluster"
+	"trellis/audit/history"
+)
+
+type nodes = []*cluster.Node
+
+// strike is one fault in progress, and the vocabulary in which faults are written.
+type strike struct {
+	*cluster.Cluster
+	log        *history.Log
+	random     *rand.Rand
+	placements []cluster.Placement
+	wait       func()
+	record     history.Fault
+	err        error
+}
+
+// try keeps the first error.
+func (s *strike) try(err error) {
+	if s.err == nil {
+		s.err = err
+	}
+}
+
+// victims records which servers the fault is aimed at.
+func (s *strike) victims(victims ...*cluster.Node) nodes {
+	for _, node := range victims {
+		s.record.Servers = append(s.record.Servers, node.Index)
+	}
+	s.record.Severe = len(s.record.Servers) > 1
+	return victims
+}
+
+func (s *strike) anyServer() *cluster.Node {
+	return s.victims(s.Nodes[s.random.Intn(len(s.Nodes))])[0]
+}
+
+// anyPartition returns the servers of some partition, its leader first.
+func (s *strike) anyPartition() nodes {
+	return s.placements[s.random.Intn(len(s.placements))].Nodes
+}
+
+func (s *strike) others(group ...*cluster.Node) (rest nodes) {
+	for _, node := range s.Nodes {
+		if count(group, node) == 0 {
+			rest = append(rest, node)
+		}
+	}
+	return rest
+}
+
+func count(group nodes, among ...*cluster.Node) (n int) {
+	for _, a := range group {
+		for _, b := range among {
+			if a == b {
+				n++
+			}
+		}
+	}
+	return n
+}
+
+// kill ends all the servers at the same moment.
+func (s *strike) kill(group ...*cluster.Node) {
+	signal(syscall.SIGKILL, group...)
+	for _, node := range group {
+		node.Kill()
+	}
+}
+
+func signal(signal syscall.Signal, group ...*cluster.Node) {
+	for _, node := range group {
+		node.Signal(signal)
+	}
+}
+
+// isolate cuts a group off from the other servers. Clients still reach it.
+func (s *strike) isolate(group ...*cluster.Node) {
+	s.Network.Cut(group, s.others(group...))
+	s.Network.Cut(s.others(group...), group)
+}
+
+// backUp copies a running server's disk as it is at one instant.
+func (s *strike) backUp(node *cluster.Node) {
+	node.Signal(syscall.SIGSTOP)
+	s.try(node.AwaitFrozen())
+	s.try(node.Disk.BackUp())
+	node.Signal(syscall.SIGCONT)
+}
+
+// hold keeps the fault in force for a while. The given servers do nothing all that time, so the
+// partitions with two replicas among them have no majority.
+func (s *strike) hold(down ...*cluster.Node) {
+	for _, p := range s.placements {
+		if len(p.Nodes) == 3 && count(p.Nodes, down...) >= 2 {
+			s.record.Lost = append(s.record.Lost, p.Partition)
+		}
+	}
+	s.record.Struck = s.log.Now()
+	s.wait()
+	s.record.Lifted = s.log.Now()
+}
+
+// repair heals the network, and wakes or starts every server.
+func (s *strike) repair() {
+	s.Network.Heal()
+	signal(syscall.SIGCONT, s.Nodes...)
+	for _, node := range s.Nodes {
+		s.try(node.Start())
+	}
+}

@@ -1,0 +1,168 @@
+// Package history defines the record of a run: what clients sent, what they got back, and what
+// was done to the servers meanwhile. All times are on one monotonic clock, from the run's start.
+package history
+
+import (
+	"fmt"
+	"math"
+	"time"
+)
+
+// Time is how long after the start of the run something happened.
+type Time = time.Duration
+
+// Never is later than anything in a run.
+const Never = Time(math.MaxInt64 / 2)
+
+// History is a whole run.
+type History struct {
+	Setup   Setup
+	Ops     []*Op
+	Faults  []Fault
+	Layouts []Layout
+	Audits  []Audit
+	Mishaps []Mishap
+}
+
+// Setup says what the run began with.
+type Setup struct {
+	Seed        int64
+	Started     time.Time // for finding a record's place in the servers' logs
+	Servers     []string
+	Collections []Collection
+}
+
+// Collection began with the ids 0 to Rows-1, each holding the vector whose key is its id.
+type Collection struct {
+	Name string
+	Rows int
+}
+
+// Kind is the call that an Op made.
+type Kind string
+
+const (
+	Upsert Kind = "upsert"
+	Delete Kind = "delete"
+	Get    Kind = "get"
+	Search Kind = "search"
+)
+
+// Outcome is how one item of a write ended.
+type Outcome string
+
+const (
+	Saved   Outcome = "saved"
+	Refused Outcome = "refused"
+	Unknown Outcome = "unknown"
+)
+
+// Op is one request and its reply.
+type Op struct {
+	Kind       Kind
+	Collection string
+	Server     int
+	Sent, Done Time
+	Error      string `json:",omitempty"` // why there was no usable reply
+	Malformed  bool   `json:",omitempty"` // the reply did not answer the request
+	ReadBack   bool   `json:",omitempty"` // part of the sweep that ends a run
+	Items      []Item `json:",omitempty"`
+	Query      *Query `json:",omitempty"`
+}
+
+// Item is one id of an upsert, a delete or a get.
+type Item struct {
+	ID        uint64
+	Vector    Key     `json:",omitempty"` // what an upsert sent
+	Outcome   Outcome `json:",omitempty"`
+	Reason    string  `json:",omitempty"`
+	Found     Print   `json:",omitempty"` // what a get returned; zero if the id was absent
+	Partition int     `json:",omitempty"` // NoPartition if the reply named none
+}
+
+// NoPartition stands for a partition that a reply did not name.
+const NoPartition = -1
+
+// Aim is why a search was made.
+type Aim string
+
+const (
+	Own   Aim = "own"   // for the very vector that Target holds or once held
+	Noisy Aim = "noisy" // for that vector plus a little noise
+	Fresh Aim = "fresh" // for a vector that was never stored
+)
+
+// K is how many neighbours every search asks for.
+const K = 10
+
+// DefaultDeadline is the deadline of a search at default settings.
+const DefaultDeadline = 50 * time.Millisecond
+
+// Query is a search and its answer.
+type Query struct {
+	Aim      Aim
+	Vector   Key
+	Target   uint64 `json:",omitempty"`
+	Deadline time.Duration
+	Beam     int   `json:",omitempty"`
+	Hits     []Hit `json:",omitempty"`
+	Partial  bool  `json:",omitempty"`
+	Missing  []int `json:",omitempty"`
+}
+
+// Hit is one result of a search.
+type Hit struct {
+	ID       uint64  `json:"id"`
+	Distance float32 `json:"distance"`
+}
+
+// Full reports whether a search was answered and not marked partial.
+func (op *Op) Full() bool { return op.Error == "" && !op.Query.Partial }
+
+// Late reports whether a search ended after its deadline.
+func (op *Op) Late() bool { return op.Done-op.Sent > op.Query.Deadline }
+
+func (op *Op) String() string {
+	return fmt.Sprintf("%s on %s via server %d [%.6f, %.6f]",
+		op.Kind, op.Collection, op.Server, op.Sent.Seconds(), op.Done.Seconds())
+}
+
+// Fault is something done to some servers. It was wholly in force from Struck to Lifted.
+type Fault struct {
+	Name    string
+	Servers []int
+	Began   Time
+	Struck  Time
+	Lifted  Time
+	Ended   Time  // the repair was complete: the processes ran and the network was whole
+	Settled Time  // every replica served again
+	Lost    []int `json:",omitempty"` // partitions known to have had no majority
+	Severe  bool  `json:",omitempty"` // more than one server was affected
+}
+
+func (f Fault) String() string {
+	return fmt.Sprintf("%s of %v [%.3f, %.3f]", f.Name, f.Servers, f.Began.Seconds(), f.Ended.Seconds())
+}
+
+// Layout is where a server said that each partition's replicas were.
+type Layout struct {
+	At       Time
+	Replicas map[int][]string // the servers' URLs, by partition
+}
+
+// Audit is what `trellis check` said after the run.
+type Audit struct {
+	Collection  string
+	Error       string `json:",omitempty"`
+	Live        int    `json:"live"`
+	Dangling    int    `json:"dangling"`
+	Unreachable int    `json:"unreachable"`
+	Diverged    int    `json:"diverged_replicas"`
+}
+
+// Mishap is a failure seen outside any reply, such as a server that died unprovoked.
+type Mishap struct {
+	At      Time
+	Promise int
+	What    string
+}

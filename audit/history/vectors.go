@@ -1,0 +1,127 @@
+package history
+
+import (
+	"math"
+)
+
+// Dim is the length of every vector.
+const Dim = 32
+
+const (
+	latentDim  = 8
+	clusters   = 64
+	spread     = 0.6  // of a cluster, where centres have spread 1: so clusters overlap
+	roughness  = 0.05 // how far points lie off the latent plane
+	noise      = 0.05 // about a quarter of the way to the nearest neighbour
+	outlierBit = Key(1) << 62
+)
+
+// Key names a vector. With the run's seed it determines the vector, so that a history holds
+// keys in place of coordinates.
+type Key uint64
+
+// Outlier turns a key into that of a vector far from all the clusters.
+func (k Key) Outlier() Key { return k | outlierBit }
+
+// Vector is a point.
+type Vector [Dim]float32
+
+// Print is a hash of a vector's exact bits. It is never zero.
+type Print uint64
+
+// Space makes a run's vectors: overlapping clusters near a plane, and outliers off it.
+type Space struct {
+	seed    uint64
+	centres [clusters][latentDim]float64
+	basis   [latentDim][Dim]float64
+}
+
+// NewSpace returns the space for a seed.
+func NewSpace(seed int64) *Space {
+	s := &Space{}
+	r := stream(seed)
+	s.seed = r.next()
+	for c := range s.centres {
+		for i := range s.centres[c] {
+			s.centres[c][i] = r.bell()
+		}
+	}
+	for i := range s.basis {
+		for j := range s.basis[i] {
+			s.basis[i][j] = r.bell() / math.Sqrt(latentDim)
+		}
+	}
+	return s
+}
+
+// Vector returns the vector that a key names.
+func (s *Space) Vector(key Key) (v Vector) {
+	r := stream(s.seed ^ uint64(key))
+	r = stream(r.next())
+	if key&outlierBit != 0 {
+		scale := float64(2 + r.next()%30)
+		for j := range v {
+			v[j] = float32(scale * r.bell())
+		}
+		return v
+	}
+	for i, centre := range s.centres[r.next()%clusters] {
+		along := centre + spread*r.bell()
+		for j := range v {
+			v[j] += float32(along * s.basis[i][j])
+		}
+	}
+	for j := range v {
+		v[j] += float32(roughness * r.bell())
+	}
+	return v
+}
+
+// Asked returns the vector that a search sent.
+func (s *Space) Asked(q *Query) Vector {
+	v := s.Vector(q.Vector)
+	if q.Aim == Noisy {
+		r := stream(q.Vector)
+		for j := range v {
+			v[j] += float32(noise * r.bell())
+		}
+	}
+	return v
+}
+
+// Distance is the squared Euclidean distance.
+func (v *Vector) Distance(w *Vector) (sum float32) {
+	for j := range v {
+		d := v[j] - w[j]
+		sum += d * d
+	}
+	return sum
+}
+
+// PrintOf hashes coordinates.
+func PrintOf(coordinates []float32) Print {
+	var hash uint64
+	for _, x := range coordinates {
+		r := stream(hash ^ uint64(math.Float32bits(x)))
+		hash = r.next()
+	}
+	return Print(hash | 1)
+}
+
+// stream is the SplitMix64 generator, which unlike math/rand costs nothing to seed.
+type stream uint64
+
+func (r *stream) next() uint64 {
+	*r += 0x9e3779b97f4a7c15
+	z := uint64(*r)
+	z = (z ^ z>>30) * 0xbf58476d1ce4e5b9
+	z = (z ^ z>>27) * 0x94d049bb133111eb
+	return z ^ z>>31
+}
+
+// bell is roughly normal, with mean 0 and variance 1: the sum of four uniform numbers.
+func (r *stream) bell() float64 {
+	z := r.next()
+	sum := z&0xffff + z>>16&0xffff + z>>32&0xffff + z>>48
+	return (float64(sum)/0xffff - 2) * math.Sqrt(3)
+}

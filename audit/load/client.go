@@ -1,0 +1,166 @@
+// Package load is the recorder: clients that write, read and search through every server, and
+// note all that they send and receive. It judges nothing.
+package load
+
+import (
+	"errors"
+	"fmt"
+	"math/rand"
+	"time"
+
+	"trellis/audit/api"
+	"trellis/audit/history"
+)
+
+// patience is far beyond any deadline, so that what a paused server says on waking is recorded.
+const patience = 20 * time.Second
+
+// Client makes recorded calls on one collection.
+type Client struct {
+	Log        *history.Log
+	Space      *history.Space
+	Servers    []string
+	Collection string
+	readBack   bool
+}
+
+type point struct {
+	ID        uint64    `json:"id"`
+	Vector    []float32 `json:"vector"`
+	Partition int       `json:"partition,omitempty"`
+}
+
+// call sends a request to a random server. It tries another only if it could not connect.
+func (c *Client) call(op *history.Op, request, reply any) (err error) {
+	op.Collection, op.ReadBack = c.Collection, c.readBack
+	wait := patience
+	if op.Query != nil {
+		wait += op.Query.Deadline
+	}
+	op.Sent = c.Log.Now()
+	for _, op.Server = range rand.Perm(len(c.Servers)) {
+		url := fmt.Sprintf("%s/v1/collections/%s/%s", c.Servers[op.Server], c.Collection, op.Kind)
+		if err = api.Call("POST", url, wait, request, reply); !api.NeverSent(err) {
+			break
+		}
+	}
+	op.Done = c.Log.Now()
+	return err
+}
+
+func (c *Client) record(op *history.Op, err error) *history.Op {
+	if err != nil {
+		op.Error, op.Malformed = err.Error(), errors.Is(err, api.ErrMalformed)
+	}
+	c.Log.Add(history.Entry{Op: op})
+	return op
+}
+
+// Upsert stores each item's vector under its id.
+func (c *Client) Upsert(items []history.Item) *history.Op {
+	points := make([]point, len(items))
+	for i, item := range items {
+		vector := c.Space.Vector(item.Vector)
+		points[i] = point{ID: item.ID, Vector: vector[:]}
+	}
+	return c.write(&history.Op{Kind: history.Upsert, Items: items}, map[string]any{"points": points})
+}
+
+// Delete removes ids.
+func (c *Client) Delete(ids []uint64) *history.Op {
+	return c.write(&history.Op{Kind: history.Delete, Items: itemsOf(ids)}, map[string]any{"ids": ids})
+}
+
+type writeResult struct {
+	ID        uint64
+	Outcome   history.Outcome
+	Partition *int
+	Reason    string
+}
+
+func (c *Client) write(op *history.Op, request any) *history.Op {
+	var reply struct{ Results []writeResult }
+	err := c.call(op, request, &reply)
+	if err == nil && !answers(reply.Results, op.Items) {
+		err = fmt.Errorf("%w: %+v", api.ErrMalformed, reply)
+	}
+	for i := range op.Items {
+		item := &op.Items[i]
+		item.Partition = history.NoPartition
+		switch {
+		case err == nil:
+			result := reply.Results[i]
+			item.Outcome, item.Reason = result.Outcome, result.Reason
+			if result.Partition != nil {
+				item.Partition = *result.Partition
+			}
+		case api.NotTaken(err):
+			item.Outcome = history.Refused
+		default:
+			item.Outcome = history.Unknown
+		}
+	}
+	return c.record(op, err)
+}
+
+// answers reports whether there is one outcome for each item, in the order sent.
+func answers(results []writeResult, items []history.Item) bool {
+	if len(results) != len(items) {
+		return false
+	}
+	for i, r := range results {
+		known := r.Outcome == history.Saved || r.Outcome == history.Refused || r.Outcome == history.Unknown
+		if r.ID != items[i].ID || !known {
+			return false
+		}
+	}
+	return true
+}
+
+// Get reads ids, which must be distinct.
+func (c *Client) Get(ids []uint64) *history.Op {
+	op := &history.Op{Kind: history.Get, Items: itemsOf(ids)}
+	var reply struct{ Points []point }
+	err := c.call(op, map[string]any{"ids": ids}, &reply)
+	unanswered := map[uint64]*history.Item{}
+	for i, id := range ids {
+		unanswered[id] = &op.Items[i]
+	}
+	for _, p := range reply.Points {
+		item := unanswered[p.ID]
+		if item == nil {
+			return c.record(op, fmt.Errorf("%w: id %d is repeated or was not asked for", api.ErrMalformed, p.ID))
+		}
+		item.Found, item.Partition = history.PrintOf(p.Vector), p.Partition
+		delete(unanswered, p.ID)
+	}
+	return c.record(op, err)
+}
+
+// Search asks for the K nearest.
+func (c *Client) Search(query history.Query) *history.Op {
+	op := &history.Op{Kind: history.Search, Query: &query}
+	request := map[string]any{"vector": c.Space.Asked(&query), "k": history.K}
+	if query.Deadline != history.DefaultDeadline {
+		request["deadline_ms"] = query.Deadline.Milliseconds()
+	}
+	if query.Beam != 0 {
+		request["beam"] = query.Beam
+	}
+	var reply struct {
+		Hits    []history.Hit
+		Partial bool
+		Missing []int `json:"missing_partitions"`
+	}
+	err := c.call(op, request, &reply)
+	query.Hits, query.Partial, query.Missing = reply.Hits, reply.Partial, reply.Missing
+	return c.record(op, err)
+}
+
+func itemsOf(ids []uint64) []history.Item {
+	items := make([]history.Item, len(ids))
+	for i, id := range ids {
+		items[i].ID = id
+	}
+	return items
+}

@@ -1,0 +1,193 @@
+// Command audit checks Trellis's promises from outside. It records what clients send and get back
+// while servers fail, and holds that record against each promise. See docs/audit.md.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"math/rand"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"trellis/audit/api"
+	"trellis/audit/check"
+	"trellis/audit/cluster"
+	"trellis/audit/faults"
+	"trellis/audit/history"
+)
+
+const usage = `Usage: audit COMMAND -dir DIR [flags]
+
+  local     start servers on this host, harm them at random under load, and check the record
+  remote    record and check against -urls, while something else harms those servers
+  check     check the record in DIR again
+
+The exit status is 1 if a promise was breached, and 2 if the audit could not be made.
+
+`
+
+type settings struct {
+	binary    api.Binary
+	dir       string
+	seed      int64
+	duration  time.Duration
+	rows      int
+	rate      float64
+	benchRows string
+	benchRate int
+	urls      string
+	cluster   cluster.Options
+	faults    string
+	hold      time.Duration
+	calm      time.Duration
+	timely    bool
+	examples  int
+}
+
+func (s *settings) historyFile() string { return filepath.Join(s.dir, "history.jsonl.gz") }
+
+func (s *settings) flags() *flag.FlagSet {
+	f := flag.NewFlagSet("audit", flag.ExitOnError)
+	f.StringVar((*string)(&s.binary), "trellis", "target/release/trellis", "the program under test")
+	f.StringVar(&s.dir, "dir", "", "a new directory for the record, the report and the servers' logs")
+	f.Int64Var(&s.seed, "seed", 1, "sets the vectors, the faults and the collections' names")
+	f.DurationVar(&s.duration, "for", 5*time.Minute, "how long to record; an interrupt ends it early")
+	f.IntVar(&s.rows, "rows", 20000, "vectors to import")
+	f.Float64Var(&s.rate, "rate", 300, "errands a second, each of about two requests")
+	f.StringVar(&s.benchRows, "bench-rows", "", "also run the main job, on this many vectors, such as 200k")
+	f.IntVar(&s.benchRate, "bench-rate", 1000, "the main job's searches a second")
+	f.StringVar(&s.urls, "urls", "", "remote: every server's URL, with commas between")
+	f.IntVar(&s.cluster.Servers, "servers", 5, "servers to start")
+	f.StringVar(&s.cluster.Memory, "memory", "512MiB", "each server's memory")
+	f.IntVar(&s.cluster.Threads, "threads", 1, "each server's search threads")
+	f.BoolVar(&s.cluster.OwnDisks, "own-disks", false, "mount a file system for each server, for power cuts and full or failed disks; needs root")
+	f.Func("serve", "one more argument for every server, such as --rebuild-after-s=5", func(arg string) error {
+		s.cluster.ServeArgs = append(s.cluster.ServeArgs, arg)
+		return nil
+	})
+	var names []string
+	for _, kind := range faults.Kinds {
+		names = append(names, kind.Name)
+	}
+	f.StringVar(&s.faults, "faults", "all", "all, none, or some of "+strings.Join(names, ","))
+	f.DurationVar(&s.hold, "hold", 8*time.Second, "the longest that a fault lasts")
+	f.DurationVar(&s.calm, "calm", 3*time.Second, "the pause between faults")
+	f.BoolVar(&s.timely, "timely", false, "also fail if a target of timeliness is missed")
+	f.IntVar(&s.examples, "examples", 5, "breaches to print for each promise; report.txt has all")
+	f.Usage = func() {
+		fmt.Fprint(f.Output(), usage)
+		f.PrintDefaults()
+	}
+	return f
+}
+
+var commands = map[string]func(context.Context, *settings) error{
+	"local":  local,
+	"remote": remote,
+	"check":  func(context.Context, *settings) error { return nil },
+}
+
+func main() {
+	log.SetFlags(log.Ltime)
+	s := &settings{}
+	flags := s.flags()
+	if len(os.Args) < 2 || commands[os.Args[1]] == nil || flags.Parse(os.Args[2:]) != nil || s.dir == "" {
+		flags.Usage()
+		os.Exit(2)
+	}
+	rand.Seed(s.seed)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+
+	passed := false
+	err := os.MkdirAll(s.dir, 0o755)
+	if err == nil {
+		err = commands[os.Args[1]](ctx, s)
+	}
+	if err == nil {
+		passed, err = judge(s)
+	}
+	if err != nil {
+		log.Print(err)
+		os.Exit(2)
+	}
+	if !passed {
+		os.Exit(1)
+	}
+}
+
+func local(ctx context.Context, s *settings) error {
+	kinds, err := faults.Select(s.faults, s.cluster.OwnDisks)
+	if err != nil {
+		return err
+	}
+	s.cluster.Proxied = true
+	return onCluster(s, func(r *recording, injector *faults.Injector) error {
+		ctx, cancel := context.WithTimeout(ctx, s.duration)
+		defer cancel()
+		r.under(func() error { return injector.Run(ctx, kinds) })
+		return nil
+	})
+}
+
+// onCluster makes a recording on a new local cluster.
+func onCluster(s *settings, script func(*recording, *faults.Injector) error) error {
+	s.cluster.Binary, s.cluster.Dir = s.binary, s.dir
+	c, err := cluster.Start(s.cluster)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	r, err := begin(s, c.URLs())
+	if err != nil {
+		return err
+	}
+	if err := script(r, &faults.Injector{Cluster: c, Log: r.log, Seed: s.seed, Hold: s.hold, Calm: s.calm}); err != nil {
+		return err
+	}
+	return r.finish()
+}
+
+func remote(ctx context.Context, s *settings) error {
+	if s.urls == "" {
+		return errors.New("remote needs -urls")
+	}
+	r, err := begin(s, strings.Split(s.urls, ","))
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.duration)
+	defer cancel()
+	r.under(func() error {
+		<-ctx.Done()
+		return nil
+	})
+	return r.finish()
+}
+
+// judge checks the record as it is on disk, and prints the report.
+func judge(s *settings) (passed bool, err error) {
+	log.Print("checking")
+	h, err := history.Read(s.historyFile())
+	if err != nil {
+		return false, err
+	}
+	report := check.Check(h)
+	breaches, misses := report.Count()
+	fmt.Printf("Seed %d. Times are seconds after %s.\n", h.Setup.Seed, h.Setup.Started.Format(time.RFC3339Nano))
+	report.Print(os.Stdout, s.examples)
+
+	file, err := os.Create(filepath.Join(s.dir, "report.txt"))
+	if err != nil {
+		return false, err
+	}
+	report.Print(file, breaches)
+	return breaches == 0 && (misses == 0 || !s.timely), file.Close()
+}

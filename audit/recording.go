@@ -1,0 +1,142 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"sync"
+	"time"
+
+	"trellis/audit/api"
+	"trellis/audit/history"
+	"trellis/audit/load"
+)
+
+// recording is a run against some servers: its collections, its clients and its history.
+type recording struct {
+	*settings
+	urls  []string
+	log   *history.Log
+	loads []*load.Load // of the imported collection, and of the one created empty
+}
+
+// begin makes the collections and starts the history.
+func begin(s *settings, urls []string) (*recording, error) {
+	r := &recording{settings: s, urls: urls}
+	space := history.NewSpace(s.seed)
+	collections := []history.Collection{{Name: r.name("imported"), Rows: s.rows}, {Name: r.name("empty")}}
+
+	log.Printf("importing %d vectors", s.rows)
+	file := filepath.Join(s.dir, "rows.fbin")
+	if err := load.WriteRows(file, space, s.rows); err != nil {
+		return nil, err
+	}
+	defer os.Remove(file)
+	if _, err := s.binary.Run("import", "--url", urls[0], "--collection", collections[0].Name, file); err != nil {
+		return nil, err
+	}
+	if err := api.Call("PUT", urls[0]+"/v1/collections/"+collections[1].Name, time.Minute, map[string]int{"dim": history.Dim}, nil); err != nil {
+		return nil, err
+	}
+	if err := r.loadBench(); err != nil {
+		return nil, err
+	}
+	if err := api.Await(time.Minute, func() error { return api.Healthy(urls) }); err != nil {
+		return nil, err
+	}
+
+	var err error
+	if r.log, err = history.Create(s.historyFile(), history.Setup{Seed: s.seed, Servers: urls, Collections: collections}); err != nil {
+		return nil, err
+	}
+	for _, c := range collections {
+		l := load.New(load.Client{Log: r.log, Space: space, Servers: urls, Collection: c.Name}, c.Rows)
+		if err := l.Survey(); err != nil {
+			return nil, err
+		}
+		r.loads = append(r.loads, l)
+	}
+	return r, nil
+}
+
+func (r *recording) name(role string) string { return fmt.Sprintf("audit-%d-%s", r.seed, role) }
+
+// under keeps the clients busy while during runs. An error from during is a failure to recover.
+func (r *recording) under(during func() error) {
+	log.Print("recording")
+	ctx, stop := context.WithCancel(context.Background())
+	var workers sync.WaitGroup
+	for _, work := range []func(){
+		func() { r.loads[0].Run(ctx, 0.8*r.rate) },
+		func() { r.loads[1].Run(ctx, 0.2*r.rate) },
+		func() { r.watchLayout(ctx) },
+		func() { r.runBench(ctx) },
+	} {
+		workers.Add(1)
+		go func(work func()) {
+			defer workers.Done()
+			work()
+		}(work)
+	}
+	if err := during(); err != nil {
+		log.Print(err)
+		r.log.Mishap(8, err.Error())
+	}
+	stop()
+	workers.Wait()
+}
+
+// watchLayout asks each server in turn where the replicas are, and records every change.
+func (r *recording) watchLayout(ctx context.Context) {
+	var last map[int][]string
+	for turn := 0; ctx.Err() == nil; turn++ {
+		if status, err := api.GetStatus(r.urls[turn%len(r.urls)]); err == nil {
+			replicas := map[int][]string{}
+			for _, p := range status.Partitions {
+				for _, id := range p.Replicas {
+					replicas[p.ID] = append(replicas[p.ID], status.URL(id))
+				}
+			}
+			if !reflect.DeepEqual(replicas, last) {
+				r.log.Add(history.Entry{Layout: &history.Layout{At: r.log.Now(), Replicas: replicas}})
+			}
+			last = replicas
+		}
+		time.Sleep(500 * time.Millisecond)
+	}
+}
+
+// finish audits each graph, reads everything back, and closes the history.
+func (r *recording) finish() error {
+	log.Print("reading back")
+	if err := api.Await(2*time.Minute, func() error { return api.Healthy(r.urls) }); err != nil {
+		r.log.Mishap(8, "the cluster did not become whole: "+err.Error())
+	}
+	for _, l := range r.loads {
+		r.audit(l.Collection) // first, since it waits for writes that are still under way
+		if err := l.ReadBack(); err != nil {
+			r.log.Mishap(1, "the read-back failed: "+err.Error())
+		}
+	}
+	if r.benchRows != "" {
+		r.audit(r.name("bench"))
+	}
+	return r.log.Close()
+}
+
+func (r *recording) audit(collection string) {
+	audit := history.Audit{Collection: collection}
+	out, err := r.binary.Run("check", "--url", strings.Join(r.urls, ","), "--collection", collection, "--json")
+	if parseErr := json.Unmarshal(out, &audit); err == nil {
+		err = parseErr
+	}
+	if err != nil {
+		audit.Error = fmt.Sprint(err, " ", strings.Join(strings.Fields(string(out)), " "))
+	}
+	r.log.Add(history.Entry{Audit: &audit})
+}

@@ -17,6 +17,8 @@ use crate::shelf::{Counts, DEGREE_LIMIT, Shelf, ShelfId, State};
 pub struct Graph {
     /// The round of reclaiming that the partition is in. Its replica advances it.
     pub epoch: u64,
+    /// How many times a vertex has been wired since the bulk build.
+    pub wirings: u64,
     dim: usize,
     max_degree: usize,
     cells: FxHashMap<CellId, Vec<Arc<Shelf>>>,
@@ -27,7 +29,14 @@ impl Graph {
     /// A graph with no cells.
     pub fn new(dim: usize, max_degree: usize) -> Self {
         assert!((2..=DEGREE_LIMIT).contains(&max_degree));
-        Self { epoch: 0, dim, max_degree, cells: FxHashMap::default(), counts: Counts::default() }
+        Self {
+            epoch: 0,
+            wirings: 0,
+            dim,
+            max_degree,
+            cells: FxHashMap::default(),
+            counts: Counts::default(),
+        }
     }
 
     /// Adds a cell, which may have no shelves yet.
@@ -46,6 +55,11 @@ impl Graph {
 
     pub fn max_degree(&self) -> usize {
         self.max_degree
+    }
+
+    /// About what share of the vertices got their edges one at a time, and not from a bulk build.
+    pub fn wear(&self) -> f32 {
+        (self.wirings as f32 / self.counts.live().max(1) as f32).min(1.0)
     }
 
     pub fn counts(&self) -> Counts {

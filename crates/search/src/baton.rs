@@ -9,6 +9,7 @@ use trellis_vector::Scoring;
 use crate::beam::Width;
 use crate::layout::{Layout, Nearest};
 use crate::request::{Answer, Hit, Neighbour, Request, SearchError, Trace, WiringRequest};
+use crate::rerank::doubt_sigmas;
 use crate::view::Collection;
 
 /// The widest beam. One that is asked to be wider gets this.
@@ -66,6 +67,8 @@ pub(crate) struct Baton {
     pub k: usize,
     pub width: Width,
     pub min_gain: f32,
+    /// A vertex is read if its estimate is within this many deviations of the k-th distance.
+    pub doubt_sigmas: f32,
     pub ignore: Option<Address>,
 
     /// The best live vertices so far, nearest first, all of them expanded. No visited set travels:
@@ -171,6 +174,9 @@ impl Baton {
             }
             (None, _) => Width::fixed(within_limits(usual)),
         };
+        // Whoever asks for a wider beam wants recall, and should not lose it to the gain rule.
+        let widened = beam.map_or(1.0, |beam| (beam as f32 / usual as f32).max(1.0));
+        let min_gain = tuning.min_gain / (widened * widened);
         let mut baton = Self {
             ticket,
             coordinator,
@@ -181,7 +187,8 @@ impl Baton {
             time_left: deadline - (deadline / 10).min(MAX_REPLY_TIME),
             k,
             width,
-            min_gain: tuning.min_gain * k.max(10) as f32 / 10.0,
+            min_gain: min_gain * k.max(10) as f32 / 10.0,
+            doubt_sigmas: doubt_sigmas(min_gain),
             ignore,
             ..Self::default()
         };

@@ -177,8 +177,8 @@ impl Coordinator {
 
     fn patience(&self, baton: &Baton) -> Duration {
         match baton.purpose {
-            // A search for many results takes longer than the usual ten, and is not overdue for it.
-            Purpose::Hits => self.health.patience() * (1 + baton.k as u32 / 50),
+            // A wide search takes longer than the usual ones, and is not overdue for it.
+            Purpose::Hits => self.health.patience() * (1 + baton.width.least as u32 / 64),
             // Nobody waits for wiring, so it adds no second batons to a busy cluster.
             Purpose::Wiring => Duration::from_millis(250),
         }

@@ -22,6 +22,7 @@ mod route;
 mod terrain;
 mod view;
 mod walk;
+mod watch;
 
 pub use baton::{Endpoint, MAX_BEAM, Message, Ticket};
 pub use calibrate::{Calibration, Measured};
@@ -29,3 +30,4 @@ pub use engine::{Engine, Output, Read, ReadId, Work};
 pub use layout::{Layout, Placement};
 pub use request::{Answer, Hit, Neighbour, Request, SearchError, Trace, WiringRequest};
 pub use view::{Collection, View};
+pub use watch::RecallWatch;

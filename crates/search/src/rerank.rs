@@ -8,10 +8,16 @@ use trellis_vector::{Scoring, Space};
 use crate::baton::{Baton, Found};
 use crate::request::Hit;
 
-/// A vertex is read if its estimate is within this many deviations of the k-th exact distance.
-const DOUBT_SIGMAS: f32 = 1.2;
 /// The k-th exact distance is not known when the shortlist is drawn up, so that casts wider.
 const SHORTLIST_SIGMAS: f32 = 3.0;
+
+/// How far beyond the k-th distance an estimate may lie and still be worth a read. A read costs
+/// about half of what a hand-off does, so it is made for half of the gain.
+pub(crate) fn doubt_sigmas(min_gain: f32) -> f32 {
+    let chance = (min_gain / 2.0).min(0.3);
+    // The logistic curve is within a hundredth of the normal distribution's.
+    ((1.0 / chance - 1.0).ln() / 1.7).min(SHORTLIST_SIGMAS)
+}
 
 /// The local vertices that may be results and are on disk, best first.
 #[derive(Default)]
@@ -74,8 +80,9 @@ impl Shortlist {
                 return self.contenders.drain(..likely).map(read).collect();
             }
         }
-        let in_doubt =
-            |contender: &mut Contender| contender.score - DOUBT_SIGMAS * contender.sigma < to_beat;
+        let in_doubt = |contender: &mut Contender| {
+            contender.score - baton.doubt_sigmas * contender.sigma < to_beat
+        };
         self.contenders.extract_if(.., in_doubt).map(read).collect()
     }
 }

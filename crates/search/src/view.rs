@@ -24,6 +24,7 @@ pub struct View {
 pub struct Collection {
     pub layout: Layout,
     pub tuning: Tuning,
+    pub target_recall: f32,
     /// The replicas on this server.
     pub local: BTreeMap<PartitionId, Arc<SharedIndex>>,
 }

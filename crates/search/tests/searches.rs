@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use trellis_build::{BuiltCollection, Options, build_in_process};
 use trellis_graph::State;
-use trellis_search::{Answer, Request, SearchError, WiringRequest};
+use trellis_search::{Answer, RecallWatch, Request, SearchError, WiringRequest};
 use trellis_standin::{DIM, Standin, Stream, exact_neighbours};
 use trellis_store::{Index, SharedIndex};
 use trellis_types::{Address, Datatype, Metric, Moment, PartitionId, Schema, ServerId, Tuning};
@@ -261,4 +261,30 @@ fn wiring_brings_back_near_points_from_several_partitions_but_not_the_vertex_its
     let nearest = exact_neighbours(Metric::L2, DIM, &BASE, query, 1)[0][0].distance;
     let found = trellis_vector::squared_distance(&neighbours[0].point, &point);
     assert!((found / nearest - 1.0).abs() < 0.1, "{found} against {nearest}");
+}
+
+#[test]
+fn a_watch_brings_recall_up_to_the_target_from_settings_that_are_too_cheap() {
+    let mut rig = rig_of(&BUILT);
+    let mut collection = rig.views[&ServerId(1)].collections[&COLLECTION].clone();
+    collection.tuning = Tuning { beam: 10, slack: None, min_gain: 0.8 };
+    let mut watch = RecallWatch::default();
+    let mut recall_under = |watch: &mut RecallWatch, verdicts: usize| {
+        let mut answers = Vec::new();
+        for query in std::iter::repeat_with(queries).take(verdicts).flatten() {
+            rig.now += Duration::from_secs(1);
+            let trial = |_| {
+                let mut usual = request(query, 10);
+                watch.tune(&mut usual, &collection, rig.now).map(|thorough| (usual, thorough))
+            };
+            let (usual, thorough) = (0..100).find_map(trial).unwrap();
+            answers.push(rig.search(usual).unwrap());
+            watch.record(answers.last().unwrap(), &rig.search(thorough).unwrap(), &collection);
+        }
+        recall(&answers[answers.len() - 200..], 10)
+    };
+    assert!(recall_under(&mut watch, 1) < 0.9);
+    let held = recall_under(&mut watch, 5);
+    assert!((0.95..0.99).contains(&held), "{held}");
+    assert!((f64::from(watch.recall().unwrap()) - held).abs() < 0.02);
 }

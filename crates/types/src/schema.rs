@@ -56,6 +56,18 @@ pub struct Tuning {
     pub min_gain: f32,
 }
 
+impl Tuning {
+    /// Settings that expand about `effort` times as many vertices, and pass the baton more readily.
+    pub fn scaled(self, effort: f32) -> Self {
+        Self {
+            beam: (self.beam as f32 * effort).ceil() as u32,
+            // Steps grow about as the slack to the power of one and a half.
+            slack: self.slack.map(|slack| slack * effort.powf(2.0 / 3.0)),
+            min_gain: self.min_gain / effort,
+        }
+    }
+}
+
 impl Default for Tuning {
     /// Generous, for a collection that has not been calibrated.
     fn default() -> Self {

@@ -67,7 +67,9 @@ impl Member {
         };
         let local =
             partitions.iter().filter_map(|&id| Some((id, self.partitions.index(id)?.clone())));
-        Collection { layout, tuning: self.metadata.collections[&id].tuning, local: local.collect() }
+        let settings = &self.metadata.collections[&id];
+        let (tuning, target_recall) = (settings.tuning, settings.target_recall);
+        Collection { layout, tuning, target_recall, local: local.collect() }
     }
 
     /// The servers to send a partition's searches to. One that is leaving or has a bad block is a

@@ -58,8 +58,12 @@ impl Rig {
                     local.insert(placement.id, Arc::new(shared));
                 }
             }
-            let collection =
-                Collection { layout: layout.clone(), tuning: Tuning::default(), local };
+            let collection = Collection {
+                layout: layout.clone(),
+                tuning: Tuning::default(),
+                target_recall: 0.95,
+                local,
+            };
             let loads = servers.iter().map(|&server| (server, 0.0)).collect();
             (server, View { collections: [(COLLECTION, collection)].into(), loads })
         };

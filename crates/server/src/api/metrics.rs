@@ -96,6 +96,7 @@ impl Service {
         self.metrics.register(registry);
         register_server(registry, &server, &usage);
         registry.register("load", "Busy share of search threads", ConstGauge::new(self.load()));
+        self.register_recall(registry);
         // Each partition is reported by its leader alone, so that a sum over servers is right.
         partitions.retain(|partition| partition.leader == Some(server.id));
         register_partitions(registry, &partitions);
@@ -103,6 +104,24 @@ impl Service {
         let mut text = String::new();
         encode(&mut text, &root).expect("a string takes any write");
         text
+    }
+
+    fn register_recall(&self, registry: &mut Registry) {
+        type ByCollection = Family<[(&'static str, String); 1], Gauge<f64, AtomicU64>>;
+        let (recalls, efforts) = (ByCollection::default(), ByCollection::default());
+        let metadata = self.handle.metadata().ok();
+        for (&id, collection) in metadata.iter().flat_map(|metadata| &metadata.collections) {
+            let Some((recall, effort)) = self.handle.searchers().watches().reading(id) else {
+                continue;
+            };
+            let label = [("collection", collection.name.clone())];
+            efforts.get_or_create(&label).set(effort.into());
+            if let Some(recall) = recall {
+                recalls.get_or_create(&label).set(recall.into());
+            }
+        }
+        registry.register("measured_recall", "Of sampled searches, against thorough ones", recalls);
+        registry.register("search_effort", "As a multiple of the calibrated effort", efforts);
     }
 }
 

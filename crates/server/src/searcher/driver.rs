@@ -19,6 +19,7 @@ use trellis_store::{Reader, now};
 use trellis_types::Moment;
 
 use super::links::{self, Links};
+use super::recall::Watches;
 use super::{Callback, Event, Report, Searcher, ServeApi, Setup};
 
 /// How long the driver works before it lets the thread's sockets be served.
@@ -33,6 +34,7 @@ pub(super) struct Driver {
     thread: u16,
     setup: Arc<Setup>,
     searchers: Vec<Searcher>,
+    watches: Arc<Watches>,
     serve_api: ServeApi,
     reader: Reader<ReadTag>,
     report: Arc<Mutex<Report>>,
@@ -49,6 +51,7 @@ impl Driver {
         thread: u16,
         setup: Arc<Setup>,
         searchers: Vec<Searcher>,
+        watches: Arc<Watches>,
         reader: Reader<ReadTag>,
         report: Arc<Mutex<Report>>,
     ) -> Self {
@@ -58,6 +61,7 @@ impl Driver {
             thread,
             setup,
             searchers,
+            watches,
             serve_api,
             reader,
             report,
@@ -154,6 +158,8 @@ impl Driver {
             (Event::Search { mut request, reply }, Some(engine)) => {
                 engine.set_queue_wait(waited);
                 request.deadline = request.deadline.saturating_sub(waited);
+                let searcher = &self.searchers[usize::from(self.thread)];
+                let reply = self.watches.tune(&mut request, reply, (view, now), searcher);
                 self.answers.insert(engine.search(view, request, now), reply);
             }
             (Event::Wire { request, reply }, Some(engine)) => {

@@ -3,6 +3,7 @@
 
 mod driver;
 mod links;
+mod recall;
 
 use std::net::TcpStream;
 use std::pin::Pin;
@@ -22,6 +23,7 @@ use trellis_types::{Moment, ServerId};
 
 use self::driver::Driver;
 pub use self::links::BATON_PREFIX;
+use self::recall::Watches;
 
 /// How many reads a thread keeps in flight.
 const READ_DEPTH: usize = 64;
@@ -113,6 +115,7 @@ struct Shared {
     next_for_api: AtomicUsize,
     next_for_others: AtomicUsize,
     load: Mutex<LoadMeter>,
+    watches: Arc<Watches>,
 }
 
 #[derive(Default)]
@@ -129,6 +132,7 @@ impl Searchers {
             .map(|_| mpsc::unbounded_channel())
             .map(|(events, inbox)| (Searcher { events }, inbox))
             .unzip();
+        let watches = Arc::new(Watches::new(setup.view.clone()));
         let mut threads = Vec::new();
         for (number, inbox) in (0..).zip(inboxes) {
             let runtime = Builder::new_current_thread().enable_all().build()?;
@@ -139,18 +143,18 @@ impl Searchers {
                 runtime: runtime.handle().clone(),
                 report: report.clone(),
             });
-            let (setup, searchers) = (setup.clone(), searchers.clone());
+            let (setup, searchers, watches) = (setup.clone(), searchers.clone(), watches.clone());
             thread::Builder::new().name(format!("search-{number}")).spawn(move || {
                 let tasks = LocalSet::new();
                 let run = async move {
-                    Driver::new(number, setup, searchers, reader, report).run(inbox).await
+                    Driver::new(number, setup, searchers, watches, reader, report).run(inbox).await
                 };
                 let driver = tasks.spawn_local(run);
                 tasks.block_on(&runtime, driver).expect("the driver does not panic");
             })?;
         }
         let (next_for_api, next_for_others, load) = Default::default();
-        Ok(Self(Arc::new(Shared { threads, next_for_api, next_for_others, load })))
+        Ok(Self(Arc::new(Shared { threads, next_for_api, next_for_others, load, watches })))
     }
 
     /// Connections are dealt out in turn, so a client that opens one for each thread uses them all.
@@ -192,6 +196,10 @@ impl Searchers {
         let load = meter.load + (sample - meter.load) * span.div_duration_f32(span + SMOOTHING);
         *meter = LoadMeter { measured: now, busy, load };
         load
+    }
+
+    pub fn watches(&self) -> &Watches {
+        &self.0.watches
     }
 
     pub fn work(&self) -> Work {

@@ -14,6 +14,7 @@ use crate::{Blob, BlobId, BlobWriter, Blobs, Error, Result};
 #[derive(Serialize, Deserialize)]
 struct Header {
     epoch: u64,
+    wirings: u64,
     max_degree: u8,
     /// Each cell and its number of shelves.
     cells: Vec<(CellId, u32)>,
@@ -22,8 +23,12 @@ struct Header {
 /// Writes the graph as it will be after `moves`, which are in address order.
 pub(super) fn write(blobs: &Blobs, graph: &Graph, mut moves: &[Move]) -> Result<BlobId> {
     let cells = graph.cells().into_iter().map(|cell| (cell, graph.shelves(cell).len() as u32));
-    let header =
-        Header { epoch: graph.epoch, max_degree: graph.max_degree() as u8, cells: cells.collect() };
+    let header = Header {
+        epoch: graph.epoch,
+        wirings: graph.wirings,
+        max_degree: graph.max_degree() as u8,
+        cells: cells.collect(),
+    };
     let mut writer = blobs.writer()?;
     write_frame(&mut writer, &postcard::to_stdvec(&header).expect("a header is plain data"))?;
     for (cell, _) in header.cells {
@@ -48,7 +53,7 @@ pub(super) fn read(blobs: &Blobs, id: &BlobId, dim: usize) -> Result<Graph> {
         return Err(malformed());
     }
     let mut graph = Graph::new(dim, max_degree);
-    graph.epoch = header.epoch;
+    (graph.epoch, graph.wirings) = (header.epoch, header.wirings);
     for (cell, count) in header.cells {
         let mut shelves = Vec::new();
         for number in 0..count {

@@ -14,7 +14,7 @@ collection created empty is never calibrated at all.
   more than one in fifty, with four times the beam, and compares the answers. After 200 such trials it
   raises or lowers its *effort*, a multiple of the calibrated settings. Nothing is agreed or saved.
 
-Wear is also allowed for outright: effort rises by up to a quarter with the share of vertices that
+Wear is also allowed for outright: effort rises by up to 15% with the share of vertices that
 were wired one at a time (graph-upkeep.md). Otherwise a collection that was churned while nobody
 searched would start below its target.
 

@@ -25,8 +25,9 @@ const TOO_MANY_MISSES: f32 = 0.75;
 const MAX_EFFORT: f32 = 8.0;
 /// The default settings are generous. Calibrated ones are never cut.
 const LEAST_UNCALIBRATED_EFFORT: f32 = 0.4;
-/// A graph wired one vertex at a time needs this much more effort than one built in bulk.
-const WORN_EFFORT: f32 = 0.25;
+/// A graph wired one vertex at a time gets this much more effort than one built in bulk. It needs
+/// a little more still for the same recall, which the margin of calibration covers.
+const WORN_EFFORT: f32 = 0.15;
 
 pub struct RecallWatch {
     /// What the verdicts have asked for, as a multiple of the collection's settings.

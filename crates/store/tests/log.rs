@@ -134,6 +134,18 @@ fn a_full_disk_refuses_a_batch_and_takes_it_when_there_is_room() {
 }
 
 #[test]
+fn a_log_goes_on_in_its_reserve_when_the_disk_is_full() {
+    let disk = ten_batches();
+    let (mut log, _) = open(&disk).unwrap();
+    Log::lay_reserve(&(Arc::new(disk.clone()) as _), 2 * FILE_BYTES).unwrap();
+    disk.set_faults(Faults { full: true, ..Faults::default() });
+    let large = [vec![1; FILE_BYTES]];
+    assert_eq!(log.append(&large), Ok(11));
+    assert_eq!(log.append(&large), Err(Error::Full));
+    assert_eq!(open(&disk).unwrap().1.records.len(), 11);
+}
+
+#[test]
 fn after_a_failed_sync_no_append_succeeds() {
     let disk = ten_batches();
     let (mut log, _) = open(&disk).unwrap();

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use trellis_cluster::planner::Health;
-use trellis_store::{BlobId, Blobs, Error};
+use trellis_store::{BlobId, Blobs, Error, Log};
 use trellis_types::PartitionId;
 
 use super::Member;
@@ -86,7 +86,14 @@ impl Member {
             return;
         }
         let disk = self.cx.disk.clone();
-        let inspect = move || Ok::<_, Error>((disk.free_bytes()?, Blobs::owners(&*disk)?));
+        let reserve_bytes = self.cx.config.log_file_bytes / 4;
+        let wants_reserve = !self.replicas.all.is_empty() && !self.upkeep.is_short_of_room;
+        let inspect = move || {
+            if wants_reserve && let Err(error) = Log::lay_reserve(&disk, reserve_bytes) {
+                tracing::warn!("cannot set room aside for the log: {error}");
+            }
+            Ok::<_, Error>((disk.free_bytes()?, Blobs::owners(&*disk)?))
+        };
         self.cx.spawn(Lane::Quick, inspect, |member, found| {
             member.upkeep.is_inspecting = false;
             let Ok((free_bytes, owners)) = found else { return };

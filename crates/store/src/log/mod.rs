@@ -17,6 +17,7 @@ use crate::{Disk, Error, File, PAGE_BYTES, Pages, Result};
 
 const FILE_PREFIX: &str = "log-";
 const SPARE_FILE: &str = "log-spare";
+const RESERVE_FILE: &str = "log-reserve";
 /// How far a file grows at a time. The append that makes it grow waits for the zeroes.
 const GROWTH_BYTES: usize = 256 << 10;
 
@@ -90,6 +91,17 @@ impl Log {
         disk.sync_names()
     }
 
+    /// Sets room aside, unless that has been done, for the log to go on in when the disk is full.
+    /// What is under way can then be committed, and elections held, while new writes are refused.
+    pub fn lay_reserve(disk: &Arc<dyn Disk>, reserve_bytes: usize) -> Result<()> {
+        if disk.open(RESERVE_FILE).is_err() {
+            let draft = Draft::new(disk)?;
+            draft.file.write_at(&Pages::zeroed(reserve_bytes), 0)?;
+            draft.publish(RESERVE_FILE)?;
+        }
+        Ok(())
+    }
+
     /// The position that the next record will get: how many have ever been appended.
     pub fn next_position(&self) -> u64 {
         self.next_position
@@ -103,7 +115,11 @@ impl Log {
         if let Some(error) = &self.broken {
             return Err(error.clone());
         }
-        match self.write_batch(records) {
+        let mut written = self.write_batch(records);
+        if written == Err(Error::Full) && self.disk.rename(RESERVE_FILE, SPARE_FILE).is_ok() {
+            written = self.start_next_file().and_then(|()| self.write_batch(records));
+        }
+        match written {
             Ok(()) => Ok(self.next_position),
             Err(Error::Full) => Err(Error::Full),
             Err(error) => Err(self.broken.insert(error).clone()),

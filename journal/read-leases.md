@@ -1,0 +1,79 @@
+# Read leases
+
+**Problem.** All three replicas must answer searches, with no message on the search's path, and never return what a saved
+delete removed. They must go on answering while a leader is replaced, and writes must resume within 2 s of any one death.
+
+## Options
+| Design | A search pays | While there is no leader | A dead replica stalls writes |
+|---|---|---|---|
+| Ask the leader, or one peer, how far the log goes | a round trip on every server visited | only the peer variant answers | no |
+| The leader grants leases | one atomic load | leases lapse, unless they outlast an election | one lease, plus the election |
+| **Every voter grants to every other** | one atomic load | the two survivors renew each other | one lease, during which the election is held |
+
+These were weighed, not built. Searches outnumber writes seven to one and are the headline, so they pay nothing.
+The rules are at the top of `crates/consensus/src/lease.rs`. Three choices differ from the textbook:
+
+- **The leader does the sum.** Voters report "I have applied *n*, and these may hold my grants". Had each voter to learn
+  by itself that its holders were up to date, followers would need messages between them for every write. As it is, a
+  write settles one round trip after it commits, for 8 packets in all. An entry that nobody waits for costs 4.
+- **A grant's floor does not rise.** The obvious rule, "apply what the grantor had applied when it granted", takes the
+  lease from a survivor that missed the dead leader's last entry, until there is a new leader. But while a holder is
+  listed, writes wait for it anyway. So the floor is set once for each unbroken series of grants. With the obvious rule,
+  `both_survivors_answer_throughout_an_election_even_if_one_missed_the_last_entry` fails. A replica that lags is dropped
+  by a separate rule, whose clock is the leader's heartbeats, and so stands still during an election.
+- **Nothing is synced for a lease.** The commit index is not synced either, so after a power cut no replica knows how
+  much it had applied. Each assumes that it was its whole log.
+
+## Timing
+Heartbeats go every 100 ms. A lease lasts 1.2 s for its holder and 1.32 s for its grantor. The election starts after
+0.9 s. Time-outs other than the lease count ticks that were really run, so a stalled server accuses nobody.
+
+How long writes stall, in virtual time (`cargo test -p trellis-consensus writes_resume -- --nocapture`; each victim, four
+phases of the heartbeat) and on six real processes taking about 850 inserts/s (`scripts/failover --rows 100000 --rounds 2`,
+on 32 cores that other work kept at a load average of 90):
+
+| Fault on one server | Virtual time | Real processes |
+|---|---|---|
+| Killed | 1.28 to 1.41 s | 1.37, 1.38, 1.39, 1.37, 1.38, 1.93 s |
+| Frozen | 1.28 to 1.41 s | 1.41, 1.37 s |
+| Cut off | 1.28 to 1.41 s | |
+| Its disk stalls | 1.62 to 1.81 s | |
+| Asked to stop | under 0.05 s | no write over 0.25 s |
+
+At first a planned stop cost 1.86 s, more than a crash. Now the server gives its grants back.
+
+## What is assumed
+- No server's clock runs more than 10% faster than another's. Offsets do not matter, since no two clocks are compared.
+- The clock counts through pauses. `CLOCK_BOOTTIME` does so for a stopped process and a suspended machine. **A virtual
+  machine whose clock is stopped with it breaks this**, and may answer stale for up to one lease after it wakes.
+- The host reads the clock *after* it receives a request for a grant, and checks the lease *before* it reads the index.
+- A disk that has gone back in time is noticed: see [old-disks.md](old-disks.md).
+
+## The model
+`crates/consensus/src/tests/lease_model.rs` runs the production `Leases` under `stateright`, with Raft taken as given.
+It has up to four replicas and two entries, one late message at a time, and one moment at which grants lapse. Members
+are demoted, not removed. Every test run searches 2.2 million states, and `-- --ignored` about 27 million more, with two
+restarts, or a restart during a change of membership. None has a stale read. Each rule is then taken out:
+
+| Taken out | The shortest stale read that the checker finds |
+|---|---|
+| A grant counts from the request | It is delayed until its grantor has forgotten it. |
+| The allowance for drift | With the holder's clock 1 ms slower than allowed, the grantor moves on first. |
+| The floor | A write settles without the reader, which then gets a grant. |
+| Reports name the holders | A write settles while the reader holds a follower's grant. |
+| A restarted grantor assumes holders | It grants, restarts, and reports none. |
+| A restarted replica assumes its log | It vouches for a write, restarts, and grants with the floor of its checkpoint. |
+| A change waits for the last to settle | Two changes drop the reader and its grantor, and the third replica settles alone. |
+| One voter at a time | The same, in one step. |
+| A release names its run | It arrives after the holder has restarted and got a new grant. |
+
+The whole of `Groups` is also run under random loss, duplication, delay, cuts, freezes, drift, power cuts, moves and
+lost disks, checking every lease after every event (`TRELLIS_SEEDS=0..2000 cargo test -p trellis-consensus random_faults`).
+
+## What went wrong
+- The `raft` crate takes a change with several steps as a request for joint consensus, even if all but one change nothing.
+  It then appended an empty entry at every tick. Steps are now applied singly.
+- A follower far enough behind did not have the leader in its membership, so it never sent it a heartbeat, and was
+  never offered a snapshot. The random test found it at its fourth seed.
+- The first test of the floor passed with the rule taken out: the election ended just before the dead leader's last
+  grant did. It now has a slow disk.

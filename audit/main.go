@@ -8,6 +8,7 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"math"
 	"math/rand"
 	"os"
 	"os/signal"
@@ -27,6 +28,7 @@ const usage = `Usage: audit COMMAND -dir DIR [flags]
 
   local     start servers on this host, harm them at random under load, and check the record
   remote    record and check against -urls, while something else harms those servers
+  scenario  start servers on this host, and play the fixed scenario that -name gives
   check     check the record in DIR again
 
 The exit status is 1 if a promise was breached, and 2 if the audit could not be made.
@@ -43,6 +45,8 @@ type settings struct {
 	benchRows string
 	benchRate int
 	urls      string
+	scenario  string
+	inFlight  int
 	cluster   cluster.Options
 	faults    string
 	hold      time.Duration
@@ -62,8 +66,10 @@ func (s *settings) flags() *flag.FlagSet {
 	f.IntVar(&s.rows, "rows", 20000, "vectors to import")
 	f.Float64Var(&s.rate, "rate", 300, "errands a second, each of about two requests")
 	f.StringVar(&s.benchRows, "bench-rows", "", "also run the main job, on this many vectors, such as 200k")
-	f.IntVar(&s.benchRate, "bench-rate", 1000, "the main job's searches a second")
+	f.IntVar(&s.benchRate, "bench-rate", 1000, "the main job's searches a second; for a scenario, the rated load")
 	f.StringVar(&s.urls, "urls", "", "remote: every server's URL, with commas between")
+	f.StringVar(&s.scenario, "name", "", "scenario: kill-in-flight, freeze-in-flight, zone-down, majority-down or overload")
+	f.IntVar(&s.inFlight, "in-flight", 2000, "scenario: searches in flight for each server")
 	f.IntVar(&s.cluster.Servers, "servers", 5, "servers to start")
 	f.StringVar(&s.cluster.Memory, "memory", "512MiB", "each server's memory")
 	f.IntVar(&s.cluster.Threads, "threads", 1, "each server's search threads")
@@ -89,9 +95,10 @@ func (s *settings) flags() *flag.FlagSet {
 }
 
 var commands = map[string]func(context.Context, *settings) error{
-	"local":  local,
-	"remote": remote,
-	"check":  func(context.Context, *settings) error { return nil },
+	"local":    local,
+	"remote":   remote,
+	"scenario": scenario,
+	"check":    func(context.Context, *settings) error { return nil },
 }
 
 func main() {
@@ -132,7 +139,7 @@ func local(ctx context.Context, s *settings) error {
 	return onCluster(s, func(r *recording, injector *faults.Injector) error {
 		ctx, cancel := context.WithTimeout(ctx, s.duration)
 		defer cancel()
-		r.under(func() error { return injector.Run(ctx, kinds) })
+		r.under(func() error { return injector.Run(ctx, kinds) }, r.runBench)
 		return nil
 	})
 }
@@ -168,7 +175,7 @@ func remote(ctx context.Context, s *settings) error {
 	r.under(func() error {
 		<-ctx.Done()
 		return nil
-	})
+	}, r.runBench)
 	return r.finish()
 }
 
@@ -188,6 +195,6 @@ func judge(s *settings) (passed bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	report.Print(file, breaches)
+	report.Print(file, math.MaxInt)
 	return breaches == 0 && (misses == 0 || !s.timely), file.Close()
 }

@@ -66,21 +66,20 @@ func begin(s *settings, urls []string) (*recording, error) {
 
 func (r *recording) name(role string) string { return fmt.Sprintf("audit-%d-%s", r.seed, role) }
 
-// under keeps the clients busy while during runs. An error from during is a failure to recover.
-func (r *recording) under(during func() error) {
+// under keeps the clients, and any other work, going while during runs. An error from during is a
+// failure to recover.
+func (r *recording) under(during func() error, others ...func(context.Context)) {
 	log.Print("recording")
 	ctx, stop := context.WithCancel(context.Background())
 	var workers sync.WaitGroup
-	for _, work := range []func(){
-		func() { r.loads[0].Run(ctx, 0.8*r.rate) },
-		func() { r.loads[1].Run(ctx, 0.2*r.rate) },
-		func() { r.watchLayout(ctx) },
-		func() { r.runBench(ctx) },
-	} {
+	for _, work := range append(others, r.watchLayout,
+		func(ctx context.Context) { r.loads[0].Run(ctx, 0.8*r.rate) },
+		func(ctx context.Context) { r.loads[1].Run(ctx, 0.2*r.rate) },
+	) {
 		workers.Add(1)
-		go func(work func()) {
+		go func(work func(context.Context)) {
 			defer workers.Done()
-			work()
+			work(ctx)
 		}(work)
 	}
 	if err := during(); err != nil {

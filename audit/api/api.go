@@ -87,20 +87,16 @@ type Status struct {
 
 // Server is one server of a Status.
 type Server struct {
-	ID     int
-	URL    string
-	Up     bool
-	Memory int64 `json:"rss_bytes"`
-	Budget int64 `json:"memory_budget_bytes"`
+	ID  int
+	URL string
 }
 
 // Partition is one partition of a Status.
 type Partition struct {
-	ID         int
-	Collection string
-	Replicas   []int
-	Serving    []int
-	Leader     *int
+	ID       int
+	Replicas []int
+	Serving  []int
+	Leader   *int
 }
 
 // GetStatus asks one server about the cluster.

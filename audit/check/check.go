@@ -23,6 +23,7 @@ type Verdict struct {
 	Breaches []string
 	Misses   []string
 	Figures  []string
+	Notes    []string // oddities that break no promise
 }
 
 func (v *Verdict) breach(format string, args ...any) {
@@ -104,7 +105,8 @@ func (r Report) Count() (breaches, misses int) {
 	return breaches, misses
 }
 
-// Print writes the report, with at most the given number of breaches for each promise.
+// Print writes the report, with at most the given number of breaches for each promise, and a
+// fifth as many notes.
 func (r Report) Print(out io.Writer, examples int) {
 	for _, v := range r {
 		state := "no breach"
@@ -120,6 +122,9 @@ func (r Report) Print(out io.Writer, examples int) {
 		}
 		for i := 0; i < len(v.Breaches) && i < examples; i++ {
 			fmt.Fprintln(out, "      BREACH: "+v.Breaches[i])
+		}
+		for i := 0; i < len(v.Notes) && i < examples/5; i++ {
+			fmt.Fprintln(out, "      note: "+v.Notes[i])
 		}
 	}
 	breaches, misses := r.Count()

@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"sort"
 	"strings"
 	"time"
 
@@ -32,22 +33,27 @@ func checkFresh(r *run, v *Verdict) {
 	}
 	v.figure("%d hits; %d searches for a vector that had been deleted or overwritten", hits, probes)
 
-	alone := make([]porcupine.CheckResult, len(r.registers))
-	withHits := make([]porcupine.CheckResult, len(r.registers))
+	alone, withHits := make([]string, len(r.registers)), make([]string, len(r.registers))
 	parallel(len(r.registers), func(i int) {
-		alone[i] = r.registers[i].linearize(nil)
-		withHits[i] = r.registers[i].linearize(sightings)
+		reg := r.registers[i]
+		reads := reg.reads[:len(reg.reads):len(reg.reads)]
+		alone[i] = reg.anomaly(reads)
+		for _, w := range reg.writes {
+			for _, op := range sightings[w] {
+				reads = append(reads, read{op: op, found: w.print})
+			}
+		}
+		withHits[i] = reg.anomaly(reads)
 	})
 	var inverted share
-	example := ""
 	for i, reg := range r.registers {
-		if alone[i] != porcupine.Ok {
-			v.breach("the history of id %d is not shown linearizable (%s):%s", reg.id, alone[i], reg)
-		} else if inverted.add(withHits[i] != porcupine.Ok); withHits[i] != porcupine.Ok {
-			example = fmt.Sprintf(", such as id %d", reg.id)
+		if alone[i] != "" {
+			v.breach("id %d is not linearizable: %s", reg.id, alone[i])
+		} else if inverted.add(withHits[i] != ""); withHits[i] != "" {
+			v.Notes = append(v.Notes, fmt.Sprintf("id %d, with hits as reads: %s", reg.id, withHits[i]))
 		}
 	}
-	v.figure("%d ids are linearizable; not so if hits on unconfirmed writes count as reads: %s%s", inverted.all, inverted, example)
+	v.figure("%d ids are linearizable; not so if hits during a write count as reads: %s", inverted.all, inverted)
 }
 
 // access is a step of the register model: a write of value, or a read that returned it.
@@ -67,37 +73,54 @@ var registerModel = porcupine.Model{
 	},
 }
 
-// linearize checks one id, counting the given searches as reads. A refused write is left out. An
-// unknown one never returns, so it may take effect at any later time, or after all else.
-func (r *register) linearize(sightings map[*write][]*history.Op) porcupine.CheckResult {
+// linearize checks the id's writes against some reads. A refused write is left out. An unknown one
+// never returns, so it may take effect at any later time, or after all else.
+func (r *register) linearize(reads []read) porcupine.CheckResult {
 	var ops []porcupine.Operation
-	seen := map[history.Print]bool{0: true}
 	add := func(a access, from, to history.Time) {
 		ops = append(ops, porcupine.Operation{Input: a, Call: int64(from), Return: int64(to)})
-		seen[a.value] = true
 	}
-	for _, got := range r.reads {
+	seen := map[history.Print]bool{0: true}
+	for _, got := range reads {
 		add(access{value: got.found}, got.op.Sent, got.op.Done)
+		seen[got.found] = true
 	}
 	for _, w := range r.writes {
-		for _, op := range sightings[w] {
-			add(access{value: w.print}, op.Sent, op.Done)
-		}
-		// An unknown upsert that nobody saw explains nothing, and would only widen the search.
-		if w.outcome == history.Saved || w.outcome == history.Unknown && seen[w.print] {
+		switch {
+		case w.outcome == history.Saved:
 			add(access{write: true, value: w.print}, w.sent, w.applied)
+		case w.outcome == history.Unknown && seen[w.print]: // one that nobody saw explains nothing
+			add(access{write: true, value: w.print}, w.sent, history.Never)
 		}
 	}
 	return porcupine.CheckOperationsTimeout(registerModel, ops, time.Minute)
 }
 
-func (r *register) String() string {
+// anomaly returns "" if the reads are linearizable, and else a few of them that are not.
+func (r *register) anomaly(reads []read) string {
+	switch r.linearize(reads) {
+	case porcupine.Ok:
+		return ""
+	case porcupine.Unknown:
+		return "Porcupine ran out of time"
+	}
+	for step := len(reads); step > 0; step /= 2 {
+		for i := 0; i+step <= len(reads); {
+			if fewer := append(reads[:i:i], reads[i+step:]...); r.linearize(fewer) == porcupine.Illegal {
+				reads = fewer
+			} else {
+				i += step
+			}
+		}
+	}
+	sort.Slice(reads, func(i, j int) bool { return reads[i].op.Sent < reads[j].op.Sent })
 	var text strings.Builder
-	for _, w := range r.writes {
-		fmt.Fprintf(&text, "\n        %s wrote %x", w, w.print)
+	for _, got := range reads {
+		seen := "nothing"
+		if w := r.source(got); got.found != 0 {
+			seen = fmt.Sprint(w)
+		}
+		fmt.Fprintf(&text, "\n        %s saw %s", got.op, seen)
 	}
-	for _, got := range r.reads {
-		fmt.Fprintf(&text, "\n        %s read %x", got.op, got.found)
-	}
-	return text.String()
+	return text.String() + "\n      among the writes" + r.around(reads[len(reads)-1].op)
 }

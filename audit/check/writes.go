@@ -19,6 +19,8 @@ func checkSaved(r *run, v *Verdict) {
 		for _, got := range reg.reads {
 			gets++
 			switch w := reg.source(got); {
+			case (w == nil || w.sent > got.op.Done) && got.found == 0:
+				v.breach("%s showed id %d as absent, though nothing had deleted it:%s", got.op, reg.id, reg.around(got.op))
 			case w == nil || w.sent > got.op.Done:
 				v.breach("%s gave id %d a vector that nobody had sent", got.op, reg.id)
 			case w.outcome != history.Refused && !w.maybeHeld(got.op):

@@ -26,6 +26,7 @@ type Options struct {
 	Servers   int
 	Memory    string
 	Threads   int
+	Zoned     bool // the servers are dealt into three zones
 	Proxied   bool // servers reach each other through a Network that can be cut
 	OwnDisks  bool // each server gets its own file system, which needs root
 	ServeArgs []string

@@ -68,6 +68,9 @@ func (n *Node) arguments(founder bool) []string {
 	c := n.cluster
 	args := []string{"serve", "--data", n.Disk.data(), "--listen", n.listen, "--advertise", n.advertise,
 		"--memory", c.Memory, "--threads", fmt.Sprint(c.Threads)}
+	if c.Zoned {
+		args = append(args, "--zone", fmt.Sprint("zone-", n.Index%3))
+	}
 	for _, other := range c.Nodes {
 		if other != n && !founder {
 			args = append(args, "--join", other.advertise)

@@ -61,6 +61,22 @@ func Select(names string, ownDisks bool) (kinds []Kind, err error) {
 	return kinds, nil
 }
 
+// KillZone takes down exactly one replica of every partition, in a cluster with zones.
+var KillZone = Kind{Name: "kill-zone", apply: func(s *strike) {
+	var zone nodes
+	for i := 0; i < len(s.Nodes); i += 3 {
+		zone = append(zone, s.Nodes[i])
+	}
+	for _, p := range s.placements {
+		if n := count(p.Nodes, zone...); n != 1 {
+			s.try(fmt.Errorf("partition %d has %d replicas in one zone", p.Partition, n))
+		}
+	}
+	s.kill(s.victims(zone...)...)
+	s.record.Severe = false
+	s.hold()
+}}
+
 func kill(s *strike) {
 	s.kill(s.anyServer())
 	s.hold()

@@ -37,7 +37,7 @@ func (in *Injector) Run(ctx context.Context, kinds []Kind) error {
 			case <-time.After(in.Calm):
 			}
 			hold := in.Hold/8 + time.Duration(random.Int63n(int64(in.Hold)*7/8))
-			if err := in.Inject(kinds[i], func() { time.Sleep(hold) }); err != nil {
+			if _, err := in.Inject(kinds[i], func() { time.Sleep(hold) }); err != nil {
 				return err
 			}
 		}
@@ -47,7 +47,7 @@ func (in *Injector) Run(ctx context.Context, kinds []Kind) error {
 }
 
 // Inject strikes, calls hold while the fault is in force, repairs, and waits for recovery.
-func (in *Injector) Inject(kind Kind, hold func()) error {
+func (in *Injector) Inject(kind Kind, hold func()) (history.Fault, error) {
 	in.count++
 	s := &strike{
 		Cluster: in.Cluster,
@@ -61,7 +61,7 @@ func (in *Injector) Inject(kind Kind, hold func()) error {
 		return err
 	})
 	if err != nil {
-		return err
+		return s.record, err
 	}
 
 	s.record.Began = in.Log.Now()
@@ -74,10 +74,10 @@ func (in *Injector) Inject(kind Kind, hold func()) error {
 	s.record.Settled = in.Log.Now()
 	in.Log.Add(history.Entry{Fault: &s.record})
 	if s.err != nil {
-		return fmt.Errorf("no recovery from %s: %w", s.record, s.err)
+		return s.record, fmt.Errorf("no recovery from %s: %w", s.record, s.err)
 	}
 	log.Printf("%s, whole again %.1f s later", s.record, (s.record.Settled - s.record.Ended).Seconds())
-	return nil
+	return s.record, nil
 }
 
 // recovered returns nil if the cluster is whole. A server that has died is a finding, and is

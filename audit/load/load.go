@@ -61,8 +61,13 @@ func (l *Load) errand() {
 	case n < 40:
 		l.revisit()
 	default:
-		l.Search(history.Query{Aim: history.Fresh, Vector: l.pool.newKey(), Deadline: anyDeadline()})
+		l.Ask(0, anyDeadline())
 	}
+}
+
+// Ask searches for a vector that was never stored. A beam of zero is the default one.
+func (l *Load) Ask(beam int, deadline time.Duration) *history.Op {
+	return l.Search(history.Query{Aim: history.Fresh, Vector: l.pool.newKey(), Beam: beam, Deadline: deadline})
 }
 
 // write changes a few ids, and at once looks for what it wrote and for what it replaced.

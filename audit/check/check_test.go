@@ -1,0 +1,191 @@
+package check
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	. "trellis/audit/history"
+)
+
+// Histories that look odd but keep every promise.
+var honest = map[string]func(*story){
+	"plain use": func(s *story) {
+		s.seek(1, s.upsert(1, Saved))
+		s.seek(1, 1)
+		s.delete(2, Saved)
+		s.seek(2, 2)
+		s.upsert(3, Refused)
+		s.get(1, 2, 3)
+		times(50, func(int) { s.ask(0) })
+	},
+	"an unknown upsert that never happens": func(s *story) {
+		s.seek(1, s.upsert(1, Unknown))
+	},
+	"an unknown upsert that happens after a later one": func(s *story) {
+		late := s.upsert(1, Unknown)
+		s.upsert(1, Saved)
+		s.get(1)
+		s.live[1] = late
+		s.seek(1, late)
+	},
+	"an unknown delete that happens late": func(s *story) {
+		s.delete(1, Unknown)
+		key := s.upsert(1, Saved)
+		delete(s.live, 1)
+		s.seek(1, key)
+	},
+	"a hit on an id whose delete is under way": func(s *story) {
+		search := s.seek(1, 1)
+		s.delete(1, Saved)
+		search.Done = s.now
+	},
+	"a partial reply that names what it lacks": func(s *story) {
+		s.without(oddPartition, func() {
+			q := s.search(Own, 1, 1, 1).Query
+			q.Partial, q.Missing = true, []int{oddPartition}
+		})
+	},
+}
+
+// Histories that break a promise, with words that the verdict must hold.
+var doctored = []struct {
+	name    string
+	promise int
+	words   string
+	tell    func(*story)
+}{
+	{"a lost insert", 1, "showed id 1000", func(s *story) { delete(s.live, 1000) }},
+	{"a lost overwrite", 1, "showed id 1", func(s *story) { s.upsert(1, Saved); s.live[1] = 1 }},
+	{"a lost delete", 1, "showed id 1", func(s *story) { s.delete(1, Saved); s.live[1] = 1 }},
+	{"a damaged vector", 1, "nobody had sent", func(s *story) { s.get(1).Items[0].Found += 2 }},
+	{"a refused delete that happens", 1, "showed id 1", func(s *story) { s.delete(1, Refused); delete(s.live, 1) }},
+	{"no read-back", 1, "read back", func(s *story) { s.Audits = []Audit{} }},
+	{"two replicas on one server", 1, "partition 1", func(s *story) {
+		s.Layouts = []Layout{{Replicas: map[int][]string{1: {"a", "b", "a"}}}}
+	}},
+
+	{"a saved vector not found", 2, "lacked id 1", func(s *story) { s.search(Own, 1, s.upsert(1, Saved), 1) }},
+	{"twins merged", 2, "lacked id 2000", func(s *story) {
+		s.step(Upsert, Item{ID: 2000, Vector: 1, Outcome: Saved})
+		s.seek(2000, 1)
+		s.live[2000] = 1
+	}},
+	{"noise defeats one search in five", 2, "with noise", func(s *story) {
+		times(testRows, func(i int) { s.search(Noisy, uint64(i), Key(i), i%5/4) })
+	}},
+
+	{"a deleted id returned", 3, "returned id 1", func(s *story) {
+		s.delete(1, Saved)
+		s.as(1, 1, func() { s.seek(1, 1).Query.Partial = true })
+	}},
+	{"an id ranked by its old vector", 3, "returned id 1", func(s *story) {
+		s.upsert(1, Saved)
+		s.as(1, 1, func() { s.seek(1, 1) })
+	}},
+	{"a get that goes back in time", 3, "linearizable", func(s *story) {
+		s.as(1, s.upsert(1, Unknown), func() { s.get(1) })
+	}},
+	{"an unknown write that happens twice", 3, "linearizable", func(s *story) {
+		s.delete(1, Unknown)
+		delete(s.live, 1)
+		s.get(1)
+		s.upsert(1, Saved)
+		delete(s.live, 1)
+	}},
+
+	{"a reply to another request", 4, "malformed", func(s *story) {
+		op := s.get(1)
+		op.Error, op.Malformed = "malformed reply", true
+	}},
+	{"a late reply", 4, "MISSED: late", func(s *story) { s.ask(0).Done += DefaultDeadline }},
+
+	{"an id twice", 5, "twice", func(s *story) { hits := s.ask(0).Query.Hits; hits[1] = hits[0] }},
+	{"hits out of order", 5, "order", func(s *story) { hits := s.ask(0).Query.Hits; hits[0], hits[1] = hits[1], hits[0] }},
+	{"an inexact distance", 5, "no vector", func(s *story) { s.ask(0).Query.Hits[0].Distance *= 0.999 }},
+	{"an id from nowhere", 5, "no vector", func(s *story) { s.ask(0).Query.Hits[0].ID = 5000 }},
+
+	{"full replies of poor recall", 6, "have recall 0.9000", func(s *story) { times(50, func(int) { s.ask(1) }) }},
+	{"one bad window", 6, "window from 10s", func(s *story) {
+		times(500, func(int) { s.ask(0) })
+		s.now += 10 * time.Second
+		times(50, func(int) { s.ask(1) })
+	}},
+	{"a short full reply", 6, "only 9", func(s *story) { q := s.ask(0).Query; q.Hits = q.Hits[:9] }},
+	{"a full reply that names a partition", 6, "names", func(s *story) { s.ask(0).Query.Missing = []int{1} }},
+
+	{"errors pull recall down", 7, "MISSED: c: 55 searches have recall 0.9091", func(s *story) {
+		times(50, func(int) { s.ask(0) })
+		times(5, func(int) { s.ask(0).Error = "503" })
+	}},
+	{"too many partial replies", 7, "MISSED: c: partial", func(s *story) {
+		times(200, func(i int) { s.ask(0).Query.Partial = i == 0 })
+	}},
+
+	{"a refused write in a search", 8, "refused", func(s *story) {
+		key := s.upsert(1, Refused)
+		s.as(1, key, func() { s.seek(1, key) })
+	}},
+	{"a refused write in a get", 8, "refused", func(s *story) { s.live[1] = s.upsert(1, Refused) }},
+	{"saved with no majority", 8, "no majority", func(s *story) { s.without(homePartition, func() { s.upsert(1, Saved) }) }},
+	{"no recovery", 8, "stuck", func(s *story) { s.Mishaps = []Mishap{{Promise: 8, What: "stuck"}} }},
+
+	{"full despite a lost partition", 9, "was full, but sought", func(s *story) {
+		s.without(oddPartition, func() { s.search(Own, 1, 1, 1) })
+	}},
+	{"served by a minority", 9, "was full, with id", func(s *story) {
+		s.without(oddPartition, func() { s.ask(0) })
+	}},
+	{"partial but unnamed", 9, "named []", func(s *story) {
+		s.without(oddPartition, func() { s.search(Own, 1, 1, 1).Query.Partial = true })
+	}},
+
+	{"a dangling edge", 13, "Dangling:1", func(s *story) { s.end().Audits[0].Dangling = 1 }},
+	{"an unreachable vertex", 13, "Unreachable:1", func(s *story) { s.end().Audits[0].Unreachable = 1 }},
+	{"a vertex with no id", 13, "were read back", func(s *story) { s.end().Audits[0].Live++ }},
+}
+
+func judge(tell func(*story)) Report {
+	s := newStory()
+	tell(s)
+	return Check(s.end())
+}
+
+func text(report Report) string {
+	var out strings.Builder
+	report.Print(&out, 100)
+	return out.String()
+}
+
+func TestHonestHistoriesPass(t *testing.T) {
+	for name, tell := range honest {
+		report := judge(tell)
+		if breaches, misses := report.Count(); breaches+misses > 0 {
+			t.Errorf("%s:\n%s", name, text(report))
+		}
+	}
+}
+
+func TestDoctoredHistoriesAreRejected(t *testing.T) {
+	covered := map[int]bool{}
+	for _, c := range doctored {
+		covered[c.promise] = true
+		for _, v := range judge(c.tell) {
+			if v.Promise != c.promise {
+				continue
+			}
+			objections := strings.Join(v.Breaches, "\n")
+			for _, miss := range v.Misses {
+				objections += "\nMISSED: " + miss
+			}
+			if !strings.Contains(objections, c.words) {
+				t.Errorf("%s: no objection says %q:\n%s", c.name, c.words, text(Report{v}))
+			}
+		}
+	}
+	for _, promise := range promises {
+		if !covered[promise.number] {
+			t.Errorf("promise %d has no doctored history", promise.number)
+		}
+	}
+}

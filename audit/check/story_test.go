@@ -1,0 +1,146 @@
+package check
+
+import (
+	"sort"
+	"time"
+
+	"trellis/audit/history"
+)
+
+const (
+	testRows      = 200
+	homePartition = 1
+	oddPartition  = 2 // holds the vectors with odd keys
+)
+
+// story writes the history of a faultless store, one step after another, for a test to doctor.
+type story struct {
+	history.History
+	space *history.Space
+	live  map[uint64]history.Key
+	now   history.Time
+	keys  history.Key
+}
+
+func newStory() *story {
+	s := &story{space: history.NewSpace(1), live: map[uint64]history.Key{}, keys: 1 << 32}
+	s.Setup = history.Setup{Seed: 1, Collections: []history.Collection{{Name: "c", Rows: testRows}}}
+	for id := uint64(0); id < testRows; id++ {
+		s.live[id] = history.Key(id)
+	}
+	s.get(s.ids()...)
+	s.upsert(1000, history.Saved)
+	return s
+}
+
+func partitionOf(key history.Key) int { return homePartition + int(key%2) }
+
+func (s *story) ids() (ids []uint64) {
+	seen := map[uint64]bool{}
+	for _, op := range s.Ops {
+		for _, item := range op.Items {
+			seen[item.ID] = true
+		}
+	}
+	for id := range s.live {
+		seen[id] = true
+	}
+	for id := range seen {
+		ids = append(ids, id)
+	}
+	return ids
+}
+
+func (s *story) step(kind history.Kind, items ...history.Item) *history.Op {
+	op := &history.Op{Kind: kind, Collection: "c", Sent: s.now, Done: s.now + time.Millisecond, Items: items}
+	s.Ops, s.now = append(s.Ops, op), s.now+2*time.Millisecond
+	return op
+}
+
+// upsert sends a new vector, which the store keeps only if the outcome is saved.
+func (s *story) upsert(id uint64, outcome history.Outcome) history.Key {
+	s.keys += 2
+	s.step(history.Upsert, history.Item{ID: id, Vector: s.keys, Outcome: outcome, Partition: partitionOf(s.keys)})
+	if outcome == history.Saved {
+		s.live[id] = s.keys
+	}
+	return s.keys
+}
+
+func (s *story) delete(id uint64, outcome history.Outcome) {
+	s.step(history.Delete, history.Item{ID: id, Outcome: outcome, Partition: homePartition})
+	if outcome == history.Saved {
+		delete(s.live, id)
+	}
+}
+
+func (s *story) get(ids ...uint64) *history.Op {
+	var items []history.Item
+	for _, id := range ids {
+		item := history.Item{ID: id}
+		if key, ok := s.live[id]; ok {
+			vector := s.space.Vector(key)
+			item.Found, item.Partition = history.PrintOf(vector[:]), partitionOf(key)
+		}
+		items = append(items, item)
+	}
+	return s.step(history.Get, items...)
+}
+
+// search answers exactly, but for the nearest skip vectors.
+func (s *story) search(aim history.Aim, target uint64, key history.Key, skip int) *history.Op {
+	q := &history.Query{Aim: aim, Target: target, Vector: key, Deadline: history.DefaultDeadline}
+	asked := s.space.Asked(q)
+	for id, key := range s.live {
+		vector := s.space.Vector(key)
+		q.Hits = append(q.Hits, history.Hit{ID: id, Distance: asked.Distance(&vector)})
+	}
+	sort.Slice(q.Hits, func(i, j int) bool { return q.Hits[i].Distance < q.Hits[j].Distance })
+	q.Hits = q.Hits[skip : skip+history.K]
+	op := s.step(history.Search)
+	op.Query = q
+	return op
+}
+
+func (s *story) seek(id uint64, key history.Key) *history.Op {
+	return s.search(history.Own, id, key, 0)
+}
+
+func (s *story) ask(skip int) *history.Op {
+	s.keys += 2
+	return s.search(history.Fresh, 0, s.keys, skip)
+}
+
+// as has the store believe, for a while, that an id holds a vector.
+func (s *story) as(id uint64, key history.Key, during func()) {
+	before, had := s.live[id]
+	s.live[id] = key
+	during()
+	if delete(s.live, id); had {
+		s.live[id] = before
+	}
+}
+
+// without has a partition lose its majority, and runs during once the grace period is over.
+func (s *story) without(partition int, during func()) {
+	f := history.Fault{Name: "outage", Servers: []int{1, 2}, Severe: true, Lost: []int{partition}, Began: s.now, Struck: s.now}
+	s.now += grace + time.Second
+	during()
+	f.Lifted, f.Ended, f.Settled = s.now, s.now, s.now
+	s.Faults = append(s.Faults, f)
+}
+
+// end reads everything back and audits, unless the story has done so itself.
+func (s *story) end() *history.History {
+	if s.Audits == nil {
+		s.get(s.ids()...).ReadBack = true
+		s.Audits = []history.Audit{{Collection: "c", Live: len(s.live)}}
+	}
+	return &s.History
+}
+
+func times(n int, do func(i int)) {
+	for i := 0; i < n; i++ {
+		do(i)
+	}
+}

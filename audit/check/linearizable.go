@@ -43,7 +43,9 @@ func checkFresh(r *run, v *Verdict) {
 				reads = append(reads, read{op: op, found: w.print})
 			}
 		}
-		withHits[i] = reg.anomaly(reads)
+		if len(reads) > len(reg.reads) {
+			withHits[i] = reg.anomaly(reads)
+		}
 	})
 	var inverted share
 	for i, reg := range r.registers {
@@ -81,19 +83,57 @@ func (r *register) linearize(reads []read) porcupine.CheckResult {
 		ops = append(ops, porcupine.Operation{Input: a, Call: int64(from), Return: int64(to)})
 	}
 	seen := map[history.Print]bool{0: true}
-	for _, got := range reads {
+	for _, got := range essential(reads) {
 		add(access{value: got.found}, got.op.Sent, got.op.Done)
 		seen[got.found] = true
 	}
 	for _, w := range r.writes {
 		switch {
+		case !seen[w.print] && r.hidden(w):
 		case w.outcome == history.Saved:
 			add(access{write: true, value: w.print}, w.sent, w.applied)
-		case w.outcome == history.Unknown && seen[w.print]: // one that nobody saw explains nothing
+		case w.outcome == history.Unknown:
 			add(access{write: true, value: w.print}, w.sent, history.Never)
 		}
 	}
 	return porcupine.CheckOperationsTimeout(registerModel, ops, time.Minute)
+}
+
+// essential drops reads that are implied by others, because a fault stalls many requests at once
+// and the search is exponential in those. A vector is written only once, so all its reads hold if
+// the first to end and the last to begin do. Any read holds if an equal one within its span does.
+func essential(reads []read) (kept []read) {
+	first, last := map[history.Print]read{}, map[history.Print]read{}
+	reads = append([]read(nil), reads...)
+	sort.SliceStable(reads, func(i, j int) bool { return reads[i].op.Sent > reads[j].op.Sent })
+	for _, got := range reads {
+		if _, ok := last[got.found]; !ok {
+			last[got.found] = got
+		}
+		if later, ok := first[got.found]; !ok || got.op.Done < later.op.Done {
+			first[got.found] = got
+			if got.found == 0 {
+				kept = append(kept, got)
+			}
+		}
+	}
+	for value := range first {
+		if value != 0 {
+			kept = append(kept, first[value], last[value])
+		}
+	}
+	return kept
+}
+
+// hidden reports whether an upsert that nobody saw is sure to fit in: because it need not have
+// happened, or because it can go just before a saved write that lies within its span.
+func (r *register) hidden(w *write) bool {
+	for _, other := range r.writes {
+		if other.outcome == history.Saved && w.sent < other.sent && other.applied < w.applied {
+			return true
+		}
+	}
+	return w.outcome != history.Saved
 }
 
 // anomaly returns "" if the reads are linearizable, and else a few of them that are not.

@@ -112,7 +112,7 @@ func (r *run) lostWhenSent(op *history.Op) []int {
 func (r *run) timeResumption(v *Verdict) {
 	longest := map[string]time.Duration{}
 	for _, f := range r.Faults {
-		from := f.Began
+		from := f.Struck
 		if f.Severe {
 			from = f.Ended
 		}
@@ -134,11 +134,11 @@ func (r *run) timeResumption(v *Verdict) {
 // when the last one that it stalled was saved.
 func (r *run) disturbedUntil(f history.Fault, from history.Time) history.Time {
 	const stall = 500 * time.Millisecond
-	until, end := from, f.Lifted
+	until, end := from, f.Lifted-stall
 	if f.Severe {
 		end = f.Settled
 	}
-	first := sort.Search(len(r.Ops), func(i int) bool { return r.Ops[i].Sent >= from })
+	first := sort.Search(len(r.Ops), func(i int) bool { return r.Ops[i].Sent >= f.Began })
 	for _, op := range r.Ops[first:] {
 		if op.Sent > end {
 			break

@@ -181,8 +181,8 @@ func slow(s *strike) {
 func emptyDisk(s *strike) {
 	node := s.anyServer()
 	s.kill(node)
-	s.try(node.Disk.Wipe())
 	s.hold()
+	s.try(node.Disk.Wipe())
 }
 
 // oldDisk brings a server back with a copy from seconds ago, or from an earlier fault.
@@ -191,8 +191,9 @@ func oldDisk(s *strike) {
 	if recent := s.random.Intn(2) == 0; recent || !node.Disk.HasBackup() {
 		s.backUp(node)
 	}
-	s.hold()
+	s.wait()
 	s.kill(node)
+	s.hold()
 	s.try(node.Disk.Restore())
 }
 
@@ -217,8 +218,8 @@ func forgetfulWitness(s *strike, forget func(*cluster.Disk) error) {
 func damage(s *strike) {
 	node := s.anyServer()
 	s.kill(node)
-	s.try(node.Disk.Damage(s.random))
 	s.hold()
+	s.try(node.Disk.Damage(s.random))
 }
 
 // damageLive damages files under a running server. The restart that follows has the server look

@@ -66,6 +66,9 @@ func (in *Injector) Inject(kind Kind, hold func()) (history.Fault, error) {
 
 	s.record.Began = in.Log.Now()
 	kind.apply(s)
+	if s.record.Struck == 0 { // a fault that never holds still is one long disturbance
+		s.record.Struck, s.record.Lifted = in.Log.Now(), in.Log.Now()
+	}
 	s.repair()
 	s.record.Ended = in.Log.Now()
 	if s.err == nil {

@@ -5,8 +5,6 @@ import (
 	"strings"
 	"syscall"
 	"time"
-
-	"trellis/audit/cluster"
 )
 
 // Kind is a way to harm a cluster. None loses more than one disk, so all the promises apply.
@@ -32,10 +30,15 @@ var Kinds = []Kind{
 	{"deafen", false, deafen},
 	{"cut-link", false, cutLink},
 	{"slow", false, slow},
+	{"storm", false, storm},
 	{"empty-disk", false, emptyDisk},
 	{"old-disk", false, oldDisk},
 	{"empty-witness", false, emptyWitness},
 	{"old-witness", false, oldWitness},
+	{"empty-in-turn", false, emptyInTurn},
+	{"broken-rebuild", false, brokenRebuild},
+	{"old-disk-all-down", false, oldDiskAllDown},
+	{"damaged-witness", false, damagedWitness},
 	{"damage", false, damage},
 	{"damage-live", false, damageLive},
 	{"full-disk", true, fullDisk},
@@ -97,9 +100,9 @@ func stutter(s *strike) {
 	node := s.anyServer()
 	for i := 0; i < 8; i++ {
 		node.Signal(syscall.SIGSTOP)
-		time.Sleep(time.Duration(s.random.Intn(1200)) * time.Millisecond)
+		s.pause(1200)
 		node.Signal(syscall.SIGCONT)
-		time.Sleep(time.Duration(s.random.Intn(200)) * time.Millisecond)
+		s.pause(200)
 	}
 }
 
@@ -108,7 +111,7 @@ func stutter(s *strike) {
 func killLeaders(s *strike) {
 	for _, node := range s.victims(s.anyPartition()...) {
 		s.kill(node)
-		time.Sleep(time.Duration(s.random.Intn(1500)) * time.Millisecond)
+		s.pause(1500)
 		s.try(node.Start())
 	}
 }
@@ -178,86 +181,28 @@ func slow(s *strike) {
 	s.hold()
 }
 
-func emptyDisk(s *strike) {
-	node := s.anyServer()
-	s.kill(node)
-	s.hold()
-	s.try(node.Disk.Wipe())
-}
-
-// oldDisk brings a server back with a copy from seconds ago, or from an earlier fault.
-func oldDisk(s *strike) {
-	node := s.anyServer()
-	if recent := s.random.Intn(2) == 0; recent || !node.Disk.HasBackup() {
-		s.backUp(node)
+// storm piles up quick faults of processes and links, on any number of servers.
+func storm(s *strike) {
+	s.victims(s.Nodes...)
+	for i := 0; i < 24; i++ {
+		node := s.Nodes[s.random.Intn(len(s.Nodes))]
+		switch s.random.Intn(8) {
+		case 0:
+			s.kill(node)
+		case 1:
+			node.Signal(syscall.SIGSTOP)
+		case 2:
+			s.isolate(node)
+		case 3:
+			s.Network.Cut(nodes{node}, s.Nodes[:s.random.Intn(len(s.Nodes))])
+		case 4:
+			s.Network.Heal()
+		case 5:
+			s.kill(node)
+			s.try(node.Start())
+		default:
+			s.repair()
+		}
+		s.pause(700)
 	}
-	s.wait()
-	s.kill(node)
-	s.hold()
-	s.try(node.Disk.Restore())
-}
-
-func emptyWitness(s *strike) { forgetfulWitness(s, (*cluster.Disk).Wipe) }
-func oldWitness(s *strike)   { forgetfulWitness(s, (*cluster.Disk).Restore) }
-
-// forgetfulWitness has writes saved by only two replicas. One of these forgets them and the other
-// goes down. If the forgetful one votes with the replica that never saw them, they are lost.
-func forgetfulWitness(s *strike, forget func(*cluster.Disk) error) {
-	replicas := s.victims(s.anyPartition()...)
-	keeper, witness, laggard := replicas[0], replicas[1], replicas[2]
-	s.backUp(witness)
-	s.kill(laggard)
-	s.wait()
-	s.kill(keeper, witness)
-	s.try(forget(witness.Disk))
-	s.try(witness.Start())
-	s.try(laggard.Start())
-	s.hold()
-}
-
-func damage(s *strike) {
-	node := s.anyServer()
-	s.kill(node)
-	s.hold()
-	s.try(node.Disk.Damage(s.random))
-}
-
-// damageLive damages files under a running server. The restart that follows has the server look
-// at its disk, so that unnoticed damage does not add up to the loss of several.
-func damageLive(s *strike) {
-	node := s.anyServer()
-	s.try(node.Disk.Damage(s.random))
-	s.hold()
-	s.kill(node)
-}
-
-func fullDisk(s *strike) {
-	node := s.anyServer()
-	s.try(node.Disk.Fill())
-	s.hold()
-	s.try(node.Disk.Free())
-}
-
-// failedDisk leaves a server running while its writes and syncs fail. It is free to exit.
-func failedDisk(s *strike) {
-	node := s.anyServer()
-	s.try(node.Disk.Fail())
-	s.hold()
-	s.kill(node)
-	s.try(node.Disk.Remount())
-}
-
-func powerCut(s *strike)    { cutPower(s, s.anyServer()) }
-func powerCutAll(s *strike) { cutPower(s, s.victims(s.Nodes...)...) }
-
-func cutPower(s *strike, group ...*cluster.Node) {
-	signal(syscall.SIGSTOP, group...)
-	for _, node := range group {
-		s.try(node.Disk.Fail())
-	}
-	s.kill(group...)
-	for _, node := range group {
-		s.try(node.Disk.Remount())
-	}
-	s.hold()
 }

@@ -1,8 +1,10 @@
 package faults
 
 import (
+	"fmt"
 	"math/rand"
 	"syscall"
+	"time"
 
 	"trellis/audit/cluster"
 	"trellis/audit/history"
@@ -66,8 +68,13 @@ func count(group nodes, among ...*cluster.Node) (n int) {
 	return n
 }
 
-// kill ends all the servers at the same moment.
+// kill ends all the servers at the same moment. One that has crashed already is a finding.
 func (s *strike) kill(group ...*cluster.Node) {
+	for _, node := range group {
+		if died := node.Died(); died != nil {
+			s.log.Mishap(8, fmt.Sprintf("%v, during %s", died, s.record.Name))
+		}
+	}
 	signal(syscall.SIGKILL, group...)
 	for _, node := range group {
 		node.Kill()
@@ -93,6 +100,9 @@ func (s *strike) backUp(node *cluster.Node) {
 	s.try(node.Disk.BackUp())
 	node.Signal(syscall.SIGCONT)
 }
+
+// pause waits for a random time of up to so many milliseconds.
+func (s *strike) pause(limit int) { time.Sleep(time.Duration(s.random.Intn(limit)) * time.Millisecond) }
 
 // hold keeps the fault in force for a while. The given servers do nothing all that time, so the
 // partitions with two replicas among them have no majority.

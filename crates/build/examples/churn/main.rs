@@ -56,10 +56,11 @@ struct Args {
 
 fn main() -> Result<(), Box<dyn Error>> {
     let Args { file, live, turnovers, dot } = Args::parse();
-    let (file, scoring) = (Fbin::open(file)?, if dot { Scoring::Dot } else { Scoring::L2 });
+    let (file, metric) = (Fbin::open(file)?, if dot { Metric::Dot } else { Metric::L2 });
     let mut vectors = vec![0.0; file.dim * (file.rows as usize).min(QUERIES + 2 * live)];
     file.fill(0, &mut vectors)?;
-    let space = Space::new(Schema { dim: file.dim, metric: Metric::L2, datatype: Datatype::F32 });
+    let space = Space::new(Schema { dim: file.dim, metric, datatype: Datatype::F32 });
+    let scoring = space.scoring();
     let mut rows: Vec<Vec<f32>> =
         vectors.par_chunks(file.dim).map(|row| space.point(row)).collect();
     let queries = rows.split_off(rows.len() - QUERIES);

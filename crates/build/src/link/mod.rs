@@ -206,8 +206,15 @@ impl Linker<'_> {
             halo.decode(&numbers, &mut points);
             let (point, candidates) = points.split_at(self.builder.plan.router.dim());
             let mut edges = [NO_EDGE; DEFAULT_MAX_DEGREE];
-            for (rank, chosen) in
-                prune(point, candidates, DEFAULT_MAX_DEGREE, &mut columns).into_iter().enumerate()
+            for (rank, chosen) in prune(
+                point,
+                candidates,
+                DEFAULT_MAX_DEGREE,
+                self.builder.space.scoring(),
+                &mut columns,
+            )
+            .into_iter()
+            .enumerate()
             {
                 edges[rank] = numbers[1 + chosen].into();
                 if rank < EDGES_OFFERED {

@@ -14,6 +14,7 @@ pub fn prune(
     point: &[f32],
     candidates: &[f32],
     max_degree: usize,
+    scoring: Scoring,
     columns: &mut Columns,
 ) -> Vec<usize> {
     let candidates = candidates.chunks_exact(point.len());
@@ -36,6 +37,14 @@ pub fn prune(
             }
         }
     }
+    if scoring == Scoring::Dot {
+        // A search by dot product ends among the longest vectors, and the rule above gives those
+        // few edges, all to shorter ones. The room that is left goes to the greatest dot products.
+        let scores = columns.scores(Scoring::Dot, point);
+        let mut rest: Vec<usize> = (0..candidates.len()).filter(|&at| cover[at] > 0.0).collect();
+        rest.sort_by(|&a, &b| scores[a].total_cmp(&scores[b]));
+        chosen.extend(rest.into_iter().take(max_degree - chosen.len()));
+    }
     chosen
 }
 
@@ -49,9 +58,21 @@ mod tests {
             ([1.0, 0.0], [0.7, 1.0], [2.0, 0.0], [-3.0, 0.0]);
         let candidates = [east, nearly_east, behind_east, west];
         let chosen = |max_degree| {
-            prune(&[0.0; 2], candidates.as_flattened(), max_degree, &mut Columns::new(2))
+            prune(
+                &[0.0; 2],
+                candidates.as_flattened(),
+                max_degree,
+                Scoring::L2,
+                &mut Columns::new(2),
+            )
         };
         assert_eq!(chosen(4), [0, 3, 1]);
         assert_eq!(chosen(2), [0, 3]);
+    }
+
+    #[test]
+    fn under_dot_the_spare_room_goes_to_the_longest_in_the_same_direction() {
+        let candidates = [2.0, 3.0, 4.0, 5.0];
+        assert_eq!(prune(&[1.0], &candidates, 3, Scoring::Dot, &mut Columns::new(1)), [0, 3, 2]);
     }
 }

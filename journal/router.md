@@ -1,0 +1,29 @@
+# The router: finding a point's cell among 50,000
+
+Every write and every search asks for the nearest centroids. The answer need not be exact, but it must be
+the same everywhere: a search finds a saved vector because both arrive at the same home cell.
+
+## The choice
+Centroids are clustered into about 2√cells groups. A lookup measures all the groups, scans the 4-bit codes
+of the centroids in the nearest 16, and measures the best 6 exactly. Codes reuse the walk's kernel and are
+a sixth of the size of the centroids. Home is chosen from those 6 however many cells are asked for, so a
+longer list always begins with it.
+
+Training clusters the sample coarsely, clusters each part by itself, and refines all cells together for six
+rounds, with the router doing the assignment. No round compares every point with every centroid, so it
+needs no matrix library. In the early rounds the smallest cells are given up to halve any that is three
+times larger.
+
+## Measured
+`RAYON_NUM_THREADS=4 cargo run --release -p trellis-graph --example speed -- CELLS`: stand-in data, 40 sample
+points a cell, on a host with a load average near 90 on 32 cores. Sizes are of 40 new points a cell, so chance
+alone would spread them from about 26 to 55.
+
+| Cells | Training | Home | 16 nearest | Home is the nearest | Size at 1%, 50%, 99%, most |
+|---|---|---|---|---|---|
+| 5,000 | 6.6 s | 9.9 µs | 11.2 µs | 98.5% | 17, 39, 74, 99 |
+| 50,000 | 175 s | 25.8 µs | 37.3 µs | 97.8% | 16, 39, 73, 106 |
+
+The aim was 10 µs at 50,000 cells, and this misses it; it has not been timed on a quiet host. The largest
+cell is about 2.6 times the mean, so a few cells of an import need a second shelf. No other design, and no
+other number of groups, was measured.

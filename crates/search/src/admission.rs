@@ -11,6 +11,11 @@ const OVERLOADED_AFTER: Duration = Duration::from_millis(100);
 /// Turning searches away shortens the queue, which must not pass for the end of the overload.
 const OVERLOADED_FOR: Duration = Duration::from_secs(1);
 
+/// A search waits in several queues on its way, so it can spend only a share of its time in the first.
+pub fn affordable_wait(time_left: Duration) -> Duration {
+    time_left / 5
+}
+
 #[derive(Default)]
 pub(crate) struct Admission {
     waiting_since: Option<Moment>,
@@ -28,8 +33,7 @@ impl Admission {
         if !is_standing && now >= self.overloaded_until {
             return wait < time_left;
         }
-        // A search waits in several queues on its way, so it may spend only a share in the first.
-        let admits = wait < time_left / 5;
+        let admits = wait < affordable_wait(time_left);
         if !admits {
             self.overloaded_until = now + OVERLOADED_FOR;
         }

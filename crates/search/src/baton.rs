@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use trellis_types::{Address, CellId, CollectionId, PartitionId, ServerId};
 use trellis_vector::Scoring;
 
+use crate::admission::affordable_wait;
 use crate::beam::Width;
 use crate::layout::{Layout, Nearest};
 use crate::request::{Answer, Hit, Neighbour, Request, SearchError, Trace, WiringRequest};
@@ -15,7 +16,7 @@ use crate::view::Collection;
 /// The widest beam. One that is asked to be wider gets this.
 pub const MAX_BEAM: u32 = 10_000;
 const MAX_REPLY_TIME: Duration = Duration::from_millis(5);
-const WIRING_TIME: Duration = Duration::from_secs(2);
+const WIRING_TIME: Duration = Duration::from_secs(1);
 
 /// One search thread of one server.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -56,6 +57,8 @@ pub(crate) struct Baton {
     pub coordinator: Endpoint,
     /// The coordinator wants to hear of each hand-off.
     pub report_moves: bool,
+    /// An earlier baton was lost with its holder. Its search was admitted, and is not turned away.
+    pub replaces_lost: bool,
     /// A span and not a clock reading, so that skew between servers cannot stretch it.
     pub time_left: Duration,
 
@@ -149,9 +152,19 @@ pub(crate) struct Nearby {
 }
 
 impl Message {
-    /// Whether this asks for new work, and so should wait behind work that is under way.
-    pub fn is_new_work(&self) -> bool {
-        matches!(&self.0, Body::Baton(baton) if !baton.has_begun())
+    /// How long this can afford to wait for a busy thread. `None` for news, which takes no time to
+    /// handle. A search that is under way is more pressing than one that may yet be turned away.
+    pub fn affordable_wait(&self) -> Option<Duration> {
+        let Body::Baton(baton) = &self.0 else { return None };
+        let wait = affordable_wait(baton.time_left);
+        Some(if baton.is_new_search() { wait } else { wait / 8 })
+    }
+
+    /// Charges a wait to the search's deadline.
+    pub fn spend(&mut self, waited: Duration) {
+        if let Body::Baton(baton) = &mut self.0 {
+            baton.time_left = baton.time_left.saturating_sub(waited);
+        }
     }
 }
 
@@ -251,7 +264,7 @@ impl Baton {
     }
 
     pub fn is_new_search(&self) -> bool {
-        self.purpose == Purpose::Hits && !self.has_begun()
+        self.purpose == Purpose::Hits && !self.has_begun() && !self.replaces_lost
     }
 
     /// Whether this could have come from a coordinator, for a collection of `dim` dimensions.

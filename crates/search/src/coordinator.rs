@@ -113,6 +113,7 @@ impl Coordinator {
         let Some(search) = self.searches.get_mut(&ticket) else { return };
         if !search.baton.ruled_out.contains(&server) {
             search.baton.ruled_out.push(server);
+            search.baton.replaces_lost = true;
             search.holder = server;
             self.alarms.remove(&(search.alarm, ticket));
             search.alarm = now;

@@ -90,6 +90,15 @@ pub struct Engine {
     outputs: VecDeque<Output>,
 }
 
+/// When this thread takes its turn, if it is the best holder itself.
+#[derive(PartialEq)]
+enum Turn {
+    AtOnce,
+    /// By a message to itself. Thousands of searches can restart together, and must not all be
+    /// walked before anything else is heard.
+    Queued,
+}
+
 struct Visit {
     baton: Box<Baton>,
     space: Arc<Space>,
@@ -177,7 +186,7 @@ impl Engine {
     pub fn handle_timeout(&mut self, view: &View, now: Moment) {
         while let Some(overdue) = self.coordinator.poll_overdue(now) {
             match overdue {
-                Overdue::Restart(baton) => self.pass(view, Box::new(baton), now),
+                Overdue::Restart(baton) => self.pass(view, Box::new(baton), Turn::Queued, now),
                 Overdue::Expired(mut baton) => {
                     let mut findings = std::mem::take(&mut baton.findings);
                     findings.partial = true;
@@ -200,6 +209,10 @@ impl Engine {
         self.queue_wait + waiting.map_or(Duration::ZERO, |visit| now - visit.arrived)
     }
 
+    pub fn endpoint(&self) -> Endpoint {
+        self.me
+    }
+
     pub fn work(&self) -> Work {
         self.work
     }
@@ -220,11 +233,11 @@ impl Engine {
 
     fn start(&mut self, view: &View, mut baton: Baton, now: Moment) {
         self.coordinator.admit(&mut baton, now);
-        self.pass(view, Box::new(baton), now);
+        self.pass(view, Box::new(baton), Turn::AtOnce, now);
     }
 
     /// Sends the baton to where it has the most to gain, or ends the search.
-    fn pass(&mut self, view: &View, mut baton: Box<Baton>, now: Moment) {
+    fn pass(&mut self, view: &View, mut baton: Box<Baton>, turn: Turn, now: Moment) {
         let Some(collection) = view.collections.get(&baton.collection) else {
             return self.tell_coordinator(
                 &baton,
@@ -238,7 +251,9 @@ impl Engine {
         let next = next_stop(&mut baton, &collection.layout, view, self.me.server);
         baton.findings.partial |= next.is_some() && baton.time_left.is_zero();
         match next.filter(|_| !baton.time_left.is_zero()) {
-            Some(server) if server == self.me.server => self.hold(view, baton, now),
+            Some(server) if server == self.me.server && turn == Turn::AtOnce => {
+                self.hold(view, baton, now)
+            }
             Some(server) => self.hand_off(baton, server, now),
             None => {
                 let findings = std::mem::take(&mut baton.findings);
@@ -324,7 +339,7 @@ impl Engine {
         }
         baton.time_left = time_left;
         baton.findings.partial |= !round.is_empty();
-        self.pass(view, baton, now);
+        self.pass(view, baton, Turn::AtOnce, now);
     }
 
     fn tell_coordinator(&mut self, baton: &Baton, news: News, now: Moment) {

@@ -24,6 +24,7 @@ mod view;
 mod walk;
 mod watch;
 
+pub use admission::affordable_wait;
 pub use baton::{Endpoint, MAX_BEAM, Message, Ticket};
 pub use calibrate::{Calibration, Measured};
 pub use engine::{Engine, Output, Read, ReadId, Work};

@@ -1,6 +1,6 @@
 //! One search thread's loop: it feeds events to the engine, and carries out what the engine asks.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::os::fd::{AsFd, OwnedFd};
 use std::pin::pin;
 use std::sync::Arc;
@@ -14,6 +14,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, sleep};
 use trellis_search::{
     Answer, Endpoint, Engine, Neighbour, Output, Read, ReadId, SearchError, Ticket, View,
+    affordable_wait,
 };
 use trellis_store::{Reader, now};
 use trellis_types::Moment;
@@ -25,6 +26,8 @@ use super::{Callback, Event, Report, Searcher, ServeApi, Setup};
 /// How long the driver works before it lets the thread's sockets be served.
 const TURN: Duration = Duration::from_micros(400);
 const MAX_QUEUED: usize = 16_384;
+/// Longer than a usual search can wait, since no client is waiting for it.
+const WIRING_WAIT: Duration = Duration::from_millis(20);
 const MAX_SLEEP: Duration = Duration::from_secs(60);
 
 /// A read, and whether it was the one to ask the disk for its block.
@@ -40,8 +43,9 @@ pub(super) struct Driver {
     report: Arc<Mutex<Report>>,
     /// `None` until the server has joined a cluster.
     joined: Option<(Engine, Links)>,
-    /// Work that has not begun, with when it arrived. It waits behind searches that are under way.
-    queue: VecDeque<(Event, Moment)>,
+    /// Walks to be made, with when each arrived. The one that can wait the least comes first.
+    queue: BTreeMap<(Moment, u64), (Event, Moment)>,
+    enqueued: u64,
     answers: FxHashMap<Ticket, Callback<Result<Answer, SearchError>>>,
     wirings: FxHashMap<Ticket, Callback<Vec<Neighbour>>>,
 }
@@ -56,7 +60,7 @@ impl Driver {
         report: Arc<Mutex<Report>>,
     ) -> Self {
         let serve_api = (setup.api)(searchers[usize::from(thread)].clone());
-        let (joined, queue, answers, wirings) = Default::default();
+        let (joined, queue, enqueued, answers, wirings) = Default::default();
         Self {
             thread,
             setup,
@@ -67,6 +71,7 @@ impl Driver {
             report,
             joined,
             queue,
+            enqueued,
             answers,
             wirings,
         }
@@ -102,18 +107,23 @@ impl Driver {
         self.join();
         let view = self.setup.view.load();
         for (event, arrived) in events {
-            let is_new_work = match &event {
-                Event::Search { .. } | Event::Wire { .. } => true,
-                Event::Message(message) => message.is_new_work(),
-                _ => false,
+            let affordable = match &event {
+                Event::Search { request, .. } => Some(affordable_wait(request.deadline)),
+                Event::Wire { .. } => Some(WIRING_WAIT),
+                Event::Message(message) => message.affordable_wait(),
+                _ => None,
             };
-            match event {
-                Event::Search { reply, .. } if self.queue.len() >= MAX_QUEUED => {
+            match (event, affordable) {
+                (event, None) => self.handle(&view, event, Duration::ZERO),
+                (Event::Search { reply, .. }, _) if self.queue.len() >= MAX_QUEUED => {
                     reply(Err(SearchError::Overloaded));
                 }
-                Event::Message(_) if is_new_work && self.queue.len() >= MAX_QUEUED => {}
-                event if is_new_work => self.queue.push_back((event, arrived)),
-                event => self.handle(&view, event, Duration::ZERO),
+                // Its coordinator will send another.
+                (Event::Message(_), _) if self.queue.len() >= 2 * MAX_QUEUED => {}
+                (event, Some(affordable)) => {
+                    self.enqueued += 1;
+                    self.queue.insert((arrived + affordable, self.enqueued), (event, arrived));
+                }
             }
         }
         self.complete_reads(&view);
@@ -121,7 +131,7 @@ impl Driver {
         let began = now();
         let mut time = began;
         while time - began < TURN
-            && let Some((event, arrived)) = self.queue.pop_front()
+            && let Some((_, (event, arrived))) = self.queue.pop_first()
         {
             self.handle(&view, event, time - arrived);
             self.reader.submit();
@@ -134,8 +144,8 @@ impl Driver {
         self.carry_out(&view, time);
         self.reader.submit();
         let Some((engine, _)) = &mut self.joined else { return Moment::NEVER };
-        engine
-            .set_queue_wait(self.queue.front().map_or(Duration::ZERO, |&(_, since)| time - since));
+        let head = self.queue.first_key_value();
+        engine.set_queue_wait(head.map_or(Duration::ZERO, |(_, &(_, since))| time - since));
         *self.report.lock() = Report { work: engine.work(), wait: engine.wait(time) };
         engine.poll_timeout()
     }
@@ -165,7 +175,8 @@ impl Driver {
             (Event::Wire { request, reply }, Some(engine)) => {
                 self.wirings.insert(engine.wire(view, request, now), reply);
             }
-            (Event::Message(message), Some(engine)) => {
+            (Event::Message(mut message), Some(engine)) => {
+                message.spend(waited);
                 engine.set_queue_wait(waited);
                 engine.handle_message(view, message, now);
             }
@@ -212,6 +223,9 @@ impl Driver {
         let Some((engine, links)) = &mut self.joined else { return };
         while let Some(output) = engine.poll_output() {
             match output {
+                Output::Send { to, message } if to == engine.endpoint() => {
+                    self.searchers[usize::from(self.thread)].send(Event::Message(message));
+                }
                 Output::Send { to, message } => links.send(to, &message),
                 Output::Read { id, record } => {
                     let cached = self.setup.cache.with(&record, |record| record.into_owned());

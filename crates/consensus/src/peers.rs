@@ -37,10 +37,14 @@ struct Peer {
 }
 
 impl Peer {
-    /// Its latest heartbeat, if it is up.
-    fn live_beat(&self) -> Option<&ServerBeat> {
-        let (_, beat) = self.heard.as_ref().filter(|_| !self.suspected)?;
+    fn recent_beat(&self) -> Option<&ServerBeat> {
+        let (_, beat) = self.heard.as_ref()?;
         (self.silent_ticks < 2 * u32::from(beat.period_ticks) + SLACK_TICKS).then_some(beat)
+    }
+
+    /// Its latest heartbeat, if it is up: if messages get through both ways.
+    fn live_beat(&self) -> Option<&ServerBeat> {
+        self.recent_beat().filter(|beat| beat.hears_you && !self.suspected)
     }
 }
 
@@ -84,19 +88,20 @@ impl Peers {
         neighbours.iter().for_each(|&server| self.add(server));
         let mut changed = false;
         for (&server, peer) in &mut self.peers {
-            let was_up = peer.live_beat().is_some();
+            let was_heard = peer.recent_beat().is_some();
             peer.silent_ticks = peer.silent_ticks.saturating_add(1);
-            changed |= was_up && peer.live_beat().is_none();
+            let fell_silent = was_heard && peer.recent_beat().is_none();
+            changed |= fell_silent;
             let was_neighbour =
                 std::mem::replace(&mut peer.shares_group, neighbours.contains(&server));
             let its_turn = (tick + u64::from(server.0)).is_multiple_of(DISTANT_BEAT_TICKS.into());
-            if peer.shares_group || was_neighbour || its_turn {
+            if peer.shares_group || was_neighbour || fell_silent || its_turn {
                 self.beats_due.insert(server);
             }
         }
         if let Some(listed) = &self.listed {
             self.peers.retain(|server, peer| {
-                listed.contains(server) || peer.shares_group || peer.live_beat().is_some()
+                listed.contains(server) || peer.shares_group || peer.recent_beat().is_some()
             });
         }
         if changed {
@@ -130,7 +135,11 @@ impl Peers {
         if peer.heard.as_ref().is_some_and(overtaken) {
             return;
         }
-        let unchanged = peer.live_beat().is_some_and(|last| last.roles == beat.roles)
+        if peer.recent_beat().is_none() {
+            self.beats_due.insert(from);
+        }
+        let unchanged = peer.live_beat().map(|last| &last.roles)
+            == beat.hears_you.then_some(&beat.roles)
             && peer.heard.as_ref().is_some_and(|(last_life, _)| *last_life == life);
         (peer.heard, peer.silent_ticks, peer.suspected) = (Some((life, beat)), 0, false);
         if !unchanged {
@@ -166,6 +175,7 @@ impl Peers {
             let beat = ServerBeat {
                 sent,
                 period_ticks: if peer.shares_group { 1 } else { DISTANT_BEAT_TICKS },
+                hears_you: peer.recent_beat().is_some(),
                 verdict: peer.verdict,
                 roles: self.roles.clone(),
                 payload: self.payload.clone(),

@@ -28,6 +28,8 @@ pub(crate) struct ServerBeat {
     pub sent: Stamp,
     /// The next comes within this many ticks.
     pub period_ticks: u8,
+    /// The sender has lately heard from the addressee.
+    pub hears_you: bool,
     pub verdict: Option<Verdict>,
     pub roles: Roles,
     pub payload: Bytes,
@@ -85,7 +87,8 @@ pub(crate) struct GroupBeat {
     pub life: Option<Life>,
     pub term: u64,
     pub stance: Stance,
-    pub asked: Stamp,
+    /// A request for a grant.
+    pub asked: Option<Stamp>,
     pub grant: Option<Grant>,
     pub report: Report,
 }

@@ -1,6 +1,6 @@
 //! A group's clockwork: the beats that its members exchange, and elections when they stop.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
@@ -20,8 +20,14 @@ const TURN_TICKS: u32 = 2;
 /// How long a new group waits for its preferred leader, whose server may be slower to create it.
 const FOUNDER_WAIT_TICKS: u32 = 30;
 
+/// Grants are asked only of members that were heard this recently. A replica that can speak but
+/// not hear would otherwise hold up writes with grants that never reach it.
+const ASKING_TICKS: u32 = 3;
+
 #[derive(Default)]
 pub(super) struct Timers {
+    /// For each member that was heard lately, how many more ticks it will be asked for grants.
+    asking: BTreeMap<MemberId, u32>,
     leader_silent_ticks: u32,
     /// A voter with no leader stands for election this long after its turn has come.
     campaign_in_ticks: u32,
@@ -38,6 +44,10 @@ pub(super) struct Timers {
 impl Group {
     pub fn tick(&mut self, now: Moment, effects: &mut Effects) {
         self.leases.expire(now);
+        self.timers.asking.retain(|_, ticks| {
+            *ticks -= 1;
+            *ticks > 0
+        });
         self.beat_soon();
         if self.node.raft.state == StateRole::Leader {
             self.note_leader_beat();
@@ -152,7 +162,11 @@ impl Group {
                 life: self.membership.get(to).map(|member| member.life),
                 term: raft.term,
                 stance,
-                asked: Stamp { run: self.run, at: now },
+                asked: self
+                    .timers
+                    .asking
+                    .contains_key(&to)
+                    .then_some(Stamp { run: self.run, at: now }),
                 grant: self.leases.grant_for(to),
                 report: self.leases.report(&self.membership),
             };
@@ -205,9 +219,13 @@ impl Group {
             _ => {}
         }
 
-        if self.membership.is_voter(from)
+        if self.timers.asking.insert(from, ASKING_TICKS).is_none() {
+            self.beat_soon();
+        }
+        if let Some(asked) = beat.asked
+            && self.membership.is_voter(from)
             && self.keeps_up(beat.report.applied)
-            && self.leases.grant(from, beat.asked, now)
+            && self.leases.grant(from, asked, now)
         {
             self.beat_soon();
         }

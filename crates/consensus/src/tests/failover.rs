@@ -12,11 +12,13 @@ const GRACE: Duration = ms(2000);
 
 #[test]
 fn writes_resume_within_the_grace_period_whoever_fails_and_however() {
-    let faults: [fn(&mut Cluster, usize); 4] = [
+    let faults: [fn(&mut Cluster, usize); 6] = [
         Cluster::kill,
         Cluster::isolate,
         |cluster, server| cluster.freeze(server, ms(60_000)),
         |cluster, server| cluster.servers[server].sync_time = ms(60_000),
+        |cluster, deaf| cluster.cuts.extend((0..3).map(|from| (from, deaf))),
+        |cluster, mute| cluster.cuts.extend((0..3).map(|to| (mute, to))),
     ];
     for (kind, fault) in faults.into_iter().enumerate() {
         for (victim, phase_ms) in (0..3).flat_map(|victim| [0, 30, 60, 90].map(|ms| (victim, ms))) {
@@ -136,6 +138,19 @@ fn a_follower_that_says_goodbye_stalls_no_write() {
     assert!(!cluster.answers(2));
     cluster.kill(2);
     assert!(cluster.write() < ms(50));
+}
+
+#[test]
+fn a_server_that_speaks_but_cannot_hear_is_down() {
+    let mut cluster = Cluster::with_group(4, &[0, 1, 2]);
+    let is_up_for = |c: &Cluster, server| c.groups(server).peer(ServerId(0)).unwrap().up;
+    cluster.cuts.extend((1..4).map(|from| (from, 0)));
+    cluster.run_for(ms(1700));
+    assert!((1..4).all(|server| !is_up_for(&cluster, server)));
+
+    cluster.cuts.clear();
+    cluster.run_for(ms(600));
+    assert!((1..4).all(|server| is_up_for(&cluster, server)));
 }
 
 #[test]

@@ -55,6 +55,16 @@ pub enum Refusal {
     Unreadable(PartitionId),
 }
 
+impl Refusal {
+    /// The partition that is in the way, if one is.
+    pub fn partition(self) -> Option<PartitionId> {
+        match self {
+            Self::NoMajority(id) | Self::DiskFull(id) | Self::Unreadable(id) => Some(id),
+            Self::MemoryFull(_) | Self::Overloaded => None,
+        }
+    }
+}
+
 /// A stored vector.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Found {

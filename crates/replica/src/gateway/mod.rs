@@ -298,6 +298,10 @@ impl Gateway {
         outcome: Outcome,
         partition: Option<PartitionId>,
     ) {
+        let partition = match outcome {
+            Outcome::Refused(why) => why.partition(),
+            Outcome::Saved | Outcome::Unknown => partition,
+        };
         self.end(cx, number, |errand, results| {
             let partition = partition.or_else(|| errand.owner()).unwrap_or(errand.awaited);
             if let Results::Written(outcomes) = results {

@@ -158,9 +158,16 @@ fn assert_refused_exactly_where_needed(
     refusal: impl Fn(PartitionId) -> Option<Refusal>,
 ) -> usize {
     let writes = upserts(cluster, 0..200);
+    let layout = cluster.layout.clone();
+    let owners = Vec::from_iter(writes.iter().map(|write| {
+        let Write::Upsert { vector, .. } = write else { unreachable!() };
+        layout.owner(layout.home(&layout.space.store(vector).unwrap()))
+    }));
     let mut saved = 0;
     for Written { id, outcome, partition } in cluster.write(writes) {
-        let why = refusal(partition).or(refusal(cluster.layout.registrar(id)));
+        let owner = owners[id as usize];
+        let why = refusal(owner).or(refusal(layout.registrar(id)));
+        assert_eq!(partition, why.and_then(Refusal::partition).unwrap_or(owner));
         assert_eq!(outcome, why.map_or(Outcome::Saved, Outcome::Refused));
         saved += usize::from(why.is_none());
     }

@@ -1,0 +1,82 @@
+# Recovery with no operator
+
+**Problem.** Disks come back empty, old or damaged, fill up, or fail a sync, and servers die for good. Each must cost
+time and nothing else. [old-disks.md](old-disks.md) says how a lost memory is noticed. This is what happens next.
+
+| What happened | What the server does |
+|---|---|
+| An empty or old disk, or a damaged log | It begins a new life, and each of its groups rebuilds it as a new member. Blobs that are still sound are not copied again. |
+| A damaged log where a group has fewer than three replicas | It refuses to start. Nobody could rebuild it, and the files may be all there is. |
+| A bad block or a missing blob | It mends the blob from a peer that has the same one. If none has, it gives the replica up to be rebuilt. |
+| A failed write or sync of the log | It gives up its leases, ends open writes as unknown, and reads its disk again as after a crash, each second until that works. A second sync could succeed without having written anything. |
+| Little free space | Writes are refused, and it passes its leads to servers with room. |
+| Replicas that need 90% of `--memory` | New vectors are refused. Deletes and searches go on. |
+| Silence for `--rebuild-after-s` | Its replicas are rebuilt elsewhere, one at a time for each receiver. If it returns, it deletes its own once all the others serve. |
+| SIGTERM | It passes its leads on, lets searches drain, and gives its leases back. |
+
+## Copying
+The receiver asks for each chunk of 1 MiB, so it alone sets the pace, 64 MiB/s by default. A blob's name is its hash,
+so it can turn to another source in the middle of a blob, which gets it past a source's own bad block. Chunks travel on
+a connection apart from heartbeats. A source keeps its old blobs while a peer is asking for them, or a busy leader
+could checkpoint faster than any copy ends.
+
+Five servers with 1M stand-in vectors and 385 MiB each, release build, `--threads 2 --memory 256MiB`, after 90 s of
+`trellis bench run --rate 2000 --inserts 2000 --deletes 1000`. Times are those of `trellis cluster start`, which
+returns when every replica serves. The host's load average was about 150 on 32 cores.
+
+| One server | Seconds until it serves |
+|---|---|
+| Killed | 2.5, 3.8, 3.3 |
+| Killed, and its directory deleted | 7.9, 8.3, 8.1, of which the pace accounts for 6.0 |
+| Killed, and only its log deleted, with no write since its last rebuild | 2.4, 2.0 |
+
+## A bad block
+Rebuilding a replica costs its group a vote for a while, and two at once would cost the majority for good. So mending
+comes first, and keeps the vote. It works for what an import wrote, which is the same everywhere. Replicas checkpoint
+at different times, so later blobs seldom match. A rebuild then waits until the other two replicas hold leases and the
+damage has been announced for 1.5 s, and of two damaged replicas the lower server goes first.
+
+A replica whose checkpoint cannot be loaded still votes, since its log is whole. It answers nothing, and its peers are
+told to send it no searches.
+
+We expected reads to find bad blocks. The first test damaged a follower's copy and read from the collection for 90 s,
+and nothing noticed, because none of those reads went to that copy. Such a block would have turned up during a
+rebuild, when it is one of the last two. Now each server reads through its blobs at 1 MiB/s.
+
+## A full disk
+Refusing writes below a margin of free space is not enough when something else fills the disk between two looks. We put
+three servers on one 300 MB `tmpfs`, wrote 500 vectors a second, and filled it with `cat /dev/zero`. Then we killed all
+three and restarted them with the disk still full.
+
+| | Writes left unknown | Partitions with no leader, of 12 | Searches after the restart |
+|---|---|---|---|
+| The margin alone | 88 | 5 | partial: an election must write its vote |
+| And 4 MiB set aside for the log | 0 | 0 | full |
+
+Both recovered by themselves once there was room, and `check` was clean. The reserve is a file that the log moves into,
+not one that is deleted to make room, because whatever filled the disk would take that room too. It will not help on a
+file system that copies on write.
+
+## One memory budget
+The block cache gets what the rest of the process leaves, and the rest is measured as resident size, since no sum of
+our own structures counts the allocator's waste or clients' buffers.
+
+The first version cut the cache at every measurement by which the process was over its target. But an evicted block
+stays resident until the allocator is told to release pages, so the same excess could be paid for again and again.
+Under steady load the resident size swung between 249 and 351 MiB, of 384. Now the cache grows up to one mark, and only
+a second, higher mark releases pages and cuts it, once. In the run above, import and overload included, no server
+passed 243 MiB of 256, and on the server that we followed the cache went down from 77 to 51 MiB as the graph grew.
+
+## Found by running real processes
+`crates/trellis/tests/processes/recovery.rs` has a test for most rows of the first table, and
+`crates/node/tests/scenarios.rs` for the rest. We also ran 35 random faults in 3 minutes under `trellis bench run`:
+kills of one, two and all servers, pauses, wipes, old copies, and scribbles on logs and blobs. No answer was wrong and
+`check` was clean. One search was told that its collection did not exist. A server that is starting or stopping has an
+empty view, and said so; now it says that it is unavailable.
+
+## Not done
+- A group that has lost two of its three disks for good stays down. No command forces the last replica to carry on.
+- Two servers are no safer than one: either's loss stops both.
+- If all three replicas of a partition are damaged in blobs that they do not share, none can be rebuilt.
+- A full disk refuses deletes too, since they take room in the log. Deleting a collection still works.
+- An import does not check beforehand that its graph will fit in `--memory`.

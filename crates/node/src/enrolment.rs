@@ -88,7 +88,11 @@ pub fn recover(
     let open = || open_log(config, disk, enrolment.server, seed, now);
     let (log, groups) = match open() {
         Err(damage @ Error::Damaged { .. }) => {
-            if enrolment.metadata.servers.len() < REPLICAS {
+            // Without this vote, a group of fewer than three has no majority to rebuild it.
+            let Enrolment { server, metadata } = &enrolment;
+            let mut placements = metadata.groups().map(|group| metadata.placement(group));
+            if placements.any(|placement| placement.contains(server) && placement.len() < REPLICAS)
+            {
                 return Err(OpenError::Irreplaceable(damage.to_string()));
             }
             // With no log the server has a new life, and its groups rebuild it. The blobs stay,

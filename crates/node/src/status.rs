@@ -1,14 +1,9 @@
 //! What a server can tell an operator about its cluster.
 
-use serde::{Deserialize, Serialize};
-use trellis_cluster::ClusterId;
 use trellis_types::{CollectionId, PartitionId, ServerId};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Status {
-    pub cluster: ClusterId,
-    /// The server whose knowledge this is.
-    pub server: ServerId,
     pub metadata_leader: Option<ServerId>,
     pub servers: Vec<ServerStatus>,
     /// The partitions of the collections that clients can see.
@@ -18,7 +13,7 @@ pub struct Status {
 }
 
 /// What only the server itself knows is zero, empty or false if it did not answer.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct ServerStatus {
     pub id: ServerId,
     pub endpoint: String,
@@ -30,8 +25,6 @@ pub struct ServerStatus {
     pub disk_full: bool,
     pub memory_full: bool,
     pub memory_budget_bytes: u64,
-    /// What its replicas hold in RAM.
-    pub replica_bytes: u64,
     /// The size on disk of its replicas' checkpoints.
     pub index_bytes: u64,
     /// Live vectors, over all of its replicas.
@@ -41,7 +34,7 @@ pub struct ServerStatus {
     pub served: Vec<CollectionId>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct PartitionStatus {
     pub id: PartitionId,
     pub collection: CollectionId,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use trellis_cluster::{Metadata, Settings};
+use trellis_cluster::{Command, Metadata, Settings};
 use trellis_node::{
     Config, Error, Input, Node, Outcome, Output, Refusal, Reply, Request, RequestId, Standing,
     Write,
@@ -176,6 +176,21 @@ fn a_write_whose_sync_fails_is_not_acknowledged_and_the_server_recovers_with_its
     cluster.hosts["a"].disk.set_faults(Faults::default());
     cluster.until_ready("a");
     assert_eq!(cluster.write("a", collection, upsert(2)), Outcome::Saved);
+}
+
+#[test]
+fn a_collection_can_be_deleted_when_every_disk_is_full() {
+    let mut cluster = Cluster::of(&["a", "b", "c"]);
+    let collection = cluster.create();
+    let full = Faults { full: true, ..Faults::default() };
+    cluster.hosts.values().for_each(|host| host.disk.set_faults(full));
+    cluster.run_for(2);
+    let outcome = cluster.write("b", collection, upsert(1));
+    assert!(matches!(outcome, Outcome::Refused(Refusal::DiskFull(_))), "{outcome:?}");
+
+    let reply = cluster.ask("b", Request::Change(Command::Drop { name: "c".into() }));
+    assert!(matches!(reply, Reply::Changed { .. }), "{reply:?}");
+    cluster.until("all know", |cluster| cluster.metadata("c").collections.is_empty());
 }
 
 #[test]

@@ -14,9 +14,9 @@ use trellis_search::View;
 use trellis_store::Disk;
 use trellis_types::{CollectionId, Schema, ServerId};
 
+use crate::Searchers;
 use crate::inbox::{Caller, Event, Inbox};
 use crate::memory::Memory;
-use crate::{Config, Searchers};
 
 const MAX_REQUESTS: usize = 8192;
 const CHECK_TIMEOUT: Duration = Duration::from_secs(600);
@@ -29,7 +29,6 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct Handle(Arc<Shared>);
 
 struct Shared {
-    config: Config,
     server: Server,
     disk: Arc<dyn Disk>,
     memory: Arc<Memory>,
@@ -53,22 +52,17 @@ macro_rules! ask {
 
 /// What the server is, and what it knows.
 impl Handle {
-    pub(crate) fn new(config: Config, server: Server, disk: Arc<dyn Disk>, inbox: Inbox) -> Self {
+    pub(crate) fn new(server: Server, disk: Arc<dyn Disk>, inbox: Inbox) -> Self {
         Self(Arc::new(Shared {
             memory: Arc::new(Memory::new(server.memory_bytes)),
             permits: Arc::new(Semaphore::new(MAX_REQUESTS)),
             view: Arc::default(),
             searchers: OnceLock::new(),
             standing: watch::Sender::new(None),
-            config,
             server,
             disk,
             inbox,
         }))
-    }
-
-    pub fn config(&self) -> &Config {
-        &self.0.config
     }
 
     pub fn endpoint(&self) -> &Endpoint {

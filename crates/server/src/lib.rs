@@ -36,11 +36,11 @@ pub use crate::allocator::Allocator;
 use crate::api::Api;
 pub use crate::config::Config;
 use crate::control::Control;
-pub use crate::handle::Handle;
+use crate::handle::Handle;
 use crate::inbox::{Event, Inbox};
-pub use crate::memory::MemoryLoan;
-pub use crate::reservation::Reservation;
-pub use crate::searcher::{Searcher, Searchers};
+use crate::memory::MemoryLoan;
+use crate::reservation::Reservation;
+use crate::searcher::Searchers;
 
 /// Runs a server until SIGTERM or SIGINT, and returns once it has handed over its leads. It takes
 /// charge of the process, which should exit afterwards.
@@ -83,7 +83,7 @@ fn start(config: Config, listener: &TcpListener) -> anyhow::Result<(Handle, Sear
         .with_context(|| format!("cannot start from {}", config.data_dir.display()))?;
 
     let poll = mio::Poll::new()?;
-    let handle = Handle::new(config, server, disk, Inbox::new(poll.registry())?);
+    let handle = Handle::new(server, disk, Inbox::new(poll.registry())?);
     let searchers = spawn_searchers(&handle)?;
     handle.set_searchers(searchers.clone());
     let control = Control::new(node, poll, handle.clone(), searchers.clone())?;

@@ -130,14 +130,7 @@ impl Member {
             .collect();
 
         let metadata_leader = self.groups.leader(METADATA_GROUP);
-        let mut status = Status {
-            cluster: self.metadata.cluster,
-            server: self.cx.me,
-            metadata_leader,
-            servers,
-            partitions,
-            warnings: Vec::new(),
-        };
+        let mut status = Status { metadata_leader, servers, partitions, warnings: Vec::new() };
         status.warnings = warnings(&status);
         status
     }
@@ -157,7 +150,6 @@ impl Member {
             disk_full: self.roster.condition(id).is_some_and(|condition| condition.disk_full),
             memory_full: self.roster.condition(id).is_some_and(|condition| condition.memory_full),
             memory_budget_bytes: server.memory_bytes,
-            replica_bytes: sum(|replica| replica.figures.memory_bytes),
             index_bytes: sum(|replica| replica.disk_bytes),
             stored_vectors: sum(|replica| replica.figures.live),
             metadata_version: summary.metadata_version,

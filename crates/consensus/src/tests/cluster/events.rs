@@ -137,17 +137,23 @@ impl Cluster {
                 }
                 assert_eq!(states.get(&index), Some(&state), "server {server} has diverged");
             }
-            Output::Leading { group, .. } => {
-                self.process(server).replica(group).leading = true;
+            Output::Leading { group, term } => {
+                self.process(server).replica(group).leading = Some(term);
                 self.counts.elections += 1;
-                self.assert_fresh(server, group, self.last_settled_entry(group));
+                // A server that was frozen may announce a term that a later one has overtaken.
+                let history = &self.histories[&group];
+                let earlier = history.settled_by_term.range(..=term).map(|(_, &index)| index).max();
+                self.assert_fresh(server, group, history.entry_at(earlier.unwrap_or(0)));
             }
             Output::Deposed { group } => {
-                self.process(server).replica(group).leading = false;
+                self.process(server).replica(group).leading = None;
                 self.history(group).reads.retain(|read| read.0 != server);
             }
             Output::Settled { group, index } => {
+                let term =
+                    self.process(server).replica(group).leading.expect("only leaders settle");
                 self.history(group).settled = self.settled(group).max(index);
+                self.history(group).settled_by_term.insert(term, index);
             }
             Output::Readable { group, read } => {
                 let reads = &mut self.history(group).reads;
@@ -187,11 +193,6 @@ impl Cluster {
         self.histories.get_mut(&group).expect("the group was created")
     }
 
-    fn last_settled_entry(&self, group: GroupId) -> u64 {
-        let history = &self.histories[&group];
-        history.states.range(..=history.settled).next_back().map_or(0, |(&index, _)| index)
-    }
-
     fn assert_fresh(&self, server: usize, group: GroupId, index: u64) {
         let applied = self.state(server, group).map_or(0, |state| state.last_index);
         assert!(applied >= index, "server {server} would answer at {applied}, not {index}");
@@ -199,8 +200,8 @@ impl Cluster {
 
     /// Frozen servers count too: their search threads may be the first to wake.
     fn check_leases(&self) {
-        for &group in self.histories.keys() {
-            let settled = self.last_settled_entry(group);
+        for (&group, history) in &self.histories {
+            let settled = history.entry_at(history.settled);
             for server in (0..self.servers.len()).filter(|&s| self.answers_for(s, group)) {
                 self.assert_fresh(server, group, settled);
             }

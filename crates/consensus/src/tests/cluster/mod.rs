@@ -38,8 +38,16 @@ struct History {
     founders: Vec<(ServerId, Life)>,
     states: BTreeMap<u64, State>,
     settled: u64,
+    settled_by_term: BTreeMap<u64, u64>,
     /// Reads under way: where, and the least that each must see.
     reads: Vec<(usize, ReadId, u64)>,
+}
+
+impl History {
+    /// The last of the host's entries at or before `index`.
+    fn entry_at(&self, index: u64) -> u64 {
+        self.states.range(..=index).next_back().map_or(0, |(&index, _)| index)
+    }
 }
 
 #[derive(Default)]
@@ -193,7 +201,8 @@ impl Cluster {
 
     /// The running servers that believe that they lead.
     pub fn leaders(&self, group: GroupId) -> Vec<usize> {
-        let leads = |p: &Process| p.replicas.get(&group).is_some_and(|replica| replica.leading);
+        let leads =
+            |p: &Process| p.replicas.get(&group).is_some_and(|replica| replica.leading.is_some());
         let running = (0..self.servers.len()).filter(|&server| self.is_running(server));
         running.filter(|&s| self.servers[s].process.as_ref().is_some_and(leads)).collect()
     }

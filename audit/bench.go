@@ -11,7 +11,7 @@ import (
 
 // bench runs a `trellis bench` command on the main job's collection, and keeps its output.
 func (r *recording) bench(url, command string, args ...string) ([]byte, error) {
-	out, err := r.binary.Run(append([]string{"bench", command, "--url", url,
+	out, err := r.binary.Run(r.duration+time.Hour, append([]string{"bench", command, "--url", url,
 		"--collection", r.name("bench"), "--state", filepath.Join(r.dir, "bench.json")}, args...)...)
 	if file, err := os.OpenFile(filepath.Join(r.dir, "bench.log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644); err == nil {
 		defer file.Close()

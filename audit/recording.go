@@ -37,7 +37,7 @@ func begin(s *settings, urls []string) (*recording, error) {
 		return nil, err
 	}
 	defer os.Remove(file)
-	if _, err := s.binary.Run("import", "--url", urls[0], "--collection", collections[0].Name, file); err != nil {
+	if _, err := s.binary.Run(time.Hour, "import", "--url", urls[0], "--collection", collections[0].Name, file); err != nil {
 		return nil, err
 	}
 	if err := api.Call("PUT", urls[0]+"/v1/collections/"+collections[1].Name, time.Minute, map[string]int{"dim": history.Dim}, nil); err != nil {
@@ -130,7 +130,7 @@ func (r *recording) finish() error {
 
 func (r *recording) audit(collection string) {
 	audit := history.Audit{Collection: collection}
-	out, err := r.binary.Run("check", "--url", strings.Join(r.urls, ","), "--collection", collection, "--json")
+	out, err := r.binary.Run(10*time.Minute, "check", "--url", strings.Join(r.urls, ","), "--collection", collection, "--json")
 	if parseErr := json.Unmarshal(out, &audit); err == nil {
 		err = parseErr
 	}

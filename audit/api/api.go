@@ -148,9 +148,11 @@ func Await(patience time.Duration, try func() error) error {
 type Binary string
 
 // Run runs a command, and returns its standard output even if it fails.
-func (b Binary) Run(args ...string) ([]byte, error) {
+func (b Binary) Run(patience time.Duration, args ...string) ([]byte, error) {
 	var stderr bytes.Buffer
-	command := exec.Command(string(b), args...)
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	command := exec.CommandContext(ctx, string(b), args...)
 	command.Stderr = &stderr
 	out, err := command.Output()
 	if err != nil {

@@ -86,6 +86,10 @@ var doctored = []struct {
 	{"a get that goes back in time", 3, "linearizable", func(s *story) {
 		s.as(1, s.upsert(1, Unknown), func() { s.get(1) })
 	}},
+	{"a search sees a write that never happens", 3, "yet the id ended", func(s *story) {
+		key := s.upsert(1, Unknown)
+		s.as(1, key, func() { s.seek(1, key) })
+	}},
 	{"an unknown write that happens twice", 3, "linearizable", func(s *story) {
 		s.delete(1, Unknown)
 		delete(s.live, 1)

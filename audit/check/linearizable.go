@@ -11,133 +11,132 @@ import (
 	"trellis/audit/history"
 )
 
-// checkFresh is promise 3. No reply of any kind holds a vector whose delete or overwrite was saved
-// before the search was sent, and each id's writes and gets are linearizable.
-func checkFresh(r *run, v *Verdict) {
-	hits, probes := 0, 0
-	sightings := map[*write][]*history.Op{}
-	for _, s := range r.searches {
-		if s.target != nil && s.target.replaced < s.Sent && s.Error == "" {
-			probes++
-		}
-		for _, w := range s.sources {
-			hits++
-			switch {
-			case w == nil || w.outcome == history.Refused: // promises 5 and 8
-			case w.replaced < s.Sent:
-				v.breach("%s returned id %d from %s, after %s", s.Op, w.id, w, w.by)
-			case !w.surelyHeld(s.Op):
-				sightings[w] = append(sightings[w], s.Op)
-			}
-		}
-	}
-	v.figure("%d hits; %d searches for a vector that had been deleted or overwritten", hits, probes)
+// A fault stalls dozens of requests on one id, and Porcupine's search is exponential in those. So a
+// history is first simplified, in ways that keep its verdict. A test compares the two.
 
-	alone, withHits := make([]string, len(r.registers)), make([]string, len(r.registers))
-	parallel(len(r.registers), func(i int) {
-		reg := r.registers[i]
-		reads := reg.reads[:len(reg.reads):len(reg.reads)]
-		alone[i] = reg.anomaly(reads)
-		for _, w := range reg.writes {
-			for _, op := range sightings[w] {
-				reads = append(reads, read{op: op, found: w.print})
-			}
-		}
-		if len(reads) > len(reg.reads) {
-			withHits[i] = reg.anomaly(reads)
-		}
-	})
-	var inverted share
-	for i, reg := range r.registers {
-		if alone[i] != "" {
-			v.breach("id %d is not linearizable: %s", reg.id, alone[i])
-		} else if inverted.add(withHits[i] != ""); withHits[i] != "" {
-			v.Notes = append(v.Notes, fmt.Sprintf("id %d, with hits as reads: %s", reg.id, withHits[i]))
-		}
-	}
-	v.figure("%d ids are linearizable; not so if hits during a write count as reads: %s", inverted.all, inverted)
-}
-
-// access is a step of the register model: a write of value, or a read that returned it.
+// access is a write of value, or a read that returned it, at some moment of a span.
 type access struct {
-	write bool
-	value history.Print
+	write    bool
+	value    history.Print
+	from, to history.Time
+	index    int
+	after    []int // the accesses that must go first
 }
 
-var registerModel = porcupine.Model{
-	Init: func() any { return history.Print(0) },
-	Step: func(state, input, _ any) (bool, any) {
-		a := input.(access)
-		if a.write {
-			return true, a.value
-		}
-		return state == a.value, state
-	},
-}
+// spent stands for every vector that has no read left to explain. Prints are odd, so it is not one.
+const spent = history.Print(2)
 
-// linearize checks the id's writes against some reads. A refused write is left out. An unknown one
+// accesses lists the id's writes and the given reads. A refused write is left out. An unknown one
 // never returns, so it may take effect at any later time, or after all else.
-func (r *register) linearize(reads []read) porcupine.CheckResult {
-	var ops []porcupine.Operation
-	add := func(a access, from, to history.Time) {
-		ops = append(ops, porcupine.Operation{Input: a, Call: int64(from), Return: int64(to)})
-	}
-	seen := map[history.Print]bool{0: true}
-	for _, got := range essential(reads) {
-		add(access{value: got.found}, got.op.Sent, got.op.Done)
-		seen[got.found] = true
+func (r *register) accesses(reads []read) (all []access) {
+	for _, got := range reads {
+		all = append(all, access{value: got.found, from: got.op.Sent, to: got.op.Done})
 	}
 	for _, w := range r.writes {
-		switch {
-		case !seen[w.print] && r.hidden(w):
-		case w.outcome == history.Saved:
-			add(access{write: true, value: w.print}, w.sent, w.applied)
-		case w.outcome == history.Unknown:
-			add(access{write: true, value: w.print}, w.sent, history.Never)
+		switch w.outcome {
+		case history.Saved:
+			all = append(all, access{write: true, value: w.print, from: w.sent, to: w.applied})
+		case history.Unknown:
+			all = append(all, access{write: true, value: w.print, from: w.sent, to: history.Never})
 		}
 	}
-	return porcupine.CheckOperationsTimeout(registerModel, ops, time.Minute)
+	return all
 }
 
-// essential drops reads that are implied by others, because a fault stalls many requests at once
-// and the search is exponential in those. A vector is written only once, so all its reads hold if
-// the first to end and the last to begin do. Any read holds if an equal one within its span does.
-func essential(reads []read) (kept []read) {
-	first, last := map[history.Print]read{}, map[history.Print]read{}
-	reads = append([]read(nil), reads...)
-	sort.SliceStable(reads, func(i, j int) bool { return reads[i].op.Sent > reads[j].op.Sent })
-	for _, got := range reads {
-		if _, ok := last[got.found]; !ok {
-			last[got.found] = got
+// fuse makes one access of a vector's write and all its reads, if their spans share a moment. No
+// vector is written twice, so nothing else could have come between them.
+func fuse(all []access) (fused []access) {
+	shared := map[history.Print]access{}
+	for _, a := range all {
+		span, ok := shared[a.value]
+		if !ok {
+			span = a
 		}
-		if later, ok := first[got.found]; !ok || got.op.Done < later.op.Done {
-			first[got.found] = got
-			if got.found == 0 {
-				kept = append(kept, got)
-			}
+		if span.write = span.write || a.write; a.from > span.from {
+			span.from = a.from
+		}
+		if a.to < span.to {
+			span.to = a.to
+		}
+		shared[a.value] = span
+	}
+	for _, a := range all {
+		span := shared[a.value]
+		if a.value == 0 || !span.write || span.from > span.to {
+			fused = append(fused, a)
+		} else if a.write {
+			span.value = spent
+			fused = append(fused, span)
 		}
 	}
-	for value := range first {
-		if value != 0 {
-			kept = append(kept, first[value], last[value])
+	return fused
+}
+
+// prune drops each access that is sure to fit beside one within its span: a read beside an equal
+// read, or a spent write just before any write.
+func prune(all []access) (kept []access) {
+next:
+	for _, a := range all {
+		for _, b := range all {
+			covers := a.value == spent && b.write || !a.write && !b.write && a.value == b.value
+			if covers && a.from < b.from && b.to <= a.to {
+				continue next
+			}
 		}
+		kept = append(kept, a)
 	}
 	return kept
 }
 
-// hidden reports whether an upsert that nobody saw is sure to fit in: because it need not have
-// happened, or because it can go just before a saved write that lies within its span.
-func (r *register) hidden(w *write) bool {
-	for _, other := range r.writes {
-		if other.outcome == history.Saved && w.sent < other.sent && other.applied < w.applied {
-			return true
+// order makes the earlier of two equal accesses go first. Swapping them would keep each in its span.
+func order(all []access) []access {
+	for i := range all {
+		a := &all[i]
+		a.index = i
+		for j, b := range all {
+			if a.write == b.write && a.value == b.value && b.from < a.from && b.to <= a.to {
+				a.after = append(a.after, j)
+			}
 		}
 	}
-	return w.outcome != history.Saved
+	return all
 }
 
-// anomaly returns "" if the reads are linearizable, and else a few of them that are not.
-func (r *register) anomaly(reads []read) string {
+// linearize puts accesses to Porcupine, as a register that starts out absent.
+func linearize(all []access) porcupine.CheckResult {
+	type state struct {
+		value history.Print
+		done  string // a byte for each access
+	}
+	model := porcupine.Model{
+		Init: func() any { return state{done: string(make([]byte, len(all)))} },
+		Step: func(before, input, _ any) (bool, any) {
+			s, a := before.(state), input.(access)
+			if !a.write && s.value != a.value {
+				return false, s
+			}
+			for _, earlier := range a.after {
+				if s.done[earlier] == 0 {
+					return false, s
+				}
+			}
+			return true, state{a.value, s.done[:a.index] + "\x01" + s.done[a.index+1:]}
+		},
+	}
+	var ops []porcupine.Operation
+	for _, a := range all {
+		ops = append(ops, porcupine.Operation{Input: a, Call: int64(a.from), Return: int64(a.to)})
+	}
+	return porcupine.CheckOperationsTimeout(model, ops, time.Minute)
+}
+
+func (r *register) linearize(reads []read) porcupine.CheckResult {
+	return linearize(order(prune(fuse(r.accesses(reads)))))
+}
+
+// anomaly returns "" if the id's gets are linearizable, and else a few of them that are not.
+func (r *register) anomaly() string {
+	reads := r.reads
 	switch r.linearize(reads) {
 	case porcupine.Ok:
 		return ""

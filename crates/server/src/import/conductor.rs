@@ -86,13 +86,13 @@ impl Conductor {
 
         let members = self.members(collection).await?;
         let shape = Shape::new(rows, members.len());
-        let (memory_bytes, pool) = worker::resources(&self.handle, schema.dim)?;
+        let memory_bytes = worker::memory_bytes(&self.handle);
         let loan = self.handle.borrow_memory(memory_bytes as u64);
         let mut sample =
             self.importer.sample(shape.sample_rows(schema.dim, memory_bytes), schema.dim).await?;
         let probes = take_probes(&mut sample, schema.dim);
-        let plan = plan(&pool, schema, shape, sample, &members).await?;
-        drop((pool, loan));
+        let plan = plan(schema, shape, sample, &members).await?;
+        drop(loan);
         let partitions = plan.placement.len() as u32;
         self.begin(&reservation, plan, &members).await?;
 
@@ -175,7 +175,6 @@ impl Conductor {
 }
 
 async fn plan(
-    pool: &rayon::ThreadPool,
     schema: Schema,
     shape: Shape,
     sample: Sample,
@@ -187,7 +186,7 @@ async fn plan(
         let zones: Vec<_> = zones.iter().map(|(id, zone)| (*id, zone.as_deref())).collect();
         Plan::new(schema, shape, &sample.ids, &sample.vectors, &zones)
     };
-    worker::on_pool(pool, plan).await
+    worker::on_pool(&worker::pool(usize::MAX)?, plan).await
 }
 
 struct Stages<'a> {

@@ -47,21 +47,24 @@ struct Crew {
     _stop: oneshot::Sender<()>,
 }
 
-/// What a server can set aside for an import, and the threads that can work within that.
-pub fn resources(handle: &Handle, dim: usize) -> Result<(usize, ThreadPool), Error> {
+/// What a server can set aside for an import.
+pub fn memory_bytes(handle: &Handle) -> usize {
     // The rest is for the allocator's slack, and for messages in flight.
-    let memory_bytes = (handle.spare_memory_bytes() as usize / 5 * 3).max(MIN_MEMORY_BYTES);
-    let cores = thread::available_parallelism().map_or(1, NonZero::get);
-    // Twice the server's share of the cores, because the threads also wait for disks and peers.
-    let threads = (2 * handle.threads()).min(cores + 2);
+    (handle.spare_memory_bytes() as usize / 5 * 3).max(MIN_MEMORY_BYTES)
+}
+
+/// Threads of low priority: about one for each core, but no more than `most`.
+pub fn pool(most: usize) -> Result<ThreadPool, Error> {
+    // Two more than the cores, because some are always waiting for the disk or a peer.
+    let threads = thread::available_parallelism().map_or(1, NonZero::get) + 2;
     let pool = ThreadPoolBuilder::new()
-        .num_threads(threads.min(Builder::most_threads(dim, memory_bytes)))
+        .num_threads(threads.min(most))
         .thread_name(|_| "import".into())
         .start_handler(|_| {
             // On Linux this concerns the calling thread alone. A refusal does no harm.
             let _ = rustix::process::nice(NICENESS);
         });
-    Ok((memory_bytes, pool.build().map_err(no_thread)?))
+    pool.build().map_err(no_thread)
 }
 
 /// Runs `work` on the pool, and waits without blocking.
@@ -86,7 +89,9 @@ impl Worker {
             return Err(Error::invalid("the plan is not that of this collection"));
         }
         let schema = layout.space.schema();
-        let (memory_bytes, pool) = resources(&handle, schema.dim)?;
+        let memory_bytes = memory_bytes(&handle);
+        // Servers that share a host have few search threads each, and all build at the same time.
+        let pool = pool(Builder::most_threads(schema.dim, memory_bytes).min(2 * handle.threads()))?;
         let loan = Mutex::new(Some(handle.borrow_memory(handle.spare_memory_bytes())));
 
         // Gigabytes of codes come in over the lines, so they get a thread that serves no searches.

@@ -60,3 +60,24 @@ pub fn pack(codes: &[u8], centroid: &[f32], first_row: usize, block_rows: usize)
     }
     order
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::codes::encode;
+
+    #[test]
+    fn scattered_members_of_a_clump_end_up_in_one_block() {
+        const CLUMPS: u32 = 9;
+        let mut codes = Vec::new();
+        for row in 0..CLUMPS * READ_TOGETHER as u32 {
+            let (clump, member) = (row % CLUMPS, row / CLUMPS);
+            let point = [(clump / 3) as f32, (clump % 3) as f32, 0.01 * member as f32];
+            encode(&point, &[0.0; 3], &mut codes);
+        }
+        let order = pack(&codes, &[0.0; 3], 0, READ_TOGETHER);
+        for block in order.chunks(READ_TOGETHER) {
+            assert!(block.iter().all(|row| row % CLUMPS == block[0] % CLUMPS), "{block:?}");
+        }
+    }
+}

@@ -99,3 +99,26 @@ impl Drop for Spool {
         let _ = self.disk.remove(&self.name);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use trellis_store::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn a_bucket_gives_back_what_it_took_unless_the_disk_has_changed_it() {
+        let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new());
+        let spool = Spool::new(&disk, 2).unwrap();
+        let mut expected = [Vec::new(), Vec::new()];
+        for piece in 0..100 {
+            let bytes = vec![piece as u8; 37 * piece];
+            spool.append(piece % 2, &bytes, 5000).unwrap();
+            expected[piece % 2].extend(bytes);
+        }
+        assert_eq!([0, 1].map(|bucket| spool.read(bucket).unwrap()), expected);
+
+        spool.file.write_at(&Pages::zeroed(PAGE_BYTES), 0).unwrap();
+        assert!((0..2).any(|bucket| matches!(spool.read(bucket), Err(Error::Damaged { .. }))));
+    }
+}

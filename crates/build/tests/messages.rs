@@ -1,0 +1,64 @@
+//! A builder is driven from the network, so nothing that it is told may make it panic.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use trellis_build::{Builder, Delivery, Error, Parcel, Peers, Plan, Result, Shape, Wanted};
+use trellis_store::{Blobs, Disk, MemoryDisk};
+use trellis_types::{CellId, Datatype, Metric, PartitionId, Schema, ServerId};
+
+const SCHEMA: Schema = Schema { dim: 2, metric: Metric::L2, datatype: Datatype::F32 };
+
+struct Alone(Builder);
+
+impl Peers for Alone {
+    fn deliver(&self, _: ServerId, delivery: Delivery) -> Result<()> {
+        self.0.accept(&delivery)
+    }
+
+    fn fetch(&self, _: ServerId, wanted: &[Wanted]) -> Result<Bytes> {
+        self.0.codes(wanted).map(Bytes::from)
+    }
+}
+
+#[test]
+fn random_messages_and_stages_out_of_order_give_errors_and_no_panic() {
+    let mut rng = SmallRng::seed_from_u64(1);
+    let ids: Vec<u64> = (0..100).collect();
+    let vectors: Vec<f32> = (0..200).map(|_| rng.random()).collect();
+    let shape = Shape { cells: 4, partitions: 2 };
+    let plan = Arc::new(Plan::new(SCHEMA, shape, &ids, &vectors, &[(ServerId(1), None)]).unwrap());
+    let (mut refused, mut assembled) = (0, 0);
+    for _ in 0..1500 {
+        let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new());
+        let alone = Alone(Builder::new(ServerId(1), SCHEMA, plan.clone(), &disk, 1 << 20).unwrap());
+        let (builder, blobs, mut sizes) = (&alone.0, Blobs::new(disk, PartitionId(1)), vec![1; 4]);
+        for step in 0..8 {
+            // Mostly the proper order, so that the later stages get to see the nonsense too.
+            let action = if rng.random_bool(0.15) { rng.random_range(0..8) } else { step };
+            let outcome = match action {
+                0 => builder.route(&ids, &vectors, &alone),
+                2 => builder.seal(&[], &alone).map(|sealed| sizes = sealed.sizes),
+                4 => builder.link(&sizes, &alone),
+                6 => {
+                    let (cell, slots) =
+                        (CellId(rng.random_range(0..6)), vec![rng.random_range(0..60)]);
+                    builder.codes(&[Wanted { cell, slots: Some(slots) }]).map(drop)
+                }
+                7 => builder.assemble(rng.random_range(0..3), &blobs).map(|_| assembled += 1),
+                _ => builder.accept(&random_delivery(&mut rng)),
+            };
+            refused += usize::from(matches!(outcome, Err(Error::Malformed(_))));
+        }
+    }
+    assert!(refused > 100 && assembled > 100, "{refused} refused, {assembled} assembled");
+}
+
+fn random_delivery(rng: &mut SmallRng) -> Delivery {
+    let parcel = [Parcel::Rows, Parcel::Listings, Parcel::Offers][rng.random_range(0..3)];
+    let runs = vec![(rng.random_range(0..5), [9, 16, 32, 40][rng.random_range(0..4)])];
+    let bytes = (0..32).map(|_| [0, 0, 0, 1, 0x7f, 0xff][rng.random_range(0..6)]).collect();
+    Delivery { parcel, runs, bytes }
+}

@@ -168,6 +168,20 @@ fn every_metric_datatype_and_awkward_dimension_gives_a_searchable_graph() {
 }
 
 #[test]
+fn a_walk_can_leave_a_clump_that_holds_all_of_its_members_candidates() {
+    const CLUMP_DIM: usize = 24;
+    let (centres, noise) = (uniform(100 * CLUMP_DIM), uniform(15_000 * CLUMP_DIM));
+    let vectors: Vec<f32> = centres.iter().cycle().zip(noise).map(|(x, dx)| x + 0.3 * dx).collect();
+    for metric in [Metric::L2, Metric::Dot] {
+        let shape = Some(Shape { cells: 9, partitions: 3 });
+        let options = Options { shape, ..Options::new(Schema { metric, ..l2(CLUMP_DIM) }, 3) };
+        // These queries lie between the clumps, so the one that a walk starts in is seldom the best.
+        let recall = Subject::new(&options, &vectors).recall(&uniform(60 * CLUMP_DIM), 400);
+        assert!(recall >= 0.9, "recall {recall} under {metric:?}");
+    }
+}
+
+#[test]
 fn a_handful_of_rows_is_enough() {
     for rows in [1, 2, 3, 17, 130] {
         let subject = Subject::new(&Options::new(l2(4), 10), &uniform(rows * 4));

@@ -13,16 +13,22 @@ use crate::codes::{self, code_bytes};
 /// A cell's codes, arranged for the kernel.
 pub struct Targets<'a> {
     centroid: &'a [f32],
-    /// The number by which lists know the first target. The rest follow on.
+    /// The number by which lists know the first target, and the step from each to the next.
     first: u32,
+    step: u32,
     quads: Vec<Quads>,
     factors: Vec<Factors>,
 }
 
 impl<'a> Targets<'a> {
     pub fn new(codes: &[u8], centroid: &'a [f32], first: u32) -> Self {
+        Self::one_in(1, codes, centroid, first)
+    }
+
+    /// Takes every `step`th code, under the number that it would have among all of them.
+    pub fn one_in(step: u32, codes: &[u8], centroid: &'a [f32], first: u32) -> Self {
         let depth = centroid.len().div_ceil(4);
-        let codes = codes.chunks_exact(code_bytes(centroid.len()));
+        let codes = codes.chunks_exact(code_bytes(centroid.len())).step_by(step as usize);
         let groups = codes.len().div_ceil(LANES);
         let mut quads = vec![Quads([[0; 4]; LANES]); groups * depth];
         let absent =
@@ -48,7 +54,7 @@ impl<'a> Targets<'a> {
             factors[group].scale[lane] = scale;
             factors[group].norm[lane] = squares as f32 * scale * scale;
         }
-        Self { centroid, first, quads, factors }
+        Self { centroid, first, step, quads, factors }
     }
 
     /// Offers every target to the lists of `rows`, which index both `points` and `lists`.
@@ -83,7 +89,7 @@ impl<'a> Targets<'a> {
             }
             kernel::scan(&mut queries, &self.quads, &self.factors, |query, target, score| {
                 let row = rows[query] as usize;
-                lists.offer(row, self.first + target as u32, score + norms[query]);
+                lists.offer(row, self.first + self.step * target as u32, score + norms[query]);
                 lists.limit(row) - norms[query]
             });
         }
@@ -106,8 +112,13 @@ impl Lists {
 
     /// A row's targets, nearest first.
     pub fn of(&self, row: usize) -> impl Iterator<Item = u32> {
+        self.with_distances(row).map(|(target, _)| target)
+    }
+
+    pub fn with_distances(&self, row: usize) -> impl Iterator<Item = (u32, f32)> {
         let entries = &self.entries[row * self.capacity..][..self.capacity];
-        entries.iter().take_while(|&&entry| entry < VACANT).map(|&entry| entry as u32)
+        let taken = entries.iter().take_while(|&&entry| entry < VACANT);
+        taken.map(|&entry| (entry as u32, f32::from_bits((entry >> 32) as u32)))
     }
 
     /// The squared distance that a target must beat to join a row's list.

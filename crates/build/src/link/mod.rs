@@ -4,10 +4,12 @@
 //! against the vertices that have it among their nearest. Then only the winners' codes are fetched
 //! again, for pruning. Nothing here cares which partition a candidate is in.
 
+mod candidates;
 mod halo;
 mod numbering;
 mod prune;
 
+use std::array::from_fn;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
@@ -15,10 +17,11 @@ use bytes::Bytes;
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use trellis_graph::DEFAULT_MAX_DEGREE;
-use trellis_types::{CellId, ServerId};
-use trellis_vector::{COLUMNS, Columns, squared_distance};
+use trellis_types::{Address, CellId, ServerId};
+use trellis_vector::{Columns, squared_distance};
 use zerocopy::{IntoBytes, LE, U32};
 
+use self::candidates::{Candidates, Visited};
 use self::halo::{Halo, Members};
 pub use self::numbering::Numbering;
 use self::prune::prune;
@@ -29,10 +32,11 @@ use crate::error::{Result, expect};
 
 /// The cells that a vertex visits are among this many that are nearest to its own.
 const NEARBY_CELLS: usize = 4096;
-/// How many of its nearest vertices it chooses its edges from.
-const CANDIDATES: usize = COLUMNS;
 /// The targets of this many of its best edges are offered an edge back.
-const EDGES_OFFERED: usize = 16;
+const EDGES_OFFERED: u8 = 16;
+/// A vertex in a clump has this many edges out of it, ranked high enough to be kept.
+const BRIDGES: usize = 6;
+const EDGES_BEFORE_BRIDGES: usize = 8;
 
 /// A vertex's edges, as numbers, most useful first. Unused ones are [`NO_EDGE`].
 pub(crate) type Edges = [U32<LE>; DEFAULT_MAX_DEGREE];
@@ -55,7 +59,7 @@ impl Builder {
         // A repeated id should end the import before its longest stage rather than after.
         workpieces.iter().try_for_each(|workpiece| self.directory(workpiece).map(drop))?;
 
-        let vertex_bytes = 8 * CANDIDATES + 4 * cells_visited(sizes.len());
+        let vertex_bytes = Candidates::BYTES_PER_VERTEX + 4 * cells_visited(sizes.len());
         for workpiece in &workpieces {
             let vertices: usize =
                 workpiece.cells.iter().map(|&cell| numbering.of(cell).len()).sum();
@@ -80,8 +84,7 @@ struct Source {
     cell: CellId,
     /// For each other cell, the slots that have yet to be compared with it.
     visits: FxHashMap<CellId, Vec<u32>>,
-    /// Each vertex's nearest, which include itself.
-    candidates: Lists,
+    candidates: Candidates,
 }
 
 impl Linker<'_> {
@@ -100,21 +103,21 @@ impl Linker<'_> {
 
         let bytes =
             |&(cell, _): &(CellId, usize)| self.numbering.of(cell).len() * self.code_bytes();
-        let (mut visited, mut reported) = (0, 0);
+        let (mut visits_made, mut reported) = (0, 0);
         for wave in split_by_size(&targets, self.builder.memory_bytes / 8, bytes) {
             let wanted = wave.iter().map(|&(cell, _)| Wanted { cell, slots: None }).collect();
-            let fetched = self.fetch(wanted, |cell, codes| (cell, self.targets(cell, &codes)))?;
+            let fetched = self.fetch(wanted, |cell, codes| (cell, self.visited(cell, &codes)))?;
             sources.par_iter_mut().with_max_len(1).try_for_each(|source| {
                 let points = decode_all(&self.own_codes(source.cell)?, self.centroid(source.cell));
-                for (cell, targets) in &fetched {
+                for (cell, visited) in &fetched {
                     if let Some(slots) = source.visits.remove(cell) {
-                        targets.scan(&points, &slots, &mut source.candidates);
+                        source.candidates.visit(visited, &points, &slots);
                     }
                 }
                 self.builder.advance(0)
             })?;
-            visited += wave.iter().map(|&(_, visits)| visits).sum::<usize>();
-            let done = (vertices as f64 * visited as f64 / all_visits as f64) as usize;
+            visits_made += wave.iter().map(|&(_, visits)| visits).sum::<usize>();
+            let done = (vertices as f64 * visits_made as f64 / all_visits as f64) as usize;
             self.builder.advance(done - std::mem::replace(&mut reported, done))?;
         }
         self.builder.advance(vertices - reported)?;
@@ -129,8 +132,8 @@ impl Linker<'_> {
         let points = decode_all(&codes, self.centroid(cell));
         let slots: Vec<u32> = (0..self.numbering.of(cell).len() as u32).collect();
         expect(points.len() == slots.len() * router.dim(), "a cell's size")?;
-        let mut candidates = Lists::new(slots.len(), CANDIDATES);
-        self.targets(cell, &codes).scan(&points, &slots, &mut candidates);
+        let mut candidates = Candidates::new(slots.len());
+        candidates.visit(&self.visited(cell, &codes), &points, &slots);
 
         let (nearby, centroids) = self.nearby_cells(cell);
         let mut nearest = Lists::new(slots.len(), cells_visited(router.cell_count()));
@@ -172,7 +175,8 @@ impl Linker<'_> {
             {
                 for (slot, own) in self.numbering.of(source.cell).enumerate() {
                     members.insert(own);
-                    source.candidates.of(slot).for_each(|number| members.insert(number));
+                    source.candidates.near(slot).for_each(|number| members.insert(number));
+                    source.candidates.far(slot).for_each(|number| members.insert(number));
                 }
                 group.push(source);
             }
@@ -198,33 +202,25 @@ impl Linker<'_> {
     ) -> Result<Vec<(CellId, Offer)>> {
         let (mut all_edges, mut offers) = (Vec::<Edges>::new(), Vec::new());
         let mut columns = Columns::new(self.builder.plan.router.dim());
-        let (mut numbers, mut points) = (Vec::new(), Vec::new());
+        let (mut point, mut points) = (Vec::new(), Vec::new());
         for (slot, own) in self.numbering.of(source.cell).enumerate() {
-            numbers.clear();
-            numbers.push(own);
-            numbers.extend(source.candidates.of(slot).filter(|&number| number != own));
-            halo.decode(&numbers, &mut points);
-            let (point, candidates) = points.split_at(self.builder.plan.router.dim());
-            let mut edges = [NO_EDGE; DEFAULT_MAX_DEGREE];
-            for (rank, chosen) in prune(
-                point,
-                candidates,
-                DEFAULT_MAX_DEGREE,
-                self.builder.space.scoring(),
-                &mut columns,
-            )
-            .into_iter()
-            .enumerate()
-            {
-                edges[rank] = numbers[1 + chosen].into();
-                if rank < EDGES_OFFERED {
-                    let target = self.numbering.address(numbers[1 + chosen]);
-                    let offer =
-                        Offer { slot: target.slot.into(), from: own.into(), rank: rank as u8 };
-                    offers.push((target.cell, offer));
-                }
+            halo.decode(&[own], &mut point);
+            let mut choose = |numbers: Vec<u32>, most: usize| -> Vec<u32> {
+                halo.decode(&numbers, &mut points);
+                let chosen =
+                    prune(&point, &points, most, self.builder.space.scoring(), &mut columns);
+                chosen.iter().map(|&at| numbers[at]).collect()
+            };
+            let near = source.candidates.near(slot).filter(|&number| number != own);
+            let mut chosen = choose(near.collect(), DEFAULT_MAX_DEGREE);
+            let at = chosen.len().min(EDGES_BEFORE_BRIDGES);
+            chosen.splice(at..at, choose(source.candidates.far(slot).collect(), BRIDGES));
+
+            all_edges.push(from_fn(|rank| chosen.get(rank).map_or(NO_EDGE, |&to| to.into())));
+            for (rank, &to) in (0..EDGES_OFFERED).zip(&chosen) {
+                let Address { cell, slot } = self.numbering.address(to);
+                offers.push((cell, Offer { slot: slot.into(), from: own.into(), rank }));
             }
-            all_edges.push(edges);
         }
         let position = self.builder.positions[source.cell.0 as usize] as usize;
         workpiece.edges.append(position, all_edges.as_bytes(), 0)?;
@@ -272,8 +268,8 @@ impl Linker<'_> {
         Ok(self.builder.code_spool()?.read(cell.0 as usize)?)
     }
 
-    fn targets(&self, cell: CellId, codes: &[u8]) -> Targets<'_> {
-        Targets::new(codes, self.centroid(cell), self.numbering.of(cell).start)
+    fn visited(&self, cell: CellId, codes: &[u8]) -> Visited<'_> {
+        Visited::new(codes, self.centroid(cell), self.numbering.of(cell).start)
     }
 
     fn centroid(&self, cell: CellId) -> &[f32] {

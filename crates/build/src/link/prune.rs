@@ -17,6 +17,9 @@ pub fn prune(
     scoring: Scoring,
     columns: &mut Columns,
 ) -> Vec<usize> {
+    if candidates.is_empty() {
+        return Vec::new();
+    }
     let candidates = candidates.chunks_exact(point.len());
     for (position, candidate) in candidates.clone().enumerate() {
         columns.set(position, candidate);

@@ -1,0 +1,64 @@
+//! What the vertices of one cell choose their edges from.
+//!
+//! Mostly that is each one's nearest. But all of those may be in its own tight clump, which would
+//! then have no way out. So each also keeps its nearest *landmarks*, a thin sample that reaches much
+//! farther. A jump in their distances marks the clump's edge, and those beyond it make *bridges*.
+
+use trellis_vector::COLUMNS;
+
+use crate::dense::{Lists, Targets};
+
+const NEAREST: usize = COLUMNS;
+const LANDMARK_STEP: u32 = 64;
+/// These reach across about a cell. The router itself tells larger clumps apart.
+const LANDMARKS: usize = 32;
+/// The rise in squared distance from one landmark to the next that counts as a jump.
+const JUMP: f32 = 1.25;
+
+/// A cell to be compared with.
+pub struct Visited<'a> {
+    all: Targets<'a>,
+    landmarks: Targets<'a>,
+}
+
+impl<'a> Visited<'a> {
+    pub fn new(codes: &[u8], centroid: &'a [f32], first: u32) -> Self {
+        let landmarks = Targets::one_in(LANDMARK_STEP, codes, centroid, first);
+        Self { all: Targets::new(codes, centroid, first), landmarks }
+    }
+}
+
+pub struct Candidates {
+    nearest: Lists,
+    landmarks: Lists,
+}
+
+impl Candidates {
+    pub const BYTES_PER_VERTEX: usize = 8 * (NEAREST + LANDMARKS);
+
+    pub fn new(slots: usize) -> Self {
+        Self { nearest: Lists::new(slots, NEAREST), landmarks: Lists::new(slots, LANDMARKS) }
+    }
+
+    /// Compares the vertices in `slots` with a cell. `points` has a row for every slot.
+    pub fn visit(&mut self, cell: &Visited, points: &[f32], slots: &[u32]) {
+        cell.all.scan(points, slots, &mut self.nearest);
+        cell.landmarks.scan(points, slots, &mut self.landmarks);
+    }
+
+    /// Nearest first, and so usually beginning with the vertex itself.
+    pub fn near(&self, slot: usize) -> impl Iterator<Item = u32> {
+        self.nearest.of(slot)
+    }
+
+    /// The landmarks beyond the first jump, nearest first. In evenly spread data there are none.
+    pub fn far(&self, slot: usize) -> impl Iterator<Item = u32> {
+        let mut reach = self.nearest.limit(slot);
+        let is_within_clump = move |&(_, distance): &(u32, f32)| {
+            let before = reach;
+            reach = reach.max(distance);
+            distance <= JUMP * before
+        };
+        self.landmarks.with_distances(slot).skip_while(is_within_clump).map(|(number, _)| number)
+    }
+}

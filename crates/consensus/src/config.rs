@@ -17,19 +17,19 @@ pub(crate) const DISTANT_BEAT_TICKS: u8 = 5;
 /// A follower gives up on a leader that has been silent for this long.
 pub(crate) const LEADER_SILENCE_TICKS: u32 = 8;
 
-/// A leader steps down when it has not heard from a majority for this long.
-pub(crate) const QUORUM_SILENCE_TICKS: u32 = 10;
+/// A leader steps down when it has not heard from a majority for longer than this.
+pub(crate) const QUORUM_SILENCE_TICKS: u32 = 7;
 
 /// How long a restarted server waits for its remaining witnesses once the first has spoken.
 pub(crate) const WITNESS_WAIT_TICKS: u32 = 8;
 
 /// How long a grant lasts for its holder, from the moment that it asked. A dead replica stalls
-/// its groups' writes for about this long, and a stall of up to a second costs nobody a lease.
-pub(crate) const LEASE: Duration = Duration::from_millis(1200);
+/// its groups' writes for about this long, and a stall of up to 0.8 s costs nobody a lease.
+pub(crate) const LEASE: Duration = Duration::from_millis(1000);
 
 /// How long the grantor honours a grant, from the moment that it was asked. The difference
 /// allows one clock to run 10% faster than another.
-pub(crate) const GRANT: Duration = Duration::from_millis(1320);
+pub(crate) const GRANT: Duration = Duration::from_millis(1100);
 
 /// A replica that is this many of the leader's heartbeats behind gets no more grants, so that a
 /// slow replica holds up writes little longer than a dead one.

@@ -57,8 +57,12 @@ impl Changes {
 impl Member {
     pub(super) fn create_collection(&mut self, request: RequestId, settings: Settings) {
         let placement = planner::place_new(&self.metadata, self);
-        let origin = self.origin(&placement, Bytes::new());
-        self.propose(Some(request), Command::Create { settings, placement, origin });
+        match self.origin(&placement, Bytes::new()) {
+            Ok(origin) => {
+                self.propose(Some(request), Command::Create { settings, placement, origin })
+            }
+            Err(error) => self.cx.reply(request, Reply::Failed(error)),
+        }
     }
 
     pub(super) fn reserve(&mut self, request: RequestId, settings: Settings, importer: Weak<()>) {
@@ -72,22 +76,30 @@ impl Member {
         partition: PartitionId,
         manifest: &Manifest,
     ) {
-        let origin = self.origin(self.metadata.placement(partition), manifest.encode().into());
-        if origin.founders.is_empty() {
-            return self.cx.reply(request, Reply::Failed(Error::NoSuchCollection));
+        match self.origin(self.metadata.placement(partition), manifest.encode().into()) {
+            Ok(origin) => self.propose(Some(request), Command::Attach(partition, origin)),
+            Err(error) => self.cx.reply(request, Reply::Failed(error)),
         }
-        self.propose(Some(request), Command::Attach(partition, origin));
     }
 
-    /// A server that has never been heard has no known life, and joins the group later instead.
-    fn origin(&self, placement: &[ServerId], manifest: Bytes) -> Origin {
+    /// A server that has never been heard has no known life, so it cannot be a founder. Without
+    /// it the group would take writes that the loss of one disk could strand.
+    fn origin(&self, placement: &[ServerId], manifest: Bytes) -> Result<Origin, Error> {
+        if placement.is_empty() {
+            return Err(Error::NoSuchCollection);
+        }
         let life_of = |server| {
             let own = (server == self.cx.me).then(|| self.groups.life());
             own.or_else(|| self.groups.peer(server).map(|peer| peer.life))
         };
-        let founders =
-            placement.iter().filter_map(|&server| Some((server, life_of(server)?))).collect();
-        Origin { founders, manifest, builder: self.cx.me }
+        let founder = |&server| match life_of(server) {
+            Some(life) => Ok((server, life)),
+            None => Err(Error::Unavailable(format!(
+                "server {server} is to hold a replica and is down; start it, or add a server"
+            ))),
+        };
+        let founders = placement.iter().map(founder).collect::<Result<_, _>>()?;
+        Ok(Origin { founders, manifest, builder: self.cx.me })
     }
 
     /// Proposes something that this server will think of again if it fails.

@@ -100,6 +100,7 @@ impl Member {
 
     fn mend(&mut self, id: PartitionId) {
         self.replicas.begin(id, Chore::Mend);
+        let began = self.cx.now;
         let (disk, blobs, all) =
             (self.cx.disk.clone(), self.cx.blobs(id), self.replicas.all[&id].blobs());
         let find_wounds = move || -> Vec<Wound> {
@@ -121,13 +122,13 @@ impl Member {
                 sources,
                 Purpose::Repair,
                 move |member, _| {
-                    member.patch_open_files(id, wounds);
+                    member.patch_open_files(id, began, wounds);
                 },
             );
         });
     }
 
-    fn patch_open_files(&mut self, id: PartitionId, wounds: Vec<Wound>) {
+    fn patch_open_files(&mut self, id: PartitionId, began: Moment, wounds: Vec<Wound>) {
         let (disk, blobs) = (self.cx.disk.clone(), self.cx.blobs(id));
         let is_healed = move |(blob, open): &Wound| {
             is_sound(&blobs, blob)
@@ -142,6 +143,11 @@ impl Member {
                 tracing::info!(partition = %id, "the replica's files are sound again");
                 replica.damage.since = None;
                 member.is_stale = true;
+            } else if let Some(since) =
+                replica.damage.since.filter(|&since| began < since + ANNOUNCE_FOR)
+            {
+                // A read error may pass. Before the group loses a vote, the files get a second look.
+                replica.damage.mend_at = since + ANNOUNCE_FOR;
             }
         });
     }

@@ -73,7 +73,7 @@ fn play(world: &mut World, nemesis: &mut Nemesis) -> Result<(), Breach> {
     audit(world)
 }
 
-/// Waits until every server has been ready, and every partition served thrice, for a second.
+/// Waits until every server has been ready, every partition served thrice, and no warning given, for a second.
 pub(crate) fn wait_until_whole(world: &mut World) -> Result<(), Breach> {
     let (limit, mut whole_since) = (world.now() + RECOVERY, None);
     loop {
@@ -101,7 +101,7 @@ fn defect(reply: &Reply, servers: usize) -> Option<String> {
     } else if status.servers.len() != servers {
         Some(format!("that there are {} servers", status.servers.len()))
     } else {
-        status.metadata_leader.is_none().then(|| "that the metadata has no leader".into())
+        status.warnings.first().cloned()
     }
 }
 

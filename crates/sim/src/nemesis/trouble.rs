@@ -27,7 +27,7 @@ pub enum Trouble {
     Split,
     /// Each direction of each link is cut, or not, by itself.
     BrokenLinks,
-    /// Messages are lost, repeated and very late.
+    /// Messages are lost, repeated and very late, and one server's connections are reset.
     Noise,
     SlowDisk,
     FullDisk,
@@ -120,7 +120,10 @@ impl Nemesis {
             Trouble::BrokenLinks => {
                 world.network.cuts.extend(links.filter(|_| world.dice.chance(0.3)))
             }
-            Trouble::Noise => world.network.noise = world.dice.real(0.01..0.3),
+            Trouble::Noise => {
+                world.network.noise = world.dice.real(0.01..0.3);
+                world.break_connections(server, world.standing(server).map(|s| s.server));
+            }
             Trouble::SlowDisk => world.machines[server].disk_delay = Duration::from_millis(200),
             Trouble::FullDisk => {
                 // Otherwise the log feels it at some later time, from which no grace is counted.

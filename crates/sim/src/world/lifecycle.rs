@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use trellis_node::{Config, Input, Node};
 use trellis_store::{Faults, PAGE_BYTES};
+use trellis_types::ServerId;
 
 use super::World;
-use super::agenda::{Event, Happening, Search};
+use super::agenda::{Control, Happening, Search};
 use super::machine::{Clock, Machine, Process, Stall};
 use crate::checks::{Breach, Rule};
 use crate::history::Response;
@@ -80,15 +81,21 @@ impl World {
     pub(super) fn end_process(&mut self, server: usize) {
         let process = self.machines[server].process.take().expect("the server is running");
         process.operations.into_iter().for_each(|lost| self.respond(lost, Response::Lost));
-        let Some(searcher) = process.searcher else { return };
-        // Peers may or may not see their connections close.
-        for peer in 0..self.machines.len() {
-            if let ([Some(delay), _], true) =
-                (self.network.carry(server, peer, &mut self.dice), self.dice.chance(0.5))
-            {
-                let happening = Happening::Search(Search::PeerLost(searcher.server));
-                let run = Some(self.machines[peer].runs);
-                self.agenda.add(delay, Event::Server { server: peer, run, happening });
+        self.break_connections(server, process.searcher.map(|searcher| searcher.server));
+    }
+
+    /// Tells some of a server's peers that their connections to it have closed, true or not.
+    pub fn break_connections(&mut self, server: usize, id: Option<ServerId>) {
+        for peer in (0..self.machines.len()).filter(|&peer| peer != server) {
+            let [Some(delay), _] = self.network.carry(server, peer, &mut self.dice) else {
+                continue;
+            };
+            let closed = Input::Disconnected(server.to_string().into());
+            let lost = id.map(|id| Happening::Search(Search::PeerLost(id)));
+            for happening in lost.into_iter().chain([Happening::Control(Control::Input(closed))]) {
+                if self.dice.chance(0.5) {
+                    self.schedule(peer, delay, happening);
+                }
             }
         }
     }

@@ -40,8 +40,8 @@ pub struct Config {
     pub server: ServerId,
     /// Fresh randomness, which **must** differ at every start: it names this run of the server.
     pub seed: u64,
-    /// How much of a group's log its leader keeps in RAM for members that lag. Other replicas
-    /// keep a sixteenth of it.
+    /// How much of a group's log a replica keeps in RAM for members that lag. With none it keeps
+    /// a sixteenth of that, and a leader keeps up to eight times as much for one that is catching up.
     pub tail_bytes: u64,
     /// Groups are asked for checkpoints so as to keep the log at about this size.
     pub log_bytes: u64,

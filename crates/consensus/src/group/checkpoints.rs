@@ -131,6 +131,10 @@ impl Group {
                     on_running_disks = on_running_disks.min(self.matched(id));
                 }
             }
+        } else {
+            // Should this replica lead next, it can then do without a snapshot for the others.
+            on_every_disk =
+                self.others().map(|id| self.leases.applied_by(id)).fold(applied, u64::min);
         }
         let tail = self.node.mut_store();
         tail.trim(on_every_disk, self.tail_bytes / SPARE_TAIL_DIVISOR);

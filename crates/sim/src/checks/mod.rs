@@ -26,6 +26,8 @@ pub enum Rule {
     DeletedStaysOut,
     /// A full search for a saved vector returns it.
     SavedIsFound,
+    /// A full search has as many hits as were asked for, if there are that many vectors.
+    FullHasAllHits,
     /// Hits are distinct, in order, and no more than were asked for.
     HitsAreOrdered,
     OneReplyInTime,

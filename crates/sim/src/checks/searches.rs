@@ -35,6 +35,13 @@ pub(super) fn check(history: &History, stories: &Stories, metric: Metric) -> Res
                 return Rule::DeletedStaysOut.broken(format!("{hit:?} of {search:?}"));
             }
         }
+        let is_there = |&&(id, number): &&(u64, usize)| {
+            proofs.is_current(id, &stories[&id], number, search.sent, answered)
+        };
+        if matches!(search.call, Call::Search { k, .. } if !answer.partial && answer.hits.len() < k && upserts.values().filter(is_there).count() >= k)
+        {
+            return Rule::FullHasAllHits.broken(format!("{search:?}"));
+        }
         if let Some(&(id, number)) = upserts.get(&bits(query))
             && !answer.partial
             && proofs.is_current(id, &stories[&id], number, search.sent, answered)

@@ -90,6 +90,16 @@ fn a_full_search_must_find_a_saved_vector() {
 }
 
 #[test]
+fn a_full_search_must_not_be_short_of_hits() {
+    let history = |partial| {
+        let call = Call::Search { vector: vec![0.], k: 1 };
+        [put(0., 1., SAVED), Operation { call, ..search(2., 0., &[], partial) }]
+    };
+    assert_eq!(broken(history(true)), None);
+    assert_eq!(broken(history(false)), Some(Rule::FullHasAllHits));
+}
+
+#[test]
 fn an_id_must_not_be_returned_twice() {
     let history = [put(0., 1., SAVED), put(2., 2., SAVED), search(2., 0., &[1., 2.], false)];
     assert_eq!(broken(history), Some(Rule::HitsAreOrdered));

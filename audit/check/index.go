@@ -100,7 +100,7 @@ type search struct {
 	asked   history.Vector
 	sources []*write // for each hit, the write whose vector is at that distance, or nil
 	target  *write   // what an own or noisy search looked for
-	truth   *truth   // set for a fresh search
+	truth   *truth   // set if the search is fresh or short
 }
 
 // collection is the history of one collection, arranged by id.
@@ -205,7 +205,7 @@ func (r *register) deduce() {
 // trace ties a search's target and hits to the writes that stored them.
 func (c *collection) trace(space *history.Space, s *search) {
 	s.asked = space.Asked(s.Query)
-	if r := c.registers[s.Query.Target]; r != nil && s.Query.Aim != history.Fresh {
+	if r := c.registers[s.Query.Target]; r != nil && !s.fresh() {
 		s.target = r.holding(s.Query.Vector)
 	}
 	s.sources = make([]*write, len(s.Query.Hits))

@@ -19,11 +19,11 @@ func checkComplete(r *run, v *Verdict) {
 			if len(s.Query.Missing) > 0 {
 				v.breach("%s is full but names missing partitions %v", s.Op, s.Query.Missing)
 			}
-			if s.truth != nil {
+			if s.short() && len(s.Query.Hits) < len(s.truth.nearest) {
+				v.breach("%s is full but has only %d hits", s.Op, len(s.Query.Hits))
+			}
+			if s.fresh() {
 				recalls.add(s.Sent, s.recall())
-				if len(s.Query.Hits) < len(s.truth.nearest) {
-					v.breach("%s is full but has only %d hits", s.Op, len(s.Query.Hits))
-				}
 			}
 		}
 		for start, m := range recalls {
@@ -53,7 +53,7 @@ func checkRecall(r *run, v *Verdict) {
 				degraded.add(!s.Full() || s.Late())
 			}
 			switch {
-			case s.truth == nil:
+			case !s.fresh():
 			case s.Error != "" || s.Late():
 				recalls.add(s.Sent, 0)
 			default:

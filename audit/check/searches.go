@@ -62,18 +62,22 @@ func checkReplies(r *run, v *Verdict) {
 		}
 	}
 	var late, lateInCalm share
+	var worst time.Duration
 	var times []time.Duration
 	for _, s := range r.searches {
 		if r.viaVictim(s.Op) {
 			continue
 		}
 		late.add(s.Late())
+		if by := s.Done - s.Sent - s.Query.Deadline; by > worst {
+			worst = by
+		}
 		if s.Query.Deadline == history.DefaultDeadline && r.majoritiesLive(s.Op) && !r.inGrace(s.Op) {
 			lateInCalm.add(s.Late())
 			times = append(times, s.Done-s.Sent)
 		}
 	}
-	v.target(late.some == 0, "late replies from unharmed servers: %s", late)
+	v.target(late.some == 0, "late replies from unharmed servers: %s, the worst by %v", late, worst.Round(time.Millisecond))
 	if len(times) > 0 {
 		sort.Slice(times, func(i, j int) bool { return times[i] < times[j] })
 		v.figure("at default settings outside grace: p50 %v, p99 %v, late %s",
@@ -138,7 +142,7 @@ func checkMarking(r *run, v *Verdict) {
 				v.breach("%s was full, with id %d from lost partition %d", s.Op, w.id, w.partition)
 			}
 		}
-		if s.truth == nil {
+		if !s.fresh() {
 			continue
 		}
 		allFull.add(s.Full())

@@ -20,10 +20,16 @@ type truth struct {
 	distances []float32
 }
 
+// fresh searches are the ones scored for recall, since a search for a stored vector is easier.
+func (s *search) fresh() bool { return s.Query.Aim == history.Fresh }
+
+// short reports whether a full reply has fewer hits than were asked for.
+func (s *search) short() bool { return s.Full() && len(s.Query.Hits) < history.K }
+
 func (c *collection) findTruths() {
 	byWindow := map[history.Time][]*search{}
 	for _, s := range c.searches {
-		if s.Query.Aim == history.Fresh {
+		if s.fresh() || s.short() {
 			start := s.Sent.Truncate(window)
 			byWindow[start] = append(byWindow[start], s)
 		}

@@ -83,6 +83,12 @@ var doctored = []struct {
 		s.upsert(1, Saved)
 		s.as(1, 1, func() { s.seek(1, 1) })
 	}},
+	{"a search that lags behind a get", 3, "showed it gone", func(s *story) {
+		s.delete(1, Unknown)
+		delete(s.live, 1)
+		s.get(1)
+		s.as(1, 1, func() { s.seek(1, 1) })
+	}},
 	{"a get that goes back in time", 3, "linearizable", func(s *story) {
 		s.as(1, s.upsert(1, Unknown), func() { s.get(1) })
 	}},

@@ -6,8 +6,8 @@ import (
 	"trellis/audit/history"
 )
 
-// checkFresh is promise 3. No reply of any kind holds a vector whose delete or overwrite was saved
-// before the search was sent, and each id's writes and gets are linearizable.
+// checkFresh is promise 3. No reply of any kind holds a vector whose delete or overwrite was saved,
+// or shown by a get, before the search was sent. And each id's writes and gets are linearizable.
 func checkFresh(r *run, v *Verdict) {
 	hits, probes := 0, 0
 	for _, s := range r.searches {
@@ -18,6 +18,8 @@ func checkFresh(r *run, v *Verdict) {
 			hits++
 			if w != nil && w.replaced < s.Sent {
 				v.breach("%s returned id %d from %s, after %s", s.Op, w.id, w, w.by)
+			} else if w != nil && w.gone != nil && w.gone.Done < s.Sent {
+				v.breach("%s returned id %d from %s, after %s showed it gone", s.Op, w.id, w, w.gone)
 			}
 		}
 	}

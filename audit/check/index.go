@@ -20,10 +20,11 @@ type write struct {
 	partition int
 
 	sent     history.Time // it had no effect before this
-	applied  history.Time // it had taken effect by this time: when saved, or if unknown, first got
+	applied  history.Time // it had taken effect by this time: when it was saved, or a get showed it
 	held     history.Time // from applied until this, it was certainly the id's value
 	replaced history.Time // by this time a later write had been saved
 	by       *write       // that later write
+	gone     *history.Op  // the first get to show that something else had followed it
 }
 
 // surelyHeld reports whether w was the id's value all through op.
@@ -173,7 +174,7 @@ func (r *register) deduce() {
 			if got.found == 0 || w.print != got.found || w.outcome == history.Refused {
 				continue
 			}
-			if w.outcome == history.Unknown && got.op.Done < w.applied {
+			if w.sent < got.op.Done && got.op.Done < w.applied {
 				w.applied = got.op.Done
 			}
 			if w.outcome == history.Unknown || w.op == nil {
@@ -193,6 +194,11 @@ func (r *register) deduce() {
 			}
 			if other.outcome == history.Saved && other.sent > w.applied && other.applied < w.replaced {
 				w.replaced, w.by = other.applied, other
+			}
+		}
+		for _, got := range r.reads {
+			if got.found != w.print && got.op.Sent > w.applied && (w.gone == nil || got.op.Done < w.gone.Done) {
+				w.gone = got.op
 			}
 		}
 		// A vector that has been replaced never comes back, so it was held until its last get.

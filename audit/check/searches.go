@@ -7,15 +7,16 @@ import (
 	"trellis/audit/history"
 )
 
-// checkFound is promise 2. A full reply to a search for a saved vector holds it, every time. With
-// noise added it does so 99 times in 100. A partial reply that lacks it counts against timeliness.
+// checkFound is promise 2. A full reply to a search for a vector that was saved, or that a get has
+// shown, holds it every time. With noise added it does so 99 times in 100. A partial reply that
+// lacks it counts against timeliness.
 func checkFound(r *run, v *Verdict) {
 	var own, excused share
 	var noisy mean
 	for _, c := range r.collections {
 		for _, s := range c.searches {
 			w := s.target
-			if w == nil || w.outcome != history.Saved || !w.surelyHeld(s.Op) {
+			if w == nil || !w.surelyHeld(s.Op) {
 				continue
 			}
 			found := s.holds(w)

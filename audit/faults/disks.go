@@ -96,6 +96,21 @@ func damageLive(s *strike) {
 	s.kill(node)
 }
 
+// oldAndUnwitnessed is oldWitness with every server down that could tell that the disk is old.
+func oldAndUnwitnessed(s *strike) {
+	s.victims(s.Nodes...)
+	replicas := s.anyPartition()
+	witness, laggard := replicas[1], replicas[2]
+	s.kill(laggard)
+	s.backUp(witness)
+	s.wait()
+	s.kill(s.Nodes...)
+	s.try(witness.Disk.Restore())
+	s.try(witness.Start())
+	s.try(laggard.Start())
+	s.hold()
+}
+
 func fullDisk(s *strike) {
 	node := s.anyServer()
 	s.try(node.Disk.Fill())

@@ -47,11 +47,18 @@ var Kinds = []Kind{
 	{"power-cut-all", true, powerCutAll},
 }
 
+// Unwitnessed is the one fault that docs/guarantees.md says can lose a saved write. It runs only
+// when asked for by name.
+var Unwitnessed = Kind{"old-unwitnessed", false, oldAndUnwitnessed}
+
 // Select looks up names with commas between. "all" is every fault that the disks allow, and
 // "none" is none.
 func Select(names string, ownDisks bool) (kinds []Kind, err error) {
 	for _, name := range strings.Split(names, ",") {
 		before := len(kinds)
+		if name == Unwitnessed.Name {
+			kinds = append(kinds, Unwitnessed)
+		}
 		for _, kind := range Kinds {
 			if (name == kind.Name || name == "all") && (ownDisks || !kind.OwnDisks) {
 				kinds = append(kinds, kind)

@@ -256,6 +256,7 @@ impl Engine {
             }
             Some(server) => self.hand_off(baton, server, now),
             None => {
+                baton.findings.partial |= rerank::is_short_of_hits(&baton);
                 let findings = std::mem::take(&mut baton.findings);
                 self.tell_coordinator(&baton, News::Finished(Ok(findings)), now);
             }

@@ -132,6 +132,17 @@ fn an_id_that_is_being_overwritten_appears_once_with_its_new_vector() {
 }
 
 #[test]
+fn a_reply_that_overwrites_have_left_short_of_hits_is_partial() {
+    let mut rig = rig_of(&BUILT);
+    let outlier: Vec<f32> = BASE[..DIM].iter().map(|x| x * 3.0).collect();
+    for (id, version) in (0..8).flat_map(|id| [(id, 1), (id, 2)]) {
+        insert(&rig, 1_000_000 + id, version, &outlier);
+    }
+    let answer = rig.search(request(&outlier, 10)).unwrap();
+    assert!(answer.partial || answer.hits.len() == 10, "{answer:?}");
+}
+
+#[test]
 fn a_replica_without_a_lease_is_not_searched() {
     let mut rig = rig_of(&BUILT);
     let query = &QUERIES[..DIM];

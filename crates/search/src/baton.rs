@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trellis_types::{Address, CellId, CollectionId, PartitionId, ServerId};
+use trellis_types::{Address, CellId, CollectionId, MAX_K, PartitionId, ServerId};
 use trellis_vector::Scoring;
 
 use crate::admission::affordable_wait;
@@ -59,6 +59,7 @@ pub(crate) struct Baton {
     pub report_moves: bool,
     /// An earlier baton was lost with its holder. Its search was admitted, and is not turned away.
     pub replaces_lost: bool,
+    pub is_second_try: bool,
     /// A span and not a clock reading, so that skew between servers cannot stretch it.
     pub time_left: Duration,
 
@@ -238,6 +239,35 @@ impl Baton {
         (self.nearest, self.seeds, self.gains) = (survey.nearest, survey.seeds, survey.shares);
     }
 
+    /// Whether the walk found more vertices than there are hits to show. That happens when an id in
+    /// the middle of an overwrite counted twice, and the next best lies unread on an earlier holder.
+    pub fn is_short_of_hits(&self) -> bool {
+        let expected = self.k.min(self.beam.len());
+        self.purpose == Purpose::Hits
+            && self.findings.hits.len() < expected
+            && !self.findings.partial
+    }
+
+    /// How many of the best vertices may have to be read for `k` distinct ids, whatever their scores.
+    pub fn ranks_to_list(&self) -> usize {
+        if self.is_second_try { 2 * self.k + 8 } else { self.k + 4 }
+    }
+
+    /// Goes back to the start, keeping the hits, so that holders read further down their lists.
+    /// A search does so only once.
+    pub fn begin_again(&mut self, layout: &Layout) -> Option<&mut Self> {
+        if std::mem::replace(&mut self.is_second_try, true) {
+            // If there are fewer vertices than that, all were read, and there are no more.
+            self.findings.partial = self.beam.len() >= self.ranks_to_list();
+            return None;
+        }
+        (self.beam, self.leads, self.drained) = Default::default();
+        self.width.least = self.width.least.max(self.ranks_to_list());
+        self.width.most = self.width.most.max(self.width.least);
+        self.survey(layout);
+        Some(self)
+    }
+
     pub fn shun(&mut self, server: ServerId) {
         if !self.avoid.contains(&server) {
             self.avoid.push(server);
@@ -264,7 +294,10 @@ impl Baton {
     }
 
     pub fn is_new_search(&self) -> bool {
-        self.purpose == Purpose::Hits && !self.has_begun() && !self.replaces_lost
+        self.purpose == Purpose::Hits
+            && !self.has_begun()
+            && !self.replaces_lost
+            && !self.is_second_try
     }
 
     /// Whether this could have come from a coordinator, for a collection of `dim` dimensions.
@@ -272,6 +305,7 @@ impl Baton {
         self.query.len() == dim
             && self.query.iter().all(|x| x.is_finite())
             && [1, self.k, self.width.least, self.width.most, MAX_BEAM as usize].is_sorted()
+            && self.k <= MAX_K
             && self.beam.len() <= self.width.most
             && self.findings.trace.steps < u32::MAX / 2
     }

@@ -10,6 +10,10 @@ use trellis_types::{Moment, ServerId};
 use crate::baton::{Baton, Findings, Purpose, Ticket};
 use crate::health::Health;
 use crate::request::SearchError;
+use crate::view::View;
+
+/// However slow searches have become, a lost baton is noticed this soon.
+const MAX_PATIENCE: Duration = Duration::from_millis(400);
 
 pub(crate) struct Coordinator {
     me: ServerId,
@@ -25,6 +29,10 @@ struct Search {
     /// When the newest baton was started.
     started: Moment,
     restarts: u32,
+    /// How many of its batons may yet come back.
+    batons_out: u32,
+    /// How many servers were up when the newest baton was started.
+    servers_up: usize,
     deadline: Moment,
     alarm: Moment,
 }
@@ -51,13 +59,21 @@ impl Coordinator {
         &self.health
     }
 
-    pub fn admit(&mut self, baton: &mut Baton, now: Moment) {
+    pub fn admit(&mut self, baton: &mut Baton, view: &View, now: Moment) {
         baton.report_moves = self.health.is_wary(now);
         let deadline = now + baton.time_left;
         let alarm = deadline.min(now + self.patience(baton));
         self.alarms.insert((alarm, baton.ticket));
-        let (holder, started) = (self.me, now);
-        let search = Search { baton: baton.clone(), holder, started, restarts: 0, deadline, alarm };
+        let search = Search {
+            baton: baton.clone(),
+            holder: self.me,
+            started: now,
+            restarts: 0,
+            batons_out: 1,
+            servers_up: view.loads.len(),
+            deadline,
+            alarm,
+        };
         self.searches.insert(baton.ticket, search);
     }
 
@@ -89,8 +105,9 @@ impl Coordinator {
             self.health.record_heard(server, now);
         }
         let search = self.searches.get_mut(&ticket)?;
-        // A second baton that was turned away says nothing about the first.
-        if outcome.is_err() && search.restarts > 0 {
+        // One baton that was turned away says nothing about another.
+        search.batons_out = search.batons_out.saturating_sub(1);
+        if outcome.is_err() && search.batons_out > 0 {
             return None;
         }
         let search = self.searches.remove(&ticket)?;
@@ -113,7 +130,6 @@ impl Coordinator {
         let Some(search) = self.searches.get_mut(&ticket) else { return };
         if !search.baton.ruled_out.contains(&server) {
             search.baton.ruled_out.push(server);
-            search.baton.replaces_lost = true;
             search.holder = server;
             self.alarms.remove(&(search.alarm, ticket));
             search.alarm = now;
@@ -134,22 +150,29 @@ impl Coordinator {
         self.alarms.first().map_or(Moment::NEVER, |&(alarm, _)| alarm)
     }
 
-    pub fn poll_overdue(&mut self, now: Moment) -> Option<Overdue> {
+    pub fn poll_overdue(&mut self, view: &View, now: Moment) -> Option<Overdue> {
         while now >= self.next_alarm() {
             let (_, ticket) = self.alarms.pop_first()?;
             let mut search = self.searches.remove(&ticket).expect("an alarm has a search");
             if now >= search.deadline {
                 return Some(Overdue::Expired(search.baton));
             }
+            // A quiet baton may have been on any server that has gone down since it left.
+            let is_lost = search.baton.ruled_out.contains(&search.holder)
+                || !view.loads.contains_key(&search.holder)
+                || !search.baton.report_moves && view.loads.len() < search.servers_up;
+            let is_silent = search.holder != self.me
+                && self.health.is_silent_since(search.holder, search.started);
             // To replace a baton that is gone adds no work. To race a slow one does.
-            let is_gone = search.baton.ruled_out.contains(&search.holder)
-                || search.holder != self.me
-                    && self.health.is_silent_since(search.holder, search.started);
-            let restart =
-                (is_gone || self.health.afford_restart()).then(|| self.restart(&mut search, now));
+            let restart = (is_lost || is_silent || self.health.afford_restart()).then(|| {
+                search.baton.replaces_lost = is_lost;
+                search.batons_out += u32::from(!is_lost);
+                search.servers_up = view.loads.len();
+                self.restart(&mut search, now)
+            });
 
-            // The wait doubles from the third baton on, so a search makes few however long it takes.
-            let backoff = 1 << search.restarts.saturating_sub(1).min(16);
+            // From the third baton on the wait doubles, so that a long search does not make many.
+            let backoff = 1 << search.restarts.saturating_sub(1).min(4);
             search.alarm = search.deadline.min(now + self.patience(&search.baton) * backoff);
             self.alarms.insert((search.alarm, ticket));
             self.searches.insert(ticket, search);
@@ -179,7 +202,9 @@ impl Coordinator {
     fn patience(&self, baton: &Baton) -> Duration {
         match baton.purpose {
             // A wide search takes longer than the usual ones, and is not overdue for it.
-            Purpose::Hits => self.health.patience() * (1 + baton.width.least as u32 / 64),
+            Purpose::Hits => {
+                (self.health.patience() * (1 + baton.width.least as u32 / 64)).min(MAX_PATIENCE)
+            }
             // Nobody waits for wiring, so it adds no second batons to a busy cluster.
             Purpose::Wiring => Duration::from_millis(250),
         }

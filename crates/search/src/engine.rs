@@ -184,7 +184,7 @@ impl Engine {
     }
 
     pub fn handle_timeout(&mut self, view: &View, now: Moment) {
-        while let Some(overdue) = self.coordinator.poll_overdue(now) {
+        while let Some(overdue) = self.coordinator.poll_overdue(view, now) {
             match overdue {
                 Overdue::Restart(baton) => self.pass(view, Box::new(baton), Turn::Queued, now),
                 Overdue::Expired(mut baton) => {
@@ -232,7 +232,7 @@ impl Engine {
     }
 
     fn start(&mut self, view: &View, mut baton: Baton, now: Moment) {
-        self.coordinator.admit(&mut baton, now);
+        self.coordinator.admit(&mut baton, view, now);
         self.pass(view, Box::new(baton), Turn::AtOnce, now);
     }
 
@@ -248,7 +248,12 @@ impl Engine {
         for suspect in self.coordinator.health().suspected(now) {
             baton.shun(suspect);
         }
-        let next = next_stop(&mut baton, &collection.layout, view, self.me.server);
+        let mut next = next_stop(&mut baton, &collection.layout, view, self.me.server);
+        if next.is_none() && baton.is_short_of_hits() {
+            next = baton
+                .begin_again(&collection.layout)
+                .and_then(|baton| next_stop(baton, &collection.layout, view, self.me.server));
+        }
         baton.findings.partial |= next.is_some() && baton.time_left.is_zero();
         match next.filter(|_| !baton.time_left.is_zero()) {
             Some(server) if server == self.me.server && turn == Turn::AtOnce => {
@@ -256,7 +261,6 @@ impl Engine {
             }
             Some(server) => self.hand_off(baton, server, now),
             None => {
-                baton.findings.partial |= rerank::is_short_of_hits(&baton);
                 let findings = std::mem::take(&mut baton.findings);
                 self.tell_coordinator(&baton, News::Finished(Ok(findings)), now);
             }

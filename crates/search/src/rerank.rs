@@ -5,13 +5,11 @@ use trellis_store::{Located, Record, RecordHandle};
 use trellis_types::PartitionId;
 use trellis_vector::{Scoring, Space};
 
-use crate::baton::{Baton, Found, Purpose};
+use crate::baton::{Baton, Found};
 use crate::request::Hit;
 
 /// The k-th exact distance is not known when the shortlist is drawn up, so that casts wider.
 const SHORTLIST_SIGMAS: f32 = 3.0;
-/// These stand in for ids that are there twice, in the middle of an overwrite.
-const SPARES: usize = 4;
 
 /// How far beyond the k-th distance an estimate may lie and still be worth a read. A read costs
 /// about half of what a hand-off does, so it is made for half of the gain.
@@ -19,14 +17,6 @@ pub(crate) fn doubt_sigmas(min_gain: f32) -> f32 {
     let chance = (min_gain / 2.0).min(0.3);
     // The logistic curve is within a hundredth of the normal distribution's.
     ((1.0 / chance - 1.0).ln() / 1.7).min(SHORTLIST_SIGMAS)
-}
-
-/// Whether a search that is over has too few hits, though it passed over vertices that could have
-/// made them up. That takes more ids in the middle of an overwrite than it had spares for.
-pub(crate) fn is_short_of_hits(baton: &Baton) -> bool {
-    baton.purpose == Purpose::Hits
-        && baton.findings.hits.len() < baton.k
-        && baton.beam.len() >= baton.width.least.min(baton.k + SPARES)
 }
 
 /// The local vertices that may be results and are on disk, best first.
@@ -45,8 +35,8 @@ struct Contender {
 
 impl Shortlist {
     /// Whether a vertex of this rank in the beam could be asked for, given the k-th estimate.
-    pub fn may_want(rank: usize, score: f32, sigma: f32, k: usize, kth: f32) -> bool {
-        rank < k + SPARES || score - SHORTLIST_SIGMAS * sigma < kth
+    pub fn may_want(baton: &Baton, rank: usize, score: f32, sigma: f32, kth: f32) -> bool {
+        rank < baton.ranks_to_list() || score - SHORTLIST_SIGMAS * sigma < kth
     }
 
     /// A record that is in memory is ranked at once.

@@ -306,7 +306,7 @@ impl<'a> Walk<'a> {
             let Origin::Here(vertex) = candidate.origin else { continue };
             let code = self.terrain.site(vertex).shelf.code(vertex.index());
             let sigma = self.terrain.scorer(vertex.site()).sigma(code, candidate.score);
-            if Shortlist::may_want(rank, candidate.score, sigma, self.baton.k, kth)
+            if Shortlist::may_want(self.baton, rank, candidate.score, sigma, kth)
                 && !twins.contains(&vertex)
             {
                 shortlist.add(self.baton, space, candidate.score, sigma, record(vertex));

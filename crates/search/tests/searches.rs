@@ -299,3 +299,19 @@ fn a_watch_brings_recall_up_to_the_target_from_settings_that_are_too_cheap() {
     assert!((0.95..0.99).contains(&held), "{held}");
     assert!((f64::from(watch.recall().unwrap()) - held).abs() < 0.02);
 }
+
+#[test]
+fn an_id_that_is_met_on_two_servers_does_not_leave_the_reply_a_hit_short() {
+    let mut rig = rig_of(&BUILT);
+    for (first_id, query) in (ROWS..).step_by(100).zip(queries()) {
+        // Both vectors of an overwrite, each as near as a true neighbour and so in its partition.
+        let truth = &exact_neighbours(Metric::L2, DIM, &BASE, query, 5)[0];
+        for (version, near) in (1..).zip(truth) {
+            insert(&rig, first_id, version, &BASE[near.id as usize * DIM..][..DIM]);
+        }
+        let answer = rig.search(Request { beam: Some(10), ..request(query, 10) }).unwrap();
+        assert!(answer.partial || answer.hits.len() == 10);
+        let answer = rig.search(request(query, 10)).unwrap();
+        assert!(!answer.partial && answer.hits.len() == 10);
+    }
+}

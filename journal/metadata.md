@@ -25,8 +25,9 @@ it hears a heartbeat from. Any member that lists the address hands back the old 
 The founder is the hard case, because it is started with no `--join` both times. It listens for 1.2 s, two of the
 slowest heartbeats, before it founds anything. If its peers were all down or cut off just then, it does found a second
 cluster, and gives that up when they return, provided that it still has one server and no collection. After that it
-can only log an error. Giving every server the same `--join` list does not close this gap for the first on the list.
-Restarting the founder with `--join` naming another server does, and `trellis cluster start` does so.
+can only log an error. Two things close this gap. One is to restart the founder with `--join` naming another server, as
+`trellis cluster start` does. The other is to give every server the same `--join` list: the first on it founds a
+cluster only when most of the list have knocked, and so are known to have none.
 
 At first one knock was enough to be admitted. A server with a wrong `--advertise` would then have become a member that
 is down for ever, and a keeper too. Now a newcomer must return a number that is sent to the address it gave.

@@ -7,7 +7,7 @@ time and nothing else. [old-disks.md](old-disks.md) says how a lost memory is no
 |---|---|
 | An empty or old disk, or a damaged log | It begins a new life, and each of its groups rebuilds it as a new member. Blobs that are still sound are not copied again. |
 | A damaged log where a group has fewer than three replicas | It refuses to start. Nobody could rebuild it, and the files may be all there is. |
-| A bad block or a missing blob | It mends the blob from a peer that has the same one. If none has, it gives the replica up to be rebuilt. |
+| A bad block or a missing blob | It mends the blob from a peer that has the same one. If none has, it starts the replica again from a peer's checkpoint. It never stops voting. |
 | A failed write or sync of the log | It gives up its leases, ends open writes as unknown, and reads its disk again as after a crash, each second until that works. A second sync could succeed without having written anything. |
 | Little free space | Writes are refused, and it passes its leads to servers with room. |
 | Replicas that need 90% of `--memory` | New vectors are refused. Deletes and searches go on. |
@@ -31,10 +31,17 @@ returns when every replica serves. The host's load average was about 150 on 32 c
 | Killed, and only its log deleted, with no write since its last rebuild | 2.4, 2.0 |
 
 ## A bad block
-Rebuilding a replica costs its group a vote for a while, and two at once would cost the majority for good. So mending
-comes first, and keeps the vote. It works for what an import wrote, which is the same everywhere. Replicas checkpoint
-at different times, so later blobs seldom match. A rebuild then waits until the other two replicas hold leases and the
-damage has been announced for 1.5 s, and of two damaged replicas the lower server goes first.
+Mending comes first. It works for what an import wrote, which is the same everywhere. Replicas checkpoint at different
+times, so later blobs seldom match.
+
+For those, the first design gave the replica up and had it rebuilt as a new member, once the other two looked well. That
+costs the group a vote for a while. The simulator showed the price: reads failed for 150 ms, a replica with sound files
+was given up, another server then lost its disk, and the partition never had a majority again.
+
+But blobs hold nothing that Raft promised: that is in the log. So now the replica stays the member that it is, and takes
+a peer's checkpoint on **loan**. It keeps the entries that it applies from some index on, asks a sound peer for a
+checkpoint at or after that index, applies the kept entries to it, and checkpoints the result. This needs one sound
+peer instead of two, and no change of membership.
 
 A replica whose checkpoint cannot be loaded still votes, since its log is whole. It answers nothing, and its peers are
 told to send it no searches.
@@ -77,6 +84,6 @@ empty view, and said so; now it says that it is unavailable.
 ## Not done
 - A group that has lost two of its three disks for good stays down. No command forces the last replica to carry on.
 - Two servers are no safer than one: either's loss stops both.
-- If all three replicas of a partition are damaged in blobs that they do not share, none can be rebuilt.
+- If all three replicas of a partition are damaged in blobs that they do not share, none can be repaired.
 - A full disk refuses deletes too, since they take room in the log. Deleting a collection still works.
 - An import does not check beforehand that its graph will fit in `--memory`.

@@ -11,7 +11,7 @@ pub struct Config {
     /// What the cluster is told about this server.
     pub server: Server,
     /// Servers of the cluster to join. If there are none, or the first is this server itself, it
-    /// founds a cluster unless one claims it.
+    /// may found a cluster, unless one claims it.
     pub join: Vec<Endpoint>,
     /// This server's data directory, if blobs may be hard-linked between it and its peers'.
     pub shared_dir: Option<PathBuf>,

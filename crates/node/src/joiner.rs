@@ -1,8 +1,10 @@
 //! A server whose disk names no cluster: a new one, or one that has lost its disk.
 //!
 //! It cannot tell which. So it listens before it founds a cluster: one that it belongs to is still
-//! sending heartbeats to its address, and takes it back under its old id.
+//! sending heartbeats to its address, and takes it back under its old id. If it has been told of
+//! other servers, it also waits to hear that most of them have no cluster either.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,6 +25,8 @@ pub struct Joiner {
     config: Arc<Config>,
     /// Where to knock.
     doors: Vec<Endpoint>,
+    /// The other `join` servers that are known to have no cluster either.
+    knockers: BTreeSet<Endpoint>,
     knock_at: Moment,
     found_at: Moment,
     complain_at: Moment,
@@ -39,6 +43,7 @@ impl Joiner {
                 .filter(|&door| *door != config.server.endpoint)
                 .cloned()
                 .collect(),
+            knockers: BTreeSet::new(),
             knock_at: now,
             found_at: if may_found { now + LISTEN_BEFORE_FOUNDING } else { Moment::NEVER },
             complain_at: now + COMPLAIN_EVERY,
@@ -64,6 +69,9 @@ impl Joiner {
             Some(Envelope::Pass(pass)) if self.pass.replace(pass).is_none() => {
                 self.knock_at = Moment::ZERO
             }
+            Some(Envelope::Knock { server, .. }) if self.config.join.contains(&server.endpoint) => {
+                self.knockers.insert(server.endpoint);
+            }
             Some(Envelope::Pass(_) | Envelope::Knock { .. }) | None => {}
         }
     }
@@ -74,7 +82,7 @@ impl Joiner {
             tracing::info!(cluster = %enrolment.metadata.cluster, id = %enrolment.server, "joined");
             return Some(enrolment);
         }
-        if now >= self.found_at {
+        if now >= self.found_at && 2 * (self.knockers.len() + 1) > self.config.join.len() {
             let (metadata, server) = Metadata::found(ClusterId(seed), self.config.server.clone());
             tracing::info!(cluster = %metadata.cluster, "no cluster claims this server; founding one");
             return Some(Enrolment { server, metadata: Arc::new(metadata) });
@@ -92,6 +100,6 @@ impl Joiner {
     }
 
     pub fn next_timeout(&self) -> Moment {
-        self.knock_at.min(self.found_at)
+        self.knock_at
     }
 }

@@ -58,6 +58,7 @@ pub enum Message {
     Replica(trellis_replica::Message),
     Metadata(MetadataMessage),
     Transfer(TransferMessage),
+    Loan(LoanMessage),
     Survey { round: u64 },
     Summary { round: u64, summary: Summary },
 }
@@ -95,6 +96,20 @@ pub enum TransferMessage {
     /// The blob is missing here, or damaged at the offset asked for.
     Lacking {
         blob: BlobId,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum LoanMessage {
+    /// From a damaged replica, which has the entries after `at_least`.
+    Want {
+        partition: PartitionId,
+        at_least: u64,
+    },
+    Offer {
+        partition: PartitionId,
+        index: u64,
+        manifest: Bytes,
     },
 }
 

@@ -10,7 +10,7 @@ use trellis_node::{
     Config, Error, Input, Node, Outcome, Output, Refusal, Reply, Request, RequestId, Standing,
     Write,
 };
-use trellis_store::{Faults, MemoryDisk};
+use trellis_store::{Disk, Faults, MemoryDisk};
 use trellis_types::{CollectionId, Moment, Schema, ServerId};
 
 const DIM: usize = 64;
@@ -150,6 +150,63 @@ fn a_server_that_cannot_be_reached_at_the_address_it_gives_is_not_admitted() {
     cluster.start("b", config("nowhere"), Arc::default());
     cluster.run_for(5);
     assert_eq!(cluster.metadata("a").servers.len(), 1);
+}
+
+#[test]
+fn the_first_of_a_join_list_founds_nothing_until_most_of_the_list_are_known_to_be_new() {
+    let listed =
+        |endpoint| Config { join: ["a", "b", "c"].map(Into::into).into(), ..config(endpoint) };
+    let mut cluster = Cluster::default();
+    cluster.start("a", listed("a"), Arc::default());
+    cluster.run_for(30);
+    assert!(cluster.hosts["a"].standing.is_none());
+    cluster.start("c", listed("c"), Arc::default());
+    cluster.until_ready("c");
+}
+
+#[test]
+fn a_replica_with_lost_blobs_is_repaired_and_keeps_voting_while_another_is_dead() {
+    for is_restarted in [false, true] {
+        let mut cluster = Cluster::default();
+        for (address, log_bytes) in [("a", 1 << 30), ("b", 16 << 10), ("c", 1 << 30)] {
+            // Only `b` takes checkpoints, so no peer has its blobs.
+            cluster.start(address, Config { log_bytes, ..config(address) }, Arc::default());
+            cluster.until_ready(address);
+        }
+        let collection = cluster.create();
+        let save = |cluster: &mut Cluster, ids: std::ops::Range<u64>| {
+            ids.for_each(|id| {
+                assert_eq!(cluster.write("a", collection, upsert(id)), Outcome::Saved)
+            });
+        };
+        save(&mut cluster, 0..100);
+        let third = cluster.kill("c");
+        cluster.run_for(3);
+
+        let blobs = |disk: &MemoryDisk| {
+            Vec::from_iter(
+                disk.list().unwrap().into_iter().filter(|name| name.starts_with("blob-")),
+            )
+        };
+        let disk = if is_restarted { cluster.kill("b") } else { cluster.hosts["b"].disk.clone() };
+        assert!(!blobs(&disk).is_empty());
+        blobs(&disk).iter().for_each(|name| disk.flip_bit(name, 9));
+        if is_restarted {
+            cluster.start("b", config("b"), disk);
+            cluster.run_for(2);
+        }
+        save(&mut cluster, 100..200);
+        cluster.run_for(15);
+
+        let disk = cluster.kill("b");
+        cluster.kill("a");
+        cluster.start("b", config("b"), disk);
+        cluster.start("c", config("c"), third);
+        cluster.run_for(10);
+        let get =
+            Request::Get { collection, ids: (0..200).collect(), timeout: Duration::from_secs(5) };
+        assert!(matches!(cluster.ask("c", get), Reply::Found(found) if found.len() == 200));
+    }
 }
 
 #[test]

@@ -2,6 +2,7 @@
 //! the order in which the work is then done.
 
 mod admission;
+mod arrival;
 mod changes;
 mod collections;
 mod context;
@@ -261,6 +262,7 @@ impl Member {
             Message::Transfer(message) => {
                 self.transfers.handle_message(&mut self.cx, from, message)
             }
+            Message::Loan(message) => self.handle_loan_message(from, message),
             Message::Survey { round } => {
                 self.cx.send(from, Message::Summary { round, summary: self.summary() })
             }

@@ -1,39 +1,50 @@
 //! What becomes of a replica with a blob that cannot be read.
 //!
-//! First it is *mended*: a peer that has the same blob sends it, and the replica never stops
-//! voting. If no peer has, it is *rebuilt* from a snapshot as a new member. That costs the group a
-//! vote for a while, so it waits until all the other replicas are well.
+//! First it is *mended*: a peer that has the same blob sends it. If none has, the replica takes a
+//! peer's checkpoint on *loan*, applies its own later entries to that, and saves the result. Either
+//! way it keeps its log and its vote, so damage to blobs never costs a group its majority.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_cluster::REPLICAS;
-use trellis_cluster::planner::Health;
 use trellis_store::{BlobId, Blobs, Disk, Error, File, Pages};
 use trellis_types::{Moment, PartitionId, ServerId};
 
 use super::Member;
-use super::replicas::Chore;
+use super::arrival::Arrival;
+use super::replicas::{Chore, Replica, Stage};
 use super::transfer::Purpose;
 use crate::Lane;
+use crate::wire::{LoanMessage, Message};
 
-/// A rebuild waits for this long after the damage was announced, so that two damaged replicas hear
-/// of each other and take turns.
-const ANNOUNCE_FOR: Duration = Duration::from_millis(1500);
-/// An attempt reads all of the replica's files.
-const MEND_AGAIN_AFTER: Duration = Duration::from_secs(10);
+/// A read error may pass, so the first pause is short. It grows, since an attempt reads every file.
+const FIRST_MEND_PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_MEND_PAUSE: Duration = Duration::from_secs(16);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 const PATCH_BYTES: u64 = 256 << 10;
 
 #[derive(Default)]
 pub struct Damage {
-    since: Option<Moment>,
+    is_known: bool,
     /// Until then, damage shows that the last mending failed or did not help.
     mend_at: Moment,
+    mend_pause: Duration,
+    ask_at: Moment,
 }
 
 impl Damage {
     pub fn is_known(&self) -> bool {
-        self.since.is_some()
+        self.is_known
+    }
+}
+
+impl Replica {
+    /// Stops keeping entries for a loan. Those of a replica that is not loaded are needed anyway.
+    fn forget_loan(&mut self) {
+        if self.stage == Stage::Current {
+            (self.backlog, self.backlog_after) = (VecDeque::new(), None);
+        }
     }
 }
 
@@ -60,7 +71,7 @@ impl Member {
     fn note_damage(&mut self, id: PartitionId, what: &dyn std::fmt::Display) {
         if let Some(replica) = self.replicas.all.get_mut(&id).filter(|r| !r.damage.is_known()) {
             tracing::error!(partition = %id, "the replica is damaged: {what}");
-            replica.damage.since = Some(self.cx.now);
+            replica.damage.is_known = true;
             self.is_stale = true;
         }
     }
@@ -73,34 +84,71 @@ impl Member {
             }
             if now >= damage.mend_at {
                 self.mend(id);
-            } else if damage.since.is_some_and(|since| now >= since + ANNOUNCE_FOR)
-                && self.can_be_spared(id)
-            {
-                tracing::warn!(partition = %id, "giving the replica up, to have it rebuilt");
-                self.groups.retire(id);
+            } else if now >= damage.ask_at {
+                self.ask_for_loan(id);
             }
         }
     }
 
-    /// Of two damaged replicas, the one on the lower server goes first.
-    fn can_be_spared(&self, id: PartitionId) -> bool {
-        let is_well = |&server: &ServerId| {
-            let goes_first = self
-                .roster
-                .condition(server)
-                .is_some_and(|c| c.leaving || (server < self.cx.me && c.damaged.contains(&id)));
-            self.groups.holds_lease(server, id) && !goes_first
+    fn ask_for_loan(&mut self, partition: PartitionId) {
+        let is_sound = |&server: &ServerId| {
+            self.roster.condition(server).is_some_and(|c| !c.damaged.contains(&partition))
         };
-        let mut others = self.voters(id).unwrap_or_default();
-        others.retain(|&server| server != self.cx.me);
-        others.len() >= REPLICAS - 1
-            && others.iter().all(is_well)
-            && others.iter().any(|&server| self.serves(server, id))
+        let lender =
+            self.servers_serving(partition).filter(|&server| server != self.cx.me).find(is_sound);
+        let (Some(replica), Some(status)) =
+            (self.replicas.all.get_mut(&partition), self.groups.status(partition))
+        else {
+            return;
+        };
+        replica.damage.ask_at = self.cx.now + ASK_AGAIN_AFTER;
+        let backlog_bytes: usize = replica.backlog.iter().map(|(_, entry)| entry.len()).sum();
+        if lender.is_none() || backlog_bytes as u64 > self.cx.config.log_bytes {
+            replica.forget_loan();
+        }
+        if let Some(lender) = lender.filter(|_| replica.stage != Stage::Replaying) {
+            let at_least = *replica.backlog_after.get_or_insert(status.applied);
+            self.cx.send(lender, Message::Loan(LoanMessage::Want { partition, at_least }));
+        }
+    }
+
+    pub(super) fn handle_loan_message(&mut self, from: ServerId, message: LoanMessage) {
+        match message {
+            LoanMessage::Want { partition, at_least } => {
+                let Some(replica) = self.replicas.all.get_mut(&partition) else { return };
+                match self.groups.checkpoints().find(|&(group, _)| group == partition) {
+                    Some((_, checkpoint)) if checkpoint.index >= at_least => {
+                        let (index, manifest) = (checkpoint.index, checkpoint.manifest.clone());
+                        self.cx.send(
+                            from,
+                            Message::Loan(LoanMessage::Offer { partition, index, manifest }),
+                        );
+                    }
+                    _ => replica.is_checkpoint_wanted = true,
+                }
+            }
+            LoanMessage::Offer { partition, index, manifest } => {
+                if self.can_take_loan(partition, index) {
+                    self.receive(partition, from, Arrival::Loan { index, manifest });
+                }
+            }
+        }
+    }
+
+    /// The backlog must lead from the loan's index to where Raft takes this replica to be. A leader
+    /// may not switch, since its proposals under way rest on the state that it has.
+    pub(super) fn can_take_loan(&self, id: PartitionId, index: u64) -> bool {
+        let (Some(replica), Some(status)) = (self.replicas.all.get(&id), self.groups.status(id))
+        else {
+            return false;
+        };
+        replica.damage.is_known()
+            && replica.backlog_after.is_some_and(|after| (after..=status.applied).contains(&index))
+            && !(replica.leads && replica.stage == Stage::Current)
     }
 
     fn mend(&mut self, id: PartitionId) {
         self.replicas.begin(id, Chore::Mend);
-        let began = self.cx.now;
         let (disk, blobs, all) =
             (self.cx.disk.clone(), self.cx.blobs(id), self.replicas.all[&id].blobs());
         let find_wounds = move || -> Vec<Wound> {
@@ -109,26 +157,14 @@ impl Member {
         };
         self.cx.spawn(Lane::Slow, find_wounds, move |member, wounds| {
             let wanted = wounds.iter().map(|&(blob, _)| blob).collect();
-            let sources = member
-                .metadata
-                .placement(id)
-                .iter()
-                .copied()
-                .filter(|&server| member.roster.is_up(server));
-            member.transfers.fetch(
-                &mut member.cx,
-                id,
-                wanted,
-                sources,
-                Purpose::Repair,
-                move |member, _| {
-                    member.patch_open_files(id, began, wounds);
-                },
-            );
+            let placement = member.metadata.placement(id).iter().copied();
+            let sources = placement.filter(|&server| member.roster.is_up(server));
+            let then = move |member: &mut Self, _| member.patch_open_files(id, wounds);
+            member.transfers.fetch(&mut member.cx, id, wanted, sources, Purpose::Repair, then);
         });
     }
 
-    fn patch_open_files(&mut self, id: PartitionId, began: Moment, wounds: Vec<Wound>) {
+    fn patch_open_files(&mut self, id: PartitionId, wounds: Vec<Wound>) {
         let (disk, blobs) = (self.cx.disk.clone(), self.cx.blobs(id));
         let is_healed = move |(blob, open): &Wound| {
             is_sound(&blobs, blob)
@@ -138,16 +174,13 @@ impl Member {
         self.cx.spawn(Lane::Slow, count_unhealed, move |member, unhealed| {
             member.replicas.chores.remove(&id);
             let Some(replica) = member.replicas.all.get_mut(&id) else { return };
-            replica.damage.mend_at = member.cx.now + MEND_AGAIN_AFTER;
+            let pause = (2 * replica.damage.mend_pause).clamp(FIRST_MEND_PAUSE, LONGEST_MEND_PAUSE);
+            (replica.damage.mend_at, replica.damage.mend_pause) = (member.cx.now + pause, pause);
             if unhealed == 0 {
                 tracing::info!(partition = %id, "the replica's files are sound again");
-                replica.damage.since = None;
+                replica.damage.is_known = false;
+                replica.forget_loan();
                 member.is_stale = true;
-            } else if let Some(since) =
-                replica.damage.since.filter(|&since| began < since + ANNOUNCE_FOR)
-            {
-                // A read error may pass. Before the group loses a vote, the files get a second look.
-                replica.damage.mend_at = since + ANNOUNCE_FOR;
             }
         });
     }

@@ -8,25 +8,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use trellis_consensus::{Groups, Output as Event, Snapshot};
+use trellis_consensus::{Groups, Output as Event};
 use trellis_replica::{Layout, Stored};
 use trellis_store::{BlobId, Error, Manifest};
-use trellis_types::{Moment, PartitionId, ServerId};
+use trellis_types::{Moment, PartitionId};
 
 use super::Member;
+use super::arrival::Arrival;
 use super::repair::Damage;
-use super::transfer::Purpose;
 use crate::Lane;
 
-/// How many replicas may be fetched at once.
-const MAX_ARRIVALS: usize = 3;
 /// How much of a backlog one turn applies, so that heartbeats go on meanwhile.
 const REPLAY_BYTES_PER_TURN: usize = 256 << 10;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Chore {
-    /// Fetching and reading a first checkpoint or a snapshot.
+    /// Fetching and reading a checkpoint from another server.
     Arrive,
     Load,
     Checkpoint,
@@ -41,7 +39,7 @@ pub struct Replicas {
     /// When to try again to found or load a replica.
     retry_at: BTreeMap<PartitionId, Moment>,
     /// The partitions that it is too late to found, because this server has been in them.
-    founded: BTreeSet<PartitionId>,
+    pub founded: BTreeSet<PartitionId>,
 }
 
 #[derive(Default)]
@@ -49,10 +47,12 @@ pub struct Replica {
     pub stage: Stage,
     /// The index and manifest of every checkpoint that a restart might find in the log.
     pub checkpoints: Vec<(u64, Bytes)>,
-    /// Entries that were committed before the state was in memory. Raft holds them in any case,
-    /// since there can be no checkpoint meanwhile.
-    backlog: VecDeque<(u64, Bytes)>,
-    leads: bool,
+    /// Entries for a state that is not in memory yet: the replica's own, or a peer's that is to
+    /// replace it. Raft holds the former in any case, since there can be no checkpoint meanwhile.
+    pub backlog: VecDeque<(u64, Bytes)>,
+    /// Set while the backlog has every entry after this index.
+    pub backlog_after: Option<u64>,
+    pub leads: bool,
     settled: u64,
     lease_until: Moment,
     pub is_checkpoint_wanted: bool,
@@ -76,9 +76,15 @@ impl Replicas {
             groups.checkpoints().filter(|&(id, _)| id != trellis_cluster::METADATA_GROUP)
         {
             let checkpoints = vec![(checkpoint.index, checkpoint.manifest.clone())];
-            replicas
-                .all
-                .insert(id, Replica { checkpoints, has_garbage: true, ..Replica::default() });
+            replicas.all.insert(
+                id,
+                Replica {
+                    checkpoints,
+                    backlog_after: Some(checkpoint.index),
+                    has_garbage: true,
+                    ..Replica::default()
+                },
+            );
             replicas.founded.insert(id);
         }
         replicas
@@ -122,15 +128,19 @@ pub fn blobs_of(manifest: &[u8]) -> Vec<BlobId> {
 impl Member {
     pub(super) fn handle_replica_event(&mut self, id: PartitionId, event: Event) {
         if let Event::Fetch { from, snapshot } = event {
-            return self.fetch_snapshot(from, snapshot);
+            return self.receive(id, from, Arrival::Snapshot(snapshot));
         }
         let Some(replica) = self.replicas.all.get_mut(&id) else { return };
         let (is_current, now) = (replica.stage == Stage::Current, self.cx.now);
         match event {
-            Event::Apply { index, data, .. } if is_current => {
-                self.partitions.apply(id, index, &data, now)
+            Event::Apply { index, data, .. } => {
+                if is_current {
+                    self.partitions.apply(id, index, &data, now);
+                }
+                if !is_current || replica.backlog_after.is_some() {
+                    replica.backlog.push_back((index, data));
+                }
             }
-            Event::Apply { index, data, .. } => replica.backlog.push_back((index, data)),
             Event::Leading { .. } => {
                 replica.leads = true;
                 if is_current {
@@ -194,93 +204,24 @@ impl Member {
                     if origin.founders.contains(&founder)
                         && !self.replicas.founded.contains(&id) =>
                 {
-                    let (origin, manifest) = (origin.clone(), origin.manifest.clone());
-                    self.receive(id, origin.builder, 1, manifest, Purpose::Start, move |member| {
-                        member.replicas.founded.insert(id);
-                        member.groups.create(id, &origin.founders, origin.manifest.clone())
-                    });
+                    self.receive(id, origin.builder, Arrival::First(origin.clone()))
                 }
                 _ => {}
             }
         }
     }
 
-    /// Raft repeats its offer, so one that cannot be taken up now is ignored.
-    fn fetch_snapshot(&mut self, from: ServerId, snapshot: Snapshot) {
-        let (id, checkpoint) = (snapshot.group, snapshot.checkpoint.clone());
-        self.receive(id, from, checkpoint.index, checkpoint.manifest, Purpose::Repair, move |member| {
-            tracing::info!(partition = %id, index = checkpoint.index, %from, "installing a snapshot");
-            member.groups.install(snapshot)
-        });
-    }
-
-    /// Fetches a checkpoint and reads it, and starts the replica from it if Raft then `accepts`.
-    fn receive(
-        &mut self,
-        id: PartitionId,
-        from: ServerId,
-        index: u64,
-        manifest: Bytes,
-        purpose: Purpose,
-        accepts: impl FnOnce(&mut Self) -> bool + Send + 'static,
-    ) {
-        let Some(layout) = self.layout_of(id) else { return };
-        let placement = self.metadata.placement(id);
-        // A voter that the placement has given up may still be needed for a majority.
-        let can_begin = (placement.contains(&self.cx.me) || purpose == Purpose::Repair)
-            && !self.pulse.condition.disk_full
-            && self.replicas.doing(Chore::Arrive) < MAX_ARRIVALS;
-        if !(can_begin && self.replicas.begin(id, Chore::Arrive)) {
-            return;
-        }
-        let others = placement.iter().copied().filter(|&server| self.roster.is_up(server));
-        let sources = std::iter::once(from).chain(others);
-        self.transfers.fetch(
-            &mut self.cx,
-            id,
-            blobs_of(&manifest),
-            sources,
-            purpose,
-            move |member, fetched| {
-                if let Err(failure) = fetched {
-                    return member.try_again_later(id, &failure);
-                }
-                member.read_checkpoint(
-                    id,
-                    layout.clone(),
-                    manifest.clone(),
-                    move |member, stored| match stored {
-                        Ok(stored) if !member.metadata.is_dropped(id) => {
-                            // What Raft has yet to say of the old state must not reach the new.
-                            member.drain_groups();
-                            if accepts(member) {
-                                let replica = member.replicas.all.entry(id).or_default();
-                                replica.checkpoints.push((index, manifest));
-                                replica.backlog.clear();
-                                replica.damage = Damage::default();
-                                member.start_replica(&layout, id, index, stored);
-                            }
-                        }
-                        Ok(_) => {}
-                        Err(error) => member.try_again_later(id, &error),
-                    },
-                );
-            },
-        );
-    }
-
     fn load(&mut self, id: PartitionId) {
-        let (Some(layout), Some((index, manifest))) =
-            (self.layout_of(id), self.replicas.all[&id].checkpoints.last().cloned())
-        else {
+        let checkpoint = self.replicas.all[&id].checkpoints.last().cloned();
+        let Some((index, manifest)) = checkpoint.filter(|_| self.layout_of(id).is_some()) else {
             return;
         };
         if !self.replicas.begin(id, Chore::Load) {
             return;
         }
-        self.read_checkpoint(id, layout.clone(), manifest, move |member, stored| match stored {
+        self.read_checkpoint(id, manifest, move |member, stored| match stored {
             _ if !member.replicas.all.contains_key(&id) => {}
-            Ok(stored) => member.start_replica(&layout, id, index, stored),
+            Ok(stored) => member.start_replica(id, index, stored),
             Err(error) => {
                 member.try_again_later(id, &error);
                 member.handle_damage(id, &error);
@@ -288,39 +229,50 @@ impl Member {
         });
     }
 
-    /// Ends the partition's chore.
-    fn read_checkpoint(
+    /// Ends the partition's chore. `then` is not called if the collection is deleted meanwhile.
+    pub(super) fn read_checkpoint(
         &mut self,
         id: PartitionId,
-        layout: Arc<Layout>,
         manifest: Bytes,
         then: impl FnOnce(&mut Self, Result<Stored, Error>) + Send + 'static,
     ) {
-        let blobs = self.cx.blobs(id);
+        let (blobs, layout) = (self.cx.blobs(id), self.layout_of(id));
         let lane = if manifest.is_empty() { Lane::Quick } else { Lane::Slow };
-        let read = move || {
+        let read = move |layout: Arc<Layout>| {
             let manifest =
                 (!manifest.is_empty()).then(|| Manifest::decode(&manifest)).transpose()?;
             Stored::load(&blobs, &layout, manifest.as_ref())
         };
-        self.cx.spawn(lane, read, move |member, stored| {
-            member.replicas.chores.remove(&id);
-            member.is_stale = true;
-            then(member, stored);
-        });
+        self.cx.spawn(
+            lane,
+            move || layout.map(read),
+            move |member, stored| {
+                member.replicas.chores.remove(&id);
+                member.is_stale = true;
+                if let Some(stored) = stored.filter(|_| !member.metadata.is_dropped(id)) {
+                    then(member, stored);
+                }
+            },
+        );
     }
 
-    fn try_again_later(&mut self, id: PartitionId, why: &dyn std::error::Error) {
+    pub(super) fn try_again_later(&mut self, id: PartitionId, why: &dyn std::error::Error) {
         tracing::warn!(partition = %id, "cannot start the replica yet: {why}");
         self.replicas.chores.remove(&id);
         self.replicas.retry_at.insert(id, self.cx.now + RETRY_AFTER);
     }
 
-    fn start_replica(&mut self, layout: &Layout, id: PartitionId, index: u64, stored: Stored) {
+    /// Switches to a state that covers the log up to `index`.
+    pub(super) fn start_replica(&mut self, id: PartitionId, index: u64, stored: Stored) {
+        let (Some(layout), Some(replica)) = (self.layout_of(id), self.replicas.all.get_mut(&id))
+        else {
+            return;
+        };
+        replica.backlog.retain(|&(entry, _)| entry > index);
+        (replica.stage, replica.backlog_after) = (Stage::Replaying, None);
         self.partitions.start(layout.collection, id, index, stored);
         self.groups.set_replicas(id, self.metadata.placement(id));
         self.replicas.founded.insert(id);
-        self.replicas.all.entry(id).and_modify(|replica| replica.stage = Stage::Replaying);
     }
 
     /// Applies a share of the backlogs. A replica gets its lease and its lead only after the last
@@ -349,7 +301,7 @@ impl Member {
         }
     }
 
-    fn layout_of(&self, id: PartitionId) -> Option<Arc<Layout>> {
+    pub(super) fn layout_of(&self, id: PartitionId) -> Option<Arc<Layout>> {
         let collection = self.metadata.partitions.get(&id)?.collection;
         Some(self.collections.open.get(&collection)?.layout.clone())
     }

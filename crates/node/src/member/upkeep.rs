@@ -47,7 +47,7 @@ impl Member {
         self.cx.spawn(Lane::Slow, move || capture.write(&blobs), move |member, written| {
             member.replicas.chores.remove(&id);
             let Some(replica) = member.replicas.all.get_mut(&id) else { return };
-            (replica.is_checkpoint_wanted, replica.has_garbage) = (false, true);
+            (replica.is_checkpoint_wanted, replica.has_garbage) = (written.is_err(), true);
             match written {
                 Ok(checkpoint) => {
                     tracing::debug!(partition = %id, took = ?(member.cx.now - started), "checkpointed");

@@ -1,16 +1,17 @@
 //! How messages are laid on a connection between two servers' control threads.
 //!
 //! A connection opens with [`GREETING`], and then carries frames in one direction: a length of
-//! four bytes, little-endian, and that many bytes.
+//! four bytes, little-endian, and that many bytes, of which the last four are a checksum.
 
 use bytes::{Buf, Bytes, BytesMut};
 
 /// No HTTP request begins with this byte.
 pub const PEER_PREFIX: u8 = 0xF7;
 /// The last byte is the protocol's version.
-pub const GREETING: [u8; 4] = [PEER_PREFIX, b'T', b'R', 1];
+pub const GREETING: [u8; 4] = [PEER_PREFIX, b'T', b'R', 2];
 /// Far above any honest message. The largest is the metadata.
 const MAX_FRAME_BYTES: usize = 64 << 20;
+const CHECKSUM_BYTES: usize = 4;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Violation {
@@ -18,11 +19,28 @@ pub enum Violation {
     Greeting,
     #[error("it sent a frame of {0} bytes")]
     TooLong(usize),
+    #[error("it sent a frame that was damaged on the way")]
+    Checksum,
 }
 
 pub fn encode(message: &[u8], into: &mut BytesMut) {
-    into.extend_from_slice(&(message.len() as u32).to_le_bytes());
+    into.extend_from_slice(&((message.len() + CHECKSUM_BYTES) as u32).to_le_bytes());
     into.extend_from_slice(message);
+    into.extend_from_slice(&checksum(message));
+}
+
+/// Servers believe what their peers say, and TCP's own checksum lets one damaged packet in 65,536
+/// through. One that got into a Raft log would be damaged on every replica for good.
+pub fn checksum(message: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    crc32fast::hash(message).to_le_bytes()
+}
+
+/// The message in a frame that ends in its [`checksum`].
+pub fn verify(frame: &[u8]) -> Result<&[u8], Violation> {
+    match frame.split_last_chunk() {
+        Some((message, &given)) if given == checksum(message) => Ok(message),
+        _ => Err(Violation::Checksum),
+    }
 }
 
 /// Cuts a stream into frames. It allocates for bytes that have arrived, never for a mere length.
@@ -50,7 +68,8 @@ impl Decoder {
                 return Ok(());
             }
             self.pending.advance(head.len());
-            deliver(self.pending.split_to(len).freeze());
+            let frame = self.pending.split_to(len).freeze();
+            deliver(frame.slice_ref(verify(&frame)?));
         }
         if self.pending.is_empty() {
             // An idle connection should not keep the buffer of its largest frame.
@@ -63,6 +82,17 @@ impl Decoder {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_frame_with_any_bit_flipped_is_not_delivered() {
+        let mut frame = BytesMut::new();
+        encode(b"message", &mut frame);
+        for bit in 0..8 * frame.len() {
+            let mut stream = [&GREETING[..], &frame, &frame].concat();
+            stream[GREETING.len() + bit / 8] ^= 1 << (bit % 8);
+            Decoder::default().feed(&stream, |_| panic!("bit {bit} went unnoticed")).ok();
+        }
+    }
 
     #[test]
     fn frames_survive_any_cutting_of_the_stream() {

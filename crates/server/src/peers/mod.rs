@@ -3,7 +3,7 @@
 //! Each carries messages one way. Blobs have a connection of their own, so that a heartbeat never
 //! queues behind one. All that a turn sends to a peer goes out in one write.
 
-mod frame;
+pub mod frame;
 mod link;
 
 use std::collections::HashMap;

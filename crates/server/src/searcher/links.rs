@@ -1,7 +1,8 @@
 //! The connections that carry batons, each from one search thread to one of another server.
 //!
-//! After a greeting a connection carries length-prefixed messages, one way. Nothing is sent twice:
-//! what a broken or clogged connection loses, the coordinator starts again.
+//! After a greeting a connection carries messages one way, each between its length and its
+//! checksum. Nothing is sent twice: what a broken or clogged connection loses, the coordinator
+//! starts again.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -20,11 +21,12 @@ use trellis_search::{Endpoint, Message};
 use trellis_types::ServerId;
 
 use super::{Event, Searcher, Setup};
+use crate::peers::frame;
 
 /// No HTTP request begins with this byte.
 pub const BATON_PREFIX: u8 = 0xF8;
 /// The last byte is the protocol's version.
-const MAGIC: [u8; 4] = [BATON_PREFIX, b'T', b'R', 1];
+const MAGIC: [u8; 4] = [BATON_PREFIX, b'T', b'R', 2];
 
 const MAX_MESSAGE_BYTES: usize = 8 << 20;
 /// Messages to a peer that has this much waiting are dropped.
@@ -73,6 +75,8 @@ impl Links {
             unsent.extend([0; 4]);
             *unsent =
                 postcard::to_extend(message, std::mem::take(&mut *unsent)).expect("plain data");
+            let checksum = frame::checksum(&unsent[start + 4..]);
+            unsent.extend(checksum);
             let length = (unsent.len() - start - 4) as u32;
             unsent[start..][..4].copy_from_slice(&length.to_be_bytes());
             link.has_unsent.notify_one();
@@ -161,8 +165,9 @@ pub(super) async fn greet(
 pub(super) async fn receive(stream: std::net::TcpStream, searcher: Searcher) -> io::Result<()> {
     let mut codec = LengthDelimitedCodec::builder();
     let mut frames = codec.max_frame_length(MAX_MESSAGE_BYTES).new_read(adopt(stream)?);
-    while let Some(frame) = frames.next().await {
-        searcher.send(Event::Message(postcard::from_bytes(&frame?).map_err(io::Error::other)?));
+    while let Some(frame) = frames.next().await.transpose()? {
+        let message = frame::verify(&frame).map_err(io::Error::other)?;
+        searcher.send(Event::Message(postcard::from_bytes(message).map_err(io::Error::other)?));
     }
     Ok(())
 }

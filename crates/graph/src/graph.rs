@@ -158,6 +158,7 @@ impl Graph {
     }
 
     /// Gives up a tombstone's slot for reuse. No edge, in any partition, may still point at it.
+    #[track_caller]
     pub fn free(&mut self, address: Address) {
         assert_eq!(self.state(address), State::Tombstone, "{address:?} cannot be freed");
         self.set_neighbours(address, &[]);

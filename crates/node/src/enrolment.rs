@@ -119,8 +119,13 @@ fn open_log(
     };
     let (log, replay) = Log::open(disk.clone(), config.log_file_bytes)?;
     let mut recovery = Recovery::default();
-    for record in replay.records {
-        recovery.replay(&record).map_err(damaged)?;
+    for (position, record) in (replay.first_position..).zip(replay.records) {
+        if recovery.replay(&record).map_err(damaged)? != position {
+            return Err(Error::Damaged {
+                file: "the log".into(),
+                reason: "a batch is misnumbered".into(),
+            });
+        }
     }
     let (log_bytes, tail_bytes) = (config.log_bytes, config.tail_bytes);
     let consensus = trellis_consensus::Config { server, seed, log_bytes, tail_bytes };

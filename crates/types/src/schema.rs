@@ -1,6 +1,6 @@
 //! A collection's settings: those that its owner chooses, and those that Trellis calibrates.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 pub const MAX_DIM: usize = 4096;
 pub const MAX_K: usize = 1000;
@@ -30,9 +30,15 @@ pub enum Datatype {
 /// What a collection's vectors are. It never changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Schema {
+    #[serde(deserialize_with = "dim_in_range")]
     pub dim: usize,
     pub metric: Metric,
     pub datatype: Datatype,
+}
+
+fn dim_in_range<'de, D: Deserializer<'de>>(deserializer: D) -> Result<usize, D::Error> {
+    let dim = Some(usize::deserialize(deserializer)?).filter(|dim| (1..=MAX_DIM).contains(dim));
+    dim.ok_or_else(|| serde::de::Error::custom("the dimension is out of range"))
 }
 
 impl Schema {

@@ -85,7 +85,11 @@ impl Wiring {
             self.paused_until = cx.now + FRUITLESS_PAUSE;
             return self.fresh.push_back(vertex);
         }
-        let candidates = found.iter().map(|found| (found.address, found.point.as_slice()));
+        // An edge into a cell that does not exist would stop every replica, at every restart.
+        let is_known =
+            |found: &&Neighbour| (found.address.cell.0 as usize) < state.layout.owners.len();
+        let candidates =
+            found.iter().filter(is_known).map(|found| (found.address, found.point.as_slice()));
         let edges = prune(&point, candidates, graph.max_degree()).into_iter().map(|neighbour| {
             let seen = found.iter().find(|found| found.address == neighbour.address);
             Sighting { neighbour, epoch: seen.expect("pruning only chooses").epoch }

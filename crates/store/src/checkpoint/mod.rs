@@ -14,7 +14,7 @@ use trellis_types::{Address, Schema};
 
 pub use self::manifest::Manifest;
 use crate::records::Merge;
-use crate::{Blobs, Index, Records, Result, SharedIndex};
+use crate::{Blobs, Error, Index, Records, Result, SharedIndex};
 
 /// How many places are rewritten under one hold of the lock.
 const MOVES_PER_HOLD: usize = 4096;
@@ -40,7 +40,11 @@ impl Index {
     /// Reads a checkpoint's graph into RAM and opens its segments. It blocks.
     pub fn load(blobs: &Blobs, schema: Schema, manifest: &Manifest) -> Result<Self> {
         let graph = graph_file::read(blobs, &manifest.graph, schema.dim)?;
-        Ok(Self { graph, records: Records::open(blobs, schema, &manifest.segments)? })
+        let records = Records::open(blobs, schema, &manifest.segments)?;
+        if live_vertices(&graph).any(|(_, place)| records.locate(place).is_none()) {
+            return Err(Error::bad_blob(&manifest.graph, "a live vertex has no record"));
+        }
+        Ok(Self { graph, records })
     }
 
     pub fn capture(&self) -> Capture {

@@ -64,6 +64,10 @@ impl Matrix {
     }
 
     pub fn npy(mut file: File) -> Result<Self> {
+        // From version 2 on the header's length has 32 bits, and `npyz` allocates what they say.
+        let mut start = [0; 12];
+        file.read_exact_at(&mut start, 0).context("it is truncated in its header")?;
+        ensure!(start[6] == 1 || start[10..] == [0, 0], "its header is damaged");
         file.rewind()?;
         let header =
             NpyHeader::from_reader(&mut file).context("its header is truncated or damaged")?;

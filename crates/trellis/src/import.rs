@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use trellis_client::{Client, Datatype, ImportOptions, ImportSummary, Metric, Progress, RowSource};
 
-use crate::files::{self, Columns};
 use crate::remote::{Remote, print};
+use trellis::files::{self, Columns};
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -3,7 +3,6 @@
 mod check;
 mod cluster;
 mod demo;
-mod files;
 mod import;
 mod remote;
 mod serve;

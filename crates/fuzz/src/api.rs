@@ -1,0 +1,147 @@
+//! Requests to a real server, which runs in this process and aborts it if any thread panics.
+//! The first byte of an input picks the call, and the rest is its body.
+
+use std::io::{ErrorKind, Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::LazyLock;
+use std::time::{Duration, Instant};
+
+use prost::Message;
+use trellis_api::{pack_vector, proto};
+use trellis_server::Config;
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// Each call's method, its path under `/v1/collections/`, and a valid body.
+const JSON_CALLS: [(&str, &str, &str); 6] = [
+    ("PUT", "c", r#"{"dim": 2, "metric": "cosine", "datatype": "f16", "target_recall": 0.9}"#),
+    ("POST", "c/upsert", r#"{"points": [{"id": 1, "vector": [1, 6e4]}]}"#),
+    ("POST", "c/upsert", r#"{"points": [{"id": 18446744073709551615, "vector": [1e-7, -0.0]}]}"#),
+    ("POST", "c/search", r#"{"vector": [1e18, 1e-30], "k": 999, "beam": 9, "deadline_ms": 50}"#),
+    ("POST", "c/get", r#"{"ids": [1, 1, 20]}"#),
+    ("POST", "c/delete", r#"{"ids": [20, 20]}"#),
+];
+
+pub fn json_samples() -> Vec<Vec<u8>> {
+    (0..).zip(JSON_CALLS).map(|(call, (.., body))| [&[call], body.as_bytes()].concat()).collect()
+}
+
+pub fn json(input: &[u8]) {
+    let Some((&call, body)) = input.split_first() else { return };
+    let (method, path, _) = JSON_CALLS[usize::from(call) % JSON_CALLS.len()];
+    let reply = exchange(&http(method, &format!("/v1/collections/{path}"), body));
+    let is_explained = reply.contains(r#"{"error":{"code":"#) && !reply.starts_with("HTTP/1.1 500");
+    assert!(reply.starts_with("HTTP/1.1 2") || is_explained, "{reply}");
+}
+
+fn grpc_calls() -> [(&'static str, Vec<u8>); 10] {
+    let (collection, vector, ids) = (|| "c".to_owned(), || vec![1.0, 2.0], || vec![1, 2]);
+    let settings = Some(proto::CollectionSettings { dim: 2, ..Default::default() });
+    let create = proto::CreateCollectionRequest { collection: collection(), settings };
+    let points = vec![proto::Point { id: 2, vector: vector() }];
+    let upsert = proto::UpsertRequest { collection: collection(), points };
+    let by_id = proto::IdsRequest { collection: collection(), ids: ids() };
+    let (k, deadline_ms, beam, trace) = (Some(3), Some(50), Some(9), true);
+    let search = proto::SearchRequest {
+        collection: collection(),
+        vector: vector(),
+        k,
+        deadline_ms,
+        beam,
+        trace,
+    };
+    let (vector, time_left_us) = (pack_vector(&vector()), 50_000);
+    let tagged = proto::TaggedSearch { tag: 1, vector, k: 3, time_left_us, ..Default::default() };
+    let rows = Some(proto::RowBatch { ids: vec![1], vectors: tagged.vector.clone() });
+    let batch = proto::SearchBatch { collection: collection(), searches: vec![tagged] };
+    let routes = proto::RoutesRequest { collection: collection(), map_version: Some(1) };
+    let start = proto::ImportStart { collection: "d".into(), settings, rows: 2 };
+    let step = proto::ImportStep { step: Some(proto::import_step::Step::Start(start)) };
+    let order = proto::BuildMessage { import: 1, header: vec![0; 4].into(), body: "rows".into() };
+    [
+        ("Trellis/CreateCollection", create.encode_to_vec()),
+        ("Trellis/Upsert", upsert.encode_to_vec()),
+        ("Trellis/Get", by_id.encode_to_vec()),
+        ("Trellis/Delete", by_id.encode_to_vec()),
+        ("Trellis/Search", search.encode_to_vec()),
+        ("Trellis/SearchStream", batch.encode_to_vec()),
+        ("Trellis/GetRoutes", routes.encode_to_vec()),
+        ("Import/Run", step.encode_to_vec()),
+        ("Import/SendRows", proto::SendRowsRequest { import: 1, rows }.encode_to_vec()),
+        ("Import/Build", order.encode_to_vec()),
+    ]
+}
+
+pub fn grpc_samples() -> Vec<Vec<u8>> {
+    (0..).zip(grpc_calls()).map(|(call, (_, body))| [&[call], &body[..]].concat()).collect()
+}
+
+/// The services do not care that this comes over HTTP/1.1, which spares the fuzzer a client.
+pub fn grpc(input: &[u8]) {
+    let (Some((&call, message)), calls) = (input.split_first(), grpc_calls()) else { return };
+    let path = format!("/trellis.v1.{}", calls[usize::from(call) % calls.len()].0);
+    let frame = [&[0][..], &(message.len() as u32).to_be_bytes(), message].concat();
+    let reply = exchange(&http("POST", &path, &frame));
+    assert!(reply.starts_with("HTTP/1.1 200"), "{reply}");
+}
+
+/// The openings of HTTP/1.1, HTTP/2, and the two kinds of connection between servers.
+pub fn socket_samples() -> Vec<Vec<u8>> {
+    let knock = b"\0\x03a:1\0\x01\x01\0";
+    vec![
+        http("GET", "/v1/collections/%63?x", b""),
+        http("GET", "/metrics", b""),
+        b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0\0\0\x03\x01\x05\0\0\0\x01\x82\x84\x86".into(),
+        [&b"\xf7TR\x02\x0d\0\0\0"[..], knock, &crc32fast::hash(knock).to_le_bytes()].concat(),
+        b"\xf8TR\x02clusterserver\0\0\0\0\0\x04\x01\x01\0\x01".into(),
+    ]
+}
+
+/// Any bytes at all, after which the server must still answer.
+pub fn socket(bytes: &[u8]) {
+    let mut stream = connect(*SERVER).expect("the server listens");
+    stream.write_all(bytes).and_then(|()| stream.shutdown(Shutdown::Write)).ok();
+    let closed = stream.read_to_end(&mut Vec::new());
+    assert!(closed.err().is_none_or(|error| error.kind() != ErrorKind::WouldBlock), "it hangs");
+    assert!(exchange(&http("GET", "/healthz", b"")).starts_with("HTTP/1.1 200"));
+}
+
+static SERVER: LazyLock<SocketAddr> = LazyLock::new(|| {
+    let free = TcpListener::bind("127.0.0.1:0").and_then(|listener| listener.local_addr());
+    let (address, data) = (free.expect("a free port"), tempfile::tempdir().expect("a directory"));
+    let mut config = Config::new(data.path(), address.to_string());
+    (config.threads, config.memory_bytes) = (Some(1), Some(4 << 30));
+    std::thread::spawn(move || {
+        trellis_server::serve(config).expect("the server runs");
+        drop(data);
+    });
+    let (create, start) =
+        (http("PUT", "/v1/collections/c", JSON_CALLS[0].2.as_bytes()), Instant::now());
+    while !exchange_with(address, &create).is_ok_and(|reply| reply.starts_with("HTTP/1.1 2")) {
+        assert!(start.elapsed() < PATIENCE, "the server did not start");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    address
+});
+
+fn http(method: &str, path: &str, body: &[u8]) -> Vec<u8> {
+    let headers = format!("Connection: close\r\nContent-Length: {}", body.len());
+    [format!("{method} {path} HTTP/1.1\r\nHost: h\r\n{headers}\r\n\r\n").as_bytes(), body].concat()
+}
+
+fn connect(address: SocketAddr) -> std::io::Result<TcpStream> {
+    let stream = TcpStream::connect(address)?;
+    stream.set_read_timeout(Some(PATIENCE))?;
+    Ok(stream)
+}
+
+fn exchange(request: &[u8]) -> String {
+    exchange_with(*SERVER, request).expect("the server answers")
+}
+
+fn exchange_with(address: SocketAddr, request: &[u8]) -> std::io::Result<String> {
+    let (mut stream, mut reply) = (connect(address)?, Vec::new());
+    stream.write_all(request)?;
+    stream.read_to_end(&mut reply)?;
+    Ok(String::from_utf8_lossy(&reply).into())
+}

@@ -1,0 +1,179 @@
+//! Live nodes and search engines on one thread, with a hand on every message between them. Unlike
+//! the simulator it has no chance in it and checks nothing, so that a run takes milliseconds.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use trellis_node::{Config, Input, Node, Reply, Request, RequestId, Standing, WiringTicket};
+use trellis_search::{Endpoint, Engine, Read, Ticket, View};
+use trellis_store::{MemoryDisk, PAGE_BYTES};
+use trellis_types::Moment;
+
+pub const LOG_FILE_BYTES: usize = 16 * PAGE_BYTES;
+const TICK: Duration = Duration::from_millis(50);
+/// Servers that are still talking after this many turns at one instant will never stop.
+const MAX_TURNS_PER_TICK: usize = 2000;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Plane {
+    Control,
+    Search,
+}
+
+pub struct Cluster<'a> {
+    servers: Vec<Server>,
+    now: Moment,
+    in_flight: VecDeque<(Plane, usize, Vec<u8>)>,
+    tamper: &'a mut dyn FnMut(Plane, &mut Vec<u8>),
+    requests: u64,
+    pub replies: Vec<Reply>,
+    pub full_answers: usize,
+}
+
+struct Server {
+    /// `None` if it refused to start.
+    node: Option<Node>,
+    inputs: Vec<Input>,
+    standing: Option<Arc<Standing>>,
+    view: Arc<View>,
+    engine: Option<Engine>,
+    wirings: BTreeMap<Ticket, WiringTicket>,
+}
+
+impl<'a> Cluster<'a> {
+    /// A server's endpoint is the position of its disk.
+    pub fn start(disks: &[MemoryDisk], tamper: &'a mut dyn FnMut(Plane, &mut Vec<u8>)) -> Self {
+        let now = Moment::ZERO + Duration::from_secs(1);
+        let start = |(position, disk): (usize, &MemoryDisk)| {
+            let mut config = Config::new(position.to_string());
+            config.join = vec!["0".into()];
+            // So short a log makes for checkpoints, and for snapshots in place of entries.
+            (config.log_file_bytes, config.tail_bytes, config.log_bytes) =
+                (LOG_FILE_BYTES, 4 << 10, 16 << 10);
+            let seed = disk.used_bytes() + position as u64;
+            let node = Node::open(config, Arc::new(disk.clone()), seed, now).ok();
+            let (inputs, standing, view, engine, wirings) = Default::default();
+            Server { node, inputs, standing, view, engine, wirings }
+        };
+        let servers = disks.iter().enumerate().map(start).collect();
+        let (in_flight, requests, replies, full_answers) = Default::default();
+        Self { servers, now, in_flight, tamper, requests, replies, full_answers }
+    }
+
+    pub fn standing(&self, server: usize) -> Option<&Standing> {
+        self.servers[server].standing.as_deref()
+    }
+
+    pub fn request(&mut self, server: usize, request: Request) {
+        self.requests += 1;
+        self.servers[server].inputs.push(Input::Request(RequestId(self.requests), request));
+    }
+
+    pub fn search(&mut self, server: usize, request: trellis_search::Request) {
+        if let Server { engine: Some(engine), view, .. } = &mut self.servers[server] {
+            engine.search(view, request, self.now);
+        }
+    }
+
+    pub fn run_for(&mut self, span: Duration) {
+        let end = self.now + span;
+        while self.now < end {
+            let is_quiet = (0..MAX_TURNS_PER_TICK).any(|_| !self.take_turns());
+            assert!(is_quiet, "the servers are spinning");
+            self.now += TICK;
+        }
+    }
+
+    /// Returns whether anything is left to do at this instant.
+    fn take_turns(&mut self) -> bool {
+        while let Some((plane, to, mut bytes)) = self.in_flight.pop_front() {
+            (self.tamper)(plane, &mut bytes);
+            let Some(Server { inputs, engine, view, .. }) = self.servers.get_mut(to) else {
+                continue;
+            };
+            if plane == Plane::Control {
+                inputs.push(Input::Message(bytes.into()));
+            } else if let (Some(engine), Ok(message)) = (engine, postcard::from_bytes(&bytes)) {
+                engine.handle_message(view, message, self.now);
+            }
+        }
+        for server in &mut self.servers {
+            server.control_turn(self.now, &mut self.in_flight, &mut self.replies);
+            self.full_answers += server.search_turn(self.now, &mut self.in_flight);
+        }
+        !self.in_flight.is_empty() || self.servers.iter().any(|server| server.is_due(self.now))
+    }
+}
+
+type Network = VecDeque<(Plane, usize, Vec<u8>)>;
+
+impl Server {
+    fn is_due(&self, now: Moment) -> bool {
+        self.node.as_ref().is_some_and(|node| !self.inputs.is_empty() || node.next_timeout() <= now)
+    }
+
+    fn control_turn(&mut self, now: Moment, network: &mut Network, replies: &mut Vec<Reply>) {
+        use trellis_node::Output;
+        let (true, Some(node)) = (self.is_due(now), &mut self.node) else { return };
+        self.inputs.drain(..).for_each(|input| node.handle(input, now));
+        for output in node.poll(now) {
+            match output {
+                Output::Send { to, message, .. } => {
+                    network.extend(to.parse().map(|to| (Plane::Control, to, message.into())));
+                }
+                Output::Job(job) => self.inputs.push(Input::Done(job.run())),
+                Output::Wire(ticket, request) => {
+                    let engine = self.engine.as_mut().expect("only a member wires");
+                    self.wirings.insert(engine.wire(&self.view, request, now), ticket);
+                }
+                Output::Reply(_, reply) => replies.push(reply),
+                Output::View(view) => self.view = view,
+                Output::Standing(standing) => {
+                    if let (Some(standing), None) = (&standing, &self.engine) {
+                        let me = Endpoint { server: standing.server, thread: 0 };
+                        self.engine = Some(Engine::new(me, 0));
+                    }
+                    self.standing = standing;
+                }
+                Output::Stopped => {}
+            }
+        }
+    }
+
+    /// Returns how many searches were answered in full.
+    fn search_turn(&mut self, now: Moment, network: &mut Network) -> usize {
+        use trellis_search::Output;
+        let (Some(engine), view) = (&mut self.engine, &self.view) else { return 0 };
+        engine.handle_timeout(view, now);
+        let mut full_answers = 0;
+        while let Some(output) = engine.poll_output() {
+            match output {
+                Output::Send { to, message } => {
+                    let bytes = postcard::to_stdvec(&message).expect("a message is plain data");
+                    let peer =
+                        self.standing.as_ref().and_then(|s| s.metadata.servers.get(&to.server));
+                    let to = peer.and_then(|peer| peer.endpoint.parse().ok());
+                    network.extend(to.map(|to| (Plane::Search, to, bytes)));
+                }
+                Output::Read { id, record } => match record.read() {
+                    Ok(read) => {
+                        engine.handle_record(view, id, Read::Fetched(read.as_record()), now)
+                    }
+                    Err(_) => {
+                        engine.handle_record(view, id, Read::Failed, now);
+                        self.inputs.push(Input::Damaged(*record.blob()));
+                    }
+                },
+                Output::Answer { result, .. } => {
+                    full_answers += usize::from(result.is_ok_and(|answer| !answer.partial));
+                }
+                Output::Neighbours { ticket, neighbours } => {
+                    let ticket = self.wirings.remove(&ticket).expect("one answer");
+                    self.inputs.push(Input::Wired(ticket, neighbours));
+                }
+            }
+        }
+        full_answers
+    }
+}

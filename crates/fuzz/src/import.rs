@@ -1,0 +1,72 @@
+//! Edits to what the builders of an import send each other. The import may fail, or build a
+//! graph of wrong rows, but it must end.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, LazyLock};
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use trellis_build::{Builder, Delivery, Error, Peers, Plan, Result, Wanted};
+use trellis_store::{Blobs, Disk, Manifest, MemoryDisk};
+use trellis_types::{PartitionId, ServerId};
+
+use crate::Edit;
+use crate::story::{SCHEMA, SHAPE, rows};
+
+const SERVER: ServerId = ServerId(1);
+
+pub fn deliveries(script: &[u8]) {
+    static MESSAGES: LazyLock<usize> = LazyLock::new(|| import(&[], 1).expect("valid rows"));
+    import(script, *MESSAGES).ok();
+}
+
+/// Edits the first `count` messages, and returns how many there were.
+fn import(script: &[u8], count: usize) -> Result<usize> {
+    static PLAN: LazyLock<Arc<Plan>> = LazyLock::new(|| {
+        let (ids, vectors) = rows();
+        Arc::new(Plan::new(SCHEMA, SHAPE, &ids, &vectors, &[(SERVER, None)]).expect("valid rows"))
+    });
+    let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new());
+    let builder = &Builder::new(SERVER, SCHEMA, PLAN.clone(), &disk, 64 << 20)?;
+    let line = Line { builder, script, count, sent: AtomicUsize::new(0) };
+    let (ids, vectors) = rows();
+    builder.route(&ids, &vectors, &line)?;
+    let sizes = builder.seal(&[], &line)?.sizes;
+    builder.link(&line.carry(sizes)?, &line)?;
+    for partition in builder.partitions() {
+        let blobs = Blobs::new(disk.clone(), PartitionId(1 + partition));
+        let parts = builder.assemble(partition, &blobs)?;
+        let manifest = Manifest::first(&blobs, &parts.graph, parts.segment)?;
+        trellis_replica::complete_first_checkpoint(&blobs, manifest, parts.directory)?;
+    }
+    Ok(line.sent.into_inner())
+}
+
+/// Joins a builder to itself.
+struct Line<'a> {
+    builder: &'a Builder,
+    script: &'a [u8],
+    count: usize,
+    sent: AtomicUsize,
+}
+
+impl Line<'_> {
+    fn carry<T: Serialize + DeserializeOwned>(&self, message: T) -> Result<T> {
+        let mut bytes = postcard::to_stdvec(&message).expect("a message is plain data");
+        let nth = self.sent.fetch_add(1, Ordering::Relaxed);
+        Edit::run_script(self.script, nth, self.count, &mut bytes);
+        postcard::from_bytes(&bytes).map_err(|_| Error::Malformed("a message"))
+    }
+}
+
+impl Peers for Line<'_> {
+    fn deliver(&self, _: ServerId, Delivery { parcel, runs, bytes }: Delivery) -> Result<()> {
+        let (parcel, runs, bytes) = self.carry((parcel, runs, bytes))?;
+        self.builder.accept(&Delivery { parcel, runs, bytes })
+    }
+
+    fn fetch(&self, _: ServerId, wanted: &[Wanted]) -> Result<Bytes> {
+        self.carry(self.builder.codes(&self.carry(wanted.to_vec())?)?.into())
+    }
+}

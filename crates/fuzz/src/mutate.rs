@@ -1,0 +1,28 @@
+//! The fuzzer that needs no tools: a few seeded edits to a target's samples.
+
+use std::path::Path;
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+
+use crate::{Edit, Target};
+
+impl Target {
+    /// Runs this many inputs, times `FUZZ_SCALE`. One that fails may take the process with it, so
+    /// it is left in `directory` under the target's name, for `scripts/fuzz TARGET FILE`.
+    pub fn run_mutations(&self, inputs: usize, directory: &str) {
+        let scale = std::env::var("FUZZ_SCALE").map_or(1, |scale| scale.parse().expect("a number"));
+        let (samples, evidence) = ((self.samples)(), Path::new(directory).join(self.name));
+        let mut rng = StdRng::seed_from_u64(1);
+        for _ in 0..scale * inputs {
+            let mut input = samples.choose(&mut rng).expect("a sample").clone();
+            for _ in 0..rng.random_range(0..4) {
+                Edit::new(rng.random()).apply(&mut input);
+            }
+            std::fs::write(&evidence, &input).expect("room for an input");
+            (self.run)(&input);
+        }
+        std::fs::remove_file(evidence).expect("it was just written");
+    }
+}

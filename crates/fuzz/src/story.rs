@@ -1,0 +1,136 @@
+//! What the cluster lives through: once, an import and some writes; then, for each input, a
+//! restart and every kind of request.
+
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use trellis_build::{Options, Shape, build_in_process};
+use trellis_cluster::{Command, Metadata, Settings};
+use trellis_node::{Reply, Request, Write};
+use trellis_replica::complete_first_checkpoint;
+use trellis_store::{Blobs, Disk, Manifest, MemoryDisk};
+use trellis_types::{CollectionId, Datatype, Metric, Schema, ServerId, Tuning};
+
+use crate::cluster::Cluster;
+
+pub const SCHEMA: Schema = Schema { dim: 4, metric: Metric::L2, datatype: Datatype::F32 };
+pub const SHAPE: Shape = Shape { cells: 6, partitions: 3 };
+pub const ROWS: u64 = 90;
+const SERVERS: usize = 4;
+const COLLECTION: CollectionId = CollectionId(1);
+const SECOND: Duration = Duration::from_secs(1);
+
+pub fn vector(seed: u64) -> Vec<f32> {
+    crc32fast::hash(&seed.to_le_bytes()).to_le_bytes().map(f32::from).to_vec()
+}
+
+pub fn rows() -> (Vec<u64>, Vec<f32>) {
+    ((0..ROWS).collect(), (0..ROWS).flat_map(vector).collect())
+}
+
+/// The disks of a cluster that was stopped in the middle of its work.
+pub fn used_disks() -> Vec<MemoryDisk> {
+    static DISKS: LazyLock<Vec<MemoryDisk>> = LazyLock::new(|| {
+        let disks = first_life();
+        // A story that went nowhere would fuzz nothing.
+        let (copies, mut leave) = (Vec::from_iter(disks.iter().map(MemoryDisk::copy)), ignore);
+        let mut cluster = Cluster::start(&copies, &mut leave);
+        go_on(&mut cluster);
+        assert_eq!(cluster.full_answers, 2 * SERVERS);
+        let last = cluster.replies.last();
+        assert!(matches!(last, Some(Reply::Report(report)) if report.live > 0), "{last:?}");
+        disks
+    });
+    DISKS.iter().map(MemoryDisk::copy).collect()
+}
+
+pub fn ignore(_: crate::cluster::Plane, _: &mut Vec<u8>) {}
+
+/// Whatever state a restarted cluster is in, this makes it use all of it.
+pub fn go_on(cluster: &mut Cluster) {
+    let (collection, timeout) = (COLLECTION, SECOND);
+    cluster.run_for(2 * SECOND);
+    for server in 0..SERVERS {
+        write(cluster, server, 100 + server as u64);
+        cluster.request(server, Request::Get { collection, ids: vec![1, 50, 89, 999], timeout });
+        for k in [1, 10] {
+            let (vector, deadline) = (vector(server as u64), SECOND / 4);
+            let (beam, tuning, ignore) = (None, None, None);
+            let search =
+                trellis_search::Request { collection, vector, k, deadline, beam, tuning, ignore };
+            cluster.search(server, search);
+        }
+    }
+    cluster.request(1, Request::Status);
+    cluster.request(2, Request::Create(settings("other")));
+    cluster.run_for(SECOND / 2);
+    cluster.request(0, Request::Check { collection, timeout: 2 * SECOND });
+    cluster.run_for(2 * SECOND);
+}
+
+fn first_life() -> Vec<MemoryDisk> {
+    let (disks, mut leave) = (Vec::from_iter((0..SERVERS).map(|_| MemoryDisk::new())), ignore);
+    let mut cluster = Cluster::start(&disks, &mut leave);
+    cluster.run_for(5 * SECOND);
+    import(&mut cluster, &disks);
+    for round in 0..30 {
+        write(&mut cluster, 0, round);
+        cluster.run_for(SECOND / 20);
+    }
+    disks.iter().map(MemoryDisk::copy).collect()
+}
+
+/// Inserts, overwrites and deletes.
+fn write(cluster: &mut Cluster, server: usize, round: u64) {
+    let upsert = |id| Write::Upsert { id, vector: vector(1000 * round + id) };
+    let writes =
+        vec![upsert(ROWS + round), upsert(round % 7), Write::Delete { id: 10 + round % 70 }];
+    cluster.request(server, Request::Write { collection: COLLECTION, writes, timeout: SECOND });
+}
+
+fn settings(name: &str) -> Settings {
+    Settings { name: name.into(), schema: SCHEMA, target_recall: 0.95 }
+}
+
+fn import(cluster: &mut Cluster, disks: &[MemoryDisk]) {
+    let importer = Arc::new(());
+    let (settings, weak) = (settings("c"), Arc::downgrade(&importer));
+    change(cluster, 0, Request::Reserve { settings, importer: weak });
+
+    let id_of = |server| cluster.standing(server).expect("a member").server;
+    let servers: Vec<ServerId> = (0..SERVERS).map(id_of).collect();
+    let shared = || disks.iter().map(|disk| Arc::new(disk.clone()) as Arc<dyn Disk>);
+    let mut options = Options { shape: Some(SHAPE), ..Options::new(SCHEMA, SERVERS as u32) };
+    options.servers = servers.iter().copied().zip(options.servers.into_values()).collect();
+    // The partitions get their ids from the layout, so a first build is only for its plan.
+    let (ids, vectors) = rows();
+    let plan = build_in_process(&options, &ids, &vectors).expect("valid rows").plan;
+    let router = postcard::to_stdvec(&plan.router).expect("a router is plain data");
+    let blobs = Blobs::new(Arc::new(disks[0].clone()), Metadata::router_owner(COLLECTION));
+    let router = blobs.write(&router).expect("a sound disk");
+    let (owners, placements) = (plan.owners.clone(), plan.placement.clone());
+    let lay_out = Command::LayOut { collection: COLLECTION, router, owners, placements };
+    change(cluster, 0, Request::Change(lay_out));
+
+    options.servers = servers.iter().copied().zip(shared()).collect();
+    options.first_partition =
+        cluster.standing(0).expect("a member").layouts[&COLLECTION].partitions[0];
+    let built = build_in_process(&options, &ids, &vectors).expect("valid rows");
+    for (partition, placement) in built.partitions.into_iter().zip(&plan.placement) {
+        let (blobs, parts) = (partition.blobs, partition.assembled);
+        let manifest = Manifest::first(&blobs, &parts.graph, parts.segment)
+            .and_then(|manifest| complete_first_checkpoint(&blobs, manifest, parts.directory));
+        let builder = servers.iter().position(|&id| id == placement[0]).expect("a member");
+        cluster.request(builder, Request::Attach(partition.id, manifest.expect("a sound disk")));
+    }
+    change(cluster, 0, Request::Change(Command::Tune(COLLECTION, Tuning::default())));
+    change(cluster, 0, Request::Change(Command::Publish(COLLECTION)));
+}
+
+fn change(cluster: &mut Cluster, server: usize, request: Request) {
+    cluster.request(server, request);
+    cluster.run_for(2 * SECOND);
+    let replies = std::mem::take(&mut cluster.replies);
+    let is_change = |reply: &Reply| matches!(reply, Reply::Changed { .. });
+    assert!(!replies.is_empty() && replies.iter().all(is_change), "{replies:?}");
+}

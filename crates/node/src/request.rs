@@ -104,7 +104,7 @@ impl From<trellis_replica::Reply> for Reply {
                 Failure::NoSuchCollection => Error::NoSuchCollection,
                 Failure::Invalid(reason) => Error::Invalid(reason),
                 Failure::Overloaded => Error::Overloaded,
-                Failure::Unavailable(_) | Failure::NotDrained => {
+                Failure::Unavailable(_) | Failure::NoMajority(_) | Failure::NotDrained => {
                     Error::Unavailable(failure.to_string())
                 }
             }),

@@ -110,6 +110,8 @@ pub enum Error {
     Invalid(String),
     #[error("partition {0} did not answer in time; try again when its servers are back")]
     Unavailable(PartitionId),
+    #[error("partition {0} has no live majority, so it cannot be checked; see `trellis status`")]
+    NoMajority(PartitionId),
     #[error("the server has too many requests waiting; send fewer at once")]
     Overloaded,
     #[error("the backlogs did not drain in time; stop writing to the collection, and check again")]

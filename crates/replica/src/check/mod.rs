@@ -27,6 +27,8 @@ const REPEAT: Duration = Duration::from_millis(100);
 /// A question for a tally is large, so it is repeated seldom and only a few are out at once.
 const REPEAT_TALLY: Duration = Duration::from_secs(5);
 const MAX_OPEN_TALLIES: usize = 8;
+/// Long enough for an election or a restart. After it, waiting for backlogs is pointless.
+const LEADER_PATIENCE: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Question {
@@ -79,6 +81,8 @@ pub(crate) struct Check {
     pub attempt: u64,
     deadline: Moment,
     next_poll: Moment,
+    /// A partition that has no leader, and since when.
+    leaderless: Option<(PartitionId, Moment)>,
     subjects: BTreeMap<PartitionId, Subject>,
 }
 
@@ -90,7 +94,7 @@ impl Check {
         deadline: Moment,
     ) -> Self {
         let (attempt, subjects) = (cx.number(), BTreeMap::new());
-        Self { request, layout, attempt, deadline, next_poll: cx.now, subjects }
+        Self { request, layout, attempt, deadline, next_poll: cx.now, leaderless: None, subjects }
     }
 
     pub fn handle_finding(
@@ -132,12 +136,25 @@ impl Check {
         if self.subjects.values().any(|subject| !cx.atlas.is_up(subject.leader)) {
             self.start_again(cx);
         }
+        if let Some(partition) = self.long_leaderless(cx) {
+            return Some(Reply::Failed(Error::NoMajority(partition)));
+        }
         if cx.now >= self.deadline {
-            let lost = self.layout.partitions.iter().find(|&&p| !cx.atlas.has_majority(p));
-            return Some(Reply::Failed(lost.map_or(Error::NotDrained, |&p| Error::Unavailable(p))));
+            return Some(Reply::Failed(Error::NotDrained));
         }
         let done = !self.ask_to_drain(cx) && !self.ask_for_surveys(cx) && !self.ask_for_tallies(cx);
         done.then(|| Reply::Report(self.report()))
+    }
+
+    fn long_leaderless(&mut self, cx: &Context) -> Option<PartitionId> {
+        let is_leaderless =
+            |&partition: &PartitionId| cx.atlas.reported_leader(partition).is_none();
+        self.leaderless =
+            self.leaderless.filter(|(partition, _)| is_leaderless(partition)).or_else(|| {
+                Some((self.layout.partitions.iter().copied().find(is_leaderless)?, cx.now))
+            });
+        let (partition, since) = self.leaderless?;
+        (cx.now >= self.deadline.min(since + LEADER_PATIENCE)).then_some(partition)
     }
 
     fn is_draining(&self) -> bool {

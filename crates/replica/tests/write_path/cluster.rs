@@ -158,15 +158,15 @@ impl Cluster {
         }
     }
 
-    pub fn check(&mut self) -> Report {
+    pub fn try_check(&mut self) -> Reply {
         let (request, via) = (self.request(), self.any_server());
-        self.servers.get_mut(&via).unwrap().partitions.check(
-            request,
-            COLLECTION,
-            20 * TIMEOUT,
-            self.now,
-        );
-        match self.wait(request) {
+        let partitions = &mut self.servers.get_mut(&via).unwrap().partitions;
+        partitions.check(request, COLLECTION, 20 * TIMEOUT, self.now);
+        self.wait(request)
+    }
+
+    pub fn check(&mut self) -> Report {
+        match self.try_check() {
             Reply::Report(report) => report,
             other => panic!("the check ended in {other:?}"),
         }

@@ -211,3 +211,12 @@ fn check_finds_a_replica_that_differs_from_its_leader() {
     }
     assert_eq!(cluster.check().diverged_replicas, 1);
 }
+
+#[test]
+fn check_names_a_partition_without_a_majority_long_before_its_time_out() {
+    let mut cluster = Cluster::new(11);
+    [ServerId(0), ServerId(2)].into_iter().for_each(|server| cluster.crash(server));
+    let began = cluster.now;
+    assert_eq!(cluster.try_check(), Reply::Failed(Error::NoMajority(PartitionId(1))));
+    assert!(cluster.now - began < Duration::from_secs(20));
+}

@@ -25,22 +25,27 @@ The rules are at the top of `crates/consensus/src/lease.rs`. Three choices diffe
   much it had applied. Each assumes that it was its whole log.
 
 ## Timing
-Heartbeats go every 100 ms. A lease lasts 1.2 s for its holder and 1.32 s for its grantor. The election starts after
-0.9 s. Time-outs other than the lease count ticks that were really run, so a stalled server accuses nobody.
+Heartbeats go every 100 ms. A lease lasts 1 s for its holder and 1.1 s for its grantor. The election starts after 0.9 s.
+Time-outs other than the lease count ticks that were really run, so a stalled server accuses nobody.
 
 How long writes stall, in virtual time (`cargo test -p trellis-consensus writes_resume -- --nocapture`; each victim, four
-phases of the heartbeat) and on six real processes taking about 850 inserts/s (`scripts/failover --rows 100000 --rounds 2`,
-on 32 cores that other work kept at a load average of 90):
+phases of the heartbeat) and on real processes (`scripts/audit local -seed 11 -for 170s -hold 4s -calm 2s`, on 32 cores
+that other work kept at a load average of about 150):
 
 | Fault on one server | Virtual time | Real processes |
 |---|---|---|
-| Killed | 1.28 to 1.41 s | 1.37, 1.38, 1.39, 1.37, 1.38, 1.93 s |
-| Frozen | 1.28 to 1.41 s | 1.41, 1.37 s |
-| Cut off | 1.28 to 1.41 s | |
-| Its disk stalls | 1.62 to 1.81 s | |
-| Asked to stop | under 0.05 s | no write over 0.25 s |
+| Killed | 1.07 to 1.17 s | 1.26 s |
+| Frozen | 1.07 to 1.17 s | 1.23 s |
+| Cut off | 1.07 to 1.17 s | 1.28 s |
+| Hears, but is not heard | 1.07 to 1.17 s | 1.31 s |
+| Is heard, but does not hear | 1.24 to 1.30 s | 1.33 s |
+| Its disk stalls | 1.42 to 1.54 s | |
+| Asked to stop | under 0.05 s | no write over 0.5 s |
 
-At first a planned stop cost 1.86 s, more than a crash. Now the server gives its grants back.
+`scripts/failover --rows 100000` does the same under about 850 inserts/s. At a load average of 170, kills and freezes
+took 1.12 to 1.24 s, but writes took 9.4 s to resume after a restart of all: every replica first applies its log since its
+last checkpoint, and the control threads spent three quarters of their time waiting for a core. A run that also shared its
+cores with the audit had slow writes for up to 20 s, and says nothing about failover. None lost a write.
 
 ## What is assumed
 - No server's clock runs more than 10% faster than another's. Offsets do not matter, since no two clocks are compared.
@@ -68,12 +73,21 @@ restarts, or a restart during a change of membership. None has a stale read. Eac
 | A release names its run | It arrives after the holder has restarted and got a new grant. |
 
 The whole of `Groups` is also run under random loss, duplication, delay, cuts, freezes, drift, power cuts, moves and
-lost disks, checking every lease after every event (`TRELLIS_SEEDS=0..2000 cargo test -p trellis-consensus random_faults`).
+lost disks, checking every lease after every event (`TRELLIS_SEEDS=0..4000 cargo test -p trellis-consensus random_faults`).
 
 ## What went wrong
 - The `raft` crate takes a change with several steps as a request for joint consensus, even if all but one change nothing.
   It then appended an empty entry at every tick. Steps are now applied singly.
 - A follower far enough behind did not have the leader in its membership, so it never sent it a heartbeat, and was
   never offered a snapshot. The random test found it at its fourth seed.
+- A planned stop cost 1.86 s, more than a crash. Now the server gives its grants back.
+- A leader that could speak but not hear stalled writes for 3.8 s. It kept asking for grants, and was not found to lag
+  until there was a new leader. Now a replica asks only those that it hears. That left 2.14 s on a busy host, so the lease
+  was cut from 1.2 s to 1 s, and the same run then gave 1.44 s.
+- The random test once failed by demanding that a new leader have everything ever settled. A server can wake from a
+  freeze and announce a term that is already over. It has no lease, so the test was wrong, and now asks for all that was
+  settled up to that term.
+- Voters stand for election in turns, which seemed to make jitter needless. But two that had last heard different
+  leaders took the same turn, and with their ticks in step split the vote again and again. A retry now has seeded jitter.
 - The first test of the floor passed with the rule taken out: the election ended just before the dead leader's last
   grant did. It now has a slow disk.

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
 use trellis_types::Moment;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Group;
 use crate::config::{LAG_BEATS, LEADER_SILENCE_TICKS};
@@ -110,7 +111,9 @@ impl Group {
         let vote = (self.node.raft.term, self.node.raft.vote);
         let changed = std::mem::replace(&mut self.timers.last_vote, vote) != vote;
         if changed {
-            self.campaign_in(LEADER_SILENCE_TICKS + 1);
+            // Voters that disagree about their turns could otherwise split the vote for ever.
+            let jitter = xxh3_64_with_seed(&vote.0.to_le_bytes(), self.run.0) % 4;
+            self.campaign_in(LEADER_SILENCE_TICKS + 1 + jitter as u32);
         }
         changed
     }

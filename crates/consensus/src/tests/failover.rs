@@ -132,6 +132,24 @@ fn a_power_cut_to_all_loses_nothing_and_a_bare_majority_resumes() {
 }
 
 #[test]
+fn two_voters_whose_ticks_are_in_step_do_not_split_the_vote_for_ever() {
+    for head_start_ms in [0, 100, 200] {
+        // Each last followed the other, so each believes that it has the first turn.
+        let mut cluster = Cluster::with_group(2, &[0, 1]);
+        cluster.act(0, |process| process.groups.transfer_leadership(GROUP, ServerId(1)));
+        cluster.wait_until("server 1 leads", |c| c.leaders(GROUP) == [1]);
+        cluster.isolate(0);
+        cluster.run_for(ms(3000));
+
+        cluster.freeze(1, ms(500 + head_start_ms));
+        cluster.run_for(ms(head_start_ms));
+        cluster.freeze(0, ms(500));
+        cluster.cuts.clear();
+        cluster.write();
+    }
+}
+
+#[test]
 fn a_follower_that_says_goodbye_stalls_no_write() {
     let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
     cluster.act(2, |process| process.groups.leave());

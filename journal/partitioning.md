@@ -58,12 +58,23 @@ now adds a bonus to each server that wins too few queries, adjusted as the plan 
 | Step of the bonus | 10 servers: further | busiest | 40 servers: further | busiest |
 |---|---|---|---|---|
 | No bonus | 0.262 | 1.22 | 0.744 | 1.43 |
+| 3 | 0.257 | 1.05 | 0.779 | 1.18 |
 | **6** | 0.267 | 1.07 | 0.784 | 1.15 |
 | 12 | 0.285 | 1.04 | 0.794 | 1.17 |
 | 30 | 0.284 | 1.03 | 0.805 | 1.22 |
 
 On 40 servers each is the best for only 250 of these queries, so much of the 1.15 is chance. The largest
-server stores 1.01 times the mean on 10 servers, and 1.05 on 40.
+server stores 1.01 times the mean on 10 servers, and 1.05 on 40. A step of 3 is about as good here, but
+too weak for the small plan in the tests, where it left one server above 1.2.
+
+## Real searches
+`trellis bench recall` on real processes after importing the 10M, at the calibrated settings, one run each:
+
+| Servers | Recall@10 | Hand-offs, mean (p99) | Vertices expanded | Busiest server over the mean |
+|---|---|---|---|---|
+| 1 (as f16) | 0.967 | 0 | 64.0 | 1 |
+| 10 | 0.967 | 0.38 (2) | 68.9 | 1.07 |
+| 40 | 0.968 | 1.98 (8) | 76.5 | 1.19 |
 
 ## Limits
 - Servers count as equal, whatever their memory or disk.

@@ -90,7 +90,12 @@ fn cpu_seconds() -> Result<f64> {
 fn parse(setting: &str) -> Option<Tuning> {
     let numbers: Vec<f32> = setting.split('/').map(|n| n.parse().ok()).collect::<Option<_>>()?;
     let [beam, min_gain] = *numbers.first_chunk()?;
-    Some(Tuning { beam: beam as u32, min_gain, slack: numbers.get(2).copied() })
+    Some(Tuning {
+        beam: beam as u32,
+        min_gain,
+        slack: numbers.get(2).copied(),
+        familiar_distance: f32::MAX,
+    })
 }
 
 fn open_or_build(

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trellis_types::{Address, CellId, CollectionId, MAX_K, PartitionId, ServerId};
+use trellis_types::{Address, CellId, CollectionId, MAX_K, PartitionId, ServerId, Tuning};
 use trellis_vector::Scoring;
 
 use crate::admission::affordable_wait;
-use crate::beam::Width;
+use crate::beam::{Unfamiliar, Width};
 use crate::layout::{Layout, Nearest};
 use crate::request::{Answer, Hit, Neighbour, Request, SearchError, Trace, WiringRequest};
 use crate::rerank::doubt_sigmas;
@@ -15,6 +15,11 @@ use crate::view::Collection;
 
 /// The widest beam. One that is asked to be wider gets this.
 pub const MAX_BEAM: u32 = 10_000;
+/// How an unfamiliar query's beam widens. Random directions, the hardest data, need about this much
+/// slack (journal/other-data.md). Dot products vary more, for their size, than distances do.
+const UNFAMILIAR_SLACK: f32 = 0.17;
+const UNFAMILIAR_DOT_SLACK: f32 = 0.5;
+const UNFAMILIAR_BEAM: usize = 2048;
 const MAX_REPLY_TIME: Duration = Duration::from_millis(5);
 const WIRING_TIME: Duration = Duration::from_secs(1);
 
@@ -180,14 +185,30 @@ impl Baton {
         let tuning = request.tuning.unwrap_or(collection.tuning);
         let within_limits = |width: usize| width.clamp(k, MAX_BEAM as usize);
         let usual = tuning.beam as usize + 3 * k.saturating_sub(10) / 2;
-        let width = match (beam, tuning.slack) {
+        let mut width = match (beam, tuning.slack) {
             (Some(beam), _) => Width::fixed(within_limits(beam as usize)),
             // Slack is calibrated for ten results, and means something else for any other number.
             (None, Some(slack)) if k == 10 => {
-                Width { least: within_limits(usual / 4), most: within_limits(3 * usual), slack }
+                let (least, most) = (within_limits(usual / 4), within_limits(3 * usual));
+                Width { least, most, slack, unfamiliar: None }
             }
             (None, _) => Width::fixed(within_limits(usual)),
         };
+        width.unfamiliar = beam.is_none().then(|| {
+            let space = &collection.layout.space;
+            let slack = if space.scoring() == Scoring::Dot {
+                UNFAMILIAR_DOT_SLACK
+            } else {
+                UNFAMILIAR_SLACK
+            };
+            Unfamiliar {
+                beyond: space.to_score(tuning.familiar_distance),
+                most: within_limits(UNFAMILIAR_BEAM + 4 * usual),
+                // Scores lie closer together at higher ranks.
+                slack: slack * (10.0 / k.max(10) as f32).sqrt().sqrt(),
+                sigma: 0.0,
+            }
+        });
         // Whoever asks for a wider beam wants recall, and should not lose it to the gain rule.
         let widened = beam.map_or(1.0, |beam| (beam as f32 / usual as f32).max(1.0));
         let min_gain = tuning.min_gain / (widened * widened);
@@ -268,6 +289,14 @@ impl Baton {
         Some(self)
     }
 
+    /// Gives up thresholds that were fitted to other queries, if they are less generous than those
+    /// of a collection that was never calibrated.
+    pub fn distrust_calibration(&mut self) {
+        let Tuning { min_gain, .. } = Tuning::default();
+        self.min_gain = self.min_gain.min(min_gain * self.k.max(10) as f32 / 10.0);
+        self.doubt_sigmas = self.doubt_sigmas.max(doubt_sigmas(min_gain));
+    }
+
     pub fn shun(&mut self, server: ServerId) {
         if !self.avoid.contains(&server) {
             self.avoid.push(server);
@@ -304,9 +333,10 @@ impl Baton {
     pub fn is_well_formed(&self, dim: usize) -> bool {
         self.query.len() == dim
             && self.query.iter().all(|x| x.is_finite())
-            && [1, self.k, self.width.least, self.width.most, MAX_BEAM as usize].is_sorted()
+            && [1, self.k, self.width.least, self.width.most].is_sorted()
+            && self.width.widest() <= MAX_BEAM as usize
             && self.k <= MAX_K
-            && self.beam.len() <= self.width.most
+            && self.beam.len() <= self.width.widest()
             && self.findings.trace.steps < u32::MAX / 2
     }
 }

@@ -15,6 +15,11 @@ const MISSES_OF_BEAM: f32 = 0.55;
 /// The threshold at which the baton is passed freely.
 const LEAST_GAIN: f32 = 0.002;
 
+/// A query is familiar if its neighbours are no more than a little farther than this share of the
+/// trials' were. The others cost several times as much, so they must be rare.
+const FAMILIAR_SHARE: f32 = 0.995;
+const FAMILIAR_MARGIN: f32 = 0.1;
+
 /// The means over one trial's searches.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Measured {
@@ -60,9 +65,14 @@ pub struct Calibration {
 }
 
 impl Calibration {
-    pub fn new(target_recall: f32) -> Self {
+    /// `tenths` holds the distance of each trial query's tenth neighbour.
+    pub fn new(target_recall: f32, mut tenths: Vec<f32>) -> Self {
+        tenths.sort_by(f32::total_cmp);
+        let far = tenths[(FAMILIAR_SHARE * (tenths.len() - 1) as f32) as usize];
+        let familiar_distance = far + FAMILIAR_MARGIN * far.abs();
         let range = Setting::Beam.range();
-        let best = Tuning { beam: range.1 as u32, slack: None, min_gain: LEAST_GAIN };
+        let best =
+            Tuning { beam: range.1 as u32, slack: None, min_gain: LEAST_GAIN, familiar_distance };
         let fitting = Some((Setting::Beam, range));
         Self { target_recall, best, best_steps: f32::INFINITY, fitting }
     }
@@ -104,7 +114,7 @@ mod tests {
     use super::*;
 
     fn calibrate(target: f32, measure: impl Fn(Tuning) -> Measured) -> Tuning {
-        let mut calibration = Calibration::new(target);
+        let mut calibration = Calibration::new(target, vec![1.0]);
         while let Some(tuning) = calibration.next_trial() {
             calibration.record(measure(tuning));
         }
@@ -138,6 +148,6 @@ mod tests {
     #[test]
     fn a_target_out_of_reach_gets_the_most_thorough_settings() {
         let tuning = calibrate(0.95, |_| Measured { recall: 0.9, steps: 1.0, handoffs: 0.0 });
-        assert_eq!(tuning, Tuning { beam: 1024, slack: None, min_gain: LEAST_GAIN });
+        assert_eq!((tuning.beam, tuning.slack, tuning.min_gain), (1024, None, LEAST_GAIN));
     }
 }

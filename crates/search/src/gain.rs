@@ -69,6 +69,14 @@ pub(crate) fn estimate(baton: &mut Baton, layout: &Layout, point: &[f32]) {
             _ => {}
         }
     }
+    let kth = beam.get(baton.k - 1).map_or(f32::INFINITY, |kth| kth.score);
+    for seed in &baton.seeds {
+        if let Some(partition) = layout.partition_of(seed.cell)
+            && nearest.is_mostly_within(scoring, point, layout.router.centroid(seed.cell), kth)
+        {
+            add(&mut gains, partition, k as f32);
+        }
+    }
     gains.sort_by(|a, b| b.1.total_cmp(&a.1));
     baton.gains = gains;
 }

@@ -48,6 +48,22 @@ pub(crate) struct Nearest {
     pub farthest: f32,
 }
 
+impl Nearest {
+    /// Whether a typical vector of the cell with this centroid beats `score`. Such a cell is needed
+    /// even if no edge leads to it, as when the results span several clumps.
+    pub fn is_mostly_within(
+        self,
+        scoring: Scoring,
+        point: &[f32],
+        centroid: &[f32],
+        score: f32,
+    ) -> bool {
+        // Under L2 a cell's spread adds to that score, and home's distance is a guess at it.
+        let limit = if scoring == Scoring::L2 { score - self.home } else { score };
+        self.home < limit && scoring.score(point, centroid) < limit
+    }
+}
+
 impl Layout {
     /// The server that should begin a search for a checked `vector`, if any holds a nearby cell.
     ///

@@ -12,7 +12,7 @@ use trellis_store::{Index, SharedIndex};
 use trellis_types::{Address, CellId, Moment, PartitionId};
 use trellis_vector::{Scorer, Scoring, prefetch};
 
-use crate::layout::Layout;
+use crate::layout::{Layout, Nearest};
 use crate::view::Collection;
 
 const WORDS_PER_SHELF: usize = SHELF_SLOTS / 64;
@@ -125,6 +125,11 @@ impl<'a> Terrain<'a> {
     /// The partition of a cell, if it is here.
     pub fn partition_here(&self, cell: CellId) -> Option<PartitionId> {
         self.layout.partition_of(cell).filter(|&partition| (self.index_of)(partition).is_some())
+    }
+
+    /// Whether a typical vector of a cell that is here beats `score`.
+    pub fn is_mostly_within(&self, cell: CellId, score: f32, nearest: Nearest) -> bool {
+        nearest.is_mostly_within(self.scoring, self.point, self.layout.router.centroid(cell), score)
     }
 
     /// The shelves of a cell. One that is elsewhere has none.

@@ -43,6 +43,10 @@ pub(crate) fn walk(
         walk.scour(&replicas);
     }
 
+    if walk.beam.unfamiliar().is_some() {
+        walk.baton.distrust_calibration();
+    }
+
     let shortlist = match walk.baton.purpose {
         Purpose::Hits => walk.shortlist(&twins, collection),
         Purpose::Wiring => {
@@ -124,7 +128,9 @@ impl<'a> Walk<'a> {
         let mut needs_a_start = self.beam.live().iter().all(|candidate| candidate.expanded);
         seeds.retain(|seed| {
             let Some(partition) = self.terrain.partition_here(seed.cell) else { return true };
-            if std::mem::take(&mut needs_a_start) || seed.is_close {
+            let is_near =
+                || self.terrain.is_mostly_within(seed.cell, self.kth_score(), self.baton.nearest);
+            if std::mem::take(&mut needs_a_start) || seed.is_close || is_near() {
                 self.mark_drained(partition);
                 self.scan(seed.cell);
             }
@@ -266,6 +272,9 @@ impl<'a> Walk<'a> {
             return;
         }
         if state.is_live() {
+            let sigma =
+                || self.terrain.scorer(vertex.site()).sigma(shelf.code(vertex.index()), score);
+            self.beam.note_precision(score, sigma);
             self.beam.insert(Candidate { score, origin: Origin::Here(vertex), expanded: false });
         } else {
             self.beam.insert_tombstone(vertex, score);
@@ -301,7 +310,8 @@ impl<'a> Walk<'a> {
         for &twin in twins {
             shortlist.add(self.baton, space, f32::NEG_INFINITY, 0.0, record(twin));
         }
-        let kth = self.beam.live().get(self.baton.k - 1).map_or(f32::INFINITY, |kth| kth.score);
+        // The lowest estimates are those that err the most on the low side.
+        let kth = self.kth_score() + self.beam.unfamiliar().map_or(0.0, |rule| 2.0 * rule.sigma);
         for (rank, candidate) in self.beam.live().iter().enumerate() {
             let Origin::Here(vertex) = candidate.origin else { continue };
             let code = self.terrain.site(vertex).shelf.code(vertex.index());
@@ -313,6 +323,11 @@ impl<'a> Walk<'a> {
             }
         }
         shortlist
+    }
+
+    /// The score of the last result, or of the tenth if fewer are wanted.
+    fn kth_score(&self) -> f32 {
+        self.beam.live().get(self.baton.k.max(10) - 1).map_or(f32::INFINITY, |kth| kth.score)
     }
 
     /// Keeps the decoded points of the best `k` vertices, wherever they were found.
@@ -342,6 +357,7 @@ impl<'a> Walk<'a> {
             score: candidate.score,
         };
         self.baton.beam = self.beam.live().iter().map(scored).collect();
+        self.baton.width = self.beam.width();
     }
 
     fn address(&self, candidate: &Candidate) -> Address {

@@ -82,7 +82,8 @@ fn passing_the_baton_finds_the_neighbours_that_one_server_lacks() {
             assert_eq!(ids(answer).into_iter().collect::<BTreeSet<_>>().len(), k);
         }
     }
-    let tuning = Some(Tuning { min_gain: f32::MAX, ..Tuning::default() });
+    let tuning =
+        Some(Tuning { min_gain: f32::MAX, familiar_distance: f32::MAX, ..Tuning::default() });
     let stay = |query| Request { tuning, ..request(query, 10) };
     let answers: Vec<_> = queries().map(|query| rig.search(stay(query)).unwrap()).collect();
     assert!(answers.iter().all(|answer| answer.trace.handoffs() == 0));
@@ -278,7 +279,8 @@ fn wiring_brings_back_near_points_from_several_partitions_but_not_the_vertex_its
 fn a_watch_brings_recall_up_to_the_target_from_settings_that_are_too_cheap() {
     let mut rig = rig_of(&BUILT);
     let mut collection = rig.views[&ServerId(1)].collections[&COLLECTION].clone();
-    collection.tuning = Tuning { beam: 10, slack: None, min_gain: 0.8 };
+    collection.tuning =
+        Tuning { beam: 10, slack: None, min_gain: 0.8, familiar_distance: f32::MAX };
     let mut watch = RecallWatch::default();
     let mut recall_under = |watch: &mut RecallWatch, verdicts: usize| {
         let mut answers = Vec::new();
@@ -314,4 +316,32 @@ fn an_id_that_is_met_on_two_servers_does_not_leave_the_reply_a_hit_short() {
         let answer = rig.search(request(query, 10)).unwrap();
         assert!(!answer.partial && answer.hits.len() == 10);
     }
+}
+
+/// Components that have nothing to do with each other, from -0.5 to 0.5.
+fn noise(rows: std::ops::Range<u64>) -> Vec<f32> {
+    let component = |n: u64| {
+        let mixed = (0..2).fold(n, |x, _| (x ^ x >> 29).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+        (mixed >> 40) as f32 / (1 << 24) as f32 - 0.5
+    };
+    (rows.start * DIM as u64..rows.end * DIM as u64).map(component).collect()
+}
+
+/// The recall of a narrow beam that was fitted to queries with neighbours within this distance.
+fn narrow_recall(base: &[f32], queries: &[f32], k: usize, familiar_distance: f32) -> f64 {
+    let mut rig = rig_of(&build(base));
+    let tuning = Some(Tuning { beam: 12, slack: None, min_gain: 0.3, familiar_distance });
+    let truths = exact_neighbours(Metric::L2, DIM, base, queries, k);
+    let found = queries.chunks(DIM).zip(&truths).map(|(query, truth)| {
+        let found = ids(&rig.search(Request { tuning, ..request(query, k) }).unwrap());
+        truth.iter().filter(|near| found.contains(&near.id)).count()
+    });
+    found.sum::<usize>() as f64 / (truths.len() * k) as f64
+}
+
+#[test]
+fn a_query_unlike_those_of_calibration_widens_its_own_beam() {
+    let (base, queries) = (noise(0..6000), noise(6000..6050));
+    assert!(narrow_recall(&base, &queries, 10, f32::MAX) < 0.8);
+    assert!(narrow_recall(&base, &queries, 10, 1.0) >= 0.95);
 }

@@ -48,6 +48,7 @@ impl Scenario {
                 beam: dice.pick(&[12, 24]),
                 slack: None,
                 min_gain: dice.pick(&[0.02, 0.1]),
+                familiar_distance: f32::MAX,
             },
             partitions: dice.pick(&[0, 1, 2, 3, 3, 4, 4, 6]),
             max_degree: dice.pick(&[6, 12]),

@@ -60,6 +60,9 @@ pub struct Tuning {
     pub slack: Option<f32>,
     /// The baton moves only to a server that is expected to improve this many results.
     pub min_gain: f32,
+    /// These settings were fitted to queries whose tenth neighbour is within this distance. A
+    /// search that finds none so near works out for itself how far to look.
+    pub familiar_distance: f32,
 }
 
 impl Tuning {
@@ -70,13 +73,14 @@ impl Tuning {
             // Steps grow about as the slack to the power of one and a half.
             slack: self.slack.map(|slack| slack * effort.powf(2.0 / 3.0)),
             min_gain: self.min_gain / effort,
+            ..self
         }
     }
 }
 
 impl Default for Tuning {
-    /// Generous, for a collection that has not been calibrated.
+    /// Generous, for a collection that has not been calibrated. No query is familiar to it.
     fn default() -> Self {
-        Self { beam: 128, slack: None, min_gain: 0.02 }
+        Self { beam: 128, slack: None, min_gain: 0.02, familiar_distance: f32::NEG_INFINITY }
     }
 }

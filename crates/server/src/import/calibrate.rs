@@ -61,7 +61,10 @@ impl Trials<'_> {
         // Fewer rows say too little, and a generous search of so few costs nothing.
         let mut tuning = Tuning::default();
         if self.probes.len() == PROBES {
-            let (mut calibration, mut done) = (Calibration::new(target_recall), 0);
+            let tenths =
+                self.truths.iter().map(|truth| truth.distances.last().copied().unwrap_or(0.0));
+            let (mut calibration, mut done) =
+                (Calibration::new(target_recall, tenths.collect()), 0);
             while let Some(trial) = calibration.next_trial() {
                 importer.show(ImportStage::Calibrating, done, TRIALS);
                 calibration.record(self.measure(trial).await?);

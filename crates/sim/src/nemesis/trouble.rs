@@ -90,7 +90,7 @@ impl Trouble {
     ];
 
     pub(super) fn loses_data(self) -> bool {
-        matches!(self, Self::EmptyDisk | Self::OldDisk | Self::Rot | Self::FailingReads)
+        matches!(self, Self::EmptyDisk | Self::OldDisk | Self::Rot)
     }
 }
 

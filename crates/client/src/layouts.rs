@@ -7,7 +7,7 @@ use arc_swap::ArcSwap;
 use trellis_api::{CollectionSettings, Error, proto};
 use trellis_graph::Router;
 use trellis_search::{Layout, Placement};
-use trellis_types::{PartitionId, ServerId};
+use trellis_types::{PartitionId, ServerId, Stage};
 use trellis_vector::Space;
 
 /// Searches of any further collections still work, but start on any server.
@@ -108,6 +108,8 @@ fn decode(map: proto::CellMap) -> Result<Versioned, Error> {
         router: Arc::new(router),
         cells: map.cells.into(),
         partitions: Vec::new(),
+        stage: Stage::default(),
+        former: None,
     };
     Ok(Versioned { map_version: map.version, layout })
 }

@@ -5,10 +5,12 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trellis_store::BlobId;
-use trellis_types::{CollectionId, PartitionId, ServerId, Tuning};
+use trellis_types::{CollectionId, PartitionId, ServerId, Stage, Tuning};
 
 use crate::planner::{MAX_KEEPERS, spread_leaders};
-use crate::{Collection, Layout, METADATA_GROUP, Metadata, Origin, Partition, Server, Settings};
+use crate::{
+    Collection, Generation, Layout, METADATA_GROUP, Metadata, Origin, Partition, Server, Settings,
+};
 
 /// Names one request for a change, however often it is sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -51,6 +53,10 @@ pub enum Command {
     Publish(CollectionId),
     /// Ends an import by deleting its collection, unless it has been published.
     Abort(CollectionId),
+    /// Begins a collection's next generation, if it is still at the stage that was planned from.
+    Post(CollectionId, Stage, Generation),
+    /// Ends this stage of a collection's generation.
+    Advance(CollectionId, Stage),
     /// Moves replicas, if the placement is still the one that the plan was made for.
     Place {
         group: PartitionId,
@@ -111,6 +117,14 @@ impl Metadata {
             Command::Abort(id) => {
                 self.collection_mut(id)?.importer.ok_or(Rejection::OutOfOrder)?;
                 self.remove(id);
+                Some(id)
+            }
+            Command::Post(id, from, generation) => {
+                self.post(id, from, generation)?;
+                Some(id)
+            }
+            Command::Advance(id, from) => {
+                self.advance(id, from)?;
                 Some(id)
             }
             Command::Place { group, from, to } => {
@@ -190,7 +204,14 @@ impl Metadata {
         }
         spread_leaders(&mut self.partitions);
         let owners = owners.iter().map(|&owner| partitions[owner as usize]).collect();
-        let layout = Layout { router, owners, partitions: partitions.clone() };
+        let layout = Layout {
+            router,
+            owners,
+            partitions: partitions.clone(),
+            registrars: partitions.len(),
+            stage: Stage::default(),
+            former: None,
+        };
         self.collection_mut(collection)?.layout = Some(Arc::new(layout));
         Ok(partitions)
     }
@@ -239,7 +260,7 @@ impl Metadata {
         self.partitions.retain(|_, partition| partition.collection != id);
     }
 
-    fn check_placement(&self, placement: &[ServerId]) -> Result<(), Rejection> {
+    pub(crate) fn check_placement(&self, placement: &[ServerId]) -> Result<(), Rejection> {
         let known: BTreeSet<_> =
             placement.iter().filter(|s| self.servers.contains_key(s)).collect();
         if placement.is_empty() || known.len() < placement.len() {
@@ -252,11 +273,14 @@ impl Metadata {
         self.collections.iter().find(|(_, collection)| collection.name == name).map(|(&id, _)| id)
     }
 
-    fn collection_mut(&mut self, id: CollectionId) -> Result<&mut Collection, Rejection> {
+    pub(crate) fn collection_mut(
+        &mut self,
+        id: CollectionId,
+    ) -> Result<&mut Collection, Rejection> {
         self.collections.get_mut(&id).ok_or(Rejection::NoSuchCollection)
     }
 
-    fn take_id(&mut self) -> u32 {
+    pub(crate) fn take_id(&mut self) -> u32 {
         self.next_id += 1;
         self.next_id - 1
     }

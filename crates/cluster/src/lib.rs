@@ -5,13 +5,15 @@
 //! that partition's own business, so searches and writes never wait for the metadata.
 
 mod command;
+mod generation;
 mod metadata;
 pub mod planner;
 mod registry;
 
 pub use command::{Command, Outcome, Rejection, Ticket};
+pub use generation::Generation;
 pub use metadata::{
-    ClusterId, Collection, Endpoint, Layout, METADATA_GROUP, Metadata, Origin, Partition, REPLICAS,
-    Server, Settings,
+    ClusterId, Collection, Endpoint, Former, Layout, METADATA_GROUP, Metadata, Origin, Partition,
+    REPLICAS, Server, Settings,
 };
 pub use registry::Registry;

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trellis_consensus::Life;
 use trellis_store::BlobId;
-use trellis_types::{CollectionId, PartitionId, Schema, ServerId, Tuning};
+use trellis_types::{CollectionId, PartitionId, Schema, ServerId, Stage, Tuning};
 
 use crate::Ticket;
 
@@ -82,10 +82,23 @@ pub struct Collection {
 pub struct Layout {
     /// Absent if the collection has a single cell.
     pub router: Option<BlobId>,
-    /// The partition of each cell.
+    /// The partition of each cell that there has ever been. A cell never changes its partition.
     pub owners: Vec<PartitionId>,
-    /// Every partition, in the order in which they share out the hashes of ids.
+    /// Every partition, oldest first.
     pub partitions: Vec<PartitionId>,
+    /// The first so many partitions share out the hashes of ids.
+    pub registrars: usize,
+    pub stage: Stage,
+    /// Present unless the stage is settled.
+    pub former: Option<Former>,
+}
+
+/// The generation that a collection is leaving.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Former {
+    pub router: Option<BlobId>,
+    /// How many of the partitions it had.
+    pub partitions: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use trellis_cluster::planner::{self, Health};
 use trellis_cluster::{
-    ClusterId, Command, METADATA_GROUP, Metadata, Origin, Outcome, Registry, Rejection, Server,
-    Settings, Ticket,
+    ClusterId, Command, Generation, METADATA_GROUP, Metadata, Origin, Outcome, Registry, Rejection,
+    Server, Settings, Ticket,
 };
 use trellis_store::{Blobs, MemoryDisk};
-use trellis_types::{CollectionId, PartitionId, Schema, ServerId};
+use trellis_types::{CollectionId, PartitionId, Phase, Schema, ServerId, Stage};
 
 const REBUILD_AFTER: Duration = Duration::from_secs(60);
 
@@ -246,4 +246,28 @@ fn a_partition_without_a_majority_keeps_waiting_for_its_own_servers() {
     cluster.create("photos");
     cluster.down.extend([(ServerId(0), REBUILD_AFTER), (ServerId(1), REBUILD_AFTER)]);
     assert_eq!(cluster.plan(), []);
+}
+
+#[test]
+fn a_generation_passes_through_each_stage_once_however_often_a_command_is_repeated() {
+    let mut cluster = Cluster::in_zones("abcd");
+    let first = cluster.create("photos");
+    let id = cluster.metadata().partitions[&first].collection;
+    let layout = |cluster: &Cluster| cluster.metadata().collections[&id].layout.clone().unwrap();
+    let router = Blobs::new(Arc::new(MemoryDisk::new()), first).write(b"router").unwrap();
+    let partitions = vec![((1..4).map(ServerId).collect(), origin())];
+    let generation = Generation { router, owners: vec![1, 0], partitions };
+
+    let mut command = Command::Post(id, layout(&cluster).stage, generation);
+    for phase in [Phase::Posted, Phase::Announced, Phase::Switched, Phase::Moving, Phase::Settled] {
+        assert_eq!(cluster.apply(command.clone()), Ok(Some(id)));
+        assert_eq!(cluster.apply(command), Err(Rejection::OutOfOrder));
+        assert_eq!(layout(&cluster).stage, Stage { generation: 1, phase });
+        assert_eq!(layout(&cluster).former.is_some(), phase != Phase::Settled);
+        command = Command::Advance(id, layout(&cluster).stage);
+    }
+    assert_eq!(cluster.apply(command), Err(Rejection::OutOfOrder), "only a plan begins the next");
+    let layout = layout(&cluster);
+    assert_eq!(layout.owners, [first, layout.partitions[1], first]);
+    assert_eq!(layout.registrars, 1);
 }

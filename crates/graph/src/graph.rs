@@ -49,6 +49,20 @@ impl Graph {
         assert!(self.cells.insert(cell, shelves).is_none(), "cell {cell} is already here");
     }
 
+    /// Adds an empty cell, whose first codes will be residuals from its centroid.
+    pub fn open_cell(&mut self, cell: CellId, centroid: Vec<f32>) {
+        let shelf = Shelf::new(ShelfId { cell, number: 0 }, centroid, self.max_degree);
+        self.put_cell(cell, vec![Arc::new(shelf)]);
+    }
+
+    /// Gives back the memory of a cell, if all of its slots are free.
+    pub fn release_if_empty(&mut self, cell: CellId) {
+        let Some(shelves) = self.cells.get_mut(&cell) else { return };
+        if shelves.iter().all(|shelf| shelf.counts().free == shelf.slots()) {
+            self.counts.free -= shelves.drain(..).map(|shelf| shelf.slots()).sum::<usize>();
+        }
+    }
+
     pub fn dim(&self) -> usize {
         self.dim
     }

@@ -26,6 +26,25 @@ pub struct Config {
     pub log_bytes: u64,
     /// How much of each group's log its leader keeps in memory for a replica that is away.
     pub tail_bytes: u64,
+    /// With none, no collection's cells change while this server leads the metadata.
+    pub growth: Option<Growth>,
+}
+
+/// When and how fast a collection's cells and partitions change.
+#[derive(Clone, Copy, Debug)]
+pub struct Growth {
+    /// The fewest writes between two generations.
+    pub min_writes: u64,
+    /// How many vectors this server may send to new homes. Each costs about as much as an upsert.
+    pub moves_per_s: u32,
+    /// A collection is divided as if it had this many times its vectors.
+    pub magnification: u64,
+}
+
+impl Default for Growth {
+    fn default() -> Self {
+        Self { min_writes: 10_000, moves_per_s: 1000, magnification: 1 }
+    }
 }
 
 impl Config {
@@ -45,6 +64,7 @@ impl Config {
             log_file_bytes: Log::FILE_BYTES,
             log_bytes: 256 << 20,
             tail_bytes: 16 << 20,
+            growth: Some(Growth::default()),
         }
     }
 

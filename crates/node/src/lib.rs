@@ -15,7 +15,7 @@ mod request;
 mod status;
 mod wire;
 
-pub use config::Config;
+pub use config::{Config, Growth};
 pub use enrolment::OpenError;
 pub use io::{Channel, Input, Output, Standing};
 pub use job::{Done, Job, Lane};

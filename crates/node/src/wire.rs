@@ -1,6 +1,7 @@
 //! What nodes send one another: an [`Envelope`], and after [`Envelope::Mail`] any number of
 //! [`Message`]s, each in postcard.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -9,9 +10,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use trellis_cluster::{ClusterId, Command, Endpoint, Metadata, Outcome, Server, Ticket};
 use trellis_consensus::Packet;
-use trellis_replica::Figures;
+use trellis_replica::{Figures, Progress};
 use trellis_store::BlobId;
-use trellis_types::{CollectionId, PartitionId, ServerId};
+use trellis_types::{CollectionId, PartitionId, ServerId, Stage};
 
 use crate::{Channel, Output};
 
@@ -59,6 +60,7 @@ pub enum Message {
     Metadata(MetadataMessage),
     Transfer(TransferMessage),
     Loan(LoanMessage),
+    Growth(GrowthMessage),
     Survey { round: u64 },
     Summary { round: u64, summary: Summary },
 }
@@ -111,6 +113,33 @@ pub enum LoanMessage {
         index: u64,
         manifest: Bytes,
     },
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum GrowthMessage {
+    /// From the leader of the metadata, perhaps with the router of a generation that it has drafted.
+    Ask {
+        offer: Option<(CollectionId, Stage, BlobId)>,
+    },
+    Reports(BTreeMap<CollectionId, GrowthReport>),
+    WantSample {
+        partition: PartitionId,
+        one_in: u32,
+    },
+    Sample {
+        partition: PartitionId,
+        one_in: u32,
+        points: Vec<f32>,
+    },
+}
+
+/// How far a server has got with one collection.
+#[derive(Serialize, Deserialize)]
+pub struct GrowthReport {
+    /// The stage by which it searches and writes.
+    pub stage: Stage,
+    pub latest_router: Option<BlobId>,
+    pub led: Vec<(PartitionId, Progress)>,
 }
 
 /// What a server says of itself on every heartbeat.

@@ -2,10 +2,12 @@
 //! about the cluster, and the means to ask for things to be done.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use trellis_search::WiringRequest;
 use trellis_types::{Moment, PartitionId, ServerId};
 
+use crate::leader::Shipment;
 use crate::message::{Note, Ticket, Verdict};
 use crate::topology::Atlas;
 use crate::{Job, Message, Reply, RequestId, WiringTicket};
@@ -40,6 +42,11 @@ pub(crate) struct Context {
     pub loopback: VecDeque<Note>,
     /// How many of this server's leaders have vertices to wire.
     pub wiring_leaders: usize,
+    /// What leaders have for the gateway to move.
+    pub shipments: Vec<Shipment>,
+    /// The pace of all of this server's movers together, and when it next allows a move.
+    pub move_interval: Duration,
+    next_move: Moment,
     notes: BTreeMap<ServerId, Vec<Note>>,
     outputs: Vec<Output>,
     next_number: u64,
@@ -54,6 +61,9 @@ impl Context {
             atlas: Atlas::default(),
             loopback: VecDeque::new(),
             wiring_leaders: 0,
+            shipments: Vec::new(),
+            move_interval: Duration::ZERO,
+            next_move: Moment::ZERO,
             notes: BTreeMap::new(),
             outputs: Vec::new(),
             next_number: seed >> 1,
@@ -93,6 +103,15 @@ impl Context {
             self.wake = self.wake.min(moment);
         }
         moment <= self.now
+    }
+
+    /// Whether the pace allows a move. If not, there will be a turn when it does.
+    pub fn may_move(&mut self) -> bool {
+        self.due(self.next_move)
+    }
+
+    pub fn spend_moves(&mut self, count: usize) {
+        self.next_move = self.now + self.move_interval * count as u32;
     }
 
     /// Asks for another turn at once, to go on with work that was too long for one.

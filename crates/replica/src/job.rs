@@ -8,6 +8,7 @@ use trellis_types::{Address, PartitionId, ServerId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::check::{self, Answer, Finding, Occupancy};
+use crate::leader::{Inspection, Misplaced};
 use crate::message::Ticket;
 use crate::state::{Listing, Table};
 
@@ -21,6 +22,7 @@ pub(crate) enum Work {
     LookUp { reign: u64, lookups: Vec<(u64, Arc<Table>)> },
     Fetch { wanted: Wanted, record: RecordHandle },
     FindStrays { reign: u64, graph: Graph },
+    Inspect { reign: u64, inspection: Inspection },
     Audit { asker: Asker, entries: u64, graph: Graph, audit: Audit },
 }
 
@@ -58,6 +60,7 @@ pub(crate) enum Product {
     Listings { reign: u64, listings: Vec<(u64, Result<Option<Listing>>)> },
     Record { wanted: Wanted, record: Result<OwnedRecord> },
     Adoptions { reign: u64, plan: Vec<Adoption> },
+    Misplaced { reign: u64, found: Result<Vec<Misplaced>> },
     Finding { asker: Asker, finding: Finding },
 }
 
@@ -80,6 +83,9 @@ impl Job {
             Work::Fetch { wanted, record } => Product::Record { wanted, record: record.read() },
             Work::FindStrays { reign, mut graph } => {
                 Product::Adoptions { reign, plan: graph.adopt_strays() }
+            }
+            Work::Inspect { reign, inspection } => {
+                Product::Misplaced { reign, found: inspection.run() }
             }
             Work::Audit { asker, entries, graph, audit } => {
                 Product::Finding { asker, finding: Finding { entries, answer: audit.run(&graph) } }

@@ -3,34 +3,55 @@
 use std::sync::Arc;
 
 use trellis_graph::Router;
+use trellis_search::Former;
 use trellis_store::directory_share;
-use trellis_types::{CellId, CollectionId, PartitionId};
+use trellis_types::{CellId, CollectionId, PartitionId, Phase, Stage};
 use trellis_vector::Space;
 
-/// How a collection is divided. It is the same on every server.
+/// How a collection is divided, at one stage. Later stages only add cells and partitions, so a
+/// server that is behind knows less than the others but nothing false.
 pub struct Layout {
     pub collection: CollectionId,
     pub space: Space,
     pub router: Arc<Router>,
     /// The partition of each cell.
     pub owners: Vec<PartitionId>,
-    /// Every partition, in the order in which they share out the hashes of ids.
+    /// Every partition, oldest first.
     pub partitions: Vec<PartitionId>,
+    /// The first so many partitions share out the hashes of ids.
+    pub registrars: usize,
+    pub stage: Stage,
+    /// Present unless the stage is settled.
+    pub former: Option<Former>,
 }
 
 impl Layout {
-    /// The cell that a vector, given in its stored form, belongs in.
+    /// The cell that a vector, given in its stored form, is to be written to.
     pub fn home(&self, stored: &[u8]) -> CellId {
-        self.router.home(&self.space.point_of_stored(stored))
+        let former = self.former.as_ref().filter(|_| self.stage.phase < Phase::Switched);
+        let router = former.map_or(&self.router, |former| &former.router);
+        router.home(&self.space.point_of_stored(stored))
     }
 
-    /// The partition that stores `cell`.
+    /// The partition that stores `cell`, which this layout must know of.
     pub fn owner(&self, cell: CellId) -> PartitionId {
         self.owners[cell.0 as usize]
     }
 
     /// The partition whose directory lists `id`, and which orders its writes.
     pub fn registrar(&self, id: u64) -> PartitionId {
-        self.partitions[directory_share(id, self.partitions.len())]
+        self.partitions[directory_share(id, self.registrars)]
+    }
+
+    /// The partitions that may hold vectors.
+    pub fn partitions_in_use(&self) -> &[PartitionId] {
+        let former = self.former.as_ref().filter(|_| self.stage.phase == Phase::Posted);
+        former.map_or(&self.partitions, |former| &self.partitions[..former.partitions])
+    }
+
+    /// The cells numbered from here on are new in a generation that has yet to settle.
+    pub(crate) fn first_new_cell(&self) -> CellId {
+        let router = self.former.as_ref().map_or(&self.router, |former| &former.router);
+        CellId(router.cell_count() as u32)
     }
 }

@@ -11,6 +11,9 @@
 //!    of its own, and mail carries the back-edges to other partitions.
 //! 5. A dropped vertex is a tombstone until every partition has swept its edges to it (`reclaim`).
 //!
+//! When a collection's cells change, each leader's `mover` sends the vectors whose homes have
+//! changed through the same steps.
+//!
 //! `state` is what replicas agree on, and `leader` decides which commands change it. Nothing here
 //! does I/O, reads a clock or starts a thread: [`Partitions`] is told what has happened, and says
 //! what to do.
@@ -37,6 +40,6 @@ pub use leader::WiringTicket;
 pub use message::Message;
 pub use partitions::Partitions;
 pub use request::{
-    Error, Figures, Found, Outcome, Refusal, Reply, Report, RequestId, Write, Written,
+    Error, Figures, Found, Outcome, Progress, Refusal, Reply, Report, RequestId, Write, Written,
 };
 pub use topology::{Placement, Topology};

@@ -49,10 +49,10 @@ pub(crate) enum Note {
         partition: PartitionId,
         leader: Option<ServerId>,
     },
-    /// From a leader to every gateway: whether to hold upserts back until its wiring catches up.
+    /// From a leader to every server: how far behind its wiring is.
     Congestion {
         partition: PartitionId,
-        congested: bool,
+        backlog: Backlog,
     },
     Question {
         partition: PartitionId,
@@ -70,14 +70,26 @@ impl Note {
     /// About how large it is once encoded.
     pub fn bytes(&self) -> usize {
         64 + match self {
-            Self::Order { order: Order { action: Action::Upsert(upsert), .. }, .. } => {
-                upsert.vector.len()
-            }
+            Self::Order {
+                order: Order { action: Action::Upsert(upsert) | Action::Move(_, upsert), .. },
+                ..
+            } => upsert.vector.len(),
             Self::Verdict { verdict: Verdict::Fetched(Some(vector)), .. } => vector.len(),
             Self::Parcel { parcel, .. } => parcel.letters.iter().map(|l| l.bytes()).sum(),
             _ => 0,
         }
     }
+}
+
+/// What a partition's unwired vertices call for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Backlog {
+    #[default]
+    Small,
+    /// Moves to it must make way for clients' upserts.
+    Busy,
+    /// Gateways must hold those back too.
+    Congested,
 }
 
 /// Names one item of a client's request, throughout the cluster.
@@ -97,15 +109,18 @@ pub(crate) struct Order {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Action {
     Upsert(Upsert),
+    /// Write the id's own vector again, in its new home, unless it has a listing other than this.
+    Move(Listing, Upsert),
     Delete,
     /// Say where the id's vector is.
     Locate,
 }
 
-/// A vector in its stored form, and its home cell.
+/// A vector in its stored form, and its home cell in some generation.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Upsert {
     pub cell: CellId,
+    pub generation: u32,
     pub vector: Bytes,
 }
 

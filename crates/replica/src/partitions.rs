@@ -18,8 +18,8 @@ use crate::message::{Note, Ticket, Verdict};
 use crate::replica::Replica;
 use crate::state::State;
 use crate::{
-    Capture, Checkpoint, Done, Error, Figures, Layout, Message, Output, Reply, RequestId, Stored,
-    Topology, WiringTicket, Write,
+    Capture, Checkpoint, Done, Error, Figures, Layout, Message, Output, Progress, Reply, RequestId,
+    Stored, Topology, WiringTicket, Write,
 };
 
 const MAX_CHECKS: usize = 16;
@@ -46,15 +46,33 @@ impl Partitions {
         }
     }
 
-    /// Every server needs every collection, whether or not it holds a replica.
+    /// Limits how fast this server's leaders, together, move vectors to new homes.
+    pub fn pace_moves(&mut self, moves_per_s: u32) {
+        self.cx.move_interval = Duration::from_secs(1) / moves_per_s.max(1);
+    }
+
+    /// Adds a collection, or takes it to a later stage. Every server needs every collection,
+    /// whether or not it holds a replica.
     pub fn add_collection(&mut self, layout: Arc<Layout>) {
+        let is_same = |other: &Layout| other.collection == layout.collection;
+        for replica in self.replicas.values_mut().filter(|replica| is_same(&replica.state.layout)) {
+            replica.set_layout(layout.clone());
+        }
+        for check in self.checks.iter_mut().filter(|check| is_same(&check.layout)) {
+            check.set_layout(&mut self.cx, layout.clone());
+        }
+        self.gateway.set_layout(&layout);
+        self.cx.resume_soon();
         self.layouts.insert(layout.collection, layout);
     }
 
     /// Drops the collection's replicas, and ends the requests that wait for it.
     pub fn remove_collection(&mut self, collection: CollectionId) {
         let Some(layout) = self.layouts.remove(&collection) else { return };
-        layout.partitions.iter().for_each(|&partition| self.remove(partition));
+        let own = self.replicas.iter().filter(|(_, r)| r.state.layout.collection == collection);
+        for partition in own.map(|(&partition, _)| partition).collect::<Vec<_>>() {
+            self.remove(partition);
+        }
         self.gateway.forget(&mut self.cx, &layout);
         for check in self.checks.extract_if(.., |check| check.layout.collection == collection) {
             self.cx.reply(check.request, Reply::Failed(Error::NoSuchCollection));
@@ -96,6 +114,11 @@ impl Partitions {
 
     pub fn figures(&self, partition: PartitionId) -> Option<Figures> {
         self.replicas.get(&partition).map(Replica::figures)
+    }
+
+    /// `None` unless the replica leads, and has finished its stage.
+    pub fn progress(&self, partition: PartitionId) -> Option<Progress> {
+        self.replicas.get(&partition)?.progress()
     }
 
     /// Whether enough has changed for a checkpoint to be worth its cost.
@@ -248,12 +271,19 @@ impl Partitions {
     /// Proposes and sends what the turn's events call for. Drain `groups` afterwards.
     pub fn poll(&mut self, groups: &mut Groups, now: Moment) -> Vec<Output> {
         self.cx.begin_poll(now);
+        for shipment in std::mem::take(&mut self.cx.shipments) {
+            self.gateway.ship(&mut self.cx, shipment);
+        }
         self.gateway.poll(&mut self.cx);
         self.checks.retain_mut(|check| {
             let reply = check.poll(&mut self.cx);
             reply.map(|reply| self.cx.reply(check.request, reply)).is_none()
         });
         self.handle_loopback();
+        for (request, unsaved) in self.gateway.take_shipped() {
+            let leaders = self.replicas.values_mut().filter_map(|replica| replica.leader.as_mut());
+            leaders.for_each(|leader| leader.handle_shipped(&self.cx, request, &unsaved));
+        }
         let leaders = self.replicas.values().filter_map(|replica| replica.leader.as_ref());
         self.cx.wiring_leaders = leaders.filter(|leader| leader.is_wiring()).count();
         for replica in self.replicas.values_mut() {
@@ -278,7 +308,7 @@ impl Partitions {
     fn handle_note(&mut self, sender: ServerId, note: Note) {
         match note {
             Note::Order { partition, order, patience } => match self.leading(partition) {
-                Some((leader, _, cx)) => leader.handle_order(cx, order, patience),
+                Some((leader, state, cx)) => leader.handle_order(cx, state, order, patience),
                 None => {
                     self.redirect(sender, partition);
                     self.cx.verdict(order.ticket, Verdict::NotTaken);
@@ -312,8 +342,8 @@ impl Partitions {
             Note::Redirect { partition, leader } => {
                 self.cx.atlas.redirect(partition, sender, leader);
             }
-            Note::Congestion { partition, congested } => {
-                self.gateway.handle_congestion(&self.cx, partition, congested);
+            Note::Congestion { partition, backlog } => {
+                self.gateway.handle_congestion(&mut self.cx, partition, backlog);
             }
             Note::Question { partition, attempt, question } => {
                 if question.is_for_leader() && self.leading(partition).is_none() {

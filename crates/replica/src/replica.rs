@@ -14,7 +14,7 @@ use crate::job::{Asker, Audit, Job, Product, Wanted, Work};
 use crate::leader::Leader;
 use crate::message::{Note, Ticket, Verdict};
 use crate::state::{Event, Listing, State};
-use crate::{Figures, Layout, Output};
+use crate::{Figures, Layout, Output, Progress};
 
 /// Beyond this many reads for gets, more are turned away to be tried again.
 const MAX_FETCHES: usize = 256;
@@ -42,6 +42,7 @@ impl Replica {
         let index = Arc::new(SharedIndex::new(index));
         let state =
             State { partition, layout, index, directory, ledger, applied, events: Vec::new() };
+        state.index.write().generation = state.stage().generation;
         let saver = Saver::new(cx.number(), &state);
         Self { state, leader: None, saver, in_doubt: BTreeMap::new(), fetches: 0, auditing: false }
     }
@@ -94,8 +95,10 @@ impl Replica {
         let State { partition, ledger, directory, .. } = &self.state;
         let entries = ledger.totals.entries;
         let audit = match question {
-            Question::Drain => {
-                let drained = self.leader.as_mut().is_some_and(|l| l.drain(&self.state, cx.now));
+            Question::Drain(stage) => {
+                let is_settled = stage.is_settled() && stage == self.state.stage();
+                let leader = self.leader.as_mut().filter(|_| is_settled);
+                let drained = leader.is_some_and(|l| l.drain(&self.state, cx.now));
                 let answer = if drained { Answer::Drained } else { Answer::Busy };
                 return self.answer(cx, &asker, Finding { entries, answer });
             }
@@ -127,6 +130,11 @@ impl Replica {
                     leader.handle_strays(cx, &plan);
                 }
             }
+            Product::Misplaced { reign, found } => {
+                if let Some(leader) = self.leader.as_mut().filter(|leader| leader.reign == reign) {
+                    leader.handle_inspected(cx, &self.state, found);
+                }
+            }
             Product::Record { wanted, record } => {
                 self.fetches = self.fetches.saturating_sub(1);
                 hand_over(cx, &wanted, record.as_ref().ok().map(|record| record.as_record()));
@@ -139,6 +147,22 @@ impl Replica {
                 self.answer(cx, &asker, finding);
             }
         }
+    }
+
+    pub fn set_layout(&mut self, layout: Arc<Layout>) {
+        self.state.layout = layout;
+        if let Some(leader) = &mut self.leader {
+            leader.handle_layout(&self.state);
+        }
+    }
+
+    pub fn progress(&self) -> Option<Progress> {
+        let finished = self.leader.as_ref()?.finished_stage(&self.state)?;
+        let graph = &self.state.index.read().graph;
+        let size = |cell| graph.shelves(cell).iter().map(|s| s.counts().live() as u64).sum();
+        let cells = graph.cells().into_iter().map(|cell| (cell, size(cell)));
+        let cells = cells.filter(|&(_, size)| size > 0).collect();
+        Some(Progress { finished, writes: self.state.ledger.writes_in_generation, cells })
     }
 
     pub fn figures(&self) -> Figures {

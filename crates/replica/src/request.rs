@@ -1,7 +1,7 @@
 //! What clients and operators ask of the write path, and what it answers.
 
 use serde::{Deserialize, Serialize};
-use trellis_types::{PartitionId, ServerId};
+use trellis_types::{CellId, PartitionId, ServerId, Stage};
 
 /// The caller's name for a request. Its [`Reply`] carries the same one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -129,4 +129,15 @@ pub struct Figures {
     /// Deleted vertices whose slots are not yet free.
     pub tombstones: u64,
     pub memory_bytes: u64,
+}
+
+/// What a partition's leader says of its part in the collection's growth.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// The partition has done all that this stage asks of it.
+    pub finished: Stage,
+    /// How many writes by clients its directory has taken since the generation was announced.
+    pub writes: u64,
+    /// The live vectors in each of its cells that has any.
+    pub cells: Vec<(CellId, u64)>,
 }

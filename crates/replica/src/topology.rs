@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use trellis_types::{PartitionId, ServerId};
+use trellis_types::{Moment, PartitionId, ServerId};
 
 use crate::Refusal;
 
@@ -29,6 +29,8 @@ pub struct Placement {
 pub(crate) struct Atlas {
     topology: Topology,
     leaders: BTreeMap<PartitionId, ServerId>,
+    /// Until when each partition's wiring is taken to be behind.
+    busy_until: BTreeMap<PartitionId, Moment>,
 }
 
 impl Atlas {
@@ -38,7 +40,16 @@ impl Atlas {
             let now = topology.partitions.get(partition);
             now.is_some() && now == self.topology.partitions.get(partition)
         });
+        self.busy_until.retain(|partition, _| topology.partitions.contains_key(partition));
         self.topology = topology;
+    }
+
+    pub fn set_busy(&mut self, partition: PartitionId, until: Moment) {
+        self.busy_until.insert(partition, until);
+    }
+
+    pub fn is_busy(&self, partition: PartitionId, now: Moment) -> bool {
+        self.busy_until.get(&partition).is_some_and(|&until| now < until)
     }
 
     pub fn is_up(&self, server: ServerId) -> bool {

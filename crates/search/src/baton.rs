@@ -51,7 +51,7 @@ pub(crate) enum Body {
 pub(crate) enum News {
     /// The baton has gone on to this server. Only a wary coordinator is told.
     Moved(ServerId),
-    /// This server could not read a record, and has given the baton up.
+    /// This server could not read a record, or is a generation behind, and has given the baton up.
     Dropped(ServerId),
     Finished(Result<Findings, SearchError>),
 }
@@ -84,6 +84,12 @@ pub(crate) struct Baton {
     /// a vertex that fell off the beam would only fall off again.
     pub beam: Vec<Scored>,
     pub nearest: Nearest,
+    /// The cells that may store the query itself and have yet to be looked in. The search is not
+    /// complete without them. A vector that moves is put in its new home before it leaves the old,
+    /// so they are taken in that order.
+    pub homes: Vec<CellId>,
+    /// The newest generation that `homes` allows for.
+    pub generation: u32,
     /// The query's nearest cells that no holder has had yet, nearest first.
     pub seeds: Vec<Seed>,
     /// Edges into partitions that no holder has had yet.
@@ -110,8 +116,6 @@ pub(crate) enum Purpose {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Seed {
     pub cell: CellId,
-    /// The query would be stored here. The search is not complete without it.
-    pub is_home: bool,
     /// It is home, or so nearly that a little noise could have told the two apart.
     pub is_close: bool,
 }
@@ -256,8 +260,23 @@ impl Baton {
     }
 
     fn survey(&mut self, layout: &Layout) {
-        let survey = layout.survey(self.scoring(layout), &self.point(layout));
+        let point = self.point(layout);
+        let survey = layout.survey(self.scoring(layout), &point);
         (self.nearest, self.seeds, self.gains) = (survey.nearest, survey.seeds, survey.shares);
+        self.set_homes(layout, self.seeds[0].cell, layout.stage.searched_generation(), &point);
+    }
+
+    /// Starts again on the homes, with the newest generation that this server knows.
+    pub fn renew_homes(&mut self, layout: &Layout, point: &[f32]) {
+        let first = layout.starting_router().nearest(self.scoring(layout), point, 1)[0].0;
+        self.set_homes(layout, first, layout.stage.generation, point);
+    }
+
+    fn set_homes(&mut self, layout: &Layout, first: CellId, generation: u32, point: &[f32]) {
+        self.homes = layout.homes(first, generation, self.scoring(layout), point);
+        self.generation = generation;
+        self.seeds.retain(|seed| !self.homes.contains(&seed.cell));
+        self.seeds.splice(..0, self.homes.iter().map(|&cell| Seed { cell, is_close: true }));
     }
 
     /// Whether the walk found more vertices than there are hits to show. That happens when an id in
@@ -320,6 +339,11 @@ impl Baton {
 
     pub fn has_begun(&self) -> bool {
         !self.drained.is_empty()
+    }
+
+    /// What changes when a turn has done some good. It can change only so many times.
+    pub fn progress(&self) -> (usize, u32, usize) {
+        (self.drained.len(), self.generation, self.homes.len())
     }
 
     pub fn is_new_search(&self) -> bool {

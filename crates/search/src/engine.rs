@@ -282,18 +282,21 @@ impl Engine {
             Ok(collection) => collection,
             Err(error) => return self.tell_coordinator(&baton, News::Finished(Err(error)), now),
         };
-        let (drained, steps) = (baton.drained.len(), baton.findings.trace.steps);
+        if baton.generation > collection.layout.stage.generation {
+            return self.tell_coordinator(&baton, News::Dropped(self.me.server), now);
+        }
+        let (progress, steps) = (baton.progress(), baton.findings.trace.steps);
         let point = baton.point(&collection.layout);
         let shortlist = walk(&mut baton, &point, collection, &mut self.scratch, now);
         if baton.purpose == Purpose::Hits {
             self.work.turns += 1;
             self.work.steps += u64::from(baton.findings.trace.steps - steps);
         }
-        // Every turn drains a partition or rules out a server, so every search ends.
-        let servers = &mut baton.findings.trace.servers;
-        if baton.drained.len() == drained {
+        // Every turn makes progress or rules out a server, so every search ends.
+        if baton.progress() == progress {
             baton.ruled_out.push(self.me.server);
         }
+        let servers = &mut baton.findings.trace.servers;
         if !baton.drained.is_empty() && servers.last() != Some(&self.me.server) {
             servers.push(self.me.server);
         }

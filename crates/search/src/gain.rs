@@ -60,13 +60,13 @@ pub(crate) fn estimate(baton: &mut Baton, layout: &Layout, point: &[f32]) {
         gain >= NEGLIGIBLE
     });
     if beam.len() < baton.k {
-        layout.partitions.iter().for_each(|placement| add_unless_drained(placement.id, CERTAIN));
+        layout.partitions_in_use().iter().for_each(|used| add_unless_drained(used.id, CERTAIN));
     }
-    for seed in &baton.seeds {
-        match layout.partition_of(seed.cell) {
-            Some(partition) if seed.is_home => add(&mut gains, partition, CERTAIN),
-            Some(partition) if seed.is_close => add(&mut gains, partition, 4.0 * BEST_LEAD),
-            _ => {}
+    let home = baton.homes.first().map(|home| (home, CERTAIN));
+    let close = baton.seeds.iter().filter(|seed| seed.is_close);
+    for (&cell, gain) in home.into_iter().chain(close.map(|seed| (&seed.cell, 4.0 * BEST_LEAD))) {
+        if let Some(partition) = layout.partition_of(cell) {
+            add(&mut gains, partition, gain);
         }
     }
     let kth = beam.get(baton.k - 1).map_or(f32::INFINITY, |kth| kth.score);

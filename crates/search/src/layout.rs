@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trellis_graph::Router;
-use trellis_types::{CellId, PartitionId, ServerId};
+use trellis_types::{CellId, PartitionId, Phase, ServerId, Stage};
 use trellis_vector::{Scoring, Space};
 
 use crate::baton::Seed;
@@ -24,6 +24,17 @@ pub struct Layout {
     pub cells: Arc<[u32]>,
     /// In ascending order of id.
     pub partitions: Vec<Placement>,
+    pub stage: Stage,
+    /// Present unless the stage is settled.
+    pub former: Option<Former>,
+}
+
+/// The generation that a collection is leaving.
+#[derive(Clone)]
+pub struct Former {
+    pub router: Arc<Router>,
+    /// How many of the partitions it had.
+    pub partitions: usize,
 }
 
 /// A partition, and the servers whose replicas of it are believed to hold a read lease.
@@ -90,15 +101,44 @@ impl Layout {
         position.map_or(&[], |position| &self.partitions[position].servers)
     }
 
+    /// The router by which searches begin. A new one's cells are empty at first.
+    pub fn starting_router(&self) -> &Arc<Router> {
+        self.former.as_ref().map_or(&self.router, |former| &former.router)
+    }
+
+    /// The partitions that may hold vectors.
+    pub fn partitions_in_use(&self) -> &[Placement] {
+        match &self.former {
+            Some(former) if self.stage.phase == Phase::Posted => {
+                &self.partitions[..former.partitions]
+            }
+            _ => &self.partitions,
+        }
+    }
+
+    /// The cells that may store a vector equal to the query, up to `generation`, oldest first.
+    /// `first` is the one that the starting router gives.
+    pub(crate) fn homes(
+        &self,
+        first: CellId,
+        generation: u32,
+        scoring: Scoring,
+        point: &[f32],
+    ) -> Vec<CellId> {
+        let is_between = self.former.is_some() && generation == self.stage.generation;
+        let second = is_between.then(|| self.router.nearest(scoring, point, 1)[0].0);
+        [first].into_iter().chain(second.filter(|&second| second != first)).collect()
+    }
+
     pub(crate) fn survey(&self, scoring: Scoring, point: &[f32]) -> Survey {
-        let nearest = self.router.nearest(scoring, point, SEEDS);
+        let nearest = self.starting_router().nearest(scoring, point, SEEDS);
         let (home, farthest) = (nearest[0].1, nearest[nearest.len() - 1].1);
         let spread = (farthest - home).max(f32::MIN_POSITIVE);
         let mut seeds = Vec::with_capacity(nearest.len());
         let mut shares: Vec<(PartitionId, f32)> = Vec::new();
         for (rank, &(cell, score)) in nearest.iter().enumerate() {
             let is_close = rank == 0 || rank < 3 && score <= CLOSE * home;
-            seeds.push(Seed { cell, is_home: rank == 0, is_close });
+            seeds.push(Seed { cell, is_close });
             let share = (-3.0 * ((score - home) / spread).max(0.0)).exp();
             if let Some(partition) = self.partition_of(cell) {
                 gain::add(&mut shares, partition, share);

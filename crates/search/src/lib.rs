@@ -28,7 +28,7 @@ pub use admission::affordable_wait;
 pub use baton::{Endpoint, MAX_BEAM, Message, Ticket};
 pub use calibrate::{Calibration, Measured};
 pub use engine::{Engine, Output, Read, ReadId, Work};
-pub use layout::{Layout, Placement};
+pub use layout::{Former, Layout, Placement};
 pub use request::{Answer, Hit, Neighbour, Request, SearchError, Trace, WiringRequest};
 pub use view::{Collection, View};
 pub use watch::RecallWatch;

@@ -44,7 +44,8 @@ pub(crate) fn next_stop(
     }
     if !baton.has_begun() {
         // Nothing near the query is left, but farther partitions still have something to offer.
-        let mut servers = layout.partitions.iter().flat_map(|placement| &placement.servers);
+        let mut servers =
+            layout.partitions_in_use().iter().flat_map(|placement| &placement.servers);
         if let Some(&server) = servers.find(|&&server| appeal(server).is_some()) {
             return Some(server);
         }

@@ -132,6 +132,11 @@ impl<'a> Terrain<'a> {
         nearest.is_mostly_within(self.scoring, self.point, self.layout.router.centroid(cell), score)
     }
 
+    /// The generation that a cell's partition has reached, if it is here.
+    pub fn generation_of(&self, cell: CellId) -> Option<u32> {
+        Some((self.index_of)(self.layout.partition_of(cell)?)?.generation)
+    }
+
     /// The shelves of a cell. One that is elsewhere has none.
     pub fn shelves(&self, cell: CellId) -> &'a [Arc<Shelf>] {
         let index = self.layout.partition_of(cell).and_then(|partition| (self.index_of)(partition));

@@ -8,6 +8,7 @@ use trellis_vector::{Scoring, fingerprint, prefetch};
 use crate::baton::{Baton, Lead, Nearby, Purpose, Scored};
 use crate::beam::{Beam, Candidate, Origin};
 use crate::gain;
+use crate::layout::Layout;
 use crate::rerank::Shortlist;
 use crate::terrain::{Replicas, Scratch, Terrain, Vertex};
 use crate::view::Collection;
@@ -35,7 +36,7 @@ pub(crate) fn walk(
     let terrain = Terrain::new(layout, &index_of, scoring, point, scratch);
     let mut walk = Walk::resume(baton, terrain);
 
-    let twins = walk.find_twins(point, scoring);
+    let twins = walk.visit_homes(layout, point, scoring);
     walk.follow_leads();
     walk.sow_seeds();
     walk.drain();
@@ -79,17 +80,34 @@ impl<'a> Walk<'a> {
         Self { baton, terrain, beam, ignored, batch: Vec::with_capacity(128) }
     }
 
-    /// The vertices that may be the query itself. Such a vertex is always in the query's home cell,
-    /// and its fingerprint gives it away whatever the state of its edges and however coarse its code.
-    fn find_twins(&mut self, point: &[f32], scoring: Scoring) -> Vec<Vertex> {
+    /// Looks in those of the query's homes whose turn it is, if they are here. Returns the vertices
+    /// that may be the query itself.
+    ///
+    /// A replica that has reached a later generation than the baton may have sent the vector to a
+    /// home that the baton does not know of. Only a server that knows that generation can go on.
+    fn visit_homes(&mut self, layout: &Layout, point: &[f32], scoring: Scoring) -> Vec<Vertex> {
         let mut twins = Vec::new();
-        let home = self.baton.seeds.iter().find(|seed| seed.is_home);
-        let Some(home) = home.filter(|_| self.baton.purpose == Purpose::Hits) else { return twins };
-        if scoring == Scoring::Dot {
-            return twins;
+        while let Some(&home) = self.baton.homes.first()
+            && let Some(reached) = self.terrain.generation_of(home)
+            && reached <= layout.stage.generation
+        {
+            if reached > self.baton.generation {
+                self.baton.renew_homes(layout, point);
+                twins.clear();
+                continue;
+            }
+            self.baton.homes.remove(0);
+            if self.baton.purpose == Purpose::Hits && scoring != Scoring::Dot {
+                self.find_twins(home, point, &mut twins);
+            }
         }
+        twins
+    }
+
+    /// A vertex's fingerprint gives it away whatever the state of its edges and however coarse its code.
+    fn find_twins(&mut self, home: CellId, point: &[f32], twins: &mut Vec<Vertex>) {
         let wanted = fingerprint(point);
-        for shelf in self.terrain.shelves(home.cell) {
+        for shelf in self.terrain.shelves(home) {
             for index in shelf.with_fingerprint(wanted) {
                 let site = self.terrain.open(shelf);
                 let (scorer, code) = (self.terrain.scorer(site), shelf.code(index));
@@ -101,11 +119,10 @@ impl<'a> Walk<'a> {
                     twins.push(vertex);
                 }
                 if twins.len() >= 2 * self.baton.k + 16 {
-                    return twins;
+                    return;
                 }
             }
         }
-        twins
     }
 
     /// Scores the vertices that earlier holders saw edges to.

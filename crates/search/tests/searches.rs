@@ -3,15 +3,18 @@
 mod rig;
 
 use std::collections::BTreeSet;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use trellis_build::{BuiltCollection, Options, build_in_process};
-use trellis_graph::State;
-use trellis_search::{Answer, RecallWatch, Request, SearchError, WiringRequest};
+use trellis_build::{BuiltCollection, Options, Plan, build_in_process};
+use trellis_graph::{Graph, Router, State};
+use trellis_search::{Answer, Former, RecallWatch, Request, SearchError, WiringRequest};
 use trellis_standin::{DIM, Standin, Stream, exact_neighbours};
 use trellis_store::{Index, SharedIndex};
-use trellis_types::{Address, Datatype, Metric, Moment, PartitionId, Schema, ServerId, Tuning};
+use trellis_types::{
+    Address, CellId, Datatype, Metric, Moment, PartitionId, Phase, Schema, ServerId, Stage, Tuning,
+};
+use trellis_vector::Space;
 
 use self::rig::{COLLECTION, Rig, request};
 
@@ -344,4 +347,49 @@ fn a_query_unlike_those_of_calibration_widens_its_own_beam() {
     let (base, queries) = (noise(0..6000), noise(6000..6050));
     assert!(narrow_recall(&base, &queries, 10, f32::MAX) < 0.8);
     assert!(narrow_recall(&base, &queries, 10, 1.0) >= 0.95);
+}
+
+/// Cell 0 is being retired in favour of cell 1. Id 0 has yet to move, and id 1 has: no edge leads
+/// to it. Servers 1 and 2 hold the old cell, 3 holds the new, and only those in `informed` know of it.
+fn rig_between_generations(informed: &[u32]) -> Rig {
+    let space = Space::new(SCHEMA);
+    let index = |(cell, vector): (u32, &[f32])| {
+        let mut index = Index { generation: 1, ..Index::new(SCHEMA, Graph::new(DIM, 8)) };
+        let place = index.records.append(cell.into(), 1, &space.store(vector).unwrap());
+        index.graph.insert(CellId(cell), &space.point(vector), place);
+        index
+    };
+    let indexes: Vec<Index> = (0..2).zip(queries()).map(index).collect();
+    let placement = vec![vec![ServerId(1), ServerId(2)], vec![ServerId(3)]];
+    let plan = Plan { router: Arc::new(Router::single(DIM)), owners: vec![0], placement };
+    let mut rig = Rig::new(SCHEMA, &plan, &indexes);
+    for &server in informed {
+        let view = rig.views.get_mut(&ServerId(server)).unwrap();
+        let layout = &mut view.collections.get_mut(&COLLECTION).unwrap().layout;
+        layout.former = Some(Former { router: plan.router.clone(), partitions: 1 });
+        layout.router = Arc::new(Router::of_cells(DIM, vec![0.0; 2 * DIM], |cell| cell.0 == 0));
+        layout.cells = [0, 1].into();
+        layout.stage = Stage { generation: 1, phase: Phase::Moving };
+    }
+    rig
+}
+
+#[test]
+fn a_vector_is_found_in_either_home_even_through_a_server_that_has_not_heard_of_the_new_one() {
+    let mut rig = rig_between_generations(&[2, 3]);
+    for (id, vector) in (0..2).zip(queries()) {
+        for server in (1..=3).map(ServerId) {
+            let answer = rig.search_via(server, request(vector, 1)).unwrap();
+            assert_eq!((ids(&answer), answer.partial), (vec![id], false), "through {server}");
+        }
+    }
+}
+
+#[test]
+fn a_search_is_partial_if_no_holder_of_its_home_knows_where_vectors_have_gone() {
+    let mut rig = rig_between_generations(&[3]);
+    for server in (1..=3).map(ServerId) {
+        let answer = rig.search_via(server, request(queries().nth(1).unwrap(), 1)).unwrap();
+        assert_eq!(answer.missing_partitions, [PartitionId(1)], "through {server}");
+    }
 }

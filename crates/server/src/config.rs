@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use trellis_cluster::{Endpoint, Server};
+use trellis_node::Growth;
 
 use crate::memory;
 
@@ -36,6 +37,8 @@ pub struct Config {
     pub rebuild_after: Duration,
     /// How fast this server may fetch blobs to rebuild a replica.
     pub rebuild_bytes_per_s: u64,
+    /// How fast this server moves vectors when cells change. With none, it lets no cells change.
+    pub moves_per_s: u32,
     /// Writes are refused once less than this is free, so that the log and checkpoints can go on.
     /// By default, 2% of the file system, from 16 MiB to 512 MiB.
     pub reserved_disk_bytes: Option<u64>,
@@ -54,6 +57,7 @@ impl Config {
             share_files: false,
             rebuild_after: Duration::from_secs(300),
             rebuild_bytes_per_s: 64 << 20,
+            moves_per_s: Growth::default().moves_per_s,
             reserved_disk_bytes: None,
         }
     }
@@ -97,6 +101,8 @@ impl Config {
                 .map_or_else(|| self.default_reserve_bytes(), Ok)?,
             log_bytes: (memory_bytes / 4).min(512 << 20),
             tail_bytes: (memory_bytes / 128).min(64 << 20),
+            growth: (self.moves_per_s > 0)
+                .then(|| Growth { moves_per_s: self.moves_per_s, ..Growth::default() }),
             ..trellis_node::Config::new(endpoint)
         })
     }

@@ -13,12 +13,14 @@ use crate::{Located, Records};
 pub struct Index {
     pub graph: Graph,
     pub records: Records,
+    /// Vectors may have left these cells for their homes in this generation, and in no later one.
+    pub generation: u32,
 }
 
 impl Index {
     /// An index over a graph that has no vertices yet.
     pub fn new(schema: Schema, graph: Graph) -> Self {
-        Self { graph, records: Records::new(schema) }
+        Self { graph, records: Records::new(schema), generation: 0 }
     }
 
     /// Finds the record of the vertex at `address`, if that is live.

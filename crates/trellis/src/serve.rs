@@ -59,6 +59,9 @@ struct Settings {
     /// How much this server may fetch each second to rebuild a replica [default: 64MiB]
     #[arg(long, env = "TRELLIS_REBUILD_RATE", value_name = "SIZE")]
     rebuild_rate: Option<ByteSize>,
+    /// How many vectors this server may move each second when a collection's cells change; with 0 on every server they never change [default: 1000]
+    #[arg(long, env = "TRELLIS_MOVE_RATE", value_name = "VECTORS")]
+    move_rate: Option<u32>,
     /// Refuse writes once less than this is free [default: 2% of the disk, from 16MiB to 512MiB]
     #[arg(long, env = "TRELLIS_RESERVE_DISK", value_name = "SIZE")]
     reserve_disk: Option<ByteSize>,
@@ -105,6 +108,7 @@ impl Settings {
             share_files: self.share_files || file.share_files,
             rebuild_after: rebuild_after.unwrap_or(defaults.rebuild_after),
             rebuild_bytes_per_s: rebuild_rate.unwrap_or(defaults.rebuild_bytes_per_s),
+            moves_per_s: self.move_rate.or(file.move_rate).unwrap_or(defaults.moves_per_s),
             reserved_disk_bytes: self.reserve_disk.or(file.reserve_disk).map(|size| size.as_u64()),
             ..defaults
         })

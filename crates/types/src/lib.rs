@@ -2,8 +2,10 @@
 
 mod ids;
 mod schema;
+mod stage;
 mod time;
 
 pub use ids::{Address, CellId, CollectionId, PartitionId, ServerId};
 pub use schema::{Datatype, MAX_DIM, MAX_K, Metric, Schema, Tuning};
+pub use stage::{Phase, Stage};
 pub use time::Moment;

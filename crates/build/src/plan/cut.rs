@@ -65,7 +65,7 @@ fn ties(neighbourhoods: &Neighbourhoods) -> Vec<Vec<(u32, f32)>> {
 }
 
 /// Picks an index with odds of `exp(appeal / temperature)`.
-fn draw(appeal: &mut [f32], temperature: f32, rng: &mut SmallRng) -> u32 {
+pub fn draw(appeal: &mut [f32], temperature: f32, rng: &mut SmallRng) -> u32 {
     const NEGLIGIBLE: f32 = -10.0;
     let best = appeal.iter().copied().fold(f32::MIN, f32::max);
     let mut total = 0.0;

@@ -4,6 +4,8 @@ mod coverage;
 mod cut;
 mod neighbourhood;
 mod place;
+mod rebalance;
+mod revise;
 
 use std::sync::Arc;
 
@@ -93,12 +95,7 @@ impl Plan {
         let neighbourhoods = Neighbourhoods::of_points(&router, &points);
         drop(points);
 
-        // A server with no zone is a zone to itself.
-        let zone = |(own, &(_, name)): (usize, &(ServerId, Option<&str>))| {
-            servers.iter().position(|&(_, other)| name.is_some() && other == name).unwrap_or(own)
-                as u32
-        };
-        let zones: Vec<u32> = servers.iter().enumerate().map(zone).collect();
+        let zones = zones(servers);
         let mut rng = SmallRng::seed_from_u64(0);
         let mut owners = cut::cut(&neighbourhoods, shape.partitions, &mut rng);
         let mut placement = place::deal(shape.partitions, &zones);
@@ -126,4 +123,12 @@ impl Plan {
             && self.owners.iter().all(|&owner| (owner as usize) < self.placement.len())
             && self.placement.iter().all(|servers| !servers.is_empty())
     }
+}
+
+/// Numbers each server's zone. A server with no zone is a zone to itself.
+fn zones(servers: &[(ServerId, Option<&str>)]) -> Vec<u32> {
+    let zone = |(own, &(_, name)): (usize, &(ServerId, Option<&str>))| {
+        servers.iter().position(|&(_, other)| name.is_some() && other == name).unwrap_or(own) as u32
+    };
+    servers.iter().enumerate().map(zone).collect()
 }

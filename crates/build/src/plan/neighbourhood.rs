@@ -40,6 +40,15 @@ impl Neighbourhoods {
         Self { cells, sizes }
     }
 
+    /// For each cell, the nearest few cells of each query whose home it is. It is among them.
+    pub fn adjacent(&self) -> Vec<Vec<u32>> {
+        let mut adjacent = vec![Vec::new(); self.sizes.len()];
+        for near in &self.cells {
+            adjacent[near[0].0 as usize].extend(near.iter().take(3).map(|&(cell, _)| cell));
+        }
+        adjacent
+    }
+
     /// For each group of cells, its shares in about `limit` of the queries, and how many those were.
     pub fn by_group(
         &self,

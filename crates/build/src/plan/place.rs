@@ -10,7 +10,7 @@ use super::coverage::Coverage;
 use super::neighbourhood::{Neighbourhoods, WHOLE};
 
 /// How many servers keep each partition, if there are that many.
-const REPLICAS: usize = 3;
+pub const REPLICAS: usize = 3;
 const QUERIES_PER_PARTITION: usize = 150;
 const SWAPS_PER_REPLICA: usize = 400;
 const BONUS_ADJUSTMENTS: usize = 50;
@@ -106,10 +106,7 @@ pub fn regroup(
         fills[owner as usize] += size(cell);
     }
 
-    let mut adjacent = vec![Vec::new(); owners.len()];
-    for near in &neighbourhoods.cells {
-        adjacent[near[0].0 as usize].extend(near.iter().take(3).map(|&(cell, _)| cell));
-    }
+    let adjacent = neighbourhoods.adjacent();
     let unit = WHOLE * queries as f32 / placement.len() as f32 * STIFFNESS;
     for _ in 0..REGROUP_PASSES {
         for (cell, shares) in shares.iter().enumerate() {

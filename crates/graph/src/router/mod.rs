@@ -3,6 +3,9 @@
 //! Centroids are kept in groups. A lookup measures the distance to every group, scans the 4-bit
 //! codes of the centroids in the nearest groups, and measures the most promising exactly. It may
 //! miss the truly nearest centroid, but it gives the same answer on every machine.
+//!
+//! A *retired* cell is in no group, and so is nobody's home. It keeps its number and its centroid,
+//! because edges may still lead into it.
 
 mod train;
 
@@ -13,6 +16,8 @@ use trellis_vector::{Scorer, Scoring, code_bytes, encode};
 // Vectors are stored in the cell that these choose, so a change is a change of file format.
 const GROUPS_SCANNED: usize = 16;
 const CONTENDERS: usize = 6;
+/// The group of a retired cell.
+const RETIRED: u32 = u32::MAX;
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(try_from = "Centroids")]
@@ -54,6 +59,9 @@ impl Router {
         let mut groups = vec![Group::default(); of_groups.len() / dim];
         let mut code = vec![0; code_bytes(*dim)];
         for ((cell, centroid), &group) in (0..).zip(of_cells.chunks(*dim)).zip(group_of_cell) {
+            if group == RETIRED {
+                continue;
+            }
             encode(centroid, &of_groups[group as usize * dim..][..*dim], &mut code);
             groups[group as usize].cells.push(CellId(cell));
             groups[group as usize].codes.extend(&code);
@@ -73,6 +81,10 @@ impl Router {
     #[inline]
     pub fn centroid(&self, cell: CellId) -> &[f32] {
         &self.centroids.of_cells[cell.0 as usize * self.dim()..][..self.dim()]
+    }
+
+    pub fn is_retired(&self, cell: CellId) -> bool {
+        self.centroids.group_of_cell[cell.0 as usize] == RETIRED
     }
 
     /// The cell in which a vector with this point is stored.
@@ -122,11 +134,12 @@ impl TryFrom<Centroids> for Router {
 
     fn try_from(centroids: Centroids) -> Result<Self, Self::Error> {
         let Centroids { dim, of_cells, of_groups, group_of_cell } = &centroids;
+        let groups = || group_of_cell.iter().filter(|&&group| group != RETIRED);
         let well_formed = (1..=MAX_DIM).contains(dim)
-            && !group_of_cell.is_empty()
+            && groups().next().is_some()
             && of_cells.len() == group_of_cell.len() * dim
             && of_groups.len() % dim == 0
-            && group_of_cell.iter().all(|&group| (group as usize) < of_groups.len() / dim)
+            && groups().all(|&group| (group as usize) < of_groups.len() / dim)
             && of_cells.iter().chain(of_groups).all(|x| x.is_finite());
         if well_formed { Ok(Self::new(centroids)) } else { Err("the router is malformed") }
     }

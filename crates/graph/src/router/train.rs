@@ -3,9 +3,10 @@
 //! the cells are then refined together, with the router itself to assign the points.
 
 use rayon::prelude::*;
+use trellis_types::CellId;
 use trellis_vector::{Clustering, kmeans};
 
-use super::{Centroids, Router};
+use super::{Centroids, RETIRED, Router};
 
 const KMEANS_ROUNDS: usize = 8;
 const REFINING_ROUNDS: usize = 6;
@@ -19,26 +20,27 @@ impl Router {
     pub fn train(dim: usize, sample: &[f32], cells: usize) -> Self {
         let points: Vec<&[f32]> = sample.chunks_exact(dim).collect();
         assert!(!points.is_empty() && cells > 0);
-        let mut router = Self::grouping(dim, first_centroids(&points, cells));
+        let mut router = Self::of_cells(dim, first_centroids(&points, cells), |_| false);
         for round in 0..REFINING_ROUNDS {
             let homes: Vec<u32> = points.par_iter().map(|point| router.home(point).0).collect();
             let mut clustering = Clustering::new(&points, router.centroids.of_cells, &homes);
             if round + SETTLING_ROUNDS < REFINING_ROUNDS {
                 clustering.even_out(&points);
             }
-            router = Self::grouping(dim, clustering.centroids);
+            router = Self::of_cells(dim, clustering.centroids, |_| false);
         }
         router
     }
 
-    /// The router that has these cells.
-    fn grouping(dim: usize, of_cells: Vec<f32>) -> Self {
-        let cells: Vec<&[f32]> = of_cells.chunks_exact(dim).collect();
+    /// The router whose cells have these centroids, one row each. Some cell must not be retired.
+    pub fn of_cells(dim: usize, of_cells: Vec<f32>, is_retired: impl Fn(CellId) -> bool) -> Self {
+        let all = (0..).map(CellId).zip(of_cells.chunks_exact(dim));
+        let (ids, cells): (Vec<_>, Vec<_>) = all.filter(|&(cell, _)| !is_retired(cell)).unzip();
         let groups =
             kmeans(&cells, (2 * cells.len().isqrt()).min(cells.len().div_ceil(32)), KMEANS_ROUNDS);
-        let mut group_of_cell = vec![0; cells.len()];
+        let mut group_of_cell = vec![RETIRED; of_cells.len() / dim];
         for (group, members) in (0..).zip(&groups.members) {
-            members.iter().for_each(|&cell| group_of_cell[cell as usize] = group);
+            members.iter().for_each(|&at| group_of_cell[ids[at as usize].0 as usize] = group);
         }
         Self::new(Centroids { dim, of_cells, of_groups: groups.centroids, group_of_cell })
     }

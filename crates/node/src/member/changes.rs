@@ -84,7 +84,7 @@ impl Member {
 
     /// A server that has never been heard has no known life, so it cannot be a founder. Without
     /// it the group would take writes that the loss of one disk could strand.
-    fn origin(&self, placement: &[ServerId], manifest: Bytes) -> Result<Origin, Error> {
+    pub(super) fn origin(&self, placement: &[ServerId], manifest: Bytes) -> Result<Origin, Error> {
         if placement.is_empty() {
             return Err(Error::NoSuchCollection);
         }

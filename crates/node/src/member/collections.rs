@@ -1,13 +1,15 @@
-//! Makes a collection usable on this server, which needs its router whether or not it has a replica.
+//! Makes a collection usable on this server, which needs its routers whether or not it has a
+//! replica, and keeps it at the stage that the metadata has.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use trellis_cluster::{Collection, Metadata};
+use trellis_cluster::Metadata;
 use trellis_graph::Router;
 use trellis_replica::Layout;
+use trellis_search::Former;
 use trellis_store::BlobId;
-use trellis_types::CollectionId;
+use trellis_types::{CollectionId, Phase, ServerId};
 use trellis_vector::Space;
 
 use super::Member;
@@ -17,8 +19,10 @@ use crate::{Lane, wire};
 #[derive(Default)]
 pub struct Collections {
     pub open: BTreeMap<CollectionId, Open>,
-    /// Their routers are being fetched or read.
-    opening: BTreeSet<CollectionId>,
+    /// The routers that are in use, and one that has been offered for a next generation.
+    routers: BTreeMap<CollectionId, Vec<(BlobId, Arc<Router>)>>,
+    /// A router of theirs is being fetched or read, or their old ones are being removed.
+    busy: BTreeSet<CollectionId>,
     /// Their routers could not be had. They are tried again after a pause.
     failed: BTreeSet<CollectionId>,
     /// Their routers' files are not to be trusted.
@@ -37,19 +41,32 @@ impl Collections {
     pub fn retry_failures(&mut self) {
         self.failed.clear();
     }
+
+    /// The router that was read last.
+    pub fn latest_router(&self, id: CollectionId) -> Option<BlobId> {
+        self.routers.get(&id)?.last().map(|&(blob, _)| blob)
+    }
 }
 
 impl Member {
     pub(super) fn open_collections(&mut self) {
         for (&id, collection) in &self.metadata.clone().collections {
-            let Collections { open, opening, failed, .. } = &self.collections;
-            if open.contains_key(&id) || opening.contains(&id) || failed.contains(&id) {
+            let Some(layout) = &collection.layout else { continue };
+            if self.collections.open.get(&id).is_some_and(|open| open.layout.stage == layout.stage)
+            {
                 continue;
             }
-            match collection.layout.as_ref().map(|layout| layout.router) {
-                Some(Some(blob)) => self.fetch_router(id, collection, blob),
-                Some(None) => self.open_collection(id, Router::single(collection.schema.dim)),
-                None => {}
+            let importer = collection.importer.map(|ticket| ticket.server);
+            let mut router_in = |blob: Option<BlobId>| match blob {
+                Some(blob) => self.router(id, blob, importer),
+                None => Some(Arc::new(Router::single(collection.schema.dim))),
+            };
+            let Some(router) = router_in(layout.router) else { continue };
+            let former = layout.former.and_then(|former| {
+                Some(Former { router: router_in(former.router)?, partitions: former.partitions })
+            });
+            if former.is_some() == layout.former.is_some() {
+                self.open_collection(id, layout, router, former);
             }
         }
     }
@@ -60,15 +77,24 @@ impl Member {
         for (id, _) in self.collections.open.extract_if(.., is_dropped) {
             self.partitions.remove_collection(id);
         }
+        self.collections.routers.retain(|id, _| self.metadata.collections.contains_key(id));
         self.retire_dropped_replicas();
     }
 
-    fn fetch_router(&mut self, id: CollectionId, collection: &Collection, blob: BlobId) {
-        self.collections.opening.insert(id);
-        let importer = collection.importer.map(|ticket| ticket.server);
-        let sources = importer.into_iter().chain(self.roster.pulses().map(|(server, _)| server));
-        let purpose =
-            if self.collections.suspect.contains(&id) { Purpose::Repair } else { Purpose::Start };
+    /// A router that is in memory. Otherwise it is fetched, from `source` first, for a later call.
+    pub(super) fn router(
+        &mut self,
+        id: CollectionId,
+        blob: BlobId,
+        source: Option<ServerId>,
+    ) -> Option<Arc<Router>> {
+        let Collections { routers, busy, failed, suspect, .. } = &mut self.collections;
+        let known = routers.get(&id).into_iter().flatten().find(|(known, _)| *known == blob);
+        if known.is_some() || failed.contains(&id) || !busy.insert(id) {
+            return known.map(|(_, router)| router.clone());
+        }
+        let sources = source.into_iter().chain(self.roster.pulses().map(|(server, _)| server));
+        let purpose = if suspect.contains(&id) { Purpose::Repair } else { Purpose::Start };
         let owner = Metadata::router_owner(id);
         self.transfers.fetch(
             &mut self.cx,
@@ -80,39 +106,86 @@ impl Member {
                 let blobs = member.cx.blobs(owner);
                 let read = move || wire::decode::<Router>(&blobs.read(&blob).ok()?);
                 member.cx.spawn(Lane::Transfer, read, move |member, router| {
-                    member.collections.opening.remove(&id);
-                    if let Some(router) = router {
-                        member.collections.suspect.remove(&id);
-                        member.open_collection(id, router);
-                    } else {
-                        tracing::warn!(collection = %id, "cannot get the router yet");
-                        member.collections.failed.insert(id);
-                        member.collections.suspect.insert(id);
-                    }
+                    member.handle_router(id, blob, router)
                 });
             },
         );
+        None
     }
 
-    fn open_collection(&mut self, id: CollectionId, router: Router) {
-        let Some(Collection { schema, layout: Some(layout), .. }) =
-            self.metadata.collections.get(&id)
-        else {
+    fn handle_router(&mut self, id: CollectionId, blob: BlobId, router: Option<Router>) {
+        self.collections.busy.remove(&id);
+        let Some(router) = router else {
+            tracing::warn!(collection = %id, "cannot get the router yet");
+            self.collections.failed.insert(id);
+            self.collections.suspect.insert(id);
             return;
         };
-        let positions: BTreeMap<_, _> = layout.partitions.iter().zip(0..).collect();
+        let in_use = self.routers_in_use(id);
+        let routers = self.collections.routers.entry(id).or_default();
+        routers.retain(|(known, _)| in_use.contains(known));
+        routers.push((blob, Arc::new(router)));
+        self.collections.suspect.remove(&id);
+        self.is_stale = true;
+    }
+
+    fn routers_in_use(&self, id: CollectionId) -> Vec<BlobId> {
+        let layouts = self.metadata.collections.get(&id).into_iter().flat_map(|c| &c.layout);
+        layouts
+            .flat_map(|l| [l.router, l.former.and_then(|former| former.router)])
+            .flatten()
+            .collect()
+    }
+
+    fn open_collection(
+        &mut self,
+        id: CollectionId,
+        agreed: &trellis_cluster::Layout,
+        router: Arc<Router>,
+        former: Option<Former>,
+    ) {
+        let schema = self.metadata.collections[&id].schema;
+        let positions: BTreeMap<_, _> = agreed.partitions.iter().zip(0..).collect();
         let cells =
-            layout.owners.iter().map(|owner| positions.get(owner).copied().unwrap_or(0)).collect();
-        let space = Arc::new(Space::new(*schema));
+            agreed.owners.iter().map(|owner| positions.get(owner).copied().unwrap_or(0)).collect();
         let layout = Arc::new(Layout {
             collection: id,
-            space: Space::new(*schema),
-            router: Arc::new(router),
-            owners: layout.owners.clone(),
-            partitions: layout.partitions.clone(),
+            space: Space::new(schema),
+            router,
+            owners: agreed.owners.clone(),
+            partitions: agreed.partitions.clone(),
+            registrars: agreed.registrars,
+            stage: agreed.stage,
+            former,
         });
+        tracing::info!(collection = %id, stage = ?layout.stage, "using a layout");
         self.partitions.add_collection(layout.clone());
-        self.collections.open.insert(id, Open { layout, space, cells });
+        self.collections
+            .open
+            .insert(id, Open { layout, space: Arc::new(Space::new(schema)), cells });
         self.is_stale = true;
+
+        let in_use = self.routers_in_use(id);
+        self.collections.routers.entry(id).or_default().retain(|(blob, _)| in_use.contains(blob));
+        if agreed.stage.phase == Phase::Moving {
+            self.remove_routers_but(id, in_use);
+        }
+    }
+
+    /// This is done in the middle of a generation, when no router for the next is being offered.
+    fn remove_routers_but(&mut self, id: CollectionId, keep: Vec<BlobId>) {
+        if self.collections.busy.insert(id) {
+            let blobs = self.cx.blobs(Metadata::router_owner(id));
+            self.cx.spawn(
+                Lane::Transfer,
+                move || blobs.retain(keep),
+                move |member, result| {
+                    member.collections.busy.remove(&id);
+                    if let Err(error) = result {
+                        tracing::warn!(collection = %id, "cannot remove old routers: {error}");
+                    }
+                },
+            );
+        }
     }
 }

@@ -7,6 +7,7 @@ mod changes;
 mod collections;
 mod context;
 mod gossip;
+mod growth;
 mod leadership;
 mod log_writer;
 mod post;
@@ -32,6 +33,7 @@ use self::changes::Changes;
 use self::collections::Collections;
 use self::context::Context;
 use self::gossip::Gossip;
+use self::growth::Grower;
 use self::log_writer::LogWriter;
 use self::post::Post;
 use self::publish::Published;
@@ -78,6 +80,7 @@ pub struct Member {
     upkeep: Upkeep,
     scrub: Scrub,
     surveys: Surveys,
+    grower: Grower,
     published: Published,
 
     pulse: Pulse,
@@ -101,10 +104,12 @@ impl Member {
         let Recovered { enrolment: Enrolment { server: me, metadata }, log, groups, seed } =
             recovered;
         let post = Post::new(me, config.server.endpoint.clone(), seed, metadata.clone());
+        let mut partitions = Partitions::new(me, seed);
+        partitions.pace_moves(config.growth.unwrap_or_default().moves_per_s);
         let mut member = Self {
             cx: Context { me, config, disk, now, post, outputs: Vec::new() },
             metadata: metadata.clone(),
-            partitions: Partitions::new(me, seed),
+            partitions,
             log: LogWriter::new(log),
             gossip: Gossip::new(metadata.clone()),
             changes: Changes::new(me, seed),
@@ -115,6 +120,7 @@ impl Member {
             upkeep: Upkeep::default(),
             scrub: Scrub::default(),
             surveys: Surveys::new(seed),
+            grower: Grower::default(),
             published: Published::default(),
             pulse: Pulse::default(),
             is_stale: true,
@@ -263,6 +269,7 @@ impl Member {
                 self.transfers.handle_message(&mut self.cx, from, message)
             }
             Message::Loan(message) => self.handle_loan_message(from, message),
+            Message::Growth(message) => self.handle_growth_message(from, message),
             Message::Survey { round } => {
                 self.cx.send(from, Message::Summary { round, summary: self.summary() })
             }
@@ -351,6 +358,7 @@ impl Member {
         self.repair_replicas();
         self.abort_abandoned_imports();
         self.tend_proposals();
+        self.tend_growth();
         let is_handing_over = self.give_up_unfit_leads();
         let patience = if is_handing_over { LINGER + HAND_OVER_WITHIN } else { LINGER };
         if self.leaving_since.is_some_and(|since| now >= since + patience) {

@@ -64,6 +64,8 @@ impl Member {
                 .iter()
                 .map(|&id| Placement { id, servers: self.searchers_of(id) })
                 .collect(),
+            stage: open.layout.stage,
+            former: open.layout.former.clone(),
         };
         let local =
             partitions.iter().filter_map(|&id| Some((id, self.partitions.index(id)?.clone())));
@@ -121,9 +123,10 @@ impl Member {
         let ready = self.is_ready();
         self.published.was_ever_ready |= ready;
         let open = &self.collections.open;
+        let stages = || open.iter().map(|(&id, open)| (id, open.layout.stage));
         let is_current = |last: &Arc<Standing>| {
             (last.ready, last.metadata.version) == (ready, self.metadata.version)
-                && last.layouts.keys().eq(open.keys())
+                && last.layouts.iter().map(|(&id, layout)| (id, layout.stage)).eq(stages())
         };
         if !self.published.standing.as_ref().is_some_and(is_current) {
             let layouts = open.iter().map(|(&id, open)| (id, open.layout.clone())).collect();
@@ -142,7 +145,7 @@ impl Member {
             self.collections
                 .open
                 .get(&id)
-                .is_some_and(|open| open.layout.partitions.iter().all(is_served))
+                .is_some_and(|open| open.layout.partitions_in_use().iter().all(is_served))
         };
         // These are asked only at first, so that trouble with the metadata's group later on does
         // not take every server out of a load balancer.

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trellis_types::{Address, Moment, PartitionId, ServerId};
+use trellis_types::{Address, Moment, PartitionId, ServerId, Stage};
 
 pub(crate) use self::audit::{Census, Occupancy, Tally, census, tally};
 use crate::context::Context;
@@ -32,7 +32,8 @@ const LEADER_PATIENCE: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Question {
-    Drain,
+    /// Busy, unless the partition has settled at this stage.
+    Drain(Stage),
     /// To be answered once this many entries have been applied.
     Survey {
         entries: u64,
@@ -45,7 +46,7 @@ pub(crate) enum Question {
 
 impl Question {
     pub fn is_for_leader(&self) -> bool {
-        matches!(self, Self::Drain)
+        matches!(self, Self::Drain(_))
     }
 }
 
@@ -95,6 +96,11 @@ impl Check {
     ) -> Self {
         let (attempt, subjects) = (cx.number(), BTreeMap::new());
         Self { request, layout, attempt, deadline, next_poll: cx.now, leaderless: None, subjects }
+    }
+
+    pub fn set_layout(&mut self, cx: &mut Context, layout: Arc<Layout>) {
+        self.layout = layout;
+        self.start_again(cx);
     }
 
     pub fn handle_finding(
@@ -171,7 +177,7 @@ impl Check {
         // Even the drained are asked again, since the others' mail may give them more to do.
         for &partition in self.layout.partitions.iter().filter(|_| self.is_draining()) {
             if let Some(leader) = cx.atlas.leader(partition) {
-                ask(cx, self.attempt, leader, partition, Question::Drain);
+                ask(cx, self.attempt, leader, partition, Question::Drain(self.layout.stage));
             }
         }
         self.is_draining()

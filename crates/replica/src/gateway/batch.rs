@@ -13,6 +13,8 @@ pub(super) struct Batch {
     /// As the client gave them, repeats included.
     pub ids: Vec<u64>,
     pub results: Results,
+    /// It is a mover's, and no client's.
+    pub is_shipment: bool,
 }
 
 pub(super) enum Results {
@@ -23,7 +25,12 @@ pub(super) enum Results {
 
 impl Batch {
     pub fn new(ids: Vec<u64>, results: Results, deadline: Moment) -> Self {
-        Self { deadline, errands: Vec::new(), unfinished: 0, ids, results }
+        Self { deadline, errands: Vec::new(), unfinished: 0, ids, results, is_shipment: false }
+    }
+
+    pub fn unsaved(&self) -> Vec<u64> {
+        let Results::Written(outcomes) = &self.results else { return Vec::new() };
+        outcomes.iter().filter(|(_, end)| end.0 != Outcome::Saved).map(|(&id, _)| id).collect()
     }
 
     pub fn into_reply(self) -> Reply {

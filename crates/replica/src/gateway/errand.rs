@@ -6,6 +6,7 @@ use bytes::Bytes;
 use trellis_types::{CellId, Moment, PartitionId};
 
 use crate::message::{Action, Upsert};
+use crate::state::Listing;
 use crate::{Layout, RequestId};
 
 pub(super) struct Errand {
@@ -26,6 +27,8 @@ pub(super) enum Task {
     Upsert {
         vector: Bytes,
         home: Option<CellId>,
+        /// Makes it a move, of the version that is listed so.
+        from: Option<Listing>,
     },
     Delete,
     Get,
@@ -34,6 +37,17 @@ pub(super) enum Task {
 impl Errand {
     pub fn registrar(&self) -> PartitionId {
         self.layout.registrar(self.id)
+    }
+
+    pub fn set_layout(&mut self, layout: Arc<Layout>) {
+        if let Task::Upsert { home, .. } = &mut self.task {
+            *home = None;
+        }
+        self.layout = layout;
+    }
+
+    pub fn is_move(&self) -> bool {
+        matches!(self.task, Task::Upsert { from: Some(_), .. })
     }
 
     pub fn is_get(&self) -> bool {
@@ -48,9 +62,14 @@ impl Errand {
 
     pub fn action(&mut self) -> Action {
         match &mut self.task {
-            Task::Upsert { vector, home } => {
+            Task::Upsert { vector, home, from } => {
                 let cell = *home.get_or_insert_with(|| self.layout.home(vector));
-                Action::Upsert(Upsert { cell, vector: vector.clone() })
+                let generation = self.layout.stage.written_generation();
+                let upsert = Upsert { cell, generation, vector: vector.clone() };
+                match *from {
+                    Some(from) => Action::Move(from, upsert),
+                    None => Action::Upsert(upsert),
+                }
             }
             Task::Delete => Action::Delete,
             Task::Get => Action::Locate,
@@ -59,7 +78,7 @@ impl Errand {
 
     /// The partition that is to store an upsert's vector.
     pub fn owner(&mut self) -> Option<PartitionId> {
-        let Action::Upsert(upsert) = self.action() else { return None };
+        let (Action::Upsert(upsert) | Action::Move(_, upsert)) = self.action() else { return None };
         Some(self.layout.owner(upsert.cell))
     }
 }

@@ -18,7 +18,8 @@ use trellis_types::{CollectionId, Moment, PartitionId, ServerId};
 use self::batch::{Batch, Results};
 use self::errand::{Errand, Task};
 use crate::context::Context;
-use crate::message::{Note, Order, Ticket, Verdict};
+use crate::leader::{Misplaced, Shipment};
+use crate::message::{Backlog, Note, Order, Ticket, Verdict};
 use crate::state::Listing;
 use crate::{Error, Found, Layout, Outcome, Refusal, RequestId, Write};
 
@@ -34,6 +35,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(10);
 const GET_PATIENCE: Duration = Duration::from_millis(500);
 /// Word of congestion lapses unless it is repeated, in case word of its end is lost.
 const CONGESTION_LAPSES: Duration = Duration::from_secs(1);
+const SHIPMENT_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// The errands for one directory.
 #[derive(Default)]
@@ -63,6 +65,8 @@ pub(crate) struct Gateway {
     deadlines: BTreeSet<(Moment, RequestId)>,
     /// When each get that was sent is to start again, soonest first.
     repeats: VecDeque<(Moment, u64)>,
+    /// The shipments that have ended, and the ids whose moves were not saved.
+    shipped: Vec<(RequestId, Vec<u64>)>,
 }
 
 impl Gateway {
@@ -78,7 +82,9 @@ impl Gateway {
     ) -> Result<(), Error> {
         let task = |write: &Write| match write {
             Write::Upsert { id, vector } => match layout.space.store(vector) {
-                Ok(stored) => Ok((*id, Task::Upsert { vector: stored.into(), home: None })),
+                Ok(stored) => {
+                    Ok((*id, Task::Upsert { vector: stored.into(), home: None, from: None }))
+                }
                 Err(why) => Err(Error::Invalid(format!("id {id}: {why}"))),
             },
             Write::Delete { id } => Ok((*id, Task::Delete)),
@@ -111,6 +117,25 @@ impl Gateway {
         Ok(())
     }
 
+    pub fn ship(&mut self, cx: &mut Context, Shipment { request, layout, moves }: Shipment) {
+        let task = |Misplaced { id, listing, vector, home }| {
+            (id, Task::Upsert { vector, home: Some(home), from: Some(listing) })
+        };
+        let tasks: BTreeMap<_, _> = moves.into_iter().map(task).collect();
+        let results = Results::Written(FxHashMap::default());
+        let batch = Batch::new(Vec::new(), results, cx.now + SHIPMENT_TIMEOUT);
+        self.start(cx, request, &layout, Batch { is_shipment: true, ..batch }, tasks);
+    }
+
+    pub fn take_shipped(&mut self) -> Vec<(RequestId, Vec<u64>)> {
+        std::mem::take(&mut self.shipped)
+    }
+
+    pub fn set_layout(&mut self, layout: &Arc<Layout>) {
+        let own = self.errands.values_mut().filter(|e| e.layout.collection == layout.collection);
+        own.for_each(|errand| errand.set_layout(layout.clone()));
+    }
+
     fn start(
         &mut self,
         cx: &mut Context,
@@ -136,9 +161,16 @@ impl Gateway {
         assert!(self.batches.insert(request, batch).is_none(), "request ids must be distinct");
     }
 
-    pub fn handle_congestion(&mut self, cx: &Context, partition: PartitionId, congested: bool) {
-        let until = if congested { cx.now + CONGESTION_LAPSES } else { cx.now };
-        self.congestion.entry(partition).or_default().until = until;
+    pub fn handle_congestion(
+        &mut self,
+        cx: &mut Context,
+        partition: PartitionId,
+        backlog: Backlog,
+    ) {
+        let now = cx.now;
+        let until = |level| if backlog >= level { now + CONGESTION_LAPSES } else { now };
+        self.congestion.entry(partition).or_default().until = until(Backlog::Congested);
+        cx.atlas.set_busy(partition, until(Backlog::Busy));
     }
 
     pub fn handle_verdict(&mut self, cx: &mut Context, number: u64, verdict: Verdict) {
@@ -238,7 +270,9 @@ impl Gateway {
                 return self.refuse_late(cx, number);
             }
         }
-        if let Some(congestion) = owner.and_then(|owner| self.congestion.get_mut(&owner)) {
+        // Directories ration the moves.
+        let held_for = owner.filter(|_| !errand.is_move());
+        if let Some(congestion) = held_for.and_then(|owner| self.congestion.get_mut(&owner)) {
             return congestion.held.push(number);
         }
         let lane = self.lanes.entry(partition).or_default();
@@ -336,14 +370,21 @@ impl Gateway {
         if batch.unfinished == 0 {
             let batch = self.batches.remove(&request).expect("it was just seen");
             self.deadlines.remove(&(batch.deadline, request));
-            cx.reply(request, batch.into_reply());
+            if batch.is_shipment {
+                self.shipped.push((request, batch.unsaved()));
+            } else {
+                cx.reply(request, batch.into_reply());
+            }
         }
     }
 }
 
 /// Asks for the vector that a get has located. A version never changes, so no lease is needed.
 fn fetch(cx: &mut Context, number: u64, errand: &mut Errand, listing: Listing) {
-    let partition = errand.layout.owner(listing.address.cell);
+    // A server that is a generation behind may not know the cell. The get is soon repeated.
+    let Some(&partition) = errand.layout.owners.get(listing.address.cell.0 as usize) else {
+        return;
+    };
     errand.awaited = partition;
     if let Some(server) = cx.atlas.leader(partition) {
         cx.send(server, Note::Fetch { partition, number, id: errand.id, listing });

@@ -4,7 +4,9 @@
 //! letters in the outboxes, fresh and frayed vertices, open sweeps.
 
 mod courier;
+mod mover;
 mod proposals;
+mod ration;
 mod registrar;
 mod upkeep;
 mod wiring;
@@ -15,10 +17,13 @@ use trellis_consensus::{Groups, ReadId};
 use trellis_graph::Adoption;
 use trellis_search::Neighbour;
 use trellis_store::Result;
-use trellis_types::{Moment, PartitionId};
+use trellis_types::{Moment, PartitionId, Stage};
 
 use self::courier::Courier;
+use self::mover::Mover;
+pub(crate) use self::mover::{Inspection, Misplaced, Shipment};
 use self::proposals::Proposals;
+use self::ration::Ration;
 use self::registrar::Registrar;
 use self::upkeep::Upkeep;
 use self::wiring::Wiring;
@@ -26,30 +31,37 @@ pub use self::wiring::WiringTicket;
 use crate::context::Context;
 use crate::message::{Order, Ticket, Verdict};
 use crate::state::{Event, Listing, Parcel, Receipt, State};
+use crate::{Refusal, RequestId};
 
 pub(crate) struct Leader {
     /// Tells this leader's jobs from those of an earlier one on the same server.
     pub reign: u64,
     settled: u64,
     proposals: Proposals,
+    ration: Ration,
     registrar: Registrar,
     courier: Courier,
     wiring: Wiring,
     upkeep: Upkeep,
+    mover: Mover,
 }
 
 impl Leader {
     /// `state` must hold everything that earlier leaders committed.
     pub fn new(cx: &mut Context, state: &State) -> Self {
-        Self {
+        let mut leader = Self {
             reign: cx.number(),
             settled: 0,
             proposals: Proposals::default(),
+            ration: Ration::default(),
             registrar: Registrar::default(),
             courier: Courier::default(),
             wiring: Wiring::new(state),
             upkeep: Upkeep::new(state, cx.now),
-        }
+            mover: Mover::new(state),
+        };
+        leader.handle_layout(state);
+        leader
     }
 
     /// Hands back every order that is certain not to be in the log.
@@ -74,6 +86,28 @@ impl Leader {
         }
     }
 
+    /// The state has a new layout.
+    pub fn handle_layout(&mut self, state: &State) {
+        self.mover.follow_layout(state, &mut self.proposals);
+    }
+
+    pub fn handle_inspected(
+        &mut self,
+        cx: &mut Context,
+        state: &State,
+        found: Result<Vec<Misplaced>>,
+    ) {
+        self.mover.handle_inspected(cx, state, found);
+    }
+
+    pub fn handle_shipped(&mut self, cx: &Context, request: RequestId, unsaved: &[u64]) {
+        self.mover.handle_shipped(cx, request, unsaved);
+    }
+
+    pub fn finished_stage(&self, state: &State) -> Option<Stage> {
+        self.mover.finished(state, self.settled)
+    }
+
     pub fn handle_settled(&mut self, index: u64) {
         self.settled = self.settled.max(index);
     }
@@ -82,7 +116,16 @@ impl Leader {
         self.registrar.handle_readable(cx, read);
     }
 
-    pub fn handle_order(&mut self, cx: &mut Context, order: Order, patience: Duration) {
+    pub fn handle_order(
+        &mut self,
+        cx: &mut Context,
+        state: &State,
+        order: Order,
+        patience: Duration,
+    ) {
+        if !self.ration.admits(cx, state, &order.action) {
+            return cx.verdict(order.ticket, Verdict::Refused(Refusal::Overloaded));
+        }
         self.registrar.handle_order(cx, order, patience);
     }
 
@@ -152,6 +195,7 @@ impl Leader {
         self.courier.poll(cx, state, self.settled);
         self.wiring.poll(cx, state);
         self.upkeep.poll(cx, state, &mut self.proposals, self.reign);
+        self.mover.poll(cx, state, self.reign);
         self.proposals.flush(cx, groups, state.partition)
     }
 }

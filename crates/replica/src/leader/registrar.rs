@@ -189,16 +189,28 @@ impl Registrar {
         Order { ticket, id, action }: Order,
         old: Option<Listing>,
     ) {
-        let new = match (action, old) {
+        let is_move = matches!(action, Action::Move(..));
+        let mut new = match (action, old) {
             (Action::Locate, _) => return self.unconfirmed.push((ticket, Verdict::Located(old))),
             (Action::Delete, None) => {
                 return self.unconfirmed.push((ticket, Verdict::Saved(state.partition)));
             }
             (Action::Delete, Some(_)) => None,
-            (Action::Upsert(upsert), _) => Some(upsert),
+            (Action::Move(from, _), _) if old != Some(from) => {
+                return self.unconfirmed.push((ticket, Verdict::Saved(state.partition)));
+            }
+            (Action::Upsert(upsert) | Action::Move(_, upsert), _) => Some(upsert),
         };
+        // The directory has the last word on homes, so that an id never goes back to a former one.
+        let generation = state.layout.stage.written_generation();
+        if new.is_some() && generation < state.stage().written_generation() {
+            return cx.verdict(ticket, Verdict::NotTaken);
+        }
+        if let Some(upsert) = new.as_mut().filter(|upsert| upsert.generation != generation) {
+            (upsert.cell, upsert.generation) = (state.layout.home(&upsert.vector), generation);
+        }
         let cells = new.iter().map(|new| new.cell).chain(old.map(|old| old.address.cell));
-        let mut needed = cells.map(|cell| state.layout.owner(cell)).chain([state.partition]);
+        let mut needed = cells.map(|cell| state.owner(cell)).chain([state.partition]);
         let has_room = |partition| {
             cx.atlas.writable(partition)?;
             let owed = state.ledger.mail.outboxes.get(&partition).map_or(0, |o| o.urgent_count());
@@ -211,7 +223,7 @@ impl Registrar {
             return cx.verdict(ticket, Verdict::Refused(Refusal::Overloaded));
         }
         self.lines.entry(id).or_default().stage = Stage::Proposed;
-        proposals.push(Command::Intend { ticket, id, old, new });
+        proposals.push(Command::Intend { ticket, id, old, new, is_move });
     }
 
     /// A deposed leader may not know it yet, so an answer that skips the log is first confirmed.

@@ -10,7 +10,7 @@ use trellis_types::{Address, Moment, PartitionId};
 use super::Proposals;
 use crate::Output;
 use crate::context::Context;
-use crate::message::Note;
+use crate::message::{Backlog, Note};
 use crate::state::{Command, Sighting, State};
 
 /// Wiring shares its threads with clients' searches, which must not queue behind many. So a
@@ -24,6 +24,8 @@ const FRUITLESS_PAUSE: Duration = Duration::from_millis(100);
 const MAX_FRUITLESS_SEARCHES: u32 = 30;
 /// Upserts are held back from when this many vertices are fresh, until half as many are.
 const CONGESTED_FRESH: usize = 1024;
+/// Moves make way much sooner, so that they are never what holds an upsert back.
+const BUSY_FRESH: usize = 128;
 const CONGESTION_REMINDER: Duration = Duration::from_millis(250);
 
 /// Names one wiring search.
@@ -43,8 +45,9 @@ pub(super) struct Wiring {
     proposed: BTreeSet<Address>,
     fruitless_searches: u32,
     paused_until: Moment,
-    /// When gateways are next to be told of congestion, if there is any.
-    reminder: Option<Moment>,
+    /// What the other servers were last told, and when to tell them again.
+    reported: Backlog,
+    reminder: Moment,
 }
 
 impl Wiring {
@@ -113,7 +116,7 @@ impl Wiring {
         {
             self.search(cx, state, vertex);
         }
-        self.report_congestion(cx, state.partition);
+        self.report_congestion(cx, state);
     }
 
     fn next_vertex(&mut self) -> Option<Address> {
@@ -135,17 +138,21 @@ impl Wiring {
         ));
     }
 
-    fn report_congestion(&mut self, cx: &mut Context, partition: PartitionId) {
-        let limit = if self.reminder.is_some() { CONGESTED_FRESH / 2 } else { CONGESTED_FRESH };
-        let congested = self.fresh.len() >= limit;
-        let is_news = match self.reminder {
-            Some(reminder) => !congested || cx.due(reminder),
-            None => congested,
+    fn report_congestion(&mut self, cx: &mut Context, state: &State) {
+        let is_at = |backlog, limit: usize| {
+            self.fresh.len() >= if self.reported >= backlog { limit / 2 } else { limit }
         };
-        if is_news {
-            self.reminder = congested.then_some(cx.now + CONGESTION_REMINDER);
+        let backlog = if is_at(Backlog::Congested, CONGESTED_FRESH) {
+            Backlog::Congested
+        } else if is_at(Backlog::Busy, BUSY_FRESH) && !state.stage().is_settled() {
+            Backlog::Busy
+        } else {
+            Backlog::Small
+        };
+        if backlog != self.reported || backlog > Backlog::Small && cx.due(self.reminder) {
+            (self.reported, self.reminder) = (backlog, cx.now + CONGESTION_REMINDER);
             for server in cx.atlas.live_servers() {
-                cx.send(server, Note::Congestion { partition, congested });
+                cx.send(server, Note::Congestion { partition: state.partition, backlog });
             }
         }
     }

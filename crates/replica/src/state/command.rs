@@ -4,13 +4,13 @@ use serde::{Deserialize, Serialize};
 use trellis_graph::{Adoption, Neighbour};
 use trellis_types::{Address, PartitionId};
 
-use super::{Listing, Parcel, Receipt};
+use super::{Advance, Listing, Parcel, Receipt};
 use crate::message::{Ticket, Upsert};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
     /// Begin a write of `id`, whose present listing is `old`. Without `new`, it is a delete.
-    Intend { ticket: Ticket, id: u64, old: Option<Listing>, new: Option<Upsert> },
+    Intend { ticket: Ticket, id: u64, old: Option<Listing>, new: Option<Upsert>, is_move: bool },
     /// Do what another partition's letters say.
     Deliver { from: PartitionId, parcel: Parcel },
     /// Forget the letters that a receipt covers, and take the next step of their writes.
@@ -23,6 +23,8 @@ pub(crate) enum Command {
     Sweep { shelves: u32 },
     /// Give in-edges to vertices that no walk leads to.
     Adopt(Vec<Adoption>),
+    /// Go on to a later stage of the collection.
+    Advance(Advance),
 }
 
 /// A vertex that was seen alive while its partition was in reclaim epoch `epoch`.

@@ -23,7 +23,7 @@ impl State {
         self.ledger.totals.edits += 1;
         let mut by_owner = BTreeMap::<PartitionId, Vec<Neighbour>>::new();
         for neighbour in chosen {
-            by_owner.entry(self.owner(neighbour.address)).or_default().push(neighbour);
+            by_owner.entry(self.owner(neighbour.address.cell)).or_default().push(neighbour);
         }
         for (owner, from) in by_owner {
             if owner == self.partition {
@@ -38,7 +38,7 @@ impl State {
     /// Whether the vertex that was seen is sure not to have been condemned, as far as this
     /// partition has heard. If it is condemned later, the sweep will find the edge.
     fn admits(&self, &Sighting { neighbour, epoch }: &Sighting) -> bool {
-        match self.owner(neighbour.address) {
+        match self.owner(neighbour.address.cell) {
             owner if owner == self.partition => {
                 self.index.read().graph.state(neighbour.address).is_live()
             }

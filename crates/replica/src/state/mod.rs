@@ -6,6 +6,7 @@
 
 mod command;
 mod directory;
+mod division;
 mod edges;
 mod mail;
 mod reclaim;
@@ -20,6 +21,8 @@ use trellis_types::{Address, PartitionId};
 
 pub(crate) use self::command::{Command, Sighting};
 pub(crate) use self::directory::{Directory, Fences, Listing, Lookup, Table, TableWriter};
+pub(crate) use self::division::Advance;
+use self::division::Division;
 use self::mail::Mail;
 pub(crate) use self::mail::{Letter, Outbox, Parcel, Receipt};
 use self::reclaim::Reclaim;
@@ -29,6 +32,7 @@ use crate::message::Ticket;
 
 pub(crate) struct State {
     pub partition: PartitionId,
+    /// This server's, which may be ahead of the ledger's stage or behind it.
     pub layout: Arc<Layout>,
     pub index: Arc<SharedIndex>,
     pub directory: Directory,
@@ -50,6 +54,9 @@ pub(crate) struct Ledger {
     /// Vertices that sweeps have left with too few edges.
     pub frayed: BTreeSet<Address>,
     pub totals: Totals,
+    division: Division,
+    /// How many writes by clients this directory has begun since the generation was announced.
+    pub writes_in_generation: u64,
 }
 
 /// Counts since the partition began, from which leaders and checkpoints tell how much has changed.
@@ -109,10 +116,14 @@ impl State {
 
     fn obey(&mut self, command: Command) {
         match command {
-            Command::Intend { ticket, id, old, new } => self.intend(ticket, id, old, new),
+            Command::Intend { ticket, id, old, new, is_move } => {
+                self.ledger.writes_in_generation += u64::from(!is_move);
+                self.intend(ticket, id, old, new);
+            }
             Command::Deliver { from, parcel } => self.deliver(from, parcel),
             Command::Record { from, receipt } => self.record(from, &receipt),
             Command::Wire { vertex, edges } => self.wire(vertex, edges),
+            Command::Advance(advance) => self.advance(advance),
             Command::Condemn => self.condemn(),
             Command::Sweep { shelves } => self.sweep(shelves),
             Command::Adopt(adoptions) => adoptions.into_iter().for_each(|one| self.adopt(one)),
@@ -140,9 +151,5 @@ impl State {
             self.events.push(Event::Posted { to });
         }
         self.ledger.mail.outbox(to).post(letter);
-    }
-
-    fn owner(&self, address: Address) -> PartitionId {
-        self.layout.owner(address.cell)
     }
 }

@@ -75,7 +75,7 @@ impl State {
             graph.epoch += 1;
             graph.epoch
         };
-        let unanswered: BTreeSet<_> = self.layout.partitions.iter().copied().collect();
+        let unanswered: BTreeSet<_> = self.partitions().iter().copied().collect();
         for &partition in &unanswered {
             self.post(partition, Letter::Condemn { epoch, slots: slots.clone() });
         }
@@ -89,7 +89,7 @@ impl State {
         let near: BTreeSet<ShelfId> = {
             let index = self.index.read();
             let targets = index.graph.all_shelves().flat_map(|shelf| shelf.palette());
-            targets.filter(|target| self.layout.owner(target.cell) == owner).copied().collect()
+            targets.filter(|target| self.owner(target.cell) == owner).copied().collect()
         };
         let is_near = |&slot: &Address| near.contains(&ShelfId::of(slot).0);
         let slots: Arc<[_]> = slots.iter().copied().filter(is_near).collect();
@@ -147,7 +147,7 @@ impl State {
     }
 
     fn condemned_on(&self, shelf: ShelfId) -> &[Address] {
-        let sweep = self.ledger.reclaim.sweeps.get(&self.layout.owner(shelf.cell));
+        let sweep = self.ledger.reclaim.sweeps.get(&self.owner(shelf.cell));
         let slots = sweep.map_or(&[][..], |sweep| &sweep.slots);
         let slots = &slots[slots.partition_point(|&slot| ShelfId::of(slot).0 < shelf)..];
         &slots[..slots.partition_point(|&slot| ShelfId::of(slot).0 == shelf)]
@@ -163,6 +163,9 @@ impl State {
             for slots in round.slots.chunks(64) {
                 let mut index = self.index.write();
                 slots.iter().for_each(|&slot| index.graph.free(slot));
+            }
+            for in_cell in round.slots.chunk_by(|a, b| a.cell == b.cell) {
+                self.index.write().graph.release_if_empty(in_cell[0].cell);
             }
             self.ledger.totals.edits += round.slots.len() as u64;
         }

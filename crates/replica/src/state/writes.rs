@@ -5,7 +5,7 @@
 //! write that has begun finishes under any leader.
 
 use serde::{Deserialize, Serialize};
-use trellis_types::{Address, CellId, PartitionId};
+use trellis_types::{Address, CellId, PartitionId, Stage};
 
 use super::{Event, Letter, Listing, Receipt, State};
 use crate::message::{Ticket, Upsert};
@@ -17,6 +17,8 @@ pub(crate) struct Intent {
     pub ticket: Ticket,
     /// The partition of the new vector, or of the old one if there is no new.
     pub owner: PartitionId,
+    /// The partition's stage when the write began.
+    pub stage: Stage,
     /// The id's listing before the write, and after as much of it as has been recorded.
     old: Option<Listing>,
     new: Option<Listing>,
@@ -39,19 +41,20 @@ impl State {
     ) {
         let old_address = old.map(|old| old.address);
         let (owner, letter) = match (new, old_address) {
-            (Some(Upsert { cell, vector }), _) => {
+            (Some(Upsert { cell, vector, .. }), _) => {
                 self.ledger.last_version += 1;
-                let owner = self.layout.owner(cell);
-                let replaces = old_address.filter(|&old| self.owner(old) == owner);
+                let owner = self.owner(cell);
+                let replaces = old_address.filter(|&old| self.owner(old.cell) == owner);
                 (
                     owner,
                     Letter::Put { id, version: self.ledger.last_version, cell, vector, replaces },
                 )
             }
-            (None, Some(address)) => (self.owner(address), Letter::Drop { id, address }),
+            (None, Some(address)) => (self.owner(address.cell), Letter::Drop { id, address }),
             (None, None) => unreachable!("deleting an absent id needs no intent"),
         };
-        let earlier = self.ledger.intents.insert(id, Intent { ticket, owner, old, new: None });
+        let intent = Intent { ticket, owner, stage: self.stage(), old, new: None };
+        let earlier = self.ledger.intents.insert(id, intent);
         assert!(earlier.is_none(), "an id has one write at a time");
         self.post(owner, letter);
         self.events.push(Event::Intended { ticket, id });
@@ -67,7 +70,7 @@ impl State {
             }
             match intent.old.filter(|_| !intent.is_last_step(&letter)) {
                 Some(Listing { address, .. }) => {
-                    self.post(self.owner(address), Letter::Drop { id, address });
+                    self.post(self.owner(address.cell), Letter::Drop { id, address });
                 }
                 None => {
                     self.directory.replace(id, intent.old, intent.new);
@@ -86,7 +89,7 @@ impl State {
         vector: &[u8],
         replaces: Option<Address>,
     ) -> Address {
-        assert_eq!(self.layout.owner(cell), self.partition);
+        assert_eq!(self.owner(cell), self.partition);
         let point = self.layout.space.point_of_stored(vector);
         let address = {
             let mut index = self.index.write();

@@ -58,7 +58,17 @@ impl Cluster {
         let placement = partitions.iter().map(|&p| (p, replicas(p))).collect();
         let owners = partitions.iter().copied().cycle().take(CELLS).collect();
         let router = Arc::new(Router::train(DIM, &sample, CELLS));
-        let layout = Arc::new(Layout { collection: COLLECTION, space, router, owners, partitions });
+        let (registrars, stage) = (partitions.len(), Default::default());
+        let layout = Arc::new(Layout {
+            collection: COLLECTION,
+            space,
+            router,
+            owners,
+            partitions,
+            registrars,
+            stage,
+            former: None,
+        });
         let mut start = |id| {
             Server::start(
                 id,

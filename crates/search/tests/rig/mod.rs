@@ -43,6 +43,8 @@ impl Rig {
             servers: servers.clone(),
         };
         let layout = Layout {
+            stage: Default::default(),
+            former: None,
             space: Arc::new(Space::new(schema)),
             router: plan.router.clone(),
             cells: plan.owners.as_slice().into(),

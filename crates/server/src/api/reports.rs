@@ -106,8 +106,8 @@ impl Service {
             servers: numbers(&partition.servers),
         });
         routes.partitions = partitions.collect();
-        // A collection keeps its cells for life, so its id is version enough.
-        let version = u64::from(id.0);
+        let generation = layout.stage.generation - u32::from(layout.former.is_some());
+        let version = u64::from(generation) << 32 | u64::from(id.0);
         if request.map_version != Some(version) {
             let trellis_types::Schema { dim, metric, datatype } = collection.schema;
             let target_recall = collection.target_recall;
@@ -115,7 +115,7 @@ impl Service {
             let encode = move || proto::CellMap {
                 version,
                 settings: Some(settings.into()),
-                router: postcard::to_stdvec(&*layout.router)
+                router: postcard::to_stdvec(&**layout.starting_router())
                     .expect("a router is plain data")
                     .into(),
                 cells: layout.cells.to_vec(),

@@ -44,7 +44,7 @@ impl Index {
         if live_vertices(&graph).any(|(_, place)| records.locate(place).is_none()) {
             return Err(Error::bad_blob(&manifest.graph, "a live vertex has no record"));
         }
-        Ok(Self { graph, records })
+        Ok(Self { graph, records, generation: 0 })
     }
 
     pub fn capture(&self) -> Capture {
@@ -54,7 +54,7 @@ impl Index {
 
 impl Capture {
     pub fn write(self, blobs: &Blobs) -> Result<Checkpoint> {
-        let Index { graph, records } = &self.0;
+        let Index { graph, records, .. } = &self.0;
         let merge = Merge::write(blobs, records, || live_vertices(graph).map(|(_, place)| place))?;
         let mut vertices = live_vertices(graph);
         let moves: Vec<Move> = (merge.moves())

@@ -85,6 +85,23 @@ impl RecordHandle {
         Ok(self.record_in(self.verify(read, &pages)?).into_owned())
     }
 
+    /// Reads many records, blocking and bypassing the cache. Each block is read once.
+    pub fn read_all<T>(
+        mut wanted: Vec<(T, Self)>,
+        mut visit: impl FnMut(&T, Record<'_>),
+    ) -> Result<()> {
+        let block_of = |(_, handle): &(T, Self)| (handle.segment.entry.number, handle.block);
+        wanted.sort_by_key(block_of);
+        for together in wanted.chunk_by(|a, b| block_of(a) == block_of(b)) {
+            let first = &together[0].1;
+            let mut pages = Pages::zeroed(first.block_bytes());
+            let read = first.segment.blob.file().read_at(&mut pages, first.offset());
+            let payload = first.verify(read, &pages)?;
+            together.iter().for_each(|(tag, handle)| visit(tag, handle.record_in(payload)));
+        }
+        Ok(())
+    }
+
     pub fn blob(&self) -> &BlobId {
         self.segment.blob.id()
     }

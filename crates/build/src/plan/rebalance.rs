@@ -1,0 +1,123 @@
+//! Deals a live collection's cells among partitions whose servers are given.
+//!
+//! It anneals on the measure that an import uses, how much of a query's neighbourhood its best
+//! server holds, less the cost of uneven servers and of the vectors that would have to move.
+
+use rand::RngExt;
+use rand::rngs::SmallRng;
+
+use super::coverage::Coverage;
+use super::cut::draw;
+use super::neighbourhood::{Neighbourhoods, WHOLE};
+use super::place::{Placement, REPLICAS};
+
+const SWEEPS: usize = 40;
+const MAX_QUERIES: usize = 500_000;
+/// Beside those of its neighbours, a cell considers this many partitions drawn at random.
+const STRANGERS: usize = 8;
+// These are in units of a cell's own share of all neighbourhoods.
+const FIRST_TEMPERATURE: f32 = 0.08;
+const LAST_TEMPERATURE: f32 = 0.004;
+/// What a cell must gain to be worth moving, if it would otherwise stay where it is.
+const MOVING_COST: f32 = 0.12;
+/// Servers, or partitions, that are a tenth fuller than others repel a cell by a tenth of these.
+const SERVER_STIFFNESS: f32 = 1.5;
+const PARTITION_STIFFNESS: f32 = 0.08;
+
+/// Adds partitions until there are `wanted`, on those of the first servers that have the fewest.
+/// `zones` numbers those servers' zones. Servers that have little in common so far are put together.
+pub fn add_partitions(placement: &mut Placement, wanted: usize, zones: &[u32], rng: &mut SmallRng) {
+    while placement.len() < wanted && zones.len() >= REPLICAS.min(placement[0].len()) {
+        let mut chosen: Vec<u32> = Vec::new();
+        for _ in 0..REPLICAS.min(zones.len()) {
+            let free = (0..zones.len() as u32).filter(|server| !chosen.contains(server));
+            let best = free.min_by_key(|server| {
+                let same_zone = |&other: &u32| zones[other as usize] == zones[*server as usize];
+                let held = || placement.iter().filter(|servers| servers.contains(server));
+                let shared = held().flatten().filter(|other| chosen.contains(other)).count();
+                (chosen.iter().any(same_zone), held().count(), shared, rng.random::<u32>())
+            });
+            chosen.extend(best);
+        }
+        placement.push(chosen);
+    }
+}
+
+/// Changes `owners`, of which the first `settled` hold their vectors already. Returns the coverage.
+pub fn rebalance(
+    owners: &mut [u32],
+    settled: usize,
+    neighbourhoods: &Neighbourhoods,
+    placement: &Placement,
+    rng: &mut SmallRng,
+) -> f32 {
+    let (shares, queries) = neighbourhoods.by_group(MAX_QUERIES, owners.len(), |cell| cell);
+    let size = |cell: usize| neighbourhoods.sizes[cell] as f32 / neighbourhoods.cells.len() as f32;
+    let mut fills = Fills::new(placement);
+    let mut coverage = Coverage::new(queries, fills.of_servers.len());
+    for (cell, &owner) in owners.iter().enumerate() {
+        coverage.shift(&shares[cell], &[], &placement[owner as usize]);
+        fills.add(owner, size(cell));
+    }
+    let (adjacent, origins) = (neighbourhoods.adjacent(), owners[..settled].to_vec());
+
+    for sweep in 0..SWEEPS {
+        let cooled = sweep as f32 / (SWEEPS - 1) as f32;
+        let temperature = FIRST_TEMPERATURE * (LAST_TEMPERATURE / FIRST_TEMPERATURE).powf(cooled);
+        coverage.favour_the_idle();
+        for cell in (0..owners.len()).filter(|&cell| size(cell) > 0.0) {
+            let (from, origin) = (&placement[owners[cell] as usize], origins.get(cell).copied());
+            fills.add(owners[cell], -size(cell));
+            let strangers = (0..STRANGERS).map(|_| rng.random_range(0..placement.len() as u32));
+            let neighbours = adjacent[cell].iter().map(|&other| owners[other as usize]);
+            let mut choices: Vec<u32> = neighbours.chain(origin).chain(strangers).collect();
+            choices.sort_unstable();
+            choices.dedup();
+            let appeal = |&to: &u32| {
+                let gain = coverage.gain(&shares[cell], from, &placement[to as usize]) as f32;
+                let staying = if origin == Some(to) { MOVING_COST } else { 0.0 };
+                gain / (WHOLE * queries as f32 * size(cell)) + staying - fills.repulsion(to)
+            };
+            let mut appeals: Vec<f32> = choices.iter().map(appeal).collect();
+            owners[cell] = choices[draw(&mut appeals, temperature, rng) as usize];
+            coverage.shift(&shares[cell], from, &placement[owners[cell] as usize]);
+            fills.add(owners[cell], size(cell));
+        }
+    }
+    coverage.mean()
+}
+
+/// How full each partition and server is, where the mean is one.
+struct Fills<'a> {
+    placement: &'a Placement,
+    of_partitions: Vec<f32>,
+    of_servers: Vec<f32>,
+}
+
+impl<'a> Fills<'a> {
+    fn new(placement: &'a Placement) -> Self {
+        let servers = placement.iter().flatten().max().map_or(0, |&last| last as usize + 1);
+        Self {
+            placement,
+            of_partitions: vec![0.0; placement.len()],
+            of_servers: vec![0.0; servers],
+        }
+    }
+
+    /// `share` is of all the rows.
+    fn add(&mut self, partition: u32, share: f32) {
+        let servers = &self.placement[partition as usize];
+        self.of_partitions[partition as usize] += share * self.placement.len() as f32;
+        for &server in servers {
+            self.of_servers[server as usize] +=
+                share * self.of_servers.len() as f32 / servers.len() as f32;
+        }
+    }
+
+    fn repulsion(&self, partition: u32) -> f32 {
+        let servers = &self.placement[partition as usize];
+        let held: f32 = servers.iter().map(|&server| self.of_servers[server as usize]).sum();
+        SERVER_STIFFNESS * held / servers.len() as f32
+            + PARTITION_STIFFNESS * self.of_partitions[partition as usize]
+    }
+}

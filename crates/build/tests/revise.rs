@@ -1,0 +1,94 @@
+//! Revising the plan of a collection that has grown, drifted or shrunk.
+
+use std::sync::Arc;
+
+use trellis_build::{Plan, Shape};
+use trellis_graph::Router;
+use trellis_standin::{DIM, Standin, Stream};
+use trellis_types::{CellId, ServerId};
+
+const SERVERS: usize = 6;
+
+struct Collection {
+    plan: Plan,
+    points: Vec<f32>,
+}
+
+impl Collection {
+    fn grown_from_empty(regions: usize) -> Self {
+        let placement = vec![(0..3).map(ServerId).collect()];
+        let plan = Plan { router: Arc::new(Router::single(DIM)), owners: vec![0], placement };
+        let mut collection = Self { plan, points: Vec::new() };
+        (0..regions).for_each(|region| collection.add(region));
+        collection.revise();
+        collection
+    }
+
+    fn add(&mut self, region: usize) {
+        let standin = Standin::new(1);
+        self.points
+            .extend((0..1000).flat_map(|row| standin.row_in_region(Stream::BASE, row, region)));
+    }
+
+    fn homes(&self) -> Vec<CellId> {
+        self.points.chunks(DIM).map(|point| self.plan.router.home(point)).collect()
+    }
+
+    fn census(&self) -> (Shape, Vec<u64>) {
+        let mut sizes = vec![0; self.plan.owners.len()];
+        self.homes().iter().for_each(|cell| sizes[cell.0 as usize] += 1);
+        (Shape::new(sizes.iter().sum(), SERVERS), sizes)
+    }
+
+    fn has_drifted(&self) -> bool {
+        let (shape, sizes) = self.census();
+        self.plan.has_drifted(shape, &sizes)
+    }
+
+    /// Returns the share of the rows that must move.
+    fn revise(&mut self) -> f64 {
+        let servers: Vec<_> = (0..SERVERS as u32).map(|server| (ServerId(server), None)).collect();
+        let ((shape, sizes), before) = (self.census(), self.homes());
+        let revised = self.plan.revise(shape, &sizes, &self.points, &servers);
+        assert!(revised.owners.starts_with(&self.plan.owners), "a cell has changed its partition");
+        assert!(revised.placement.starts_with(&self.plan.placement), "a partition has moved");
+        let all = (0..self.plan.owners.len() as u32).map(CellId);
+        assert!(
+            all.filter(|&c| self.plan.router.is_retired(c)).all(|c| revised.router.is_retired(c))
+        );
+        self.plan = revised;
+        before.iter().zip(self.homes()).filter(|&(&a, b)| a != b).count() as f64
+            / before.len() as f64
+    }
+}
+
+#[test]
+fn one_cell_becomes_as_many_as_an_import_would_make_spread_over_all_servers() {
+    let collection = Collection::grown_from_empty(4);
+    let (shape, sizes) = collection.census();
+    assert_eq!(sizes[0], 0, "the first cell is retired");
+    assert_eq!((sizes.len() - 1, collection.plan.placement.len()), (shape.cells, shape.partitions));
+    assert!(!collection.has_drifted());
+}
+
+#[test]
+fn a_new_region_gets_cells_of_its_own_while_most_rows_stay_where_they_are() {
+    let mut collection = Collection::grown_from_empty(6);
+    collection.add(6);
+    collection.add(7);
+    assert!(collection.has_drifted());
+    let moved = collection.revise();
+    assert!(moved < 0.45, "{moved} of the rows moved");
+    assert!(!collection.has_drifted());
+}
+
+#[test]
+fn the_cells_of_a_region_that_has_been_deleted_are_retired() {
+    let mut collection = Collection::grown_from_empty(4);
+    collection.points.truncate(1000 * DIM);
+    assert!(collection.has_drifted());
+    collection.revise();
+    let (router, (shape, _)) = (&collection.plan.router, collection.census());
+    let in_use = (0..router.cell_count() as u32).filter(|&cell| !router.is_retired(CellId(cell)));
+    assert!(in_use.count() <= 2 * shape.cells);
+}

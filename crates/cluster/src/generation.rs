@@ -1,0 +1,66 @@
+//! The commands that take a collection from one division into cells to the next.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use trellis_store::BlobId;
+use trellis_types::{CollectionId, PartitionId, ServerId, Stage};
+
+use crate::planner::spread_leaders;
+use crate::{Former, Layout, Metadata, Origin, Partition, Rejection};
+
+/// What a new generation adds to a layout.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Generation {
+    pub router: BlobId,
+    /// For each new cell, a position among the present partitions followed by the new.
+    pub owners: Vec<u32>,
+    /// The new partitions, which begin empty.
+    pub partitions: Vec<(Vec<ServerId>, Origin)>,
+}
+
+impl Metadata {
+    pub(crate) fn post(
+        &mut self,
+        collection: CollectionId,
+        from: Stage,
+        Generation { router, owners, partitions }: Generation,
+    ) -> Result<(), Rejection> {
+        let mut layout = self.layout_at(collection, from)?;
+        if !from.is_settled() {
+            return Err(Rejection::OutOfOrder);
+        }
+        if owners.iter().any(|&at| at as usize >= layout.partitions.len() + partitions.len()) {
+            return Err(Rejection::BadPlacement);
+        }
+        partitions.iter().try_for_each(|(placement, _)| self.check_placement(placement))?;
+
+        layout.former = Some(Former { router: layout.router, partitions: layout.partitions.len() });
+        (layout.router, layout.stage) = (Some(router), from.next());
+        for (placement, origin) in partitions {
+            let (id, origin) = (PartitionId(self.take_id()), Some(Arc::new(origin)));
+            self.partitions.insert(id, Partition { collection, placement, origin });
+            layout.partitions.push(id);
+        }
+        spread_leaders(&mut self.partitions);
+        layout.owners.extend(owners.iter().map(|&at| layout.partitions[at as usize]));
+        self.collection_mut(collection)?.layout = Some(Arc::new(layout));
+        Ok(())
+    }
+
+    pub(crate) fn advance(&mut self, id: CollectionId, from: Stage) -> Result<(), Rejection> {
+        let mut layout = self.layout_at(id, from)?;
+        if from.is_settled() {
+            return Err(Rejection::OutOfOrder);
+        }
+        layout.stage = from.next();
+        layout.former.take_if(|_| from.next().is_settled());
+        self.collection_mut(id)?.layout = Some(Arc::new(layout));
+        Ok(())
+    }
+
+    fn layout_at(&mut self, id: CollectionId, stage: Stage) -> Result<Layout, Rejection> {
+        let layout = self.collection_mut(id)?.layout.as_deref();
+        layout.filter(|layout| layout.stage == stage).cloned().ok_or(Rejection::OutOfOrder)
+    }
+}

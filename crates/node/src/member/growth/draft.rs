@@ -1,0 +1,224 @@
+//! Makes a collection's next generation: samples its partitions, revises its plan, and has every
+//! live server store the new router before the metadata names it.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use trellis_build::{Plan, Shape};
+use trellis_cluster::planner::Health;
+use trellis_cluster::{Command, Generation, Metadata, REPLICAS};
+use trellis_graph::State;
+use trellis_replica::Progress;
+use trellis_store::BlobId;
+use trellis_types::{CollectionId, Moment, PartitionId, ServerId, Stage};
+
+use crate::Lane;
+use crate::member::Member;
+use crate::wire::{self, GrowthMessage};
+
+/// A generation reads every record, so it waits for writes to one in this many of them.
+const ROWS_PER_WRITE: u64 = 16;
+const SAMPLE_BYTES: usize = 96 << 20;
+/// One partition's sample must fit in a message.
+const MAX_MESSAGE_BYTES: u64 = 32 << 20;
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// A draft that has made no progress for this long is stale, and keeps other collections waiting.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
+
+pub(super) struct Draft {
+    collection: CollectionId,
+    from: Stage,
+    deadline: Moment,
+    step: Step,
+}
+
+enum Step {
+    Sampling(Sampling),
+    Revising,
+    Offering(Generation),
+}
+
+struct Sampling {
+    plan: Plan,
+    shape: Shape,
+    sizes: Vec<u64>,
+    one_in: u32,
+    /// They are asked one at a time, the last first.
+    unsampled: Vec<PartitionId>,
+    ask_at: Moment,
+    points: Vec<f32>,
+}
+
+impl Member {
+    /// Begins a draft, if the collection needs one.
+    pub(super) fn consider(
+        &self,
+        collection: CollectionId,
+        progress: &[&Progress],
+    ) -> Option<Draft> {
+        let (growth, open) = (self.cx.config.growth?, self.collections.open.get(&collection)?);
+        let rows_of =
+            |progress: &&Progress| progress.cells.iter().map(|&(_, rows)| rows).sum::<u64>();
+        let rows: u64 = progress.iter().map(rows_of).sum();
+        let writes: u64 = progress.iter().map(|progress| progress.writes).sum();
+        if rows == 0 || writes < growth.min_writes.max(rows / ROWS_PER_WRITE) {
+            return None;
+        }
+        if !self.can_store_router() {
+            return None;
+        }
+        let (layout, dim) = (&open.layout, open.layout.router.dim());
+        let mut sizes = vec![0; layout.owners.len()];
+        for &(cell, rows) in progress.iter().flat_map(|progress| &progress.cells) {
+            *sizes.get_mut(cell.0 as usize)? = rows;
+        }
+        let plan = Plan {
+            router: layout.router.clone(),
+            owners: open.cells.to_vec(),
+            placement: layout
+                .partitions
+                .iter()
+                .map(|&p| self.metadata.placement(p).to_vec())
+                .collect(),
+        };
+        let shape = Shape::new(rows * growth.magnification, self.live_servers().len());
+        if !plan.has_drifted(shape, &sizes) {
+            return None;
+        }
+        let largest_bytes = progress.iter().map(rows_of).max()? * 4 * dim as u64;
+        let one_in = rows.div_ceil(shape.sample_rows(dim, SAMPLE_BYTES));
+        let one_in = one_in.max(largest_bytes.div_ceil(MAX_MESSAGE_BYTES)) as u32;
+        let (unsampled, ask_at) = (layout.partitions.clone(), self.cx.now);
+        let sampling =
+            Sampling { plan, shape, sizes, one_in, unsampled, ask_at, points: Vec::new() };
+        let (from, deadline) = (layout.stage, self.cx.now + GIVE_UP_AFTER);
+        Some(Draft { collection, from, deadline, step: Step::Sampling(sampling) })
+    }
+
+    pub(super) fn tend_draft(&mut self) {
+        let Some(mut draft) = self.grower.draft.take() else { return };
+        let layout =
+            self.metadata.collections.get(&draft.collection).and_then(|c| c.layout.as_ref());
+        if self.cx.now >= draft.deadline || layout.is_none_or(|layout| layout.stage != draft.from) {
+            return;
+        }
+        let mut question = None;
+        match &mut draft.step {
+            Step::Sampling(Sampling { unsampled, ask_at, one_in, .. }) if !unsampled.is_empty() => {
+                let (partition, one_in) = (unsampled[unsampled.len() - 1], *one_in);
+                if let Some(leader) =
+                    self.groups.leader(partition).filter(|_| self.cx.now >= *ask_at)
+                {
+                    *ask_at = self.cx.now + ASK_AGAIN_AFTER;
+                    question = Some((leader, GrowthMessage::WantSample { partition, one_in }));
+                }
+            }
+            Step::Sampling(_) => self.revise(&mut draft),
+            Step::Revising => {}
+            Step::Offering(generation) => {
+                let has_it = |&server: &ServerId| {
+                    let report = self.report_of(server, draft.collection);
+                    report.is_some_and(|report| report.latest_router == Some(generation.router))
+                };
+                if self.can_store_router() && self.live_servers().iter().all(has_it) {
+                    self.propose_unasked(Command::Post(
+                        draft.collection,
+                        draft.from,
+                        generation.clone(),
+                    ));
+                }
+            }
+        }
+        self.grower.draft = Some(draft);
+        if let Some((leader, question)) = question {
+            self.send_growth(leader, question);
+        }
+    }
+
+    /// Every live server needs a new router, and it must be as safe from loss as the vectors are.
+    fn can_store_router(&self) -> bool {
+        let live = self.live_servers();
+        live.len() >= REPLICAS.min(self.metadata.servers.len())
+            && live.iter().all(|&server| self.has_room(server))
+    }
+
+    /// The router that servers should fetch, if they are at this stage.
+    pub(super) fn offer(&self) -> Option<(CollectionId, Stage, BlobId)> {
+        let Draft { collection, from, step, .. } = self.grower.draft.as_ref()?;
+        let Step::Offering(generation) = step else { return None };
+        Some((*collection, *from, generation.router))
+    }
+
+    /// The points are decoded from their codes, which is near enough and needs no reads.
+    pub(super) fn sample(&mut self, asker: ServerId, partition: PartitionId, one_in: u32) {
+        let Some(index) = self.partitions.index(partition) else { return };
+        if std::mem::replace(&mut self.grower.is_sampling, true) {
+            return;
+        }
+        let graph = index.read().graph.clone();
+        let sample = move || {
+            let live = graph.addresses(State::Wired).chain(graph.addresses(State::Fresh));
+            let chosen = live.step_by(one_in.max(1) as usize);
+            chosen.filter_map(|address| graph.point(address)).flatten().collect()
+        };
+        self.cx.spawn(Lane::Transfer, sample, move |member, points| {
+            member.grower.is_sampling = false;
+            member.send_growth(asker, GrowthMessage::Sample { partition, one_in, points });
+        });
+    }
+
+    pub(super) fn handle_sample(&mut self, partition: PartitionId, one_in: u32, points: Vec<f32>) {
+        if let Some(Draft { step: Step::Sampling(sampling), deadline, .. }) = &mut self.grower.draft
+            && one_in == sampling.one_in
+            && points.len().is_multiple_of(sampling.plan.router.dim())
+            && points.iter().all(|x| x.is_finite())
+            && sampling.unsampled.pop_if(|asked| *asked == partition).is_some()
+        {
+            sampling.points.extend(points);
+            (sampling.ask_at, *deadline) = (self.cx.now, self.cx.now + GIVE_UP_AFTER);
+            self.tend_draft();
+        }
+    }
+
+    fn revise(&mut self, draft: &mut Draft) {
+        let Step::Sampling(sampling) = std::mem::replace(&mut draft.step, Step::Revising) else {
+            unreachable!("a draft is revised after it has been sampled")
+        };
+        let Sampling { plan, shape, sizes, points, .. } = sampling;
+        let (collection, from, present) =
+            (draft.collection, draft.from, (plan.owners.len(), plan.placement.len()));
+        draft.deadline = Moment::NEVER;
+
+        let able = self.live_servers();
+        let (metadata, blobs) =
+            (self.metadata.clone(), self.cx.blobs(Metadata::router_owner(collection)));
+        let revise = move || {
+            let zoned = |server: &ServerId| (*server, metadata.servers[server].zone.as_deref());
+            let servers: Vec<_> = able.iter().map(zoned).collect();
+            let plan =
+                (!points.is_empty()).then(|| plan.revise(shape, &sizes, &points, &servers))?;
+            Some((blobs.write(&wire::encode(&plan.router)).ok()?, plan))
+        };
+        self.cx.spawn(Lane::Slow, revise, move |member, revised| {
+            let is_awaited = |draft: &mut Draft| {
+                (draft.collection, draft.from) == (collection, from)
+                    && matches!(draft.step, Step::Revising)
+            };
+            let (Some(draft), Some((router, plan))) =
+                (member.grower.draft.take_if(is_awaited), revised)
+            else {
+                return;
+            };
+            let found = |servers: &Vec<ServerId>| {
+                Some((servers.clone(), member.origin(servers, Bytes::new()).ok()?))
+            };
+            let Some(partitions) = plan.placement[present.1..].iter().map(found).collect() else {
+                return;
+            };
+            let generation =
+                Generation { router, owners: plan.owners[present.0..].to_vec(), partitions };
+            let (step, deadline) = (Step::Offering(generation), member.cx.now + GIVE_UP_AFTER);
+            member.grower.draft = Some(Draft { step, deadline, ..draft });
+        });
+    }
+}

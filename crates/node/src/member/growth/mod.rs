@@ -1,0 +1,138 @@
+//! Takes collections from generation to generation, as they grow and drift.
+//!
+//! The leader of the metadata asks every server how far it has got, and ends a stage when all have
+//! finished it. It keeps nothing that its successor could not ask for again. While a server that is
+//! up, or any partition, does not answer, the collection stays as it is and goes on serving.
+
+mod draft;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use trellis_cluster::planner::Health;
+use trellis_cluster::{Command, METADATA_GROUP};
+use trellis_replica::Progress;
+use trellis_types::{CollectionId, Moment, PartitionId, Phase, ServerId};
+
+use self::draft::Draft;
+use super::Member;
+use crate::Channel;
+use crate::wire::{GrowthMessage, GrowthReport, Message};
+
+/// How often servers are asked while a generation is being made, and otherwise.
+const ASK_BUSY_EVERY: Duration = Duration::from_millis(200);
+const ASK_IDLE_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Grower {
+    ask_at: Moment,
+    reports: BTreeMap<ServerId, BTreeMap<CollectionId, GrowthReport>>,
+    /// One at a time, because each holds a sample in memory.
+    draft: Option<Draft>,
+    is_sampling: bool,
+}
+
+/// The side of the metadata's leader.
+impl Member {
+    pub(super) fn tend_growth(&mut self) {
+        if self.groups.leader(METADATA_GROUP) != Some(self.cx.me) || self.cx.config.growth.is_none()
+        {
+            self.grower.reports.clear();
+            return self.grower.draft = None;
+        }
+        let mut is_busy = false;
+        for (id, collection) in self.metadata.clone().visible_collections() {
+            let Some(stage) = collection.layout.as_ref().map(|layout| layout.stage) else {
+                continue;
+            };
+            is_busy |= !stage.is_settled();
+            match self.progress_of_all(id) {
+                Some(_) if !stage.is_settled() => self.propose_unasked(Command::Advance(id, stage)),
+                Some(progress) if self.grower.draft.is_none() => {
+                    self.grower.draft = self.consider(id, &progress);
+                }
+                _ => {}
+            }
+        }
+        self.tend_draft();
+        if self.cx.now >= self.grower.ask_at {
+            let is_busy = is_busy || self.grower.draft.is_some();
+            self.grower.ask_at =
+                self.cx.now + if is_busy { ASK_BUSY_EVERY } else { ASK_IDLE_EVERY };
+            for server in self.live_servers() {
+                self.send_growth(server, GrowthMessage::Ask { offer: self.offer() });
+            }
+        }
+    }
+
+    /// Every partition's progress, if all have finished the stage and all live servers are at it.
+    fn progress_of_all(&self, id: CollectionId) -> Option<Vec<&Progress>> {
+        let layout = self.metadata.collections.get(&id)?.layout.as_ref()?;
+        let mut finished = BTreeMap::new();
+        for server in self.live_servers().into_iter().chain([self.cx.me]) {
+            let report =
+                self.report_of(server, id).filter(|report| report.stage == layout.stage)?;
+            let done = report.led.iter().filter(|(_, progress)| progress.finished == layout.stage);
+            finished.extend(done.map(|(partition, progress)| (partition, progress)));
+        }
+        if layout.stage.phase == Phase::Posted {
+            // Partitions have nothing to do yet, but searches are about to need the new ones.
+            let is_served = |&partition: &PartitionId| {
+                let mut servers = self.metadata.placement(partition).iter();
+                self.has_leader(partition)
+                    && servers.all(|&s| !self.roster.is_up(s) || self.serves(s, partition))
+            };
+            return layout.partitions.iter().all(is_served).then(Vec::new);
+        }
+        layout.partitions.iter().map(|partition| finished.get(partition).copied()).collect()
+    }
+
+    fn report_of(&self, server: ServerId, id: CollectionId) -> Option<&GrowthReport> {
+        self.grower.reports.get(&server)?.get(&id)
+    }
+
+    fn live_servers(&self) -> Vec<ServerId> {
+        self.roster.pulses().map(|(server, _)| server).collect()
+    }
+}
+
+/// Any server's side.
+impl Member {
+    pub(super) fn handle_growth_message(&mut self, from: ServerId, message: GrowthMessage) {
+        match message {
+            GrowthMessage::Ask { offer } => {
+                if let Some((id, stage, router)) = offer
+                    && self.collections.open.get(&id).is_some_and(|open| open.layout.stage == stage)
+                {
+                    self.router(id, router, Some(from));
+                }
+                self.send_growth(from, GrowthMessage::Reports(self.growth_reports()));
+            }
+            GrowthMessage::Reports(reports) => drop(self.grower.reports.insert(from, reports)),
+            GrowthMessage::WantSample { partition, one_in } => self.sample(from, partition, one_in),
+            GrowthMessage::Sample { partition, one_in, points } => {
+                self.handle_sample(partition, one_in, points)
+            }
+        }
+    }
+
+    fn growth_reports(&self) -> BTreeMap<CollectionId, GrowthReport> {
+        let progress = |&partition| Some((partition, self.partitions.progress(partition)?));
+        let reports = self.collections.open.iter().map(|(&id, open)| {
+            let led = open.layout.partitions.iter().filter_map(progress).collect();
+            let latest_router = self.collections.latest_router(id);
+            (id, GrowthReport { stage: open.layout.stage, latest_router, led })
+        });
+        reports.collect()
+    }
+
+    fn send_growth(&mut self, to: ServerId, message: GrowthMessage) {
+        if to == self.cx.me {
+            self.handle_growth_message(to, message);
+        } else if matches!(message, GrowthMessage::Sample { .. }) {
+            self.cx.post.send(to, Channel::Bulk, &Message::Growth(message));
+        } else {
+            self.cx.send(to, Message::Growth(message));
+        }
+    }
+}

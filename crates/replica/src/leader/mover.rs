@@ -1,0 +1,211 @@
+//! The leader's part in a change of generation: it takes its partition through each stage, and
+//! moves out the vectors whose homes have changed.
+//!
+//! A move is an ordinary overwrite of an id by its own vector, which the directory takes only if
+//! the id still has the version that was read here. So it never undoes a client's write, and it may
+//! be repeated: a new leader simply starts again from the first shelf.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use trellis_graph::ShelfId;
+use trellis_store::{Index, Located, OwnedRecord, Record, RecordHandle, Result};
+use trellis_types::{Address, CellId, Moment, Phase, Stage};
+
+use super::Proposals;
+use crate::context::Context;
+use crate::job::{Job, Work};
+use crate::state::{Advance, Command, Listing, State};
+use crate::{Layout, Output, RequestId};
+
+const MOVES_PER_SHIPMENT: usize = 64;
+const MAX_SHIPMENTS: usize = 8;
+/// Reading a record and finding its home costs about this many times less than a move.
+const INSPECTIONS_PER_MOVE: usize = 32;
+/// The pauses after a shelf could not be read, and after a move was not saved.
+const REREAD_PAUSE: Duration = Duration::from_millis(250);
+const RESEND_PAUSE: Duration = Duration::from_millis(30);
+
+/// A vector that is not in its home.
+#[derive(Clone)]
+pub(crate) struct Misplaced {
+    pub id: u64,
+    pub listing: Listing,
+    pub vector: Bytes,
+    pub home: CellId,
+}
+
+/// Moves for the gateway to make.
+pub(crate) struct Shipment {
+    pub request: RequestId,
+    pub layout: Arc<Layout>,
+    pub moves: Vec<Misplaced>,
+}
+
+pub(super) struct Mover {
+    /// The latest stage that has been proposed or applied.
+    proposed: Stage,
+    /// The latest stage that has been applied, and a log index that is not before its entry.
+    reached: (Stage, u64),
+    /// The shelves before this one have nothing to move.
+    cursor: ShelfId,
+    step: Step,
+    paused_until: Moment,
+}
+
+enum Step {
+    ToInspect,
+    Inspecting,
+    Shipping { rest: VecDeque<Misplaced>, awaited: BTreeMap<RequestId, Vec<Misplaced>> },
+    Done,
+}
+
+impl Mover {
+    pub fn new(state: &State) -> Self {
+        Self {
+            proposed: state.stage(),
+            reached: (state.stage(), state.applied),
+            cursor: ShelfId { cell: CellId(0), number: 0 },
+            step: Step::ToInspect,
+            paused_until: Moment::ZERO,
+        }
+    }
+
+    /// Must come before any write is decided under the server's layout, so that the log shows the
+    /// stage ahead of the writes that rely on it.
+    pub fn follow_layout(&mut self, state: &State, proposals: &mut Proposals) {
+        let stage = state.layout.stage;
+        if stage > self.proposed && stage.phase != Phase::Posted {
+            self.proposed = stage;
+            proposals.push(Command::Advance(Advance::to(&state.layout, state.partition)));
+        }
+    }
+
+    /// The partition's stage, if it has done all that the stage asks of it.
+    pub fn finished(&self, state: &State, settled: u64) -> Option<Stage> {
+        let (stage, index) = self.reached;
+        let is_done = match stage.phase {
+            // No replica may answer a search any more without knowing of the generation.
+            Phase::Announced => settled >= index,
+            Phase::Switched => state.ledger.intents.values().all(|intent| intent.stage >= stage),
+            Phase::Moving => matches!(self.step, Step::Done),
+            Phase::Posted | Phase::Settled => true,
+        };
+        is_done.then_some(stage)
+    }
+
+    pub fn handle_inspected(
+        &mut self,
+        cx: &mut Context,
+        state: &State,
+        found: Result<Vec<Misplaced>>,
+    ) {
+        match found {
+            Ok(rest) => self.step = Step::Shipping { rest: rest.into(), awaited: BTreeMap::new() },
+            Err(error) => {
+                cx.output(Output::Damaged { partition: state.partition, error });
+                (self.step, self.paused_until) = (Step::ToInspect, cx.now + REREAD_PAUSE);
+            }
+        }
+    }
+
+    pub fn handle_shipped(&mut self, cx: &Context, request: RequestId, unsaved: &[u64]) {
+        if let Step::Shipping { rest, awaited } = &mut self.step
+            && let Some(moves) = awaited.remove(&request)
+            && !unsaved.is_empty()
+        {
+            rest.extend(moves.into_iter().filter(|misplaced| unsaved.contains(&misplaced.id)));
+            self.paused_until = cx.now + RESEND_PAUSE;
+        }
+    }
+
+    pub fn poll(&mut self, cx: &mut Context, state: &State, reign: u64) {
+        // Another leader's word may have ended the stage, but only once nothing was left to move.
+        if state.stage() > self.reached.0 && !matches!(self.step, Step::Inspecting) {
+            *self = Self { proposed: self.proposed, ..Self::new(state) };
+        }
+        let stage = self.reached.0;
+        if stage.phase != Phase::Moving || state.layout.stage != stage {
+            return;
+        }
+        match &mut self.step {
+            Step::ToInspect if cx.due(self.paused_until) && cx.may_move() => {
+                self.inspect_next_shelf(cx, state, reign);
+            }
+            Step::Shipping { rest, awaited } if rest.is_empty() && awaited.is_empty() => {
+                self.cursor.number += 1;
+                self.step = Step::ToInspect;
+                cx.resume_soon();
+            }
+            Step::Shipping { rest, awaited }
+                if !rest.is_empty()
+                    && awaited.len() < MAX_SHIPMENTS
+                    && cx.due(self.paused_until)
+                    && cx.may_move() =>
+            {
+                let moves: Vec<_> = rest.drain(..rest.len().min(MOVES_PER_SHIPMENT)).collect();
+                cx.spend_moves(moves.len());
+                // Clients' requests are numbered from the other end.
+                let request = RequestId(cx.number() | 1 << 63);
+                awaited.insert(request, moves.clone());
+                cx.shipments.push(Shipment { request, layout: state.layout.clone(), moves });
+                cx.resume_soon();
+            }
+            _ => {}
+        }
+    }
+
+    /// The new cells need no inspection: only writes under the new router have reached them.
+    fn inspect_next_shelf(&mut self, cx: &mut Context, state: &State, reign: u64) {
+        let index = state.index.read();
+        let next =
+            index.graph.all_shelves().find(|s| s.id() >= self.cursor && s.counts().live() > 0);
+        let Some(shelf) = next.filter(|shelf| shelf.id().cell < state.layout.first_new_cell())
+        else {
+            return self.step = Step::Done;
+        };
+        (self.cursor, self.step) = (shelf.id(), Step::Inspecting);
+        cx.spend_moves(shelf.counts().live() / INSPECTIONS_PER_MOVE);
+        let addresses = (0..shelf.slots()).map(|index| shelf.id().address(index));
+        let inspection = Inspection::of(&index, state.layout.clone(), addresses);
+        cx.output(Output::Job(Job::new(state.partition, Work::Inspect { reign, inspection })));
+    }
+}
+
+/// The live records of one shelf, whose homes are to be found. Codes are too coarse to tell.
+pub(crate) struct Inspection {
+    layout: Arc<Layout>,
+    in_memory: Vec<(Address, OwnedRecord)>,
+    on_disk: Vec<(Address, RecordHandle)>,
+}
+
+impl Inspection {
+    fn of(index: &Index, layout: Arc<Layout>, addresses: impl Iterator<Item = Address>) -> Self {
+        let (mut in_memory, mut on_disk) = (Vec::new(), Vec::new());
+        for address in addresses {
+            match index.locate(address) {
+                Some(Located::Memory(record)) => in_memory.push((address, record.into_owned())),
+                Some(Located::Disk(handle)) => on_disk.push((address, handle)),
+                None => {}
+            }
+        }
+        Self { layout, in_memory, on_disk }
+    }
+
+    /// Blocks on the disk.
+    pub fn run(self) -> Result<Vec<Misplaced>> {
+        let mut misplaced = Vec::new();
+        let mut inspect = |&address: &Address, Record { id, version, vector }: Record<'_>| {
+            let home = self.layout.home(vector);
+            if home != address.cell {
+                let (listing, vector) = (Listing { address, version }, vector.to_vec().into());
+                misplaced.push(Misplaced { id, listing, vector, home });
+            }
+        };
+        self.in_memory.iter().for_each(|(address, record)| inspect(address, record.as_record()));
+        RecordHandle::read_all(self.on_disk, inspect)?;
+        Ok(misplaced)
+    }
+}

@@ -1,0 +1,54 @@
+//! How far a collection has got in changing from one division into cells to the next.
+
+use serde::{Deserialize, Serialize};
+
+/// A collection passes through every phase of every generation, in order. It goes on to the next
+/// stage only when each of its partitions has finished the present one, so two generations at most
+/// are ever in use.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stage {
+    pub generation: u32,
+    pub phase: Phase,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Phase {
+    /// Servers load the new router and found the new partitions. Nothing uses either yet.
+    Posted,
+    /// Partitions learn of the new cells, and from then on make searches look in both homes.
+    Announced,
+    /// Writes go to the new homes, and those on their way to the former ones finish.
+    Switched,
+    /// Partitions move the vectors whose homes have changed.
+    Moving,
+    /// Every vector is in its home, and the former router is forgotten.
+    #[default]
+    Settled,
+}
+
+impl Stage {
+    pub fn next(self) -> Self {
+        let phase = match self.phase {
+            Phase::Posted => Phase::Announced,
+            Phase::Announced => Phase::Switched,
+            Phase::Switched => Phase::Moving,
+            Phase::Moving => Phase::Settled,
+            Phase::Settled => Phase::Posted,
+        };
+        Self { generation: self.generation + u32::from(phase == Phase::Posted), phase }
+    }
+
+    pub fn is_settled(self) -> bool {
+        self.phase == Phase::Settled
+    }
+
+    /// The newest generation in whose homes searches look.
+    pub fn searched_generation(self) -> u32 {
+        self.generation - u32::from(self.phase < Phase::Announced)
+    }
+
+    /// The generation in whose homes writes put their vectors.
+    pub fn written_generation(self) -> u32 {
+        self.generation - u32::from(self.phase < Phase::Switched)
+    }
+}

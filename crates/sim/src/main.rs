@@ -47,10 +47,11 @@ fn main() -> ExitCode {
     let total = |field: fn(&Summary) -> u64| passed.iter().map(field).sum::<u64>();
     println!("{} seeds passed and {failures} failed in {:.0?}", passed.len(), start.elapsed());
     println!(
-        "{} simulated seconds, {} events, {} faults",
+        "{} simulated seconds, {} events, {} faults, {} generations",
         total(|run| run.simulated.as_secs()),
         total(|run| run.events),
         total(|run| run.faults),
+        total(|run| run.generations),
     );
     println!(
         "writes: {} saved, {} refused, {} unknown",

@@ -29,6 +29,8 @@ pub struct Summary {
     pub unknown_writes: u64,
     pub searches: u64,
     pub handoffs: u64,
+    /// How many times the collection's cells changed.
+    pub generations: u64,
     /// Full searches for a vector that was certainly stored, all of which found it.
     pub bound_to_find: u64,
     /// A hash of every message and when it was sent.
@@ -148,6 +150,7 @@ fn wait_for_replies(world: &mut World) -> Result<(), Breach> {
 fn summarise(world: &World) -> Summary {
     let (simulated, events, fingerprint) = (world.now(), world.events, world.fingerprint);
     let mut summary = Summary { simulated, events, fingerprint, ..Summary::default() };
+    summary.generations = world.layout.as_ref().map_or(0, |layout| layout.stage.generation.into());
     for change in world.history.stories().values().flat_map(|story| &story.changes) {
         match (change.is_saved(), change.refused) {
             (true, _) => summary.saved_writes += u64::from(change.sent > Time::ZERO),

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use trellis_node::Growth;
 use trellis_types::{Datatype, Metric, Schema, Tuning};
 
 use crate::dice::Dice;
@@ -28,6 +29,8 @@ pub struct Scenario {
     pub troubles: Vec<Trouble>,
     /// There is one fault at a time, so the service is held to being available too.
     pub gentle: bool,
+    /// Generations follow one another all through the run.
+    pub growth: Option<Growth>,
 }
 
 impl Scenario {
@@ -60,6 +63,11 @@ impl Scenario {
             short_log: dice.chance(0.7),
             troubles,
             gentle,
+            growth: dice.chance(0.5).then(|| Growth {
+                min_writes: dice.pick(&[10, 40]),
+                moves_per_s: dice.pick(&[100, 2000]),
+                magnification: dice.pick(&[4, 8, 12]),
+            }),
         }
     }
 }

@@ -11,6 +11,7 @@ use crate::history::Call;
 use crate::scenario::Scenario;
 
 const CLUSTERS: usize = 6;
+const VECTORS_PER_DRIFT: usize = 60;
 /// Components are whole multiples of one over this, and small, so that f16 holds them exactly.
 const GRID: f32 = 128.0;
 /// A fifth of all requests go to these many ids.
@@ -21,6 +22,8 @@ pub struct Workload {
     pub is_running: bool,
     pub ids: u64,
     centres: Vec<Vec<i32>>,
+    /// New vectors come from one cluster at a time, so that cells swell and empty.
+    drifts: bool,
     used: BTreeSet<Vec<i32>>,
     /// Every vector that has been sent for each id, oldest first.
     sent: BTreeMap<u64, Vec<Vec<f32>>>,
@@ -34,6 +37,7 @@ impl Workload {
             is_running: false,
             ids: 2 * scenario.imported,
             centres: (0..CLUSTERS).map(|_| centre()).collect(),
+            drifts: scenario.growth.is_some(),
             used: BTreeSet::new(),
             sent: BTreeMap::new(),
         }
@@ -87,7 +91,8 @@ impl Workload {
     fn new_vector(&mut self, dice: &mut Dice) -> Vec<f32> {
         loop {
             let spread = if dice.chance(0.03) { 1700 } else { 200 };
-            let centre = &self.centres[dice.below(CLUSTERS)];
+            let drifted = self.used.len() / VECTORS_PER_DRIFT % CLUSTERS;
+            let centre = &self.centres[if self.drifts { drifted } else { dice.below(CLUSTERS) }];
             let steps: Vec<i32> = centre.iter().map(|&at| around(at, spread, dice)).collect();
             if steps.iter().any(|&step| step != 0) && self.used.insert(steps.clone()) {
                 return steps.into_iter().map(|step| step as f32 / GRID).collect();

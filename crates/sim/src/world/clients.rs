@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use trellis_node::{Input, Outcome, Reply, Request, RequestId, Write};
-use trellis_types::PartitionId;
+use trellis_types::{PartitionId, Phase};
 
 use super::World;
 use super::agenda::{Control, Event, Happening, Search};
@@ -22,8 +22,6 @@ const WRITE_STEPS: u32 = 100;
 
 impl World {
     pub fn start_clients(&mut self) {
-        let standing = self.standing(0).expect("the cluster is whole");
-        self.layout = Some(standing.layouts[&self.workload.collection].clone());
         self.workload.is_running = true;
         self.inspect();
         self.act_as_client();
@@ -93,16 +91,22 @@ impl World {
         Some(operation)
     }
 
+    /// While vectors are being moved, they are in either of two homes.
     fn partitions_involved(&self, call: &Call) -> Vec<PartitionId> {
         let layout = self.layout.as_ref().expect("clients start after the import");
+        let former = layout.former.as_ref().map(|former| &former.router);
+        let latest = (layout.stage.phase >= Phase::Switched).then_some(&layout.router);
         let ids = match call {
             Call::Write(writes) => writes.iter().map(Write::id).collect(),
             Call::Get(id) => vec![*id],
             Call::Search { .. } => Vec::new(),
         };
-        let owner =
-            |vector: &Vec<f32>| layout.owner(layout.router.home(&layout.space.point(vector)));
-        let of_id = |id| self.workload.latest_vectors(id).map(owner).chain([layout.registrar(id)]);
+        let owners = |vector: &Vec<f32>| {
+            let point = layout.space.point(vector);
+            former.into_iter().chain(latest).map(move |router| layout.owner(router.home(&point)))
+        };
+        let of_id =
+            |id| self.workload.latest_vectors(id).flat_map(owners).chain([layout.registrar(id)]);
         Vec::from_iter(ids.into_iter().flat_map(of_id).collect::<BTreeSet<_>>())
     }
 

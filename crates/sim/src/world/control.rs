@@ -76,6 +76,8 @@ impl World {
             Output::Standing(standing) => {
                 if let Some(standing) = &standing {
                     self.start_searcher(server, standing.server);
+                    let layouts = standing.layouts.values().chain(&self.layout);
+                    self.layout = layouts.max_by_key(|layout| layout.stage).cloned();
                 }
                 self.process(server).standing = standing;
             }

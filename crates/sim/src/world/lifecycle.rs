@@ -43,6 +43,7 @@ impl World {
         let mut config = Config::new(server.to_string());
         config.join = (0..self.scenario.servers).map(|peer| peer.to_string().into()).collect();
         config.rebuild_after = self.scenario.rebuild_after;
+        config.growth = self.scenario.growth;
         config.log_file_bytes = 16 * PAGE_BYTES;
         if self.scenario.short_log {
             (config.tail_bytes, config.log_bytes) = (8 << 10, 48 << 10);

@@ -46,8 +46,8 @@ pub struct World {
     pub events: u64,
     /// The first breach that an inspection has found.
     pub inspected: Result<(), Breach>,
-    /// The layout of the clients' collection.
-    layout: Option<Arc<Layout>>,
+    /// The latest layout of the clients' collection that any server has had.
+    pub layout: Option<Arc<Layout>>,
     agenda: Agenda,
     operator_replies: BTreeMap<RequestId, Reply>,
     next_number: u64,

@@ -4,6 +4,7 @@
 
 mod bad_input;
 mod bench;
+mod growth;
 mod grpc;
 mod harness;
 mod http;

@@ -1,0 +1,47 @@
+//! A collection that begins empty, and spreads over its cluster as it is written to.
+
+use std::collections::BTreeSet;
+
+use serde_json::json;
+
+use crate::harness::{Cluster, Vectors, eventually, hit_ids};
+
+const SERVERS: usize = 5;
+const ROWS: u64 = 12_000;
+
+#[test]
+fn an_empty_collection_spreads_over_all_servers_and_loses_nothing_while_its_vectors_move() {
+    let mut cluster = Cluster::up_with(SERVERS, &["--move-rate", "2000"]);
+    let (http, vectors) = (cluster.http(0), Vectors::base(ROWS, 16));
+    http.create("photos", json!({"dim": 16})).ok();
+    let rows: Vec<_> = vectors.rows().collect();
+    rows.chunks(250).for_each(|batch| http.save("photos", batch.iter().copied()));
+    let servers_with_vectors = || {
+        let status = http.get("/v1/cluster").ok();
+        let partitions =
+            status["partitions"].as_array().unwrap().iter().filter(|p| p["count"] != 0);
+        let servers = partitions.flat_map(|partition| partition["replicas"].as_array().unwrap());
+        servers.map(|server| server.as_u64().unwrap()).collect::<BTreeSet<_>>().len()
+    };
+    eventually("vectors have begun to move", || servers_with_vectors() == SERVERS);
+
+    // These deletes race with the moves of their own vectors.
+    let is_deleted = |id: &u64| id.is_multiple_of(20);
+    for ids in Vec::from_iter((0..ROWS).filter(is_deleted)).chunks(20) {
+        let reply = http.post("photos", "delete", json!({"ids": ids})).ok();
+        assert!(reply["results"].as_array().unwrap().iter().all(|r| r["outcome"] == "saved"));
+        for kept in ids.iter().map(|id| id + 1) {
+            let through = cluster.http(kept as usize / 20 % SERVERS);
+            assert_eq!(hit_ids(&through.search("photos", vectors.row(kept), 1)), [kept]);
+        }
+    }
+
+    cluster.kill_all().unwrap();
+    cluster.start().unwrap();
+    assert_eq!(cluster.check("photos")["live"], ROWS - ROWS / 20);
+    let http = cluster.http(0);
+    for id in (0..ROWS).step_by(10) {
+        let found = hit_ids(&http.search("photos", vectors.row(id), 1)) == [id];
+        assert_eq!(found, !is_deleted(&id), "id {id}");
+    }
+}

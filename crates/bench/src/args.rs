@@ -35,6 +35,8 @@ pub enum Command {
     Freshness(Freshness),
     /// Replace the whole collection several times, then compare it with a fresh import.
     Replace(Replace),
+    /// Grow a new collection by upserts that drift from region to region, then compare it with an import.
+    Grow(Grow),
 }
 
 #[derive(Debug, clap::Args)]
@@ -226,6 +228,20 @@ pub struct Replace {
     #[arg(long, default_value = "3", value_parser = count)]
     pub times: u64,
     /// Queries to ask after each pass.
+    #[arg(long, default_value = "10k", value_parser = count)]
+    pub count: u64,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Grow {
+    #[command(flatten)]
+    pub place: Place,
+    #[command(flatten)]
+    pub asking: Asking,
+    /// Vectors to insert, such as 500k or 10M.
+    #[arg(long, value_parser = count)]
+    pub rows: u64,
+    /// Queries to ask at the end.
     #[arg(long, default_value = "10k", value_parser = count)]
     pub count: u64,
 }

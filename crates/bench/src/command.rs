@@ -3,7 +3,7 @@
 use anyhow::{Result, anyhow};
 
 use crate::args::{Args, Command};
-use crate::workload::{Finding, freshness, generate, import, job, rated, recall, replace};
+use crate::workload::{Finding, freshness, generate, grow, import, job, rated, recall, replace};
 
 /// Blocks until the workload ends. It makes its own threads, so call it outside any runtime.
 pub fn run(args: Args) -> Result<()> {
@@ -15,6 +15,7 @@ pub fn run(args: Args) -> Result<()> {
         Command::Rated(options) => print(rated::run(options)?, args.json),
         Command::Freshness(options) => print(freshness::run(options)?, args.json),
         Command::Replace(options) => print(replace::run(options)?, args.json),
+        Command::Grow(options) => print(grow::run(options)?, args.json),
     }
 }
 

@@ -89,6 +89,18 @@ impl Target {
         Ok(Self::new(place, control, &collection, Vectors::File(base), population))
     }
 
+    /// An empty collection, which the caller is to fill with `population`.
+    pub fn to_fill(
+        place: &Place,
+        control: Connection,
+        collection: &Collection,
+        population: Population,
+    ) -> Self {
+        let vectors = Vectors::Standin(Arc::new(Standin::new(population.seed)));
+        let target = Self::new(place, control, collection, vectors, population);
+        Self { state_file: Some(place.state_file()), ..target }
+    }
+
     fn new(
         place: &Place,
         control: Connection,

@@ -84,6 +84,11 @@ impl Standin {
         self.draw_from(random.sample(&self.everywhere), random)
     }
 
+    /// Which of the [`REGIONS`] [`Self::row`] draws a row from.
+    pub fn region_of(&self, stream: Stream, row: u64) -> usize {
+        self.clusters[self.random_for(stream, row).sample(&self.everywhere)].region
+    }
+
     /// Like [`Self::row`], but drawn from one of the [`REGIONS`] alone.
     pub fn row_in_region(&self, stream: Stream, row: u64, region: usize) -> [f32; DIM] {
         let random = &mut self.random_for(stream, row);

@@ -110,7 +110,7 @@ impl Writer<'_> {
             .await
     }
 
-    async fn insist_on(&self, mut ids: Vec<u64>) -> Result<()> {
+    pub async fn insist_on(&self, mut ids: Vec<u64>) -> Result<()> {
         let started = Instant::now();
         loop {
             let mut results = self.send(ids).await?;

@@ -2,6 +2,7 @@
 
 pub mod freshness;
 pub mod generate;
+pub mod grow;
 pub mod import;
 pub mod job;
 pub mod rated;

@@ -35,7 +35,7 @@ pub struct Wear {
 }
 
 #[derive(Serialize)]
-struct Stage {
+pub struct Stage {
     /// What it took to get here.
     seconds: f64,
     disk_bytes: u64,
@@ -76,7 +76,7 @@ fn replace_all(target: &mut Target) -> Result<()> {
     Ok(())
 }
 
-fn examine(
+pub fn examine(
     target: &mut Target,
     asking: Asking,
     queries: &Queries,
@@ -93,7 +93,11 @@ fn examine(
     Ok(Stage { seconds, disk_bytes, rss_bytes, check, report })
 }
 
-fn examine_fresh_import(mut target: Target, asking: Asking, queries: &Queries) -> Result<Stage> {
+pub fn examine_fresh_import(
+    mut target: Target,
+    asking: Asking,
+    queries: &Queries,
+) -> Result<Stage> {
     let control = &target.control;
     let worn = control.runtime.block_on(control.client.collection(&target.name))?;
     let (metric, datatype, target_recall) = (worn.metric, worn.datatype, Some(worn.target_recall));
@@ -126,20 +130,27 @@ fn unmet(stages: &[Stage], work_over_fresh: f64) -> Vec<String> {
 }
 
 impl Stage {
-    fn recall(&self) -> f64 {
+    pub fn recall(&self) -> f64 {
         self.report.figures.recall.unwrap_or_default().mean
     }
 
-    fn steps(&self) -> f64 {
+    pub fn handoffs(&self) -> f64 {
+        self.report.figures.searches.handoffs.mean
+    }
+
+    pub fn failure(&self) -> Option<String> {
+        let Self { check, report, .. } = self;
+        report.failure().or((!check.is_clean()).then(|| format!("damage: {check:?}")))
+    }
+
+    pub fn steps(&self) -> f64 {
         self.report.figures.searches.steps.mean
     }
 }
 
 impl Finding for Wear {
     fn failure(&self) -> Option<String> {
-        self.stages.iter().chain([&self.fresh]).find_map(|Stage { check, report, .. }| {
-            report.failure().or((!check.is_clean()).then(|| format!("damage: {check:?}")))
-        })
+        self.stages.iter().chain([&self.fresh]).find_map(Stage::failure)
     }
 }
 
@@ -151,7 +162,7 @@ impl Display for Stage {
              {} MiB disk, {} MiB RAM, after {:.0} s",
             self.recall(),
             self.steps(),
-            self.report.figures.searches.handoffs.mean,
+            self.handoffs(),
             self.report.servers.cpu_us_per_search,
             self.check.edges as f64 / self.check.live as f64,
             mebibytes(self.disk_bytes),

@@ -29,10 +29,21 @@ With all servers up it takes one round trip. Bare majority or not, writes resume
 The third row is not a nicety. With that rule taken out,
 `the_leader_is_a_witness_even_after_a_power_cut_straight_after_the_write` loses a settled write.
 
+## A copy is known for a copy
+The time-out was at first the only rule, and the audit's `old-unwitnessed` fault showed its price. One replica is down, a
+second is restored from a copy, and the two run for a few seconds before the third returns. They elect a leader and fork
+the log: with one bad disk, 5 of 21 partitions stayed down for good.
+
+No bytes in the directory can tell, but the file system can. The log records the inode and change time of a file that
+is never touched, and no tool can give a copy those. A server that finds them different waits, with no time-out, for
+every server that shares a group with it, and only then records the new ones. The wait is for the whole server, which is
+simpler than one for each group. Its price is that a directory that was honestly moved needs all its partners up, once.
+
 ## Exactly what is assumed
 1. A sync that succeeded is durable, unless the whole directory is emptied or replaced by an earlier copy of itself.
 2. One data directory is not run by two processes at once. The seed of each run is fresh randomness.
-3. When a server starts from an old copy, **at least one server that heard from it after the copy was made answers it
+3. When a server starts from an old copy that kept that file's identity, such as a volume's snapshot,
+   **at least one server that heard from it after the copy was made answers it
    within 0.8 s of the first answer that it gets.** Every server of the cluster hears from it at least twice a second,
    and the leader of each of its groups hears of every entry that it acknowledges.
 

@@ -40,6 +40,8 @@ pub struct Config {
     pub server: ServerId,
     /// Fresh randomness, which **must** differ at every start: it names this run of the server.
     pub seed: u64,
+    /// Something about the data directory that a copy of it would not share.
+    pub directory: u64,
     /// How much of a group's log a replica keeps in RAM for members that lag. With none it keeps
     /// a sixteenth of that, and a leader keeps up to eight times as much for one that is catching up.
     pub tail_bytes: u64,
@@ -49,6 +51,6 @@ pub struct Config {
 
 impl Config {
     pub fn new(server: ServerId, seed: u64) -> Self {
-        Self { server, seed, tail_bytes: 16 << 20, log_bytes: 256 << 20 }
+        Self { server, seed, directory: 0, tail_bytes: 16 << 20, log_bytes: 256 << 20 }
     }
 }

@@ -103,27 +103,39 @@ impl Witness {
 /// A restarted server's wait to hear that its disk is not old.
 ///
 /// It ends when every known peer has vouched for the disk. Waiting for ever would let one dead
-/// server keep a restarted majority down, so it also ends a while after the first has.
-#[derive(Debug, Default)]
+/// server keep a restarted majority down, so it also ends a while after the first has. But a
+/// directory that is known to be a copy is likely to be old, and must hear from all who could know.
+#[derive(Debug)]
 pub(crate) struct Probation {
+    /// The witnesses that it cannot do without, and has yet to hear.
+    required: BTreeSet<ServerId>,
     vouched: BTreeSet<ServerId>,
     waited_ticks: u32,
 }
 
 impl Probation {
+    pub fn new(required: BTreeSet<ServerId>) -> Self {
+        Self { required, vouched: BTreeSet::new(), waited_ticks: 0 }
+    }
+
+    pub fn required(&self) -> &BTreeSet<ServerId> {
+        &self.required
+    }
+
     pub fn vouch(&mut self, witness: ServerId) {
+        self.required.remove(&witness);
         self.vouched.insert(witness);
     }
 
     /// A server that knows of no peer waits too, since its disk may be from before it had any.
     pub fn tick(&mut self, alone: bool) {
         if alone || !self.vouched.is_empty() {
-            self.waited_ticks += 1;
+            self.waited_ticks = self.waited_ticks.saturating_add(1);
         }
     }
 
     pub fn is_over(&self, mut peers: impl Iterator<Item = ServerId>) -> bool {
         let unanimous = !self.vouched.is_empty() && peers.all(|peer| self.vouched.contains(&peer));
-        unanimous || self.waited_ticks > WITNESS_WAIT_TICKS
+        self.required.is_empty() && (unanimous || self.waited_ticks > WITNESS_WAIT_TICKS)
     }
 }

@@ -14,6 +14,9 @@ use crate::{Config, wire};
 /// Two copies, because a server that cannot tell whose its log is has to throw the log away.
 const FILES: [&str; 2] = ["enrolment-a", "enrolment-b"];
 
+/// Written once and never read. Its identity tells the data directory from a copy of it.
+const IDENTITY_FILE: &str = "identity";
+
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
     #[error(transparent)]
@@ -106,6 +109,13 @@ pub fn recover(
     Ok(Some(Recovered { enrolment, log, groups, seed }))
 }
 
+fn directory_identity(disk: &Arc<dyn Disk>) -> Result<u64, Error> {
+    if !disk.list()?.iter().any(|name| name == IDENTITY_FILE) {
+        write_small_file(disk, IDENTITY_FILE, &[])?;
+    }
+    disk.identity(IDENTITY_FILE)
+}
+
 fn open_log(
     config: &Config,
     disk: &Arc<dyn Disk>,
@@ -117,6 +127,7 @@ fn open_log(
         file: "the log".into(),
         reason: reason.to_string(),
     };
+    let directory = directory_identity(disk)?;
     let (log, replay) = Log::open(disk.clone(), config.log_file_bytes)?;
     let mut recovery = Recovery::default();
     for (position, record) in (replay.first_position..).zip(replay.records) {
@@ -128,6 +139,6 @@ fn open_log(
         }
     }
     let (log_bytes, tail_bytes) = (config.log_bytes, config.tail_bytes);
-    let consensus = trellis_consensus::Config { server, seed, log_bytes, tail_bytes };
+    let consensus = trellis_consensus::Config { server, seed, directory, log_bytes, tail_bytes };
     Ok((log, Groups::new(consensus, recovery, now).map_err(damaged)?))
 }

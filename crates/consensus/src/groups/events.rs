@@ -61,6 +61,9 @@ impl Groups {
     fn admit(&mut self) {
         tracing::info!(replicas = self.groups.len(), "taking part in the cluster");
         self.standing = Standing::Admitted;
+        if self.directory.replace(self.config.directory) != self.directory {
+            self.effects.log.push(Record::Directory(self.config.directory));
+        }
         self.groups.values_mut().for_each(Group::beat_soon);
     }
 
@@ -145,6 +148,12 @@ impl Groups {
         }
         if let Standing::Restarted(probation) = &mut self.standing {
             probation.tick(self.peers.servers().next().is_none());
+            if !probation.required().is_empty() && self.ticks % (10 * TICKS_PER_SECOND) == 20 {
+                tracing::warn!(
+                    servers = ?probation.required(),
+                    "this data directory is a copy and may be old; start these servers, which can tell"
+                );
+            }
             self.peers.beat_all_soon();
             self.admit_if_vouched_for();
         }
@@ -224,6 +233,9 @@ impl Groups {
         }
         for group in self.groups.values() {
             group.restate(&mut self.effects);
+        }
+        if let Some(identity) = self.directory {
+            self.effects.log.push(Record::Directory(identity));
         }
         self.witness.mark_all_unsaved();
         let batch = self.effects.log.await_witness();

@@ -2,7 +2,7 @@
 
 mod events;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use trellis_types::{Moment, ServerId};
@@ -26,6 +26,8 @@ pub struct Groups {
     config: Config,
     life: Life,
     run: Run,
+    /// The directory in which the log was last known to be up to date.
+    directory: Option<u64>,
     /// The log's position when this run began.
     started_at: u64,
     standing: Standing,
@@ -54,7 +56,7 @@ impl Groups {
     /// Starts from what the log holds. Load the [`checkpoints`](Self::checkpoints) before the
     /// first poll, which begins to apply the entries after them.
     pub fn new(config: Config, recovery: Recovery, now: Moment) -> Result<Self, DamagedLog> {
-        let Restart { life, mut log, groups, retired, witness } =
+        let Restart { life, directory, mut log, groups, retired, witness } =
             recovery.finish(config.log_bytes)?;
         let run = Run(config.seed);
         let recover =
@@ -62,14 +64,18 @@ impl Groups {
         let groups: BTreeMap<_, _> = groups.into_iter().map(recover).collect();
         let mut peers = Peers::new(config.server);
         let members = groups.values().flat_map(|group| group.membership().servers());
-        members.chain(witness.servers()).for_each(|server| peers.add(server));
+        let partners: BTreeSet<_> = members.filter(|&server| server != config.server).collect();
+        partners.iter().copied().chain(witness.servers()).for_each(|server| peers.add(server));
+        let is_copy = directory.is_some_and(|known| known != config.directory);
+        let required = if is_copy { partners } else { BTreeSet::new() };
         Ok(Self {
             life: life.unwrap_or(Life(run.draw("life"))),
             run,
+            directory: life.map_or(Some(config.directory), |_| directory),
             started_at: log.synced_position(),
             standing: match life {
-                Some(_) => Standing::Restarted(Probation::default()),
-                None => Standing::Newborn(log.await_witness()),
+                Some(_) => Standing::Restarted(Probation::new(required)),
+                None => Standing::Newborn(log.push(Record::Directory(config.directory))),
             },
             groups,
             retired,

@@ -59,6 +59,8 @@ pub(crate) enum Record {
         group: GroupId,
         serial: u32,
     },
+    /// The log was known to be up to date in the directory with this identity.
+    Directory(u64),
     /// What a peer has claimed.
     Witnessed {
         server: ServerId,

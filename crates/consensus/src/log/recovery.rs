@@ -18,6 +18,7 @@ pub struct DamagedLog(&'static str);
 #[derive(Debug, Default)]
 pub struct Recovery {
     life: Option<Life>,
+    directory: Option<u64>,
     first_batch: u64,
     batch_bytes: Vec<u32>,
     position: u64,
@@ -48,6 +49,7 @@ pub(crate) struct RecoveredGroup {
 pub(crate) struct Restart {
     /// `None` on an empty disk.
     pub life: Option<Life>,
+    pub directory: Option<u64>,
     pub log: LogWriter,
     pub groups: BTreeMap<GroupId, RecoveredGroup>,
     pub retired: BTreeMap<GroupId, u32>,
@@ -107,6 +109,7 @@ impl Recovery {
             Record::Retired { group, serial } => {
                 self.retired.insert(group, serial);
             }
+            Record::Directory(identity) => self.directory = Some(identity),
             Record::Witnessed { server, lives } => self.witness.restore(server, lives),
         }
         Ok(())
@@ -116,6 +119,7 @@ impl Recovery {
         let groups = self.groups.into_iter().map(|(id, group)| Ok((id, group.finish()?)));
         Ok(Restart {
             life: self.life,
+            directory: self.directory,
             log: LogWriter::resume(self.first_batch, &self.batch_bytes, self.position, log_bytes),
             groups: groups.collect::<Result<_, _>>()?,
             retired: self.retired,

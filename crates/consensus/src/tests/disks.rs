@@ -115,6 +115,41 @@ fn a_follower_is_a_witness_for_its_leader_even_after_a_power_cut_straight_after_
 }
 
 #[test]
+fn a_copied_directory_waits_for_its_only_witness_however_long_and_across_restarts() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    let old = write_on_a_bare_majority(&mut cluster);
+    cluster.kill(0);
+    cluster.servers[1].directory += 1;
+    cluster.restart_with(1, old);
+    cluster.cuts.clear();
+    for _ in 0..2 {
+        cluster.keep("nobody serves", ms(5000), nobody_serves);
+        cluster.kill(1);
+        cluster.start(1);
+    }
+
+    cluster.start(0);
+    cluster.wait_until("all answer", |c| (0..3).all(|server| c.answers(server)));
+}
+
+#[test]
+fn a_moved_directory_needs_all_its_partners_only_once() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    let life = cluster.groups(1).life();
+    cluster.kill(1);
+    cluster.servers[1].directory += 1;
+    cluster.start(1);
+    cluster.wait_until("it answers", |c| c.answers(1));
+    cluster.write();
+
+    cluster.kill(0);
+    cluster.kill(1);
+    cluster.start(1);
+    cluster.write();
+    assert_eq!(cluster.groups(1).life(), life);
+}
+
+#[test]
 fn a_witness_that_comes_late_is_still_believed() {
     let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
     let old = write_on_a_bare_majority(&mut cluster);

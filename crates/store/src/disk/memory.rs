@@ -57,6 +57,8 @@ struct Directory {
     /// What `names` has been since it was last synced, oldest first.
     earlier: Vec<Names>,
     temporaries: u64,
+    /// How many times it was copied to get here.
+    generation: u64,
 }
 
 struct MemoryFile {
@@ -132,6 +134,7 @@ impl MemoryDisk {
     /// An independent, healthy disk with the present contents: a backup.
     pub fn copy(&self) -> Self {
         let copy = Self::new();
+        copy.directory.lock().generation = self.directory.lock().generation + 1;
         for (name, file) in &self.directory.lock().names {
             let bytes = file.contents.lock().bytes.clone();
             let contents = Contents { synced_len: bytes.len(), bytes, overwritten: Vec::new() };
@@ -218,6 +221,10 @@ impl Disk for MemoryDisk {
 
     fn free_bytes(&self) -> Result<u64> {
         Ok(if self.faults().full { 0 } else { ROOMY_BYTES })
+    }
+
+    fn identity(&self, name: &str) -> Result<u64> {
+        self.open(name).map(|_| self.directory.lock().generation)
     }
 }
 

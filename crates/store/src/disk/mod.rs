@@ -44,6 +44,9 @@ pub trait Disk: Send + Sync {
     fn sync_names(&self) -> Result<()>;
 
     fn free_bytes(&self) -> Result<u64>;
+
+    /// A number that stays the same while the file is left alone, and that a copy of it lacks.
+    fn identity(&self, name: &str) -> Result<u64>;
 }
 
 /// An open file. Offsets are multiples of [`PAGE_BYTES`], and buffers are slices of [`Pages`].

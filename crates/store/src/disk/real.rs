@@ -4,12 +4,13 @@
 use std::fs::{self, TryLockError};
 use std::io::ErrorKind;
 use std::os::fd::{AsFd, BorrowedFd};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use rustix::fs::OFlags;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Disk, File, TEMPORARY_PREFIX};
 use crate::{Error, Result};
@@ -114,6 +115,14 @@ impl Disk for RealDisk {
     fn free_bytes(&self) -> Result<u64> {
         let usage = rustix::fs::fstatvfs(&self.directory).map_err(|error| self.failed(error))?;
         Ok(usage.f_bavail * usage.f_frsize)
+    }
+
+    /// No tool can set a file's change time. Inode numbers alone are reused at once.
+    fn identity(&self, name: &str) -> Result<u64> {
+        let file =
+            fs::metadata(self.path.join(name)).map_err(|error| Error::from_io(name, error))?;
+        let marks = [file.ino(), file.ctime() as u64, file.ctime_nsec() as u64];
+        Ok(xxh3_64(marks.map(u64::to_le_bytes).as_flattened()))
     }
 }
 

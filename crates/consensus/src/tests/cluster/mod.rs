@@ -25,6 +25,8 @@ pub const SYNC: Duration = ms(2);
 
 pub struct Server {
     pub disk: Disk,
+    /// Changes when files are restored, but not when a whole volume is rolled back.
+    pub directory: u64,
     pub process: Option<Process>,
     pub sync_time: Duration,
     /// Its clock's speed, in hundredths of the true one.
@@ -85,6 +87,7 @@ impl Cluster {
     pub fn new(size: usize, seed: u64) -> Self {
         let server = |_| Server {
             disk: Disk::new(),
+            directory: 0,
             process: None,
             sync_time: SYNC,
             clock_rate: 100,
@@ -137,7 +140,8 @@ impl Cluster {
 
     pub fn start(&mut self, server: usize) {
         let (id, now) = (ServerId(server as u32), self.clock(server));
-        let mut process = Process::start(id, self.rng.random(), &self.servers[server].disk, now);
+        let Server { disk, directory, .. } = &self.servers[server];
+        let mut process = Process::start(id, self.rng.random(), disk, *directory, now);
         process.groups.set_servers(&ids(&Vec::from_iter(0..self.servers.len())));
         self.servers[server].process = Some(process);
         let phase = ms(self.rng.random_range(0..100));

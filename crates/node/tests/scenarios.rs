@@ -49,7 +49,7 @@ impl Cluster {
     }
 
     fn kill(&mut self, address: &str) -> Arc<MemoryDisk> {
-        Arc::new(self.hosts.remove(address).unwrap().disk.copy())
+        self.hosts.remove(address).unwrap().disk
     }
 
     fn give(&mut self, address: &str, input: Input) {

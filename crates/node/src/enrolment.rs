@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trellis_cluster::{Metadata, REPLICAS};
-use trellis_consensus::{Groups, Recovery};
+use trellis_consensus::{DamagedLog, Groups, Recovery};
 use trellis_store::{Blobs, Disk, Error, Log, read_small_file, write_small_file};
 use trellis_types::{Moment, ServerId};
 
@@ -123,9 +123,13 @@ fn open_log(
     seed: u64,
     now: Moment,
 ) -> Result<(Log, Groups), Error> {
-    let damaged = |reason: trellis_consensus::DamagedLog| Error::Damaged {
-        file: "the log".into(),
-        reason: reason.to_string(),
+    let damaged = |reason: DamagedLog| match reason {
+        // Were this taken for damage, an upgrade of every server would erase every log.
+        DamagedLog::UNREADABLE => Error::Io {
+            file: "the log".into(),
+            reason: "another version of Trellis wrote it; start that version".into(),
+        },
+        _ => Error::Damaged { file: "the log".into(), reason: reason.to_string() },
     };
     let directory = directory_identity(disk)?;
     let (log, replay) = Log::open(disk.clone(), config.log_file_bytes)?;
@@ -141,4 +145,21 @@ fn open_log(
     let (log_bytes, tail_bytes) = (config.log_bytes, config.tail_bytes);
     let consensus = trellis_consensus::Config { server, seed, directory, log_bytes, tail_bytes };
     Ok((log, Groups::new(consensus, recovery, now).map_err(damaged)?))
+}
+
+#[cfg(test)]
+mod tests {
+    use trellis_store::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn a_sound_log_in_an_unknown_format_is_not_taken_for_a_damaged_one() {
+        let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::default());
+        let config = Config::new("server");
+        let (mut log, _) = Log::open(disk.clone(), config.log_file_bytes).unwrap();
+        log.append(&[[0xff; 32]]).unwrap();
+        let opened = open_log(&config, &disk, ServerId(1), 0, Moment::ZERO);
+        assert!(matches!(opened, Err(Error::Io { .. })));
+    }
 }

@@ -14,6 +14,11 @@ use crate::witness::{Life, Witness};
 #[error("the log is damaged: {0}")]
 pub struct DamagedLog(&'static str);
 
+impl DamagedLog {
+    /// If the batch's checksum held, this is no damage: it is in another version's format.
+    pub const UNREADABLE: Self = Self("a batch is unreadable");
+}
+
 /// The log, as read so far. The default is that of an empty disk.
 #[derive(Debug, Default)]
 pub struct Recovery {
@@ -59,8 +64,7 @@ pub(crate) struct Restart {
 impl Recovery {
     /// Takes in the log's next record, which must be durable, and returns its batch number.
     pub fn replay(&mut self, record: &[u8]) -> Result<u64, DamagedLog> {
-        let batch: Batch =
-            postcard::from_bytes(record).map_err(|_| DamagedLog("a batch is unreadable"))?;
+        let batch: Batch = postcard::from_bytes(record).map_err(|_| DamagedLog::UNREADABLE)?;
         if self.batch_bytes.is_empty() {
             self.first_batch = batch.number.min(MAX_COUNTER);
         }

@@ -1,6 +1,7 @@
 //! A server's settings.
 
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::num::NonZeroU8;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -35,6 +36,9 @@ pub struct Config {
     pub share_files: bool,
     /// A server that is silent for this long has its replicas rebuilt elsewhere.
     pub rebuild_after: Duration,
+    /// How many reads each search thread keeps in flight. Beyond the device's own queue they wait in
+    /// the kernel, which reorders them, and a disk that is overloaded then finishes few searches.
+    pub read_depth: NonZeroU8,
     /// How fast this server may fetch blobs to rebuild a replica.
     pub rebuild_bytes_per_s: u64,
     /// How fast this server moves vectors when cells change. With none, it lets no cells change.
@@ -55,6 +59,7 @@ impl Config {
             memory_bytes: None,
             threads: None,
             share_files: false,
+            read_depth: NonZeroU8::new(8).expect("not zero"),
             rebuild_after: Duration::from_secs(300),
             rebuild_bytes_per_s: 64 << 20,
             moves_per_s: Growth::default().moves_per_s,

@@ -84,7 +84,7 @@ fn start(config: Config, listener: &TcpListener) -> anyhow::Result<(Handle, Sear
 
     let poll = mio::Poll::new()?;
     let handle = Handle::new(server, disk, Inbox::new(poll.registry())?);
-    let searchers = spawn_searchers(&handle)?;
+    let searchers = spawn_searchers(&config, &handle)?;
     handle.set_searchers(searchers.clone());
     let control = Control::new(node, poll, handle.clone(), searchers.clone())?;
     let (report, stopped) = oneshot::channel();
@@ -92,12 +92,13 @@ fn start(config: Config, listener: &TcpListener) -> anyhow::Result<(Handle, Sear
     Ok((handle, searchers, stopped))
 }
 
-fn spawn_searchers(handle: &Handle) -> std::io::Result<Searchers> {
+fn spawn_searchers(config: &Config, handle: &Handle) -> std::io::Result<Searchers> {
     let (for_identity, for_addresses, inbox) =
         (handle.clone(), handle.clone(), handle.inbox().clone());
     let api = Api::new(handle.clone());
     Searchers::spawn(searcher::Setup {
         threads: handle.threads() as u16,
+        read_depth: config.read_depth.get().into(),
         view: handle.shared_view().clone(),
         cache: handle.memory().cache().clone(),
         identity: Box::new(move || {

@@ -25,9 +25,6 @@ use self::driver::Driver;
 pub use self::links::BATON_PREFIX;
 use self::recall::Watches;
 
-/// How many reads a thread keeps in flight.
-const READ_DEPTH: usize = 64;
-
 type Callback<T> = Box<dyn FnOnce(T) + Send>;
 pub type Serving = Pin<Box<dyn Future<Output = ()> + Send>>;
 /// Serves one API connection to its end.
@@ -35,6 +32,7 @@ pub type ServeApi = Box<dyn Fn(tokio::net::TcpStream) -> Serving>;
 
 pub struct Setup {
     pub threads: u16,
+    pub read_depth: usize,
     pub view: Arc<ArcSwap<View>>,
     pub cache: Arc<BlockCache>,
     /// The cluster's id and this server's, once it has joined.
@@ -136,7 +134,7 @@ impl Searchers {
         let mut threads = Vec::new();
         for (number, inbox) in (0..).zip(inboxes) {
             let runtime = Builder::new_current_thread().enable_all().build()?;
-            let reader = Reader::new(setup.cache.clone(), READ_DEPTH)?;
+            let reader = Reader::new(setup.cache.clone(), setup.read_depth)?;
             let report = Arc::<Mutex<Report>>::default();
             threads.push(Thread {
                 searcher: searchers[usize::from(number)].clone(),

@@ -287,7 +287,9 @@ impl Engine {
         }
         let (progress, steps) = (baton.progress(), baton.findings.trace.steps);
         let point = baton.point(&collection.layout);
+        let open = view.gate.read();
         let shortlist = walk(&mut baton, &point, collection, &mut self.scratch, now);
+        drop(open);
         if baton.purpose == Purpose::Hits {
             self.work.turns += 1;
             self.work.steps += u64::from(baton.findings.trace.steps - steps);

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use parking_lot::RwLock;
 use trellis_store::SharedIndex;
 use trellis_types::{CollectionId, PartitionId, ServerId, Tuning};
 
@@ -18,6 +19,10 @@ pub struct View {
     pub collections: BTreeMap<CollectionId, Collection>,
     /// The load of every server that is up, as the busy share of its search threads, from 0 to 1.
     pub loads: BTreeMap<ServerId, f32>,
+    /// A walk holds this shared, and the control thread holds it alone while it applies a turn's
+    /// entries. Each replica has its own lock for safety. This one is for speed: the control thread
+    /// then waits for the walks under way once in a turn, and not once for every change.
+    pub gate: Arc<RwLock<()>>,
 }
 
 #[derive(Clone)]

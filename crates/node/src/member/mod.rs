@@ -280,7 +280,12 @@ impl Member {
     }
 
     fn drain_groups(&mut self) {
+        let gate = self.gate();
+        let mut closed = None;
         while let Some(event) = self.groups.poll(self.cx.now) {
+            if matches!(event, Event::Apply { .. }) {
+                closed.get_or_insert_with(|| gate.write());
+            }
             match event {
                 Event::Send { to, packet } => self.cx.send(to, Message::Consensus(packet)),
                 Event::Write { batch, record } => self.log.push(batch, record),

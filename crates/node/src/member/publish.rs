@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use parking_lot::RwLock;
 use trellis_cluster::METADATA_GROUP;
 use trellis_cluster::planner::Health;
 use trellis_replica::Topology;
@@ -32,13 +33,13 @@ impl Member {
         let collections = (self.collections.open.iter())
             .map(|(&id, open)| (id, self.searchable(id, open)))
             .collect();
-        self.set_view(View { collections, loads: self.loads() });
+        self.set_view(View { collections, loads: self.loads(), gate: self.gate() });
     }
 
     pub(super) fn publish_loads(&mut self) {
         let loads = self.loads();
         if loads != self.published.view.loads {
-            self.set_view(View { collections: self.published.view.collections.clone(), loads });
+            self.set_view(View { loads, ..View::clone(&self.published.view) });
         }
     }
 
@@ -52,6 +53,10 @@ impl Member {
             .pulses()
             .map(|(server, pulse)| (server, f32::from(pulse.load_percent) / 100.0))
             .collect()
+    }
+
+    pub(super) fn gate(&self) -> Arc<RwLock<()>> {
+        self.published.view.gate.clone()
     }
 
     fn searchable(&self, id: CollectionId, open: &Open) -> Collection {

@@ -67,7 +67,10 @@ impl Rig {
                 local,
             };
             let loads = servers.iter().map(|&server| (server, 0.0)).collect();
-            (server, View { collections: [(COLLECTION, collection)].into(), loads })
+            (
+                server,
+                View { collections: [(COLLECTION, collection)].into(), loads, ..View::default() },
+            )
         };
         let engine = |&server| (server, Engine::new(Endpoint { server, thread: 0 }, 0));
         Self {

@@ -17,6 +17,7 @@ mod sweep;
 mod wiring;
 
 pub use graph::Graph;
+pub use link::Splice;
 pub use reach::Adoption;
 pub use router::Router;
 pub use shelf::{BadShelf, Counts, Edge, SHELF_SLOTS, Shelf, ShelfId, State, Vertex, build_cell};

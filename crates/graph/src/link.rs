@@ -5,6 +5,7 @@
 //! position among those that can be measured.
 
 use arrayvec::ArrayVec;
+use serde::{Deserialize, Serialize};
 use trellis_types::Address;
 use trellis_vector::{decode, squared_distance};
 
@@ -18,31 +19,61 @@ const COVER_FACTOR: f32 = 1.1;
 /// A vertex's edges, and the one that is on offer.
 type Overfull<T> = ArrayVec<T, { DEGREE_LIMIT + 1 }>;
 
+/// Where a new edge goes among a vertex's edges, and which of them makes room.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Splice {
+    position: u8,
+    evicted: Option<Address>,
+}
+
 impl Graph {
     /// Offers the vertex at `from`, if that is live, one more edge. If it has no room, the least
     /// useful edge goes, which may be the new one.
     pub fn link(&mut self, from: Address, to: Neighbour) {
-        let mut targets: Overfull<Address> = self.neighbours(from).collect();
-        if !self.state(from).is_live() || from == to.address || targets.contains(&to.address) {
-            return;
+        if let Some(splice) = self.plan_link(from, to) {
+            self.splice(from, to.address, splice);
         }
+    }
+
+    /// The costly half of [`Self::link`], which changes nothing. `None` if the edge is not wanted.
+    pub fn plan_link(&self, from: Address, to: Neighbour) -> Option<Splice> {
+        let mut targets = self.edges_without(from, to.address)?;
         targets.push(to.address);
         let is_remote = |target: &Address| !self.holds(target.cell);
-        if targets.len() > self.max_degree() {
+        let survey = Survey::new(self, from, &targets);
+        survey.sort(&mut targets, is_remote(&to.address).then_some(to.distance));
+        let evicted = (targets.len() > self.max_degree()).then(|| {
             // A lot decides which kind of edge gives way. If only those known to be covered did,
             // edges that cross partitions would slowly crowd out the rest.
             let lot = targets[(from.slot ^ to.address.slot) as usize % targets.len()];
-            let survey = Survey::new(self, from, &targets);
-            survey.sort(&mut targets, is_remote(&to.address).then_some(to.distance));
             let evicted = match is_remote(&lot) {
                 true => targets.iter().copied().rfind(is_remote),
                 false => survey.least_useful(),
             };
-            targets.retain(|&mut target| target != evicted.unwrap_or(lot));
-        } else if is_remote(&to.address) {
-            Survey::new(self, from, &targets).sort(&mut targets, Some(to.distance));
+            evicted.unwrap_or(lot)
+        });
+        targets.retain(|&mut target| Some(target) != evicted);
+        let position = targets.iter().position(|&target| target == to.address)? as u8;
+        Some(Splice { position, evicted })
+    }
+
+    /// Carries out a plan. If the vertex's edges have changed since, the last of them gives way.
+    pub fn splice(&mut self, from: Address, to: Address, splice: Splice) {
+        let Some(mut targets) = self.edges_without(from, to) else { return };
+        if targets.len() == self.max_degree() {
+            let evicted = targets.iter().position(|&target| Some(target) == splice.evicted);
+            targets.remove(evicted.unwrap_or(targets.len() - 1));
         }
+        targets.insert(targets.len().min(splice.position.into()), to);
         self.set_neighbours(from, &targets);
+    }
+
+    /// The edges of a live vertex that could have one to `to`, and has not.
+    fn edges_without(&self, from: Address, to: Address) -> Option<Overfull<Address>> {
+        let (shelf, index) =
+            self.find(from).filter(|(shelf, index)| shelf.state(*index).is_live())?;
+        let targets: Overfull<Address> = shelf.neighbours(index).collect();
+        (from != to && !targets.contains(&to)).then_some(targets)
     }
 }
 

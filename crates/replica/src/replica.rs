@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use trellis_consensus::Groups;
+use trellis_graph::DEFAULT_MAX_DEGREE;
 use trellis_store::{Located, Record, SharedIndex};
 use trellis_types::PartitionId;
 
@@ -172,7 +173,7 @@ impl Replica {
         Figures {
             live: counts.live() as u64,
             unwired: (counts.fresh + ledger.frayed.len()) as u64,
-            letters: ledger.mail.backlog() as u64,
+            letters: (ledger.mail.backlog() + ledger.offers.len() / DEFAULT_MAX_DEGREE) as u64,
             tombstones: counts.tombstones as u64,
             memory_bytes: (index.memory_bytes() + directory.memory_bytes()) as u64,
         }

@@ -4,6 +4,7 @@
 //! letters in the outboxes, fresh and frayed vertices, open sweeps.
 
 mod courier;
+mod linking;
 mod mover;
 mod proposals;
 mod ration;
@@ -20,6 +21,7 @@ use trellis_store::Result;
 use trellis_types::{Moment, PartitionId, Stage};
 
 use self::courier::Courier;
+use self::linking::Linking;
 use self::mover::Mover;
 pub(crate) use self::mover::{Inspection, Misplaced, Shipment};
 use self::proposals::Proposals;
@@ -42,6 +44,7 @@ pub(crate) struct Leader {
     registrar: Registrar,
     courier: Courier,
     wiring: Wiring,
+    linking: Linking,
     upkeep: Upkeep,
     mover: Mover,
 }
@@ -57,6 +60,7 @@ impl Leader {
             registrar: Registrar::default(),
             courier: Courier::default(),
             wiring: Wiring::new(state),
+            linking: Linking::default(),
             upkeep: Upkeep::new(state, cx.now),
             mover: Mover::new(state),
         };
@@ -82,6 +86,7 @@ impl Leader {
                 Event::Inserted(vertex) => self.wiring.handle_inserted(vertex),
                 Event::Frayed(vertex) => self.wiring.handle_frayed(vertex),
                 Event::Wired(vertex) => self.wiring.handle_wired(vertex),
+                Event::Linked => self.linking.handle_linked(),
             }
         }
     }
@@ -194,6 +199,7 @@ impl Leader {
         self.registrar.poll(cx, groups, state, &mut self.proposals, self.reign);
         self.courier.poll(cx, state, self.settled);
         self.wiring.poll(cx, state);
+        self.linking.poll(cx, state, &mut self.proposals);
         self.upkeep.poll(cx, state, &mut self.proposals, self.reign);
         self.mover.poll(cx, state, self.reign);
         self.proposals.flush(cx, groups, state.partition)

@@ -1,7 +1,7 @@
 //! The commands of a partition's log. An entry is a list of them.
 
 use serde::{Deserialize, Serialize};
-use trellis_graph::{Adoption, Neighbour};
+use trellis_graph::{Adoption, Neighbour, Splice};
 use trellis_types::{Address, PartitionId};
 
 use super::{Advance, Listing, Parcel, Receipt};
@@ -25,6 +25,8 @@ pub(crate) enum Command {
     Adopt(Vec<Adoption>),
     /// Go on to a later stage of the collection.
     Advance(Advance),
+    /// Take up the oldest offers of back-edges, or turn them down, one for each item.
+    Link(Vec<Option<Splice>>),
 }
 
 /// A vertex that was seen alive while its partition was in reclaim epoch `epoch`.

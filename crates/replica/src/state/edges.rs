@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use trellis_graph::{Adoption, Link, Neighbour};
+use serde::{Deserialize, Serialize};
+use trellis_graph::{Adoption, Link, Neighbour, Splice};
 use trellis_types::{Address, PartitionId};
 
 use super::{Event, Letter, Sighting, State};
@@ -10,6 +11,16 @@ use super::{Event, Letter, Sighting, State};
 /// Back-edges are not posted to a partition that is this many letters behind. They only improve
 /// the graph, and a partition that is down must not fill the memory of those that are up.
 const MAX_OWED_LETTERS: usize = 8192;
+/// Nor are they queued beyond this many.
+const MAX_OFFERS: usize = 32_768;
+const LINKED_AT_ONCE: usize = 2;
+
+/// A back-edge that waits for the leader to find it a place.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Offer {
+    pub from: Address,
+    pub to: Neighbour,
+}
 
 impl State {
     pub(super) fn wire(&mut self, vertex: Address, edges: Vec<Sighting>) {
@@ -27,7 +38,12 @@ impl State {
         }
         for (owner, from) in by_owner {
             if owner == self.partition {
-                self.link(&from, vertex);
+                // The vertex is no longer fresh, so some edge must lead to it from now on.
+                let (nearest, others) = from.split_at(from.len().min(LINKED_AT_ONCE));
+                for &Neighbour { address, distance } in nearest {
+                    self.index.write().graph.link(address, Neighbour { address: vertex, distance });
+                }
+                self.offer(others, vertex);
             } else if self.ledger.mail.outbox(owner).len() < MAX_OWED_LETTERS {
                 // The vertex is live, so this letter goes ahead of any that condemns it.
                 self.post(owner, Letter::Link { from, to: vertex });
@@ -46,11 +62,34 @@ impl State {
         }
     }
 
-    pub(super) fn link(&mut self, from: &[Neighbour], to: Address) {
-        for &Neighbour { address, distance } in from {
-            self.index.write().graph.link(address, Neighbour { address: to, distance });
+    /// Queues back-edges for the leader to plan.
+    pub(super) fn offer(&mut self, from: &[Neighbour], to: Address) {
+        let room = MAX_OFFERS.saturating_sub(self.ledger.offers.len());
+        self.ledger.offers.extend(from.iter().take(room).map(
+            |&Neighbour { address, distance }| {
+                Some(Offer { from: address, to: Neighbour { address: to, distance } })
+            },
+        ));
+    }
+
+    /// Carries out the leader's plan for the oldest offers.
+    pub(super) fn link(&mut self, plan: Vec<Option<Splice>>) {
+        self.events.push(Event::Linked);
+        let mut index = self.index.write();
+        for splice in plan {
+            if let Some((offer, splice)) = self.ledger.offers.pop_front().flatten().zip(splice) {
+                index.graph.splice(offer.from, offer.to.address, splice);
+                self.ledger.totals.edits += 1;
+            }
         }
-        self.ledger.totals.edits += from.len() as u64;
+    }
+
+    /// Voids the offers of edges to these slots, which are in order. No more can come: a vertex is
+    /// offered only while it is live, and so ahead of the letter that condemns it.
+    pub(super) fn void_offers(&mut self, condemned: &[Address]) {
+        for offer in &mut self.ledger.offers {
+            offer.take_if(|offer| condemned.binary_search(&offer.to.address).is_ok());
+        }
     }
 
     pub(super) fn adopt(&mut self, adoption: Adoption) {

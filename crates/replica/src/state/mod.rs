@@ -12,7 +12,7 @@ mod mail;
 mod reclaim;
 mod writes;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -23,6 +23,7 @@ pub(crate) use self::command::{Command, Sighting};
 pub(crate) use self::directory::{Directory, Fences, Listing, Lookup, Table, TableWriter};
 pub(crate) use self::division::Advance;
 use self::division::Division;
+use self::edges::Offer;
 use self::mail::Mail;
 pub(crate) use self::mail::{Letter, Outbox, Parcel, Receipt};
 use self::reclaim::Reclaim;
@@ -53,6 +54,8 @@ pub(crate) struct Ledger {
     pub reclaim: Reclaim,
     /// Vertices that sweeps have left with too few edges.
     pub frayed: BTreeSet<Address>,
+    /// Back-edges for the leader to plan, oldest first. One that is void keeps its place.
+    pub offers: VecDeque<Option<Offer>>,
     pub totals: Totals,
     division: Division,
     /// How many writes by clients this directory has begun since the generation was announced.
@@ -91,6 +94,7 @@ pub(crate) enum Event {
     Frayed(Address),
     /// A `Wire` command was applied, whether or not the vertex was still there.
     Wired(Address),
+    Linked,
 }
 
 impl State {
@@ -110,6 +114,7 @@ impl State {
     pub fn is_at_rest(&self) -> bool {
         let (counts, ledger) = (self.index.read().graph.counts(), &self.ledger);
         counts.fresh + counts.tombstones + ledger.frayed.len() + ledger.mail.backlog() == 0
+            && ledger.offers.is_empty()
             && !ledger.reclaim.is_in_round()
             && !ledger.reclaim.is_sweeping()
     }
@@ -124,6 +129,7 @@ impl State {
             Command::Record { from, receipt } => self.record(from, &receipt),
             Command::Wire { vertex, edges } => self.wire(vertex, edges),
             Command::Advance(advance) => self.advance(advance),
+            Command::Link(plan) => self.link(plan),
             Command::Condemn => self.condemn(),
             Command::Sweep { shelves } => self.sweep(shelves),
             Command::Adopt(adoptions) => adoptions.into_iter().for_each(|one| self.adopt(one)),
@@ -138,7 +144,7 @@ impl State {
                     self.ledger.mail.inbox(sender).keep_answer(number, address);
                 }
                 Letter::Drop { address, .. } => self.drop_vertex(address),
-                Letter::Link { from, to } => self.link(&from, to),
+                Letter::Link { from, to } => self.offer(&from, to),
                 Letter::Condemn { epoch, slots } => self.begin_sweep(sender, epoch, &slots),
                 Letter::Swept { epoch } => self.count_swept(sender, epoch),
             }

@@ -84,6 +84,7 @@ impl State {
 
     pub(super) fn begin_sweep(&mut self, owner: PartitionId, epoch: u64, slots: &[Address]) {
         self.ledger.reclaim.epochs.insert(owner, epoch);
+        self.void_offers(slots);
         // Most partitions are far away. Keeping all their slots would take memory in proportion
         // to the whole collection.
         let near: BTreeSet<ShelfId> = {

@@ -164,7 +164,7 @@ impl Coordinator {
             let is_silent = search.holder != self.me
                 && self.health.is_silent_since(search.holder, search.started);
             // To replace a baton that is gone adds no work. To race a slow one does.
-            let restart = (is_lost || is_silent || self.health.afford_restart()).then(|| {
+            let restart = (is_lost || is_silent || self.health.afford_restart(now)).then(|| {
                 search.baton.replaces_lost = is_lost;
                 search.batons_out += u32::from(!is_lost);
                 search.servers_up = view.loads.len();

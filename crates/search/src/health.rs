@@ -14,8 +14,9 @@ const SUSPECT_FOR: Duration = Duration::from_millis(250);
 /// How long after an overdue baton the coordinator wants to hear of every hand-off.
 const WARY_FOR: Duration = Duration::from_secs(1);
 /// A slow cluster is not helped by more batons, so only this share of searches may have a second,
-/// and a burst of this many.
+/// and a few more each second, and a burst of this many.
 const RESTARTS_PER_SEARCH: f32 = 0.02;
+const RESTARTS_PER_SECOND: f32 = 40.0;
 const RESTART_BURST: f32 = 256.0;
 
 #[derive(Default)]
@@ -26,6 +27,7 @@ pub(crate) struct Health {
     records: BTreeMap<ServerId, Record>,
     wary_until: Moment,
     restarts_owed: f32,
+    repaid_at: Moment,
 }
 
 #[derive(Default)]
@@ -64,7 +66,10 @@ impl Health {
     }
 
     /// Takes one restart from the budget, if there is one.
-    pub fn afford_restart(&mut self) -> bool {
+    pub fn afford_restart(&mut self, now: Moment) -> bool {
+        let idle = now - std::mem::replace(&mut self.repaid_at, now);
+        self.restarts_owed =
+            (self.restarts_owed - RESTARTS_PER_SECOND * idle.as_secs_f32()).max(0.0);
         let affordable = self.restarts_owed < RESTART_BURST;
         self.restarts_owed += f32::from(u8::from(affordable));
         affordable
@@ -99,5 +104,18 @@ impl Health {
         if record.strikes >= STRIKES {
             record.suspect_until = now + SUSPECT_FOR;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_spent_budget_comes_back_even_if_no_search_finishes() {
+        let mut health = Health::default();
+        let mut afforded = |now| (0..1000).filter(|_| health.afford_restart(now)).count();
+        assert_eq!(afforded(Moment::ZERO), 256);
+        assert_eq!(afforded(Moment::ZERO + Duration::from_secs(1)), 40);
     }
 }

@@ -1,0 +1,62 @@
+# Reusing slots
+
+**Problem.** An edge is three bytes and names a slot, often in another partition. No vertex knows its in-edges. Slots must be
+reused, or memory grows with every insert, yet no edge may ever point at a slot's next tenant.
+
+## Options
+These were weighed, and only the last was built.
+
+| Option | Cost |
+|---|---|
+| A generation number in each edge | A third more memory for edges; stale edges still take up room, and the number wraps |
+| Counts or lists of in-edges | A letter for every edge that is evicted, as well as for every one that is added |
+| Free a slot after some time | Wrong after any pause or partition that lasts longer |
+| **Rounds: condemn, sweep, answer** | A pass over every partition's edges for each 2% of deletes |
+
+## Why a round is safe
+An edge to a slot comes to exist in one of three ways, and each is closed before a partition answers `Swept`.
+
+1. **It is there already.** The sweep passes every shelf once after the `Condemn` letter. Adoption can copy an edge from a
+   shelf ahead of the sweep to one behind it, so an adopted vertex is swept on the spot.
+2. **A wiring search saw the vertex alive**, perhaps long ago and on a lagging replica. Each candidate carries its
+   partition's epoch at that time, and is dropped if a later epoch has been announced. No clock is involved. With that
+   comparison taken out, `a_slow_wiring_search_adds_no_edge_to_a_slot_that_was_freed_meanwhile` fails.
+3. **It is a back-edge in the mail.** Its target was alive when it was posted, so it is ahead of the `Condemn` in the same outbox.
+
+The second rule also drops good edges, of the few vertices whose search was under way when a round began. Remembering which slots
+were condemned would save them, but could never be forgotten.
+
+## Keeping it cheap
+- With 40 partitions, each hears 40 `Condemn`s for every one of its own. One cursor circles the shelves for all of them, and a sweep ends
+  when the cursor is back where it was.
+- A partition keeps only the condemned slots on shelves that its palettes name, and answers at once if there are none.
+  Otherwise its memory would grow with the whole collection.
+- The cursor is paced by deletes, not by time: one lap for each 2% deleted, and at least five shelves a second.
+- A shelf's edges are tested against bitmaps under the read lock. Only their removal takes the write lock, for a shelf at a time.
+
+## Measured
+`trellis bench load --rows 1M --seed 92`, then `trellis bench replace --times 3 --count 3k --deadline-ms 1000`: 10 servers of
+one search thread, 40 partitions. One run, before collections could change their cells. Other work kept the host at a load
+average of over 100, so the times (365 to 643 s a pass) mean nothing. Disk is the index's files, and disk and RAM are summed over
+all servers. `check` found no damage after any pass.
+
+| | Recall@10 | Vertices expanded | Edges a vertex | Disk, MiB | RAM, MiB |
+|---|---|---|---|---|---|
+| Imported | 0.971 | 44.9 | 27.8 | 1,673 | 1,129 |
+| Replaced once | 0.967 | 50.5 | 26.0 | 1,792 | 2,057 |
+| Twice | 0.966 | 50.4 | 25.9 | 1,803 | 2,082 |
+| Three times | 0.968 | 50.6 | 25.9 | 1,811 | 2,099 |
+| A fresh import of the same vectors | 0.973 | 43.6 | 27.8 | 1,673 | |
+
+- The worn graph takes **1.16 times** the expansions, for half a point less recall. At *equal* recall the ratio is higher:
+  [graph-upkeep.md](graph-upkeep.md) has 1.22 to 1.26.
+- Disk and RAM each grew by under 1% in the last pass. The first pass's step in RAM, about 90 MiB a server, was not broken
+  down. It includes the log entries that leaders keep for laggards, and a block cache that started cold.
+- An earlier run, with the first rules for wiring and no allowance for wear in the beam, fell to recall 0.946 after one pass.
+- In the middle of that run, tombstones were 2.5% to 4% of the live vertices of the 11 partitions looked at.
+- Sweeping (`links_to`, `unlink`, `compact_palette`, `condemned_on`) was 5.4% of the servers' CPU during a pass, by `perf`.
+
+## Limits
+- A round needs an answer from every partition. While one has no majority, no slot is freed anywhere: tombstones pile up, and
+  searches walk through them. Writes go on.
+- Free slots are reused within their cell, whose memory is given back only when it is quite empty.

@@ -1,0 +1,50 @@
+# Changing a graph that is being searched
+
+## The problem
+Each replica has one lock. A walk holds it shared for its whole turn, about 300 µs, and the control
+thread takes it alone for each change. On a quiet host, with 10M vectors on ten servers, that looked
+fine at 5,000 inserts a second with few searches, and at 59,000 searches a second with no inserts.
+Together they fell over at 30,000 and 3,000: writes took 2.4 s and 3.7% of searches were turned away,
+while 30% of the processors were idle and the control threads ran for 29% of the time.
+
+A server applies some 40,000 back-edges a second, each under its own lock, and for each it waited out
+the walks in progress. Meanwhile the other search threads queued behind it.
+
+    trellis bench run --rate 30k --seconds 10
+
+## Options
+| | Search p99 | Turned away | Write p50 |
+|---|---|---|---|
+| A lock for each change | the deadline | 3.7%, 6.5% | 2,372 ms, 2,671 ms |
+| **One gate for a whole turn's entries** | 18.4 ms | 0.01% | 39 ms |
+
+With the gate, the control thread waits for the walks once in a turn, and then finds every lock free.
+Two other ways were weighed and not built. Walks could yield between strides, which shortens each wait
+but gives up the single state that a walk sees. Or edges could be atomics, written with no lock at all.
+That is the design to try next: the gate still stops every search of a server while it applies.
+
+## Less to do behind the gate
+A profile then showed a control thread busy 65% of the time at 5,000 inserts a second, nearly half of
+it in measuring back-edges: decode the target's neighbours, sort them, find the one to evict. All three
+replicas did that, behind the gate. Now back-edges wait in a replicated queue, the leader plans a batch
+with the gate open, and the log carries only where each goes and what it evicts. The two nearest are
+still linked at once, so that a vertex is never both unfresh and without an edge to it.
+
+## An overloaded disk
+The same day's other collapse. In the ssd profile, 13,000 searches a second against a disk that can
+serve about 11,000:
+
+| Reads in flight for each of 30 threads | Full replies a second |
+|---|---|
+| 64 | 2,438 |
+| **8** | 10,720 |
+
+The device queues 256 requests. Our reading is that beyond that they wait in the kernel, which sorts
+them by position, so that nearly every search has one read of its twelve that waits very long. With a
+shallow depth the queue stays in the server, first come first served, where admission can see it. At
+6,000 a second the depth made no difference (p99 5.3 and 5.4 ms). `--read-depth` sets it.
+
+## Wrong guesses
+- That holding the lock briefly was what mattered. It is the *waiting* for it that costs, and short
+  holds multiplied the waits.
+- That a deep queue is how to get the most from an SSD. It is, until it is shared by 30 threads.

@@ -22,6 +22,7 @@ rated load has not been measured.
 
 ## What is left
 With turns shared, the consensus crate and Raft together are about 3% of a server's CPU for writes. The large parts are
-the wiring search (about 40%) and adding back-edges on three replicas (18%).
+the wiring search (about 40%) and adding back-edges on three replicas (18%). The second has since changed: the leader
+alone measures a back-edge, and replicas splice it in (`crates/replica/src/leader/linking.rs`).
 
 An idle server among 40, with 12 groups each, wakes about 270 times a second and takes 1.7% of a core.

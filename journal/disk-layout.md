@@ -16,7 +16,8 @@ exact distance of 14 to 15 (`examples/handoffs.rs` in `crates/search` counts bot
 | **Codes and edges in RAM, vectors alone on disk** | 14 to 15 | two on each server | 150 B |
 
 The first was not built: its count follows from the walk's. The question was whether the second fits.
-A replica takes 588 B a vector on disk as f32, so a quarter is 147 B, and the profile adds 256 MiB.
+A replica takes 588 B a vector on disk as f32, so a quarter is 147 B, and the
+[ssd profile](../docs/benchmarks.md) adds 256 MiB.
 Edges as plain addresses would take 224 B. But the vertices of a shelf lie close together, and point
 into only a few hundred other shelves, so an edge is 12 bits into the shelf's list of those and 12
 bits of index. A vertex is then one 64-byte row (code, state, where its record is), 28 edges of 3

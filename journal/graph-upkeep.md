@@ -48,7 +48,8 @@ marked *; the others ran on working copies just before or after it.
 **The aim is met in codes (1.12 to 1.15) and missed in steps (1.22 to 1.26)**, so a worn graph needs a beam about a
 quarter wider. A single cell misses it on both counts, mostly because its scan is no head start: with only 256
 seeds each, a rule close to the chosen one took 26.3 steps against the import's 23.4. Memory rises from 151 to
-159 bytes a vector and levels off. One `link` took about 1.8 µs on a busy host, and an insert makes 28 on each replica.
+159 bytes a vector and levels off. One `link` took about 1.8 µs on a busy host, and an insert makes 28.
+The leader does the measuring for all but two of them, and the other replicas only splice.
 
 ## The maximum degree
 An import of 400,000, with `DEFAULT_MAX_DEGREE` changed. Below 28 steps rise quickly; above it, 8% more memory

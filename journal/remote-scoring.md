@@ -4,8 +4,8 @@
 To decide whether a hand-off is worth it, a holder must guess how good the vertices behind its
 outgoing edges are, and it has neither their vectors nor their codes.
 
-The design that we started from put a 14-byte *sketch* of the target on every edge that crosses a
-partition, about 180 B a vertex. Its authors' simulation, at 8M vectors and recall 0.955, gave 0.73
+The first design put a 14-byte *sketch* of the target on every edge that crosses a partition, about
+180 B a vertex. An earlier simulation that is not in this repository, at 8M vectors and recall 0.955, gave 0.73
 hand-offs on 10 servers and 1.6 on 40 with sketches, against 1.6 and 3.6 with nothing known. But we
 keep edges in RAM (disk-layout.md), where there is no room for sketches. So before building them we
 asked how far one can get with what is known anyway.

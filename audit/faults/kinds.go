@@ -47,8 +47,8 @@ var Kinds = []Kind{
 	{"power-cut-all", true, powerCutAll},
 }
 
-// Unwitnessed is the one fault that docs/guarantees.md says can lose a saved write. It runs only
-// when asked for by name.
+// Unwitnessed is survived only because a server can tell a copy of its files from the originals. It
+// runs only when asked for by name.
 var Unwitnessed = Kind{"old-unwitnessed", false, oldAndUnwitnessed}
 
 // Select looks up names with commas between. "all" is every fault that the disks allow, and

@@ -1,7 +1,7 @@
 //! Removing the edges that point at condemned tombstones, so that their slots can be used again.
 //!
 //! Finding them reads every edge of a shelf and removing them touches few, so the two are separate
-//! steps: searches need only be locked out of the second.
+//! steps: only the second needs to change the shelf.
 
 use trellis_types::Address;
 

@@ -8,7 +8,7 @@
 //!    to that of the old vector. The last receipt shows that every search sees the write, and the
 //!    client is told that it is saved.
 //! 4. The vertex is fresh, and searches find it by scanning. Its leader has it wired by a search
-//!    of its own, and mail carries the back-edges to other partitions.
+//!    of its own. Mail offers back-edges to other partitions, whose leaders place them (`linking`).
 //! 5. A dropped vertex is a tombstone until every partition has swept its edges to it (`reclaim`).
 //!
 //! When a collection's cells change, each leader's `mover` sends the vectors whose homes have

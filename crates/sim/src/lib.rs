@@ -1,4 +1,4 @@
-//! A deterministic simulator. It runs the production `Node` and search `Engine` of three to six
+//! A deterministic simulator. It runs the production `Node` and search `Engine` of three to seven
 //! servers on one thread, in virtual time, and a seed decides everything that happens.
 //!
 //! # The fault model

@@ -140,7 +140,7 @@ impl Experiment {
         world
     }
 
-    /// One cell and one partition, as in a collection that was created empty.
+    /// One cell and one partition, as in a collection that was created empty and has yet to split.
     fn grown(&self) -> World {
         let dim = self.space.schema().dim;
         let partitions = vec![Graph::new(dim, DEFAULT_MAX_DEGREE)];

@@ -143,7 +143,7 @@ impl Groups {
             && member.id.serial > self.retired.get(&group).copied().unwrap_or(0)
     }
 
-    /// Gives up the local replica for good, because it is damaged or its group is no more. If the
+    /// Gives up the local replica for good, because it is unwanted or its group is no more. If the
     /// group lives on and wants a replica here, its leader builds a new one.
     pub fn retire(&mut self, group: GroupId) {
         let Some(replica) = self.groups.remove(&group) else { return };

@@ -2,7 +2,7 @@
 //!
 //! Applying a command reads no disk and no clock, so replicas stay identical. It takes the index's
 //! write lock for one small change at a time: this thread is the only writer, so nothing moves
-//! between two holds, and searches are never kept waiting long.
+//! between two holds. The node keeps walks out for all of a turn's entries, so each must be quick.
 
 mod command;
 mod directory;

@@ -136,8 +136,8 @@ func cutPower(s *strike, group ...*cluster.Node) {
 		s.try(node.Disk.Fail())
 	}
 	s.kill(group...)
+	s.hold()
 	for _, node := range group {
 		s.try(node.Disk.Remount())
 	}
-	s.hold()
 }

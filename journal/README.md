@@ -1,0 +1,39 @@
+# Journal
+
+Why Trellis is as it is: each problem, the options, what was measured, and the wrong guesses. A figure dates from its
+choice, and many were taken on a busy host. [docs/benchmarks.md](../docs/benchmarks.md) is about performance as a whole,
+and [ARCHITECTURE.md](../ARCHITECTURE.md) says how the parts fit.
+
+## Searching
+- [disk-layout.md](disk-layout.md): codes and edges in RAM, and only full vectors on disk.
+- [codes.md](codes.md): four bits a dimension, and where that is too coarse.
+- [router.md](router.md): finding a point's cell among 50,000.
+- [hand-off-rule.md](hand-off-rule.md): when to pass the baton, and why there is no entry point.
+- [remote-scoring.md](remote-scoring.md): judging a neighbour that is on another server.
+- [walk-speed.md](walk-speed.md): where a walk's time goes.
+- [recall-watch.md](recall-watch.md): holding recall after calibration.
+- [client-protocol.md](client-protocol.md): streams, and failing over without making overload worse.
+
+## Building and placing the graph
+- [bulk-build.md](bulk-build.md): building one graph on many servers.
+- [partitioning.md](partitioning.md): cutting cells into partitions, and placing their replicas.
+- [growth.md](growth.md): splitting and merging cells while a collection serves.
+
+## Writing
+- [write-path.md](write-path.md): the directory of ids, and mail between partitions.
+- [graph-upkeep.md](graph-upkeep.md): keeping the graph good under churn, without a rebuild.
+- [slot-reuse.md](slot-reuse.md): freeing slots so that no edge points at a reused one.
+- [control-thread.md](control-thread.md): what a write costs in CPU.
+
+## Storage
+- [log.md](log.md): a cheap sync, and telling a tear from damage.
+- [segments.md](segments.md): records on disk, and reading them.
+
+## Replication and faults
+- [read-leases.md](read-leases.md): how every replica answers searches and none is stale.
+- [old-disks.md](old-disks.md): noticing a disk that has come back empty or old.
+- [recovery.md](recovery.md): repairing damage, and surviving full disks, with no operator.
+- [metadata.md](metadata.md): what the cluster agrees on, and why nothing waits for it.
+
+## Testing and measuring
+- [load-generator.md](load-generator.md): measuring a collection that changes under the measurement.

@@ -35,7 +35,8 @@ pub fn npy_samples() -> Vec<Vec<u8>> {
         let length = (header.len() as u16).to_le_bytes();
         [&b"\x93NUMPY\x01\x00"[..], &length, header.as_bytes(), &three_rows()].concat()
     };
-    [("<f4", 4), ("<f2", 8), ("|u1", 16)].map(sample).to_vec()
+    let nested = format!("<f4', {}'", "{".repeat(40));
+    [("<f4", 4), ("<f2", 8), ("|u1", 16), (&nested, 4)].map(sample).to_vec()
 }
 
 pub fn parquet_samples() -> Vec<Vec<u8>> {

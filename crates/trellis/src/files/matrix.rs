@@ -64,10 +64,7 @@ impl Matrix {
     }
 
     pub fn npy(mut file: File) -> Result<Self> {
-        // From version 2 on the header's length has 32 bits, and `npyz` allocates what they say.
-        let mut start = [0; 12];
-        file.read_exact_at(&mut start, 0).context("it is truncated in its header")?;
-        ensure!(start[6] == 1 || start[10..] == [0, 0], "its header is damaged");
+        screen_npy_header(&file)?;
         file.rewind()?;
         let header =
             NpyHeader::from_reader(&mut file).context("its header is truncated or damaged")?;
@@ -109,6 +106,21 @@ impl Matrix {
         );
         Ok(self)
     }
+}
+
+/// `npyz` allocates whatever length a header claims, and its parser takes time exponential in the
+/// depth of brackets. A matrix has a short header, with two pairs.
+fn screen_npy_header(file: &File) -> Result<()> {
+    let mut start = [0; 12];
+    file.read_exact_at(&mut start, 0).context("it is truncated in its header")?;
+    let [.., version, _, low, high, third, fourth] = start;
+    ensure!(version == 1 || [third, fourth] == [0, 0], "its header is damaged");
+    let mut header = vec![0; u16::from_le_bytes([low, high]).into()];
+    file.read_exact_at(&mut header, if version == 1 { 10 } else { 12 })
+        .context("it is truncated in its header")?;
+    let brackets = header.iter().filter(|byte| b"{[(".contains(byte)).count();
+    ensure!(brackets <= 6, "it is not a plain matrix; save an array with one row for each vector");
+    Ok(())
 }
 
 impl RowSource for Matrix {

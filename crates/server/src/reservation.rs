@@ -16,6 +16,8 @@ use crate::{Handle, MemoryLoan};
 
 /// Every replica has to be copied in this time.
 const SERVED_TIMEOUT: Duration = Duration::from_secs(1800);
+/// A collection that this server has not heard of by then was never reserved.
+const GOSSIP_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// A name that is held for an import. Dropping it before [`publish`](Self::publish) aborts the
 /// import, as does the death of this server.
@@ -41,6 +43,11 @@ impl Handle {
 
     /// Waits until a collection's layout and router have reached this server.
     pub async fn layout(&self, collection: CollectionId) -> Result<Arc<Layout>, Error> {
+        let known = self.standing_with(|standing| {
+            let is_listed = standing.metadata.collections.contains_key(&collection);
+            (is_listed || is_dropped(standing, collection)).then_some(())
+        });
+        tokio::time::timeout(GOSSIP_TIMEOUT, known).await.map_err(|_| Error::NoSuchCollection)?;
         self.standing_with(|standing| match standing.layouts.get(&collection) {
             Some(layout) => Some(Ok(layout.clone())),
             None => is_dropped(standing, collection).then_some(Err(Error::NoSuchCollection)),

@@ -17,7 +17,7 @@ use crate::view::Collection;
 pub const MAX_BEAM: u32 = 10_000;
 /// How an unfamiliar query's beam widens. Random directions, the hardest data, need about this much
 /// slack (journal/other-data.md). Dot products vary more, for their size, than distances do.
-const UNFAMILIAR_SLACK: f32 = 0.17;
+const UNFAMILIAR_SLACK: f32 = 0.19;
 const UNFAMILIAR_DOT_SLACK: f32 = 0.5;
 const UNFAMILIAR_BEAM: usize = 2048;
 const MAX_REPLY_TIME: Duration = Duration::from_millis(5);
@@ -205,11 +205,13 @@ impl Baton {
             } else {
                 UNFAMILIAR_SLACK
             };
+            // When the recall watch asks for more than the collection's beam, this must grow too.
+            let effort = (tuning.beam as f32 / collection.tuning.beam as f32).max(1.0);
             Unfamiliar {
                 beyond: space.to_score(tuning.familiar_distance),
                 most: within_limits(UNFAMILIAR_BEAM + 4 * usual),
                 // Scores lie closer together at higher ranks.
-                slack: slack * (10.0 / k.max(10) as f32).sqrt().sqrt(),
+                slack: slack * effort.cbrt() * (10.0 / k.max(10) as f32).sqrt().sqrt(),
                 sigma: 0.0,
             }
         });

@@ -331,7 +331,8 @@ fn noise(rows: std::ops::Range<u64>) -> Vec<f32> {
 }
 
 /// The recall of a narrow beam that was fitted to queries with neighbours within this distance.
-fn narrow_recall(base: &[f32], queries: &[f32], k: usize, familiar_distance: f32) -> f64 {
+fn narrow_recall(base: &[f32], queries: &[f32], familiar_distance: f32) -> f64 {
+    let k = 10;
     let mut rig = rig_of(&build(base));
     let tuning = Some(Tuning { beam: 12, slack: None, min_gain: 0.3, familiar_distance });
     let truths = exact_neighbours(Metric::L2, DIM, base, queries, k);
@@ -345,8 +346,8 @@ fn narrow_recall(base: &[f32], queries: &[f32], k: usize, familiar_distance: f32
 #[test]
 fn a_query_unlike_those_of_calibration_widens_its_own_beam() {
     let (base, queries) = (noise(0..6000), noise(6000..6050));
-    assert!(narrow_recall(&base, &queries, 10, f32::MAX) < 0.8);
-    assert!(narrow_recall(&base, &queries, 10, 1.0) >= 0.95);
+    assert!(narrow_recall(&base, &queries, f32::MAX) < 0.8);
+    assert!(narrow_recall(&base, &queries, 1.0) >= 0.95);
 }
 
 /// Cell 0 is being retired in favour of cell 1. Id 0 has yet to move, and id 1 has: no edge leads

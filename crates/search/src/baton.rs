@@ -20,6 +20,9 @@ pub const MAX_BEAM: u32 = 10_000;
 const UNFAMILIAR_SLACK: f32 = 0.19;
 const UNFAMILIAR_DOT_SLACK: f32 = 0.5;
 const UNFAMILIAR_BEAM: usize = 2048;
+/// Edges wired one vertex at a time follow Euclidean distance, and lead badly to the long vectors
+/// that win by dot product. Nothing in a walk's scores shows that.
+const UNCALIBRATED_DOT_FACTOR: usize = 4;
 const MAX_REPLY_TIME: Duration = Duration::from_millis(5);
 const WIRING_TIME: Duration = Duration::from_secs(1);
 
@@ -188,7 +191,10 @@ impl Baton {
         let Request { vector, k, deadline, beam, ignore, .. } = request;
         let tuning = request.tuning.unwrap_or(collection.tuning);
         let within_limits = |width: usize| width.clamp(k, MAX_BEAM as usize);
-        let usual = tuning.beam as usize + 3 * k.saturating_sub(10) / 2;
+        let space = &collection.layout.space;
+        let is_dot = space.scoring() == Scoring::Dot;
+        let factor = if is_dot && !tuning.is_calibrated() { UNCALIBRATED_DOT_FACTOR } else { 1 };
+        let usual = factor * (tuning.beam as usize + 3 * k.saturating_sub(10) / 2);
         let mut width = match (beam, tuning.slack) {
             (Some(beam), _) => Width::fixed(within_limits(beam as usize)),
             // Slack is calibrated for ten results, and means something else for any other number.
@@ -199,12 +205,7 @@ impl Baton {
             (None, _) => Width::fixed(within_limits(usual)),
         };
         width.unfamiliar = beam.is_none().then(|| {
-            let space = &collection.layout.space;
-            let slack = if space.scoring() == Scoring::Dot {
-                UNFAMILIAR_DOT_SLACK
-            } else {
-                UNFAMILIAR_SLACK
-            };
+            let slack = if is_dot { UNFAMILIAR_DOT_SLACK } else { UNFAMILIAR_SLACK };
             // When the recall watch asks for more than the collection's beam, this must grow too.
             let effort = (tuning.beam as f32 / collection.tuning.beam as f32).max(1.0);
             Unfamiliar {

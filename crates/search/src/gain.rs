@@ -28,6 +28,8 @@ pub(crate) fn estimate(baton: &mut Baton, layout: &Layout, point: &[f32]) {
     let k = baton.k.max(10);
     let scale = match scoring {
         Scoring::L2 => nearest.home + beam.get(k - 1).or(beam.last()).map_or(0.0, |kth| kth.score),
+        // A collection that is leaving its first and only cell has no spread to go by.
+        Scoring::Dot if nearest.farthest == nearest.home => f32::INFINITY,
         // Dot products have no natural zero, so the spread of the nearest cells stands in.
         Scoring::Dot => 4.5 * (nearest.farthest - nearest.home),
     };

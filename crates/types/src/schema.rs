@@ -66,6 +66,10 @@ pub struct Tuning {
 }
 
 impl Tuning {
+    pub fn is_calibrated(&self) -> bool {
+        self.familiar_distance > f32::NEG_INFINITY
+    }
+
     /// Settings that expand about `effort` times as many vertices, and pass the baton more readily.
     pub fn scaled(self, effort: f32) -> Self {
         Self {

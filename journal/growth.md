@@ -58,6 +58,25 @@ each one inserted. The constants were first guesses, and have not been tuned.
 | Rows in a row's cell, mean | 2,346 | 1,855 |
 | Cells in use (in the router) | 491 (1,497) | 571 (571) |
 
+## On real servers
+`trellis bench grow --rows 300k --count 3k --deadline-ms 1000` on ten local servers made four generations. None of
+971 searches for a recently saved vector missed it, and `check` was clean. The host was crowded, so times say nothing.
+The rows with a beam are from `trellis bench recall --count 2k --beam N`, after the fourth generation had settled.
+
+| Recall, vertices expanded, hand-offs | grown | imported |
+|---|---|---|
+| Default settings | 0.997, 179, 2.46 | 0.973, 40, 0.92 |
+| Beam 24 | 0.957, 30.4, 2.16 | 0.954, 29.5, 0.86 |
+| Beam 32 | 0.968, 39.5, 2.24 | 0.965, 37.9, 0.90 |
+
+The fullest server ended with 1.18 times the mean, and the grown graph is as good as the imported one. But **the aim of
+1.3 times the import's work and hand-offs is missed** at default settings, and for hand-offs at any beam. A grown
+collection is never calibrated, so it keeps a wide beam and passes the baton for a gain of 0.02. How much of the excess
+of hand-offs is that threshold, and how much the layout, was not separated. Nothing larger has been grown to the end.
+
+Four bugs in `crates/sim/planted` concern generations: `unconditional-move`, `one-home`, `unfinished-moves` and
+`stale-homes`. The simulator caught each within 16 seeds.
+
 ## Two wrong guesses about pace
 Both showed in `trellis bench grow --rows 200k` on ten servers, on a host so crowded that they could wire only
 about a thousand vectors a second.
@@ -74,6 +93,8 @@ until it has caught up directories let one move through to it for each upsert (`
 - Partitions are never removed, and a retired cell keeps its centroid in the router for ever.
 - A collection created empty is not calibrated. Its searches start from generous settings, which only the
   recall watch lowers.
+- `bench grow` waits only 5 s for a last generation to begin. On a crowded host planning took 20 s and more, so the
+  first row above was measured before the fourth generation, with the fullest server at 1.29.
 - The planner's sample is at most 96 MiB, so above some 7M rows of 96 floats it has fewer than 64 for a cell.
 - A generation waits for any partition without a majority, and for moves to a server whose memory is full.
   `trellis check` waits for the generation.

@@ -1,0 +1,20 @@
+# Bugs that the fault tests found
+
+## The simulator
+Any change to the protocol changes what a seed does, so the seeds that showed these are not kept. The counts are of
+the run in which each was first seen.
+
+| What was seen | Cause | Fix |
+|---|---|---|
+| **Replicas of one partition had committed different entries** (1 seed in 1,000) | Only a leader saved what it had heard of its peers before settling. After a power cut to all, a *leader* with an old disk had no witness, and the replica that had missed the same entries elected it. | Every batch saves what its server has heard, and an entry that some voter lacks settles only once a follower has durably witnessed the leader. Test: `a_follower_is_a_witness_for_its_leader_…` |
+| **A full reply had 9 hits of 10** (1 in 500; the audit saw it first) | An id that is being moved is stored twice and counts once. Near this query there were more of those than the beam had spares. | The search goes round again with more, and is partial if that is not enough. |
+| A rebuilt replica never caught up (3 in 40) | The leader's tail moved on while the snapshot was fetched, so another was needed, for ever. | The tail may grow eightfold for a member that is running. |
+| A group stayed without a majority for good (3 in 1,000) | A server refused snapshots of a partition that the placement had moved away. But it was still a voter, and after another's loss the move needed its vote. | It takes any snapshot that a leader offers. |
+| A partition was stranded by one lost disk (5 in 7,000) | A read error that lasted 150 ms made a sound replica give itself up, while `status` showed all well. The next loss then took the majority. | `status` warns of damage, and a damaged replica now keeps its vote while it is repaired. |
+| A new collection was stranded by one lost disk (1 in 7,000) | A server that had not been heard since a restart was left out of the founders, leaving two. | Creation waits for all three. |
+| Writes stalled for a second after a move had finished | The node dropped a demoted replica at once, while writes still waited for its grants to lapse. | It leaves that to the group's leader. |
+| Writes took over 400 ms at a routine change of leader | A parcel or receipt went to the former leader, and was sent again only after 500 ms. | Letters that a client waits for are sent again within 170 ms. This and the row above took such seeds from 41 in 1,000 to 3. |
+| Writes stalled for 400 ms as a rebuild began (2 in 1,000) | The lead was handed to a voter that had not applied the latest change of membership. Raft would not let it stand, and proposals were refused until the transfer was abandoned. | The heir must have applied it. |
+| Writes resumed 2.5 s after a leader's death (2 in 7,000) | Followers kept only a short tail, so the new leader had to send the other survivor a snapshot. | Followers keep what a lagging member lacks. |
+
+No run showed a saved write lost, a refused one applied, or a deleted vector returned. The first row could have led there.

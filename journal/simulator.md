@@ -1,0 +1,34 @@
+# The simulator
+
+**Problem.** The promises have to hold in orders of events that a test on real processes meets once a month, and cannot
+meet again. `crates/sim` runs the production `Node` and `Engine` of a whole cluster on one thread, from a seed. Its
+`lib.rs` states the fault model.
+
+    cargo run -p trellis-sim -- --count 10000      # many seeds, on all cores
+    cargo run -p trellis-sim -- 498 --log info     # one seed, with its faults and elections
+    scripts/planted-bugs
+
+## Choices
+- **Storage is real too.** Only the `Disk` is in memory, so the log's recovery, checkpoints, merges and blob transfer all
+  run under torn writes. A crash runs each pending job for a random number of writes, and then stops the disk.
+- **Tiny data, tiny limits.** At most 300 ids, a beam of 12 or 24, and in most runs a log of 48 KiB. Half a simulated
+  minute then holds hand-offs, checkpoints, snapshots and reuse of slots. It says nothing about recall or speed.
+- **A few kinds of fault to a seed,** so that each kind comes often enough to overlap with itself.
+- **Every vector is different,** so a get or a hit's distance names the write that it came from. That keeps the
+  linearizability check to a page: unknown upserts that nobody saw drop out, and unknown deletes are interchangeable.
+- **Every acknowledgement is followed up** a nanosecond later, through any server, for the new vector and the old.
+- **A fifth of the seeds have one fault at a time,** and there every request must succeed after the 2 s of grace unless it
+  needs a partition that has lost its majority. This check found four of the ten bugs in [bugs-found.md](bugs-found.md).
+
+## Where the test was wrong
+The checks of safety have only been added to. Three things about availability were changed after they failed:
+- Writes had 400 ms on any network. At 8 ms a hop, queued writes to one id ran out of that with no fault at all. They now
+  have at least 100 times the network's and the disk's delay, which is still 400 ms on a fast network.
+- A full disk went unnoticed until the log next grew, perhaps after the grace had run out. With one fault at a time it now
+  fails every write, so that it bites at once. Otherwise it does either.
+- The next disk was lost as soon as three replicas served, even if one was known to be damaged. It now waits for
+  `status` to have no warning, as an operator would.
+
+## What it cannot see
+Processor time and so overload, the server's threads and sockets, the block cache, the API and the client library, faults
+during an import, and two disks that lose data at once.

@@ -33,7 +33,7 @@ impl Nemesis {
     pub fn episode(&mut self, world: &mut World) -> Result<(), Breach> {
         self.backups.resize(world.machines.len(), Vec::new());
         for (backups, machine) in self.backups.iter_mut().zip(&world.machines) {
-            backups.push(machine.disk.copy());
+            backups.push(machine.disk.image());
         }
         match world.scenario.gentle {
             true => self.one_fault(world),

@@ -33,7 +33,7 @@ pub enum Trouble {
     FullDisk,
     FailingSyncs,
     EmptyDisk,
-    /// The disk goes back to a copy from an earlier episode.
+    /// The disk goes back to a copy from an earlier episode, of its files or of the whole volume.
     OldDisk,
     /// Bits flip in any of the files, whether or not the server is running.
     Rot,
@@ -126,8 +126,7 @@ impl Nemesis {
             }
             Trouble::SlowDisk => world.machines[server].disk_delay = Duration::from_millis(200),
             Trouble::FullDisk => {
-                // Otherwise the log feels it at some later time, from which no grace is counted.
-                let copy_on_write = world.scenario.gentle || world.dice.chance(0.5);
+                let copy_on_write = world.dice.chance(0.5);
                 disk.set_faults(Faults { full: true, copy_on_write, ..disk.faults() });
             }
             Trouble::FailingSyncs => disk.set_faults(Faults { fail_syncs: true, ..disk.faults() }),
@@ -151,7 +150,9 @@ impl Nemesis {
             }
             Trouble::OldDisk => {
                 world.crash(server);
-                world.machines[server].disk = world.dice.pick(&self.backups[server]).copy();
+                let backup = world.dice.pick(&self.backups[server]);
+                world.machines[server].disk =
+                    if world.dice.chance(0.5) { backup.copy() } else { backup.image() };
             }
             Trouble::Rot => {
                 self.rotten = Some(server);

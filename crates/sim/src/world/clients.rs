@@ -53,7 +53,9 @@ impl World {
 
         let collection = self.workload.collection;
         let step = self.scenario.network_delay + self.scenario.disk_delay;
-        let timeout = self.dice.pick(&WRITE_DEADLINES).max(WRITE_STEPS * step);
+        // Only a write that is bound to succeed needs time enough. Others should time out half done.
+        let least = if self.history.calm.is_empty() { Duration::ZERO } else { WRITE_STEPS * step };
+        let timeout = self.dice.pick(&WRITE_DEADLINES).max(least);
         let to_node = |request| {
             let input = Input::Request(RequestId(operation as u64), request);
             (timeout, Happening::Control(Control::Input(input)))

@@ -133,8 +133,15 @@ impl MemoryDisk {
 
     /// An independent, healthy disk with the present contents: a backup.
     pub fn copy(&self) -> Self {
+        let copy = self.image();
+        copy.directory.lock().generation += 1;
+        copy
+    }
+
+    /// A copy of the whole volume, which unlike a copy of its files passes for the original.
+    pub fn image(&self) -> Self {
         let copy = Self::new();
-        copy.directory.lock().generation = self.directory.lock().generation + 1;
+        copy.directory.lock().generation = self.directory.lock().generation;
         for (name, file) in &self.directory.lock().names {
             let bytes = file.contents.lock().bytes.clone();
             let contents = Contents { synced_len: bytes.len(), bytes, overwritten: Vec::new() };

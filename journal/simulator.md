@@ -21,14 +21,16 @@ meet again. `crates/sim` runs the production `Node` and `Engine` of a whole clus
   needs a partition that has lost its majority. This check found four of the ten bugs in [bugs-found.md](bugs-found.md).
 
 ## Where the test was wrong
-The checks of safety have only been added to. Three things about availability were changed after they failed:
-- Writes had 400 ms on any network. At 8 ms a hop, queued writes to one id ran out of that with no fault at all. They now
-  have at least 100 times the network's and the disk's delay, which is still 400 ms on a fast network.
-- A full disk went unnoticed until the log next grew, perhaps after the grace had run out. With one fault at a time it now
-  fails every write, so that it bites at once. Otherwise it does either.
+The checks of safety have only been added to. Three things about availability were changed after they failed, and a
+second reader found two of the changes too lenient:
+- Writes had 400 ms on any network. At 8 ms a hop, queued writes to one id ran out of that with no fault at all. A write
+  that is bound to succeed now has 100 times the network's and the disk's delay, if that is more. At first all writes
+  did, so fewer timed out half done; that was taken back.
+- An ordinary full disk is felt only when the log next grows, perhaps after the grace. Making it fail every write at once
+  hid a real weakness, for which the log now keeps a reserve. Both kinds are held to availability again.
 - The next disk was lost as soon as three replicas served, even if one was known to be damaged. It now waits for
   `status` to have no warning, as an operator would.
 
 ## What it cannot see
 Processor time and so overload, the server's threads and sockets, the block cache, the API and the client library, faults
-during an import, and two disks that lose data at once.
+during an import, the wider beam for unfamiliar queries, and two disks that lose data at once.

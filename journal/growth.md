@@ -37,9 +37,9 @@ reported it finished, and every live server has reached it.
   If the replica is ahead, the holder works the homes out again. A holder that cannot is passed over, and if
   none can the reply is partial. Clients use a router only to choose the first server.
 
-One window is left. A thread that holds both homes checks their leases once, at the start of its turn. If it
-were stopped between the two for longer than a lease, while its control thread ran, it could miss a vector
-that moved meanwhile. The search would need a deadline of over a second to still be waiting.
+One window was left at first. A thread that held both homes checked their leases at the start of its turn, and had it
+been stopped then for longer than a lease, it could have missed a vector that moved meanwhile. Now it reads the clock
+behind the gate that keeps entries from being applied (applying-under-searches.md). No test reaches this.
 
 ## The planner
 It splits cells above 1.6 times the size that an import would choose, and retires those below 0.3. It then

@@ -94,8 +94,8 @@ pub struct Engine {
 #[derive(PartialEq)]
 enum Turn {
     AtOnce,
-    /// By a message to itself. Thousands of searches can restart together, and must not all be
-    /// walked before anything else is heard.
+    /// By a message to itself. So the host decides when every walk happens, and thousands of
+    /// searches that restart together are not all walked before anything else is heard.
     Queued,
 }
 
@@ -287,9 +287,7 @@ impl Engine {
         }
         let (progress, steps) = (baton.progress(), baton.findings.trace.steps);
         let point = baton.point(&collection.layout);
-        let open = view.gate.read();
         let shortlist = walk(&mut baton, &point, collection, &mut self.scratch, now);
-        drop(open);
         if baton.purpose == Purpose::Hits {
             self.work.turns += 1;
             self.work.steps += u64::from(baton.findings.trace.steps - steps);
@@ -349,7 +347,7 @@ impl Engine {
         }
         baton.time_left = time_left;
         baton.findings.partial |= !round.is_empty();
-        self.pass(view, baton, Turn::AtOnce, now);
+        self.pass(view, baton, Turn::Queued, now);
     }
 
     fn tell_coordinator(&mut self, baton: &Baton, news: News, now: Moment) {

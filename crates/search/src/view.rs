@@ -19,9 +19,10 @@ pub struct View {
     pub collections: BTreeMap<CollectionId, Collection>,
     /// The load of every server that is up, as the busy share of its search threads, from 0 to 1.
     pub loads: BTreeMap<ServerId, f32>,
-    /// A walk holds this shared, and the control thread holds it alone while it applies a turn's
-    /// entries. Each replica has its own lock for safety. This one is for speed: the control thread
-    /// then waits for the walks under way once in a turn, and not once for every change.
+    /// The control thread holds this alone while it applies a turn's entries, so it waits for the
+    /// walks under way once in a turn and not once for every change. A search thread holds it shared
+    /// from before it reads the clock until its walk is over. So the walk sees all replicas as they
+    /// were when their leases were checked, however long the thread is kept from running.
     pub gate: Arc<RwLock<()>>,
 }
 

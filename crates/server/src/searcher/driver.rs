@@ -114,7 +114,7 @@ impl Driver {
                 _ => None,
             };
             match (event, affordable) {
-                (event, None) => self.handle(&view, event, Duration::ZERO),
+                (event, None) => self.handle(&view, event, None),
                 (Event::Search { reply, .. }, _) if self.queue.len() >= MAX_QUEUED => {
                     reply(Err(SearchError::Overloaded));
                 }
@@ -133,7 +133,7 @@ impl Driver {
         while time - began < TURN
             && let Some((_, (event, arrived))) = self.queue.pop_first()
         {
-            self.handle(&view, event, time - arrived);
+            self.handle(&view, event, Some(arrived));
             self.reader.submit();
             time = now();
         }
@@ -161,9 +161,12 @@ impl Driver {
         }
     }
 
-    fn handle(&mut self, view: &View, event: Event, waited: Duration) {
+    /// An event that may lead to a walk has been in the queue, since `queued`.
+    fn handle(&mut self, view: &View, event: Event, queued: Option<Moment>) {
+        let open = queued.map(|_| view.gate.read());
         // Read afresh for each event: a lease is checked against a time after the search arrived.
         let now = now();
+        let waited = now - queued.unwrap_or(now);
         match (event, self.joined.as_mut().map(|(engine, _)| engine)) {
             (Event::Search { mut request, reply }, Some(engine)) => {
                 engine.set_queue_wait(waited);
@@ -199,6 +202,7 @@ impl Driver {
                 tokio::spawn(links::greet(stream, (self.setup.identity)(), self.searchers.clone()));
             }
         }
+        drop(open);
         self.carry_out(view, now);
     }
 

@@ -30,8 +30,13 @@ replicas did that, behind the gate. Now back-edges wait in a replicated queue, t
 with the gate open, and the log carries only where each goes and what it evicts. The two nearest are
 still linked at once, so that a vertex is never both unfresh and without an edge to it.
 
+The first version let wiring run ahead of that queue. A bulk load into one partition then overflowed it,
+and recall on 20,000 Gaussian vectors fell from 0.954 to 0.795. No test noticed; `scripts/other-data`
+did. Now wiring pauses while 1,024 back-edges wait, which in turn slows writers. With the leader
+planning, the churn experiment takes 22.3 steps where it took 22.0.
+
 ## An overloaded disk
-The same day's other collapse. In the ssd profile, 13,000 searches a second against a disk that can
+In the ssd profile, 13,000 searches a second against a disk that can
 serve about 11,000:
 
 | Reads in flight for each of 30 threads | Full replies a second |

@@ -21,7 +21,7 @@ An edge to a slot comes to exist in one of three ways, and each is closed before
 2. **A wiring search saw the vertex alive**, perhaps long ago and on a lagging replica. Each candidate carries its
    partition's epoch at that time, and is dropped if a later epoch has been announced. No clock is involved. With that
    comparison taken out, `a_slow_wiring_search_adds_no_edge_to_a_slot_that_was_freed_meanwhile` fails.
-3. **It is a back-edge in the mail.** Its target was alive when it was posted, so it is ahead of the `Condemn` in the same outbox.
+3. **It is a back-edge in the mail.** Its target was alive when it was posted, so it is ahead of the `Condemn` in the same outbox. If it is still queued for the leader to plan when that arrives, it is voided.
 
 The second rule also drops good edges, of the few vertices whose search was under way when a round began. Remembering which slots
 were condemned would save them, but could never be forgotten.
@@ -32,7 +32,7 @@ were condemned would save them, but could never be forgotten.
 - A partition keeps only the condemned slots on shelves that its palettes name, and answers at once if there are none.
   Otherwise its memory would grow with the whole collection.
 - The cursor is paced by deletes, not by time: one lap for each 2% deleted, and at least five shelves a second.
-- A shelf's edges are tested against bitmaps under the read lock. Only their removal takes the write lock, for a shelf at a time.
+- A shelf's edges are tested against bitmaps, a few shelves to a log entry. Searches on that server wait meanwhile.
 
 ## Measured
 `trellis bench load --rows 1M --seed 92`, then `trellis bench replace --times 3 --count 3k --deadline-ms 1000`: 10 servers of

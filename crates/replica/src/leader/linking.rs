@@ -9,9 +9,10 @@ use super::proposals::Proposals;
 use crate::context::Context;
 use crate::state::{Command, State};
 
-/// Planning this many takes about half a millisecond, in which no write is attended to.
-const BATCH: usize = 96;
-/// How long fewer than half a batch wait for company.
+/// Planning this many takes about two milliseconds, in which no write is attended to.
+const MAX_BATCH: usize = 384;
+const MIN_BATCH: usize = 48;
+/// How long fewer than that wait for company.
 const LINGER: Duration = Duration::from_millis(30);
 
 #[derive(Default)]
@@ -31,11 +32,11 @@ impl Linking {
         if self.is_under_way || offers.is_empty() {
             return;
         }
-        if offers.len() < BATCH / 2 && !cx.due(*self.due.get_or_insert(cx.now + LINGER)) {
+        if offers.len() < MIN_BATCH && !cx.due(*self.due.get_or_insert(cx.now + LINGER)) {
             return;
         }
         let index = state.index.read();
-        let batch = offers.iter().take(BATCH);
+        let batch = offers.iter().take(MAX_BATCH);
         let plan =
             batch.map(|offer| offer.and_then(|offer| index.graph.plan_link(offer.from, offer.to)));
         proposals.push(Command::Link(plan.collect()));

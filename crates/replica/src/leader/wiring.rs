@@ -18,6 +18,8 @@ use crate::state::{Command, Sighting, State};
 const MAX_SEARCHES: usize = 32;
 /// How many vertices may be between the start of their search and their `Wire` command's effect.
 const MAX_UNDER_WAY: usize = 256;
+/// Wiring must not outrun its back-edges, or it would search a graph that lacks them.
+const MAX_WAITING_OFFERS: usize = 1024;
 /// A search that finds nothing has probably been shed. It is repeated after a pause, but only so
 /// many times, because the vertex may really be alone.
 const FRUITLESS_PAUSE: Duration = Duration::from_millis(100);
@@ -111,6 +113,7 @@ impl Wiring {
     pub fn poll(&mut self, cx: &mut Context, state: &State) {
         while self.searches.len() < MAX_SEARCHES.div_ceil(cx.wiring_leaders.max(1))
             && self.searches.len() + self.proposed.len() < MAX_UNDER_WAY
+            && state.ledger.offers.len() < MAX_WAITING_OFFERS
             && cx.due(self.paused_until)
             && let Some(vertex) = self.next_vertex()
         {

@@ -8,7 +8,7 @@ use trellis_types::ServerId;
 
 use super::Group;
 use super::leader::Leadership;
-use crate::config::{GRANT, TICK};
+use crate::config::{GRANT, TICK, TICKS_PER_SECOND};
 use crate::effects::Effects;
 use crate::membership::{Change, MemberId, Membership};
 use crate::output::Urgency;
@@ -112,6 +112,15 @@ impl Group {
         // After a restart, the members that could say again that this is committed may be gone.
         effects.log.push(self.state_record());
         self.beat_soon();
+    }
+
+    /// Whether a member has just been added and waits for a snapshot. Were it left to the next
+    /// second's offer, most of a small replica's move would be spent waiting.
+    pub fn has_fresh_learner(&self) -> bool {
+        self.leadership.as_ref().is_some_and(|leadership| {
+            !leadership.absent.is_empty()
+                && u64::from(leadership.ticks_since_change) < TICKS_PER_SECOND
+        })
     }
 
     pub(super) fn handle_absent(&mut self, member: MemberId) {

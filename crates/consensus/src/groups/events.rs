@@ -165,7 +165,8 @@ impl Groups {
         for group in self.groups.values_mut() {
             group.tick(now, &mut self.effects);
             group.reconfigure(life_of);
-            if (self.ticks + u64::from(group.id().0)).is_multiple_of(TICKS_PER_SECOND) {
+            let its_turn = (self.ticks + u64::from(group.id().0)).is_multiple_of(TICKS_PER_SECOND);
+            if its_turn || group.has_fresh_learner() {
                 group.tend_checkpoint(&mut self.effects);
             }
         }

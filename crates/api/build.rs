@@ -3,8 +3,15 @@
 const PROTO_FILES: &[&str] = &["trellis.proto", "import.proto"];
 
 /// The messages that also serve as they are in JSON.
-const REPORTS: &[&str] =
-    &["Trace", "ClusterStatus", "ServerStatus", "PartitionStatus", "CheckReport", "Health"];
+const REPORTS: &[&str] = &[
+    "Trace",
+    "ClusterStatus",
+    "ServerStatus",
+    "PartitionStatus",
+    "CheckReport",
+    "DrainReport",
+    "Health",
+];
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=proto");

@@ -19,7 +19,9 @@ pub use error::{Error, ErrorBody, ErrorCode};
 pub use point::{
     GetReply, IdsRequest, Outcome, Point, StoredPoint, UpsertRequest, WriteReply, WriteResult,
 };
-pub use proto::{CheckReport, ClusterStatus, Health, PartitionStatus, ServerStatus, Trace};
+pub use proto::{
+    CheckReport, ClusterStatus, DrainReport, Health, PartitionStatus, ServerStatus, Trace,
+};
 pub use search::{Hit, SearchReply, SearchRequest, pack_vector, unpack_vector};
 pub use trellis_types::{Datatype, Metric};
 

@@ -34,9 +34,9 @@ use std::time::Duration;
 use tonic::transport::Channel;
 use trellis_api::proto;
 pub use trellis_api::{
-    CheckReport, ClusterStatus, Collection, CollectionSettings, Datatype, Error, ErrorCode, Hit,
-    Metric, Outcome, PartitionStatus, Point, SearchReply, SearchRequest, ServerStatus, StoredPoint,
-    Trace, WriteResult,
+    CheckReport, ClusterStatus, Collection, CollectionSettings, Datatype, DrainReport, Error,
+    ErrorCode, Hit, Metric, Outcome, PartitionStatus, Point, SearchReply, SearchRequest,
+    ServerStatus, StoredPoint, Trace, WriteResult,
 };
 
 use crate::call::Retry;
@@ -155,6 +155,17 @@ impl Client {
             READ_TIMEOUT,
             proto::Empty {},
             |mut stub, empty| async move { stub.get_cluster(empty).await },
+        );
+        Ok(call.await?)
+    }
+
+    /// Begins to move everything off a server, which is then removed. Call it again to follow that.
+    pub async fn drain(&self, server: u32) -> Result<DrainReport, Error> {
+        let call = self.routes.call(
+            Retry::Always,
+            CALL_TIMEOUT,
+            proto::DrainRequest { server: Some(server) },
+            |mut stub, request| async move { stub.drain(request).await },
         );
         Ok(call.await?)
     }

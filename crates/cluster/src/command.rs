@@ -7,9 +7,11 @@ use serde::{Deserialize, Serialize};
 use trellis_store::BlobId;
 use trellis_types::{CollectionId, PartitionId, ServerId, Stage, Tuning};
 
+use crate::balance::Goal;
 use crate::planner::{MAX_KEEPERS, spread_leaders};
 use crate::{
-    Collection, Generation, Layout, METADATA_GROUP, Metadata, Origin, Partition, Server, Settings,
+    Collection, Generation, Layout, METADATA_GROUP, Metadata, Origin, Partition, REPLICAS, Server,
+    Settings,
 };
 
 /// Names one request for a change, however often it is sent.
@@ -63,6 +65,12 @@ pub enum Command {
         from: Vec<ServerId>,
         to: Vec<ServerId>,
     },
+    /// Sets or ends the goal that replicas move towards.
+    Aim(Option<Goal>),
+    /// Marks a server to be emptied and removed. It is a success if it has been already.
+    Drain(ServerId),
+    /// Forgets a server that has been drained.
+    Remove(ServerId),
 }
 
 /// The collection that a command concerned, if any.
@@ -79,6 +87,10 @@ pub enum Rejection {
     OutOfOrder,
     #[error("a placement is empty, or names a server twice or one that is unknown")]
     BadPlacement,
+    #[error("the cluster has no server with that id; `trellis status` lists them")]
+    NoSuchServer,
+    #[error("fewer than three servers would be left to keep three copies; add a server first")]
+    TooFewServers,
 }
 
 impl Metadata {
@@ -131,6 +143,23 @@ impl Metadata {
                 self.place(group, &from, to)?;
                 None
             }
+            Command::Aim(goal) => {
+                let mut placements = goal.iter().flat_map(|goal| goal.placements.values());
+                placements.try_for_each(|placement| self.check_placement(placement))?;
+                self.goal = goal.map(Arc::new);
+                None
+            }
+            Command::Drain(server) => {
+                self.drain(server)?;
+                None
+            }
+            Command::Remove(server) => {
+                if self.needs(server) || !self.draining.remove(&server) {
+                    return Err(Rejection::OutOfOrder);
+                }
+                self.servers.remove(&server);
+                None
+            }
         };
         self.version += 1;
         Ok(collection)
@@ -140,11 +169,26 @@ impl Metadata {
         if self.server_at(&server.endpoint).is_some() {
             return;
         }
-        let id = ServerId(self.servers.keys().next_back().map_or(0, |last| last.0 + 1));
+        let id = self.next_server;
+        self.next_server.0 += 1;
         self.servers.insert(id, server);
         if self.keepers.len() < MAX_KEEPERS {
             self.keepers.push(id);
         }
+    }
+
+    fn drain(&mut self, server: ServerId) -> Result<(), Rejection> {
+        if self.has_removed(server) {
+            return Ok(());
+        }
+        if !self.servers.contains_key(&server) {
+            return Err(Rejection::NoSuchServer);
+        }
+        if self.staying_servers().filter(|&other| other != server).count() < REPLICAS {
+            return Err(Rejection::TooFewServers);
+        }
+        self.draining.insert(server);
+        Ok(())
     }
 
     fn create(

@@ -4,9 +4,11 @@
 //! group's log. It says where each partition's replicas *should* be. Who votes in a partition is
 //! that partition's own business, so searches and writes never wait for the metadata.
 
+pub mod balance;
 mod command;
 mod generation;
 mod metadata;
+mod moves;
 pub mod planner;
 mod registry;
 

@@ -1,6 +1,6 @@
 //! What the whole cluster agrees on: its servers, its collections, and where their partitions go.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
@@ -11,6 +11,7 @@ use trellis_store::BlobId;
 use trellis_types::{CollectionId, PartitionId, Schema, ServerId, Stage, Tuning};
 
 use crate::Ticket;
+use crate::balance::Goal;
 
 /// How many servers keep each partition, if the cluster has that many.
 pub const REPLICAS: usize = 3;
@@ -38,10 +39,16 @@ pub struct Metadata {
     /// Rises with every change, so of two copies the higher is the newer.
     pub version: u64,
     pub servers: BTreeMap<ServerId, Server>,
+    /// The servers that are being emptied, and will then be removed.
+    pub draining: BTreeSet<ServerId>,
     /// The servers that should vote in [`METADATA_GROUP`]. The others hear of changes by gossip.
     pub keepers: Vec<ServerId>,
     pub collections: BTreeMap<CollectionId, Collection>,
     pub partitions: BTreeMap<PartitionId, Partition>,
+    /// Present while replicas are moving.
+    pub goal: Option<Arc<Goal>>,
+    /// No id is used twice, so a server that has been removed is never taken for another.
+    pub(crate) next_server: ServerId,
     /// Collections and partitions draw their ids from this one counter, so that either can own
     /// files under its number.
     pub(crate) next_id: u32,
@@ -105,7 +112,7 @@ pub struct Former {
 pub struct Partition {
     pub collection: CollectionId,
     /// Where its replicas should be, with the one that should lead first. Its Raft group follows
-    /// this, one change at a time.
+    /// this, one change at a time. There is one too many while a replica moves.
     pub placement: Vec<ServerId>,
     /// Absent until an import has built the partition.
     pub origin: Option<Arc<Origin>>,
@@ -131,9 +138,12 @@ impl Metadata {
             cluster,
             version: 0,
             servers: BTreeMap::from([(id, founder)]),
+            draining: BTreeSet::new(),
             keepers: vec![id],
             collections: BTreeMap::new(),
             partitions: BTreeMap::new(),
+            goal: None,
+            next_server: ServerId(id.0 + 1),
             next_id: METADATA_GROUP.0 + 1,
         };
         (metadata, id)
@@ -150,6 +160,40 @@ impl Metadata {
 
     pub fn server_at(&self, endpoint: &str) -> Option<ServerId> {
         self.servers.iter().find(|(_, server)| *server.endpoint == *endpoint).map(|(&id, _)| id)
+    }
+
+    pub fn staying_servers(&self) -> impl Iterator<Item = ServerId> {
+        self.servers.keys().copied().filter(|server| !self.draining.contains(server))
+    }
+
+    /// Whether a server is gone for good. One that this version is too old to know of is not.
+    pub fn has_removed(&self, server: ServerId) -> bool {
+        server < self.next_server && !self.servers.contains_key(&server)
+    }
+
+    /// Whether a server is in any placement, or is driving an import.
+    pub(crate) fn needs(&self, server: ServerId) -> bool {
+        let mut importers = self.collections.values().filter_map(|collection| collection.importer);
+        self.groups().any(|group| self.placement(group).contains(&server))
+            || importers.any(|ticket| ticket.server == server)
+    }
+
+    /// How many replicas of partitions are placed on a server.
+    pub fn replicas_on(&self, server: ServerId) -> usize {
+        self.partitions.values().filter(|partition| partition.placement.contains(&server)).count()
+    }
+
+    /// The partitions that have one replica on its way from one server to another.
+    pub fn moving_partitions(&self) -> impl Iterator<Item = PartitionId> {
+        self.partitions.iter().filter(|(_, p)| p.placement.len() > REPLICAS).map(|(&id, _)| id)
+    }
+
+    /// How many replicas are still on servers where the goal does not want them.
+    pub fn moves_left(&self) -> usize {
+        let misplaced = |(&id, wanted): (&PartitionId, &Vec<ServerId>)| {
+            self.placement(id).iter().filter(|server| !wanted.contains(server)).count()
+        };
+        self.goal.iter().flat_map(|goal| &goal.placements).map(misplaced).sum()
     }
 
     /// Where the replicas of a partition, or of the metadata itself, should be.

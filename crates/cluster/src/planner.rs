@@ -1,11 +1,12 @@
 //! Decides where replicas go: for a new collection, when servers join, and when one stays dead.
+//! Repairs come first, and only when none is due do replicas move for the sake of balance.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use trellis_types::{PartitionId, ServerId};
 
-use crate::{Command, METADATA_GROUP, Metadata, Partition, REPLICAS};
+use crate::{Command, METADATA_GROUP, Metadata, Partition, REPLICAS, moves};
 
 /// Five voters let the metadata outlive any two servers, and more would only slow it down.
 pub(crate) const MAX_KEEPERS: usize = 5;
@@ -18,19 +19,24 @@ pub trait Health {
     /// How long it is since the server was last heard, or `None` if it is up.
     fn down_for(&self, server: ServerId) -> Option<Duration>;
     fn has_room(&self, server: ServerId) -> bool;
+    /// Whether its memory could take more vectors.
+    fn has_memory(&self, server: ServerId) -> bool;
+    /// Whether it is up, and says that it has no replica of any partition.
+    fn is_empty(&self, server: ServerId) -> bool;
     /// Whether the server's replica of the group has caught up.
     fn serves(&self, server: ServerId, group: PartitionId) -> bool;
     fn has_leader(&self, group: PartitionId) -> bool;
 }
 
-/// The servers for a new partition. One that is down is chosen only if there is no other.
+/// The servers for a new partition. One that is down or draining is chosen only if there is no other.
 pub fn place_new(metadata: &Metadata, health: &impl Health) -> Vec<ServerId> {
     let counts = replica_counts(metadata);
     let mut placement = Vec::new();
     while placement.len() < REPLICAS {
         let others = metadata.servers.keys().copied().filter(|server| !placement.contains(server));
         let best = others.min_by_key(|&server| {
-            (!can_receive(health, server), preference(metadata, &counts, &placement, server))
+            let reluctance = (!can_receive(health, server), metadata.draining.contains(&server));
+            (reluctance, preference(metadata, &counts, &placement, server))
         });
         let Some(server) = best else { break };
         placement.push(server);
@@ -39,33 +45,49 @@ pub fn place_new(metadata: &Metadata, health: &impl Health) -> Vec<ServerId> {
 }
 
 /// The changes that the cluster needs now. Call it again when they have been applied.
-///
-/// A server is given one replica at a time, so that rebuilding never takes much of its disk or
-/// network, and the work of replacing a dead server is spread over all the others.
 pub fn plan(metadata: &Metadata, health: &impl Health, rebuild_after: Duration) -> Vec<Command> {
     let down_for = |server, limit| health.down_for(server).is_some_and(|span| span >= limit);
     let mut commands: Vec<_> = (metadata.collections.iter())
         .filter(|(_, c)| c.importer.is_some_and(|by| down_for(by.server, ABORT_IMPORT_AFTER)))
         .map(|(&id, _)| Command::Abort(id))
         .collect();
+    commands.extend(moves::finish(metadata, health, rebuild_after));
+    let repairs = repairs(metadata, health, rebuild_after);
+    if repairs.is_empty() {
+        commands.extend(moves::begin(metadata, health));
+        commands.extend(moves::see_out(metadata, health));
+    }
+    commands.extend(repairs);
+    commands
+}
 
-    let counts = replica_counts(metadata);
+/// A server is given one replica at a time, so that rebuilding never takes much of its disk or
+/// network, and the work of replacing a dead server is spread over all the others.
+fn repairs(metadata: &Metadata, health: &impl Health, rebuild_after: Duration) -> Vec<Command> {
+    let (mut commands, counts) = (Vec::new(), replica_counts(metadata));
     let able = || metadata.servers.keys().copied().filter(|&server| can_receive(health, server));
     let mut busy: Vec<_> =
         able().filter(|&server| is_catching_up(metadata, health, server)).collect();
     // A group without a leader could not follow its placement, and needs its old servers back.
     for group in metadata.groups().filter(|&group| health.has_leader(group)) {
         let from = metadata.placement(group).to_vec();
-        let dead = from.iter().copied().find(|&server| down_for(server, rebuild_after));
+        let dead = from
+            .iter()
+            .copied()
+            .find(|&server| moves::is_gone(metadata, health, server, rebuild_after));
         let wanted = if group == METADATA_GROUP { MAX_KEEPERS } else { REPLICAS };
         let mut to = from.clone();
         if from.len() >= wanted {
             to.retain(|&server| Some(server) != dead);
         }
-        // It is better to wait for a busy server than to put two replicas in one zone.
-        let best = able().filter(|server| !from.contains(server)).min_by_key(|&server| {
+        // A draining server is the last resort for a partition, and none at all for the metadata.
+        let is_draining = |server| metadata.draining.contains(&server);
+        let others = able().filter(|server| !from.contains(server));
+        let others = others.filter(|&server| group != METADATA_GROUP || !is_draining(server));
+        let best = others.min_by_key(|&server| {
             let (in_same_zone, replicas) = preference(metadata, &counts, &to, server);
-            (in_same_zone, busy.contains(&server), replicas)
+            // It is better to wait for a busy server than to put two replicas in one zone.
+            (is_draining(server), in_same_zone, busy.contains(&server), replicas)
         });
         if let Some(server) = best.filter(|server| to.len() < wanted && !busy.contains(server)) {
             busy.push(server);
@@ -98,11 +120,11 @@ pub(crate) fn spread_leaders(partitions: &mut BTreeMap<PartitionId, Partition>) 
     }
 }
 
-fn can_receive(health: &impl Health, server: ServerId) -> bool {
+pub(crate) fn can_receive(health: &impl Health, server: ServerId) -> bool {
     health.down_for(server).is_none() && health.has_room(server)
 }
 
-fn is_catching_up(metadata: &Metadata, health: &impl Health, server: ServerId) -> bool {
+pub(crate) fn is_catching_up(metadata: &Metadata, health: &impl Health, server: ServerId) -> bool {
     metadata.partitions.iter().any(|(&id, partition)| {
         partition.placement.contains(&server) && health.has_leader(id) && !health.serves(server, id)
     })
@@ -115,13 +137,22 @@ fn preference(
     chosen: &[ServerId],
     server: ServerId,
 ) -> (usize, usize) {
-    let zone = |server| metadata.servers.get(&server).and_then(|server| server.zone.as_ref());
-    let same_zone =
-        chosen.iter().filter(|&&other| zone(other).is_some() && zone(other) == zone(server));
-    (same_zone.count(), counts.get(&server).copied().unwrap_or(0))
+    (crowding(metadata, chosen, server, server), counts.get(&server).copied().unwrap_or(0))
 }
 
-fn replica_counts(metadata: &Metadata) -> BTreeMap<ServerId, usize> {
+/// How many servers of a placement, apart from `except`, are in the zone of `server`.
+pub(crate) fn crowding(
+    metadata: &Metadata,
+    placement: &[ServerId],
+    server: ServerId,
+    except: ServerId,
+) -> usize {
+    let zone = |server| metadata.servers.get(&server).and_then(|server| server.zone.as_ref());
+    let Some(own) = zone(server) else { return 0 };
+    placement.iter().filter(|&&other| other != except && zone(other) == Some(own)).count()
+}
+
+pub(crate) fn replica_counts(metadata: &Metadata) -> BTreeMap<ServerId, usize> {
     let mut counts = BTreeMap::new();
     for &server in metadata.partitions.values().flat_map(|partition| &partition.placement) {
         *counts.entry(server).or_default() += 1;

@@ -122,6 +122,10 @@ impl Probation {
         &self.required
     }
 
+    pub fn excuse(&mut self, is_gone: impl Fn(ServerId) -> bool) {
+        self.required.retain(|&witness| !is_gone(witness));
+    }
+
     pub fn vouch(&mut self, witness: ServerId) {
         self.required.remove(&witness);
         self.vouched.insert(witness);

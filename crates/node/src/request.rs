@@ -88,7 +88,10 @@ impl From<Rejection> for Error {
         match rejection {
             Rejection::NoSuchCollection => Self::NoSuchCollection,
             Rejection::NameTaken => Self::NameTaken,
-            Rejection::OutOfOrder | Rejection::BadPlacement => Self::Invalid(rejection.to_string()),
+            Rejection::OutOfOrder
+            | Rejection::BadPlacement
+            | Rejection::NoSuchServer
+            | Rejection::TooFewServers => Self::Invalid(rejection.to_string()),
         }
     }
 }

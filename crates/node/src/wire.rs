@@ -155,6 +155,8 @@ pub struct Condition {
     pub disk_full: bool,
     pub memory_full: bool,
     pub leaving: bool,
+    /// It has no replica of any partition.
+    pub empty: bool,
     /// Replicas that vote, but whose state is not in memory.
     pub unloaded: Vec<PartitionId>,
     /// Replicas with a blob that cannot be read.

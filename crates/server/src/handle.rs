@@ -173,6 +173,15 @@ impl Handle {
         self.change_everywhere(Command::Drop { name: name.to_owned() }).await
     }
 
+    /// Returns once the server is marked to be emptied and removed, which takes its own time.
+    pub async fn drain(&self, server: ServerId) -> Result<(), Error> {
+        let metadata = self.metadata()?;
+        if metadata.draining.contains(&server) || metadata.has_removed(server) {
+            return Ok(());
+        }
+        ask!(self, Request::Change(Command::Drain(server)), Reply::Changed { .. } => ())
+    }
+
     /// One result for each write, in order. An error means that none was taken.
     pub async fn write(
         &self,

@@ -3,6 +3,7 @@
 mod check;
 mod cluster;
 mod demo;
+mod drain;
 mod import;
 mod remote;
 mod serve;
@@ -33,6 +34,8 @@ enum Command {
     Status(status::Args),
     /// Wait for backlogs to drain, then audit a collection's graph; exit 1 on damage
     Check(check::Args),
+    /// Move everything off a server, and remove it from its cluster
+    Drain(drain::Args),
     /// Generate data, drive load and check the answers
     Bench(Box<trellis_bench::Args>),
 }
@@ -45,6 +48,7 @@ fn main() -> ExitCode {
         Command::Import(args) => block_on(import::run(args)),
         Command::Status(args) => block_on(status::run(args)),
         Command::Check(args) => block_on(check::run(args)),
+        Command::Drain(args) => block_on(drain::run(args)),
         Command::Bench(args) => trellis_bench::run(*args),
     };
     match outcome {

@@ -18,6 +18,11 @@ impl Remote {
     pub async fn connect(&self) -> Result<Client> {
         Ok(Client::pinned(&self.url).await?)
     }
+
+    /// Turns to the cluster's other servers if the named one goes away.
+    pub async fn connect_to_all(&self) -> Result<Client> {
+        Ok(Client::connect(&self.url).await?)
+    }
 }
 
 /// A table whose first `text_columns` are aligned left, and whose numbers are aligned right.

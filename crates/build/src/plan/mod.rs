@@ -5,6 +5,7 @@ mod cut;
 mod neighbourhood;
 mod place;
 mod rebalance;
+mod regather;
 mod revise;
 
 use std::sync::Arc;
@@ -99,7 +100,7 @@ impl Plan {
         let mut rng = SmallRng::seed_from_u64(0);
         let mut owners = cut::cut(&neighbourhoods, shape.partitions, &mut rng);
         let mut placement = place::deal(shape.partitions, &zones);
-        place::anneal(&mut placement, &neighbourhoods, &owners, &zones, &mut rng);
+        place::anneal(&mut placement, &neighbourhoods, &owners, &zones, |_, _| 0.0, &mut rng);
         let coverage = place::regroup(&mut owners, &neighbourhoods, &placement, servers.len());
         place::choose_builders(&mut placement, servers.len());
         tracing::info!(shape.cells, shape.partitions, coverage, "planned an import");

@@ -45,12 +45,14 @@ pub fn deal(partitions: usize, zones: &[u32]) -> Placement {
     placement
 }
 
-/// Anneals by swapping pairs of replicas, which keeps each server's count.
+/// Anneals by swapping pairs of replicas, which keeps each server's count. `toll` is what it costs
+/// to put a partition on a server, in the units of temperature.
 pub fn anneal(
     placement: &mut Placement,
     neighbourhoods: &Neighbourhoods,
     owners: &[u32],
     zones: &[u32],
+    toll: impl Fn(usize, u32) -> f32,
     rng: &mut SmallRng,
 ) {
     let (partitions, replicas) = (placement.len(), placement[0].len());
@@ -79,7 +81,8 @@ pub fn anneal(
             unit * FIRST_TEMPERATURE * (LAST_TEMPERATURE / FIRST_TEMPERATURE).powf(cooled);
         let gain =
             coverage.shift(&shares[a], &[from], &[to]) + coverage.gain(&shares[b], &[to], &[from]);
-        if rng.random::<f32>() < (gain as f32 / temperature).exp() {
+        let tolls = toll(a, to) - toll(a, from) + toll(b, from) - toll(b, to);
+        if rng.random::<f32>() < ((gain as f32 - unit * tolls) / temperature).exp() {
             coverage.shift(&shares[b], &[to], &[from]);
             (placement[a][i], placement[b][j]) = (to, from);
         } else {

@@ -215,6 +215,13 @@ impl Groups {
         self.peers.set_listed(servers);
     }
 
+    /// Stops waiting for servers that have left the cluster for good to vouch for this one's disk.
+    pub fn excuse_witnesses(&mut self, is_gone: impl Fn(ServerId) -> bool) {
+        if let Standing::Restarted(probation) = &mut self.standing {
+            probation.excuse(is_gone);
+        }
+    }
+
     /// Takes a server to be down until its next heartbeat, because its connection has closed.
     pub fn suspect(&mut self, server: ServerId) {
         self.peers.suspect(server);

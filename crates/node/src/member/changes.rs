@@ -228,15 +228,20 @@ impl Member {
 
     /// Proposes what the cluster needs, as far as that is this server's business.
     pub(super) fn plan(&mut self) {
-        if self.metadata.servers.get(&self.cx.me) != Some(&self.cx.config.server) {
+        if self.metadata.servers.get(&self.cx.me).is_some_and(|me| *me != self.cx.config.server) {
             self.propose_unasked(Command::Describe(self.cx.me, self.cx.config.server.clone()));
         }
+        self.follow_planner();
+    }
+
+    pub(super) fn follow_planner(&mut self) {
         let leads = self.groups.leader(METADATA_GROUP) == Some(self.cx.me);
         if leads && self.changes.proposals.is_empty() {
             for command in planner::plan(&self.metadata, self, self.cx.config.rebuild_after) {
                 tracing::info!(?command, "planned");
                 self.propose(None, command);
             }
+            self.aim();
         }
     }
 }

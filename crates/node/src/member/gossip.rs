@@ -96,6 +96,7 @@ impl Member {
     pub(super) fn adopt(&mut self, metadata: Arc<Metadata>) {
         let servers: Vec<_> = metadata.servers.keys().copied().collect();
         self.groups.set_servers(&servers);
+        self.groups.excuse_witnesses(|server| metadata.has_removed(server));
         for group in metadata.groups() {
             self.groups.set_replicas(group, metadata.placement(group));
         }
@@ -106,6 +107,9 @@ impl Member {
             others.for_each(|&server| self.cx.post.greet(server));
         }
         self.metadata = metadata;
+        if self.metadata.has_removed(self.cx.me) {
+            self.leaving_since.get_or_insert(self.cx.now);
+        }
         self.forget_dropped_collections();
         self.answer_decided_proposals();
         self.is_stale = true;

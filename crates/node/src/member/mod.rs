@@ -3,6 +3,7 @@
 
 mod admission;
 mod arrival;
+mod balance;
 mod changes;
 mod collections;
 mod context;
@@ -57,7 +58,7 @@ const HAND_OVER_WITHIN: Duration = Duration::from_millis(1500);
 
 #[derive(Clone, Copy)]
 pub enum Ending {
-    /// It was asked to shut down.
+    /// It was asked to shut down, or its cluster has removed it.
     Left,
     LogFailed,
     /// It founded a cluster by mistake, and its true one has turned up.
@@ -88,6 +89,8 @@ pub struct Member {
     is_stale: bool,
     /// The versions of Raft's and the roster's knowledge when the view was last made.
     seen_versions: (u64, u64),
+    /// A goal for the replicas is being worked out.
+    is_aiming: bool,
     rounds_at: Moment,
     complain_at: Moment,
     leaving_since: Option<Moment>,
@@ -125,6 +128,7 @@ impl Member {
             pulse: Pulse::default(),
             is_stale: true,
             seen_versions: (0, 0),
+            is_aiming: false,
             rounds_at: now,
             complain_at: now,
             leaving_since: None,
@@ -336,11 +340,16 @@ impl Member {
             disk_full: self.upkeep.is_short_of_room || self.log.is_full(),
             memory_full: self.upkeep.is_short_of_memory,
             leaving: self.leaving_since.is_some(),
+            empty: self.replicas.all.is_empty(),
             unloaded: self.replicas.those(|replica| replica.stage != Stage::Current),
             damaged: self.replicas.those(|replica| replica.damage.is_known()),
         };
         self.groups.set_payload(wire::encode(&self.pulse));
         self.roster.refresh(&self.cx, &self.metadata, &self.groups, &self.pulse);
+        if self.roster.version() != self.seen_versions.1 {
+            // A newcomer first looks for routers before it has heard from any server that has them.
+            self.collections.retry_failures();
+        }
         self.open_collections();
         self.start_replicas();
 
@@ -380,11 +389,20 @@ impl Member {
             self.plan();
             // A group's voters can change with no news in the heartbeats.
             self.publish_topology();
+        } else if self.metadata.goal.is_some() {
+            // A small replica moves in a fraction of a round.
+            self.follow_planner();
         }
     }
 
     /// Gives up every lease, and ends every request.
     fn close(&mut self) {
+        if self.metadata.has_removed(self.cx.me) {
+            tracing::warn!(
+                "this server has been drained and removed from its cluster, and is stopping; \
+                 empty its data directory to have it join again"
+            );
+        }
         self.groups.leave();
         for id in std::mem::take(&mut self.collections.open).into_keys() {
             self.partitions.remove_collection(id);

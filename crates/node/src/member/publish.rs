@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use trellis_cluster::METADATA_GROUP;
 use trellis_cluster::planner::Health;
+use trellis_cluster::{METADATA_GROUP, REPLICAS};
 use trellis_replica::Topology;
 use trellis_search::{Collection, Layout, Placement, View};
 use trellis_types::{CollectionId, PartitionId, ServerId};
@@ -145,8 +145,11 @@ impl Member {
     fn is_ready(&self) -> bool {
         let me = self.cx.me;
         let serves_its_share = |id| {
-            let is_served =
-                |&p: &PartitionId| !self.metadata.placement(p).contains(&me) || self.serves(me, p);
+            // A replica that is moving here is still served where it comes from.
+            let is_served = |&partition: &PartitionId| {
+                let placement = self.metadata.placement(partition);
+                !placement.contains(&me) || placement.len() > REPLICAS || self.serves(me, partition)
+            };
             self.collections
                 .open
                 .get(&id)

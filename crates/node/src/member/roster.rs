@@ -29,6 +29,7 @@ impl Roster {
     }
 
     pub fn refresh(&mut self, cx: &Context, metadata: &Metadata, groups: &Groups, own: &Pulse) {
+        self.up.retain(|server, _| metadata.servers.contains_key(server));
         for &server in metadata.servers.keys() {
             let heard = || {
                 groups
@@ -78,6 +79,14 @@ impl Health for Member {
 
     fn has_room(&self, server: ServerId) -> bool {
         self.roster.condition(server).is_some_and(|condition| !condition.disk_full)
+    }
+
+    fn has_memory(&self, server: ServerId) -> bool {
+        self.roster.condition(server).is_some_and(|condition| !condition.memory_full)
+    }
+
+    fn is_empty(&self, server: ServerId) -> bool {
+        self.roster.condition(server).is_some_and(|condition| condition.empty)
     }
 
     fn serves(&self, server: ServerId, group: PartitionId) -> bool {

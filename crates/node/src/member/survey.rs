@@ -132,6 +132,7 @@ impl Member {
         let metadata_leader = self.groups.leader(METADATA_GROUP);
         let mut status = Status { metadata_leader, servers, partitions, warnings: Vec::new() };
         status.warnings = warnings(&status);
+        status.warnings.extend(self.balance_warnings());
         for (server, pulse) in self.roster.pulses() {
             status.warnings.extend(pulse.condition.damaged.iter().map(|partition| {
                 format!("server {server} is repairing a damaged replica of partition {partition}")

@@ -90,6 +90,11 @@ impl Trellis for Grpc {
         reply(self.0.cluster().await)
     }
 
+    async fn drain(&self, request: Request<proto::DrainRequest>) -> Reply<proto::DrainReport> {
+        let server = request.get_ref().server.ok_or_else(|| Error::invalid("name a `server`"))?;
+        reply(self.0.drain(server).await)
+    }
+
     async fn get_usage(&self, _: Request<proto::Empty>) -> Reply<proto::Usage> {
         Ok(Response::new(self.0.usage()))
     }

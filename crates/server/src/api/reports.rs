@@ -3,7 +3,7 @@
 use futures::future::join_all;
 use trellis_api::proto::{self, Usage};
 use trellis_api::{
-    ClusterStatus, CollectionSettings, Error, Health, PartitionStatus, ServerStatus,
+    ClusterStatus, CollectionSettings, DrainReport, Error, Health, PartitionStatus, ServerStatus,
 };
 use trellis_types::ServerId;
 
@@ -79,6 +79,14 @@ impl Service {
         });
         let (servers, partitions) = (servers.collect(), partitions.collect());
         Ok(ClusterStatus { servers, partitions, warnings: status.warnings })
+    }
+
+    pub async fn drain(&self, server: u32) -> Result<DrainReport, Error> {
+        let id = ServerId(server);
+        self.handle.drain(id).await.map_err(from_node)?;
+        let metadata = self.handle.metadata().map_err(from_node)?;
+        let (replicas, removed) = (metadata.replicas_on(id) as u32, metadata.has_removed(id));
+        Ok(DrainReport { server, replicas, removed })
     }
 
     pub async fn routes(&self, request: proto::RoutesRequest) -> Result<proto::Routes, Error> {

@@ -149,6 +149,7 @@ impl Conductor {
             Ok(Member { line: Line::new(collection, id, &url)?, url, zone: server.zone.clone() })
         };
         let up = metadata.servers.iter().filter(|(id, _)| view.loads.contains_key(id));
+        let up = up.filter(|(id, _)| !metadata.draining.contains(id));
         let members = up.map(member).collect::<Result<Vec<_>, Error>>()?;
         let needed = metadata.servers.len().min(trellis_cluster::REPLICAS);
         if members.len() < needed {

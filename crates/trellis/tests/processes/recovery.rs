@@ -1,5 +1,6 @@
 //! Servers that lose, damage or fill their disks, or die for good. No operator helps them.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -204,8 +205,23 @@ fn a_server_that_stays_dead_has_its_replicas_rebuilt_elsewhere_and_drops_them_if
     eventually("nothing is placed on it", || !holds(&http, dead));
     data.assert_whole(&cluster, 0);
 
+    // It is given a share again. Of five servers that is a smaller one, so it must drop some.
+    let owners_of_blobs = |cluster: &Cluster| -> BTreeSet<u64> {
+        let name = |path: &PathBuf| path.file_name().unwrap().to_str().unwrap().to_owned();
+        let owner = |name: String| name.split('-').nth(1).unwrap().parse().unwrap();
+        files(&data_dir(cluster, 1), "blob-").iter().map(name).map(owner).collect()
+    };
+    let before = owners_of_blobs(&cluster);
+    cluster.add(1).unwrap();
     cluster.start().unwrap();
-    eventually("it keeps only the router", || files(&data_dir(&cluster, 1), "blob-").len() == 1);
+    eventually("it keeps only the router and its new share", || {
+        let mut share = partitions(&http);
+        share.retain(|p| p["replicas"].as_array().unwrap().contains(&json!(dead)));
+        let mut kept = owners_of_blobs(&cluster);
+        let has_share = share.iter().all(|p| kept.remove(&p["id"].as_u64().unwrap()));
+        has_share && kept.len() == 1 && http.get("/v1/cluster").ok()["warnings"] == json!([])
+    });
+    assert!(owners_of_blobs(&cluster).len() < before.len());
     data.assert_whole(&cluster, 1);
 }
 

@@ -64,7 +64,8 @@ impl Member {
         if rows == 0 || writes < growth.min_writes.max(rows / ROWS_PER_WRITE) {
             return None;
         }
-        if !self.can_store_router() {
+        // Servers' sizes are uneven while replicas move, and that is no reason to move vectors too.
+        if !self.can_store_router() || self.is_sharing_out() {
             return None;
         }
         let (layout, dim) = (&open.layout, open.layout.router.dim());
@@ -189,7 +190,8 @@ impl Member {
             (draft.collection, draft.from, (plan.owners.len(), plan.placement.len()));
         draft.deadline = Moment::NEVER;
 
-        let able = self.live_servers();
+        let mut able = self.live_servers();
+        able.retain(|server| !self.metadata.draining.contains(server));
         let (metadata, blobs) =
             (self.metadata.clone(), self.cx.blobs(Metadata::router_owner(collection)));
         let revise = move || {

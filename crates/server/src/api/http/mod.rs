@@ -4,15 +4,17 @@ mod json;
 
 use std::sync::Arc;
 
-use axum::extract::State;
+use axum::extract::rejection::PathRejection;
+use axum::extract::{Path, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderMap, Method, Uri};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Json, Router};
 use trellis_api::{
-    CheckReport, ClusterStatus, Collection, CollectionList, CollectionSettings, Error, ErrorBody,
-    ErrorCode, GetReply, Health, IdsRequest, SearchReply, SearchRequest, UpsertRequest, WriteReply,
+    CheckReport, ClusterStatus, Collection, CollectionList, CollectionSettings, DrainReport, Error,
+    ErrorBody, ErrorCode, GetReply, Health, IdsRequest, SearchReply, SearchRequest, UpsertRequest,
+    WriteReply,
 };
 use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
@@ -44,6 +46,7 @@ pub fn routes(service: Arc<Service>) -> Router {
         .routes(routes!(search))
         .routes(routes!(check))
         .routes(routes!(cluster))
+        .routes(routes!(drain))
         .routes(routes!(healthz))
         .routes(routes!(readyz))
         .routes(routes!(metrics))
@@ -158,6 +161,21 @@ async fn check(State(service): Shared, name: Name) -> Reply<CheckReport> {
     responses((status = OK, description = "As this server sees it", body = ClusterStatus), Failures))]
 async fn cluster(State(service): Shared) -> Reply<ClusterStatus> {
     Ok(Json(service.cluster().await?))
+}
+
+/// Drain a server, and remove it from the cluster
+///
+/// Its replicas move to the other servers, of which there must be three. The call returns at once;
+/// repeat it until it says `removed`.
+#[utoipa::path(post, path = "/v1/servers/{server}/drain", tag = "cluster",
+    params(("server" = u32, Path, description = "The server's id")),
+    responses((status = OK, description = "How far it has got", body = DrainReport), Failures))]
+async fn drain(
+    State(service): Shared,
+    server: Result<Path<u32>, PathRejection>,
+) -> Reply<DrainReport> {
+    let Path(server) = server.map_err(|_| Error::invalid("name the server by its numeric id"))?;
+    Ok(Json(service.drain(server).await?))
 }
 
 /// Whether the process is alive

@@ -1,5 +1,7 @@
 //! Commands and plans, on a registry with no Raft under it.
 
+mod moves;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,8 +32,18 @@ impl Health for Cluster {
         true
     }
 
-    fn serves(&self, server: ServerId, _: PartitionId) -> bool {
-        !self.down.contains_key(&server) && !self.catching_up.contains(&server)
+    fn has_memory(&self, _: ServerId) -> bool {
+        true
+    }
+
+    fn is_empty(&self, server: ServerId) -> bool {
+        self.metadata().replicas_on(server) == 0
+    }
+
+    fn serves(&self, server: ServerId, group: PartitionId) -> bool {
+        self.metadata().placement(group).contains(&server)
+            && !self.down.contains_key(&server)
+            && !self.catching_up.contains(&server)
     }
 
     fn has_leader(&self, group: PartitionId) -> bool {

@@ -1,0 +1,46 @@
+//! Chooses which replicas move when servers come or go, so that adjacent partitions stay together.
+//!
+//! It is the import's annealing, with a toll on each replica that would have to be copied. The
+//! centroids stand in for a sample of queries, so it needs nothing but the router.
+
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use trellis_types::{CellId, ServerId};
+
+use super::neighbourhood::Neighbourhoods;
+use super::{Plan, place, zones};
+
+/// A replica is copied only if that gains this much of its share of all neighbourhoods.
+const TOLL: f32 = 0.1;
+
+impl Plan {
+    /// Improves on `dealt`, a placement on `servers` that is to follow this plan's. Each server
+    /// keeps the number of replicas that it was dealt, and each partition its number of zones.
+    ///
+    /// `None` unless all partitions were dealt equally many of those servers.
+    pub fn regather(
+        &self,
+        dealt: &[Vec<ServerId>],
+        servers: &[(ServerId, Option<&str>)],
+    ) -> Option<Vec<Vec<ServerId>>> {
+        let number = |id: &ServerId| Some(servers.iter().position(|(own, _)| own == id)? as u32);
+        let numbers = |held: &Vec<ServerId>| {
+            held.iter().map(number).collect::<Option<_>>().filter(|_| held.len() == dealt[0].len())
+        };
+        let mut placement: place::Placement = dealt.iter().map(numbers).collect::<Option<_>>()?;
+
+        let cells = (0..self.router.cell_count() as u32).map(CellId);
+        let cells = cells.filter(|&cell| !self.router.is_retired(cell));
+        let points: Vec<f32> = cells.flat_map(|cell| self.router.centroid(cell)).copied().collect();
+        let neighbourhoods = Neighbourhoods::of_points(&self.router, &points);
+        let name = |server: u32| servers[server as usize].0;
+        let toll =
+            |partition: usize, server| match self.placement[partition].contains(&name(server)) {
+                true => 0.0,
+                false => TOLL,
+            };
+        let (zones, mut rng) = (zones(servers), SmallRng::seed_from_u64(0));
+        place::anneal(&mut placement, &neighbourhoods, &self.owners, &zones, toll, &mut rng);
+        Some(placement.into_iter().map(|held| held.into_iter().map(name).collect()).collect())
+    }
+}

@@ -1,0 +1,117 @@
+//! Decides whether replicas should move, and how many each server should end up with.
+//!
+//! It counts replicas and does not weigh them. A collection's partitions are of much the same size,
+//! and counts change only with the metadata, so a cluster that is even stays so until its servers change.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use trellis_types::{PartitionId, ServerId};
+
+use crate::planner::{Health, crowding, replica_counts};
+use crate::{Metadata, REPLICAS};
+
+/// Where replicas are to be once they have all moved.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Goal {
+    /// The servers that it was made for. It is given up if they change.
+    pub servers: Vec<ServerId>,
+    /// It has every partition that clients could see then, and is given up if those change too.
+    pub placements: Placements,
+}
+
+pub type Placements = BTreeMap<PartitionId, Vec<ServerId>>;
+
+/// The servers that should share the replicas. There is no telling while one that has some is down:
+/// it will either return or be replaced, and moving others meanwhile would only add to the risk.
+pub fn sharers(metadata: &Metadata, health: &impl Health) -> Option<Vec<ServerId>> {
+    let counts = replica_counts(metadata);
+    let (up, down): (Vec<_>, Vec<_>) =
+        metadata.staying_servers().partition(|&server| health.down_for(server).is_none());
+    (!down.iter().any(|server| counts.contains_key(server))).then_some(up)
+}
+
+/// Whether any replica would be better off on another of `servers`. None would while some
+/// partition has too many, being in the middle of a move, or too few, and so is to be topped up first.
+pub fn is_uneven(metadata: &Metadata, servers: &[ServerId]) -> bool {
+    let (pools, totals) = (pools(metadata), replica_counts(metadata));
+    pools.iter().flat_map(Placements::values).all(|placement| placement.len() == REPLICAS)
+        && pools.iter().any(|pool| best_move(metadata, pool, servers, &totals).is_some())
+}
+
+/// A goal that leaves each server its share by the fewest moves. It pays no heed to which
+/// partitions are adjacent, so it is a starting point for swaps that do.
+pub fn even_out(metadata: &Metadata, servers: &[ServerId]) -> Goal {
+    let (mut totals, mut placements) = (replica_counts(metadata), Placements::new());
+    for mut pool in pools(metadata) {
+        while let Some(Move { partition, from, to }) = best_move(metadata, &pool, servers, &totals)
+        {
+            let placement = pool.get_mut(&partition).expect("the move is of this pool");
+            placement.retain(|&server| server != from);
+            placement.push(to);
+            *totals.entry(from).or_default() -= 1;
+            *totals.entry(to).or_default() += 1;
+        }
+        placements.append(&mut pool);
+    }
+    Goal { servers: servers.to_vec(), placements }
+}
+
+/// The partitions that are dealt out together: each collection's, since collections differ in size,
+/// except that those with only one are counted as one collection.
+fn pools(metadata: &Metadata) -> Vec<Placements> {
+    let (mut pools, mut singles) = (Vec::new(), Placements::new());
+    for layout in metadata.visible_collections().filter_map(|(_, c)| c.layout.as_ref()) {
+        let placed = layout.partitions.iter().map(|&id| (id, metadata.placement(id).to_vec()));
+        match layout.partitions.len() {
+            1 => singles.extend(placed),
+            _ => pools.push(placed.collect()),
+        }
+    }
+    pools.push(singles);
+    pools
+}
+
+struct Move {
+    partition: PartitionId,
+    from: ServerId,
+    to: ServerId,
+}
+
+/// A move must empty a server that is not to stay, or else reach more zones, or else narrow a gap
+/// of two replicas. None of these undoes one that is named before it, so moves come to an end.
+fn best_move(
+    metadata: &Metadata,
+    pool: &Placements,
+    servers: &[ServerId],
+    totals: &BTreeMap<ServerId, usize>,
+) -> Option<Move> {
+    let mut counts = BTreeMap::<ServerId, usize>::new();
+    pool.values().flatten().for_each(|&server| *counts.entry(server).or_default() += 1);
+    let count = |server| counts.get(&server).copied().unwrap_or(0);
+    let fullness = |server| (count(server), totals.get(&server).copied().unwrap_or(0));
+    let mut emptiest_first = servers.to_vec();
+    emptiest_first.sort_by_key(|&server| fullness(server));
+    // A placement cannot have all of a zone's emptiest few, so the rest need not be looked at.
+    let mut ranks = BTreeMap::new();
+    emptiest_first.retain(|server| {
+        let zone = metadata.servers.get(server).map(|server| &server.zone);
+        *ranks.entry(zone).and_modify(|rank| *rank += 1).or_insert(0) <= REPLICAS
+    });
+
+    let worthwhile = |(&partition, placement): (&PartitionId, &Vec<ServerId>), from| {
+        let crowding = |server| crowding(metadata, placement, server, from);
+        let free = emptiest_first.iter().copied().filter(|to| !placement.contains(to));
+        let to = free.min_by_key(|&to| crowding(to))?;
+        let is_leaving = !servers.contains(&from);
+        let is_better = (crowding(to), count(to) + 1) < (crowding(from), count(from));
+        let urgency = (is_leaving, crowding(to) < crowding(from), fullness(from));
+        (is_leaving || is_better)
+            .then(|| ((Reverse(fullness(to)), urgency), Move { partition, from, to }))
+    };
+    pool.iter()
+        .flat_map(|entry| entry.1.iter().filter_map(move |&from| worthwhile(entry, from)))
+        .max_by_key(|&(rank, _)| rank)
+        .map(|(_, best)| best)
+}

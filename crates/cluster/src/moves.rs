@@ -1,0 +1,143 @@
+//! Takes replicas towards the metadata's goal a few at a time, and sees drained servers out.
+//!
+//! A move is two changes of placement. The first adds a fourth server, and the second drops one
+//! once all four serve. So a partition never has fewer replicas to search than it had before, and a
+//! move whose receiver dies is simply undone.
+
+use std::time::Duration;
+
+use trellis_types::{PartitionId, ServerId};
+
+use crate::balance::{Goal, sharers};
+use crate::planner::{Health, can_receive, crowding, is_catching_up, replica_counts};
+use crate::{Command, METADATA_GROUP, Metadata, REPLICAS};
+
+/// One replica may be on its way for every so many servers, and always two.
+const SERVERS_PER_MOVE: usize = 4;
+const MIN_MOVES: usize = 2;
+
+/// The second halves of the moves that are under way.
+pub(crate) fn finish(
+    metadata: &Metadata,
+    health: &impl Health,
+    rebuild_after: Duration,
+) -> Vec<Command> {
+    let finish = |group| {
+        let from = metadata.placement(group).to_vec();
+        let surplus = surplus(metadata, health, group, rebuild_after)?;
+        let to = from.iter().copied().filter(|&server| server != surplus).collect();
+        Some(Command::Place { group, from, to })
+    };
+    metadata.moving_partitions().filter(|&id| health.has_leader(id)).filter_map(finish).collect()
+}
+
+/// The server that a partition with too many can do without, if that is clear yet.
+fn surplus(
+    metadata: &Metadata,
+    health: &impl Health,
+    group: PartitionId,
+    rebuild_after: Duration,
+) -> Option<ServerId> {
+    let placement = metadata.placement(group);
+    let idle: Vec<_> =
+        placement.iter().copied().filter(|&server| !health.serves(server, group)).collect();
+    match idle[..] {
+        [] => {
+            let counts = replica_counts(metadata);
+            let wanted = metadata.goal.as_ref().and_then(|goal| goal.placements.get(&group));
+            placement.iter().copied().max_by_key(|&server| {
+                let is_unwanted = wanted.is_some_and(|wanted| !wanted.contains(&server));
+                let crowding = crowding(metadata, placement, server, server);
+                (metadata.draining.contains(&server), is_unwanted, crowding, counts[&server])
+            })
+        }
+        [server] => (!can_receive(health, server)).then_some(server),
+        _ => idle.into_iter().find(|&server| is_gone(metadata, health, server, rebuild_after)),
+    }
+}
+
+/// Whether a server is down, and is not to be waited for.
+pub(crate) fn is_gone(
+    metadata: &Metadata,
+    health: &impl Health,
+    server: ServerId,
+    rebuild_after: Duration,
+) -> bool {
+    let down_for = health.down_for(server);
+    down_for.is_some_and(|span| span >= rebuild_after || metadata.draining.contains(&server))
+}
+
+/// The moves that may begin now, or else the end of a goal that is reached or out of date.
+pub(crate) fn begin(metadata: &Metadata, health: &impl Health) -> Vec<Command> {
+    let (Some(goal), Some(servers)) = (&metadata.goal, sharers(metadata, health)) else {
+        return Vec::new();
+    };
+    if !is_current(metadata, goal, &servers) || metadata.moves_left() == 0 {
+        return vec![Command::Aim(None)];
+    }
+    let is_free = |&server: &ServerId| {
+        can_receive(health, server)
+            && health.has_memory(server)
+            && !is_catching_up(metadata, health, server)
+    };
+    let mut receivers: Vec<_> = servers.iter().copied().filter(is_free).collect();
+    // The emptiest go first, which gives the others time to shrink before they grow.
+    let counts = replica_counts(metadata);
+    receivers.sort_by_key(|server| counts.get(server));
+
+    let mut waiting: Vec<_> = (goal.placements.iter())
+        .filter(|&(&id, _)| metadata.placement(id).len() == REPLICAS)
+        .collect();
+    let begin = |receiver| {
+        let next = waiting.iter().position(|&(&id, wanted)| {
+            wanted.contains(&receiver)
+                && !metadata.placement(id).contains(&receiver)
+                && is_at_rest(metadata, health, id)
+        })?;
+        let group = *waiting.remove(next).0;
+        let from = metadata.placement(group).to_vec();
+        let to = from.iter().copied().chain([receiver]).collect();
+        Some(Command::Place { group, from, to })
+    };
+    let most = (servers.len() / SERVERS_PER_MOVE).max(MIN_MOVES);
+    let room = most.saturating_sub(metadata.moving_partitions().count());
+    receivers.into_iter().filter_map(begin).take(room).collect()
+}
+
+fn is_current(metadata: &Metadata, goal: &Goal, servers: &[ServerId]) -> bool {
+    let is_visible = |id| metadata.collections.get(id).is_some_and(|c| c.importer.is_none());
+    let visible = metadata.partitions.iter().filter(|(_, p)| is_visible(&p.collection));
+    goal.servers == servers && goal.placements.keys().eq(visible.map(|(id, _)| id))
+}
+
+/// Whether a group has a leader, and is served by all the servers of its placement and no other.
+fn is_at_rest(metadata: &Metadata, health: &impl Health, group: PartitionId) -> bool {
+    let placement = metadata.placement(group);
+    let is_as_placed = |server| health.serves(server, group) == placement.contains(&server);
+    health.has_leader(group) && metadata.servers.keys().copied().all(is_as_placed)
+}
+
+/// Takes the metadata's vote from a draining server, and removes one that nothing needs any more.
+pub(crate) fn see_out(metadata: &Metadata, health: &impl Health) -> Option<Command> {
+    let from = &metadata.keepers;
+    let without_vote = |&server: &ServerId| {
+        let to: Vec<_> = from.iter().copied().filter(|&keeper| keeper != server).collect();
+        // Another keeper is added afterwards, if the cluster has a server to spare.
+        let is_safe = to.len() >= REPLICAS
+            && (health.down_for(server).is_some()
+                || to.iter().all(|&keeper| health.serves(keeper, METADATA_GROUP)));
+        (to.len() < from.len() && is_safe).then(|| Command::Place {
+            group: METADATA_GROUP,
+            from: from.clone(),
+            to,
+        })
+    };
+    // A placement is only a wish. The groups must be seen to have carried it out.
+    let is_done = |&&server: &&ServerId| {
+        !metadata.needs(server)
+            && (health.down_for(server).is_some() || health.is_empty(server))
+            && metadata.groups().all(|group| is_at_rest(metadata, health, group))
+    };
+    let removal = || metadata.draining.iter().find(is_done).map(|&server| Command::Remove(server));
+    metadata.draining.iter().find_map(without_vote).or_else(removal)
+}

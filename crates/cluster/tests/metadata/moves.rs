@@ -1,0 +1,174 @@
+//! Sharing replicas out again as servers join and are drained.
+
+use trellis_cluster::balance;
+
+use super::*;
+
+impl Cluster {
+    /// A visible collection whose partitions are dealt to consecutive servers.
+    fn import(&mut self, name: &str, partitions: u32) {
+        let servers = self.metadata().servers.len() as u32;
+        let id = self.apply(Command::Reserve(settings(name))).unwrap().unwrap();
+        let deal = |n: u32| ids(&[0, 1, 2].map(|copy| (3 * n + copy) % servers));
+        self.lay_out(id, (0..partitions).map(deal).collect()).unwrap();
+        for partition in self.metadata().collections[&id].layout.clone().unwrap().partitions.iter()
+        {
+            self.apply(Command::Attach(*partition, origin())).unwrap();
+        }
+        self.apply(Command::Publish(id)).unwrap();
+    }
+
+    fn admit(&mut self, zones: &str) {
+        for zone in zones.chars() {
+            self.apply(Command::Admit(server(100 + self.tickets as usize, zone))).unwrap();
+        }
+    }
+
+    /// Sets a goal, and says whether one was needed.
+    fn aim(&mut self) -> bool {
+        let servers = balance::sharers(self.metadata(), self).unwrap();
+        let goal = balance::even_out(self.metadata(), &servers);
+        balance::is_uneven(self.metadata(), &servers)
+            && self.apply(Command::Aim(Some(goal))).is_ok()
+    }
+
+    /// Follows goals until none is needed, and returns how many replicas were copied.
+    fn settle(&mut self) -> usize {
+        let mut copies = 0;
+        while self.metadata().goal.is_some() || self.aim() || !self.plan().is_empty() {
+            for command in self.plan() {
+                copies += usize::from(matches!(&command, Command::Place { group, from, to }
+                    if *group != METADATA_GROUP && to.len() > from.len()));
+                self.apply(command).unwrap();
+                let mut placements = self.metadata().partitions.values().map(|p| &p.placement);
+                assert!(placements.all(|placement| matches!(placement.len(), 3 | 4)));
+            }
+            assert!(self.tickets < 2000, "the moves never end");
+        }
+        copies
+    }
+
+    fn shares(&self) -> Vec<usize> {
+        self.metadata().servers.keys().map(|&server| self.metadata().replicas_on(server)).collect()
+    }
+}
+
+#[test]
+fn nothing_moves_in_a_cluster_that_has_not_changed() {
+    for partitions in 1..20 {
+        let mut cluster = Cluster::in_zones("aaaaaaa");
+        cluster.import("one", partitions);
+        cluster.import("two", partitions + 1);
+        assert_eq!(cluster.settle(), 0);
+    }
+}
+
+#[test]
+fn newcomers_get_their_share_of_each_collection_by_the_fewest_moves() {
+    let mut cluster = Cluster::in_zones("aaa");
+    cluster.import("one", 12);
+    cluster.import("two", 4);
+    cluster.admit("aaa");
+    assert_eq!(cluster.settle(), 18 + 6);
+    assert_eq!(cluster.shares(), [8; 6]);
+}
+
+#[test]
+fn collections_of_one_partition_are_shared_out_as_if_they_were_one() {
+    let mut cluster = Cluster::in_zones("aaa");
+    for name in ["one", "two", "three", "four"] {
+        cluster.create(name);
+    }
+    cluster.admit("a");
+    cluster.settle();
+    assert_eq!(cluster.shares(), [3; 4]);
+}
+
+#[test]
+fn no_goal_is_set_until_every_partition_has_three_replicas() {
+    let mut cluster = Cluster::in_zones("a");
+    for name in ["one", "two", "three", "four"] {
+        cluster.create(name);
+    }
+    cluster.admit("aaa");
+    assert!(!cluster.aim());
+    cluster.follow_plans();
+    assert!(cluster.aim());
+    cluster.settle();
+    assert_eq!(cluster.shares(), [3; 4]);
+}
+
+#[test]
+fn replicas_spread_to_new_zones_even_if_that_leaves_servers_uneven() {
+    let mut cluster = Cluster::in_zones("aaaa");
+    cluster.import("photos", 8);
+    cluster.admit("bc");
+    cluster.settle();
+    assert_eq!(cluster.shares(), [2, 2, 2, 2, 8, 8]);
+    assert!(cluster.metadata().partitions.keys().all(|&id| cluster.zones_of(id).len() == 3));
+}
+
+#[test]
+fn few_replicas_move_at_once_and_none_is_dropped_until_its_successor_serves() {
+    let mut cluster = Cluster::in_zones("aaaaa");
+    cluster.import("photos", 20);
+    cluster.admit("aaa");
+    cluster.aim();
+    cluster.catching_up.extend(ids(&[5, 6, 7]));
+    cluster.follow_plans();
+    assert_eq!(cluster.metadata().moving_partitions().count(), 2);
+    assert_eq!(cluster.shares()[..5], [12; 5]);
+}
+
+#[test]
+fn a_move_whose_receiver_dies_is_undone() {
+    let mut cluster = Cluster::in_zones("aaaaa");
+    cluster.import("photos", 20);
+    cluster.admit("a");
+    cluster.aim();
+    cluster.catching_up.insert(ServerId(5));
+    cluster.follow_plans();
+    assert_eq!(cluster.shares(), [12, 12, 12, 12, 12, 1]);
+    cluster.down.insert(ServerId(5), Duration::from_secs(1));
+    cluster.follow_plans();
+    assert_eq!((cluster.shares(), &cluster.metadata().goal), (vec![12, 12, 12, 12, 12, 0], &None));
+}
+
+#[test]
+fn nothing_moves_while_a_server_is_down_nor_from_a_partition_that_is_short_of_a_replica() {
+    let mut cluster = Cluster::in_zones("aaa");
+    cluster.import("photos", 12);
+    cluster.admit("a");
+    cluster.aim();
+    cluster.down.insert(ServerId(1), Duration::from_secs(1));
+    assert_eq!(cluster.plan(), []);
+    cluster.down.clear();
+    cluster.catching_up.insert(ServerId(1));
+    assert_eq!(cluster.plan(), []);
+    cluster.catching_up.clear();
+    assert_eq!(cluster.plan().len(), 1);
+}
+
+#[test]
+fn a_drained_server_gives_up_its_replicas_and_its_vote_and_its_id_is_not_used_again() {
+    let mut cluster = Cluster::in_zones("aaaaaa");
+    cluster.import("photos", 10);
+    for server in ids(&[5, 0]) {
+        cluster.apply(Command::Drain(server)).unwrap();
+        assert_eq!(cluster.apply(Command::Remove(server)), Err(Rejection::OutOfOrder));
+    }
+    assert_eq!(cluster.settle(), 10);
+    assert!(matches!(cluster.shares()[..], [7..=8, 7..=8, 7..=8, 7..=8]));
+    assert_eq!(cluster.metadata().keepers, ids(&[1, 2, 3, 4]));
+    cluster.admit("a");
+    assert_eq!(Vec::from_iter(cluster.metadata().servers.keys().copied()), ids(&[1, 2, 3, 4, 6]));
+}
+
+#[test]
+fn no_drain_may_leave_fewer_than_three_servers() {
+    let mut cluster = Cluster::in_zones("aaaa");
+    assert_eq!(cluster.apply(Command::Drain(ServerId(4))), Err(Rejection::NoSuchServer));
+    assert_eq!(cluster.apply(Command::Drain(ServerId(3))), Ok(None));
+    assert_eq!(cluster.apply(Command::Drain(ServerId(3))), Ok(None));
+    assert_eq!(cluster.apply(Command::Drain(ServerId(2))), Err(Rejection::TooFewServers));
+}

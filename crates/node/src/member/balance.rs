@@ -1,0 +1,102 @@
+//! Gives the cluster a goal when its servers' shares have become uneven, which the planner then
+//! works towards. Also says so in the status.
+
+use std::time::Duration;
+
+use trellis_build::Plan;
+use trellis_cluster::balance::{self, Goal};
+use trellis_cluster::{Command, METADATA_GROUP, Metadata};
+use trellis_types::{PartitionId, ServerId};
+
+use super::Member;
+use crate::Lane;
+
+/// Servers often come several together, and one that has just come back may not stay.
+const SHARE_AFTER: Duration = Duration::from_secs(3);
+
+impl Member {
+    /// For the leader of the metadata. Annealing can take seconds, so it is done as a job.
+    pub(super) fn aim(&mut self) {
+        let Some(servers) = self.servers_to_even_out().filter(|_| !self.is_aiming) else { return };
+        let is_steady =
+            |&server: &ServerId| self.cx.now - self.roster.up_since(server) >= SHARE_AFTER;
+        let Some(plans) = self.plans().filter(|_| servers.iter().all(is_steady)) else { return };
+        self.is_aiming = true;
+        let metadata = self.metadata.clone();
+        self.cx.spawn(
+            Lane::Slow,
+            move || choose_goal(&metadata, &servers, &plans),
+            |member, goal| {
+                member.is_aiming = false;
+                if member.groups.leader(METADATA_GROUP) == Some(member.cx.me)
+                    && member.servers_to_even_out().as_ref() == Some(&goal.servers)
+                {
+                    tracing::info!(servers = ?goal.servers, "sharing the replicas out again");
+                    member.propose(None, Command::Aim(Some(goal)));
+                }
+            },
+        );
+    }
+
+    /// Whether replicas are moving, or are about to.
+    pub(super) fn is_sharing_out(&self) -> bool {
+        self.metadata.goal.is_some() || self.servers_to_even_out().is_some()
+    }
+
+    /// The servers to make a goal for, if one is needed and nothing is left of the last.
+    fn servers_to_even_out(&self) -> Option<Vec<ServerId>> {
+        if self.metadata.goal.is_some() || self.metadata.moving_partitions().next().is_some() {
+            return None;
+        }
+        balance::sharers(&self.metadata, self)
+            .filter(|servers| balance::is_uneven(&self.metadata, servers))
+    }
+
+    /// Each collection's partitions and its plan as it stands, once all of them are open here.
+    fn plans(&self) -> Option<Vec<(Vec<PartitionId>, Plan)>> {
+        let plan = |(id, _)| {
+            let open = self.collections.open.get(&id)?;
+            let partitions = open.layout.partitions.clone();
+            let placement =
+                partitions.iter().map(|&id| self.metadata.placement(id).to_vec()).collect();
+            let (router, owners) = (open.layout.router.clone(), open.cells.to_vec());
+            Some((partitions, Plan { router, owners, placement }))
+        };
+        self.metadata.visible_collections().map(plan).collect()
+    }
+
+    pub(super) fn balance_warnings(&self) -> Vec<String> {
+        let draining = |&server: &ServerId| {
+            let replicas = self.metadata.replicas_on(server);
+            format!("server {server} is being drained, and has {replicas} replicas left")
+        };
+        let mut warnings: Vec<_> = self.metadata.draining.iter().map(draining).collect();
+        let left = self.metadata.moves_left().max(self.metadata.moving_partitions().count());
+        if left > 0 {
+            warnings.push(format!("replicas are moving between servers: {left} to go"));
+        } else if self.servers_to_even_out().is_some() {
+            warnings.push("servers' shares are uneven, and replicas are about to move".into());
+        }
+        warnings
+    }
+}
+
+fn choose_goal(
+    metadata: &Metadata,
+    servers: &[ServerId],
+    plans: &[(Vec<PartitionId>, Plan)],
+) -> Goal {
+    let mut goal = balance::even_out(metadata, servers);
+    let zoned = |server: &ServerId| (*server, metadata.servers[server].zone.as_deref());
+    let servers: Vec<_> = servers.iter().map(zoned).collect();
+    for (partitions, plan) in plans {
+        let dealt: Vec<_> = partitions.iter().map(|id| goal.placements[id].clone()).collect();
+        // A collection that is even already is left alone, whatever might be gained.
+        if dealt != plan.placement
+            && let Some(better) = plan.regather(&dealt, &servers)
+        {
+            goal.placements.extend(partitions.iter().copied().zip(better));
+        }
+    }
+    goal
+}

@@ -1,0 +1,41 @@
+//! `trellis drain`: empties a server, and waits until its cluster has removed it.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use trellis_client::DrainReport;
+
+use crate::remote::{Remote, print};
+
+const ASK_EVERY: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    remote: Remote,
+    /// The server's id, as `trellis status` shows it
+    server: u32,
+    /// Return once draining has begun. It goes on either way
+    #[arg(long)]
+    no_wait: bool,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let client = args.remote.connect_to_all().await?;
+    let mut printed = None;
+    loop {
+        let DrainReport { server, replicas, removed } = client.drain(args.server).await?;
+        if removed {
+            return print(&format!(
+                "Server {server} is removed, and its disk is no longer needed."
+            ));
+        }
+        if printed.replace(replicas) != Some(replicas) {
+            print(&format!("Server {server} has {replicas} replicas left."))?;
+        }
+        if args.no_wait {
+            return Ok(());
+        }
+        tokio::time::sleep(ASK_EVERY).await;
+    }
+}

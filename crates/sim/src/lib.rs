@@ -10,6 +10,8 @@
 //! - **Power** fails on one server or on all at once. Unsynced sectors and names may be lost.
 //! - **Disks** are slow, fill up and fail to sync. One at a time, they come back empty, or old, or
 //!   with bits flipped.
+//! - **Servers** join and are drained amid all this, so replicas are often on the move. The disk of
+//!   one that is removed is thrown away at once.
 //! - **Clocks** run up to 4% fast or slow, and start anywhere after a boot. They count through a
 //!   stall, so to the process they seem to jump. They never jump against true time: leases assume so.
 //!

@@ -53,6 +53,7 @@ fn main() -> ExitCode {
         total(|run| run.faults),
         total(|run| run.generations),
     );
+    println!("{} servers were drained and removed", total(|run| run.removals));
     println!(
         "writes: {} saved, {} refused, {} unknown",
         total(|run| run.saved_writes),

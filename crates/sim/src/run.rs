@@ -24,6 +24,8 @@ pub struct Summary {
     pub simulated: Duration,
     pub events: u64,
     pub faults: u64,
+    /// Servers that were drained to the end.
+    pub removals: u64,
     pub saved_writes: u64,
     pub refused_writes: u64,
     pub unknown_writes: u64,
@@ -52,7 +54,12 @@ pub fn run(seed: u64) -> Result<Summary, Breach> {
         Rule::Runs.broken(format!("at {:?}: {text}", world.now()))
     })?;
     checks::timeliness(&world.history)?;
-    Ok(Summary { faults: nemesis.faults, bound_to_find, ..summarise(&world) })
+    Ok(Summary {
+        faults: nemesis.faults,
+        removals: world.removals,
+        bound_to_find,
+        ..summarise(&world)
+    })
 }
 
 fn play(world: &mut World, nemesis: &mut Nemesis) -> Result<(), Breach> {

@@ -43,6 +43,8 @@ pub enum Trouble {
     Outage,
     /// No fault, but more to go wrong: a server joins.
     Newcomer,
+    /// Likewise: a server is drained. Once it is removed, its machine is wiped and joins again.
+    Drain,
     /// Likewise: another collection is created, and later perhaps deleted.
     OtherCollection,
 }
@@ -68,6 +70,7 @@ impl Trouble {
         Self::Rot,
         Self::FailingReads,
         Self::Newcomer,
+        Self::Drain,
         Self::OtherCollection,
     ];
 
@@ -87,6 +90,7 @@ impl Trouble {
         Self::Outage,
         Self::Outage,
         Self::Newcomer,
+        Self::Drain,
     ];
 
     pub(super) fn loses_data(self) -> bool {
@@ -140,6 +144,12 @@ impl Nemesis {
             }
             Trouble::Newcomer if servers < MAX_SERVERS => world.add_machine(),
             Trouble::Newcomer => {}
+            Trouble::Drain => {
+                if let Some(id) = world.standing(server).map(|standing| standing.server) {
+                    let asked = world.dice.below(servers);
+                    world.tell(asked, Request::Change(Command::Drain(id)));
+                }
+            }
             Trouble::OtherCollection => {
                 let (name, schema) = (OTHER_COLLECTION.into(), world.scenario.schema);
                 world.tell(server, Request::Create(Settings { name, schema, target_recall: 0.95 }));
@@ -194,7 +204,7 @@ pub(super) fn relieve(world: &mut World, trouble: Trouble, server: usize) -> Res
         Trouble::OtherCollection if world.dice.chance(0.7) => {
             world.tell(server, Request::Change(Command::Drop { name: OTHER_COLLECTION.into() }));
         }
-        Trouble::OtherCollection | Trouble::Rot => {}
+        Trouble::OtherCollection | Trouble::Drain | Trouble::Rot => {}
     }
     Ok(())
 }

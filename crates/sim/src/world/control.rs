@@ -78,9 +78,12 @@ impl World {
                     self.start_searcher(server, standing.server);
                     let layouts = standing.layouts.values().chain(&self.layout);
                     self.layout = layouts.max_by_key(|layout| layout.stage).cloned();
+                    self.process(server).is_removed =
+                        standing.metadata.has_removed(standing.server);
                 }
                 self.process(server).standing = standing;
             }
+            Output::Stopped if self.process(server).is_removed => self.replace(server),
             Output::Stopped => self.end_process(server),
         }
     }

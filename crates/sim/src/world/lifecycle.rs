@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_node::{Config, Input, Node};
-use trellis_store::{Faults, PAGE_BYTES};
+use trellis_store::{Faults, MemoryDisk, PAGE_BYTES};
 use trellis_types::ServerId;
 
 use super::World;
@@ -77,6 +77,14 @@ impl World {
         self.crash(server);
         self.machines[server].disk.cut_power(self.dice.seed());
         self.machines[server].clock = Clock::boot(self.now(), &mut self.dice);
+    }
+
+    /// Throws away the disk of a server that its cluster has removed, and starts a new one there.
+    pub(super) fn replace(&mut self, server: usize) {
+        self.end_process(server);
+        self.removals += 1;
+        self.machines[server].disk = MemoryDisk::new();
+        self.start(server).expect("a server can start on a new disk");
     }
 
     pub(super) fn end_process(&mut self, server: usize) {

@@ -78,6 +78,8 @@ impl Stall {
 pub struct Process {
     pub node: Node,
     pub standing: Option<Arc<Standing>>,
+    /// It has learnt that it is no longer in its cluster.
+    pub is_removed: bool,
     pub view: Arc<View>,
     /// The search thread starts once the server knows its id.
     pub searcher: Option<Searcher>,
@@ -105,6 +107,7 @@ impl Process {
         Self {
             node,
             standing: None,
+            is_removed: false,
             view: Arc::default(),
             searcher: None,
             jobs: BTreeMap::new(),

@@ -44,6 +44,7 @@ pub struct World {
     /// A hash of every message and when it was sent. Two runs that differ at all differ here.
     pub fingerprint: u64,
     pub events: u64,
+    pub removals: u64,
     /// The first breach that an inspection has found.
     pub inspected: Result<(), Breach>,
     /// The latest layout of the clients' collection that any server has had.
@@ -65,6 +66,7 @@ impl World {
             history: History::default(),
             fingerprint: 0,
             events: 0,
+            removals: 0,
             inspected: Ok(()),
             layout: None,
             agenda: Agenda::default(),

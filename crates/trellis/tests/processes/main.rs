@@ -12,4 +12,5 @@ mod import;
 mod import_failures;
 mod operate;
 mod recovery;
+mod resize;
 mod writes;

@@ -18,6 +18,7 @@ and [ARCHITECTURE.md](../ARCHITECTURE.md) says how the parts fit.
 - [bulk-build.md](bulk-build.md): building one graph on many servers.
 - [partitioning.md](partitioning.md): cutting cells into partitions, and placing their replicas.
 - [growth.md](growth.md): splitting and merging cells while a collection serves.
+- [rebalancing.md](rebalancing.md): moving replicas as servers join and are drained.
 
 ## Writing
 - [write-path.md](write-path.md): the directory of ids, and mail between partitions.

@@ -60,8 +60,7 @@ All 200 restarted and were ready in 6.4 s. Every pair of servers exchanges heart
 with the cluster.
 
 ## Not done
-- No server can be removed, so one that is gone for good stays in `status` as down.
-- A replica moves only to replace a dead one or to reach three. A server that joins later gets nothing else, and a
-  rebuilt replica is placed without regard to which partitions are adjacent.
+- A rebuilt replica is placed without regard to which partitions are adjacent. [rebalancing.md](rebalancing.md) is about
+  the moves that do regard it.
 - Replicas that are cut off together from the keepers go on serving a deleted collection until they hear of it.
 - Peers are not authenticated. The port must be on a trusted network.

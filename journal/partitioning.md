@@ -32,7 +32,7 @@ A query's neighbourhood is modelled as a share for each of its 16 nearest cells.
 
 Regrouping makes the *cut* worse: a top 10 spans 3.2 partitions instead of 2.5 on 10 servers. It pays
 because a cut between partitions that share a server costs nothing. The price will come when replicas
-move, since the partitions are fitted to this placement; that has not been measured. Almost half of all
+move, since the partitions are fitted to this placement; [rebalancing.md](rebalancing.md) measures it. Almost half of all
 edges (47.5%) cross partitions.
 
 METIS was not tried. The cut is only a starting point for steps 2 and 3, and a third of the sweeps

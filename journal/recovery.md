@@ -11,7 +11,7 @@ time and nothing else. [old-disks.md](old-disks.md) says how a lost memory is no
 | A failed write or sync of the log | It gives up its leases, ends open writes as unknown, and reads its disk again as after a crash, each second until that works. A second sync could succeed without having written anything. |
 | Little free space | Writes are refused, and it passes its leads to servers with room. |
 | Replicas that need 90% of `--memory` | New vectors are refused. Deletes and searches go on. |
-| Silence for `--rebuild-after-s` | Its replicas are rebuilt elsewhere, one at a time for each receiver. If it returns, it deletes its own once all the others serve. |
+| Silence for `--rebuild-after-s` | Its replicas are rebuilt elsewhere, one at a time for each receiver. If it returns, it deletes its own once all the others serve, and is given a share again. |
 | SIGTERM | It passes its leads on, lets searches drain, and gives its leases back. |
 
 ## Copying

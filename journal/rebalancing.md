@@ -1,0 +1,59 @@
+# Adding and draining servers
+
+**Problem.** A server that joined a full cluster stayed empty, and none could be removed. Replicas must move by
+themselves, but where they go matters: a search hands off whenever its neighbourhood is split among servers, and the
+import fitted its partitions to the servers that it had.
+
+## The choices
+| Question | Choice | Why not otherwise |
+|---|---|---|
+| When do replicas move? | When one move would empty a draining server, reach another zone, or narrow a gap of two replicas of a collection | Sizes and loads change all the time, and need thresholds to keep replicas from going back and forth. Counts change only with the metadata, and an import leaves them even. |
+| Where to? | To a *goal*, chosen whole and kept in the metadata | Adjacency is a property of the whole placement. A goal also outlives its leader, and any server can say how much is left. |
+| What is adjacent? | Each centroid's 16 nearest cells, as if it were a query | The import's sample would have to be stored, and would go stale as cells split. |
+| How does one move? | A fourth server is added, and one is dropped when all four serve | Naming the new server in place of the old takes one step, but searches would have two replicas for as long as the copy took. |
+| How many at once? | One for each receiver, and one for every four servers or two if that is more. None begins while a server with replicas is down, or a repair is due | |
+| When is a drained server removed? | When it says that it has no replica, or is dead, and every group is served by just its placement | A placement is only a wish, and the operator will throw the disk away. |
+
+## Which replicas move
+Counts alone say how many replicas each server gives and takes. The import's annealing then swaps them about, with a
+*toll* on each one that would have to be copied. These are plans only, for 10M stand-in vectors, one run each:
+`cargo run -p trellis-build --example regrow -- DATA 10 20 11 9`. *Further* and *busiest* are as in
+[partitioning.md](partitioning.md), and *largest* is the fullest server over the mean.
+
+| From 10 servers, where further is 0.267 | Copied, of 120 | Further | Largest | Busiest |
+|---|---|---|---|---|
+| To 20, by counts alone | 60 | 0.993 | 1.04 | 1.44 |
+| ... annealed with no toll | 105 | 0.701 | 1.06 | 1.38 |
+| ... a toll of 0.02 | 65 | 0.700 | 1.04 | 1.28 |
+| ... **a toll of 0.1** | 60 | 0.728 | 1.05 | 1.30 |
+| Imported on 20 | | 0.506 | 1.05 | 1.09 |
+| To 11, by counts alone | 10 | 0.384 | 1.03 | 1.23 |
+| ... **a toll of 0.1** | 10 | 0.359 | 1.03 | 1.20 |
+| Imported on 11 | | 0.314 | 1.05 | 1.06 |
+| To 9, by counts alone | 12 | 0.286 | 1.06 | 1.06 |
+| ... **a toll of 0.1** | 12 | 0.279 | 1.07 | 1.11 |
+
+Choosing well saves a quarter of the further servers after a doubling, with no more copying. It does not reach a fresh
+import, even with no toll: that has twice the partitions, and fits their cells to its own servers.
+
+The first toll was 0.02, which looks best above. On real servers with 1M vectors it then copied 45 replicas to drain a
+server that had 6. The annealing starts hot enough to undo the placement, and so small a toll does not bring it back.
+In a plan for 1M vectors going from 20 servers to 19, where 12 must be copied, 0.02 copied 42 and 0.1 copied 17, and
+further was 0.804 and 0.797.
+
+## On real processes
+REAL
+
+## What the simulator found
+Its servers now join and are drained amid other faults, and a removed server's disk is thrown away at once. A cluster
+counts as whole only when nothing is left to move. Three seeds in 600 were not whole within the 30 s allowed, though
+they were making steady progress: each move took about 2 s, mostly waiting for snapshots that were offered once a
+second. A new member is now offered one at once.
+
+## Not done
+- Replicas are counted and not weighed, and all servers count as equal. With few replicas to a server, one more is a
+  large step: 1M vectors on 19 servers left the largest at 1.21 times the mean.
+- Partitions are not cut again for the larger cluster, unless later writes call for a [generation](growth.md).
+- Placement does not follow load, and a hot region gets no extra replicas.
+- A drain cannot be taken back. It waits, with no limit, while another server is down or its receiver is full.
+- `trellis cluster start` still tries to start a server that was removed, and fails until its directory is emptied.

@@ -218,7 +218,8 @@ fn a_server_that_stays_dead_has_its_replicas_rebuilt_elsewhere_and_drops_them_if
         let mut share = partitions(&http);
         share.retain(|p| p["replicas"].as_array().unwrap().contains(&json!(dead)));
         let mut kept = owners_of_blobs(&cluster);
-        let has_share = share.iter().all(|p| kept.remove(&p["id"].as_u64().unwrap()));
+        let has_share =
+            !share.is_empty() && share.iter().all(|p| kept.remove(&p["id"].as_u64().unwrap()));
         has_share && kept.len() == 1 && http.get("/v1/cluster").ok()["warnings"] == json!([])
     });
     assert!(owners_of_blobs(&cluster).len() < before.len());

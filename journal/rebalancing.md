@@ -42,7 +42,26 @@ In a plan for 1M vectors going from 20 servers to 19, where 12 must be copied, 0
 further was 0.804 and 0.797.
 
 ## On real processes
-REAL
+1M stand-in vectors, `--threads 1 --memory 256MiB`, the dev profile, one run. The load was
+`trellis bench run --rate 500 --deadline-ms 2000`, which also writes 75 times a second. Ten servers were added during
+one run, and were even 16 s later, after 60 copies. One was drained during another, in 9 s and 13 copies.
+
+| | Searches | Partial or failed | Recall | Hand-offs | Busiest, by expansions | Largest afterwards |
+|---|---|---|---|---|---|---|
+| Imported on 10 | 3,956 | 0 | 0.972 | 0.78 | 1.10 | 1.02 |
+| While growing to 20, and after | 22,448 | 0 | 0.966 | 1.45 | | 1.03 |
+| Grown to 20 | 7,449 | 0 | 0.964 | 1.69 | 1.39 | 1.03 |
+| Imported on 20 | 7,449 | 0 | 0.971 | 1.74 | 1.26 | 1.05 |
+| While draining one, and after | 9,949 | 0 | 0.964 | 1.61 | 1.26 | 1.14 |
+
+No write was refused or left unknown, no answer was wrong, and `check` was clean. The host's load average was above 140
+on 32 cores, hence the long deadline: at 2,000 a second and 50 ms, most searches timed out on 20 servers with nothing
+moving. So this says nothing of latency while replicas move, nor of the grown cluster's throughput. The plans above
+suggest that at 10M it would fall short of a fresh import's.
+
+That overloaded run also had 50 writes refused and 35 searches unavailable while servers joined. The logs showed each
+newcomer looking for the router before it had heard any peer, and then waiting a second to try again, which is the
+likely cause. It now tries again whenever a peer turns up.
 
 ## What the simulator found
 Its servers now join and are drained amid other faults, and a removed server's disk is thrown away at once. A cluster
@@ -52,7 +71,7 @@ second. A new member is now offered one at once.
 
 ## Not done
 - Replicas are counted and not weighed, and all servers count as equal. With few replicas to a server, one more is a
-  large step: 1M vectors on 19 servers left the largest at 1.21 times the mean.
+  large step: 1M vectors on 19 servers left the largest at 1.14 times the mean.
 - Partitions are not cut again for the larger cluster, unless later writes call for a [generation](growth.md).
 - Placement does not follow load, and a hot region gets no extra replicas.
 - A drain cannot be taken back. It waits, with no limit, while another server is down or its receiver is full.

@@ -40,6 +40,9 @@ pub(crate) fn walk(
     walk.follow_leads();
     walk.sow_seeds();
     walk.drain();
+    if layout.former.is_some() && walk.beam.unfamiliar().is_some() {
+        walk.gather_movers(&replicas);
+    }
     if !walk.beam.is_full() {
         walk.scour(&replicas);
     }
@@ -151,12 +154,7 @@ impl<'a> Walk<'a> {
                 self.mark_drained(partition);
                 self.scan(seed.cell);
             }
-            for shelf in self.terrain.shelves(seed.cell) {
-                for index in shelf.fresh() {
-                    let site = self.terrain.open(shelf);
-                    self.reach(Vertex::new(site, index));
-                }
-            }
+            self.reach_fresh(seed.cell);
             false
         });
         self.baton.seeds = seeds;
@@ -228,6 +226,30 @@ impl<'a> Walk<'a> {
             match self.terrain.find(address) {
                 Some(neighbour) => self.reach(neighbour),
                 None => self.baton.leads.push(Lead { address, parent_score: score }),
+            }
+        }
+    }
+
+    /// While a collection changes its cells, much of a small one can be fresh in cells that are no
+    /// search's seeds yet. Wiring's backlog is bounded, and so is this.
+    fn gather_movers(&mut self, replicas: &Replicas) {
+        for partition in replicas.partitions() {
+            let graph = &replicas.get(partition).expect("a leased replica").graph;
+            if graph.counts().fresh > 0 {
+                for cell in graph.cells() {
+                    self.reach_fresh(cell);
+                }
+            }
+        }
+        self.score_batch();
+        self.drain();
+    }
+
+    fn reach_fresh(&mut self, cell: CellId) {
+        for shelf in self.terrain.shelves(cell) {
+            for index in shelf.fresh() {
+                let site = self.terrain.open(shelf);
+                self.reach(Vertex::new(site, index));
             }
         }
     }

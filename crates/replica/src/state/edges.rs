@@ -11,8 +11,9 @@ use super::{Event, Letter, Sighting, State};
 /// Back-edges are not posted to a partition that is this many letters behind. They only improve
 /// the graph, and a partition that is down must not fill the memory of those that are up.
 const MAX_OWED_LETTERS: usize = 8192;
-/// Nor are they queued beyond this many.
-const MAX_OFFERS: usize = 32_768;
+/// Wiring can outrun the leader's planning. Beyond this many offers, each replica measures a
+/// back-edge for itself: that slows writes, whereas dropping it would cost recall for good.
+const MAX_OFFERS: usize = 4096;
 const LINKED_AT_ONCE: usize = 2;
 
 /// A back-edge that waits for the leader to find it a place.
@@ -40,9 +41,7 @@ impl State {
             if owner == self.partition {
                 // The vertex is no longer fresh, so some edge must lead to it from now on.
                 let (nearest, others) = from.split_at(from.len().min(LINKED_AT_ONCE));
-                for &Neighbour { address, distance } in nearest {
-                    self.index.write().graph.link(address, Neighbour { address: vertex, distance });
-                }
+                self.link_at_once(nearest, vertex);
                 self.offer(others, vertex);
             } else if self.ledger.mail.outbox(owner).len() < MAX_OWED_LETTERS {
                 // The vertex is live, so this letter goes ahead of any that condemns it.
@@ -65,11 +64,18 @@ impl State {
     /// Queues back-edges for the leader to plan.
     pub(super) fn offer(&mut self, from: &[Neighbour], to: Address) {
         let room = MAX_OFFERS.saturating_sub(self.ledger.offers.len());
-        self.ledger.offers.extend(from.iter().take(room).map(
-            |&Neighbour { address, distance }| {
-                Some(Offer { from: address, to: Neighbour { address: to, distance } })
-            },
-        ));
+        let (queued, overflow) = from.split_at(from.len().min(room));
+        self.link_at_once(overflow, to);
+        self.ledger.offers.extend(queued.iter().map(|&Neighbour { address, distance }| {
+            Some(Offer { from: address, to: Neighbour { address: to, distance } })
+        }));
+    }
+
+    fn link_at_once(&mut self, from: &[Neighbour], to: Address) {
+        for &Neighbour { address, distance } in from {
+            self.index.write().graph.link(address, Neighbour { address: to, distance });
+        }
+        self.ledger.totals.edits += from.len() as u64;
     }
 
     /// Carries out the leader's plan for the oldest offers.

@@ -18,3 +18,24 @@ the run in which each was first seen.
 | Writes resumed 2.5 s after a leader's death (2 in 7,000) | Followers kept only a short tail, so the new leader had to send the other survivor a snapshot. | Followers keep what a lagging member lacks. |
 
 No run showed a saved write lost, a refused one applied, or a deleted vector returned. The first row could have led there.
+
+## Fuzzing
+`crates/fuzz` garbles requests to a real server, the messages between live nodes, and a stopped server's files
+with their checksums mended. Its tests run a few seeded inputs, and `scripts/fuzz` runs libFuzzer.
+
+| What was seen | Fix |
+|---|---|
+| One changed byte in a well-formed command stopped the replicas that applied it. Only TCP's 16 bits stood in the way. | Peer frames and batons carry a CRC-32. |
+| A wiring search's answer named a cell that does not exist, and the leader committed an edge to it. | The leader drops such neighbours. |
+| A graph file gave a live vertex no record, and the first search to reach it panicked. | Loading checks every place. |
+| Metadata with a dimension of 0 panicked as the collection was opened. | A schema is checked as it is decoded. |
+| A log whose batches were not numbered as its records panicked at the next write. | It counts as damaged. |
+| A `.npy` header of a few bytes made its parser allocate 662 MB. | Its length is checked first. |
+| A `.npy` header with dozens of open braces took its parser over two minutes. | Brackets are counted first. |
+| An order to begin an import that nobody had reserved was never answered. | It fails after 20 s. |
+| The Parquet library panics on a data page that lacks its header. | Not fixed. It ends `trellis import`, and no server. |
+
+**Out of scope:** bytes that pass their checksum, decode, and contradict a replica's state, such as a command to drop
+a vertex that does not exist. Servers do not lie, so the state machine stops at an assertion, and the targets excuse that.
+A target that needs a live cluster runs only some ten inputs a second, so each has seen a few thousand at most.
+The JSON target has seen 150,000.

@@ -1,0 +1,87 @@
+# Data that Trellis was not tuned on
+
+The gain rule's constants, the codes and the default settings were all chosen on the stand-in.
+`scripts/other-data` tries other shapes of data as an outsider would: five real servers, HTTP, default
+settings, 300 queries, exact truth from numpy. Each set is imported, and also upserted into an empty
+collection, which is never calibrated. Then 95% of it is deleted.
+
+## What failed, and why
+20,000 rows, before collections could [grow](growth.md), with `--deadline-ms 5000`.
+No reply was partial, every vector found itself, and `check` was always clean. Recall was not.
+
+| Data | Loaded by | k | Before | After | Steps at k = 10 | Cause |
+|---|---|---|---|---|---|---|
+| Gaussian, 128 dimensions | upserts | 10 | 0.906 | 0.966 | 149, then 382 | a fixed beam of 128 |
+| Gaussian, 32, dot product | upserts | 10 | 0.860 | 0.968 | 149, then 444 | the same |
+| 100 tight blobs | upserts | 10 | 0.771 | 1.000 | 148, then 200 | codes cannot rank within a blob |
+| Five clumps of 1,300 near duplicates | upserts | 10 | 0.693 | 1.000 | 148, then 564 | the same |
+| Uniform, 2 | upserts | 1 | 0.940 | 1.000 | 148, then 332 | the best estimate is mostly the luckiest |
+| Queries from another distribution | import | 10 | 0.844 | 0.998 | 36, then 274 | calibrated on easier queries |
+| Tight blobs, 5% left | import | 100 | 0.854 | 0.983 | 196, then 190 | no edge leads to the next blob |
+| A grid full of ties, 5% left | import | 100 | 0.937 | 0.996 | 14, then 16 | results span many small cells |
+
+The [recall watch](recall-watch.md) is no help here: it takes 10,000 searches to reach its first verdict.
+
+## The choice
+**A search that calibration says nothing about judges its own difficulty.** Calibration records how far the
+tenth neighbour of its queries was: the 99.5th percentile, and a tenth more. While a search has found nothing that
+near, its beam holds every vertex within about a fifth of the k-th score, or within five deviations of the codes' error,
+up to some 2,500. A collection that was never calibrated has no familiar queries. Easy data pays nothing,
+since few vertices are that near. The share was reckoned for Gaussian data, and not searched for.
+It was 0.17 for the figures above, and is now 0.19.
+
+**A cell whose typical vector would be a result is visited**, whether or not an edge leads there.
+
+A larger default beam was not tried. It would charge easy data for hard, and no one width covers a clump.
+
+The stand-in is as it was (`trellis bench load --rows 200k`, then `bench recall`; five servers): 34.97 steps
+before and 35.09 after, and 0.33 hand-offs in both.
+
+## Wrong guesses
+- That a dip to 0.91 under the dot product came from live wiring's Euclidean rule. Uncalibrated dot collections
+  got four times the beam for it, and still have that. The larger cause was probably the one below.
+- That calibration would not go wide enough. It chose 480 steps for Gaussian data, and met the target.
+
+## Two regressions that it caught
+Both were seen by searching without pause, straight after upserting 20,000 Gaussian vectors of 64 dimensions, under cosine.
+- **Back-edges were dropped** when wiring outran the leader's planning of them. The graph stayed poor: 0.79, against 0.96
+  for an older build beside it. Now they are linked at once, and recall was 0.955 to 0.979 all through a generation.
+- **Moved vectors were hidden** while they waited for edges, in cells that no search had as seeds. Recall fell to 0.59.
+  An unfamiliar query now scores every fresh vertex while cells change, which brought that to 0.79, the graph's own level.
+
+## All that was measured
+Recall at k = 1, 10 and 100, with growth, but **before those two fixes**. 20,000 rows, or 10,000 for `gaussian-768` and
+`embedding-1536-f16`. In brackets: how many of about 1,100 searches were partial or failed, on a host with a load average
+over 100 and at the default 50 ms; a failure scores 0. `check` was always clean.
+
+| Data | Imported | then 5% left | Upserted | then 5% left |
+|---|---|---|---|---|
+| duplicates-32 | 0.980, 0.976, 0.985 | 0.993, 0.985, 0.955 | 1.000, 1.000, 1.000 | 1.000, 0.994, 0.992 |
+| embedding-1536-f16 | 0.980, 0.981, 0.964 (10) | not run | not run | not run |
+| embedding-768-cosine | 0.970, 0.969, 0.972 | not run | 1.000, 1.000, 1.000 | not run |
+| fashion | 0.990, 0.981, 0.996 | not run | 1.000, 1.000, 1.000 | not run |
+| gaussian-128 | 0.963, 0.968, 0.964 (1) | 0.997, 0.998, 0.995 (1) | 0.987, 0.971, 0.963 | 1.000, 1.000, 1.000 |
+| gaussian-32-dot | 0.967, 0.968, 0.961 | 0.990, 0.997, 0.999 (1) | 0.997, 0.987, 0.982 (4) | 1.000, 0.999, 1.000 |
+| gaussian-64-cosine | 0.947, 0.960, 0.976 | 0.997, 1.000, 1.000 (1) | not run | not run |
+| gaussian-768 | 0.957, 0.949, 0.953 (18) | not run | 0.937, 1.000, 0.972 (32) | not run |
+| gaussian-8 | 0.987, 0.963, 0.971 | not run | not run | not run |
+| grid-6 | 1.000, 0.993, 0.999 | 1.000, 0.998, 0.992 | not run | not run |
+| heavy-tails-16 | 0.987, 0.972, 0.984 | 0.983, 0.978, 0.960 | 1.000, 0.988, 0.934 (46) | 0.987, 0.999, 0.993 (6) |
+| near-duplicates-32 | 0.980, 0.978, 0.990 | 0.993, 0.984, 0.973 | 1.000, 0.991, 0.982 | 0.983, 0.994, 1.000 |
+| offset-32 | 0.987, 0.974, 0.985 | 0.990, 0.995, 0.989 | 1.000, 1.000, 0.999 | 1.000, 0.991, 1.000 (3) |
+| sparse-256 | 0.970, 0.966, 0.964 | not run | 0.993, 0.994, 0.976 | not run |
+| strange-queries-64 | 1.000, 0.999, 0.999 | 1.000, 0.999, 1.000 | 1.000, 1.000, 0.998 | 1.000, 1.000, 1.000 |
+| tight-blobs-64 | 0.967, 0.970, 0.994 | 1.000, 1.000, 0.985 | 0.997, 0.985, 1.000 | 1.000, 1.000, 0.995 |
+| uniform-1 | 1.000, 1.000, 1.000 | 1.000, 1.000, 1.000 | 1.000, 1.000, 1.000 | 1.000, 0.990, 1.000 (3) |
+| uniform-2 | 0.987, 0.970, 0.998 | 1.000, 0.998, 0.993 | 1.000, 1.000, 1.000 | 1.000, 0.999, 0.995 |
+| varied-norms-64-dot | 0.963, 0.964, 0.970 | 0.983, 0.975, 0.985 | 0.997, 0.996, 0.997 | 0.997, 0.985, 0.998 (1) |
+
+The upserted `duplicates-32`, `gaussian-128` and `varied-norms-64-dot` are second runs, with `--deadline-ms 5000` and, for
+the last, the wider beam. Their first gave 0.926 with 60 late, 0.977, and 0.914 at k = 10. The script then counted a late
+self-search as lost: 15 for `heavy-tails-16`, which was not run again, and 4 in first runs, of which the second had none.
+
+## What is left
+- A query inside a clump reads the whole clump (411 blocks on average for the near duplicates), and a clump larger
+  than the widest beam will still lose recall.
+- Calibration aims at k = 10. At k = 1 one import gave 0.947, on 300 queries.
+- Nothing here had more than 20,000 rows, or a quiet host.

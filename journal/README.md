@@ -12,18 +12,20 @@ and [ARCHITECTURE.md](../ARCHITECTURE.md) says how the parts fit.
 - [remote-scoring.md](remote-scoring.md): judging a neighbour that is on another server.
 - [walk-speed.md](walk-speed.md): where a walk's time goes.
 - [recall-watch.md](recall-watch.md): holding recall after calibration.
+- [other-data.md](other-data.md): what failed on data that Trellis was not tuned on.
 - [client-protocol.md](client-protocol.md): streams, and failing over without making overload worse.
 
 ## Building and placing the graph
 - [bulk-build.md](bulk-build.md): building one graph on many servers.
 - [partitioning.md](partitioning.md): cutting cells into partitions, and placing their replicas.
 - [growth.md](growth.md): splitting and merging cells while a collection serves.
-- [rebalancing.md](rebalancing.md): moving replicas as servers join and are drained.
+- [rebalancing.md](rebalancing.md): moving replicas when servers join or are drained.
 
 ## Writing
 - [write-path.md](write-path.md): the directory of ids, and mail between partitions.
 - [graph-upkeep.md](graph-upkeep.md): keeping the graph good under churn, without a rebuild.
 - [slot-reuse.md](slot-reuse.md): freeing slots so that no edge points at a reused one.
+- [applying-under-searches.md](applying-under-searches.md): changing a graph that is being searched, and reading an overloaded disk.
 - [control-thread.md](control-thread.md): what a write costs in CPU.
 
 ## Storage
@@ -37,4 +39,6 @@ and [ARCHITECTURE.md](../ARCHITECTURE.md) says how the parts fit.
 - [metadata.md](metadata.md): what the cluster agrees on, and why nothing waits for it.
 
 ## Testing and measuring
+- [simulator.md](simulator.md): a whole cluster on one thread, from a seed.
+- [bugs-found.md](bugs-found.md): what the fault tests found.
 - [load-generator.md](load-generator.md): measuring a collection that changes under the measurement.

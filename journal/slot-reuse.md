@@ -21,7 +21,8 @@ An edge to a slot comes to exist in one of three ways, and each is closed before
 2. **A wiring search saw the vertex alive**, perhaps long ago and on a lagging replica. Each candidate carries its
    partition's epoch at that time, and is dropped if a later epoch has been announced. No clock is involved. With that
    comparison taken out, `a_slow_wiring_search_adds_no_edge_to_a_slot_that_was_freed_meanwhile` fails.
-3. **It is a back-edge in the mail.** Its target was alive when it was posted, so it is ahead of the `Condemn` in the same outbox. If it is still queued for the leader to plan when that arrives, it is voided.
+3. **It is a back-edge in the mail.** Its target was alive when it was posted, so it is ahead of the `Condemn` in the same outbox.
+   One that has arrived, and waits for the leader to place it, is voided by the `Condemn`. If it is still queued for the leader to plan when that arrives, it is voided.
 
 The second rule also drops good edges, of the few vertices whose search was under way when a round began. Remembering which slots
 were condemned would save them, but could never be forgotten.

@@ -33,7 +33,7 @@ with their checksums mended. Its tests run a few seeded inputs, and `scripts/fuz
 | A `.npy` header of a few bytes made its parser allocate 662 MB. | Its length is checked first. |
 | A `.npy` header with dozens of open braces took its parser over two minutes. | Brackets are counted first. |
 | An order to begin an import that nobody had reserved was never answered. | It fails after 20 s. |
-| The Parquet library panics on a data page that lacks its header. | Not fixed. It ends `trellis import`, and no server. |
+| The Parquet library panics on a data page that lacks its header. | `trellis import` catches it, and says that the file is damaged. |
 
 **Out of scope:** bytes that pass their checksum, decode, and contradict a replica's state, such as a command to drop
 a vertex that does not exist. Servers do not lie, so the state machine stops at an assertion, and the targets excuse that.

@@ -32,7 +32,7 @@ impl Edit {
     pub(crate) fn samples() -> Vec<Vec<u8>> {
         let byte = |seed: u32| crc32fast::hash(&seed.to_le_bytes()) as u8;
         let script = |n: u32| (0..(1 + n % 3) * Self::BYTES as u32).map(move |i| byte(n << 8 | i));
-        (0..200).map(|n| script(n).collect()).collect()
+        (0..1000).map(|n| script(n).collect()).collect()
     }
 
     pub fn apply(self, bytes: &mut Vec<u8>) {

@@ -20,7 +20,7 @@ mod story;
 pub use allocator::Frugal;
 
 use crate::edit::Edit;
-use crate::lies::{PARQUET_LIBRARY, STATE_MACHINE, may_stop};
+use crate::lies::may_stop;
 
 pub struct Target {
     pub name: &'static str,
@@ -33,7 +33,7 @@ pub const TARGETS: &[Target] = &[
     Target {
         name: "control",
         samples: Edit::samples,
-        run: |input| may_stop(STATE_MACHINE, peers::control, input),
+        run: |input| may_stop(peers::control, input),
     },
     Target { name: "batons", samples: Edit::samples, run: peers::batons },
     Target { name: "deliveries", samples: Edit::samples, run: import::deliveries },
@@ -41,29 +41,17 @@ pub const TARGETS: &[Target] = &[
     Target { name: "grpc", samples: api::grpc_samples, run: api::grpc },
     Target { name: "socket", samples: api::socket_samples, run: api::socket },
     Target { name: "files", samples: Edit::samples, run: disk::files },
-    Target {
-        name: "log",
-        samples: Edit::samples,
-        run: |input| may_stop(STATE_MACHINE, disk::log, input),
-    },
-    Target {
-        name: "blobs",
-        samples: Edit::samples,
-        run: |input| may_stop(STATE_MACHINE, disk::blobs, input),
-    },
+    Target { name: "log", samples: Edit::samples, run: |input| may_stop(disk::log, input) },
+    Target { name: "blobs", samples: Edit::samples, run: |input| may_stop(disk::blobs, input) },
     Target {
         name: "enrolment",
         samples: Edit::samples,
-        run: |input| may_stop(STATE_MACHINE, disk::enrolment, input),
+        run: |input| may_stop(disk::enrolment, input),
     },
     Target { name: "router", samples: formats::router_samples, run: formats::router },
     Target { name: "fbin", samples: formats::fbin_samples, run: formats::fbin },
     Target { name: "npy", samples: formats::npy_samples, run: formats::npy },
-    Target {
-        name: "parquet",
-        samples: formats::parquet_samples,
-        run: |input| may_stop(PARQUET_LIBRARY, formats::parquet, input),
-    },
+    Target { name: "parquet", samples: formats::parquet_samples, run: formats::parquet },
 ];
 
 impl Target {

@@ -9,34 +9,30 @@ use std::cell::Cell;
 use std::panic;
 use std::sync::Once;
 
-pub const STATE_MACHINE: &[&str] = &["replica/src/state/", "replica/src/layout.rs"];
-/// The Parquet library panics on some damaged pages. That ends the importing command and no server.
-pub const PARQUET_LIBRARY: &[&str] = &["/parquet-"];
+const STATE_MACHINE: [&str; 2] = ["replica/src/state/", "replica/src/layout.rs"];
 
 thread_local! {
-    /// The source files in which the running target may panic, and whether it has.
-    static EXCUSED: Cell<&'static [&'static str]> = const { Cell::new(&[]) };
-    static HAS_STOPPED: Cell<bool> = const { Cell::new(false) };
+    /// While a target that tells lies is running: whether the state machine has caught one.
+    static CAUGHT: Cell<Option<bool>> = const { Cell::new(None) };
 }
 
-/// Runs a target, and passes it if it panics only in the `excused` source files.
-pub fn may_stop(excused: &'static [&str], target: fn(&[u8]), input: &[u8]) {
+/// Runs a target, and passes it if the only panic is the state machine's.
+pub fn may_stop(target: fn(&[u8]), input: &[u8]) {
     static HOOK: Once = Once::new();
     HOOK.call_once(|| {
         let report = panic::take_hook();
         panic::set_hook(Box::new(move |panic| {
             let file = panic.location().map_or("", |location| location.file());
-            if EXCUSED.get().iter().any(|part| file.contains(part)) {
-                HAS_STOPPED.set(true);
+            if CAUGHT.get().is_some() && STATE_MACHINE.iter().any(|part| file.contains(part)) {
+                CAUGHT.set(Some(true));
             } else {
                 report(panic);
             }
         }));
     });
-    EXCUSED.set(excused);
+    CAUGHT.set(Some(false));
     let outcome = panic::catch_unwind(|| target(input));
-    EXCUSED.take();
-    if let (false, Err(panic)) = (HAS_STOPPED.take(), outcome) {
+    if let (Some(false), Err(panic)) = (CAUGHT.take(), outcome) {
         panic::resume_unwind(panic);
     }
 }

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::fs::File;
 use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
@@ -47,6 +48,10 @@ struct Cursor {
 
 impl Parquet {
     pub fn open(file: File, columns: &Columns) -> Result<Self> {
+        contained(|| Self::read_footer(file, columns))
+    }
+
+    fn read_footer(file: File, columns: &Columns) -> Result<Self> {
         let file = SerializedFileReader::new(file).context("it is truncated, or is not Parquet")?;
         let schema = file.metadata().file_metadata().schema_descr();
         let (vector_column, id_column) = (columns.find_vectors(schema)?, columns.find_ids(schema)?);
@@ -106,6 +111,12 @@ impl Parquet {
     }
 }
 
+/// The Parquet library panics on some damaged pages. An error ends the import, so nothing that the
+/// panic left half done is used again.
+fn contained<T>(read: impl FnOnce() -> Result<T>) -> Result<T> {
+    catch_unwind(AssertUnwindSafe(read)).unwrap_or_else(|_| bail!("it is damaged"))
+}
+
 impl RowSource for Parquet {
     fn dim(&self) -> usize {
         self.dim
@@ -116,7 +127,7 @@ impl RowSource for Parquet {
     }
 
     fn read(&self, range: Range<u64>) -> Result<Rows, SourceError> {
-        self.gather(range).map_err(|error| format!("{error:#}").into())
+        contained(|| self.gather(range)).map_err(|error| format!("{error:#}").into())
     }
 }
 

@@ -16,6 +16,7 @@ the run in which each was first seen.
 | Writes took over 400 ms at a routine change of leader | A parcel or receipt went to the former leader, and was sent again only after 500 ms. | Letters that a client waits for are sent again within 170 ms. This and the row above took such seeds from 41 in 1,000 to 3. |
 | Writes stalled for 400 ms as a rebuild began (2 in 1,000) | The lead was handed to a voter that had not applied the latest change of membership. Raft would not let it stand, and proposals were refused until the transfer was abandoned. | The heir must have applied it. |
 | Writes resumed 2.5 s after a leader's death (2 in 7,000) | Followers kept only a short tail, so the new leader had to send the other survivor a snapshot. | Followers keep what a lagging member lacks. |
+| Writes failed just after the grace when a disk filled at once (2 in 6,250) | The server notices up to a second late. | **Not fixed.** docs/guarantees.md states the limit. |
 
 No run showed a saved write lost, a refused one applied, or a deleted vector returned. The first row could have led there.
 

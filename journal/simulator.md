@@ -18,7 +18,33 @@ meet again. `crates/sim` runs the production `Node` and `Engine` of a whole clus
   linearizability check to a page: unknown upserts that nobody saw drop out, and unknown deletes are interchangeable.
 - **Every acknowledgement is followed up** a nanosecond later, through any server, for the new vector and the old.
 - **A fifth of the seeds have one fault at a time,** and there every request must succeed after the 2 s of grace unless it
-  needs a partition that has lost its majority. This check found four of the ten bugs in [bugs-found.md](bugs-found.md).
+  needs a partition that has lost its majority. This check found five of the bugs in [bugs-found.md](bugs-found.md).
+
+## Results
+Seeds 0 to 6,249, on e049c67 with the simulator of 37245b4: 53 simulated hours, 73,775 faults, 5.3 million saved writes
+and 8.0 million searches, with no breach of safety. The full 10,000 have not been run on one commit.
+
+**Two seeds fail on availability, and that is not fixed.** In both a disk filled at once, and a write sent 2.0 or 2.3 s
+later was not saved. In the one that was traced, the server gave up its leads only after 0.9 s.
+
+Each planted bug is a patch in `crates/sim/planted`. This is the first seed that failed, and the check that failed it.
+A star marks a result from an earlier commit, because the last run was cut short. [growth.md](growth.md) has four more.
+
+| Bug | Seed | Check | Bug | Seed | Check |
+|---|---|---|---|---|---|
+| `ack-before-sync` | 0 | Recovers | `repeated-message`* | 0 | DeletedStaysOut |
+| `duplicate-hits` | 0 | HitsAreOrdered | `short-grant`* | 1 | SavedIsFound |
+| `early-slot-reuse` | 0 | GraphIsSound | `stale-sighting`* | 9 | GraphIsSound |
+| `follower-acks-early` | 71 | Runs | `timeout-as-refusal`* | 0 | RefusedStaysOut |
+| `grant-without-floor` | 49 | DeletedStaysOut | `unchecked-block`* | 0 | Runs |
+| `ignored-lease` | 32 | SavedIsFound | `unconfirmed-read`* | 21 | DeletedStaysOut |
+| `late-reply` | 6 | OneReplyInTime | `unmarked-partial`* | 1 | SavedIsFound |
+| `old-disk-unnoticed` | 16 | Runs | `unsynced-blob`* | 1 | Recovers |
+| `receipt-before-settled` | 0 | DeletedStaysOut | | | |
+
+Two others were **missed**, and are not kept. A restarted replica that forgets its grants got through 500 seeds; the
+model check of [leases](read-leases.md) covers that rule. A lease given while a replica replays its log got through 600,
+probably because a log this short is replayed within one turn.
 
 ## Where the test was wrong
 The checks of safety have only been added to. Three things about availability were changed after they failed, and a

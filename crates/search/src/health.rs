@@ -17,7 +17,7 @@ const WARY_FOR: Duration = Duration::from_secs(1);
 /// and a few more each second, and a burst of this many.
 const RESTARTS_PER_SEARCH: f32 = 0.02;
 const RESTARTS_PER_SECOND: f32 = 40.0;
-const RESTART_BURST: f32 = 256.0;
+const RESTART_BURST: f32 = 24.0;
 
 #[derive(Default)]
 pub(crate) struct Health {
@@ -115,7 +115,7 @@ mod tests {
     fn a_spent_budget_comes_back_even_if_no_search_finishes() {
         let mut health = Health::default();
         let mut afforded = |now| (0..1000).filter(|_| health.afford_restart(now)).count();
-        assert_eq!(afforded(Moment::ZERO), 256);
-        assert_eq!(afforded(Moment::ZERO + Duration::from_secs(1)), 40);
+        assert_eq!(afforded(Moment::ZERO), 24);
+        assert_eq!(afforded(Moment::ZERO + Duration::from_millis(500)), 20);
     }
 }

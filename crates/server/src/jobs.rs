@@ -37,6 +37,9 @@ impl Jobs {
                         // On Linux this concerns the calling thread alone. A refusal does no harm.
                         let _ = rustix::process::nice(BACKGROUND_NICENESS);
                     }
+                    if lane == Lane::Slow {
+                        trellis_store::RealDisk::write_in_background();
+                    }
                     for job in receiver {
                         inbox.push(Event::Input(Input::Done(job.run())));
                     }

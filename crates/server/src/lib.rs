@@ -79,7 +79,11 @@ fn start(config: Config, listener: &TcpListener) -> anyhow::Result<(Handle, Sear
     let node_config = config.resolve(listener.local_addr()?)?;
     let server = node_config.server.clone();
     let seed = getrandom::u64().map_err(|error| anyhow::anyhow!("no randomness: {error}"))?;
-    let node = Node::open(node_config, disk.clone(), seed, trellis_store::now())
+    // The log's entries are freed as they are applied. mimalloc hands them back to the thread that
+    // read them, and one that lived on and allocated no more would keep that memory for ever.
+    let open = || Node::open(node_config, disk.clone(), seed, trellis_store::now());
+    let node = std::thread::scope(|scope| scope.spawn(open).join())
+        .expect("a panic ends the process")
         .with_context(|| format!("cannot start from {}", config.data_dir.display()))?;
 
     let poll = mio::Poll::new()?;

@@ -16,13 +16,14 @@ const MEASURE_EVERY: Duration = Duration::from_millis(100);
 /// How often to look for free pages when the cache is empty and the budget is still exceeded.
 const OVER_BUDGET_PAUSE: Duration = Duration::from_secs(5);
 /// The cache leaves this share of the budget free, or [`MIN_SLACK_BYTES`].
-const SLACK_DIVISOR: u64 = 10;
+const SLACK_DIVISOR: u64 = 6;
 const MIN_SLACK_BYTES: u64 = 32 << 20;
 
 pub struct Memory {
     /// The cache grows until the process is this large.
     target_bytes: u64,
-    /// Above this, the process is brought back to the target. The gap makes that rare, since it
+    /// Above this, the process is brought back to the target. The gap has room for what a
+    /// checkpoint copies, which makes that rare, since it
     /// locks the allocator's arenas in turn. The rest of the slack is for what is allocated between
     /// two measurements.
     limit_bytes: u64,
@@ -41,7 +42,7 @@ impl Memory {
         let slack_bytes = (budget_bytes / SLACK_DIVISOR).max(MIN_SLACK_BYTES);
         Self {
             target_bytes: budget_bytes - slack_bytes,
-            limit_bytes: budget_bytes - slack_bytes * 2 / 3,
+            limit_bytes: budget_bytes - slack_bytes / 4,
             cache: Arc::new(BlockCache::new(0)),
             lent_bytes: AtomicU64::new(0),
         }

@@ -1,6 +1,7 @@
 //! A directory of the real file system. All I/O is direct, so a server's memory is what it
 //! allocates and nothing lingers in the page cache.
 
+use std::cell::Cell;
 use std::fs::{self, TryLockError};
 use std::io::ErrorKind;
 use std::os::fd::{AsFd, BorrowedFd};
@@ -8,12 +9,23 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
 
 use rustix::fs::OFlags;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Disk, File, TEMPORARY_PREFIX};
 use crate::{Error, Result};
+
+/// A background write rests for this many times as long as it took, so the busier the disk is, the
+/// less of it a checkpoint takes. The limit keeps checkpoints going however busy it is.
+const REST_PER_WRITE: u32 = 12;
+const MAX_REST: Duration = Duration::from_millis(12);
+
+thread_local! {
+    static IS_BACKGROUND: Cell<bool> = const { Cell::new(false) };
+}
 
 pub struct RealDisk {
     path: PathBuf,
@@ -48,6 +60,11 @@ impl RealDisk {
         Ok(disk)
     }
 
+    /// Makes the calling thread's writes give way to searches' reads, from now on.
+    pub fn write_in_background() {
+        IS_BACKGROUND.set(true);
+    }
+
     pub fn path(&self) -> &Path {
         &self.path
     }
@@ -56,6 +73,10 @@ impl RealDisk {
         let path = self.path.join(name);
         let file = fs::File::options().read(true).write(true).create_new(create).open(path);
         let file = file.map_err(|error| Error::from_io(name, error))?;
+        // This keeps the file whole for as long as it is open: see `Drop for RealFile`.
+        if let Err(TryLockError::WouldBlock) = file.try_lock_shared() {
+            return Err(Error::Missing(name.to_owned()));
+        }
         // Some file systems refuse direct I/O. The file then works through the page cache.
         let _ = rustix::fs::fcntl_setfl(&file, OFlags::DIRECT | OFlags::NOATIME);
         Ok(Arc::new(RealFile { name: name.to_owned(), file }))
@@ -93,6 +114,7 @@ impl Disk for RealDisk {
     }
 
     fn remove(&self, name: &str) -> Result<()> {
+        let _freed_gradually_when_closed = self.open(name);
         match fs::remove_file(self.path.join(name)) {
             Err(error) if error.kind() != ErrorKind::NotFound => Err(Error::from_io(name, error)),
             _ => Ok(()),
@@ -131,6 +153,27 @@ struct RealFile {
     file: fs::File,
 }
 
+impl Drop for RealFile {
+    /// If this is the last use of a removed file, frees its space a little at a time. A file system
+    /// that discards what is freed holds up every read meanwhile: 15 to 28 ms for one checkpoint.
+    fn drop(&mut self) {
+        const STEP_BYTES: u64 = 1 << 20;
+        const PAUSE: Duration = Duration::from_millis(8);
+        let Ok(metadata) = self.file.metadata() else { return };
+        if metadata.nlink() > 0 || metadata.len() <= STEP_BYTES || self.file.try_lock().is_err() {
+            return;
+        }
+        let Ok(file) = self.file.try_clone() else { return };
+        // After any failure the file is closed, which frees the rest at once.
+        let _ = thread::Builder::new().name("shrink".into()).spawn(move || {
+            (0..metadata.len() / STEP_BYTES).rev().try_for_each(|steps_left| {
+                thread::sleep(PAUSE);
+                file.set_len(steps_left * STEP_BYTES).and_then(|()| file.sync_all())
+            })
+        });
+    }
+}
+
 impl File for RealFile {
     fn size_bytes(&self) -> Result<u64> {
         Ok(self.file.metadata().map_err(|error| Error::from_io(&self.name, error))?.len())
@@ -141,7 +184,14 @@ impl File for RealFile {
     }
 
     fn write_at(&self, buffer: &[u8], offset: u64) -> Result<()> {
-        self.file.write_all_at(buffer, offset).map_err(|error| Error::from_io(&self.name, error))
+        let began = Instant::now();
+        self.file
+            .write_all_at(buffer, offset)
+            .map_err(|error| Error::from_io(&self.name, error))?;
+        if IS_BACKGROUND.get() {
+            thread::sleep((began.elapsed() * REST_PER_WRITE).min(MAX_REST));
+        }
+        Ok(())
     }
 
     fn sync(&self) -> Result<()> {
@@ -151,5 +201,27 @@ impl File for RealFile {
 
     fn descriptor(&self) -> Option<BorrowedFd<'_>> {
         Some(self.file.as_fd())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Pages;
+
+    #[test]
+    fn a_removed_file_is_not_given_up_while_it_is_still_open() {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = RealDisk::open(directory.path()).unwrap();
+        let (name, file) = disk.create_temporary().unwrap();
+        let mut pages = Pages::default();
+        pages.resize(4 << 20);
+        file.write_at(&pages, 0).unwrap();
+        let outsider = fs::File::open(directory.path().join(&name)).unwrap();
+
+        disk.remove(&name).unwrap();
+        // Whoever shrinks a file holds its lock alone.
+        outsider.try_lock_shared().unwrap();
+        file.read_at(&mut pages, 0).unwrap();
     }
 }

@@ -49,6 +49,23 @@ them by position, so that nearly every search has one read of its twelve that wa
 shallow depth the queue stays in the server, first come first served, where admission can see it. At
 6,000 a second the depth made no difference (p99 5.3 and 5.4 ms). `--read-depth` sets it.
 
+## Checkpoints
+In the ssd profile, holds of 60 s kept failing at rates that probes of 5 s passed, in bursts of a few
+hundred milliseconds. Sampling the device every 50 ms showed three causes. The log is a quarter of
+`--memory`, so all ten logs fill together and every replica saves at once, at up to 1.4 GB/s. Removing
+the old file makes the file system discard 40 MB, which stops the device for 15 to 28 ms. And after
+any stall, second batons kept the disk saturated for 150 ms more. One run each, at 6,000 a second:
+
+| | Partial or errors | p99 |
+|---|---|---|
+| Old files shrunk a megabyte at a time | 1.19% | the deadline |
+| ... checkpoints' writes paced, and a burst of 24 second batons instead of 256 | 1.00% | 40 ms |
+| ... and a sixth of memory left free instead of a tenth, so that pages are seldom released | 0.56% | 9.0 ms |
+
+At 4,500 a second the three together took failures from 0.44% to none. The runs differ in how many
+checkpoints they met, so the rows are weak evidence for each step. The last has a price: the cache is
+left with about 1% of hits where it had 12%. Two bursts remained at 6,000, and are not explained.
+
 ## Wrong guesses
 - That holding the lock briefly was what mattered. It is the *waiting* for it that costs, and short
   holds multiplied the waits.

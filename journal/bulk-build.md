@@ -80,6 +80,8 @@ clumps were handled, which added 5% to the CPU at 1M.
 a build runs at low priority, so they took 443, 270 and 753 s. Their CPU is 79 to 86 s of all 32 cores, and
 planning, much of which uses one core, took 21 to 26 s under that load.
 
+On the quiet host, `trellis bench load --rows 10M` into 10 servers took **152 s** with 690 MB each, and 136 s with 4 GiB.
+
 ## Calibration
 1,500 rows serve as queries, each hidden from its own search. They measured 0.960 on 10 servers and 0.961
 on 40, where 10,000 unseen queries then gave 0.967 and 0.968. Probably the hidden vertex leaves a hole,

@@ -54,7 +54,7 @@ That spoils every latency, but not the answers.
 - **Written to disk** in that run: 17 KB an insert, over three replicas and with its share of the deletes. A starved server
   syncs fewer and larger batches, so a quiet one may write more.
 
-None of these runs shows what write latency is on a quiet host.
+Write latency on a quiet host is in [baseline.md](baseline.md).
 
 ## What went wrong
 - Each leader looked at all its outboxes on every turn, which was 3.4% of all the servers' CPU (`perf`, 3,000 inserts/s).

@@ -18,7 +18,7 @@ use crate::measure::{Monitor, Observed, SearchTally, WriteTally};
 use crate::target::{Connection, Target};
 
 /// Keeps a thread about half idle, so that searches seldom queue in the generator.
-const SEARCHES_PER_THREAD_S: f64 = 12_500.0;
+const SEARCHES_PER_THREAD_S: f64 = 6_000.0;
 const IN_FLIGHT_PER_THREAD: u64 = 64;
 
 #[derive(Clone, Copy, Debug, Serialize)]

@@ -40,3 +40,16 @@ with their checksums mended. Its tests run a few seeded inputs, and `scripts/fuz
 a vertex that does not exist. Servers do not lie, so the state machine stops at an assertion, and the targets excuse that.
 A target that needs a live cluster runs only some ten inputs a second, so each has seen a few thousand at most.
 The JSON target has seen 150,000.
+
+## The audit
+[docs/audit.md](../docs/audit.md) lists its findings, open and fixed. The causes of those that were fixed:
+
+| What was seen | Cause | Fix |
+|---|---|---|
+| **Full replies had recall 0.92** in a collection of 600 | Its first write was a far outlier, and became the anchor of the next 63 codes. | A small shelf is left as soon as a third point shows its anchor to be adrift. |
+| **Saved writes were lost** after one disk was restored from a copy | No server that could recognise it was up, and after 0.8 s it took part anyway. | A copied directory is recognised by its inode, and waits for all its partners. |
+| Replies came seconds late behind slow searches | One queue, first come first served. | Walks are served by how long each can wait. |
+| Searches were turned away, or never restarted, after their holder died or froze | A restart counted as a new search, and patience grew with a backlog. | A replacement is always admitted, and a holder that is down is noticed within 0.4 s. |
+
+By accident, an upgrade showed one more: a log in a changed format passed its checksums, failed to decode, and was erased
+as damaged, on every server at once. A server now refuses to start on such a log.

@@ -18,6 +18,17 @@ pub(crate) fn is_closed(shelf: &Shelf) -> bool {
     shelf.slots() == SHELF_SLOTS || (shelf.id().number == 0 && shelf.slots() == TRIAL_SLOTS)
 }
 
+/// Whether one of a cell's first shelves, while still small, shows that its anchor is an outlier:
+/// `point` is much nearer to most of the shelf's later points than to the anchor.
+pub(crate) fn is_adrift(shelf: &Shelf, point: &[f32]) -> bool {
+    const CHANCES: u32 = 4;
+    if shelf.id().number >= CHANCES || !(2..TRIAL_SLOTS).contains(&shelf.slots()) {
+        return false;
+    }
+    let gaps = (1..shelf.slots()).map(|index| squared_distance(point, &shelf.point(index)));
+    squared_distance(point, shelf.anchor()) > ADRIFT_RATIO * median(gaps)
+}
+
 /// The centre of a closed shelf's points, unless its codes are too coarse to tell.
 pub(crate) fn after(shelf: &Shelf) -> Option<Vec<f32>> {
     let sample = (0..shelf.slots()).step_by(shelf.slots() / TRIAL_SLOTS);

@@ -218,6 +218,7 @@ impl Graph {
             return shelf.id();
         }
         let anchor = match shelves.last() {
+            Some(last) if anchor::is_adrift(last, point) => point.to_vec(),
             Some(last) if !anchor::is_closed(last) => return last.id(),
             Some(last) => anchor::after(last).unwrap_or_else(|| point.to_vec()),
             None => point.to_vec(),

@@ -72,6 +72,7 @@ fn an_outlier_that_comes_first_does_not_spoil_the_codes_of_the_rest() {
         let address = graph.insert(CELL, &point, 0);
         squared_distance(&point, &graph.point(address).unwrap()) > 2.0
     };
+    assert_eq!((0..64).filter(&mut is_coded_badly).collect::<Vec<_>>(), [0]);
     assert!((0..5000).filter(&mut is_coded_badly).count() < 100);
 }
 

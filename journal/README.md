@@ -42,3 +42,6 @@ and [ARCHITECTURE.md](../ARCHITECTURE.md) says how the parts fit.
 - [simulator.md](simulator.md): a whole cluster on one thread, from a seed.
 - [bugs-found.md](bugs-found.md): what the fault tests found.
 - [load-generator.md](load-generator.md): measuring a collection that changes under the measurement.
+
+## Where it stands
+- [baseline.md](baseline.md): the rated load of the first whole version, what limits it, and what to try next.

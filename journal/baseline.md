@@ -7,12 +7,12 @@ even traffic, holds of 60 s:
 | Profile | Rated load | The next rate tried |
 |---|---|---|
 | ssd, 700 MB a server | **4,500** searches/s, p99 5.7 ms, recall 0.969 | 6,000: p99 9.0 ms, but 0.56% failed |
-| warm, 4 GiB a server, nothing shared | not yet rated | |
+| warm, 4 GiB a server, nothing shared | **not established**: just under 12,000 by the look of it, but no hold of the main job passed | 12,000: p99 15.2 ms, all else met; 20,000: p99 23 ms |
 
 Each is one hold, at a rate chosen by hand, so the true limit is only bracketed. Every run is in
 [docs/benchmarks.md](../docs/benchmarks.md).
 
-**Writes.** Not yet measured over ten minutes.
+**Writes.** The rate was held for ten minutes with none refused or unknown, no growing backlog, and 35 KB written for each insert. **The write p99 of 25 ms is missed: it was 106 ms** (p50 18.6 ms, batches of 10; a low-priority build ran beside it for about two of the minutes). The limit is the one control thread of each server, which also sweeps and plans back-edges. A gate for each turn and planning on the leader alone were tried, and neither brought it down.
 
 ## What limits it
 - **ssd: stalls, and then the disk.** The disk serves about 11,000 searches a second, at 11 to 13 reads each, and probes

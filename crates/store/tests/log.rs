@@ -122,6 +122,19 @@ fn released_files_are_reused_and_their_old_records_do_not_return() {
 }
 
 #[test]
+fn files_that_are_released_together_are_all_written_over() {
+    let disk = ten_batches();
+    let (mut log, _) = open(&disk).unwrap();
+    log.release_before(10);
+    log.append(NOTHING).unwrap();
+    log.append(NOTHING).unwrap();
+    disk.set_faults(Faults { full: true, ..Faults::default() });
+    for n in 0..8 {
+        assert_eq!(log.append(&[[n]]), Ok(11 + u64::from(n)));
+    }
+}
+
+#[test]
 fn a_full_disk_refuses_a_batch_and_takes_it_when_there_is_room() {
     let disk = ten_batches();
     let (mut log, _) = open(&disk).unwrap();

@@ -1,7 +1,7 @@
 //! The one write-ahead log of a server: opaque records, numbered from zero, one sync to a batch.
 //!
 //! A sync is cheap only if it changes no file system metadata. So files are zeroed ahead of the
-//! writes, and an obsolete file is kept to be written over.
+//! writes, and obsolete files are kept to be written over.
 
 mod batch;
 mod recovery;
@@ -16,10 +16,12 @@ use crate::disk::Draft;
 use crate::{Disk, Error, File, PAGE_BYTES, Pages, Result};
 
 const FILE_PREFIX: &str = "log-";
-const SPARE_FILE: &str = "log-spare";
 const RESERVE_FILE: &str = "log-reserve";
 /// How far a file grows at a time. The append that makes it grow waits for the zeroes.
 const GROWTH_BYTES: usize = 256 << 10;
+/// A checkpoint can release several files at once. Each that is removed instead of being kept costs
+/// a file of zeroes later.
+const MAX_SPARE_FILES: usize = 8;
 
 fn file_name(number: u64) -> String {
     format!("{FILE_PREFIX}{number:012}")
@@ -28,7 +30,9 @@ fn file_name(number: u64) -> String {
 pub struct Log {
     disk: Arc<dyn Disk>,
     file_bytes: usize,
-    /// The number of each file but the last and the position that follows it, oldest first.
+    /// The numbers of the files that hold only obsolete records, oldest first.
+    spares: VecDeque<u64>,
+    /// The number of each other file but the last and the position that follows it, oldest first.
     sealed: VecDeque<(u64, u64)>,
     file: Arc<dyn File>,
     /// Where the next batch goes.
@@ -65,9 +69,10 @@ impl Log {
         };
         // The last process may have died before its sync, and this one will vouch for the batch.
         file.sync()?;
-        let log = Self {
+        let mut log = Self {
             disk,
             file_bytes,
+            spares: VecDeque::new(),
             sealed: files,
             site: Site { file_number, offset: end_offset },
             allocated_bytes: whole_pages(&*file)?,
@@ -77,13 +82,14 @@ impl Log {
             broken: None,
             buffer: Pages::default(),
         };
+        if end_offset > 0 {
+            log.retire_obsolete_files();
+        }
         Ok((log, replay))
     }
 
     /// Removes the log from a disk, so that a server whose log is damaged can start afresh.
     pub fn erase(disk: &dyn Disk) -> Result<()> {
-        // The spare must not outlive the rest, because a new log would reuse its file number.
-        disk.remove(SPARE_FILE)?;
         // Oldest first: what a crash leaves behind must not pass for a complete, older log.
         for name in disk.list()?.iter().filter(|name| name.starts_with(FILE_PREFIX)) {
             disk.remove(name)?;
@@ -116,8 +122,10 @@ impl Log {
             return Err(error.clone());
         }
         let mut written = self.write_batch(records);
-        if written == Err(Error::Full) && self.disk.rename(RESERVE_FILE, SPARE_FILE).is_ok() {
-            written = self.start_next_file().and_then(|()| self.write_batch(records));
+        if written == Err(Error::Full)
+            && let Some(room) = self.take_spare().or_else(|| self.reserve())
+        {
+            written = self.start_next_file(Some(room)).and_then(|()| self.write_batch(records));
         }
         match written {
             Ok(()) => Ok(self.next_position),
@@ -136,7 +144,8 @@ impl Log {
         let next_position = self.next_position + records.len() as u64;
         assert!(self.floor <= next_position, "released records that were never appended");
         if self.site.offset >= self.file_bytes {
-            self.start_next_file()?;
+            let spare = self.take_spare();
+            self.start_next_file(spare)?;
         }
         batch::encode(&mut self.buffer, self.site, self.next_position, self.floor, records);
         let end = self.site.offset + self.buffer.len();
@@ -150,17 +159,26 @@ impl Log {
         self.file.sync()?;
         self.site.offset = end;
         self.next_position = next_position;
-        self.free_obsolete_files();
+        self.retire_obsolete_files();
         Ok(())
     }
 
-    fn start_next_file(&mut self) -> Result<()> {
+    fn take_spare(&mut self) -> Option<String> {
+        self.spares.pop_front().map(file_name)
+    }
+
+    fn reserve(&self) -> Option<String> {
+        self.disk.open(RESERVE_FILE).is_ok().then(|| RESERVE_FILE.to_owned())
+    }
+
+    /// Goes on in the file called `reused`, or else in a new one.
+    fn start_next_file(&mut self, reused: Option<String>) -> Result<()> {
         let file_number = self.site.file_number + 1;
         let name = file_name(file_number);
-        let file = match self.disk.rename(SPARE_FILE, &name) {
-            Ok(()) => self.disk.sync_names().and_then(|()| self.disk.open(&name)),
-            Err(Error::Missing(_)) => Draft::new(&self.disk)?.publish(&name),
-            Err(error) => Err(error),
+        let file = match reused.map(|reused| self.disk.rename(&reused, &name)) {
+            Some(Ok(())) => self.disk.sync_names().and_then(|()| self.disk.open(&name)),
+            None | Some(Err(Error::Missing(_))) => Draft::new(&self.disk)?.publish(&name),
+            Some(Err(error)) => Err(error),
         }?;
         self.allocated_bytes = whole_pages(&*file)?;
         self.file = file;
@@ -169,14 +187,16 @@ impl Log {
         Ok(())
     }
 
-    /// Frees at most one file, because that takes a while and the next batch is waiting. The
-    /// batch just written is durable whatever happens here, so a failure only means trying again.
-    fn free_obsolete_files(&mut self) {
-        if let Some(&(number, end_position)) = self.sealed.front()
-            && end_position <= self.floor
-            && self.disk.rename(&file_name(number), SPARE_FILE).is_ok()
+    /// The last file must hold a durable batch that states the floor. At most one file is removed,
+    /// because the next batch is waiting, and a failure to do so only means trying again.
+    fn retire_obsolete_files(&mut self) {
+        while let Some((number, _)) = self.sealed.pop_front_if(|(_, end)| *end <= self.floor) {
+            self.spares.push_back(number);
+        }
+        if self.spares.len() > MAX_SPARE_FILES
+            && self.disk.remove(&file_name(self.spares[0])).is_ok()
         {
-            self.sealed.pop_front();
+            self.spares.pop_front();
         }
     }
 }

@@ -1,14 +1,17 @@
 //! One partition's cells, and the life of a slot: inserted, wired, deleted, freed.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use arrayvec::ArrayVec;
 use rustc_hash::FxHashMap;
 use trellis_types::{Address, CellId};
 use trellis_vector::squared_distance;
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::anchor;
-use crate::shelf::{Counts, DEGREE_LIMIT, Shelf, ShelfId, State};
+use crate::journal::Journal;
+use crate::shelf::{Changes, Counts, DEGREE_LIMIT, Edge, Shelf, ShelfId, State};
 
 /// The part of a collection's graph that one partition holds.
 ///
@@ -23,12 +26,17 @@ pub struct Graph {
     max_degree: usize,
     cells: FxHashMap<CellId, Vec<Arc<Shelf>>>,
     counts: Counts,
+    /// Every change of a shelf is made in this file, and noted here.
+    pub(crate) journal: Option<Journal>,
 }
 
 impl Graph {
+    /// What the maximum degree may be.
+    pub const DEGREES: RangeInclusive<usize> = 2..=DEGREE_LIMIT;
+
     /// A graph with no cells.
     pub fn new(dim: usize, max_degree: usize) -> Self {
-        assert!((2..=DEGREE_LIMIT).contains(&max_degree));
+        assert!(Self::DEGREES.contains(&max_degree));
         Self {
             epoch: 0,
             wirings: 0,
@@ -36,6 +44,7 @@ impl Graph {
             max_degree,
             cells: FxHashMap::default(),
             counts: Counts::default(),
+            journal: None,
         }
     }
 
@@ -47,6 +56,9 @@ impl Graph {
         }
         self.counts = shelves.iter().map(|shelf| shelf.counts()).chain([self.counts]).sum();
         assert!(self.cells.insert(cell, shelves).is_none(), "cell {cell} is already here");
+        for number in 0..self.shelves(cell).len() as u32 {
+            self.note(ShelfId { cell, number }, Changes::image);
+        }
     }
 
     /// Adds an empty cell, whose first codes will be residuals from its centroid.
@@ -153,6 +165,8 @@ impl Graph {
         let index = shelf.insert(point, place);
         self.counts.free -= usize::from(reused);
         self.counts.fresh += 1;
+        self.note(id, |changes, shelf| changes.insert(shelf, index));
+        self.journal.iter_mut().for_each(|journal| journal.inserted.push(id.address(index)));
         id.address(index)
     }
 
@@ -196,14 +210,34 @@ impl Graph {
         *self.counts.of(state) += 1;
         let (id, index) = ShelfId::of(address);
         self.shelf_mut(id).set_state(index, state);
+        self.note(id, |changes, _| changes.set_state(index, state));
     }
 
     pub(crate) fn set_neighbours(&mut self, address: Address, targets: &[Address]) {
         let (id, index) = ShelfId::of(address);
-        self.shelf_mut(id).set_neighbours(index, targets);
+        let shelf = self.shelf_mut(id);
+        let old: ArrayVec<Edge, DEGREE_LIMIT> = shelf.edges(index).iter().copied().collect();
+        let old_entries = shelf.palette().len();
+        shelf.set_neighbours(index, targets);
+        self.note(id, |changes, shelf| {
+            changes.extend_palette(&shelf.palette()[old_entries..]);
+            changes.set_edges(index, &old, shelf.edges(index));
+        });
     }
 
-    pub(crate) fn shelf_mut(&mut self, id: ShelfId) -> &mut Shelf {
+    pub(crate) fn compact_palette(&mut self, id: ShelfId) {
+        self.shelf_mut(id).compact_palette();
+        self.note(id, |changes, _| changes.compact_palette());
+    }
+
+    /// Adds to the journal, if one is kept. `write` is shown the shelf as it now is.
+    fn note(&mut self, id: ShelfId, write: impl FnOnce(&mut Changes, &Shelf)) {
+        if let Some(journal) = &mut self.journal {
+            journal.note(id, |changes| write(changes, &self.cells[&id.cell][id.number as usize]));
+        }
+    }
+
+    fn shelf_mut(&mut self, id: ShelfId) -> &mut Shelf {
         let shelves = self.cells.get_mut(&id.cell).expect("a cell of this partition");
         Arc::make_mut(&mut shelves[id.number as usize])
     }
@@ -225,6 +259,7 @@ impl Graph {
         };
         let id = ShelfId { cell, number: shelves.len() as u32 };
         shelves.push(Arc::new(Shelf::new(id, anchor, self.max_degree)));
+        self.note(id, Changes::image);
         id
     }
 }

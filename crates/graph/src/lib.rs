@@ -9,6 +9,7 @@
 
 mod anchor;
 mod graph;
+mod journal;
 mod link;
 mod reach;
 mod router;
@@ -17,10 +18,13 @@ mod sweep;
 mod wiring;
 
 pub use graph::Graph;
+pub use journal::Journal;
 pub use link::Splice;
 pub use reach::Adoption;
 pub use router::Router;
-pub use shelf::{BadShelf, Counts, Edge, SHELF_SLOTS, Shelf, ShelfId, State, Vertex, build_cell};
+pub use shelf::{
+    BadShelf, Changes, Counts, Edge, SHELF_SLOTS, Shelf, ShelfId, State, Vertex, build_cell,
+};
 pub use sweep::Link;
 pub use wiring::{Neighbour, WIRING_CANDIDATES, prune};
 

@@ -59,7 +59,7 @@ impl Graph {
                     frayed.push(from);
                 }
             }
-            self.shelf_mut(shelf_of(&on_shelf[0])).compact_palette();
+            self.compact_palette(shelf_of(&on_shelf[0]));
         }
         frayed
     }

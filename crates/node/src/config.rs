@@ -22,7 +22,7 @@ pub struct Config {
     /// Writes are refused once less than this is free, so that the log has room to go on.
     pub reserved_disk_bytes: u64,
     pub log_file_bytes: usize,
-    /// About how large the log may grow. A restart holds all of it in memory for a moment.
+    /// About how large the log may grow. A quarter as much may be left for a restart to apply.
     pub log_bytes: u64,
     /// How much of each group's log its leader keeps in memory for a replica that is away.
     pub tail_bytes: u64,

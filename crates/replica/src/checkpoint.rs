@@ -1,41 +1,44 @@
 //! Saving and loading a replica's state, and deciding when a checkpoint is worth its cost.
 //!
-//! The store saves the index. Two attachments hold the rest: the directory's table, and the ledger.
+//! The store saves the index. Two attachments hold the rest: the directory's table, and an annex.
+
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use trellis_graph::{DEFAULT_MAX_DEGREE, Graph};
-use trellis_store::{BlobId, Blobs, Error, Index, Manifest, Result};
-use trellis_types::{Address, PartitionId};
+use trellis_store::{BlobId, Blobs, Error, Index, Manifest, Manner, Result};
+use trellis_types::{Address, Moment};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Layout;
-use crate::state::{Directory, Fences, Ledger, Listing, State, Table, TableWriter, Totals};
+use crate::context::Context;
+use crate::state::{Directory, Ledger, Listing, State, Supplement, TableWriter, Totals};
 
 /// The version of every record that an import writes. Later writes have higher ones.
 pub const IMPORTED_VERSION: u64 = 0;
 
-const FORMAT: u8 = 1;
-/// A checkpoint rewrites the whole graph, so it waits until about this share of the vertices have
-/// been inserted or deleted. Then the bytes written for each write are the same at any size.
+const FORMAT: u8 = 2;
+/// Only a checkpoint gives back the disk of deleted vectors, so one is taken when this share of the
+/// vertices have been inserted or deleted, even if the log has room.
 const CHANGED_SHARE: f64 = 0.05;
-/// A checkpoint also has a fixed cost, of several syncs.
+/// A checkpoint has a fixed cost, of several syncs.
 const MIN_CHANGES: f64 = 4096.0;
-/// These bound the RAM that unsaved records take, and the log that a restart must replay.
-const MAX_TAIL_BYTES: f64 = (32 << 20) as f64;
-const MAX_ENTRY_BYTES: f64 = (96 << 20) as f64;
+/// Between two steps of switching to a checkpoint. Each keeps searches out of the replica.
+const INSTALL_PAUSE: Duration = Duration::from_millis(5);
 
 /// The second attachment.
 #[derive(Serialize, Deserialize)]
 struct Annex {
     format: u8,
     ledger: Ledger,
-    fences: Fences,
+    supplement: Supplement,
 }
 
-fn attach(blobs: &Blobs, table: &Table, ledger: Ledger) -> Result<Vec<BlobId>> {
-    let annex = Annex { format: FORMAT, ledger, fences: table.fences.clone() };
+fn attach(blobs: &Blobs, directory: &Directory, ledger: Ledger) -> Result<Vec<BlobId>> {
+    let (table, supplement) = directory.saved_form();
+    let annex = Annex { format: FORMAT, ledger, supplement };
     let annex = postcard::to_stdvec(&annex).expect("an annex is plain data");
-    Ok(vec![*table.blob.id(), blobs.write(&annex)?])
+    Ok(vec![table, blobs.write(&annex)?])
 }
 
 /// Adds a directory to the checkpoint of an index that was built in bulk. `listed` holds the ids
@@ -49,7 +52,7 @@ pub fn complete_first_checkpoint(
     for (id, address) in listed {
         writer.push(id, Listing { address, version: IMPORTED_VERSION })?;
     }
-    let attachments = attach(blobs, &writer.finish(blobs)?, Ledger::default())?;
+    let attachments = attach(blobs, &Directory::new(writer.finish(blobs)?), Ledger::default())?;
     Ok(Manifest { attachments, ..manifest })
 }
 
@@ -71,19 +74,20 @@ impl Stored {
         let unknown =
             || Error::Damaged { file: "a checkpoint".into(), reason: "unknown format".into() };
         let [table, annex] = manifest.attachments.as_slice() else { return Err(unknown()) };
-        let Ok(Annex { format: FORMAT, ledger, fences }) =
+        let Ok(Annex { format: FORMAT, ledger, supplement }) =
             postcard::from_bytes(&blobs.read(annex)?)
         else {
             return Err(unknown());
         };
-        let directory = Directory::new(Table::open(blobs, table, fences)?);
+        let directory = Directory::open(blobs, table, supplement)?;
         Ok(Self { index: Index::load(blobs, schema, manifest)?, directory, ledger })
     }
 }
 
-/// A replica's state at one moment. Taking it is cheap, and writing it does not hold the replica up.
+/// What a replica had not saved at one moment. Writing it does not hold the replica up.
 pub struct Capture {
     generation: u64,
+    patience: f64,
     index: trellis_store::Capture,
     directory: Directory,
     ledger: Ledger,
@@ -93,19 +97,19 @@ pub struct Capture {
 pub struct Checkpoint {
     generation: u64,
     index: trellis_store::Checkpoint,
-    directory: Directory,
-    table: Table,
+    captured: Directory,
+    written: Directory,
     totals: Totals,
 }
 
 impl Capture {
     /// Blocks on the disk.
     pub fn write(self, blobs: &Blobs) -> Result<Checkpoint> {
-        let Self { generation, index, directory, ledger } = self;
+        let Self { generation, patience, index, directory: captured, ledger } = self;
         let mut index = index.write(blobs)?;
-        let (table, totals) = (directory.write(blobs)?, ledger.totals);
-        index.manifest.attachments = attach(blobs, &table, ledger)?;
-        Ok(Checkpoint { generation, index, directory, table, totals })
+        let (written, totals) = (captured.write(blobs, patience)?, ledger.totals);
+        index.manifest.attachments = attach(blobs, &written, ledger)?;
+        Ok(Checkpoint { generation, index, captured, written, totals })
     }
 }
 
@@ -120,46 +124,73 @@ pub(crate) struct Saver {
     /// Tells this replica's checkpoints from those of one that it has replaced.
     generation: u64,
     saved: Totals,
-    under_way: bool,
+    step: Step,
+}
+
+enum Step {
+    Idle,
+    Writing,
+    Installing { index: Box<trellis_store::Checkpoint>, at: Moment },
 }
 
 impl Saver {
     pub fn new(generation: u64, state: &State) -> Self {
-        Self { generation, saved: state.ledger.totals, under_way: false }
+        Self { generation, saved: state.ledger.totals, step: Step::Idle }
     }
 
     pub fn is_due(&self, state: &State) -> bool {
-        let (now, then, index) = (state.ledger.totals, self.saved, state.index.read());
+        let (now, then) = (state.ledger.totals, self.saved);
         let changes = (now.inserts + now.deletes - then.inserts - then.deletes) as f64;
-        let enough_changes = (CHANGED_SHARE * index.graph.counts().live() as f64).max(MIN_CHANGES);
-        let need = (changes / enough_changes)
-            .max(index.records.tail_bytes() as f64 / MAX_TAIL_BYTES)
-            .max((now.entry_bytes - then.entry_bytes) as f64 / MAX_ENTRY_BYTES);
-        !self.under_way && need >= self.threshold(state.partition)
+        let live = state.index.read().graph.counts().live();
+        self.is_idle() && changes >= (CHANGED_SHARE * live as f64).max(MIN_CHANGES)
     }
 
-    /// From 0.75 to 1.25, anew for each checkpoint, so that replicas that change at the same rate
-    /// do not all save at once.
-    fn threshold(&self, partition: PartitionId) -> f64 {
-        let seed = [self.generation, self.saved.entries, partition.0.into()].map(u64::to_le_bytes);
-        0.75 + (xxh3_64(seed.as_flattened()) % 512) as f64 / 1024.0
+    /// The entries that a restart would apply, and what they did to the graph: a sweep does much in
+    /// a few bytes. The RAM that a checkpoint would free is less than this.
+    pub fn unsaved_bytes(&self, state: &State) -> u64 {
+        let entry_bytes = state.ledger.totals.entry_bytes - self.saved.entry_bytes;
+        if self.is_idle() { entry_bytes + state.index.read().journal_bytes() as u64 } else { 0 }
     }
 
-    pub fn capture(&mut self, state: &State) -> Option<Capture> {
-        (!std::mem::replace(&mut self.under_way, true)).then(|| Capture {
+    pub fn capture(&mut self, state: &State, afresh: bool) -> Option<Capture> {
+        if !self.is_idle() {
+            return None;
+        }
+        self.step = Step::Writing;
+        let seed = [self.generation, state.partition.0.into()].map(u64::to_le_bytes);
+        let patience = 1.0 - (xxh3_64(seed.as_flattened()) % 400) as f64 / 1000.0;
+        Some(Capture {
             generation: self.generation,
-            index: state.index.read().capture(),
+            patience,
+            index: state.index.write().capture(Manner { afresh, patience }),
             directory: state.directory.clone(),
             ledger: state.ledger.clone(),
         })
     }
 
     pub fn finish(&mut self, state: &mut State, checkpoint: Option<Checkpoint>) {
-        self.under_way = false;
+        self.step = Step::Idle;
         if let Some(checkpoint) = checkpoint.filter(|done| done.generation == self.generation) {
-            state.index.install(checkpoint.index);
-            state.directory.install(&checkpoint.directory, checkpoint.table);
+            state.directory.install(&checkpoint.captured, checkpoint.written);
             self.saved = checkpoint.totals;
+            self.step = Step::Installing { index: Box::new(checkpoint.index), at: Moment::ZERO };
         }
+    }
+
+    pub fn poll(&mut self, cx: &mut Context, state: &State) {
+        if let Step::Installing { index, at } = &mut self.step
+            && cx.due(*at)
+        {
+            if state.index.install(index) {
+                self.step = Step::Idle;
+            } else {
+                *at = cx.now + INSTALL_PAUSE;
+                cx.due(*at);
+            }
+        }
+    }
+
+    fn is_idle(&self) -> bool {
+        matches!(self.step, Step::Idle)
     }
 }

@@ -126,13 +126,19 @@ impl Partitions {
         self.replicas.get(&partition).is_some_and(|replica| replica.saver.is_due(&replica.state))
     }
 
-    /// Begins a checkpoint, unless one is under way.
-    pub fn capture(&mut self, partition: PartitionId) -> Option<Capture> {
-        let replica = self.replicas.get_mut(&partition)?;
-        replica.saver.capture(&replica.state)
+    /// A measure of the RAM that a checkpoint would free, and of the replaying that it would save.
+    pub fn unsaved_bytes(&self, partition: PartitionId) -> u64 {
+        let replica = self.replicas.get(&partition);
+        replica.map_or(0, |replica| replica.saver.unsaved_bytes(&replica.state))
     }
 
-    /// Switches to the checkpoint's files and frees what it saved. `None` if it failed.
+    /// Begins a checkpoint, unless one is under way. `afresh`, it needs no earlier layer of the graph.
+    pub fn capture(&mut self, partition: PartitionId, afresh: bool) -> Option<Capture> {
+        let replica = self.replicas.get_mut(&partition)?;
+        replica.saver.capture(&replica.state, afresh)
+    }
+
+    /// Begins to switch to the checkpoint's files, and free what it saved. `None` if it failed.
     pub fn finish_checkpoint(&mut self, partition: PartitionId, checkpoint: Option<Checkpoint>) {
         if let Some(replica) = self.replicas.get_mut(&partition) {
             replica.saver.finish(&mut replica.state, checkpoint);

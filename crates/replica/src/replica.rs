@@ -71,6 +71,7 @@ impl Replica {
     }
 
     pub fn poll(&mut self, cx: &mut Context, groups: &mut Groups) {
+        self.saver.poll(cx, &self.state);
         let Some(leader) = &mut self.leader else { return };
         if let Some((index, tickets)) = leader.poll(cx, groups, &self.state) {
             self.in_doubt.extend(tickets.into_iter().map(|ticket| (ticket, index)));

@@ -355,7 +355,8 @@ fn a_query_unlike_those_of_calibration_widens_its_own_beam() {
 fn rig_between_generations(informed: &[u32]) -> Rig {
     let space = Space::new(SCHEMA);
     let index = |(cell, vector): (u32, &[f32])| {
-        let mut index = Index { generation: 1, ..Index::new(SCHEMA, Graph::new(DIM, 8)) };
+        let mut index = Index::new(SCHEMA, Graph::new(DIM, 8));
+        index.generation = 1;
         let place = index.records.append(cell.into(), 1, &space.store(vector).unwrap());
         index.graph.insert(CellId(cell), &space.point(vector), place);
         index

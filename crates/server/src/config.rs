@@ -104,7 +104,7 @@ impl Config {
             reserved_disk_bytes: self
                 .reserved_disk_bytes
                 .map_or_else(|| self.default_reserve_bytes(), Ok)?,
-            log_bytes: (memory_bytes / 4).min(512 << 20),
+            log_bytes: (memory_bytes / 8).min(256 << 20),
             tail_bytes: (memory_bytes / 128).min(64 << 20),
             growth: (self.moves_per_s > 0)
                 .then(|| Growth { moves_per_s: self.moves_per_s, ..Growth::default() }),

@@ -6,6 +6,7 @@ use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use trellis_graph::Graph;
 use trellis_types::{Address, Moment, Schema};
 
+use crate::checkpoint::Saved;
 use crate::{Located, Records};
 
 /// A clone is cheap, and is not affected by later changes.
@@ -15,12 +16,14 @@ pub struct Index {
     pub records: Records,
     /// Vectors may have left these cells for their homes in this generation, and in no later one.
     pub generation: u32,
+    pub(crate) saved: Saved,
 }
 
 impl Index {
     /// An index over a graph that has no vertices yet.
-    pub fn new(schema: Schema, graph: Graph) -> Self {
-        Self { graph, records: Records::new(schema), generation: 0 }
+    pub fn new(schema: Schema, mut graph: Graph) -> Self {
+        graph.turn_journal();
+        Self { graph, records: Records::new(schema), generation: 0, saved: Saved::default() }
     }
 
     /// Finds the record of the vertex at `address`, if that is live.
@@ -31,7 +34,7 @@ impl Index {
 
     /// All RAM but cached blocks. It visits every shelf.
     pub fn memory_bytes(&self) -> usize {
-        self.graph.memory_bytes() + self.records.memory_bytes()
+        self.graph.memory_bytes() + self.journal_bytes() + self.records.memory_bytes()
     }
 }
 

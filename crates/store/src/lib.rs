@@ -18,10 +18,11 @@ mod log;
 mod reader;
 mod records;
 mod small_file;
+mod tiers;
 
 pub use blob::{BLOCK_PAYLOAD_BYTES, Blob, BlobId, BlobWriter, Blobs};
 pub use cache::BlockCache;
-pub use checkpoint::{Capture, Checkpoint, Manifest};
+pub use checkpoint::{Capture, Checkpoint, Manifest, Manner};
 pub use clock::now;
 pub use directory_share::directory_share;
 pub use disk::{Disk, Faults, File, MemoryDisk, PAGE_BYTES, Pages, RealDisk};

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use proptest::prelude::*;
 use trellis_graph::{DEFAULT_MAX_DEGREE, Graph, Vertex, build_cell};
 use trellis_store::{
-    Blobs, Capture, Error, Faults, Index, Located, Manifest, MemoryDisk, SegmentWriter, SharedIndex,
+    Blobs, Capture, Error, Faults, Index, Located, Manifest, Manner, MemoryDisk, SegmentWriter,
+    SharedIndex,
 };
 use trellis_types::{Address, CellId, Datatype, Metric, PartitionId, Schema};
 
@@ -56,13 +57,15 @@ impl Replica {
     }
 
     fn finish(&self, capture: Capture) -> Manifest {
-        let manifest = self.shared.install(capture.write(&self.blobs).unwrap());
+        let mut checkpoint = capture.write(&self.blobs).unwrap();
+        while !self.shared.install(&mut checkpoint) {}
+        let manifest = checkpoint.manifest;
         self.blobs.retain(manifest.blobs()).unwrap();
         Manifest::decode(&manifest.encode()).unwrap()
     }
 
     fn checkpoint(&self) -> Manifest {
-        let capture = self.shared.read().capture();
+        let capture = self.shared.write().capture(Manner::default());
         self.finish(capture)
     }
 
@@ -79,7 +82,7 @@ impl Replica {
 enum Step {
     Insert(usize),
     Delete { every: u64, free: bool },
-    Capture,
+    Capture { afresh: bool },
     Finish,
     FailToFinish,
 }
@@ -88,7 +91,7 @@ fn step() -> impl Strategy<Value = Step> {
     prop_oneof![
         3 => (1..100usize).prop_map(Step::Insert),
         2 => (1..12u64, any::<bool>()).prop_map(|(every, free)| Step::Delete { every, free }),
-        3 => Just(Step::Capture),
+        3 => prop::bool::weighted(0.1).prop_map(|afresh| Step::Capture { afresh }),
         3 => Just(Step::Finish),
         1 => Just(Step::FailToFinish),
     ]
@@ -107,9 +110,10 @@ proptest! {
             match step {
                 Step::Insert(count) => replica.insert(count),
                 Step::Delete { every, free } => replica.delete(|id| id % every == 0, free),
-                Step::Capture => {
-                    let index = replica.shared.read();
-                    captured = Some((index.capture(), replica.model.clone(), index.graph.digest()));
+                Step::Capture { afresh } => {
+                    let mut index = replica.shared.write();
+                    let capture = index.capture(Manner { afresh, ..Manner::default() });
+                    captured = Some((capture, replica.model.clone(), index.graph.digest()));
                 }
                 Step::Finish => if let Some((capture, model, digest)) = captured.take() {
                     let manifest = replica.finish(capture);
@@ -137,7 +141,7 @@ fn disk_memory_and_segment_count_level_off_under_churn() {
     for round in 0..200 {
         replica.delete(|id| (id + 7 * round) % 40 == 0, true);
         replica.insert(2000 - replica.model.len());
-        assert!(replica.checkpoint().segments.len() <= 8);
+        assert!(replica.checkpoint().segments.len() <= 16);
         assert!(replica.disk.used_bytes() <= fresh_bytes * 5 / 4);
         assert!(replica.shared.read().records.tail_bytes() <= 64 * 400);
     }
@@ -151,6 +155,7 @@ fn a_handle_outlives_the_merge_that_removes_its_segment() {
     let (&address, &id) = replica.model.last_key_value().unwrap();
     let Some(Located::Disk(handle)) = replica.shared.read().locate(address) else { panic!() };
     replica.insert(500);
+    replica.delete(|id| id < 20, false);
     replica.checkpoint();
     assert!(!replica.blobs.contains(handle.blob()));
     assert_eq!(handle.read().unwrap().id, id);

@@ -132,11 +132,15 @@ impl Shelf {
         if self.palette.len() >= limit {
             return None;
         }
+        self.extend_palette(shelf);
+        Some(Edge::new(self.palette.len() - 1, index))
+    }
+
+    pub(super) fn extend_palette(&mut self, shelf: ShelfId) {
         if self.palette.len() == self.palette.capacity() {
             self.palette.reserve_exact(PALETTE_GROWTH);
         }
         self.palette.push(shelf);
-        Some(Edge::new(self.palette.len() - 1, index))
     }
 
     #[inline]

@@ -13,7 +13,7 @@ const _: () = assert!(cfg!(target_endian = "little"), "columns are saved as they
 /// Bytes that are not a shelf.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a shelf is malformed: {0}")]
-pub struct BadShelf(&'static str);
+pub struct BadShelf(pub(super) &'static str);
 
 #[derive(FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
@@ -110,7 +110,7 @@ impl Shelf {
     }
 }
 
-const CUT_SHORT: BadShelf = BadShelf("it is cut short");
+pub(super) const CUT_SHORT: BadShelf = BadShelf("it is cut short");
 
 fn fill(column: &mut [u8], rest: &mut &[u8]) -> Result<(), BadShelf> {
     column.copy_from_slice(rest.split_off(..column.len()).ok_or(CUT_SHORT)?);

@@ -4,6 +4,7 @@
 //! shelf. All that a search needs to score one is in its row, a single cache line at 96 dimensions.
 
 mod build;
+mod changes;
 mod edges;
 mod format;
 
@@ -14,6 +15,7 @@ use trellis_vector::{Scorer, code_bytes, decode, encode, fingerprint, prefetch};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 pub use build::{Vertex, build_cell};
+pub use changes::Changes;
 pub use edges::Edge;
 pub use format::BadShelf;
 
@@ -249,14 +251,25 @@ impl Shelf {
 
     /// Puts a fresh vertex in the lowest free slot, or else in a new one.
     pub(crate) fn insert(&mut self, point: &[f32], place: u32) -> usize {
+        let index =
+            self.insert_coded(fingerprint(point), |code, anchor| encode(point, anchor, code));
+        self.set_place(index, place);
+        index
+    }
+
+    /// `write_code` is given the room for the code, and the anchor.
+    fn insert_coded(
+        &mut self,
+        fingerprint: u16,
+        write_code: impl FnOnce(&mut [u8], &[f32]),
+    ) -> usize {
         if self.free.is_empty() {
             self.add_slot();
         }
         let index = self.free[0].into();
-        self.fingerprints[index] = fingerprint(point);
+        self.fingerprints[index] = fingerprint;
         let row = &mut self.rows.as_mut_bytes()[index * self.row_bytes..][..self.row_bytes];
-        encode(point, &self.anchor, &mut row[CODE_AT..]);
-        self.set_place(index, place);
+        write_code(&mut row[CODE_AT..], &self.anchor);
         self.set_state(index, State::Fresh);
         index
     }

@@ -1,4 +1,5 @@
-//! Random sequences of changes, checked against a model, and against a replica that restarts.
+//! Random sequences of changes, checked against a model, and against a replica that restarts
+//! from its journals.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -6,7 +7,7 @@ use std::sync::Arc;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
-use trellis_graph::{Graph, Neighbour, Shelf, ShelfId, State};
+use trellis_graph::{Changes, Graph, Neighbour, Shelf, ShelfId, State};
 use trellis_types::{Address, CellId};
 use trellis_vector::fingerprint;
 
@@ -45,15 +46,19 @@ struct Replica {
     graph: Graph,
     model: BTreeMap<Address, (State, [f32; DIM])>,
     place: u32,
+    /// All that the graph's journals have said of each shelf.
+    saved: BTreeMap<ShelfId, Changes>,
 }
 
 impl Replica {
     fn new(place: u32) -> Self {
-        Self { graph: Graph::new(DIM, MAX_DEGREE), model: BTreeMap::new(), place }
+        let mut graph = Graph::new(DIM, MAX_DEGREE);
+        graph.turn_journal();
+        Self { graph, model: BTreeMap::new(), place, saved: BTreeMap::new() }
     }
 
     fn apply(&mut self, operation: &Operation) {
-        let Self { graph, model, place } = self;
+        let Self { graph, model, place, .. } = self;
         let live: Vec<Address> =
             model.iter().filter(|(_, (state, _))| state.is_live()).map(|(&at, _)| at).collect();
         match *operation {
@@ -88,15 +93,23 @@ impl Replica {
 
     fn restart(&mut self) {
         let mut loaded = Graph::new(DIM, MAX_DEGREE);
-        let reload = |shelf: &Arc<Shelf>| Arc::new(Shelf::from_bytes(&shelf.to_bytes()).unwrap());
+        let journal = self.graph.turn_journal();
+        let mut reload = |shelf: &Arc<Shelf>| {
+            let changes = self.saved.entry(shelf.id()).or_default();
+            changes.0.extend(journal.changes(shelf.id()));
+            (0..shelf.slots()).for_each(|index| changes.set_place(index, shelf.place(index)));
+            let replayed = Shelf::replay(&changes.0).unwrap();
+            Arc::new(Shelf::from_bytes(&replayed.to_bytes()).unwrap())
+        };
         for cell in self.graph.cells() {
-            loaded.put_cell(cell, self.graph.shelves(cell).iter().map(reload).collect());
+            loaded.put_cell(cell, self.graph.shelves(cell).iter().map(&mut reload).collect());
         }
+        loaded.turn_journal();
         self.graph = loaded;
     }
 
     fn check(&self) {
-        let Self { graph, model, place } = self;
+        let Self { graph, model, place, .. } = self;
         let in_state = |wanted| model.values().filter(|(state, _)| *state == wanted).count();
         let counts = graph.counts();
         assert_eq!(

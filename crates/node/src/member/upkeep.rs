@@ -12,6 +12,9 @@ use super::replicas::{Chore, Stage, blobs_of};
 use crate::Lane;
 
 const RETRY_CHECKPOINT_AFTER: Duration = Duration::from_secs(3);
+/// The replicas together may leave this share of the log's size unsaved. The oldest unsaved entry is
+/// then about half a log back, so only an idle replica has a checkpoint forced on it by the log.
+const UNSAVED_DIVISOR: u64 = 4;
 
 #[derive(Default)]
 pub struct Upkeep {
@@ -23,23 +26,37 @@ pub struct Upkeep {
 }
 
 impl Member {
-    /// One at a time, which bounds both the RAM that copies take and the disk's queue.
+    /// Those that have a reason of their own take turns. Otherwise, when too much is unsaved, it is
+    /// the one with the most. That spreads the checkpoints of replicas that change alike.
+    fn next_to_checkpoint(&self) -> Option<PartitionId> {
+        let ready = self.replicas.all.iter().filter(|&(id, replica)| {
+            replica.stage == Stage::Current
+                && self.cx.now >= replica.checkpoint_at
+                && !self.replicas.chores.contains_key(id)
+        });
+        let due = ready.clone().filter(|&(&id, replica)| {
+            replica.is_checkpoint_wanted || self.partitions.checkpoint_due(id)
+        });
+        let in_turn = |&id: &PartitionId| (id <= self.upkeep.last_checkpointed, id);
+        due.map(|(&id, _)| id).min_by_key(in_turn).or_else(|| {
+            let unsaved = ready.map(|(&id, _)| (self.partitions.unsaved_bytes(id), id));
+            let total_bytes: u64 = unsaved.clone().map(|(bytes, _)| bytes).sum();
+            let is_too_much = total_bytes > self.cx.config.log_bytes / UNSAVED_DIVISOR;
+            unsaved.max().filter(|_| is_too_much).map(|(_, id)| id)
+        })
+    }
+
+    /// One at a time, which bounds both the RAM that they take and the disk's queue.
     pub(super) fn checkpoint_next(&mut self) {
         if self.replicas.doing(Chore::Checkpoint) > 0 {
             return;
         }
-        let due = self.replicas.all.iter().filter(|&(&id, replica)| {
-            replica.stage == Stage::Current
-                && self.cx.now >= replica.checkpoint_at
-                && !self.replicas.chores.contains_key(&id)
-                && (replica.is_checkpoint_wanted || self.partitions.checkpoint_due(id))
-        });
-        let next =
-            due.map(|(&id, _)| id).min_by_key(|&id| (id <= self.upkeep.last_checkpointed, id));
+        let next = self.next_to_checkpoint();
         let Some((id, mark)) = next.and_then(|id| Some((id, self.groups.mark(id)?))) else {
             return;
         };
-        let Some(capture) = self.partitions.capture(id) else { return };
+        let afresh = self.replicas.all[&id].damage.is_known();
+        let Some(capture) = self.partitions.capture(id, afresh) else { return };
 
         self.replicas.begin(id, Chore::Checkpoint);
         self.upkeep.last_checkpointed = id;

@@ -1,13 +1,14 @@
 //! The directory: where each id's vector is stored.
 //!
-//! It is one sorted table on disk, and the changes since the last checkpoint in RAM. Every
-//! checkpoint rewrites the table, which is small beside the graph, so a lookup costs one read.
+//! It is one sorted table on disk, so a lookup costs at most one read. What has changed since the
+//! table was written is in RAM: a sorted patch, which each checkpoint saves whole, and a map of the
+//! changes after that. The table is rewritten when the patch has grown large.
 
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use trellis_store::{BLOCK_PAYLOAD_BYTES, Blob, BlobId, BlobWriter, Blobs, Result};
+use trellis_store::{BLOCK_PAYLOAD_BYTES, Blob, BlobId, BlobWriter, Blobs, Error, Result};
 use trellis_types::{Address, CellId};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -15,6 +16,8 @@ const ROW_BYTES: usize = 24;
 const ROWS_PER_BLOCK: usize = BLOCK_PAYLOAD_BYTES / ROW_BYTES;
 /// How much of the old table a rewrite holds in RAM.
 const REWRITE_BLOCKS: usize = 64;
+/// The table is rewritten by the time that the patch has this share of its rows.
+const MAX_PATCH_SHARE: f64 = 1.0 / 16.0;
 
 /// An id's entry in the directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,7 +63,7 @@ impl Summary {
 
 /// The part of a table that is kept in RAM.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Fences {
+struct Fences {
     /// The first id of each block.
     first_ids: Vec<u64>,
     /// Ids often rise with time, and then a new one is known to be absent without a read.
@@ -70,12 +73,12 @@ pub(crate) struct Fences {
 
 /// Listings on disk, ascending by id.
 pub(crate) struct Table {
-    pub blob: Blob,
-    pub fences: Fences,
+    blob: Blob,
+    fences: Fences,
 }
 
 impl Table {
-    pub fn open(blobs: &Blobs, id: &BlobId, fences: Fences) -> Result<Self> {
+    fn open(blobs: &Blobs, id: &BlobId, fences: Fences) -> Result<Self> {
         Ok(Self { blob: blobs.open(id)?, fences })
     }
 
@@ -133,10 +136,23 @@ pub(crate) enum Lookup {
     OnDisk(Arc<Table>),
 }
 
+/// An id and its listing, or `None` if it was deleted.
+type Change = (u64, Option<Listing>);
+
+/// What a checkpoint saves of a directory, beside its table.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Supplement {
+    fences: Fences,
+    patch: Arc<[Change]>,
+    summary: Summary,
+}
+
 #[derive(Clone, Default)]
 pub(crate) struct Directory {
     table: Option<Arc<Table>>,
-    /// Overrides the table. `None` is a deleted id.
+    /// Overrides the table. It is ascending by id.
+    patch: Arc<[Change]>,
+    /// Overrides the patch. `None` is a deleted id.
     recent: FxHashMap<u64, Option<Listing>>,
     summary: Summary,
 }
@@ -146,17 +162,38 @@ impl Directory {
         Self { summary: table.fences.summary, table: Some(Arc::new(table)), ..Self::default() }
     }
 
+    /// The inverse of [`Self::saved_form`].
+    pub fn open(blobs: &Blobs, table: &BlobId, supplement: Supplement) -> Result<Self> {
+        let Supplement { fences, patch, summary } = supplement;
+        if !patch.is_sorted_by(|a, b| a.0 < b.0) {
+            let reason = "its patch is out of order".into();
+            return Err(Error::Damaged { file: "a directory".into(), reason });
+        }
+        Ok(Self { patch, summary, ..Self::new(Table::open(blobs, table, fences)?) })
+    }
+
+    /// Describes a directory that has not changed since [`Self::new`] or [`Self::write`] made it.
+    pub fn saved_form(&self) -> (BlobId, Supplement) {
+        let table = self.table.as_ref().filter(|_| self.recent.is_empty()).expect("it was written");
+        let (fences, patch) = (table.fences.clone(), self.patch.clone());
+        (*table.blob.id(), Supplement { fences, patch, summary: self.summary })
+    }
+
     pub fn summary(&self) -> Summary {
         self.summary
     }
 
     pub fn memory_bytes(&self) -> usize {
         let fences = self.table.as_ref().map_or(0, |t| size_of_val(t.fences.first_ids.as_slice()));
-        fences + self.recent.capacity() * size_of::<(u64, Option<Listing>)>()
+        fences + (self.patch.len() + self.recent.capacity()) * size_of::<Change>()
     }
 
     pub fn lookup(&self, id: u64) -> Lookup {
-        match (self.recent.get(&id), &self.table) {
+        let patched = || {
+            let found = self.patch.binary_search_by_key(&id, |&(id, _)| id);
+            found.ok().map(|at| &self.patch[at].1)
+        };
+        match (self.recent.get(&id).or_else(patched), &self.table) {
             (Some(&listing), _) => Lookup::Known(listing),
             (None, Some(table)) if table.block_of(id).is_some() => Lookup::OnDisk(table.clone()),
             (None, _) => Lookup::Known(None),
@@ -175,41 +212,63 @@ impl Directory {
         self.recent.insert(id, new);
     }
 
-    /// Writes all the listings as one new table. It blocks.
-    pub fn write(&self, blobs: &Blobs) -> Result<Table> {
-        let mut added: Vec<_> = self.recent.iter().filter_map(|(&id, &l)| Some((id, l?))).collect();
-        added.sort_unstable_by_key(|&(id, _)| id);
-        let mut added = added.into_iter().peekable();
-        let mut writer = TableWriter::new(blobs)?;
-        if let Some(table) = &self.table {
-            for block in (0..table.fences.first_ids.len()).step_by(REWRITE_BLOCKS) {
-                for (id, listing) in table.read(block, REWRITE_BLOCKS)? {
-                    while let Some((new_id, new)) = added.next_if(|&(new_id, _)| new_id < id) {
-                        writer.push(new_id, new)?;
-                    }
-                    if !self.recent.contains_key(&id) {
-                        writer.push(id, listing)?;
-                    }
-                }
-            }
+    /// The same listings, with nothing recent. It blocks if the table has to be rewritten, which a
+    /// `patience` below 1 brings forward.
+    pub fn write(&self, blobs: &Blobs, patience: f64) -> Result<Self> {
+        let mut recent: Vec<Change> = self.recent.iter().map(|(&id, &new)| (id, new)).collect();
+        recent.sort_unstable_by_key(|&(id, _)| id);
+        let patch: Arc<[_]> = overlay(self.patch.iter().copied(), recent).collect();
+        let limit = |table: &Table| patience * MAX_PATCH_SHARE * table.fences.summary.count as f64;
+        let table = self.table.clone();
+        if table.as_ref().is_some_and(|table| patch.len() as f64 <= limit(table)) {
+            return Ok(Self { table, patch, summary: self.summary, ..Self::default() });
         }
-        added.try_for_each(|(id, listing)| writer.push(id, listing))?;
-        let table = writer.finish(blobs)?;
+        let table = rewrite(blobs, table.as_deref(), &patch)?;
         assert_eq!(table.fences.summary, self.summary, "a write named the wrong old listing");
-        Ok(table)
+        Ok(Self::new(table))
     }
 
-    /// Switches to `table`, which `written`, an earlier clone of this directory, wrote.
-    pub fn install(&mut self, written: &Directory, table: Table) {
-        self.recent.retain(|id, listing| written.recent.get(id) != Some(listing));
+    /// Switches to what `captured`, an earlier clone of this directory, wrote.
+    pub fn install(&mut self, captured: &Directory, written: Directory) {
+        self.recent.retain(|id, listing| captured.recent.get(id) != Some(listing));
         self.recent.shrink_to_fit();
-        self.table = Some(Arc::new(table));
+        (self.table, self.patch) = (written.table, written.patch);
     }
+}
+
+/// Merges two ascending lists. Where both have an id, the newer prevails.
+fn overlay(
+    older: impl IntoIterator<Item = Change>,
+    newer: impl IntoIterator<Item = Change>,
+) -> impl Iterator<Item = Change> {
+    let (mut older, mut newer) = (older.into_iter().peekable(), newer.into_iter().peekable());
+    std::iter::from_fn(move || {
+        let Some(&(next_id, _)) = newer.peek() else { return older.next() };
+        older.next_if(|&(id, _)| id == next_id);
+        older.next_if(|&(id, _)| id < next_id).or_else(|| newer.next())
+    })
+}
+
+fn rewrite(blobs: &Blobs, table: Option<&Table>, mut patch: &[Change]) -> Result<Table> {
+    let mut writer = TableWriter::new(blobs)?;
+    let mut push = |(id, new): Change| new.map_or(Ok(()), |listing| writer.push(id, listing));
+    if let Some(table) = table {
+        for block in (0..table.fences.first_ids.len()).step_by(REWRITE_BLOCKS) {
+            let rows = table.read(block, REWRITE_BLOCKS)?;
+            let is_here = |&(id, _): &Change| rows.last().is_some_and(|&(last, _)| id <= last);
+            let here;
+            (here, patch) = patch.split_at(patch.partition_point(is_here));
+            let rows = rows.into_iter().map(|(id, listing)| (id, Some(listing)));
+            overlay(rows, here.iter().copied()).try_for_each(&mut push)?;
+        }
+    }
+    patch.iter().copied().try_for_each(push)?;
+    writer.finish(blobs)
 }
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
+    use std::collections::{BTreeMap, BTreeSet};
 
     use rand::rngs::SmallRng;
     use rand::{RngExt, SeedableRng};
@@ -223,7 +282,7 @@ mod tests {
         let blobs = Blobs::new(Arc::new(MemoryDisk::new()), PartitionId(1));
         let mut rng = SmallRng::seed_from_u64(1);
         let (mut directory, mut model) = (Directory::default(), BTreeMap::new());
-        let mut captured = directory.clone();
+        let (mut captured, mut tables) = (directory.clone(), BTreeSet::new());
         for version in 0..60_000 {
             let id = rng.random_range(0..20_000);
             let old = match directory.lookup(id) {
@@ -235,13 +294,19 @@ mod tests {
             let new = rng.random_bool(0.8).then_some(Listing { address, version });
             directory.replace(id, old, new);
             model.insert(id, new);
-            match version % 5000 {
-                4000 => captured = directory.clone(),
-                4999 => directory.install(&captured, captured.write(&blobs).unwrap()),
+            match version % 250 {
+                200 => captured = directory.clone(),
+                249 => {
+                    let (table, supplement) = captured.write(&blobs, 1.0).unwrap().saved_form();
+                    tables.insert(table);
+                    let written = Directory::open(&blobs, &table, supplement).unwrap();
+                    directory.install(&captured, written);
+                }
                 _ => {}
             }
         }
+        assert!((40..100).contains(&tables.len()), "most of the 240 checkpoints save a patch");
         assert_eq!(directory.summary().count, model.values().flatten().count() as u64);
-        assert!(directory.recent.len() < 1000, "what a table holds leaves RAM");
+        assert!(directory.recent.len() + directory.patch.len() < 1100, "the rest has left RAM");
     }
 }

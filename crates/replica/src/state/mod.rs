@@ -20,7 +20,7 @@ use trellis_store::SharedIndex;
 use trellis_types::{Address, PartitionId};
 
 pub(crate) use self::command::{Command, Sighting};
-pub(crate) use self::directory::{Directory, Fences, Listing, Lookup, Table, TableWriter};
+pub(crate) use self::directory::{Directory, Listing, Lookup, Supplement, Table, TableWriter};
 pub(crate) use self::division::Advance;
 use self::division::Division;
 use self::edges::Offer;

@@ -82,7 +82,7 @@ impl Server {
 
     pub fn checkpoint(&mut self, partition: PartitionId) {
         let Some(mark) = self.groups.mark(partition) else { return };
-        let Some(capture) = self.partitions.capture(partition) else { return };
+        let Some(capture) = self.partitions.capture(partition, false) else { return };
         let checkpoint = capture.write(&self.blobs(partition)).unwrap();
         self.groups.checkpointed(mark, checkpoint.manifest().encode().into());
         self.partitions.finish_checkpoint(partition, Some(checkpoint));

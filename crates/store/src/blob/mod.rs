@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use trellis_types::PartitionId;
 
 pub use self::read::Blob;
+pub(crate) use self::read::Stream;
 pub use self::write::BlobWriter;
 use crate::{Disk, Error, PAGE_BYTES, Result};
 

@@ -50,22 +50,68 @@ impl Blob {
         Ok(contents)
     }
 
+    pub(crate) fn stream(self) -> Stream {
+        Stream { blob: self, offset: 0, chunk: Pages::default(), blocks: 0..0 }
+    }
+
     /// Reads the whole blob and checks every block.
     pub fn verify(&self) -> Result<()> {
         self.visit(0..self.id.blocks(), |_, _| {})
     }
 
-    fn visit(&self, blocks: Range<u64>, mut each: impl FnMut(u64, &[u8])) -> Result<()> {
-        let block_bytes = self.id.block_bytes();
-        let chunk_blocks = CHUNK_BYTES.div_ceil(block_bytes);
+    fn visit(&self, mut blocks: Range<u64>, mut each: impl FnMut(u64, &[u8])) -> Result<()> {
         let mut chunk = Pages::default();
-        for first in blocks.clone().step_by(chunk_blocks) {
-            chunk.resize(chunk_blocks.min((blocks.end - first) as usize) * block_bytes);
-            let read = self.file.read_at(&mut chunk, first * block_bytes as u64);
-            read.map_err(|error| Error::bad_blob(&self.id, error))?;
-            for (block, bytes) in (first..).zip(chunk.chunks(block_bytes)) {
-                each(block, self.id.verify(block, bytes)?);
+        while !blocks.is_empty() {
+            let read = self.read_chunk(blocks.clone(), &mut chunk)?;
+            blocks.start = read.end;
+            for (block, bytes) in read.zip(chunk.chunks(self.id.block_bytes())) {
+                each(block, &bytes[..self.id.payload_bytes()]);
             }
+        }
+        Ok(())
+    }
+
+    /// Reads and checks as many of these blocks as make a chunk, and returns which.
+    fn read_chunk(&self, blocks: Range<u64>, chunk: &mut Pages) -> Result<Range<u64>> {
+        let block_bytes = self.id.block_bytes();
+        let count = CHUNK_BYTES.div_ceil(block_bytes).min((blocks.end - blocks.start) as usize);
+        chunk.resize(count * block_bytes);
+        let read = self.file.read_at(chunk, blocks.start * block_bytes as u64);
+        read.map_err(|error| Error::bad_blob(&self.id, error))?;
+        for (block, bytes) in blocks.clone().zip(chunk.chunks(block_bytes)) {
+            self.id.verify(block, bytes)?;
+        }
+        Ok(blocks.start..blocks.start + count as u64)
+    }
+}
+
+/// Reads a blob from front to back, through one buffer.
+pub(crate) struct Stream {
+    blob: Blob,
+    offset: u64,
+    chunk: Pages,
+    /// Those that are in the chunk.
+    blocks: Range<u64>,
+}
+
+impl Stream {
+    /// Appends the next `len` bytes of the contents.
+    pub fn append(&mut self, len: usize, into: &mut Vec<u8>) -> Result<()> {
+        let (id, end) = (self.blob.id, self.offset + len as u64);
+        if end > id.len {
+            return Err(Error::bad_blob(&id, "it is cut short"));
+        }
+        while self.offset < end {
+            let block = self.offset / id.payload_bytes() as u64;
+            if !self.blocks.contains(&block) {
+                self.blocks = self.blob.read_chunk(block..id.blocks(), &mut self.chunk)?;
+            }
+            let start = (block - self.blocks.start) as usize * id.block_bytes();
+            let payload = &self.chunk[start..][..id.payload_bytes()];
+            let unread = &payload[(self.offset % id.payload_bytes() as u64) as usize..];
+            let piece = &unread[..unread.len().min((end - self.offset) as usize)];
+            into.extend_from_slice(piece);
+            self.offset += piece.len() as u64;
         }
         Ok(())
     }

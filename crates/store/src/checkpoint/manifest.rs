@@ -3,14 +3,15 @@
 use serde::{Deserialize, Serialize};
 use trellis_graph::Graph;
 
-use super::graph_file;
+use super::write_image;
 use crate::{BlobId, Blobs, Error, Result, SegmentEntry};
 
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
-    pub graph: BlobId,
+    /// The graph, lowest layer first.
+    pub layers: Vec<BlobId>,
     pub segments: Vec<SegmentEntry>,
     /// The rest of the replica's state, which the store does not interpret.
     pub attachments: Vec<BlobId>,
@@ -20,13 +21,13 @@ impl Manifest {
     /// The first checkpoint of a partition that was built in bulk. The graph's places are those
     /// that the segment's [`crate::SegmentWriter`] gave out.
     pub fn first(blobs: &Blobs, graph: &Graph, segment: SegmentEntry) -> Result<Self> {
-        let graph = graph_file::write(blobs, graph, &[])?;
-        Ok(Self { graph, segments: vec![segment], attachments: Vec::new() })
+        let layers = vec![write_image(blobs, graph, &[])?];
+        Ok(Self { layers, segments: vec![segment], attachments: Vec::new() })
     }
 
     pub fn blobs(&self) -> impl Iterator<Item = BlobId> {
         let segments = self.segments.iter().map(|segment| segment.blob);
-        std::iter::once(self.graph).chain(segments).chain(self.attachments.iter().copied())
+        self.layers.iter().copied().chain(segments).chain(self.attachments.iter().copied())
     }
 
     pub fn encode(&self) -> Vec<u8> {

@@ -1,94 +1,230 @@
-//! Saving an index while it goes on changing, in three steps:
+//! Saving what has changed in an index while it goes on changing, in three steps:
 //!
-//! 1. [`Index::capture`] takes a copy-on-write clone, on the control thread.
-//! 2. [`Capture::write`] writes a segment and the graph, in the background.
+//! 1. [`Index::capture`] takes the graph's journal and the new records, on the control thread.
+//! 2. [`Capture::write`] writes them as a layer and a segment, in the background. It merges earlier
+//!    ones with them if it is time, from the disk, so the graph in RAM is neither locked nor copied.
 //! 3. [`SharedIndex::install`] points the live index at the new segment, on the control thread.
 //!
-//! An index has one checkpoint under way at a time. One that fails or is dropped changes nothing.
+//! An index has one checkpoint under way at a time. One that fails or is dropped loses nothing.
 
-mod graph_file;
+mod layer;
 mod manifest;
 
-use trellis_graph::Graph;
+use std::sync::Arc;
+
+use trellis_graph::{Changes, Graph, Journal, ShelfId};
 use trellis_types::{Address, Schema};
 
+use self::layer::{Outline, Stack};
 pub use self::manifest::Manifest;
-use crate::records::Merge;
-use crate::{Blobs, Error, Index, Records, Result, SharedIndex};
+use crate::records::{Merge, Move};
+use crate::tiers::how_many_to_merge;
+use crate::{BlobId, Blobs, Error, Index, Records, Result, SharedIndex};
 
-/// How many places are rewritten under one hold of the lock.
+/// How many places one call of [`SharedIndex::install`] rewrites.
 const MOVES_PER_HOLD: usize = 4096;
+/// All layers are folded into one by the time that the upper ones are this share of the lowest.
+const MAX_UPPER_SHARE: f64 = 0.25;
 
-/// An index as it was at one moment.
-pub struct Capture(Index);
+/// The way from the disk to the graph in RAM: these layers, these journals, and the graph's own.
+#[derive(Clone, Default)]
+pub(crate) struct Saved {
+    layers: Vec<BlobId>,
+    /// Those that were captured, until their checkpoint is installed.
+    journals: Vec<Arc<Journal>>,
+}
+
+impl Saved {
+    pub fn journal_bytes(&self) -> usize {
+        self.journals.iter().map(|journal| journal.bytes()).sum()
+    }
+}
+
+/// How a checkpoint is to be taken.
+#[derive(Clone, Copy)]
+pub struct Manner {
+    /// Save the whole graph from RAM, because the layers on disk may be damaged.
+    pub afresh: bool,
+    /// From 0 to 1: how near to their limits layers and garbage may come before they are compacted.
+    /// Replicas that change alike should differ in this, or all would compact at once.
+    pub patience: f64,
+}
+
+impl Default for Manner {
+    fn default() -> Self {
+        Self { afresh: false, patience: 1.0 }
+    }
+}
+
+/// What an index had not saved at one moment.
+pub struct Capture {
+    manner: Manner,
+    outline: Outline,
+    saved: Saved,
+    records: Records,
+    vertices: Vertices,
+}
+
+/// Enough of the graph to tell which records are to be written.
+enum Vertices {
+    /// The address and place of each live vertex that is new, in address order.
+    New(Vec<(Address, u32)>),
+    /// A clone. Each shelf that changes while it is held gets copied, so it is soon dropped.
+    All(Graph),
+}
 
 /// A checkpoint whose blobs are durable.
 pub struct Checkpoint {
     pub manifest: Manifest,
     merge: Merge,
-    moves: Vec<Move>,
-}
-
-/// A record that the checkpoint has put in a new place.
-struct Move {
-    address: Address,
-    from: u32,
-    to: u32,
+    installed_moves: usize,
 }
 
 impl Index {
     /// Reads a checkpoint's graph into RAM and opens its segments. It blocks.
     pub fn load(blobs: &Blobs, schema: Schema, manifest: &Manifest) -> Result<Self> {
-        let graph = graph_file::read(blobs, &manifest.graph, schema.dim)?;
+        let graph = layer::read(blobs, &manifest.layers, schema.dim)?;
         let records = Records::open(blobs, schema, &manifest.segments)?;
-        if live_vertices(&graph).any(|(_, place)| records.locate(place).is_none()) {
-            return Err(Error::bad_blob(&manifest.graph, "a live vertex has no record"));
+        if live_vertices(&graph).any(|(_, place)| !records.holds(place)) {
+            return Err(Error::bad_blob(&manifest.layers[0], "a live vertex has no record"));
         }
-        Ok(Self { graph, records, generation: 0 })
+        let saved = Saved { layers: manifest.layers.clone(), journals: Vec::new() };
+        Ok(Self { records, saved, ..Self::new(schema, graph) })
     }
 
-    pub fn capture(&self) -> Capture {
-        Capture(self.clone())
+    /// The size of the graph's changes that no installed checkpoint holds.
+    pub fn journal_bytes(&self) -> usize {
+        self.saved.journal_bytes() + self.graph.journal_bytes()
+    }
+
+    pub fn capture(&mut self, mut manner: Manner) -> Capture {
+        self.saved.journals.push(Arc::new(self.graph.turn_journal()));
+        manner.afresh |= self.saved.layers.is_empty();
+        let new = self.new_vertices();
+        let is_merge_due =
+            Merge::is_due(&self.records, new.len(), self.graph.counts().live(), manner.patience);
+        let vertices = match manner.afresh || is_merge_due {
+            true => Vertices::All(self.graph.clone()),
+            false => Vertices::New(new),
+        };
+        let (saved, records) = (self.saved.clone(), self.records.clone());
+        Capture { manner, outline: Outline::of(&self.graph), saved, records, vertices }
+    }
+
+    fn new_vertices(&self) -> Vec<(Address, u32)> {
+        let inserted = self.saved.journals.iter().flat_map(|journal| journal.inserted());
+        let with_place = |&address: &Address| {
+            let (shelf, index) = self.graph.find(address)?;
+            shelf.state(index).is_live().then(|| (address, shelf.place(index)))
+        };
+        let mut new: Vec<_> = inserted.filter_map(with_place).collect();
+        new.sort_unstable();
+        new.dedup();
+        new
     }
 }
 
 impl Capture {
     pub fn write(self, blobs: &Blobs) -> Result<Checkpoint> {
-        let Index { graph, records, .. } = &self.0;
-        let merge = Merge::write(blobs, records, || live_vertices(graph).map(|(_, place)| place))?;
-        let mut vertices = live_vertices(graph);
-        let moves: Vec<Move> = (merge.moves())
-            .map(|(from, to)| {
-                let found = vertices.find(|&(_, place)| place == from);
-                Move { address: found.expect("records move in address order").0, from, to }
-            })
-            .collect();
-        let graph = graph_file::write(blobs, graph, &moves)?;
-        let manifest = Manifest { graph, segments: merge.entries(), attachments: Vec::new() };
-        Ok(Checkpoint { manifest, merge, moves })
+        let Self { manner, outline, saved, records, vertices } = self;
+        let (plan, image) = match vertices {
+            Vertices::New(new) => (Merge::plan_flush(&records, new), None),
+            Vertices::All(graph) => (
+                Merge::plan(&records, || live_vertices(&graph), manner.patience),
+                manner.afresh.then_some(graph),
+            ),
+        };
+        let merge = plan.write(blobs, &records)?;
+        let layers = match image {
+            Some(graph) => vec![write_image(blobs, &graph, merge.moves())?],
+            None => write_changes(blobs, &outline, &saved, merge.moves(), manner.patience)?,
+        };
+        let manifest = Manifest { layers, segments: merge.entries(), attachments: Vec::new() };
+        Ok(Checkpoint { manifest, merge, installed_moves: 0 })
+    }
+}
+
+/// Writes a whole graph as one layer, with its places as they will be after `moves`.
+fn write_image(blobs: &Blobs, graph: &Graph, mut moves: &[Move]) -> Result<BlobId> {
+    Outline::of(graph).write_layer(blobs, |id, changes| {
+        changes.image(graph.shelf(id).expect("a shelf of the outline"));
+        note_moves(id, &mut moves, changes);
+        Ok(())
+    })
+}
+
+/// Writes the journals and `moves` as a layer, which may take in earlier ones. Returns the stack.
+fn write_changes(
+    blobs: &Blobs,
+    outline: &Outline,
+    saved: &Saved,
+    mut moves: &[Move],
+    patience: f64,
+) -> Result<Vec<BlobId>> {
+    let (lowest, upper) = saved.layers.split_first().expect("the first checkpoint is an image");
+    let newest_first: Vec<u64> = upper.iter().rev().map(|layer| layer.len).collect();
+    let new_bytes = (saved.journal_bytes() + moves.len() * Changes::PLACE_BYTES) as u64;
+    let upper_bytes = new_bytes + newest_first.iter().sum::<u64>();
+    let folds = upper_bytes as f64 > patience * MAX_UPPER_SHARE * lowest.len as f64;
+    let kept = match folds {
+        true => 0,
+        false => saved.layers.len() - how_many_to_merge(new_bytes, &newest_first),
+    };
+    let (kept, merged) = saved.layers.split_at(kept);
+    let mut stack = Stack::open(blobs, merged)?;
+    let layer = outline.write_layer(blobs, |id, changes| {
+        stack.read(id, changes)?;
+        saved.journals.iter().for_each(|journal| changes.0.extend(journal.changes(id)));
+        note_moves(id, &mut moves, changes);
+        if folds {
+            let shelf = outline.replay(id, changes, lowest)?;
+            changes.0.clear();
+            changes.image(&shelf);
+        }
+        Ok(())
+    })?;
+    Ok([kept, &[layer]].concat())
+}
+
+/// Takes a shelf's moves from the front of a list.
+fn note_moves(shelf: ShelfId, moves: &mut &[Move], changes: &mut Changes) {
+    while let Some((Move { address, to, .. }, rest)) = moves.split_first()
+        && let (on, index) = ShelfId::of(*address)
+        && on == shelf
+    {
+        changes.set_place(index, *to);
+        *moves = rest;
     }
 }
 
 impl SharedIndex {
-    /// Frees the tail and the segments that a checkpoint of this very index has replaced.
-    /// Searches go on meanwhile: both places of a record are valid until the end.
-    pub fn install(&self, checkpoint: Checkpoint) -> Manifest {
-        let Checkpoint { manifest, merge, moves } = checkpoint;
-        merge.begin(&mut self.write().records);
-        for moves in moves.chunks(MOVES_PER_HOLD) {
-            let mut index = self.write();
-            for &Move { address, from, to } in moves {
-                // Otherwise the slot has been freed since the capture, and perhaps reused.
-                if index.graph.place(address) == Some(from) {
-                    index.graph.set_place(address, to);
-                }
-            }
-            parking_lot::RwLockWriteGuard::unlock_fair(index);
+    /// Takes one short step in switching to a checkpoint of this very index, and returns whether
+    /// that was the last. The index may be searched and changed between steps: both places of a
+    /// record are valid until the end.
+    pub fn install(&self, checkpoint: &mut Checkpoint) -> bool {
+        let Checkpoint { manifest, merge, installed_moves } = checkpoint;
+        let mut index = self.write();
+        if *installed_moves == 0 {
+            merge.begin(&mut index.records);
         }
-        // Dropping a segment frees its cached blocks, which must not happen under the lock.
-        let former_segments = merge.finish(&mut self.write().records);
-        drop(former_segments);
-        manifest
+        for &Move { address, from, to } in
+            merge.moves()[*installed_moves..].iter().take(MOVES_PER_HOLD)
+        {
+            // Otherwise the slot has been freed since the capture, and perhaps reused.
+            if index.graph.place(address) == Some(from) {
+                index.graph.set_place(address, to);
+            }
+            *installed_moves += 1;
+        }
+        if *installed_moves < merge.moves().len() {
+            return false;
+        }
+        let saved = Saved { layers: manifest.layers.clone(), journals: Vec::new() };
+        let replaced =
+            (merge.finish(&mut index.records), std::mem::replace(&mut index.saved, saved));
+        // Freeing journals and cached blocks takes a while, so the lock goes first.
+        drop((index, replaced));
+        true
     }
 }
 

@@ -6,48 +6,93 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use trellis_types::Address;
+
 use super::segment::Segment;
 use super::{Record, Records, SegmentEntry, SegmentWriter, TAIL, split};
 use crate::blob::CHUNK_BYTES;
+use crate::tiers::how_many_to_merge;
 use crate::{Blobs, Error, Result};
 
-/// A segment is rewritten once more than this share of its rows is garbage.
-const MAX_GARBAGE_PERCENT: u64 = 20;
-/// A segment is left alone if it is more than this many times the size of what is being written.
-/// That keeps both the number of segments and the rewrites of each record logarithmic.
-const SIZE_RATIO: u64 = 2;
-/// Well within the numbers that a place can hold.
-const MAX_SEGMENTS: usize = 32;
+/// A segment is rewritten by the time that this share of its rows is garbage.
+const MAX_GARBAGE_SHARE: f64 = 0.2;
+
+/// A live record that goes to the new segment.
+pub(crate) struct Move {
+    pub address: Address,
+    pub from: u32,
+    pub to: u32,
+}
 
 /// How a checkpoint changes a replica's segments.
 pub(crate) struct Merge {
     kept: Vec<Arc<Segment>>,
     written: Option<Arc<Segment>>,
     tail_end_row: u64,
-    /// Each moved record's old place, in the order of its new row.
-    old_places: Vec<u32>,
+    /// In address order.
+    moves: Vec<Move>,
+}
+
+/// A merge whose segment is yet to be written.
+pub(crate) struct Plan(Merge);
+
+impl Plan {
+    pub fn write(self, blobs: &Blobs, records: &Records) -> Result<Merge> {
+        let Self(mut merge) = self;
+        if !merge.moves.is_empty() {
+            merge.written = Some(copy(blobs, records, &mut merge.moves)?);
+        }
+        Ok(merge)
+    }
 }
 
 impl Merge {
-    /// Writes the new segment. `live` yields the places of all live vertices, in address order.
-    pub fn write<I: Iterator<Item = u32>>(
-        blobs: &Blobs,
-        records: &Records,
-        live: impl Fn() -> I,
-    ) -> Result<Self> {
-        let (merged, kept) = choose(records, live());
-        let old_places: Vec<u32> = live().filter(|&place| is_moved(&kept, place)).collect();
-        let written = match old_places.is_empty() {
-            true => None,
-            false => Some(copy(blobs, records, &merged, &old_places)?),
-        };
-        Ok(Self { kept, written, tail_end_row: records.tail.end_row(), old_places })
+    /// Whether some segment should be merged with the `new` live records of the tail. Which, only a
+    /// pass over all `live` vertices can tell.
+    pub fn is_due(records: &Records, new: usize, live: usize, patience: f64) -> bool {
+        let mut rows: Vec<u64> = records.segments.iter().map(|s| s.entry.rows.into()).collect();
+        rows.sort_unstable();
+        is_wasteful((live - new) as u64, rows.iter().sum(), patience)
+            || how_many_to_merge(new as u64, &rows) > 0
     }
 
-    /// The old and new place of each record that moved, in address order.
-    pub fn moves(&self) -> impl Iterator<Item = (u32, u32)> {
-        let number = self.written.as_ref().map_or(TAIL, |segment| segment.entry.number);
-        (0..).zip(&self.old_places).map(move |(row, &old)| (old, super::place(number, row)))
+    /// Takes the address and place of each live vertex that is in the tail, in address order.
+    pub fn plan_flush(records: &Records, new: Vec<(Address, u32)>) -> Plan {
+        Self::keeping(records, records.segments.clone(), new.into_iter())
+    }
+
+    /// `live` yields the addresses and places of all live vertices, in address order.
+    pub fn plan<I: Iterator<Item = (Address, u32)>>(
+        records: &Records,
+        live: impl Fn() -> I,
+        patience: f64,
+    ) -> Plan {
+        let mut live_rows = [0u64; 1 << u8::BITS];
+        live().for_each(|(_, place)| live_rows[usize::from(split(place).0)] += 1);
+        let live_in = |segment: &Segment| live_rows[usize::from(segment.entry.number)];
+
+        let mut kept = records.segments.clone();
+        kept.sort_by_key(|segment| segment.entry.rows);
+        let rows: Vec<u64> = kept.iter().map(|segment| segment.entry.rows.into()).collect();
+        kept.drain(..how_many_to_merge(live_rows[usize::from(TAIL)], &rows));
+        kept.retain(|segment| !is_wasteful(live_in(segment), segment.entry.rows.into(), patience));
+        Self::keeping(records, kept, live())
+    }
+
+    fn keeping(
+        records: &Records,
+        kept: Vec<Arc<Segment>>,
+        vertices: impl Iterator<Item = (Address, u32)>,
+    ) -> Plan {
+        let mut stays = [false; 1 << u8::BITS];
+        kept.iter().for_each(|segment| stays[usize::from(segment.entry.number)] = true);
+        let moved = vertices.filter(|&(_, place)| !stays[usize::from(split(place).0)]);
+        let moves = moved.map(|(address, from)| Move { address, from, to: from }).collect();
+        Plan(Self { kept, written: None, tail_end_row: records.tail.end_row(), moves })
+    }
+
+    pub fn moves(&self) -> &[Move] {
+        &self.moves
     }
 
     pub fn entries(&self) -> Vec<SegmentEntry> {
@@ -69,49 +114,23 @@ impl Merge {
     }
 }
 
-fn is_moved(kept: &[Arc<Segment>], place: u32) -> bool {
-    kept.iter().all(|segment| segment.entry.number != split(place).0)
+fn is_wasteful(live: u64, rows: u64, patience: f64) -> bool {
+    (live as f64) < (1.0 - patience * MAX_GARBAGE_SHARE) * rows as f64
 }
 
-/// Splits the segments into those to merge and those to keep.
-fn choose(
-    records: &Records,
-    live: impl Iterator<Item = u32>,
-) -> (Vec<Arc<Segment>>, Vec<Arc<Segment>>) {
-    let mut live_rows = [0u64; 1 << u8::BITS];
-    live.for_each(|place| live_rows[usize::from(split(place).0)] += 1);
-    let live_in = |segment: &Segment| live_rows[usize::from(segment.entry.number)];
-
-    let mut segments = records.segments.clone();
-    segments.sort_by_key(|segment| live_in(segment));
-    let crowded = segments.len() >= MAX_SEGMENTS;
-    let mut rows_to_write = live_rows[usize::from(TAIL)];
-    segments.into_iter().partition(|segment| {
-        let (live, rows) = (live_in(segment), u64::from(segment.entry.rows));
-        let wasteful = 100 * live < (100 - MAX_GARBAGE_PERCENT) * rows;
-        let merge = crowded || wasteful || live <= SIZE_RATIO * rows_to_write;
-        rows_to_write += if merge { live } else { 0 };
-        merge
-    })
-}
-
-fn copy(
-    blobs: &Blobs,
-    records: &Records,
-    sources: &[Arc<Segment>],
-    places: &[u32],
-) -> Result<Arc<Segment>> {
+/// Writes the records as a new segment, and fills in where each went.
+fn copy(blobs: &Blobs, records: &Records, moves: &mut [Move]) -> Result<Arc<Segment>> {
     let number = (TAIL + 1..).find(|&n| records.segment(n).is_none()).expect("a number is free");
     let mut writer = SegmentWriter::numbered(blobs, &records.schema, number)?;
-    let mut cursors: Vec<_> = sources.iter().map(|segment| Cursor::new(segment)).collect();
-    for &place in places {
-        let (source, row) = split(place);
+    let mut cursors: Vec<_> = records.segments.iter().map(|segment| Cursor::new(segment)).collect();
+    for Move { from, to, .. } in moves {
+        let (source, row) = split(*from);
         let record = match cursors.iter_mut().find(|c| c.segment.entry.number == source) {
             Some(cursor) => cursor.seek(row)?,
             None => records.tail.get(row).filter(|_| source == TAIL),
         };
         let record = record.ok_or_else(|| Error::damaged("the index", "a vertex has no record"))?;
-        writer.push(record.id, record.version, record.vector)?;
+        *to = writer.push(record.id, record.version, record.vector)?;
     }
     Segment::open(blobs, &records.schema, &writer.finish()?)
 }

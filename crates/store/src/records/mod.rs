@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use trellis_types::Schema;
 
-pub(crate) use self::merge::Merge;
+pub(crate) use self::merge::{Merge, Move};
 use self::segment::Segment;
 pub use self::segment::{RecordHandle, SegmentEntry, SegmentWriter};
 use self::tail::Tail;
@@ -123,6 +123,12 @@ impl Records {
             (TAIL, row) => self.tail.get(row).map(Located::Memory),
             (number, row) => self.segment(number)?.handle(row).map(Located::Disk),
         }
+    }
+
+    /// Whether a segment has this place.
+    pub(crate) fn holds(&self, place: u32) -> bool {
+        let (number, row) = split(place);
+        self.segment(number).is_some_and(|segment| row < segment.entry.rows)
     }
 
     /// The size of the records that only a checkpoint can move out of RAM.

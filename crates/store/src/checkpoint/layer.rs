@@ -1,0 +1,146 @@
+//! A graph on disk is a stack of layers. The lowest holds an image of every shelf, and each of the
+//! others what changed between two checkpoints.
+//!
+//! A layer is an outline of the graph, and then the changes of each of its shelves, each with its
+//! length before it. All layers are in the same order, so a stack is read one shelf at a time.
+
+use std::iter::Peekable;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use trellis_graph::{Changes, Graph, Shelf, ShelfId};
+use trellis_types::CellId;
+
+use crate::blob::Stream;
+use crate::{BlobId, BlobWriter, Blobs, Error, Result};
+
+/// All of a graph but what is on its shelves.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Outline {
+    epoch: u64,
+    wirings: u64,
+    dim: usize,
+    max_degree: u8,
+    /// Each cell and its number of shelves.
+    cells: Vec<(CellId, u32)>,
+}
+
+impl Outline {
+    pub fn of(graph: &Graph) -> Self {
+        let cells = graph.cells().into_iter().map(|cell| (cell, graph.shelves(cell).len() as u32));
+        Self {
+            epoch: graph.epoch,
+            wirings: graph.wirings,
+            dim: graph.dim(),
+            max_degree: graph.max_degree() as u8,
+            cells: cells.collect(),
+        }
+    }
+
+    /// Writes a layer. `fill` is called for each shelf in order, to give its changes.
+    pub fn write_layer(
+        &self,
+        blobs: &Blobs,
+        mut fill: impl FnMut(ShelfId, &mut Changes) -> Result<()>,
+    ) -> Result<BlobId> {
+        let (mut writer, mut changes) = (blobs.writer()?, Changes::default());
+        write_frame(&mut writer, &postcard::to_stdvec(self).expect("an outline is plain data"))?;
+        for shelf in self.cells.iter().copied().flat_map(shelves_of) {
+            changes.0.clear();
+            fill(shelf, &mut changes)?;
+            write_frame(&mut writer, &changes.0)?;
+        }
+        writer.finish()
+    }
+
+    /// Replays a shelf's changes. If they make no sense, `blamed` is reported as damaged.
+    pub fn replay(&self, id: ShelfId, changes: &Changes, blamed: &BlobId) -> Result<Shelf> {
+        let shelf = Shelf::replay(&changes.0).map_err(|error| Error::bad_blob(blamed, error))?;
+        let shape = (shelf.id(), shelf.anchor().len(), shelf.max_degree());
+        let fits = shape == (id, self.dim, self.max_degree.into());
+        fits.then_some(shelf).ok_or_else(|| malformed(blamed))
+    }
+}
+
+/// Reads a whole stack, which is not empty, into RAM.
+pub(super) fn read(blobs: &Blobs, layers: &[BlobId], dim: usize) -> Result<Graph> {
+    let top = layers.last().ok_or_else(|| Error::damaged("a manifest", "it lists no graph"))?;
+    let outline = read_outline(&mut blobs.open(top)?.stream(), top)?;
+    if outline.dim != dim {
+        return Err(malformed(top));
+    }
+    let (mut stack, mut changes) = (Stack::open(blobs, layers)?, Changes::default());
+    let mut graph = Graph::new(dim, outline.max_degree.into());
+    (graph.epoch, graph.wirings) = (outline.epoch, outline.wirings);
+    for &cell in &outline.cells {
+        let shelves = shelves_of(cell).map(|id| {
+            changes.0.clear();
+            stack.read(id, &mut changes)?;
+            outline.replay(id, &changes, top).map(Arc::new)
+        });
+        graph.put_cell(cell.0, shelves.collect::<Result<_>>()?);
+    }
+    Ok(graph)
+}
+
+type Shelves = Peekable<Box<dyn Iterator<Item = ShelfId>>>;
+
+/// Consecutive layers, each with the shelves that have yet to be read from it.
+pub(super) struct Stack(Vec<(Stream, Shelves)>);
+
+impl Stack {
+    pub fn open(blobs: &Blobs, layers: &[BlobId]) -> Result<Self> {
+        let open = |id| {
+            let mut stream = blobs.open(id)?.stream();
+            let shelves = read_outline(&mut stream, id)?.cells.into_iter().flat_map(shelves_of);
+            Ok((stream, (Box::new(shelves) as Box<dyn Iterator<Item = _>>).peekable()))
+        };
+        layers.iter().map(open).collect::<Result<_>>().map(Self)
+    }
+
+    /// Appends what every layer has for a shelf, which must follow the last that was asked for.
+    pub fn read(&mut self, wanted: ShelfId, changes: &mut Changes) -> Result<()> {
+        for (stream, shelves) in &mut self.0 {
+            let start = changes.0.len();
+            while let Some(shelf) = shelves.next_if(|&shelf| shelf <= wanted) {
+                read_frame(stream, &mut changes.0)?;
+                if shelf != wanted {
+                    // Its cell has been emptied since.
+                    changes.0.truncate(start);
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn shelves_of((cell, count): (CellId, u32)) -> impl Iterator<Item = ShelfId> {
+    (0..count).map(move |number| ShelfId { cell, number })
+}
+
+fn read_outline(stream: &mut Stream, id: &BlobId) -> Result<Outline> {
+    let mut bytes = Vec::new();
+    read_frame(stream, &mut bytes)?;
+    let is_sound = |outline: &Outline| {
+        Graph::DEGREES.contains(&outline.max_degree.into())
+            && outline.cells.is_sorted_by(|a, b| a.0 < b.0)
+    };
+    postcard::from_bytes(&bytes).ok().filter(is_sound).ok_or_else(|| malformed(id))
+}
+
+fn malformed(id: &BlobId) -> Error {
+    Error::bad_blob(id, "it is not a graph of this collection")
+}
+
+fn write_frame(writer: &mut BlobWriter, frame: &[u8]) -> Result<()> {
+    writer.write(&(frame.len() as u32).to_le_bytes())?;
+    writer.write(frame)
+}
+
+fn read_frame(stream: &mut Stream, into: &mut Vec<u8>) -> Result<()> {
+    let start = into.len();
+    stream.append(size_of::<u32>(), into)?;
+    let length = u32::from_le_bytes(into[start..].try_into().expect("four bytes were appended"));
+    into.truncate(start);
+    stream.append(length as usize, into)
+}

@@ -67,7 +67,7 @@ func (n *Node) start(founder bool) error {
 func (n *Node) arguments(founder bool) []string {
 	c := n.cluster
 	args := []string{"serve", "--data", n.Disk.data(), "--listen", n.listen, "--advertise", n.advertise,
-		"--memory", c.Memory, "--threads", fmt.Sprint(c.Threads)}
+		"--memory", c.Memory, "--threads", fmt.Sprint(c.Threads), "--insecure"}
 	if c.Zoned {
 		args = append(args, "--zone", fmt.Sprint("zone-", n.Index%3))
 	}

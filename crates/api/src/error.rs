@@ -19,6 +19,10 @@ const CODE_KEY: &str = "trellis-error";
 pub enum ErrorCode {
     /// The request is malformed, or a value in it is out of range.
     InvalidArgument,
+    /// The call needs TLS and an API key.
+    Unauthenticated,
+    /// The API key does not allow this call.
+    PermissionDenied,
     /// There is no such collection or route.
     NotFound,
     /// The route does not take this HTTP method.
@@ -55,6 +59,8 @@ impl ErrorCode {
     fn forms(self) -> (&'static str, u16, Code) {
         match self {
             Self::InvalidArgument => ("invalid_argument", 400, Code::InvalidArgument),
+            Self::Unauthenticated => ("unauthenticated", 401, Code::Unauthenticated),
+            Self::PermissionDenied => ("permission_denied", 403, Code::PermissionDenied),
             Self::NotFound => ("not_found", 404, Code::NotFound),
             Self::MethodNotAllowed => ("method_not_allowed", 405, Code::Unimplemented),
             Self::AlreadyExists => ("already_exists", 409, Code::AlreadyExists),
@@ -154,7 +160,15 @@ mod tests {
 
     #[test]
     fn every_code_survives_each_way_of_sending_it() {
-        let blamed = [InvalidArgument, NotFound, MethodNotAllowed, AlreadyExists, TooLarge];
+        let blamed = [
+            InvalidArgument,
+            Unauthenticated,
+            PermissionDenied,
+            NotFound,
+            MethodNotAllowed,
+            AlreadyExists,
+            TooLarge,
+        ];
         for code in blamed.into_iter().chain([Overloaded, Unavailable, DeadlineExceeded, Internal])
         {
             let error = Error::new(code, "do otherwise");

@@ -54,9 +54,8 @@ pub struct Generate {
 /// The collection under test.
 #[derive(Debug, clap::Args)]
 pub struct Place {
-    /// Any server of the cluster.
-    #[arg(long, env = "TRELLIS_URL", default_value = "http://127.0.0.1:7700")]
-    pub url: String,
+    #[command(flatten)]
+    pub access: trellis_client::Access,
     #[arg(long, default_value = "bench")]
     pub collection: String,
     /// The file that remembers what earlier runs wrote. [default: COLLECTION.bench.json]

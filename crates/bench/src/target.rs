@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use tokio::runtime::{Builder, Runtime};
-use trellis_client::{Client, ClusterStatus, Collection};
+use trellis_client::{Access, Client, ClusterStatus, Collection};
 use trellis_standin::{DIM, Fbin, Standin};
 use trellis_types::{Metric, Schema};
 
@@ -22,18 +22,18 @@ pub struct Connection {
 
 impl Connection {
     /// For occasional calls and bulk work. It keeps up with the cluster between calls.
-    pub fn shared(url: &str) -> Result<Self> {
-        Self::on(Builder::new_multi_thread().worker_threads(4), url)
+    pub fn shared(access: &Access) -> Result<Self> {
+        Self::on(Builder::new_multi_thread().worker_threads(4), access)
     }
 
     /// For one thread of load, whose requests then never wait for another thread.
-    pub fn for_one_thread(url: &str) -> Result<Self> {
-        Self::on(&mut Builder::new_current_thread(), url)
+    pub fn for_one_thread(access: &Access) -> Result<Self> {
+        Self::on(&mut Builder::new_current_thread(), access)
     }
 
-    fn on(builder: &mut Builder, url: &str) -> Result<Self> {
+    fn on(builder: &mut Builder, access: &Access) -> Result<Self> {
         let runtime = builder.enable_all().build()?;
-        let client = runtime.block_on(Client::connect(url))?;
+        let client = runtime.block_on(Client::connect(access))?;
         Ok(Self { client, runtime })
     }
 
@@ -43,7 +43,7 @@ impl Connection {
 }
 
 pub struct Target {
-    pub url: String,
+    pub access: Access,
     pub name: String,
     pub schema: Schema,
     pub control: Connection,
@@ -108,9 +108,9 @@ impl Target {
         vectors: Vectors,
         population: Population,
     ) -> Self {
-        let (url, name) = (place.url.clone(), place.collection.clone());
+        let (access, name) = (place.access.clone(), place.collection.clone());
         let schema = collection.settings().schema();
-        Self { url, name, schema, control, vectors, population, state_file: None }
+        Self { access, name, schema, control, vectors, population, state_file: None }
     }
 
     pub fn standin(&self) -> Arc<Standin> {
@@ -191,7 +191,7 @@ impl Target {
 }
 
 fn describe(place: &Place) -> Result<(Connection, Collection)> {
-    let control = Connection::shared(&place.url)?;
+    let control = Connection::shared(&place.access)?;
     let collection = control.runtime.block_on(control.client.collection(&place.collection))?;
     ensure!(collection.count > 0, "`{}` is empty; use `trellis bench load`", place.collection);
     Ok((control, collection))

@@ -18,6 +18,7 @@
 //! (`search`). Searches to one server share a few streams (`stream`). A write is sent again only
 //! if it certainly was not taken (`write`).
 
+mod access;
 mod call;
 mod health;
 mod import;
@@ -31,7 +32,6 @@ mod write;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tonic::transport::Channel;
 use trellis_api::proto;
 pub use trellis_api::{
     CheckReport, ClusterStatus, Collection, CollectionSettings, Datatype, DrainReport, Error,
@@ -39,6 +39,8 @@ pub use trellis_api::{
     ServerStatus, StoredPoint, Trace, WriteResult,
 };
 
+pub use crate::access::Access;
+use crate::access::Channel;
 use crate::call::Retry;
 pub use crate::import::*;
 use crate::routes::Routes;
@@ -48,6 +50,7 @@ use crate::search::HedgeBudget;
 const CALL_TIMEOUT: Duration = Duration::from_secs(40);
 const READ_TIMEOUT: Duration = Duration::from_secs(8);
 const CHECK_TIMEOUT: Duration = Duration::from_secs(3600);
+const BULK_PING_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A connection to a cluster. Clones share it. It does its background work on the Tokio runtime
 /// that it is used from, until the last clone is dropped.
@@ -58,15 +61,15 @@ pub struct Client {
 }
 
 impl Client {
-    /// Connects to a whole cluster through the server at `url`, or through the first that answers
-    /// if `url` lists several with commas between.
-    pub async fn connect(url: &str) -> Result<Self, Error> {
-        Routes::discover(url, false).await.map(Self::new)
+    /// Connects to a whole cluster through the server at a URL, or through the first that answers
+    /// if it lists several with commas between.
+    pub async fn connect(access: impl Into<Access>) -> Result<Self, Error> {
+        Routes::discover(access.into(), false).await.map(Self::new)
     }
 
-    /// Connects to the server at `url` alone, which then coordinates every call.
-    pub async fn pinned(url: &str) -> Result<Self, Error> {
-        Routes::discover(url, true).await.map(Self::new)
+    /// Connects to the server at a URL alone, which then coordinates every call.
+    pub async fn pinned(access: impl Into<Access>) -> Result<Self, Error> {
+        Routes::discover(access.into(), true).await.map(Self::new)
     }
 
     fn new(routes: Arc<Routes>) -> Self {
@@ -82,8 +85,13 @@ impl Client {
     }
 
     /// A new connection to a healthy server, for a transfer that should not hold up searches.
-    pub fn channel(&self) -> Channel {
-        self.routes.any_server(&[]).expect("a client knows at least one server").bulk_channel()
+    fn bulk_channel(&self) -> Result<Channel, Error> {
+        let server = self.routes.any_server(&[]).expect("a client knows at least one server");
+        self.bulk_channel_to(&server.url)
+    }
+
+    fn bulk_channel_to(&self, url: &str) -> Result<Channel, Error> {
+        self.routes.dialer.channel(url, BULK_PING_TIMEOUT)
     }
 
     /// Creates a collection. Doing so again with the same settings changes nothing.

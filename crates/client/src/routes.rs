@@ -12,6 +12,7 @@ use arc_swap::ArcSwap;
 use tokio::sync::Notify;
 use trellis_api::{Error, proto};
 
+use crate::access::{Access, Dialer};
 use crate::call::{Failure, MAX_TRIES};
 use crate::layouts::{Advice, Layouts};
 use crate::server::Server;
@@ -25,6 +26,7 @@ pub struct Routes {
     /// may work where the one that it advertises does not.
     seed: Arc<Server>,
     pinned: bool,
+    pub dialer: Dialer,
     /// Never empty.
     servers: ArcSwap<BTreeMap<u32, Arc<Server>>>,
     turn: AtomicUsize,
@@ -33,25 +35,33 @@ pub struct Routes {
 }
 
 impl Routes {
-    /// Learns the cluster from the first of `urls` that answers, and keeps following it.
-    pub async fn discover(urls: &str, pinned: bool) -> Result<Arc<Self>, Error> {
-        let mut failures = Vec::new();
-        for url in urls.split(',').map(str::trim) {
-            match Server::new(0, url, 1)?.routes(DISCOVER_TIMEOUT, Default::default()).await {
-                Ok(reply) => return Self::start(url, pinned, &reply),
+    /// Learns the cluster from the first URL that answers, and keeps following it.
+    pub async fn discover(access: Access, pinned: bool) -> Result<Arc<Self>, Error> {
+        let (dialer, mut failures) = (Dialer::new(&access)?, Vec::new());
+        for url in access.url.split(',').map(str::trim) {
+            let server = Server::new(&dialer, 0, url, 1)?;
+            match server.routes(DISCOVER_TIMEOUT, Default::default()).await {
+                Ok(reply) => return Self::start(dialer, url, pinned, &reply),
+                Err(Failure::NotTaken(error)) if error.code.blames_request() => return Err(error),
                 Err(failure) => failures.push(format!("{url} ({})", Error::from(failure))),
             }
         }
         Err(Error::unavailable(format!("no Trellis server answers at {}", failures.join(" or "))))
     }
 
-    fn start(url: &str, pinned: bool, reply: &proto::Routes) -> Result<Arc<Self>, Error> {
+    fn start(
+        dialer: Dialer,
+        url: &str,
+        pinned: bool,
+        reply: &proto::Routes,
+    ) -> Result<Arc<Self>, Error> {
         let own = reply.servers.iter().find(|server| server.id == reply.answered_by);
-        let seed = Server::new(reply.answered_by, url, own.map_or(1, |own| own.threads))?;
+        let seed = Server::new(&dialer, reply.answered_by, url, own.map_or(1, |own| own.threads))?;
         let servers = ArcSwap::from_pointee(BTreeMap::from([(seed.id, seed.clone())]));
         let routes = Arc::new(Self {
             seed,
             pinned,
+            dialer,
             servers,
             turn: 0.into(),
             layouts: Layouts::default(),
@@ -167,7 +177,7 @@ impl Routes {
                 Some(server) if server.url == route.url || server.id == self.seed.id => {
                     Ok(server.clone())
                 }
-                _ => Server::new(route.id, &route.url, route.threads),
+                _ => Server::new(&self.dialer, route.id, &route.url, route.threads),
             };
             if let Ok(server) = server {
                 server.health.hear_report(route.load);

@@ -6,11 +6,11 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
-use tonic::transport::{Channel, Endpoint};
 use trellis_api::Error;
 use trellis_api::proto::trellis_client::TrellisClient;
 use trellis_api::proto::{Routes, RoutesRequest};
 
+use crate::access::{Channel, Dialer};
 use crate::call::Failure;
 use crate::health::Health;
 use crate::stream::SearchStream;
@@ -21,16 +21,12 @@ const MAX_CONNECTIONS: usize = 64;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
-/// A host that loses power closes no connection, so only unanswered pings reveal it.
-const PING_INTERVAL: Duration = Duration::from_secs(2);
 const PING_TIMEOUT: Duration = Duration::from_secs(8);
-const BULK_PING_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct Server {
     pub id: u32,
     pub url: String,
     pub health: Arc<Health>,
-    endpoint: Endpoint,
     /// A server deals connections to its threads in turn, so there is one for each thread. Each
     /// connects when first used, and again after it breaks.
     streams: Vec<SearchStream>,
@@ -38,12 +34,13 @@ pub struct Server {
 }
 
 impl Server {
-    pub fn new(id: u32, url: &str, threads: u32) -> Result<Arc<Self>, Error> {
-        let endpoint = endpoint(url)?;
+    pub fn new(dialer: &Dialer, id: u32, url: &str, threads: u32) -> Result<Arc<Self>, Error> {
         let health = Arc::new(Health::default());
-        let connect = |_| SearchStream::new(stub(endpoint.connect_lazy()), health.clone());
-        let streams = (0..(threads as usize).clamp(1, MAX_CONNECTIONS)).map(connect).collect();
-        Ok(Arc::new(Self { id, url: url.to_owned(), health, endpoint, streams, turn: 0.into() }))
+        let connect =
+            |_| Ok(SearchStream::new(stub(dialer.channel(url, PING_TIMEOUT)?), health.clone()));
+        let streams = (0..(threads as usize).clamp(1, MAX_CONNECTIONS)).map(connect);
+        let streams = streams.collect::<Result<_, Error>>()?;
+        Ok(Arc::new(Self { id, url: url.to_owned(), health, streams, turn: 0.into() }))
     }
 
     pub fn next_stream(&self) -> &SearchStream {
@@ -52,10 +49,6 @@ impl Server {
 
     pub fn stub(&self) -> Stub {
         self.next_stream().stub()
-    }
-
-    pub fn bulk_channel(&self) -> Channel {
-        self.endpoint.clone().keep_alive_timeout(BULK_PING_TIMEOUT).connect_lazy()
     }
 
     pub async fn routes(
@@ -89,25 +82,6 @@ async fn probe(server: Weak<Server>, penalty: Duration) {
         }
         sleep(PROBE_INTERVAL).await;
     }
-}
-
-/// A connection of its own to the server at `url`, for a long transfer.
-pub fn bulk_channel_to(url: &str) -> Result<Channel, Error> {
-    Ok(endpoint(url)?.keep_alive_timeout(BULK_PING_TIMEOUT).connect_lazy())
-}
-
-fn endpoint(url: &str) -> Result<Endpoint, Error> {
-    let full = if url.contains("://") { url.to_owned() } else { format!("http://{url}") };
-    let Some(Ok(endpoint)) = full.starts_with("http://").then(|| Endpoint::from_shared(full))
-    else {
-        return Err(Error::invalid(format!("`{url}` is not a URL like http://127.0.0.1:7700")));
-    };
-    Ok(endpoint
-        .tcp_nodelay(true)
-        .connect_timeout(CONNECT_TIMEOUT)
-        .http2_keep_alive_interval(PING_INTERVAL)
-        .keep_alive_timeout(PING_TIMEOUT)
-        .keep_alive_while_idle(true))
 }
 
 fn stub(channel: Channel) -> Stub {

@@ -14,7 +14,7 @@ use serde::Deserialize;
 
 use crate::process::{self, State};
 use crate::roster::Roster;
-use crate::{LocalServer, ports};
+use crate::{Credentials, LocalServer, ports};
 
 const START_TIMEOUT: Duration = Duration::from_secs(180);
 const STOP_TIMEOUT: Duration = Duration::from_secs(20);
@@ -36,6 +36,8 @@ pub struct Options {
     pub threads: Option<usize>,
     /// Replicas hard-link their files instead of copying them. Never for tests of faults.
     pub share_files: bool,
+    /// Every connection needs TLS, and every client a key.
+    pub tls: bool,
     /// More flags for every `trellis serve`.
     pub flags: Vec<String>,
     /// The servers outlive this process. Otherwise they end when the cluster is dropped, or when
@@ -52,6 +54,7 @@ impl Options {
             memory_bytes: None,
             threads: None,
             share_files: false,
+            tls: false,
             flags: Vec::new(),
             detached: false,
         }
@@ -89,15 +92,21 @@ impl LocalCluster {
         fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
         let host = rustix::system::sysinfo();
         let host_bytes = host.totalram * u64::from(host.mem_unit);
-        let roster = Roster {
+        let mut roster = Roster {
             servers: Vec::new(),
             memory_bytes: options.memory_bytes.unwrap_or(host_bytes / 2 / count as u64),
             threads: options.threads.unwrap_or((available_parallelism()?.get() / count).max(1)),
             share_files: options.share_files,
             flags: options.flags,
+            credentials: None,
         };
         let Options { binary, detached, .. } = options;
         let dir = dir.canonicalize()?;
+        if options.tls {
+            let (credentials, flags) = Credentials::make(&dir)?;
+            roster.credentials = Some(credentials);
+            roster.flags.extend(flags);
+        }
         let mut cluster = Self { dir, binary, detached, roster, children: BTreeMap::new() };
         if let Err(error) = cluster.grow(ports) {
             cluster.discard()?;
@@ -124,6 +133,10 @@ impl LocalCluster {
 
     pub fn servers(&self) -> &[LocalServer] {
         &self.roster.servers
+    }
+
+    pub fn credentials(&self) -> Option<&Credentials> {
+        self.roster.credentials.as_ref()
     }
 
     pub fn urls(&self) -> Vec<String> {
@@ -211,7 +224,8 @@ impl LocalCluster {
         for (index, port) in (first..).zip(ports) {
             let data_dir = self.dir.join(format!("server-{index}"));
             ensure!(!data_dir.exists(), "{} is in the way; remove it", data_dir.display());
-            let url = format!("http://127.0.0.1:{port}");
+            let scheme = if self.credentials().is_some() { "https" } else { "http" };
+            let url = format!("{scheme}://127.0.0.1:{port}");
             self.roster.servers.push(LocalServer { id: 0, pid: 0, url, data_dir });
             self.launch(index)?;
             self.wait_for(index, |health| health.server.is_some())?;
@@ -295,7 +309,7 @@ impl LocalCluster {
     /// Asks a server how it is, and records its id. `None` if it does not answer.
     fn probe(&mut self, index: usize) -> Result<Option<Health>> {
         let server = &mut self.roster.servers[index];
-        let request = ureq::get(format!("{}/healthz", server.url));
+        let request = ureq::get(format!("http://{}/healthz", server.address()));
         let request = request.config().proxy(None).timeout_global(Some(PROBE_TIMEOUT)).build();
         let body = request.call().and_then(|mut reply| reply.body_mut().read_to_vec());
         let health: Option<Health> = body.ok().and_then(|body| serde_json::from_slice(&body).ok());

@@ -4,9 +4,11 @@
 //! `cluster.json`, which lists them and is rewritten whenever a process starts.
 
 mod cluster;
+mod credentials;
 mod ports;
 mod process;
 mod roster;
 
 pub use cluster::{LocalCluster, Options};
+pub use credentials::Credentials;
 pub use roster::LocalServer;

@@ -1,10 +1,14 @@
 //! `cluster.json`: which servers a local cluster has, and how to start them again.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
+
+use crate::Credentials;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Roster {
@@ -16,6 +20,8 @@ pub struct Roster {
     pub share_files: bool,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub flags: Vec<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub credentials: Option<Credentials>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,7 +37,7 @@ pub struct LocalServer {
 impl LocalServer {
     /// Its `host:port`.
     pub fn address(&self) -> &str {
-        self.url.trim_start_matches("http://")
+        self.url.split_once("://").map_or(&self.url, |(_, address)| address)
     }
 
     pub fn log_path(&self) -> PathBuf {
@@ -56,7 +62,10 @@ impl Roster {
     pub fn save(&self, dir: &Path) -> Result<()> {
         let path = Self::path(dir);
         let draft = path.with_extension("json.new");
-        fs::write(&draft, serde_json::to_string_pretty(self)? + "\n")
+        let text = serde_json::to_string_pretty(self)? + "\n";
+        let mode = if self.credentials.is_some() { 0o600 } else { 0o666 };
+        let file = File::options().create(true).write(true).truncate(true).mode(mode).open(&draft);
+        file.and_then(|mut file| file.write_all(text.as_bytes()))
             .and_then(|()| fs::rename(&draft, &path))
             .with_context(|| format!("cannot write {}", path.display()))
     }

@@ -8,8 +8,10 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use trellis_cluster::{Endpoint, Server};
 use trellis_node::Growth;
+use trellis_security::{Identity, Keys};
 
 use crate::memory;
+use crate::transport::Transport;
 
 /// What a server with no data uses, and a little to work with.
 const MIN_MEMORY_BYTES: u64 = 64 << 20;
@@ -25,6 +27,14 @@ pub struct Config {
     pub advertise: Option<String>,
     /// Servers of the cluster to join. With none, a server that no cluster claims founds one.
     pub join: Vec<String>,
+    /// The directory of this server's certificate. With it, every connection needs TLS.
+    pub tls_dir: Option<PathBuf>,
+    /// The file of API keys. With it, every client needs one.
+    pub keys_file: Option<PathBuf>,
+    /// Listen beyond loopback even without both.
+    pub insecure: bool,
+    /// The most connections that the API keeps open.
+    pub max_connections: u32,
     /// Replicas of a partition go to different zones where they can.
     pub zone: Option<String>,
     /// The most that the process may use. By default, half of the machine or of its cgroup.
@@ -55,6 +65,10 @@ impl Config {
             listen: listen.into(),
             advertise: None,
             join: Vec::new(),
+            tls_dir: None,
+            keys_file: None,
+            insecure: false,
+            max_connections: 10_000,
             zone: None,
             memory_bytes: None,
             threads: None,
@@ -65,6 +79,26 @@ impl Config {
             moves_per_s: Growth::default().moves_per_s,
             reserved_disk_bytes: None,
         }
+    }
+
+    /// What protects a server that is listening on `bound`.
+    pub(crate) fn protection(
+        &self,
+        bound: SocketAddr,
+    ) -> anyhow::Result<(Transport, Option<Keys>)> {
+        ensure!(
+            self.tls_dir.is_some() || self.keys_file.is_none(),
+            "--keys needs --tls, without which anyone could pose as a server"
+        );
+        ensure!(
+            self.keys_file.is_some() || self.insecure || bound.ip().to_canonical().is_loopback(),
+            "anyone who can reach {bound} could read and change the data; give --tls and --keys \
+             (see `trellis certs` and `trellis key`), or --insecure on a network that you trust"
+        );
+        let unusable = |path: &PathBuf| format!("cannot use {}", path.display());
+        let identity = self.tls_dir.as_ref().map(|dir| Identity::load(dir).context(unusable(dir)));
+        let keys = self.keys_file.as_ref().map(|file| Keys::load(file).context(unusable(file)));
+        Ok((Transport::new(identity.transpose()?), keys.transpose()?))
     }
 
     /// Checks the settings and fills in the defaults, for a server that is listening on `bound`.

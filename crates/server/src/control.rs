@@ -53,7 +53,7 @@ fn turn_spacing(load: f32) -> Duration {
 impl Control {
     pub fn new(node: Node, poll: Poll, handle: Handle, searchers: Searchers) -> io::Result<Self> {
         Ok(Self {
-            peers: Peers::new(poll.registry().try_clone()?, handle.inbox().clone()),
+            peers: Peers::new(poll.registry().try_clone()?, &handle),
             jobs: Jobs::spawn(handle.inbox(), handle.threads())?,
             callers: HashMap::new(),
             last_request: 0,

@@ -17,6 +17,7 @@ use trellis_types::{CollectionId, Schema, ServerId};
 use crate::Searchers;
 use crate::inbox::{Caller, Event, Inbox};
 use crate::memory::Memory;
+use crate::transport::Transport;
 
 const MAX_REQUESTS: usize = 8192;
 const CHECK_TIMEOUT: Duration = Duration::from_secs(600);
@@ -31,6 +32,7 @@ pub struct Handle(Arc<Shared>);
 struct Shared {
     server: Server,
     disk: Arc<dyn Disk>,
+    transport: Transport,
     memory: Arc<Memory>,
     inbox: Inbox,
     /// Set before any connection is accepted. The search threads need a handle to start.
@@ -52,7 +54,12 @@ macro_rules! ask {
 
 /// What the server is, and what it knows.
 impl Handle {
-    pub(crate) fn new(server: Server, disk: Arc<dyn Disk>, inbox: Inbox) -> Self {
+    pub(crate) fn new(
+        server: Server,
+        disk: Arc<dyn Disk>,
+        transport: Transport,
+        inbox: Inbox,
+    ) -> Self {
         Self(Arc::new(Shared {
             memory: Arc::new(Memory::new(server.memory_bytes)),
             permits: Arc::new(Semaphore::new(MAX_REQUESTS)),
@@ -61,6 +68,7 @@ impl Handle {
             standing: watch::Sender::new(None),
             server,
             disk,
+            transport,
             inbox,
         }))
     }
@@ -127,6 +135,10 @@ impl Handle {
 
     pub(crate) fn shared_view(&self) -> &Arc<ArcSwap<View>> {
         &self.0.view
+    }
+
+    pub(crate) fn transport(&self) -> &Transport {
+        &self.0.transport
     }
 
     pub(crate) fn inbox(&self) -> &Inbox {

@@ -11,13 +11,15 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use trellis_node::{Input, Reply, Request};
 
+use crate::peers::Socket;
+
 pub const WAKE_TOKEN: Token = Token(0);
 
 pub enum Event {
     Input(Input),
     Request(Request, Caller),
-    Accepted(std::net::TcpStream),
-    Dialed(Token, io::Result<mio::net::TcpStream>),
+    Accepted(Socket),
+    Dialed(Token, io::Result<Socket>),
 }
 
 /// Where a request's reply goes.

@@ -2,7 +2,7 @@
 //!
 //! | Threads | File | Work |
 //! |---|---|---|
-//! | the caller's | `listener`, `memory` | accepts connections, keeps the memory budget |
+//! | the caller's | `listener`, `transport`, `memory` | accepts connections and shakes hands, keeps the memory budget |
 //! | `control` | `control`, `peers` | drives the [`Node`]: Raft, writes, metadata, recovery |
 //! | `log`, `lookup`, `transfer`, `background` | `jobs` | the node's blocking jobs |
 //! | `search-N` | `searcher` | the API, batons, and reads for searches |
@@ -20,8 +20,10 @@ mod jobs;
 mod listener;
 mod memory;
 mod peers;
+mod refusals;
 mod reservation;
 mod searcher;
+mod transport;
 
 use std::sync::Arc;
 
@@ -30,6 +32,7 @@ use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 use trellis_node::{Input, Node};
+use trellis_security::Keys;
 use trellis_store::{Disk, RealDisk};
 
 pub use crate::allocator::Allocator;
@@ -56,10 +59,11 @@ async fn run(config: Config) -> anyhow::Result<()> {
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let listener = listener::bind(&config.listen).await?;
-    let (handle, searchers, mut stopped) = start(config, &listener)?;
+    let max_clients = config.max_connections;
+    let (handle, mut stopped) = start(config, &listener)?;
     tracing::info!(endpoint = %handle.endpoint(), memory_mib = handle.memory_bytes() >> 20, "listening");
 
-    tokio::spawn(listener::accept_all(listener, handle.inbox().clone(), searchers));
+    tokio::spawn(listener::accept_all(listener, handle.clone(), max_clients));
     tokio::spawn(handle.memory().clone().keep_budget());
     loop {
         tokio::select! {
@@ -74,7 +78,8 @@ async fn run(config: Config) -> anyhow::Result<()> {
 
 type Stopped = oneshot::Receiver<std::io::Result<()>>;
 
-fn start(config: Config, listener: &TcpListener) -> anyhow::Result<(Handle, Searchers, Stopped)> {
+fn start(config: Config, listener: &TcpListener) -> anyhow::Result<(Handle, Stopped)> {
+    let (transport, keys) = config.protection(listener.local_addr()?)?;
     let disk: Arc<dyn Disk> = Arc::new(RealDisk::open(&config.data_dir)?);
     let node_config = config.resolve(listener.local_addr()?)?;
     let server = node_config.server.clone();
@@ -87,24 +92,29 @@ fn start(config: Config, listener: &TcpListener) -> anyhow::Result<(Handle, Sear
         .with_context(|| format!("cannot start from {}", config.data_dir.display()))?;
 
     let poll = mio::Poll::new()?;
-    let handle = Handle::new(server, disk, Inbox::new(poll.registry())?);
-    let searchers = spawn_searchers(&config, &handle)?;
+    let handle = Handle::new(server, disk, transport, Inbox::new(poll.registry())?);
+    let searchers = spawn_searchers(&config, &handle, keys)?;
     handle.set_searchers(searchers.clone());
-    let control = Control::new(node, poll, handle.clone(), searchers.clone())?;
+    let control = Control::new(node, poll, handle.clone(), searchers)?;
     let (report, stopped) = oneshot::channel();
     std::thread::Builder::new().name("control".into()).spawn(move || report.send(control.run()))?;
-    Ok((handle, searchers, stopped))
+    Ok((handle, stopped))
 }
 
-fn spawn_searchers(config: &Config, handle: &Handle) -> std::io::Result<Searchers> {
+fn spawn_searchers(
+    config: &Config,
+    handle: &Handle,
+    keys: Option<Keys>,
+) -> std::io::Result<Searchers> {
     let (for_identity, for_addresses, inbox) =
         (handle.clone(), handle.clone(), handle.inbox().clone());
-    let api = Api::new(handle.clone());
+    let api = Api::new(handle.clone(), keys);
     Searchers::spawn(searcher::Setup {
         threads: handle.threads() as u16,
         read_depth: config.read_depth.get().into(),
         view: handle.shared_view().clone(),
         cache: handle.memory().cache().clone(),
+        transport: handle.transport().clone(),
         identity: Box::new(move || {
             let standing = for_identity.standing().ok()?;
             Some((standing.metadata.cluster.0, standing.server))
@@ -119,7 +129,7 @@ fn spawn_searchers(config: &Config, handle: &Handle) -> std::io::Result<Searcher
         }),
         api: Box::new(move |searcher| {
             let api = api.clone();
-            Box::new(move |stream| Box::pin(api.clone().serve_connection(stream, searcher.clone())))
+            Box::new(move |client| Box::pin(api.clone().serve_connection(client, searcher.clone())))
         }),
     })
 }

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use bytesize::ByteSize;
-use trellis_local::{LocalCluster, Options};
+use trellis_local::{Credentials, LocalCluster, Options};
 
 use crate::remote::{print, table};
 
@@ -55,6 +55,9 @@ pub struct Up {
     /// Let replicas hard-link their files: a third of the disk, but one copy
     #[arg(long)]
     share_files: bool,
+    /// Make certificates and an API key in the directory, and require them
+    #[arg(long)]
+    tls: bool,
 }
 
 pub fn run(command: Command) -> Result<()> {
@@ -65,6 +68,7 @@ pub fn run(command: Command) -> Result<()> {
                 memory_bytes: up.memory.map(|size| size.as_u64()),
                 threads: up.threads.map(NonZeroUsize::get),
                 share_files: up.share_files,
+                tls: up.tls,
                 detached: true,
                 ..Options::new(current_exe()?, up.servers.get())
             };
@@ -101,6 +105,9 @@ fn list(cluster: &LocalCluster) -> Result<()> {
         print(
             "\nWith fewer than 3 servers there is no redundancy: use this for development only.",
         )?;
+    }
+    if let Some(Credentials { ca, api_key }) = cluster.credentials() {
+        print(&format!("\nexport TRELLIS_CA={} TRELLIS_API_KEY={api_key}", ca.display()))?;
     }
     print(&format!("\nReady. Try `trellis status --url {}`.", cluster.servers()[0].url))
 }

@@ -6,6 +6,7 @@ mod demo;
 mod drain;
 mod import;
 mod remote;
+mod secrets;
 mod serve;
 mod status;
 
@@ -24,7 +25,11 @@ enum Command {
     /// Start a local cluster, load it, search and write, kill a server, and clean up
     Demo(demo::Args),
     /// Run one server
-    Serve(serve::Args),
+    Serve(Box<serve::Args>),
+    /// Make certificates for a new cluster's servers, or for more servers later
+    Certs(secrets::Certs),
+    /// Make an API key, and print it
+    Key(secrets::Key),
     /// Run a cluster of servers on this host
     #[command(subcommand)]
     Cluster(cluster::Command),
@@ -43,7 +48,9 @@ enum Command {
 fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Demo(args) => block_on(demo::run(args)),
-        Command::Serve(args) => serve::run(args),
+        Command::Serve(args) => serve::run(*args),
+        Command::Certs(args) => secrets::certs(args),
+        Command::Key(args) => secrets::key(args),
         Command::Cluster(command) => cluster::run(command),
         Command::Import(args) => block_on(import::run(args)),
         Command::Status(args) => block_on(status::run(args)),

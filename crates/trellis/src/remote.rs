@@ -4,24 +4,23 @@ use std::io::{self, ErrorKind, Write};
 
 use anyhow::Result;
 use comfy_table::{CellAlignment, Table, presets};
-use trellis_client::Client;
+use trellis_client::{Access, Client};
 
 #[derive(clap::Args)]
 pub struct Remote {
-    /// Any server of the cluster, or several with commas between
-    #[arg(long, env = "TRELLIS_URL", default_value = "http://127.0.0.1:7700")]
-    url: String,
+    #[command(flatten)]
+    access: Access,
 }
 
 impl Remote {
     /// Talks to the named server alone, so that a report is that server's own view.
     pub async fn connect(&self) -> Result<Client> {
-        Ok(Client::pinned(&self.url).await?)
+        Ok(Client::pinned(&self.access).await?)
     }
 
     /// Turns to the cluster's other servers if the named one goes away.
     pub async fn connect_to_all(&self) -> Result<Client> {
-        Ok(Client::connect(&self.url).await?)
+        Ok(Client::connect(&self.access).await?)
     }
 }
 

@@ -42,6 +42,21 @@ struct Settings {
     /// Servers of the cluster to join; with none, a new server founds a cluster
     #[arg(long, env = "TRELLIS_JOIN", value_name = "ADDR", value_delimiter = ',')]
     join: Vec<String>,
+    /// This server's directory from `trellis certs`; with it, every connection needs TLS
+    #[arg(long, env = "TRELLIS_TLS", value_name = "DIR")]
+    tls: Option<PathBuf>,
+    /// The file from `trellis key`; with it, every client needs an API key
+    #[arg(long, env = "TRELLIS_KEYS", value_name = "FILE")]
+    keys: Option<PathBuf>,
+    /// Listen beyond loopback even without --tls and --keys
+    #[arg(long, env = "TRELLIS_INSECURE")]
+    insecure: bool,
+    /// The most connections that the API keeps open [default: 10000]
+    #[arg(long, env = "TRELLIS_MAX_CONNECTIONS", value_name = "N")]
+    max_connections: Option<u32>,
+    /// Write each line of the log as a JSON object
+    #[arg(long, env = "TRELLIS_LOG_JSON")]
+    log_json: bool,
     /// All that the process may use, such as 8GiB [default: half of the machine's]
     #[arg(long, env = "TRELLIS_MEMORY", value_name = "SIZE")]
     memory: Option<ByteSize>,
@@ -73,10 +88,15 @@ struct Settings {
 
 pub fn run(args: Args) -> Result<()> {
     let file = args.config.as_deref().map(Settings::read).transpose()?.unwrap_or_default();
+    let log_json = args.settings.log_json || file.log_json;
     let config = args.settings.over(file)?;
     let filter = EnvFilter::try_from_env("TRELLIS_LOG").unwrap_or_else(|_| "info".into());
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
-    log.with_ansi(io::stderr().is_terminal()).init();
+    if log_json {
+        log.json().flatten_event(true).init();
+    } else {
+        log.with_ansi(io::stderr().is_terminal()).init();
+    }
     if args.exit_with_stdin {
         thread::spawn(|| {
             io::copy(&mut io::stdin(), &mut io::sink()).ok();
@@ -98,14 +118,23 @@ impl Settings {
         let listen = self.listen.or(file.listen).unwrap_or_else(|| DEFAULT_LISTEN.to_owned());
         let join = if self.join.is_empty() { file.join } else { self.join };
         // A server's URL is the address that its users have at hand, so take that too.
-        let address =
-            |peer: &String| peer.trim_start_matches("http://").trim_end_matches('/').to_owned();
+        let address = |peer: &String| {
+            peer.split_once("://")
+                .map_or(&**peer, |(_, rest)| rest)
+                .trim_end_matches('/')
+                .to_owned()
+        };
         let rebuild_after = self.rebuild_after_s.or(file.rebuild_after_s).map(Duration::from_secs);
         let rebuild_rate = self.rebuild_rate.or(file.rebuild_rate).map(|size| size.as_u64());
+        let max_connections = self.max_connections.or(file.max_connections);
         let defaults = Config::new(data, listen);
         Ok(Config {
             advertise: self.advertise.or(file.advertise),
             join: join.iter().map(address).collect(),
+            tls_dir: self.tls.or(file.tls),
+            keys_file: self.keys.or(file.keys),
+            insecure: self.insecure || file.insecure,
+            max_connections: max_connections.unwrap_or(defaults.max_connections),
             zone: self.zone.or(file.zone),
             memory_bytes: self.memory.or(file.memory).map(|size| size.as_u64()),
             threads: self.threads.or(file.threads).map(NonZeroUsize::get),

@@ -115,7 +115,7 @@ impl Trial {
         queries: &Queries,
     ) -> Result<Observed> {
         let ledger = self.blank_ledger(target)?;
-        let writing = Connection::for_one_thread(&target.url)?;
+        let writing = Connection::for_one_thread(&target.access)?;
         let searching: Vec<_> =
             (0..self.threads()).map(|_| connect_to_search(target)).collect::<Result<_>>()?;
         let mut monitor = Monitor::start(target)?;
@@ -180,7 +180,7 @@ impl Trial {
 }
 
 fn connect_to_search(target: &Target) -> Result<Connection> {
-    let connection = Connection::for_one_thread(&target.url)?;
+    let connection = Connection::for_one_thread(&target.access)?;
     connection.runtime.block_on(connection.client.prepare(&target.name))?;
     Ok(connection)
 }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use serde::Serialize;
-use trellis_client::{Client, Hit, Outcome, Point, SearchReply, SearchRequest};
+use trellis_client::{Access, Client, Hit, Outcome, Point, SearchReply, SearchRequest};
 use trellis_standin::{Standin, Stream};
 use trellis_types::Schema;
 
@@ -53,9 +53,9 @@ pub fn run(options: &Freshness) -> Result<Rounds> {
     let samples = options.job.samples.unwrap_or(5000);
     let trial = Trial { samples, ..Trial::of_job(&options.job, options.rate, LONGEST) };
 
-    let Connection { client, runtime } = Connection::for_one_thread(&target.url)?;
+    let Connection { client, runtime } = Connection::for_one_thread(&target.access)?;
     let prober = Prober {
-        servers: runtime.block_on(pin_to_each_server(&client, &target.name))?,
+        servers: runtime.block_on(pin_to_each_server(&client, &target))?,
         collection: target.name.clone(),
         schema: target.schema,
         asking: options.job.asking,
@@ -77,11 +77,12 @@ pub fn run(options: &Freshness) -> Result<Rounds> {
     Ok(Rounds { counts: prober.counts.take(), seconds, background })
 }
 
-async fn pin_to_each_server(client: &Client, collection: &str) -> Result<Vec<Client>> {
+async fn pin_to_each_server(client: &Client, target: &Target) -> Result<Vec<Client>> {
     let servers = client.cluster().await?.servers;
     try_join_all(servers.iter().filter(|server| server.up).map(async |server| {
-        let pinned = Client::pinned(&server.url).await?;
-        pinned.prepare(collection).await?;
+        let access = Access { url: server.url.clone(), ..target.access.clone() };
+        let pinned = Client::pinned(access).await?;
+        pinned.prepare(&target.name).await?;
         Ok(pinned)
     }))
     .await

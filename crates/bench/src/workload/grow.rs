@@ -43,7 +43,7 @@ pub struct Grown {
 
 pub fn run(options: &Grow) -> Result<Grown> {
     let Grow { place, rows, .. } = options;
-    let (control, started) = (Connection::shared(&place.url)?, Instant::now());
+    let (control, started) = (Connection::shared(&place.access)?, Instant::now());
     let create =
         control.client.create_collection(&place.collection, CollectionSettings::new(DIM as u32));
     let collection = control.runtime.block_on(create)?;

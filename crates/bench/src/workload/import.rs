@@ -25,7 +25,7 @@ pub struct Imported {
 
 pub fn run(options: &Load) -> Result<Imported> {
     let Load { place, rows, metric, datatype, target_recall } = options;
-    let control = Connection::shared(&place.url)?;
+    let control = Connection::shared(&place.access)?;
     let population = Population::new(place.seed, *rows);
     let settings =
         ImportOptions { metric: *metric, datatype: *datatype, target_recall: Some(*target_recall) };

@@ -9,7 +9,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, future, stream};
-use tonic::transport::Channel;
 pub use trellis_api::proto::Imported as ImportSummary;
 use trellis_api::proto::import_client::ImportClient;
 use trellis_api::proto::import_event::Event;
@@ -22,7 +21,7 @@ use trellis_api::{CollectionSettings, Datatype, Error, ErrorCode, Metric, pack_v
 use self::session::Session;
 pub use self::source::{Progress, RowSource, Rows, SourceError};
 use crate::Client;
-use crate::server::bulk_channel_to;
+use crate::access::Channel;
 
 const BATCH_BYTES: usize = 4 << 20;
 const REACH_TIMEOUT: Duration = Duration::from_secs(5);
@@ -55,14 +54,15 @@ impl Client {
         let settings = Some(settings.into());
         let start = ImportStart { collection: name.to_owned(), settings, rows: source.len() };
 
-        let mut session = Session::open(Stub::new(self.channel()), start).await?;
-        let outcome = run(&mut session, &source, &progress).await;
+        let mut session = Session::open(Stub::new(self.bulk_channel()?), start).await?;
+        let outcome = run(self, &mut session, &source, &progress).await;
         session.close().await;
         outcome
     }
 }
 
 async fn run(
+    client: &Client,
     session: &mut Session,
     source: &Arc<dyn RowSource>,
     progress: &(impl Fn(Progress) + Sync),
@@ -76,7 +76,7 @@ async fn run(
     let Event::Intake(intake) = session.next().await? else { return Err(out_of_turn()) };
     progress(Progress { stage: "planning", done: 1, total: 1 });
 
-    let servers = reachable(&intake).await.unwrap_or_else(|| vec![session.stub()]);
+    let servers = reachable(client, &intake).await.unwrap_or_else(|| vec![session.stub()]);
     tokio::select! {
         sent = send_rows(&servers, intake.import, source, progress) => sent?,
         event = session.next() => return Err(event.err().unwrap_or_else(out_of_turn)),
@@ -94,9 +94,9 @@ async fn run(
 }
 
 /// The servers that take rows, if any. Behind a proxy, their own addresses may be of no use here.
-async fn reachable(intake: &ImportIntake) -> Option<Vec<Stub>> {
+async fn reachable(client: &Client, intake: &ImportIntake) -> Option<Vec<Stub>> {
     let reach = async |url: &String| {
-        let mut stub = Stub::new(bulk_channel_to(url).ok()?);
+        let mut stub = Stub::new(client.bulk_channel_to(url).ok()?);
         let nothing = SendRowsRequest { import: intake.import, rows: None };
         tokio::time::timeout(REACH_TIMEOUT, stub.send_rows(nothing)).await.ok()?.ok()?;
         Some(stub)

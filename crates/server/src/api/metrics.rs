@@ -14,6 +14,7 @@ use trellis_api::{ClusterStatus, Outcome, PartitionStatus, ServerStatus};
 use trellis_search::Answer;
 
 use super::service::Service;
+use crate::refusals;
 
 pub struct Metrics {
     searches: Outcomes,
@@ -130,6 +131,7 @@ fn register_server(registry: &mut Registry, server: &ServerStatus, usage: &Usage
         ("search_steps", "Vertices expanded", usage.expansions),
         ("block_reads", "Blocks read from SSD", usage.reads),
         ("cache_hits", "Blocks found in the cache", usage.cache_hits),
+        ("refused_connections", "For a certificate, a version or a limit", refusals::count()),
         ("written_bytes", "Bytes written to disk", usage.written_bytes),
     ] {
         registry.register(name, help, ConstCounter::new(value));

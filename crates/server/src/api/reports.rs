@@ -25,7 +25,7 @@ impl Service {
         let completed = cluster.servers.into_iter().map(|server| async move {
             let usage = match server.up {
                 _ if Some(server.id) == me => Some(self.usage()),
-                true => self.peers.usage(&server.url).await,
+                true => self.peers.usage(self.handle.transport(), &server.url).await,
                 false => None,
             };
             let Usage {
@@ -56,7 +56,7 @@ impl Service {
         let status = self.handle.status().await.map_err(from_node)?;
         let servers = status.servers.into_iter().map(|server| ServerStatus {
             id: server.id.0,
-            url: url(&server.endpoint),
+            url: self.handle.transport().url(&server.endpoint),
             up: server.up,
             ready: server.ready,
             zone: server.zone.unwrap_or_default(),
@@ -93,7 +93,7 @@ impl Service {
         let (metadata, view) = (self.handle.metadata().map_err(from_node)?, self.handle.view());
         let servers = metadata.servers.iter().map(|(id, server)| proto::ServerRoute {
             id: id.0,
-            url: url(&server.endpoint),
+            url: self.handle.transport().url(&server.endpoint),
             load: view.loads.get(id).copied(),
             threads: server.threads,
         });
@@ -132,10 +132,6 @@ impl Service {
         }
         Ok(routes)
     }
-}
-
-fn url(endpoint: &str) -> String {
-    format!("http://{endpoint}")
 }
 
 fn numbers(servers: &[ServerId]) -> Vec<u32> {

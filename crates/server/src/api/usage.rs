@@ -1,17 +1,19 @@
 //! What servers have used of their machines, as the kernel and the search threads count it.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::fs;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::time::timeout;
-use tonic::transport::{Channel, Endpoint};
+use tonic::transport::Channel;
 use trellis_api::proto::trellis_client::TrellisClient;
 use trellis_api::proto::{Empty, Usage};
 
 use super::service::Service;
+use crate::transport::Transport;
 
 /// A frozen server that is not yet known to be down delays a status by this much.
 const PEER_TIMEOUT: Duration = Duration::from_millis(500);
@@ -42,10 +44,11 @@ fn proc_field(file: &str, name: &str) -> Option<u64> {
 pub struct Peers(Mutex<BTreeMap<String, Channel>>);
 
 impl Peers {
-    pub async fn usage(&self, url: &str) -> Option<Usage> {
-        let endpoint = Endpoint::from_shared(url.to_owned()).ok()?;
-        let connect = || endpoint.connect_lazy();
-        let channel = self.0.lock().entry(url.to_owned()).or_insert_with(connect).clone();
+    pub async fn usage(&self, transport: &Transport, url: &str) -> Option<Usage> {
+        let channel = match self.0.lock().entry(url.to_owned()) {
+            Entry::Occupied(entry) => entry.get().clone(),
+            Entry::Vacant(entry) => entry.insert(transport.grpc(url).ok()?.connect_lazy()).clone(),
+        };
         let answer = timeout(PEER_TIMEOUT, TrellisClient::new(channel).get_usage(Empty {})).await;
         let Ok(Ok(usage)) = answer else {
             self.0.lock().remove(url);

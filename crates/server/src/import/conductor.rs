@@ -145,8 +145,9 @@ impl Conductor {
         }
         let (metadata, view) = (self.handle.metadata().map_err(from_node)?, self.handle.view());
         let member = |(&id, server): (&ServerId, &trellis_cluster::Server)| {
-            let url = format!("http://{}", server.endpoint);
-            Ok(Member { line: Line::new(collection, id, &url)?, url, zone: server.zone.clone() })
+            let url = self.handle.transport().url(&server.endpoint);
+            let line = Line::new(&self.handle, collection, id, &url)?;
+            Ok(Member { line, url, zone: server.zone.clone() })
         };
         let up = metadata.servers.iter().filter(|(id, _)| view.loads.contains_key(id));
         let up = up.filter(|(id, _)| !metadata.draining.contains(id));

@@ -5,12 +5,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tonic::transport::{Channel, Endpoint};
+use tonic::transport::Channel;
 use trellis_api::Error;
 use trellis_api::proto::BuildMessage;
 use trellis_api::proto::import_client::ImportClient;
 use trellis_build::{Parcel, Probe, Wanted};
 use trellis_types::{CollectionId, ServerId};
+
+use crate::Handle;
 
 /// The largest is the order to seal, with its probes.
 pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
@@ -66,8 +68,13 @@ pub struct Line {
 
 impl Line {
     /// The connection is made when it is first used, on the runtime that is current now.
-    pub fn new(collection: CollectionId, server: ServerId, url: &str) -> Result<Self, Error> {
-        let endpoint = Endpoint::from_shared(url.to_owned());
+    pub fn new(
+        handle: &Handle,
+        collection: CollectionId,
+        server: ServerId,
+        url: &str,
+    ) -> Result<Self, Error> {
+        let endpoint = handle.transport().grpc(url);
         let channel = endpoint
             .map_err(|_| Error::invalid(format!("server {server} has the bad URL `{url}`")))?
             .connect_timeout(CONNECT_TIMEOUT)

@@ -105,7 +105,7 @@ impl Worker {
         thread::Builder::new().name("import-lines".into()).spawn(drive).map_err(no_thread)?;
         let line = |(server, url): &(ServerId, String)| {
             let _entered = runtime.enter();
-            Ok((*server, Line::new(collection, *server, url)?))
+            Ok((*server, Line::new(&handle, collection, *server, url)?))
         };
         let lines = brief.servers.iter().map(line).collect::<Result<_, Error>>()?;
 

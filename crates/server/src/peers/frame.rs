@@ -15,12 +15,23 @@ const CHECKSUM_BYTES: usize = 4;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Violation {
-    #[error("it speaks another version of the protocol")]
+    #[error("it speaks version {theirs} of the protocol, and this server version {ours}")]
+    Version { theirs: u8, ours: u8 },
+    #[error("it is not a Trellis server")]
     Greeting,
     #[error("it sent a frame of {0} bytes")]
     TooLong(usize),
     #[error("it sent a frame that was damaged on the way")]
     Checksum,
+}
+
+/// A greeting's last byte is its protocol's version. Servers that differ in it exchange nothing.
+pub fn check_greeting(received: [u8; 4], expected: [u8; 4]) -> Result<(), Violation> {
+    match (received, expected) {
+        _ if received == expected => Ok(()),
+        ([a @ .., theirs], [b @ .., ours]) if a == b => Err(Violation::Version { theirs, ours }),
+        _ => Err(Violation::Greeting),
+    }
 }
 
 pub fn encode(message: &[u8], into: &mut BytesMut) {
@@ -56,7 +67,7 @@ impl Decoder {
         while let Some(&head) = self.pending.first_chunk::<4>() {
             if !self.greeted {
                 self.greeted = true;
-                (head == GREETING).then_some(()).ok_or(Violation::Greeting)?;
+                check_greeting(head, GREETING)?;
                 self.pending.advance(head.len());
                 continue;
             }
@@ -111,7 +122,9 @@ mod tests {
     #[test]
     fn another_version_and_an_absurd_length_are_refused() {
         let feed = |bytes: &[u8]| Decoder::default().feed(bytes, |_| panic!("delivered"));
-        assert_eq!(feed(&[PEER_PREFIX, b'T', b'R', 0]), Err(Violation::Greeting));
+        let older = Violation::Version { theirs: 0, ours: GREETING[3] };
+        assert_eq!(feed(&[PEER_PREFIX, b'T', b'R', 0]), Err(older));
+        assert_eq!(feed(&[PEER_PREFIX, 0, 0, GREETING[3]]), Err(Violation::Greeting));
         let absurd = [GREETING, u32::MAX.to_le_bytes()].concat();
         assert_eq!(feed(&absurd), Err(Violation::TooLong(u32::MAX as usize)));
     }

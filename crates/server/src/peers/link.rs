@@ -1,14 +1,15 @@
 //! The sending end of one connection to a peer, and its bounded queue.
 
-use std::io::{self, ErrorKind, Write};
-use std::net::ToSocketAddrs;
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, BytesMut};
-use mio::net::TcpStream;
 use socket2::SockRef;
 
-use super::frame;
+use super::{Socket, frame};
+use crate::refusals;
+use crate::transport::Transport;
 
 /// Beyond this, messages are dropped. The protocols above repeat what matters.
 const MAX_QUEUED_BYTES: usize = 4 << 20;
@@ -23,7 +24,7 @@ const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_millis(1500);
 enum State {
     Closed { dial_at: Instant },
     Dialing,
-    Open(TcpStream),
+    Open(Socket),
 }
 
 pub struct Link {
@@ -53,7 +54,7 @@ impl Link {
         must_dial
     }
 
-    pub fn open(&mut self, stream: TcpStream) {
+    pub fn open(&mut self, stream: Socket) {
         self.state = State::Open(stream);
     }
 
@@ -74,16 +75,29 @@ impl Link {
                 Err(_) => return self.close(),
             }
         }
-        if was_large {
+        if stream.flush().is_err_and(|error| error.kind() != ErrorKind::WouldBlock) {
+            self.close();
+        } else if was_large {
             self.queue = BytesMut::new();
         }
+    }
+
+    /// A peer sends no data on a connection that it accepted, so a read finds only how it ended.
+    pub fn has_ended(&mut self) -> bool {
+        let State::Open(stream) = &mut self.state else { return true };
+        match stream.read(&mut [0]) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => return false,
+            Err(error) => report_if_refused(stream.tcp.peer_addr().ok(), &error),
+            Ok(_) => {}
+        }
+        true
     }
 }
 
 /// Resolves and connects. It blocks, so it needs a thread of its own.
-pub fn dial(endpoint: &str) -> io::Result<TcpStream> {
+pub fn dial(endpoint: &str, transport: &Transport) -> io::Result<Socket> {
     let mut addresses = endpoint.to_socket_addrs()?;
-    let stream = addresses
+    let mut stream = addresses
         .find_map(|address| std::net::TcpStream::connect_timeout(&address, DIAL_TIMEOUT).ok())
         .ok_or(ErrorKind::NotConnected)?;
     // Dialling a local port that nobody listens on can connect a socket to itself, which would
@@ -92,7 +106,18 @@ pub fn dial(endpoint: &str) -> io::Result<TcpStream> {
         return Err(ErrorKind::NotConnected.into());
     }
     stream.set_nodelay(true)?;
+    stream.set_read_timeout(Some(DIAL_TIMEOUT))?;
+    let peer = stream.peer_addr().ok();
+    let tls = transport.protect_blocking(&mut stream);
+    let tls = tls.inspect_err(|error| report_if_refused(peer, error))?;
     stream.set_nonblocking(true)?;
     SockRef::from(&stream).set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
-    Ok(TcpStream::from_std(stream))
+    Ok(Socket::new(stream, tls.map(Into::into)))
+}
+
+/// A peer that is down is reported elsewhere. One that disagrees about certificates is not.
+fn report_if_refused(peer: Option<SocketAddr>, error: &io::Error) {
+    if error.get_ref().is_some_and(|cause| cause.is::<rustls::Error>()) {
+        refusals::report(peer, error);
+    }
 }

@@ -5,6 +5,7 @@
 
 pub mod frame;
 mod link;
+mod socket;
 
 use std::collections::HashMap;
 use std::io::{self, ErrorKind, Read};
@@ -12,7 +13,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use mio::event::Event as Readiness;
-use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use socket2::{SockRef, TcpKeepalive};
 use trellis_cluster::Endpoint;
@@ -21,7 +21,10 @@ use trellis_node::{Channel, Input};
 use self::frame::Decoder;
 pub use self::frame::PEER_PREFIX;
 use self::link::Link;
+pub use self::socket::Socket;
 use crate::inbox::{Event, Inbox, WAKE_TOKEN};
+use crate::transport::Transport;
+use crate::{Handle, refusals};
 
 const READ_BYTES: usize = 256 << 10;
 /// Two for each server of the largest cluster, and room for those that are dying.
@@ -32,19 +35,21 @@ const KEEPALIVE_AFTER: Duration = Duration::from_secs(30);
 pub struct Peers {
     registry: Registry,
     inbox: Inbox,
+    transport: Transport,
     last_token: usize,
     tokens: HashMap<(Endpoint, Channel), Token>,
     outgoing: HashMap<Token, Link>,
     unflushed: Vec<Token>,
-    incoming: HashMap<Token, (TcpStream, Decoder)>,
+    incoming: HashMap<Token, (Socket, Decoder)>,
     buffer: Vec<u8>,
 }
 
 impl Peers {
-    pub fn new(registry: Registry, inbox: Inbox) -> Self {
+    pub fn new(registry: Registry, handle: &Handle) -> Self {
         Self {
             registry,
-            inbox,
+            inbox: handle.inbox().clone(),
+            transport: handle.transport().clone(),
             last_token: WAKE_TOKEN.0,
             tokens: HashMap::new(),
             outgoing: HashMap::new(),
@@ -67,8 +72,8 @@ impl Peers {
         };
         let link = self.outgoing.entry(token).or_insert_with(Link::new);
         if link.push(message) {
-            let inbox = self.inbox.clone();
-            let dial = move || inbox.push(Event::Dialed(token, link::dial(&to)));
+            let (inbox, transport) = (self.inbox.clone(), self.transport.clone());
+            let dial = move || inbox.push(Event::Dialed(token, link::dial(&to, &transport)));
             if std::thread::Builder::new().name("dial".into()).spawn(dial).is_err() {
                 link.close();
             }
@@ -82,11 +87,11 @@ impl Peers {
         }
     }
 
-    pub fn handle_dialed(&mut self, token: Token, stream: io::Result<TcpStream>) {
+    pub fn handle_dialed(&mut self, token: Token, stream: io::Result<Socket>) {
         let Some(link) = self.outgoing.get_mut(&token) else { return };
         let registered = stream.and_then(|mut stream| {
             let interest = Interest::READABLE | Interest::WRITABLE;
-            self.registry.register(&mut stream, token, interest).map(|()| stream)
+            self.registry.register(&mut stream.tcp, token, interest).map(|()| stream)
         });
         match registered {
             Ok(stream) => link.open(stream),
@@ -103,12 +108,13 @@ impl Peers {
         }
     }
 
-    pub fn accept(&mut self, stream: std::net::TcpStream) {
-        let (mut stream, token) = (TcpStream::from_std(stream), self.new_token());
+    pub fn accept(&mut self, mut stream: Socket) {
+        // TLS may already hold the first messages. Being writable gives the event that reads them.
+        let (token, interest) = (self.new_token(), Interest::READABLE | Interest::WRITABLE);
         let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_AFTER);
         if self.incoming.len() < MAX_CONNECTIONS
-            && SockRef::from(&stream).set_tcp_keepalive(&keepalive).is_ok()
-            && self.registry.register(&mut stream, token, Interest::READABLE).is_ok()
+            && SockRef::from(&stream.tcp).set_tcp_keepalive(&keepalive).is_ok()
+            && self.registry.register(&mut stream.tcp, token, interest).is_ok()
         {
             self.incoming.insert(token, (stream, Decoder::default()));
         }
@@ -117,19 +123,22 @@ impl Peers {
     pub fn handle_ready(&mut self, ready: &Readiness, mut deliver: impl FnMut(Bytes)) {
         let token = ready.token();
         if let Some(link) = self.outgoing.get_mut(&token) {
-            // A peer never writes on a connection that it accepted, so this is its end.
-            if ready.is_readable() || ready.is_error() { self.close(token) } else { link.flush() }
+            let has_ended = ready.is_error() || ready.is_readable() && link.has_ended();
+            if has_ended { self.close(token) } else { link.flush() }
         } else if let Some((stream, decoder)) = self.incoming.get_mut(&token) {
             let is_open = loop {
                 match stream.read(&mut self.buffer) {
                     Ok(0) => break false,
                     Ok(len) => {
                         if let Err(violation) = decoder.feed(&self.buffer[..len], &mut deliver) {
-                            tracing::warn!("closing a peer's connection: {violation}");
+                            refusals::report(stream.tcp.peer_addr().ok(), violation);
                             break false;
                         }
                         // A short read has emptied the socket, and saves the call that would say so.
-                        if len < READ_BYTES && !ready.is_read_closed() {
+                        if len < READ_BYTES
+                            && stream.short_read_empties()
+                            && !ready.is_read_closed()
+                        {
                             break true;
                         }
                     }

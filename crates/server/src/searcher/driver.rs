@@ -187,11 +187,7 @@ impl Driver {
             (Event::Search { reply, .. }, None) => reply(Err(SearchError::UnknownCollection)),
             (Event::Wire { reply, .. }, None) => reply(Vec::new()),
             (Event::Message(_) | Event::PeerLost(_), None) => {}
-            (Event::ApiConnection(stream), _) => {
-                if let Ok(stream) = links::adopt(stream) {
-                    tokio::spawn((self.serve_api)(stream));
-                }
-            }
+            (Event::ApiConnection(client), _) => drop(tokio::spawn((self.serve_api)(client))),
             (Event::BatonConnection { stream, greeted: true }, _) => {
                 tokio::spawn(links::receive(
                     stream,

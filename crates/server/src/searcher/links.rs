@@ -22,6 +22,8 @@ use trellis_types::ServerId;
 
 use super::{Event, Searcher, Setup};
 use crate::peers::frame;
+use crate::refusals;
+use crate::transport::{Stream, Transport, adopt};
 
 /// No HTTP request begins with this byte.
 pub const BATON_PREFIX: u8 = 0xF8;
@@ -97,7 +99,7 @@ impl Link {
                 self.has_unsent.notified().await;
             }
             let address = (setup.address_of)(to.server).unwrap_or_default();
-            let Err(error) = self.transmit(&address, to, cluster).await;
+            let Err(error) = self.transmit(&setup.transport, &address, to, cluster).await;
             tracing::debug!(server = %to.server, %error, "lost a baton connection");
             self.unsent.take();
             searcher.send(Event::PeerLost(to.server));
@@ -107,18 +109,21 @@ impl Link {
 
     async fn transmit(
         &self,
+        transport: &Transport,
         address: &str,
         to: Endpoint,
         cluster: u64,
     ) -> io::Result<std::convert::Infallible> {
-        let mut stream = timeout(STALL, TcpStream::connect(address)).await??;
+        let stream = timeout(STALL, TcpStream::connect(address)).await??;
         stream.set_nodelay(true)?;
         // Without this, a connection that was cut off would back off for long after it had healed.
         socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(STALL))?;
+        let mut stream = timeout(STALL, transport.protect(stream)).await??;
         let mut batch = greeting(cluster, to.server);
         batch.extend(to.thread.to_be_bytes());
         loop {
             stream.write_all(&batch).await?;
+            stream.flush().await?;
             batch.clear();
             batch.shrink_to(KEPT_BUFFER_BYTES);
             if self.unsent.borrow().is_empty() {
@@ -134,16 +139,9 @@ impl Link {
     }
 }
 
-/// Registers a connection with this thread's runtime.
-pub(super) fn adopt(stream: std::net::TcpStream) -> io::Result<TcpStream> {
-    stream.set_nonblocking(true)?;
-    stream.set_nodelay(true)?;
-    TcpStream::from_std(stream)
-}
-
 /// Reads a new connection's greeting, and gives the connection to the thread that it names.
 pub(super) async fn greet(
-    stream: std::net::TcpStream,
+    stream: Stream,
     identity: Option<(u64, ServerId)>,
     searchers: Vec<Searcher>,
 ) -> io::Result<()> {
@@ -152,17 +150,18 @@ pub(super) async fn greet(
     let expected = greeting(cluster, me);
     let mut received = expected.clone();
     timeout(STALL, stream.read_exact(&mut received)).await??;
-    if received == expected {
+    if let Err(violation) = frame::check_greeting(std::array::from_fn(|i| received[i]), MAGIC) {
+        refusals::report(None, violation);
+    } else if received == expected {
         // Servers may differ in their numbers of threads.
         let thread = usize::from(timeout(STALL, stream.read_u16()).await??) % searchers.len();
-        searchers[thread]
-            .send(Event::BatonConnection { stream: stream.into_std()?, greeted: true });
+        searchers[thread].send(Event::BatonConnection { stream, greeted: true });
     }
     Ok(())
 }
 
 /// Delivers a connection's messages until it ends or sends nonsense.
-pub(super) async fn receive(stream: std::net::TcpStream, searcher: Searcher) -> io::Result<()> {
+pub(super) async fn receive(stream: Stream, searcher: Searcher) -> io::Result<()> {
     let mut codec = LengthDelimitedCodec::builder();
     let mut frames = codec.max_frame_length(MAX_MESSAGE_BYTES).new_read(adopt(stream)?);
     while let Some(frame) = frames.next().await.transpose()? {

@@ -5,7 +5,6 @@ mod driver;
 mod links;
 mod recall;
 
-use std::net::TcpStream;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -24,17 +23,20 @@ use trellis_types::{Moment, ServerId};
 use self::driver::Driver;
 pub use self::links::BATON_PREFIX;
 use self::recall::Watches;
+use crate::api::Client;
+use crate::transport::{Stream, Transport};
 
 type Callback<T> = Box<dyn FnOnce(T) + Send>;
 pub type Serving = Pin<Box<dyn Future<Output = ()> + Send>>;
 /// Serves one API connection to its end.
-pub type ServeApi = Box<dyn Fn(tokio::net::TcpStream) -> Serving>;
+pub type ServeApi = Box<dyn Fn(Client) -> Serving>;
 
 pub struct Setup {
     pub threads: u16,
     pub read_depth: usize,
     pub view: Arc<ArcSwap<View>>,
     pub cache: Arc<BlockCache>,
+    pub transport: Transport,
     /// The cluster's id and this server's, once it has joined.
     pub identity: Box<dyn Fn() -> Option<(u64, ServerId)> + Send + Sync>,
     pub address_of: Box<dyn Fn(ServerId) -> Option<String> + Send + Sync>,
@@ -54,10 +56,10 @@ enum Event {
     },
     Message(Message),
     PeerLost(ServerId),
-    ApiConnection(TcpStream),
+    ApiConnection(Client),
     /// `greeted` once its greeting has been read, and has named this thread.
     BatonConnection {
-        stream: TcpStream,
+        stream: Stream,
         greeted: bool,
     },
 }
@@ -156,12 +158,12 @@ impl Searchers {
     }
 
     /// Connections are dealt out in turn, so a client that opens one for each thread uses them all.
-    pub fn accept_api(&self, stream: TcpStream) {
-        self.next(&self.0.next_for_api).send(Event::ApiConnection(stream));
+    pub fn accept_api(&self, client: Client) {
+        self.next(&self.0.next_for_api).send(Event::ApiConnection(client));
     }
 
     /// Takes a connection whose first byte, still unread, is [`BATON_PREFIX`].
-    pub fn accept_batons(&self, stream: TcpStream) {
+    pub fn accept_batons(&self, stream: Stream) {
         self.any().send(Event::BatonConnection { stream, greeted: false });
     }
 

@@ -13,4 +13,5 @@ mod import_failures;
 mod operate;
 mod recovery;
 mod resize;
+mod security;
 mod writes;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
-use axum::http::header::CONTENT_TYPE;
+use axum::http::header::{CONTENT_TYPE, WWW_AUTHENTICATE};
 use axum::http::{HeaderMap, Method, Uri};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
@@ -16,7 +16,8 @@ use trellis_api::{
     ErrorBody, ErrorCode, GetReply, Health, IdsRequest, SearchReply, SearchRequest, UpsertRequest,
     WriteReply,
 };
-use utoipa::OpenApi;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa::{Modify, OpenApi};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -32,9 +33,19 @@ const OPENMETRICS: &str = "application/openmetrics-text; version=1.0.0; charset=
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Trellis", description = "Vector search over one graph on many servers."),
-    components(schemas(ErrorBody))
+    components(schemas(ErrorBody)),
+    modifiers(&Document),
+    // A key, or none if the cluster has no keys.
+    security(("key" = []), ())
 )]
 struct Document;
+
+impl Modify for Document {
+    fn modify(&self, document: &mut utoipa::openapi::OpenApi) {
+        let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+        document.components.get_or_insert_default().add_security_scheme("key", bearer);
+    }
+}
 
 pub fn routes(service: Arc<Service>) -> Router {
     let (router, document) = OpenApiRouter::with_openapi(Document::openapi())
@@ -207,11 +218,20 @@ async fn metrics(State(service): Shared) -> impl IntoResponse {
     ([(CONTENT_TYPE, OPENMETRICS)], service.render_metrics().await)
 }
 
+fn is_grpc(headers: &HeaderMap) -> bool {
+    headers.get(CONTENT_TYPE).is_some_and(|kind| kind.as_bytes().starts_with(b"application/grpc"))
+}
+
+/// Turns a request away, in the protocol that it came in.
+pub fn refuse(headers: &HeaderMap, error: Error) -> Response {
+    if is_grpc(headers) {
+        return tonic::Status::from(error).into_http();
+    }
+    ([(WWW_AUTHENTICATE, "Bearer")], Failed::from(error)).into_response()
+}
+
 async fn no_such_route(uri: Uri, headers: HeaderMap) -> Response {
-    if headers
-        .get(CONTENT_TYPE)
-        .is_some_and(|kind| kind.as_bytes().starts_with(b"application/grpc"))
-    {
+    if is_grpc(&headers) {
         return tonic::Status::unimplemented(format!("there is no call {uri}")).into_http();
     }
     let message = format!("there is no route {}; /openapi.json lists them", uri.path());

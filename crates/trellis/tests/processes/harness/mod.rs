@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use serde_json::Value;
 use tempfile::TempDir;
-use trellis_local::{LocalCluster, Options};
+use trellis_local::{Credentials, LocalCluster, Options};
 
 pub use self::data::Vectors;
 pub use self::http::{Http, hit_ids};
@@ -19,7 +19,7 @@ pub use self::http::{Http, hit_ids};
 pub const BINARY: &str = env!("CARGO_BIN_EXE_trellis");
 /// For searches whose answer is under test and whose speed is not, on a machine of any speed.
 pub const PATIENT_MS: u32 = 20_000;
-const PATIENCE: Duration = Duration::from_secs(90);
+pub const PATIENCE: Duration = Duration::from_secs(90);
 
 /// Its servers end with the test, however that ends. If the test fails, their logs are printed.
 pub struct Cluster {
@@ -33,12 +33,16 @@ impl Cluster {
     }
 
     pub fn up_with(servers: usize, flags: &[&str]) -> Self {
-        let options = Options {
-            flags: flags.iter().map(|&flag| flag.to_owned()).collect(),
-            memory_bytes: Some(1 << 30),
-            threads: Some(2),
-            ..Options::new(BINARY, servers)
-        };
+        let flags = flags.iter().map(|&flag| flag.to_owned()).collect();
+        Self::up_as(Options { flags, ..Options::new(BINARY, servers) })
+    }
+
+    pub fn up_secured(servers: usize) -> Self {
+        Self::up_as(Options { tls: true, ..Options::new(BINARY, servers) })
+    }
+
+    fn up_as(options: Options) -> Self {
+        let options = Options { memory_bytes: Some(1 << 30), threads: Some(2), ..options };
         let dir = scratch_dir();
         Self { local: LocalCluster::up(dir.path(), options).unwrap(), dir }
     }
@@ -58,7 +62,11 @@ impl Cluster {
 
     /// A `trellis` command that is pointed at the first server.
     pub fn command(&self, subcommand: &str, collection: &str) -> Command {
-        trellis([subcommand, "--url", self.url(0), "--collection", collection])
+        let mut command = trellis([subcommand, "--url", self.url(0), "--collection", collection]);
+        if let Some(Credentials { ca, api_key }) = self.credentials() {
+            command.env("TRELLIS_CA", ca).env("TRELLIS_API_KEY", api_key);
+        }
+        command
     }
 
     /// Imports vectors, whose ids are their row numbers.

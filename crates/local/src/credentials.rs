@@ -1,0 +1,26 @@
+//! The certificates and the API key of a local cluster that has TLS.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use trellis_security::{Authority, Keys, Right};
+
+/// What a client needs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Credentials {
+    pub ca: PathBuf,
+    /// It is read-write.
+    pub api_key: String,
+}
+
+impl Credentials {
+    /// Makes them in `dir`, and returns with them the flags that make a server require them.
+    pub(crate) fn make(dir: &Path) -> Result<(Self, [String; 2])> {
+        let (authority, keys) = (Authority::open(&dir.join("certs"))?, dir.join("keys"));
+        let tls = authority.issue(&["127.0.0.1", "localhost"], Authority::DEFAULT_DAYS)?;
+        let api_key = Keys::add(&keys, Right::ReadWrite)?;
+        let flags = [format!("--tls={}", tls.display()), format!("--keys={}", keys.display())];
+        Ok((Self { ca: authority.certificate_path(), api_key }, flags))
+    }
+}

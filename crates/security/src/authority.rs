@@ -1,0 +1,90 @@
+//! A cluster's own certificate authority, which lives in a directory.
+
+use std::fs;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+use rcgen::{
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose,
+};
+use rustls::pki_types::ServerName;
+use time::{Duration, OffsetDateTime};
+
+use crate::{CA_FILE, CERTIFICATE_FILE, KEY_FILE, PEER_NAME, secret_file};
+
+const CA_KEY_FILE: &str = "ca-key.pem";
+const CA_DAYS: u16 = 3650;
+/// A certificate is already valid on a machine whose clock is behind by this much.
+const CLOCK_SLACK: Duration = Duration::DAY;
+
+pub struct Authority {
+    dir: PathBuf,
+    issuer: Issuer<'static, KeyPair>,
+}
+
+impl Authority {
+    /// The longest life that Apple's clients accept of a server's certificate, less the slack.
+    pub const DEFAULT_DAYS: u16 = 824;
+
+    /// The authority in `dir`, which is made if there is none.
+    pub fn open(dir: &Path) -> Result<Self> {
+        let mut params = params("Trellis cluster authority", &[], CA_DAYS)?;
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+
+        let key_path = dir.join(CA_KEY_FILE);
+        if !dir.join(CA_FILE).exists() {
+            let key = KeyPair::generate()?;
+            fs::create_dir_all(dir)?;
+            // A key without its certificate may be the only copy of one that is in use.
+            let file = secret_file().create_new(true).open(&key_path);
+            file.and_then(|mut file| file.write_all(key.serialize_pem().as_bytes()))
+                .with_context(|| format!("cannot create {}", key_path.display()))?;
+            fs::write(dir.join(CA_FILE), params.self_signed(&key)?.pem())?;
+        }
+        let key = fs::read_to_string(&key_path)
+            .with_context(|| format!("cannot read the authority's key, {}", key_path.display()))?;
+        Ok(Self { dir: dir.to_owned(), issuer: Issuer::new(params, KeyPair::from_pem(&key)?) })
+    }
+
+    /// The certificate that clients need.
+    pub fn certificate_path(&self) -> PathBuf {
+        self.dir.join(CA_FILE)
+    }
+
+    /// Makes a server's identity, in a directory that is named after the first of its `hosts`.
+    pub fn issue(&self, hosts: &[&str], days: u16) -> Result<PathBuf> {
+        for host in hosts {
+            ensure!(
+                ServerName::try_from(*host).is_ok(),
+                "`{host}` is not a host name or an IP address; give it without a port"
+            );
+        }
+        let first = hosts.first().context("name the server's host")?;
+        let mut params = params(first, &[hosts, &[PEER_NAME]].concat(), days)?;
+        params.is_ca = IsCa::ExplicitNoCa;
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        params.extended_key_usages = vec![ServerAuth, ClientAuth];
+        params.use_authority_key_identifier_extension = true;
+
+        let (dir, key) = (self.dir.join(first), KeyPair::generate()?);
+        fs::create_dir_all(&dir)?;
+        let mut key_file = secret_file().truncate(true).open(dir.join(KEY_FILE))?;
+        key_file.write_all(key.serialize_pem().as_bytes())?;
+        fs::write(dir.join(CERTIFICATE_FILE), params.signed_by(&key, &self.issuer)?.pem())?;
+        fs::copy(self.certificate_path(), dir.join(CA_FILE))?;
+        Ok(dir)
+    }
+}
+
+fn params(subject: &str, names: &[&str], days: u16) -> Result<CertificateParams> {
+    let names: Vec<String> = names.iter().map(|&name| name.to_owned()).collect();
+    let (mut params, now) = (CertificateParams::new(names)?, OffsetDateTime::now_utc());
+    params.distinguished_name = DistinguishedName::new();
+    params.distinguished_name.push(DnType::CommonName, subject);
+    (params.not_before, params.not_after) = (now - CLOCK_SLACK, now + Duration::days(days.into()));
+    Ok(params)
+}

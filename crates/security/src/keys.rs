@@ -1,0 +1,120 @@
+//! The file of API keys. Each line is a right and a key, and `#` begins a comment:
+//!
+//! ```text
+//! read-only  9f0c5e1d2b7a48c6a3e1f4d08b6c7a21  # the web shop
+//! ```
+
+use std::fs;
+use std::io::Write;
+use std::path::Path;
+use std::str::FromStr;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use subtle::ConstantTimeEq;
+
+use crate::secret_file;
+
+/// Nothing slows down guessing, so a key must be too long to guess.
+const MIN_KEY_BYTES: usize = 24;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Right {
+    ReadOnly,
+    ReadWrite,
+}
+
+impl Right {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::ReadOnly => "read-only",
+            Self::ReadWrite => "read-write",
+        }
+    }
+}
+
+impl FromStr for Right {
+    type Err = anyhow::Error;
+
+    fn from_str(name: &str) -> Result<Self> {
+        let right = [Self::ReadOnly, Self::ReadWrite].into_iter().find(|r| r.name() == name);
+        right.context("a key's right is `read-only` or `read-write`")
+    }
+}
+
+pub struct Keys(Vec<(Right, String)>);
+
+impl Keys {
+    pub fn load(path: &Path) -> Result<Self> {
+        fs::read_to_string(path)?.parse()
+    }
+
+    /// Adds a new random key to a file, which need not exist, and returns the key.
+    pub fn add(path: &Path, right: Right) -> Result<String> {
+        let mut random = [0; 16];
+        getrandom::fill(&mut random).map_err(|error| anyhow!("no randomness: {error}"))?;
+        let key = format!("{:032x}", u128::from_le_bytes(random));
+        let mut file = secret_file().append(true).open(path)?;
+        if fs::read(path)?.last().is_some_and(|&byte| byte != b'\n') {
+            writeln!(file)?;
+        }
+        writeln!(file, "{} {key}", right.name())?;
+        Ok(key)
+    }
+
+    /// The time that this takes does not show how much of a guess was right.
+    pub fn right_of(&self, shown: &[u8]) -> Option<Right> {
+        let matches = self.0.iter().filter(|(_, key)| key.as_bytes().ct_eq(shown).into());
+        matches.map(|&(right, _)| right).min()
+    }
+}
+
+impl FromStr for Keys {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let mut keys = Vec::new();
+        for (number, line) in (1..).zip(text.lines()) {
+            keys.extend(parse_line(line).with_context(|| format!("line {number}"))?);
+        }
+        ensure!(!keys.is_empty(), "it holds no key; add one with `trellis key`");
+        Ok(Self(keys))
+    }
+}
+
+/// An error never quotes the line, which would put a key in a log.
+fn parse_line(line: &str) -> Result<Option<(Right, String)>> {
+    let words = line.split_whitespace().take_while(|word| !word.starts_with('#'));
+    match words.collect::<Vec<_>>()[..] {
+        [] => Ok(None),
+        [right, key] if key.len() >= MIN_KEY_BYTES => Ok(Some((right.parse()?, key.to_owned()))),
+        _ => bail!("write a right, and then a key of at least {MIN_KEY_BYTES} characters"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_whole_key_has_its_right() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, "# a comment with no newline").unwrap();
+        let [reader, writer] =
+            [Right::ReadOnly, Right::ReadWrite].map(|right| Keys::add(file.path(), right).unwrap());
+        let keys = Keys::load(file.path()).unwrap();
+        assert_eq!(keys.right_of(reader.as_bytes()), Some(Right::ReadOnly));
+        assert_eq!(keys.right_of(writer.as_bytes()), Some(Right::ReadWrite));
+        for wrong in ["", &writer[..31], &format!("{writer}0")] {
+            assert_eq!(keys.right_of(wrong.as_bytes()), None);
+        }
+    }
+
+    #[test]
+    fn a_bad_file_is_refused_without_repeating_its_secrets() {
+        let long = "secret".repeat(4);
+        for text in ["", "read-only secret", &long, &format!("{long} {long}")] {
+            let error = text.parse::<Keys>().err().expect("it is refused");
+            assert!(!format!("{error:#}").contains("secret"));
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! Who may make which call. It is decided from a request's head, before its body is read.
+
+use axum::http::header::AUTHORIZATION;
+use axum::http::{HeaderMap, Method, Request};
+use trellis_api::{Error, ErrorCode};
+use trellis_security::{Keys, Right};
+
+use crate::transport::Trust;
+
+/// `connection` is what the handshake showed, to which a key may add.
+pub fn admit<B>(request: &Request<B>, connection: Trust, keys: Option<&Keys>) -> Result<(), Error> {
+    let trust = match (connection, keys) {
+        (Trust::Peer, _) => return Ok(()),
+        (Trust::Anonymous, None) => Trust::Writer,
+        (Trust::Anonymous, Some(keys)) => {
+            match bearer(request.headers()).and_then(|key| keys.right_of(key)) {
+                Some(Right::ReadOnly) => Trust::Reader,
+                Some(Right::ReadWrite) => Trust::Writer,
+                None => Trust::Anonymous,
+            }
+        }
+        _ => connection,
+    };
+    let (code, message) = match (trust, needed(request.method(), request.uri().path())) {
+        (trust, needed) if trust >= needed => return Ok(()),
+        (Trust::Exposed, _) => (ErrorCode::Unauthenticated, "this server needs TLS; use https://"),
+        (_, Trust::Peer) => (ErrorCode::PermissionDenied, "only its servers may make this call"),
+        (Trust::Anonymous, _) => (
+            ErrorCode::Unauthenticated,
+            "the API key is missing or unknown; send `Authorization: Bearer KEY`, or use --api-key",
+        ),
+        _ => (ErrorCode::PermissionDenied, "the API key is read-only; use a read-write one"),
+    };
+    Err(Error::new(code, message))
+}
+
+fn bearer(headers: &HeaderMap) -> Option<&[u8]> {
+    let (scheme, key) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then_some(key.trim().as_bytes())
+}
+
+/// Whatever is not named here needs a read-write key, so a new call cannot be left open by mistake.
+fn needed(method: &Method, path: &str) -> Trust {
+    let is_get = matches!(*method, Method::GET | Method::HEAD);
+    match path.split('/').skip(1).collect::<Vec<_>>()[..] {
+        // Load balancers and init systems ask these, and learn only a server's id and readiness.
+        ["healthz" | "readyz"] => Trust::Exposed,
+        // These are the same in every cluster.
+        ["" | "openapi.json"] => Trust::Anonymous,
+        ["metrics"] | ["v1", "collections", _, "search" | "get"] => Trust::Reader,
+        ["v1", ..] if is_get => Trust::Reader,
+        [
+            "trellis.v1.Trellis",
+            "Search" | "SearchStream" | "Get" | "GetCollection" | "ListCollections" | "GetCluster"
+            | "GetUsage" | "GetRoutes",
+        ] => Trust::Reader,
+        ["trellis.v1.Import", "Run" | "SendRows"] => Trust::Writer,
+        ["trellis.v1.Import", ..] => Trust::Peer,
+        _ => Trust::Writer,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_write_cannot_be_dressed_as_a_read() {
+        for (method, path) in [
+            (Method::GET, "/trellis.v1.Trellis/Upsert"),
+            (Method::PUT, "/v1/collections/search"),
+            (Method::DELETE, "/v1/collections/get"),
+            (Method::POST, "/v1/collections/search/upsert"),
+            (Method::POST, "/v1/collections/c/search/../upsert"),
+            (Method::POST, "//v1/collections/c/upsert"),
+        ] {
+            assert_eq!(needed(&method, path), Trust::Writer, "{method} {path}");
+        }
+    }
+}

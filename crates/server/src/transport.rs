@@ -1,0 +1,117 @@
+//! Connections, in the clear or under TLS, and how far the other end is trusted.
+//!
+//! Every connection to or from this server is made here, so that none can be left unprotected.
+
+use std::io::{self, ErrorKind};
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustls::ClientConnection;
+use tokio::io::AsyncBufReadExt;
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tokio_util::either::Either;
+use tonic::transport::Endpoint;
+use trellis_security::Identity;
+
+/// The first byte of every TLS connection.
+const TLS_HANDSHAKE: u8 = 0x16;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+
+/// What a caller has shown itself to be. Each may do all that those before it may.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Trust {
+    /// It speaks in the clear to a server that has TLS.
+    Exposed,
+    Anonymous,
+    Reader,
+    Writer,
+    /// A server of this cluster. Without TLS, anyone is taken for one.
+    Peer,
+}
+
+pub struct Accepted {
+    pub stream: Stream,
+    pub trust: Trust,
+    /// Inside TLS, if there is any. It has yet to be read.
+    pub first_byte: u8,
+}
+
+#[derive(Clone)]
+pub struct Transport(Option<Arc<Identity>>);
+
+impl Transport {
+    pub fn new(identity: Option<Identity>) -> Self {
+        Self(identity.map(Arc::new))
+    }
+
+    /// The URL of the server at `endpoint`.
+    pub fn url(&self, endpoint: &str) -> String {
+        format!("{}://{endpoint}", if self.0.is_some() { "https" } else { "http" })
+    }
+
+    /// Waits for a caller to say something. `None` if it leaves first.
+    pub async fn accept(&self, socket: TcpStream) -> io::Result<Option<Accepted>> {
+        socket.set_nodelay(true)?;
+        let mut first = [0];
+        let Ok(1) = socket.peek(&mut first).await else { return Ok(None) };
+        let (stream, trust, first_byte) = match (&self.0, first) {
+            (None, [TLS_HANDSHAKE]) => {
+                return Err(io::Error::other("it speaks TLS, and this server has no --tls"));
+            }
+            (None, [byte]) => (Either::Left(socket), Trust::Peer, byte),
+            (Some(identity), [TLS_HANDSHAKE]) => {
+                let handshake = TlsAcceptor::from(identity.accepting.clone()).accept(socket);
+                let mut tls = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+                let Ok(&[byte, ..]) = tls.fill_buf().await else { return Ok(None) };
+                let is_peer = Identity::is_peer(tls.get_ref().1);
+                let trust = if is_peer { Trust::Peer } else { Trust::Anonymous };
+                (Either::Right(Box::new(tls.into())), trust, byte)
+            }
+            (Some(_), [byte]) => (Either::Left(socket), Trust::Exposed, byte),
+        };
+        Ok(Some(Accepted { stream, trust, first_byte }))
+    }
+
+    /// Protects a new connection to a peer.
+    pub async fn protect(&self, socket: TcpStream) -> io::Result<Stream> {
+        let Some(identity) = &self.0 else { return Ok(Either::Left(socket)) };
+        let connector = TlsConnector::from(identity.dialing.clone());
+        let tls = connector.connect(Identity::peer_name(), socket).await?;
+        Ok(Either::Right(Box::new(tls.into())))
+    }
+
+    /// The same, for a socket that blocks.
+    pub fn protect_blocking(
+        &self,
+        socket: &mut std::net::TcpStream,
+    ) -> io::Result<Option<ClientConnection>> {
+        let Some(identity) = &self.0 else { return Ok(None) };
+        let mut tls = ClientConnection::new(identity.dialing.clone(), Identity::peer_name())
+            .map_err(io::Error::other)?;
+        tls.complete_io(socket)?;
+        if tls.is_handshaking() { Err(ErrorKind::TimedOut.into()) } else { Ok(Some(tls)) }
+    }
+
+    /// The way to call a peer over gRPC.
+    pub fn grpc(&self, url: &str) -> Result<Endpoint, tonic::transport::Error> {
+        let endpoint = Endpoint::from_shared(url.to_owned())?;
+        let Some(identity) = &self.0 else { return Ok(endpoint) };
+        endpoint.tls_config(identity.dialing_grpc.clone().timeout(HANDSHAKE_TIMEOUT))
+    }
+}
+
+/// Moves a connection to this thread's runtime, so that no other thread wakes for it.
+pub fn adopt(mut stream: Stream) -> io::Result<Stream> {
+    let socket = match &mut stream {
+        Either::Left(socket) => socket,
+        Either::Right(tls) => tls.get_mut().0,
+    };
+    // A socket cannot be taken out of its TLS session, but it can be replaced by its duplicate.
+    *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+    Ok(stream)
+}

@@ -1,0 +1,233 @@
+//! Clusters with TLS and API keys: all of it works for those who have them, and none for the rest.
+
+use std::fs;
+use std::io::{self, Read, Write};
+use std::net::TcpStream;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use rcgen::{CertificateParams, DnType, ExtendedKeyUsagePurpose, Issuer, KeyPair};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
+use trellis_client::{Access, Client, ErrorCode, Outcome, Point, SearchRequest};
+use trellis_security::crypto;
+
+use crate::harness::*;
+
+/// The first bytes of Raft's connections, and of batons'.
+const PEER_PREFIXES: [u8; 2] = [0xF7, 0xF8];
+
+fn access(cluster: &Cluster, api_key: Option<&str>) -> Access {
+    let ca = Some(cluster.credentials().unwrap().ca.clone());
+    Access { url: cluster.url(0).to_owned(), ca, api_key: api_key.map(str::to_owned) }
+}
+
+fn own_key(cluster: &Cluster) -> &str {
+    &cluster.credentials().unwrap().api_key
+}
+
+fn tcp(cluster: &Cluster) -> TcpStream {
+    let socket = TcpStream::connect(cluster.servers()[0].address()).unwrap();
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    socket
+}
+
+/// A connection to the first server, which is shown the certificate in `identity`.
+fn tls(cluster: &Cluster, identity: Option<&Path>) -> impl Read + Write + use<> {
+    let mut roots = RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_file(&cluster.credentials().unwrap().ca).unwrap()).unwrap();
+    let config =
+        ClientConfig::builder_with_provider(crypto()).with_safe_default_protocol_versions();
+    let config = config.unwrap().with_root_certificates(roots);
+    let config = match identity {
+        None => config.with_no_client_auth(),
+        Some(dir) => {
+            let chain = vec![CertificateDer::from_pem_file(dir.join("cert.pem")).unwrap()];
+            let key = PrivateKeyDer::from_pem_file(dir.join("key.pem")).unwrap();
+            config.with_client_auth_cert(chain, key).unwrap()
+        }
+    };
+    let session = ClientConnection::new(config.into(), "127.0.0.1".try_into().unwrap());
+    StreamOwned::new(session.unwrap(), tcp(cluster))
+}
+
+/// Sends `bytes`, and returns all that comes back before the server closes the connection.
+#[track_caller]
+fn exchange(mut connection: impl Read + Write, bytes: &[u8]) -> String {
+    let mut reply = Vec::new();
+    let ended = connection.write_all(bytes).and_then(|()| connection.read_to_end(&mut reply));
+    assert!(!ended.is_err_and(|e| e.kind() == io::ErrorKind::WouldBlock), "it was kept open");
+    String::from_utf8_lossy(&reply).into_owned()
+}
+
+fn http(connection: impl Read + Write, call: &str, key: &str) -> String {
+    let headers = format!("Host: t\r\nConnection: close\r\nAuthorization: Bearer {key}");
+    exchange(connection, format!("{call} HTTP/1.1\r\n{headers}\r\n\r\n").as_bytes())
+}
+
+fn status(connection: impl Read + Write, call: &str, key: &str) -> u16 {
+    http(connection, call, key).split(' ').nth(1).unwrap().parse().unwrap()
+}
+
+#[tokio::test]
+async fn a_secured_cluster_imports_writes_searches_and_rebuilds() {
+    let (mut cluster, vectors) = (Cluster::up_secured(4), Vectors::base(12_000, 16));
+    cluster.import("c", &vectors, &[]);
+    cluster.kill(3).unwrap();
+    fs::remove_dir_all(&cluster.servers()[3].data_dir).unwrap();
+    cluster.start().unwrap();
+
+    let client = Client::pinned(access(&cluster, Some(own_key(&cluster)))).await.unwrap();
+    let point = Point { id: 12_000, vector: vectors.row(0).iter().map(|x| -x).collect() };
+    assert_eq!(client.upsert("c", vec![point]).await.unwrap()[0].outcome, Outcome::Saved);
+    let mut left_the_coordinator = false;
+    for id in (0..12_000).step_by(60) {
+        let search = SearchRequest::new(vectors.row(id).to_vec());
+        let search = SearchRequest { deadline_ms: PATIENT_MS, trace: true, ..search };
+        let reply = client.search("c", search).await.unwrap();
+        assert_eq!((reply.hits[0].id, reply.partial), (id, false));
+        let coordinator = cluster.servers()[0].id;
+        left_the_coordinator |= reply.trace.unwrap().servers.iter().any(|&id| id != coordinator);
+    }
+    assert!(left_the_coordinator);
+    let servers = client.cluster().await.unwrap().servers;
+    assert!(servers.iter().filter(|server| server.rss_bytes > 0).count() > 1, "{servers:?}");
+    assert_eq!(cluster.check("c")["live"], 12_001);
+}
+
+#[tokio::test]
+async fn a_client_needs_a_key_and_a_write_needs_a_read_write_one() {
+    let mut cluster = Cluster::up_secured(1);
+    let reader = succeed(trellis(["key", "read-only", "--file"]).arg(cluster.path("keys")));
+    let (reader, stranger) = (reader.trim(), &*"0".repeat(32));
+    cluster.down().unwrap();
+    cluster.start().unwrap();
+    let vectors = Vectors::base(100, 4);
+    cluster.import("c", &vectors, &[]);
+
+    for key in [None, Some(stranger)] {
+        let refusal = Client::connect(access(&cluster, key)).await.err().unwrap();
+        assert_eq!(refusal.code, ErrorCode::Unauthenticated);
+    }
+    let client = Client::connect(access(&cluster, Some(reader))).await.unwrap();
+    assert_eq!(client.delete("c", vec![7]).await.unwrap_err().code, ErrorCode::PermissionDenied);
+    let mut import = cluster.command("import", "d");
+    fail(import.arg(cluster.path("c.fbin")).env("TRELLIS_API_KEY", reader), "is read-only");
+
+    // Without a body, a call that is let in is a 400.
+    for (call, as_stranger, as_reader, as_writer) in [
+        ("GET /readyz", 200, 200, 200),
+        ("GET /openapi.json", 200, 200, 200),
+        ("GET /metrics", 401, 200, 200),
+        ("GET /v1/cluster", 401, 200, 200),
+        ("POST /v1/collections/c/search", 401, 400, 400),
+        ("POST /v1/collections/c/upsert", 401, 403, 400),
+        ("DELETE /v1/collections/absent", 401, 403, 404),
+        ("POST /v1/servers/x/drain", 401, 403, 400),
+        ("POST /trellis.v1.Import/Build", 403, 403, 403),
+    ] {
+        let keys = [stranger, reader, own_key(&cluster)];
+        let statuses = keys.map(|key| status(tls(&cluster, None), call, key));
+        assert_eq!(statuses, [as_stranger, as_reader, as_writer], "{call}");
+    }
+    assert_eq!(status(tcp(&cluster), "GET /readyz", ""), 200);
+    assert!(http(tcp(&cluster), "GET /v1/cluster", own_key(&cluster)).contains("use https://"));
+
+    let search = SearchRequest::new(vectors.row(7).to_vec());
+    let reply = client.search("c", SearchRequest { deadline_ms: PATIENT_MS, ..search }).await;
+    assert_eq!(reply.unwrap().hits[0].id, 7);
+}
+
+/// A certificate that the cluster's own authority has signed, but not for a server.
+fn client_certificate(cluster: &Cluster) -> PathBuf {
+    let mut authority = CertificateParams::default();
+    authority.distinguished_name.push(DnType::CommonName, "Trellis cluster authority");
+    let authority_key = fs::read_to_string(cluster.path("certs/ca-key.pem")).unwrap();
+    let issuer = Issuer::new(authority, KeyPair::from_pem(&authority_key).unwrap());
+    let mut params = CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
+    params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+    let (dir, key) = (cluster.path("certs"), KeyPair::generate().unwrap());
+    fs::write(dir.join("cert.pem"), params.signed_by(&key, &issuer).unwrap().pem()).unwrap();
+    fs::write(dir.join("key.pem"), key.serialize_pem()).unwrap();
+    dir
+}
+
+#[test]
+fn only_a_server_of_the_cluster_may_speak_as_one() {
+    let cluster = Cluster::up_secured(1);
+    succeed(trellis(["certs", "127.0.0.1", "--dir"]).arg(cluster.path("foreign")));
+    let (foreign, client) = (cluster.path("foreign/127.0.0.1"), client_certificate(&cluster));
+    assert_eq!(status(tls(&cluster, Some(&client)), "GET /v1/cluster", ""), 401);
+
+    for prefix in PEER_PREFIXES {
+        exchange(tcp(&cluster), &[prefix]);
+        for identity in [None, Some(&*client), Some(&*foreign)] {
+            exchange(tls(&cluster, identity), &[prefix]);
+        }
+    }
+    eventually("all eight are counted as refused", || {
+        let metrics = http(tls(&cluster, None), "GET /metrics", own_key(&cluster));
+        metrics.contains("trellis_refused_connections_total 8\n")
+    });
+
+    // With a server's certificate, the same callers get as far as their version.
+    succeed(trellis(["certs", "newcomer", "--dir"]).arg(cluster.path("certs")));
+    for (prefix, version) in PEER_PREFIXES.into_iter().zip([200, 201]) {
+        let greeting = [&[prefix, b'T', b'R', version][..], &[0; 64]].concat();
+        eventually("the log names the unknown version", || {
+            exchange(tls(&cluster, Some(&cluster.path("certs/newcomer"))), &greeting);
+            let log = fs::read_to_string(cluster.servers()[0].log_path()).unwrap();
+            log.contains(&format!("it speaks version {version} of the protocol"))
+        });
+    }
+}
+
+#[test]
+fn a_client_does_not_trust_a_server_of_another_authority() {
+    let cluster = Cluster::up_secured(1);
+    succeed(trellis(["certs", "127.0.0.1", "--dir"]).arg(cluster.path("foreign")));
+    let mut check = cluster.command("check", "c");
+    fail(check.env("TRELLIS_CA", cluster.path("foreign/ca.pem")), "invalid peer certificate");
+}
+
+#[test]
+fn an_unprotected_server_does_not_listen_beyond_loopback() {
+    let dir = scratch_dir();
+    let run = |args: &str| -> Command {
+        let mut command = trellis(args.split(' '));
+        command.current_dir(&dir).env_remove("TRELLIS_INSECURE");
+        command
+    };
+    succeed(&mut run("certs --dir certs host"));
+    succeed(&mut run("key read-write --file keys"));
+    // With so little memory, a server that got past the check would fail for another reason.
+    let serve = |flags| run(&format!("serve --memory 1 --data d --listen 0.0.0.0:0{flags}"));
+    fail(&mut serve(""), "--insecure");
+    fail(&mut serve(" --tls certs/host"), "--insecure");
+    fail(&mut serve(" --keys keys --insecure"), "--keys needs --tls");
+    fail(&mut serve(" --insecure"), "--memory must be");
+    fail(&mut serve(" --tls certs/host --keys keys"), "--memory must be");
+}
+
+#[test]
+fn clients_beyond_the_limit_are_turned_away_until_one_leaves() {
+    let cluster = Cluster::up_with(1, &["--max-connections=2", "--log-json"]);
+    let seat = || {
+        let mut socket = tcp(&cluster);
+        socket.write_all(b"GET /healthz HTTP/1.1\r\nHost: t\r\n\r\n").ok()?;
+        socket.read_exact(&mut [0]).ok().map(|()| socket)
+    };
+    let mut seated = Vec::new();
+    eventually("two are seated", || {
+        seated.extend(seat());
+        seated.len() == 2
+    });
+    assert!(seat().is_none());
+    seated.pop();
+    eventually("there is room again", || seat().is_some());
+
+    let log = fs::read_to_string(cluster.servers()[0].log_path()).unwrap();
+    let is_refusal = |line| json(line)["message"].as_str().unwrap().contains("--max-connections");
+    assert!(log.lines().any(is_refusal), "{log}");
+}

@@ -20,7 +20,7 @@ mod wiring;
 pub use graph::Graph;
 pub use journal::Journal;
 pub use link::Splice;
-pub use reach::Adoption;
+pub use reach::{Adoption, StraySearch};
 pub use router::Router;
 pub use shelf::{
     BadShelf, Changes, Counts, Edge, SHELF_SLOTS, Shelf, ShelfId, State, Vertex, build_cell,

@@ -2,9 +2,11 @@
 //! about the cluster, and the means to ask for things to be done.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_search::WiringRequest;
+use trellis_store::Gate;
 use trellis_types::{Moment, PartitionId, ServerId};
 
 use crate::leader::Shipment;
@@ -38,6 +40,7 @@ pub(crate) struct Context {
     pub me: ServerId,
     pub now: Moment,
     pub atlas: Atlas,
+    pub gate: Arc<Gate>,
     /// Notes from this server to itself, which are handled within the turn.
     pub loopback: VecDeque<Note>,
     /// How many of this server's leaders have vertices to wire.
@@ -59,6 +62,7 @@ impl Context {
             me,
             now: Moment::ZERO,
             atlas: Atlas::default(),
+            gate: Arc::default(),
             loopback: VecDeque::new(),
             wiring_leaders: 0,
             shipments: Vec::new(),

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use trellis_graph::{Adoption, Graph};
+use trellis_graph::Graph;
 use trellis_store::{OwnedRecord, RecordHandle, Result};
 use trellis_types::{Address, PartitionId, ServerId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -21,7 +21,6 @@ pub struct Job {
 pub(crate) enum Work {
     LookUp { reign: u64, lookups: Vec<(u64, Arc<Table>)> },
     Fetch { wanted: Wanted, record: RecordHandle },
-    FindStrays { reign: u64, graph: Graph },
     Inspect { reign: u64, inspection: Inspection },
     Audit { asker: Asker, entries: u64, graph: Graph, audit: Audit },
 }
@@ -59,7 +58,6 @@ pub struct Done {
 pub(crate) enum Product {
     Listings { reign: u64, listings: Vec<(u64, Result<Option<Listing>>)> },
     Record { wanted: Wanted, record: Result<OwnedRecord> },
-    Adoptions { reign: u64, plan: Vec<Adoption> },
     Misplaced { reign: u64, found: Result<Vec<Misplaced>> },
     Finding { asker: Asker, finding: Finding },
 }
@@ -81,9 +79,6 @@ impl Job {
                 Product::Listings { reign, listings: listings.collect() }
             }
             Work::Fetch { wanted, record } => Product::Record { wanted, record: record.read() },
-            Work::FindStrays { reign, mut graph } => {
-                Product::Adoptions { reign, plan: graph.adopt_strays() }
-            }
             Work::Inspect { reign, inspection } => {
                 Product::Misplaced { reign, found: inspection.run() }
             }

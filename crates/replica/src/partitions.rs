@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use trellis_consensus::{Groups, ReadId};
 use trellis_search::Neighbour;
-use trellis_store::SharedIndex;
+use trellis_store::{Gate, SharedIndex};
 use trellis_types::{CollectionId, Moment, PartitionId, ServerId};
 
 use crate::check::Check;
@@ -110,6 +110,11 @@ impl Partitions {
     /// What searches read. It is a new one after each [`start`](Self::start).
     pub fn index(&self, partition: PartitionId) -> Option<&Arc<SharedIndex>> {
         self.replicas.get(&partition).map(|replica| &replica.state.index)
+    }
+
+    /// Any call that changes an index closes this. The host opens it again, once for many calls.
+    pub fn gate(&self) -> &Arc<Gate> {
+        &self.cx.gate
     }
 
     pub fn figures(&self, partition: PartitionId) -> Option<Figures> {

@@ -40,7 +40,7 @@ impl Replica {
         stored: Stored,
     ) -> Self {
         let Stored { index, directory, ledger } = stored;
-        let index = Arc::new(SharedIndex::new(index));
+        let index = Arc::new(SharedIndex::new(index).behind(cx.gate.clone()));
         let state =
             State { partition, layout, index, directory, ledger, applied, events: Vec::new() };
         state.index.write().generation = state.stage().generation;
@@ -125,11 +125,6 @@ impl Replica {
             Product::Listings { reign, listings } => {
                 if let Some(leader) = self.leader.as_mut().filter(|leader| leader.reign == reign) {
                     leader.handle_looked_up(cx, &self.state, listings);
-                }
-            }
-            Product::Adoptions { reign, plan } => {
-                if let Some(leader) = self.leader.as_mut().filter(|leader| leader.reign == reign) {
-                    leader.handle_strays(cx, &plan);
                 }
             }
             Product::Misplaced { reign, found } => {

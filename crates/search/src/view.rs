@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use parking_lot::RwLock;
-use trellis_store::SharedIndex;
+use trellis_store::{Gate, SharedIndex};
 use trellis_types::{CollectionId, PartitionId, ServerId, Tuning};
 
 use crate::Layout;
@@ -19,11 +18,10 @@ pub struct View {
     pub collections: BTreeMap<CollectionId, Collection>,
     /// The load of every server that is up, as the busy share of its search threads, from 0 to 1.
     pub loads: BTreeMap<ServerId, f32>,
-    /// The control thread holds this alone while it applies a turn's entries, so it waits for the
-    /// walks under way once in a turn and not once for every change. A search thread holds it shared
-    /// from before it reads the clock until its walk is over. So the walk sees all replicas as they
-    /// were when their leases were checked, however long the thread is kept from running.
-    pub gate: Arc<RwLock<()>>,
+    /// A search thread enters before it reads the clock, and leaves when its walk is over. So the
+    /// walk sees all replicas as they were when their leases were checked, however long the thread
+    /// is kept from running.
+    pub gate: Arc<Gate>,
 }
 
 #[derive(Clone)]

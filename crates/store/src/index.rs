@@ -1,5 +1,6 @@
 //! One replica's searchable state, and how it is shared with the search threads.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
@@ -7,7 +8,7 @@ use trellis_graph::Graph;
 use trellis_types::{Address, Moment, Schema};
 
 use crate::checkpoint::Saved;
-use crate::{Located, Records};
+use crate::{Gate, Located, Records};
 
 /// A clone is cheap, and is not affected by later changes.
 #[derive(Clone)]
@@ -41,13 +42,23 @@ impl Index {
 /// Search threads read the index. Only the control thread writes it, and only briefly.
 pub struct SharedIndex {
     index: RwLock<Index>,
+    gate: Arc<Gate>,
     lease_until_nanos: AtomicU64,
 }
 
 impl SharedIndex {
     /// It starts with no lease.
     pub fn new(index: Index) -> Self {
-        Self { index: RwLock::new(index), lease_until_nanos: AtomicU64::new(0) }
+        Self {
+            index: RwLock::new(index),
+            gate: Arc::default(),
+            lease_until_nanos: AtomicU64::new(0),
+        }
+    }
+
+    /// Puts the index behind the gate that its server's walks go through.
+    pub fn behind(self, gate: Arc<Gate>) -> Self {
+        Self { gate, ..self }
     }
 
     /// A thread that already holds a guard of this index must not take another.
@@ -55,7 +66,15 @@ impl SharedIndex {
         self.index.read()
     }
 
+    /// For a long look by the thread that writes, which walks should not have to wait for.
+    pub fn read_at_length(&self) -> RwLockReadGuard<'_, Index> {
+        self.gate.open();
+        self.read()
+    }
+
+    /// Closes the gate, and leaves it to the caller to open it after the last change.
     pub fn write(&self) -> RwLockWriteGuard<'_, Index> {
+        self.gate.close();
         self.index.write()
     }
 

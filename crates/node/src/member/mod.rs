@@ -165,6 +165,7 @@ impl Member {
                 self.is_stale = true;
             }
         }
+        self.partitions.gate().open();
     }
 
     /// Ends a turn. After an [`Ending`] the member has answered every request, and must be dropped.
@@ -174,6 +175,7 @@ impl Member {
         self.groups.handle_tick(now);
         self.drain_groups();
         self.replay_backlogs();
+        self.partitions.gate().open();
         if is_tick || self.is_stale || self.groups.view_version() != self.seen_versions.0 {
             self.refresh();
         }
@@ -189,6 +191,7 @@ impl Member {
             then(self, result);
         }
         self.poll_surveys();
+        self.partitions.gate().open();
         self.log.poll(&mut self.cx);
         outputs.append(&mut self.cx.outputs);
         self.cx.post.flush(outputs);
@@ -284,11 +287,10 @@ impl Member {
     }
 
     fn drain_groups(&mut self) {
-        let gate = self.gate();
-        let mut closed = None;
         while let Some(event) = self.groups.poll(self.cx.now) {
-            if matches!(event, Event::Apply { .. }) {
-                closed.get_or_insert_with(|| gate.write());
+            // Packets come after the entries, and searches need not wait while they are encoded.
+            if matches!(event, Event::Send { .. }) {
+                self.partitions.gate().open();
             }
             match event {
                 Event::Send { to, packet } => self.cx.send(to, Message::Consensus(packet)),
@@ -312,6 +314,7 @@ impl Member {
                 }
             }
         }
+        self.partitions.gate().open();
     }
 
     fn poll_partitions(&mut self) {

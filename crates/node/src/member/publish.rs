@@ -4,7 +4,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use parking_lot::RwLock;
 use trellis_cluster::planner::Health;
 use trellis_cluster::{METADATA_GROUP, REPLICAS};
 use trellis_replica::Topology;
@@ -33,7 +32,8 @@ impl Member {
         let collections = (self.collections.open.iter())
             .map(|(&id, open)| (id, self.searchable(id, open)))
             .collect();
-        self.set_view(View { collections, loads: self.loads(), gate: self.gate() });
+        let gate = self.partitions.gate().clone();
+        self.set_view(View { collections, loads: self.loads(), gate });
     }
 
     pub(super) fn publish_loads(&mut self) {
@@ -53,10 +53,6 @@ impl Member {
             .pulses()
             .map(|(server, pulse)| (server, f32::from(pulse.load_percent) / 100.0))
             .collect()
-    }
-
-    pub(super) fn gate(&self) -> Arc<RwLock<()>> {
-        self.published.view.gate.clone()
     }
 
     fn searchable(&self, id: CollectionId, open: &Open) -> Collection {

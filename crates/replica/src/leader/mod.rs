@@ -9,13 +9,13 @@ mod mover;
 mod proposals;
 mod ration;
 mod registrar;
+mod strays;
 mod upkeep;
 mod wiring;
 
 use std::time::Duration;
 
 use trellis_consensus::{Groups, ReadId};
-use trellis_graph::Adoption;
 use trellis_search::Neighbour;
 use trellis_store::Result;
 use trellis_types::{Moment, PartitionId, Stage};
@@ -27,6 +27,7 @@ pub(crate) use self::mover::{Inspection, Misplaced, Shipment};
 use self::proposals::Proposals;
 use self::ration::Ration;
 use self::registrar::Registrar;
+use self::strays::Strays;
 use self::upkeep::Upkeep;
 use self::wiring::Wiring;
 pub use self::wiring::WiringTicket;
@@ -46,6 +47,7 @@ pub(crate) struct Leader {
     wiring: Wiring,
     linking: Linking,
     upkeep: Upkeep,
+    strays: Strays,
     mover: Mover,
 }
 
@@ -62,6 +64,7 @@ impl Leader {
             wiring: Wiring::new(state),
             linking: Linking::default(),
             upkeep: Upkeep::new(state, cx.now),
+            strays: Strays::new(state, cx.now),
             mover: Mover::new(state),
         };
         leader.handle_layout(state);
@@ -175,10 +178,6 @@ impl Leader {
         self.wiring.handle_neighbours(cx, state, &mut self.proposals, ticket, found);
     }
 
-    pub fn handle_strays(&mut self, cx: &Context, plan: &[Adoption]) {
-        self.upkeep.handle_strays(cx, &mut self.proposals, plan);
-    }
-
     pub fn is_wiring(&self) -> bool {
         self.wiring.has_work()
     }
@@ -186,7 +185,7 @@ impl Leader {
     /// Hurries all background work, and says whether none is left.
     pub fn drain(&mut self, state: &State, now: Moment) -> bool {
         self.upkeep.hurry(now);
-        self.proposals.is_idle() && state.is_at_rest() && self.upkeep.has_no_strays(state)
+        self.proposals.is_idle() && state.is_at_rest() && self.strays.are_none(state)
     }
 
     /// If it proposed an entry, returns its index and the writes that it begins.
@@ -200,7 +199,8 @@ impl Leader {
         self.courier.poll(cx, state, self.settled);
         self.wiring.poll(cx, state);
         self.linking.poll(cx, state, &mut self.proposals);
-        self.upkeep.poll(cx, state, &mut self.proposals, self.reign);
+        self.upkeep.poll(cx, state, &mut self.proposals);
+        self.strays.poll(cx, state, &mut self.proposals, self.upkeep.is_hurried(cx.now));
         self.mover.poll(cx, state, self.reign);
         self.proposals.flush(cx, groups, state.partition)
     }

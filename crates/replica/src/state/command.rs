@@ -27,6 +27,8 @@ pub(crate) enum Command {
     Advance(Advance),
     /// Take up the oldest offers of back-edges, or turn them down, one for each item.
     Link(Vec<Option<Splice>>),
+    /// Free the next few slots of a round that every partition has answered.
+    Free,
 }
 
 /// A vertex that was seen alive while its partition was in reclaim epoch `epoch`.

@@ -65,6 +65,11 @@ impl State {
         agreed.copied().unwrap_or_else(|| self.layout.owner(cell))
     }
 
+    /// No cell that this partition has heard of is numbered this high.
+    pub(super) fn cell_count(&self) -> usize {
+        self.ledger.division.owners.len().max(self.layout.owners.len())
+    }
+
     /// Every partition that may have an edge into this one.
     pub(super) fn partitions(&self) -> &[PartitionId] {
         match &*self.ledger.division.partitions {

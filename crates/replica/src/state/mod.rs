@@ -2,7 +2,8 @@
 //!
 //! Applying a command reads no disk and no clock, so replicas stay identical. It takes the index's
 //! write lock for one small change at a time: this thread is the only writer, so nothing moves
-//! between two holds. The node keeps walks out for all of a turn's entries, so each must be quick.
+//! between two holds. Walks wait at the gate from the first change on, and are let through between
+//! two holds if the changes go on for long.
 
 mod command;
 mod directory;
@@ -131,6 +132,7 @@ impl State {
             Command::Advance(advance) => self.advance(advance),
             Command::Link(plan) => self.link(plan),
             Command::Condemn => self.condemn(),
+            Command::Free => self.free(),
             Command::Sweep { shelves } => self.sweep(shelves),
             Command::Adopt(adoptions) => adoptions.into_iter().for_each(|one| self.adopt(one)),
         }

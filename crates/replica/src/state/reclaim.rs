@@ -2,9 +2,9 @@
 //!
 //! A partition works in rounds. It raises its epoch and condemns its tombstones to every partition,
 //! itself included. From then on each admits only edges whose targets were seen alive in the new
-//! epoch, sweeps its shelves once for the edges that it already has, and answers. With the last
-//! answer the slots are free. One cursor serves all sweeps, so a pass costs the same however many
-//! partitions are waiting for it.
+//! epoch, sweeps its shelves once for the edges that it already has, and answers. After the last
+//! answer the slots are freed, a few at a time. One cursor serves all sweeps, so a pass costs the
+//! same however many partitions are waiting for it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,8 +15,9 @@ use trellis_types::{Address, CellId, PartitionId};
 
 use super::{Event, Letter, State};
 
-/// Bounds the size of a letter, and the pause in which a round's slots are freed.
+/// Bounds the size of a letter.
 const MAX_ROUND_SLOTS: usize = 1 << 15;
+const SLOTS_FREED_AT_ONCE: usize = 1024;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Reclaim {
@@ -32,6 +33,7 @@ pub(crate) struct Reclaim {
 struct Round {
     slots: Arc<[Address]>,
     unanswered: BTreeSet<PartitionId>,
+    freed: usize,
 }
 
 /// One partition's slots, while this one sweeps.
@@ -58,6 +60,10 @@ impl Reclaim {
         self.round.is_some()
     }
 
+    pub fn is_freeing(&self) -> bool {
+        self.round.as_ref().is_some_and(|round| round.unanswered.is_empty())
+    }
+
     pub fn is_sweeping(&self) -> bool {
         !self.sweeps.is_empty()
     }
@@ -68,8 +74,13 @@ impl State {
         if self.ledger.reclaim.is_in_round() {
             return;
         }
-        let slots: Arc<[_]> =
-            self.index.read().graph.addresses(Slot::Tombstone).take(MAX_ROUND_SLOTS).collect();
+        let slots: Arc<[_]> = self
+            .index
+            .read_at_length()
+            .graph
+            .addresses(Slot::Tombstone)
+            .take(MAX_ROUND_SLOTS)
+            .collect();
         let epoch = {
             let graph = &mut self.index.write().graph;
             graph.epoch += 1;
@@ -79,7 +90,7 @@ impl State {
         for &partition in &unanswered {
             self.post(partition, Letter::Condemn { epoch, slots: slots.clone() });
         }
-        self.ledger.reclaim.round = Some(Round { slots, unanswered });
+        self.ledger.reclaim.round = Some(Round { slots, unanswered, freed: 0 });
     }
 
     pub(super) fn begin_sweep(&mut self, owner: PartitionId, epoch: u64, slots: &[Address]) {
@@ -87,12 +98,11 @@ impl State {
         self.void_offers(slots);
         // Most partitions are far away. Keeping all their slots would take memory in proportion
         // to the whole collection.
-        let near: BTreeSet<ShelfId> = {
-            let index = self.index.read();
-            let targets = index.graph.all_shelves().flat_map(|shelf| shelf.palette());
-            targets.filter(|target| self.owner(target.cell) == owner).copied().collect()
-        };
-        let is_near = |&slot: &Address| near.contains(&ShelfId::of(slot).0);
+        let mut is_near = vec![false; self.cell_count()];
+        for target in self.index.read_at_length().graph.all_shelves().flat_map(|s| s.palette()) {
+            is_near.get_mut(target.cell.0 as usize).into_iter().for_each(|near| *near = true);
+        }
+        let is_near = |slot: &Address| is_near.get(slot.cell.0 as usize) == Some(&true);
         let slots: Arc<[_]> = slots.iter().copied().filter(is_near).collect();
         if slots.is_empty() {
             return self.post(owner, Letter::Swept { epoch });
@@ -156,19 +166,25 @@ impl State {
 
     pub(super) fn count_swept(&mut self, by: PartitionId, epoch: u64) {
         assert_eq!(epoch, self.index.read().graph.epoch, "a round ends before the next begins");
-        let is_complete = |round: &mut Round| {
+        if let Some(round) = &mut self.ledger.reclaim.round {
             round.unanswered.remove(&by);
-            round.unanswered.is_empty()
-        };
-        if let Some(round) = self.ledger.reclaim.round.take_if(is_complete) {
-            for slots in round.slots.chunks(64) {
-                let mut index = self.index.write();
-                slots.iter().for_each(|&slot| index.graph.free(slot));
-            }
-            for in_cell in round.slots.chunk_by(|a, b| a.cell == b.cell) {
-                self.index.write().graph.release_if_empty(in_cell[0].cell);
-            }
-            self.ledger.totals.edits += round.slots.len() as u64;
         }
+    }
+
+    pub(super) fn free(&mut self) {
+        let under_way = &mut self.ledger.reclaim.round;
+        let Some(round) = under_way.as_mut().filter(|round| round.unanswered.is_empty()) else {
+            return;
+        };
+        let left = &round.slots[round.freed..];
+        let slots = &left[..left.len().min(SLOTS_FREED_AT_ONCE)];
+        for in_cell in slots.chunk_by(|a, b| a.cell == b.cell) {
+            let graph = &mut self.index.write().graph;
+            in_cell.iter().for_each(|&slot| graph.free(slot));
+            graph.release_if_empty(in_cell[0].cell);
+        }
+        self.ledger.totals.edits += slots.len() as u64;
+        round.freed += slots.len();
+        under_way.take_if(|round| round.freed == round.slots.len());
     }
 }

@@ -163,7 +163,7 @@ impl Driver {
 
     /// An event that may lead to a walk has been in the queue, since `queued`.
     fn handle(&mut self, view: &View, event: Event, queued: Option<Moment>) {
-        let open = queued.map(|_| view.gate.read());
+        let pass = queued.map(|_| view.gate.enter());
         // Read afresh for each event: a lease is checked against a time after the search arrived.
         let now = now();
         let waited = now - queued.unwrap_or(now);
@@ -198,7 +198,7 @@ impl Driver {
                 tokio::spawn(links::greet(stream, (self.setup.identity)(), self.searchers.clone()));
             }
         }
-        drop(open);
+        drop(pass);
         self.carry_out(view, now);
     }
 

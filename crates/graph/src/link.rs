@@ -35,6 +35,16 @@ impl Graph {
         }
     }
 
+    /// Starts to load what a link from this vertex reads first. Asked for many links before the
+    /// first is made, the waits for memory overlap.
+    pub fn prefetch_link(&self, from: Address) {
+        let (id, index) = ShelfId::of(from);
+        if let Some(shelf) = self.shelf(id).filter(|shelf| index < shelf.slots()) {
+            shelf.prefetch_row(index);
+            shelf.prefetch_edges(index);
+        }
+    }
+
     /// The costly half of [`Self::link`], which changes nothing. `None` if the edge is not wanted.
     pub fn plan_link(&self, from: Address, to: Neighbour) -> Option<Splice> {
         let mut targets = self.edges_without(from, to.address)?;

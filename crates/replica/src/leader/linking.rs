@@ -37,6 +37,7 @@ impl Linking {
         }
         let index = state.index.read();
         let batch = offers.iter().take(MAX_BATCH);
+        batch.clone().flatten().for_each(|offer| index.graph.prefetch_link(offer.from));
         let plan =
             batch.map(|offer| offer.and_then(|offer| index.graph.plan_link(offer.from, offer.to)));
         proposals.push(Command::Link(plan.collect()));

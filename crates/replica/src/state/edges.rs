@@ -27,6 +27,9 @@ impl State {
     pub(super) fn wire(&mut self, vertex: Address, edges: Vec<Sighting>) {
         self.events.push(Event::Wired(vertex));
         self.ledger.frayed.remove(&vertex);
+        for sighting in &edges {
+            self.index.read().graph.prefetch_link(sighting.neighbour.address);
+        }
         let admitted = edges.into_iter().filter(|sighting| self.admits(sighting));
         let chosen: Vec<_> = admitted.map(|sighting| sighting.neighbour).collect();
         if !self.index.write().graph.wire(vertex, &chosen) {
@@ -82,6 +85,10 @@ impl State {
     pub(super) fn link(&mut self, plan: Vec<Option<Splice>>) {
         self.events.push(Event::Linked);
         let mut index = self.index.write();
+        let planned = self.ledger.offers.iter().zip(&plan).filter(|(_, splice)| splice.is_some());
+        planned
+            .filter_map(|(offer, _)| *offer)
+            .for_each(|offer| index.graph.prefetch_link(offer.from));
         for splice in plan {
             if let Some((offer, splice)) = self.ledger.offers.pop_front().flatten().zip(splice) {
                 index.graph.splice(offer.from, offer.to.address, splice);

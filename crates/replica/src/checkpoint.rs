@@ -187,6 +187,7 @@ impl Saver {
                 *at = cx.now + INSTALL_PAUSE;
                 cx.due(*at);
             }
+            cx.gate.open();
         }
     }
 

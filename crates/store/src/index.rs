@@ -66,16 +66,15 @@ impl SharedIndex {
         self.index.read()
     }
 
-    /// For a long look by the thread that writes, which walks should not have to wait for.
-    pub fn read_at_length(&self) -> RwLockReadGuard<'_, Index> {
-        self.gate.open();
-        self.read()
-    }
-
     /// Closes the gate, and leaves it to the caller to open it after the last change.
     pub fn write(&self) -> RwLockWriteGuard<'_, Index> {
         self.gate.close();
         self.index.write()
+    }
+
+    /// For the thread that writes, before anything slow that walks need not wait for.
+    pub fn open_gate(&self) {
+        self.gate.open();
     }
 
     /// Until this moment, every write that is acknowledged anywhere has been applied here first.

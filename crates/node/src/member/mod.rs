@@ -175,7 +175,6 @@ impl Member {
         self.groups.handle_tick(now);
         self.drain_groups();
         self.replay_backlogs();
-        self.partitions.gate().open();
         if is_tick || self.is_stale || self.groups.view_version() != self.seen_versions.0 {
             self.refresh();
         }
@@ -185,6 +184,7 @@ impl Member {
         if self.ending.is_some() {
             self.close();
         }
+        self.partitions.gate().open();
         self.poll_partitions();
         self.drain_groups();
         for (then, result) in self.transfers.poll(&mut self.cx) {

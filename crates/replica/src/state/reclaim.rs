@@ -74,13 +74,8 @@ impl State {
         if self.ledger.reclaim.is_in_round() {
             return;
         }
-        let slots: Arc<[_]> = self
-            .index
-            .read_at_length()
-            .graph
-            .addresses(Slot::Tombstone)
-            .take(MAX_ROUND_SLOTS)
-            .collect();
+        let slots: Arc<[_]> =
+            self.index.read().graph.addresses(Slot::Tombstone).take(MAX_ROUND_SLOTS).collect();
         let epoch = {
             let graph = &mut self.index.write().graph;
             graph.epoch += 1;
@@ -95,11 +90,12 @@ impl State {
 
     pub(super) fn begin_sweep(&mut self, owner: PartitionId, epoch: u64, slots: &[Address]) {
         self.ledger.reclaim.epochs.insert(owner, epoch);
+        self.index.open_gate();
         self.void_offers(slots);
         // Most partitions are far away. Keeping all their slots would take memory in proportion
         // to the whole collection.
         let mut is_near = vec![false; self.cell_count()];
-        for target in self.index.read_at_length().graph.all_shelves().flat_map(|s| s.palette()) {
+        for target in self.index.read().graph.all_shelves().flat_map(|s| s.palette()) {
             is_near.get_mut(target.cell.0 as usize).into_iter().for_each(|near| *near = true);
         }
         let is_near = |slot: &Address| is_near.get(slot.cell.0 as usize) == Some(&true);

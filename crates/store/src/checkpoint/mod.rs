@@ -222,8 +222,10 @@ impl SharedIndex {
         let saved = Saved { layers: manifest.layers.clone(), journals: Vec::new() };
         let replaced =
             (merge.finish(&mut index.records), std::mem::replace(&mut index.saved, saved));
-        // Freeing journals and cached blocks takes a while, so the lock goes first.
-        drop((index, replaced));
+        // Freeing journals and cached blocks takes a while, so walks are let in first.
+        drop(index);
+        self.open_gate();
+        drop(replaced);
         true
     }
 }

@@ -5,8 +5,8 @@
 //! 1. Any server's `gateway` sends it to the leader of the partition that its id hashes to.
 //! 2. That leader's `registrar` looks the id up in the `directory`, and commits an intent.
 //! 3. The intent posts `mail`: a `Put` to the partition of the vector's home cell, and then a `Drop`
-//!    to that of the old vector. The last receipt shows that every search sees the write, and the
-//!    client is told that it is saved.
+//!    to that of the old vector, if any, after which a `Confirm` lets searches return the new one.
+//!    The last receipt shows that every search sees the write, and the client is told so.
 //! 4. The vertex is fresh, and searches find it by scanning. Its leader has it wired by a search
 //!    of its own. Mail offers back-edges to other partitions, whose leaders place them (`linking`).
 //! 5. A dropped vertex is a tombstone until every partition has swept its edges to it (`reclaim`).

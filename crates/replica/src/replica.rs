@@ -41,6 +41,9 @@ impl Replica {
     ) -> Self {
         let Stored { index, directory, ledger } = stored;
         let index = Arc::new(SharedIndex::new(index).behind(cx.gate.clone()));
+        for (&id, &mark) in &ledger.provisional {
+            index.set_provisional(id, Some(mark));
+        }
         let state =
             State { partition, layout, index, directory, ledger, applied, events: Vec::new() };
         state.index.write().generation = state.stage().generation;

@@ -54,6 +54,8 @@ pub(crate) enum Body {
 pub(crate) enum News {
     /// The baton has gone on to this server. Only a wary coordinator is told.
     Moved(ServerId),
+    /// This server will keep the baton for at most so long, until an overwrite is confirmed.
+    Waiting(ServerId, Duration),
     /// This server could not read a record, or is a generation behind, and has given the baton up.
     Dropped(ServerId),
     Finished(Result<Findings, SearchError>),
@@ -400,7 +402,7 @@ impl Findings {
 }
 
 /// Hits kept beyond `k`, to stand in for one that turns out to have been overwritten.
-const SPARE_HITS: usize = 2;
+pub(crate) const SPARE_HITS: usize = 2;
 
 impl Nearby {
     pub fn pack(address: Address, epoch: u64, point: &[f32], query: &[f32]) -> Self {

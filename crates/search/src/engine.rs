@@ -12,6 +12,7 @@ use trellis_vector::Space;
 use crate::admission::Admission;
 use crate::baton::{Baton, Body, Endpoint, Findings, Message, News, Purpose, Ticket};
 use crate::coordinator::{Coordinator, Overdue};
+use crate::provisional::Screen;
 use crate::request::{Answer, Neighbour, Request, SearchError, WiringRequest};
 use crate::rerank::{self, Shortlist};
 use crate::route::next_stop;
@@ -21,6 +22,8 @@ use crate::walk::walk;
 
 /// The most searches that a thread coordinates, and the most batons that it holds, at once.
 const MAX_SEARCHES: usize = 8192;
+/// How often a baton that waits for an overwrite looks whether that has been confirmed.
+const LOOK_EVERY: Duration = Duration::from_millis(1);
 
 /// What the engine wants done.
 pub enum Output {
@@ -83,6 +86,8 @@ pub struct Engine {
     /// The batons that are waiting for records, oldest first.
     visits: BTreeMap<u64, Visit>,
     next_visit: u64,
+    /// The batons that are waiting for overwrites, with when each is to look again, soonest first.
+    stayers: VecDeque<(Moment, Visit)>,
     admission: Admission,
     queue_wait: Duration,
     work: Work,
@@ -103,8 +108,10 @@ struct Visit {
     baton: Box<Baton>,
     space: Arc<Space>,
     shortlist: Shortlist,
+    screen: Option<Screen>,
     reads_out: usize,
     unreadable: bool,
+    has_stayed: bool,
     arrived: Moment,
 }
 
@@ -117,6 +124,7 @@ impl Engine {
             coordinator: Coordinator::new(me.server),
             visits: BTreeMap::new(),
             next_visit: 0,
+            stayers: VecDeque::new(),
             admission: Admission::default(),
             queue_wait: Duration::ZERO,
             work: Work::default(),
@@ -184,6 +192,9 @@ impl Engine {
     }
 
     pub fn handle_timeout(&mut self, view: &View, now: Moment) {
+        while let Some((_, visit)) = self.stayers.pop_front_if(|(look_at, _)| *look_at <= now) {
+            self.leave(view, visit, now);
+        }
         while let Some(overdue) = self.coordinator.poll_overdue(view, now) {
             match overdue {
                 Overdue::Restart(baton) => self.pass(view, Box::new(baton), Turn::Queued, now),
@@ -219,7 +230,8 @@ impl Engine {
 
     /// When to call [`Self::handle_timeout`].
     pub fn poll_timeout(&self) -> Moment {
-        self.coordinator.next_alarm()
+        let look_at = self.stayers.front().map_or(Moment::NEVER, |&(look_at, _)| look_at);
+        self.coordinator.next_alarm().min(look_at)
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
@@ -302,8 +314,17 @@ impl Engine {
         }
 
         let space = collection.layout.space.clone();
-        let visit =
-            Visit { baton, space, shortlist, reads_out: 0, unreadable: false, arrived: now };
+        let screen = Screen::after_walk(collection, &point);
+        let visit = Visit {
+            baton,
+            space,
+            shortlist,
+            screen,
+            reads_out: 0,
+            unreadable: false,
+            has_stayed: false,
+            arrived: now,
+        };
         self.next_visit += 1;
         self.visits.insert(self.next_visit, visit);
         self.rerank(view, self.next_visit, now);
@@ -318,7 +339,7 @@ impl Engine {
         now: Moment,
     ) -> Result<&'v Collection, SearchError> {
         let wait = self.wait(now);
-        if self.visits.len() >= MAX_SEARCHES
+        if self.visits.len() + self.stayers.len() >= MAX_SEARCHES
             || baton.is_new_search() && !self.admission.admits(wait, baton.time_left, now)
         {
             return Err(SearchError::Overloaded);
@@ -331,6 +352,9 @@ impl Engine {
     /// Asks for a visit's next round of records, or passes its baton on if it needs no more.
     fn rerank(&mut self, view: &View, number: u64, now: Moment) {
         let visit = self.visits.get_mut(&number).expect("the visit is under way");
+        if let Some(screen) = &mut visit.screen {
+            screen.sift(&mut visit.baton);
+        }
         let round = visit.shortlist.next_round(&visit.baton, &visit.space);
         let time_left = visit.baton.time_left.saturating_sub(now - visit.arrived);
         if !round.is_empty() && !time_left.is_zero() && !visit.unreadable {
@@ -341,12 +365,33 @@ impl Engine {
             }));
             return;
         }
-        let Visit { mut baton, unreadable, .. } = self.visits.remove(&number).expect("just seen");
-        if unreadable {
-            return self.tell_coordinator(&baton, News::Dropped(self.me.server), now);
+        let mut visit = self.visits.remove(&number).expect("just seen");
+        if visit.unreadable {
+            return self.tell_coordinator(&visit.baton, News::Dropped(self.me.server), now);
         }
-        baton.time_left = time_left;
-        baton.findings.partial |= !round.is_empty();
+        visit.baton.findings.partial |= !round.is_empty();
+        self.leave(view, visit, now);
+    }
+
+    /// Passes a visit's baton on, unless it has to stay for an overwrite to be confirmed. It keeps
+    /// a quarter of its time for the rest of the search.
+    fn leave(&mut self, view: &View, mut visit: Visit, now: Moment) {
+        if let Some(screen) = &visit.screen {
+            let collection = view.collections.get(&visit.baton.collection);
+            let patience = (visit.baton.time_left * 3 / 4).saturating_sub(now - visit.arrived);
+            if patience >= LOOK_EVERY
+                && collection.is_some_and(|c| screen.is_worth_waiting(&visit.baton, c))
+            {
+                if !std::mem::replace(&mut visit.has_stayed, true) {
+                    let news = News::Waiting(self.me.server, patience);
+                    self.tell_coordinator(&visit.baton, news, now);
+                }
+                return self.stayers.push_back((now + LOOK_EVERY, visit));
+            }
+            screen.close(&mut visit.baton, collection);
+        }
+        let Visit { mut baton, arrived, .. } = visit;
+        baton.time_left = baton.time_left.saturating_sub(now - arrived);
         self.pass(view, baton, Turn::Queued, now);
     }
 
@@ -361,6 +406,9 @@ impl Engine {
     fn hear(&mut self, ticket: Ticket, news: News, now: Moment) {
         match news {
             News::Moved(server) => self.coordinator.record_move(ticket, server),
+            News::Waiting(server, at_most) => {
+                self.coordinator.record_wait(ticket, server, at_most, now);
+            }
             News::Dropped(server) => self.coordinator.record_drop(ticket, server, now),
             News::Finished(outcome) => {
                 if let Some(baton) = self.coordinator.finish(ticket, &outcome, now) {

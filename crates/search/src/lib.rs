@@ -16,6 +16,7 @@ mod engine;
 mod gain;
 mod health;
 mod layout;
+mod provisional;
 mod request;
 mod rerank;
 mod route;

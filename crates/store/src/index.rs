@@ -1,11 +1,13 @@
 //! One replica's searchable state, and how it is shared with the search threads.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
+use serde::{Deserialize, Serialize};
 use trellis_graph::Graph;
-use trellis_types::{Address, Moment, Schema};
+use trellis_types::{Address, Moment, PartitionId, Schema};
 
 use crate::checkpoint::Saved;
 use crate::{Gate, Located, Records};
@@ -39,11 +41,25 @@ impl Index {
     }
 }
 
+/// An id's new vector, which no search may return while another could still return the old one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Provisional {
+    pub version: u64,
+    /// Of the new vector's point.
+    pub fingerprint: u16,
+    /// The partition of the old vector, and the one that orders the id's writes.
+    pub old_home: PartitionId,
+    pub registrar: PartitionId,
+}
+
 /// Search threads read the index. Only the control thread writes it, and only briefly.
 pub struct SharedIndex {
     index: RwLock<Index>,
     gate: Arc<Gate>,
     lease_until_nanos: AtomicU64,
+    /// By id. It is mostly empty, and searches can tell so without taking a lock.
+    provisional: RwLock<BTreeMap<u64, Provisional>>,
+    has_provisional: AtomicBool,
 }
 
 impl SharedIndex {
@@ -53,6 +69,8 @@ impl SharedIndex {
             index: RwLock::new(index),
             gate: Arc::default(),
             lease_until_nanos: AtomicU64::new(0),
+            provisional: RwLock::default(),
+            has_provisional: AtomicBool::new(false),
         }
     }
 
@@ -75,6 +93,25 @@ impl SharedIndex {
     /// For the thread that writes, before anything slow that walks need not wait for.
     pub fn open_gate(&self) {
         self.gate.open();
+    }
+
+    /// Marks an id's vertex before it is inserted, or with `None` confirms it. A confirmed vertex
+    /// stays so, and a search may therefore ask at any time after it has seen one.
+    pub fn set_provisional(&self, id: u64, mark: Option<Provisional>) {
+        let mut marks = self.provisional.write();
+        match mark {
+            Some(mark) => marks.insert(id, mark),
+            None => marks.remove(&id),
+        };
+        self.has_provisional.store(!marks.is_empty(), Ordering::SeqCst);
+    }
+
+    pub fn has_provisional(&self) -> bool {
+        self.has_provisional.load(Ordering::SeqCst)
+    }
+
+    pub fn provisional(&self, id: u64, version: u64) -> Option<Provisional> {
+        self.provisional.read().get(&id).copied().filter(|mark| mark.version == version)
     }
 
     /// Until this moment, every write that is acknowledged anywhere has been applied here first.

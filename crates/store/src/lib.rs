@@ -29,7 +29,7 @@ pub use directory_share::directory_share;
 pub use disk::{Disk, Faults, File, MemoryDisk, PAGE_BYTES, Pages, RealDisk};
 pub use error::{Error, Result};
 pub use gate::{Gate, Pass};
-pub use index::{Index, SharedIndex};
+pub use index::{Index, Provisional, SharedIndex};
 pub use log::{Log, Replay};
 pub use reader::Reader;
 pub use records::{

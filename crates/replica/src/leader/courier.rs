@@ -107,12 +107,12 @@ impl Courier {
         let mut awaited = false;
         let count = (receipt.next - route.receipted) as usize;
         for letter in outbox.letters_from(route.receipted).take(count) {
-            let (Letter::Put { id, .. } | Letter::Drop { id, .. }) = letter else { continue };
-            let intent = &state.ledger.intents[id];
+            let Some(id) = letter.id() else { continue };
+            let intent = &state.ledger.intents[&id];
             if intent.is_last_step(letter) {
                 cx.verdict(intent.ticket, Verdict::Saved(intent.owner));
             }
-            awaited |= !intent.is_last_step(letter) || registrar.is_awaited(*id);
+            awaited |= !intent.is_last_step(letter) || registrar.is_awaited(id);
         }
         route.receipted = receipt.next;
         route.waiting_since = cx.now;

@@ -14,11 +14,12 @@ use trellis_types::{Address, CellId, PartitionId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Letter {
-    /// Store this vector, and answer with its address. `replaces` is the id's old vertex, if that
-    /// is in the same partition.
-    Put { id: u64, version: u64, cell: CellId, vector: Bytes, replaces: Option<Address> },
+    /// Store this vector, and answer with its address.
+    Put(Put),
     /// Make a tombstone of this id's vertex.
     Drop { id: u64, address: Address },
+    /// No search can return this id's old vector any more, so let them return the new.
+    Confirm { id: u64 },
     /// Give each of your vertices `from` an edge back to my vertex `to`.
     Link { from: Vec<Neighbour>, to: Address },
     /// I want these slots (ascending) back: remove your edges to them, and make no more.
@@ -27,19 +28,39 @@ pub(crate) enum Letter {
     Swept { epoch: u64 },
 }
 
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Put {
+    pub id: u64,
+    pub version: u64,
+    pub cell: CellId,
+    pub vector: Bytes,
+    /// The id's old vertex, if it has one. If that is in the same partition, it is dropped at once.
+    pub replaces: Option<Address>,
+    /// Searches must not return the vector until it is confirmed.
+    pub is_provisional: bool,
+}
+
 impl Letter {
+    /// The id whose write it is a step of.
+    pub fn id(&self) -> Option<u64> {
+        match *self {
+            Self::Put(Put { id, .. }) | Self::Drop { id, .. } | Self::Confirm { id } => Some(id),
+            Self::Link { .. } | Self::Condemn { .. } | Self::Swept { .. } => None,
+        }
+    }
+
     /// Whether a client is waiting for it.
     pub fn is_urgent(&self) -> bool {
-        matches!(self, Self::Put { .. } | Self::Drop { .. })
+        self.id().is_some()
     }
 
     /// About how large it is once encoded.
     pub fn bytes(&self) -> usize {
         24 + match self {
-            Self::Put { vector, .. } => vector.len(),
+            Self::Put(put) => put.vector.len(),
             Self::Link { from, .. } => size_of_val(from.as_slice()),
             Self::Condemn { slots, .. } => size_of_val::<[Address]>(slots),
-            Self::Drop { .. } | Self::Swept { .. } => 0,
+            Self::Drop { .. } | Self::Confirm { .. } | Self::Swept { .. } => 0,
         }
     }
 }

@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trellis_store::SharedIndex;
+use trellis_store::{Provisional, SharedIndex};
 use trellis_types::{Address, PartitionId};
 
 pub(crate) use self::command::{Command, Sighting};
@@ -26,7 +26,7 @@ pub(crate) use self::division::Advance;
 use self::division::Division;
 use self::edges::Offer;
 use self::mail::Mail;
-pub(crate) use self::mail::{Letter, Outbox, Parcel, Receipt};
+pub(crate) use self::mail::{Letter, Outbox, Parcel, Put, Receipt};
 use self::reclaim::Reclaim;
 use self::writes::Intent;
 use crate::Layout;
@@ -51,6 +51,8 @@ pub(crate) struct Ledger {
     /// The writes that have begun and not finished, by id.
     pub intents: BTreeMap<u64, Intent>,
     last_version: u64,
+    /// The vertices here that wait to be confirmed, by id. Searches read the index's copy.
+    pub provisional: BTreeMap<u64, Provisional>,
     pub mail: Mail,
     pub reclaim: Reclaim,
     /// Vertices that sweeps have left with too few edges.
@@ -124,7 +126,7 @@ impl State {
         match command {
             Command::Intend { ticket, id, old, new, is_move } => {
                 self.ledger.writes_in_generation += u64::from(!is_move);
-                self.intend(ticket, id, old, new);
+                self.intend(ticket, id, old, new, is_move);
             }
             Command::Deliver { from, parcel } => self.deliver(from, parcel),
             Command::Record { from, receipt } => self.record(from, &receipt),
@@ -141,11 +143,12 @@ impl State {
     fn deliver(&mut self, sender: PartitionId, parcel: Parcel) {
         for (number, letter) in self.ledger.mail.inbox(sender).open(parcel) {
             match letter {
-                Letter::Put { id, version, cell, vector, replaces } => {
-                    let address = self.put(id, version, cell, &vector, replaces);
+                Letter::Put(put) => {
+                    let address = self.put(sender, put);
                     self.ledger.mail.inbox(sender).keep_answer(number, address);
                 }
                 Letter::Drop { address, .. } => self.drop_vertex(address),
+                Letter::Confirm { id } => self.confirm(id),
                 Letter::Link { from, to } => self.offer(&from, to),
                 Letter::Condemn { epoch, slots } => self.begin_sweep(sender, epoch, &slots),
                 Letter::Swept { epoch } => self.count_swept(sender, epoch),

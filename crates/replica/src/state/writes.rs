@@ -1,13 +1,16 @@
 //! The steps of a write, at the partition that lists its id and at those that store its vectors.
 //!
 //! The directory commits an intent, has the new vector put, and only then has the old one dropped,
-//! so an overwritten id is never absent. Each step is posted by applying the one before, so a
-//! write that has begun finishes under any leader.
+//! so an overwritten id is never absent. Until the old one is gone from every replica the new one
+//! is *provisional*, so no search returns the old after another has returned the new. Each step is
+//! posted by applying the receipt for the one before, so a write finishes under any leader.
 
 use serde::{Deserialize, Serialize};
-use trellis_types::{Address, CellId, PartitionId, Stage};
+use trellis_store::Provisional;
+use trellis_types::{Address, PartitionId, Stage};
+use trellis_vector::fingerprint;
 
-use super::{Event, Letter, Listing, Receipt, State};
+use super::{Event, Letter, Listing, Put, Receipt, State};
 use crate::message::{Ticket, Upsert};
 
 /// A write that has begun.
@@ -22,12 +25,29 @@ pub(crate) struct Intent {
     /// The id's listing before the write, and after as much of it as has been recorded.
     old: Option<Listing>,
     new: Option<Listing>,
+    /// The old vertex is in another partition than the new, and so needs a letter of its own.
+    drops_apart: bool,
+    /// It is an overwrite. A move is not: whichever copy a search returns, the vector is the same.
+    confirms: bool,
 }
 
 impl Intent {
     /// Whether the write is saved once this letter of it has been receipted.
     pub fn is_last_step(&self, letter: &Letter) -> bool {
-        !matches!(letter, Letter::Put { replaces: None, .. }) || self.old.is_none()
+        self.step_after(letter).is_none()
+    }
+
+    fn step_after(&self, letter: &Letter) -> Option<Letter> {
+        let id = letter.id()?;
+        match (letter, self.old) {
+            (Letter::Put(_), Some(Listing { address, .. })) if self.drops_apart => {
+                Some(Letter::Drop { id, address })
+            }
+            (Letter::Put(_) | Letter::Drop { .. }, _) if self.confirms => {
+                Some(Letter::Confirm { id })
+            }
+            _ => None,
+        }
     }
 }
 
@@ -38,22 +58,23 @@ impl State {
         id: u64,
         old: Option<Listing>,
         new: Option<Upsert>,
+        is_move: bool,
     ) {
-        let old_address = old.map(|old| old.address);
-        let (owner, letter) = match (new, old_address) {
+        let replaces = old.map(|old| old.address);
+        let confirms = old.is_some() && new.is_some() && !is_move;
+        let (owner, letter) = match (new, replaces) {
             (Some(Upsert { cell, vector, .. }), _) => {
                 self.ledger.last_version += 1;
-                let owner = self.owner(cell);
-                let replaces = old_address.filter(|&old| self.owner(old.cell) == owner);
-                (
-                    owner,
-                    Letter::Put { id, version: self.ledger.last_version, cell, vector, replaces },
-                )
+                let version = self.ledger.last_version;
+                let put = Put { id, version, cell, vector, replaces, is_provisional: confirms };
+                (self.owner(cell), Letter::Put(put))
             }
             (None, Some(address)) => (self.owner(address.cell), Letter::Drop { id, address }),
             (None, None) => unreachable!("deleting an absent id needs no intent"),
         };
-        let intent = Intent { ticket, owner, stage: self.stage(), old, new: None };
+        let drops_apart = replaces.is_some_and(|old| self.owner(old.cell) != owner);
+        let stage = self.stage();
+        let intent = Intent { ticket, owner, stage, old, new: None, drops_apart, confirms };
         let earlier = self.ledger.intents.insert(id, intent);
         assert!(earlier.is_none(), "an id has one write at a time");
         self.post(owner, letter);
@@ -62,16 +83,18 @@ impl State {
 
     pub(super) fn record(&mut self, from: PartitionId, receipt: &Receipt) {
         while let Some((letter, answer)) = self.ledger.mail.outbox(from).take_receipted(receipt) {
-            let (Letter::Put { id, .. } | Letter::Drop { id, .. }) = letter else { continue };
+            let Some(id) = letter.id() else { continue };
             let intent = self.ledger.intents.get_mut(&id).expect("a write's letter has an intent");
-            if let Letter::Put { version, .. } = letter {
+            if let Letter::Put(Put { version, .. }) = letter {
                 let address = answer.expect("an answer is kept until it has been recorded");
                 intent.new = Some(Listing { address, version });
             }
-            match intent.old.filter(|_| !intent.is_last_step(&letter)) {
-                Some(Listing { address, .. }) => {
-                    self.post(self.owner(address.cell), Letter::Drop { id, address });
+            let owner = intent.owner;
+            match intent.step_after(&letter) {
+                Some(next @ Letter::Drop { address, .. }) => {
+                    self.post(self.owner(address.cell), next);
                 }
+                Some(next) => self.post(owner, next),
                 None => {
                     self.directory.replace(id, intent.old, intent.new);
                     self.ledger.intents.remove(&id);
@@ -81,27 +104,32 @@ impl State {
         }
     }
 
-    pub(super) fn put(
-        &mut self,
-        id: u64,
-        version: u64,
-        cell: CellId,
-        vector: &[u8],
-        replaces: Option<Address>,
-    ) -> Address {
+    pub(super) fn put(&mut self, registrar: PartitionId, put: Put) -> Address {
+        let Put { id, version, cell, vector, replaces, is_provisional } = put;
         assert_eq!(self.owner(cell), self.partition);
-        let point = self.layout.space.point_of_stored(vector);
+        let point = self.layout.space.point_of_stored(&vector);
+        if let Some(old) = replaces.filter(|_| is_provisional) {
+            let (fingerprint, old_home) = (fingerprint(&point), self.owner(old.cell));
+            let mark = Provisional { version, fingerprint, old_home, registrar };
+            self.ledger.provisional.insert(id, mark);
+            self.index.set_provisional(id, Some(mark));
+        }
         let address = {
             let mut index = self.index.write();
-            let place = index.records.append(id, version, vector);
+            let place = index.records.append(id, version, &vector);
             index.graph.insert(cell, &point, place)
         };
         self.ledger.totals.inserts += 1;
         self.events.push(Event::Inserted(address));
-        if let Some(old) = replaces {
+        if let Some(old) = replaces.filter(|old| self.owner(old.cell) == self.partition) {
             self.drop_vertex(old);
         }
         address
+    }
+
+    pub(super) fn confirm(&mut self, id: u64) {
+        self.ledger.provisional.remove(&id).expect("only a provisional vertex is confirmed");
+        self.index.set_provisional(id, None);
     }
 
     pub(super) fn drop_vertex(&mut self, address: Address) {

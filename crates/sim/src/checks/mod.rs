@@ -18,7 +18,7 @@ use crate::history::History;
 /// What a run can be caught at.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Rule {
-    /// Each id is a linearizable register, which includes that a saved write survives.
+    /// Each id is a linearizable register, to gets and to searches' hits. So a saved write survives.
     Linearizable,
     /// A vector that was refused, or never sent, is never returned.
     RefusedStaysOut,
@@ -63,8 +63,12 @@ impl fmt::Display for Breach {
 /// Returns how many searches had a saved vector that they were bound to find.
 pub(crate) fn safety(history: &History, metric: Metric) -> Result<u64, Breach> {
     let stories = history.stories();
-    stories.iter().try_for_each(|(&id, story)| register::check(id, story))?;
-    searches::check(history, &stories, metric)
+    let bound_to_find = searches::check(history, &stories, metric)?;
+    let hits = searches::readings(history, &stories, metric);
+    for (&id, story) in &stories {
+        register::check(id, story, hits.get(&id).map_or(&[], Vec::as_slice))?;
+    }
+    Ok(bound_to_find)
 }
 
 /// Checks what must hold once every request has had time to end.

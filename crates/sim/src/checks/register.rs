@@ -1,12 +1,13 @@
-//! Whether one id's writes and gets have a linearization: Wing and Gong's search, with memory.
+//! Whether one id's writes and reads have a linearization: Wing and Gong's search, with memory.
+//! A get is a read, and so is a hit of a search.
 //!
 //! No vector is written twice, which tames the writes whose outcome is unknown. An upsert that no
-//! get saw can be left out. A delete matters only just before a get that saw nothing.
+//! read saw can be left out. A delete matters only just before a get that saw nothing.
 
 use rustc_hash::FxHashSet;
 
 use super::{Breach, Rule};
-use crate::history::{Story, Time};
+use crate::history::{Reading, Story, Time};
 
 /// An operation that has to be given a place in the order.
 struct Step {
@@ -25,9 +26,9 @@ struct Progress {
     deletes_used: usize,
 }
 
-pub(super) fn check(id: u64, story: &Story) -> Result<(), Breach> {
+pub(super) fn check(id: u64, story: &Story, hits: &[Reading]) -> Result<(), Breach> {
     let mut steps = Vec::new();
-    for reading in &story.readings {
+    for reading in story.readings.iter().chain(hits) {
         let mut changes = story.changes.iter();
         let value = match reading.vector {
             None => None,
@@ -65,7 +66,13 @@ fn first_dead_end(steps: &[Step], unknown_deletes: &[Time]) -> Option<Time> {
         // Whatever comes next was sent before any of the rest had ended.
         let horizon = unplaced().map(|(_, step)| step.ended).min()?;
         farthest = farthest.max(horizon);
-        for (number, step) in unplaced().filter(|(_, step)| step.sent <= horizon) {
+        let mut choices: Vec<_> = unplaced().filter(|(_, step)| step.sent <= horizon).collect();
+        // A read of the present value changes nothing, so no order gains by putting it off.
+        let is_due = |(_, step): &&(usize, &Step)| !step.is_write && step.value == progress.value;
+        if let Some(&read) = choices.iter().find(is_due) {
+            choices = vec![read];
+        }
+        for (number, step) in choices {
             let mut next = progress.clone();
             if !step.is_write && step.value != progress.value {
                 let delete = unknown_deletes.get(progress.deletes_used);

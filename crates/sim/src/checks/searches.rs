@@ -6,7 +6,7 @@ use trellis_search::{Answer, Hit};
 use trellis_types::Metric;
 
 use super::{Breach, Rule};
-use crate::history::{Call, Change, History, Operation, Story, Time};
+use crate::history::{Call, Change, History, Operation, Reading, Story, Time};
 
 type Stories<'a> = BTreeMap<u64, Story<'a>>;
 
@@ -53,6 +53,24 @@ pub(super) fn check(history: &History, stories: &Stories, metric: Metric) -> Res
         }
     }
     Ok(obligations)
+}
+
+/// Each id's hits, as reads of it. One that could stand for either of two vectors is left out.
+pub(super) fn readings<'a>(
+    history: &History,
+    stories: &Stories<'a>,
+    metric: Metric,
+) -> BTreeMap<u64, Vec<Reading<'a>>> {
+    let mut readings = BTreeMap::<u64, Vec<Reading>>::new();
+    for (search, query, answered, answer) in history.searches() {
+        for hit in &answer.hits {
+            if let [number] = Vec::from_iter(meanings(stories, hit, query, answered, metric))[..] {
+                let (vector, sent) = (stories[&hit.id].changes[number].vector, search.sent);
+                readings.entry(hit.id).or_default().push(Reading { vector, sent, answered });
+            }
+        }
+    }
+    readings
 }
 
 fn check_order(search: &Operation, answer: &Answer) -> Result<(), Breach> {

@@ -83,6 +83,15 @@ fn even_a_partial_search_must_not_return_what_was_deleted_or_overwritten() {
 }
 
 #[test]
+fn once_a_search_has_shown_an_overwrite_nothing_may_show_the_old_vector() {
+    let shown = || vec![put(0., 1., SAVED), put(2., 5., UNKNOWN), search(4., 0., &[5.], true)];
+    for read_old in [|at| search(at, 0., &[1.], true), |at| get(at, Some(1.))] {
+        assert_eq!(broken([shown(), vec![read_old(4.5)]].concat()), None);
+        assert_eq!(broken([shown(), vec![read_old(5.5)]].concat()), Some(Rule::Linearizable));
+    }
+}
+
+#[test]
 fn a_full_search_must_find_a_saved_vector() {
     assert_eq!(broken([put(0., 1., SAVED), search(2., 1., &[], true)]), None);
     assert_eq!(broken([put(0., 1., SAVED), search(2., 1., &[], false)]), Some(Rule::SavedIsFound));

@@ -242,7 +242,8 @@ impl Partitions {
     /// No replica will ever again answer a search without the entries up to `index`.
     pub fn handle_settled(&mut self, partition: PartitionId, index: u64) {
         self.cx.resume_soon();
-        if let Some((leader, ..)) = self.leading(partition) {
+        if let Some((leader, state, _)) = self.leading(partition) {
+            state.index.raise_settled(index);
             leader.handle_settled(index);
         }
     }

@@ -39,7 +39,8 @@ impl Replica {
         applied: u64,
         stored: Stored,
     ) -> Self {
-        let Stored { index, directory, ledger } = stored;
+        let Stored { mut index, directory, ledger } = stored;
+        index.last_drop = applied;
         let index = Arc::new(SharedIndex::new(index).behind(cx.gate.clone()));
         for (&id, &mark) in &ledger.provisional {
             index.set_provisional(id, Some(mark));

@@ -9,6 +9,7 @@ use trellis_vector::Scoring;
 use crate::admission::affordable_wait;
 use crate::beam::{Unfamiliar, Width};
 use crate::layout::{Layout, Nearest};
+use crate::provisional::{Doubt, Inquiry};
 use crate::request::{Answer, Hit, Neighbour, Request, SearchError, Trace, WiringRequest};
 use crate::rerank::doubt_sigmas;
 use crate::view::Collection;
@@ -54,8 +55,6 @@ pub(crate) enum Body {
 pub(crate) enum News {
     /// The baton has gone on to this server. Only a wary coordinator is told.
     Moved(ServerId),
-    /// This server will keep the baton for at most so long, until an overwrite is confirmed.
-    Waiting(ServerId, Duration),
     /// This server could not read a record, or is a generation behind, and has given the baton up.
     Dropped(ServerId),
     Finished(Result<Findings, SearchError>),
@@ -108,6 +107,10 @@ pub(crate) struct Baton {
     /// Servers to use only when no other will do.
     pub avoid: Vec<ServerId>,
 
+    pub doubts: Vec<Doubt>,
+    /// Present while the walk is over, and the baton travels only to resolve its doubts.
+    pub inquiry: Option<Inquiry>,
+
     pub findings: Findings,
 }
 
@@ -144,6 +147,9 @@ pub(crate) struct Lead {
 pub(crate) struct Findings {
     /// Nearest first, each put here by a replica of its own partition.
     pub hits: Vec<Found>,
+    /// What the present holder has measured, and has yet to add to the hits.
+    #[serde(skip)]
+    pub ranked: Vec<Found>,
     pub neighbours: Vec<Nearby>,
     pub partial: bool,
     pub missing_partitions: Vec<PartitionId>,
@@ -385,6 +391,12 @@ impl Findings {
         Answer { hits, partial, missing_partitions, trace }
     }
 
+    pub fn add_ranked(&mut self, k: usize) {
+        while let Some(found) = self.ranked.pop() {
+            self.add_hit(found, k);
+        }
+    }
+
     /// Keeps `found` if it is among the `k` nearest.
     pub fn add_hit(&mut self, found: Found, k: usize) {
         // While an overwrite is under way, both of an id's vectors are stored.
@@ -402,7 +414,7 @@ impl Findings {
 }
 
 /// Hits kept beyond `k`, to stand in for one that turns out to have been overwritten.
-pub(crate) const SPARE_HITS: usize = 2;
+const SPARE_HITS: usize = 2;
 
 impl Nearby {
     pub fn pack(address: Address, epoch: u64, point: &[f32], query: &[f32]) -> Self {

@@ -29,8 +29,6 @@ struct Search {
     /// When the newest baton was started.
     started: Moment,
     restarts: u32,
-    /// It has waited for a write, so the time that it takes says nothing about the servers.
-    has_waited: bool,
     /// How many of its batons may yet come back.
     batons_out: u32,
     /// How many servers were up when the newest baton was started.
@@ -71,7 +69,6 @@ impl Coordinator {
             holder: self.me,
             started: now,
             restarts: 0,
-            has_waited: false,
             batons_out: 1,
             servers_up: view.loads.len(),
             deadline,
@@ -97,15 +94,6 @@ impl Coordinator {
         }
     }
 
-    /// Another baton would only wait too, so none is started for `at_most`.
-    pub fn record_wait(&mut self, ticket: Ticket, at: ServerId, at_most: Duration, now: Moment) {
-        let Some(search) = self.searches.get_mut(&ticket) else { return };
-        (search.holder, search.has_waited) = (at, true);
-        self.alarms.remove(&(search.alarm, ticket));
-        search.alarm = search.deadline.min(search.alarm + at_most.min(search.deadline - now));
-        self.alarms.insert((search.alarm, ticket));
-    }
-
     /// Closes a search with this outcome, unless it is closed already or can still do better.
     pub fn finish(
         &mut self,
@@ -125,9 +113,7 @@ impl Coordinator {
         let search = self.searches.remove(&ticket)?;
         self.alarms.remove(&(search.alarm, ticket));
         if let (Ok(findings), Purpose::Hits) = (outcome, search.baton.purpose) {
-            if !search.has_waited {
-                self.health.record_latency(now - search.started);
-            }
+            self.health.record_latency(now - search.started);
             if search.restarts == 0 {
                 findings
                     .trace

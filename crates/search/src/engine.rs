@@ -12,7 +12,7 @@ use trellis_vector::Space;
 use crate::admission::Admission;
 use crate::baton::{Baton, Body, Endpoint, Findings, Message, News, Purpose, Ticket};
 use crate::coordinator::{Coordinator, Overdue};
-use crate::provisional::Screen;
+use crate::provisional::{self, Screen, Step};
 use crate::request::{Answer, Neighbour, Request, SearchError, WiringRequest};
 use crate::rerank::{self, Shortlist};
 use crate::route::next_stop;
@@ -22,8 +22,8 @@ use crate::walk::walk;
 
 /// The most searches that a thread coordinates, and the most batons that it holds, at once.
 const MAX_SEARCHES: usize = 8192;
-/// How often a baton that waits for an overwrite looks whether that has been confirmed.
-const LOOK_EVERY: Duration = Duration::from_millis(1);
+/// The pause between an inquiry's rounds.
+const PAUSE: Duration = Duration::from_millis(1);
 
 /// What the engine wants done.
 pub enum Output {
@@ -86,8 +86,8 @@ pub struct Engine {
     /// The batons that are waiting for records, oldest first.
     visits: BTreeMap<u64, Visit>,
     next_visit: u64,
-    /// The batons that are waiting for overwrites, with when each is to look again, soonest first.
-    stayers: VecDeque<(Moment, Visit)>,
+    /// The batons whose inquiries are pausing, and since when, oldest first.
+    paused: VecDeque<(Moment, Box<Baton>)>,
     admission: Admission,
     queue_wait: Duration,
     work: Work,
@@ -111,7 +111,6 @@ struct Visit {
     screen: Option<Screen>,
     reads_out: usize,
     unreadable: bool,
-    has_stayed: bool,
     arrived: Moment,
 }
 
@@ -124,7 +123,7 @@ impl Engine {
             coordinator: Coordinator::new(me.server),
             visits: BTreeMap::new(),
             next_visit: 0,
-            stayers: VecDeque::new(),
+            paused: VecDeque::new(),
             admission: Admission::default(),
             queue_wait: Duration::ZERO,
             work: Work::default(),
@@ -192,8 +191,9 @@ impl Engine {
     }
 
     pub fn handle_timeout(&mut self, view: &View, now: Moment) {
-        while let Some((_, visit)) = self.stayers.pop_front_if(|(look_at, _)| *look_at <= now) {
-            self.leave(view, visit, now);
+        while let Some((since, mut baton)) = self.paused.pop_front_if(|p| p.0 + PAUSE <= now) {
+            baton.time_left = baton.time_left.saturating_sub(now - since);
+            self.pass(view, baton, Turn::Queued, now);
         }
         while let Some(overdue) = self.coordinator.poll_overdue(view, now) {
             match overdue {
@@ -230,8 +230,8 @@ impl Engine {
 
     /// When to call [`Self::handle_timeout`].
     pub fn poll_timeout(&self) -> Moment {
-        let look_at = self.stayers.front().map_or(Moment::NEVER, |&(look_at, _)| look_at);
-        self.coordinator.next_alarm().min(look_at)
+        let resume = self.paused.front().map_or(Moment::NEVER, |&(since, _)| since + PAUSE);
+        self.coordinator.next_alarm().min(resume)
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
@@ -261,6 +261,15 @@ impl Engine {
             baton.shun(suspect);
         }
         let mut next = next_stop(&mut baton, &collection.layout, view, self.me.server);
+        if next.is_none() {
+            match provisional::next_step(&mut baton, &collection.layout, view, self.me.server) {
+                Some(Step::Ask(server)) => next = Some(server),
+                Some(Step::Pause) => return self.paused.push_back((now, baton)),
+                None => {}
+            }
+        } else {
+            baton.inquiry = None;
+        }
         if next.is_none() && baton.is_short_of_hits() {
             next = baton
                 .begin_again(&collection.layout)
@@ -297,24 +306,18 @@ impl Engine {
         if baton.generation > collection.layout.stage.generation {
             return self.tell_coordinator(&baton, News::Dropped(self.me.server), now);
         }
-        let (progress, steps) = (baton.progress(), baton.findings.trace.steps);
         let point = baton.point(&collection.layout);
-        let shortlist = walk(&mut baton, &point, collection, &mut self.scratch, now);
-        if baton.purpose == Purpose::Hits {
-            self.work.turns += 1;
-            self.work.steps += u64::from(baton.findings.trace.steps - steps);
-        }
-        // Every turn makes progress or rules out a server, so every search ends.
-        if baton.progress() == progress {
-            baton.ruled_out.push(self.me.server);
-        }
+        let shortlist = match baton.inquiry {
+            None => self.walk(&mut baton, &point, collection, now),
+            Some(_) => provisional::inquire(&mut baton, collection, now),
+        };
         let servers = &mut baton.findings.trace.servers;
         if !baton.drained.is_empty() && servers.last() != Some(&self.me.server) {
             servers.push(self.me.server);
         }
 
         let space = collection.layout.space.clone();
-        let screen = Screen::after_walk(collection, &point);
+        let screen = Screen::after_turn(collection, &point);
         let visit = Visit {
             baton,
             space,
@@ -322,12 +325,31 @@ impl Engine {
             screen,
             reads_out: 0,
             unreadable: false,
-            has_stayed: false,
             arrived: now,
         };
         self.next_visit += 1;
         self.visits.insert(self.next_visit, visit);
         self.rerank(view, self.next_visit, now);
+    }
+
+    fn walk(
+        &mut self,
+        baton: &mut Baton,
+        point: &[f32],
+        collection: &Collection,
+        now: Moment,
+    ) -> Shortlist {
+        let (progress, steps) = (baton.progress(), baton.findings.trace.steps);
+        let shortlist = walk(baton, point, collection, &mut self.scratch, now);
+        if baton.purpose == Purpose::Hits {
+            self.work.turns += 1;
+            self.work.steps += u64::from(baton.findings.trace.steps - steps);
+        }
+        // Every walk makes progress or rules out a server, so every search ends.
+        if baton.progress() == progress {
+            baton.ruled_out.push(self.me.server);
+        }
+        shortlist
     }
 
     /// Decides whether to take a turn. A search that has begun elsewhere has had work spent on it,
@@ -339,7 +361,7 @@ impl Engine {
         now: Moment,
     ) -> Result<&'v Collection, SearchError> {
         let wait = self.wait(now);
-        if self.visits.len() + self.stayers.len() >= MAX_SEARCHES
+        if self.visits.len() + self.paused.len() >= MAX_SEARCHES
             || baton.is_new_search() && !self.admission.admits(wait, baton.time_left, now)
         {
             return Err(SearchError::Overloaded);
@@ -352,9 +374,10 @@ impl Engine {
     /// Asks for a visit's next round of records, or passes its baton on if it needs no more.
     fn rerank(&mut self, view: &View, number: u64, now: Moment) {
         let visit = self.visits.get_mut(&number).expect("the visit is under way");
-        if let Some(screen) = &mut visit.screen {
+        if let Some(screen) = &visit.screen {
             screen.sift(&mut visit.baton);
         }
+        visit.baton.findings.add_ranked(visit.baton.k);
         let round = visit.shortlist.next_round(&visit.baton, &visit.space);
         let time_left = visit.baton.time_left.saturating_sub(now - visit.arrived);
         if !round.is_empty() && !time_left.is_zero() && !visit.unreadable {
@@ -365,33 +388,12 @@ impl Engine {
             }));
             return;
         }
-        let mut visit = self.visits.remove(&number).expect("just seen");
-        if visit.unreadable {
-            return self.tell_coordinator(&visit.baton, News::Dropped(self.me.server), now);
+        let Visit { mut baton, unreadable, .. } = self.visits.remove(&number).expect("just seen");
+        if unreadable {
+            return self.tell_coordinator(&baton, News::Dropped(self.me.server), now);
         }
-        visit.baton.findings.partial |= !round.is_empty();
-        self.leave(view, visit, now);
-    }
-
-    /// Passes a visit's baton on, unless it has to stay for an overwrite to be confirmed. It keeps
-    /// a quarter of its time for the rest of the search.
-    fn leave(&mut self, view: &View, mut visit: Visit, now: Moment) {
-        if let Some(screen) = &visit.screen {
-            let collection = view.collections.get(&visit.baton.collection);
-            let patience = (visit.baton.time_left * 3 / 4).saturating_sub(now - visit.arrived);
-            if patience >= LOOK_EVERY
-                && collection.is_some_and(|c| screen.is_worth_waiting(&visit.baton, c))
-            {
-                if !std::mem::replace(&mut visit.has_stayed, true) {
-                    let news = News::Waiting(self.me.server, patience);
-                    self.tell_coordinator(&visit.baton, news, now);
-                }
-                return self.stayers.push_back((now + LOOK_EVERY, visit));
-            }
-            screen.close(&mut visit.baton, collection);
-        }
-        let Visit { mut baton, arrived, .. } = visit;
-        baton.time_left = baton.time_left.saturating_sub(now - arrived);
+        baton.time_left = time_left;
+        baton.findings.partial |= !round.is_empty();
         self.pass(view, baton, Turn::Queued, now);
     }
 
@@ -406,9 +408,6 @@ impl Engine {
     fn hear(&mut self, ticket: Ticket, news: News, now: Moment) {
         match news {
             News::Moved(server) => self.coordinator.record_move(ticket, server),
-            News::Waiting(server, at_most) => {
-                self.coordinator.record_wait(ticket, server, at_most, now);
-            }
             News::Dropped(server) => self.coordinator.record_drop(ticket, server, now),
             News::Finished(outcome) => {
                 if let Some(baton) = self.coordinator.finish(ticket, &outcome, now) {

@@ -24,6 +24,8 @@ const NEGLIGIBLE: f32 = 5e-4;
 /// Sets the baton's gains, best first, and drops the leads that no longer matter.
 pub(crate) fn estimate(baton: &mut Baton, layout: &Layout, point: &[f32]) {
     let scoring = baton.scoring(layout);
+    // A search that came up short has counted some vertices that gave no hit.
+    let fewest = if baton.is_second_try { baton.ranks_to_list() } else { baton.k };
     let Baton { beam, leads, drained, nearest, .. } = baton;
     let k = baton.k.max(10);
     let scale = match scoring {
@@ -61,7 +63,7 @@ pub(crate) fn estimate(baton: &mut Baton, layout: &Layout, point: &[f32]) {
         add_unless_drained(partition, gain);
         gain >= NEGLIGIBLE
     });
-    if beam.len() < baton.k {
+    if beam.len() < fewest {
         layout.partitions_in_use().iter().for_each(|used| add_unless_drained(used.id, CERTAIN));
     }
     let home = baton.homes.first().map(|home| (home, CERTAIN));

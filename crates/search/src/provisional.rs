@@ -1,85 +1,150 @@
 //! What a search does about the new vector of an overwrite that is under way.
 //!
-//! That vector is provisional until the old one has left every replica. To return it sooner would
-//! let a later search go back to the old. To leave it out could make the id vanish, since the old
-//! one may have gone already. So a search that could tell waits until the vector is confirmed.
+//! An overwrite takes effect, for searches, when the old vector has left every replica. Until word
+//! of that reaches the new vector, it is provisional. To return it too soon would let a later search
+//! go back to the old one. To leave it out could make the id vanish, if the old one has just gone.
+//! So a search sets it aside as a *doubt*, and when the walk is over it *inquires* at the old
+//! vector's partition. It only reads there, so it does not wait for the overwrite's next commit.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use trellis_store::{Provisional, SharedIndex};
+use serde::{Deserialize, Serialize};
+use trellis_store::SharedIndex;
+use trellis_types::{Address, Moment, ServerId};
 use trellis_vector::fingerprint;
 
-use crate::baton::{Baton, Found, SPARE_HITS};
-use crate::route::MISSED_SHARE;
-use crate::view::Collection;
+use crate::baton::{Baton, Found};
+use crate::layout::Layout;
+use crate::rerank::Shortlist;
+use crate::view::{Collection, View};
+
+/// A provisional vector that would otherwise be a hit.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Doubt {
+    found: Found,
+    replaces: Address,
+    /// It is the very vector that is searched for.
+    is_query: bool,
+    /// Some replica had dropped the old vertex by this index of its log.
+    dropped_by: Option<u64>,
+}
+
+/// A search's round of the replicas that can resolve its doubts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Inquiry {
+    asked: Vec<ServerId>,
+    /// It gives up with this much time left, so that what it does have gets home.
+    reserve: Duration,
+}
+
+/// Where an inquiry goes next.
+pub(crate) enum Step {
+    Ask(ServerId),
+    /// Every replica has dropped the old vector, but their leader has yet to hear so.
+    Pause,
+}
 
 /// Keeps provisional vectors from leaving one holder as hits.
 pub(crate) struct Screen {
-    /// Those that had a provisional vertex when the walk was over.
+    /// Those that had a provisional vertex when the holder's turn was over.
     replicas: Vec<Arc<SharedIndex>>,
-    /// Of the query.
-    fingerprint: u16,
-    /// How many more hits may be left out before one that was not kept is needed in their place.
-    spare: usize,
+    query_fingerprint: u16,
 }
 
 impl Screen {
-    /// `None` if the walk, which must be over, can have seen nothing provisional.
-    pub fn after_walk(collection: &Collection, point: &[f32]) -> Option<Self> {
+    /// `None` if the turn, which must be over, can have seen nothing provisional.
+    pub fn after_turn(collection: &Collection, point: &[f32]) -> Option<Self> {
         let replicas = collection.local.values().filter(|replica| replica.has_provisional());
         let replicas: Vec<_> = replicas.cloned().collect();
-        (!replicas.is_empty()).then(|| Self {
-            replicas,
-            fingerprint: fingerprint(point),
-            spare: SPARE_HITS,
-        })
+        (!replicas.is_empty()).then(|| Self { replicas, query_fingerprint: fingerprint(point) })
     }
 
-    /// Leaves out the overwrites that, for all this search can tell, have yet to happen: it is not
-    /// for the new vector itself, and would not have come upon the old.
-    pub fn sift(&mut self, baton: &mut Baton) {
-        let Baton { findings, drained, gains, min_gain, .. } = baton;
-        findings.hits.retain(|found| {
-            let Some(mark) = self.mark(found) else { return true };
-            let needs_old_home = drained.contains(&mark.old_home)
-                || gains
-                    .iter()
-                    .any(|&(p, gain)| p == mark.old_home && gain > MISSED_SHARE * *min_gain);
-            let matters = needs_old_home || mark.fingerprint == self.fingerprint || self.spare == 0;
-            self.spare -= usize::from(!matters);
-            matters
+    /// Turns the newly ranked records that are provisional into doubts.
+    pub fn sift(&self, baton: &mut Baton) {
+        baton.findings.ranked.retain(|&found| {
+            let mark =
+                |replica: &Arc<SharedIndex>| replica.provisional(found.hit.id, found.version);
+            let Some(mark) = self.replicas.iter().find_map(mark) else { return true };
+            let (replaces, is_query) = (mark.replaces, mark.fingerprint == self.query_fingerprint);
+            baton.doubts.push(Doubt { found, replaces, is_query, dropped_by: None });
+            false
         });
     }
+}
 
-    /// Whether a result is provisional, and the partitions that are to confirm it are all up.
-    pub fn is_worth_waiting(&self, baton: &Baton, collection: &Collection) -> bool {
-        let is_up = |partition| !collection.layout.servers_of(partition).is_empty();
-        let mut results = baton.findings.hits.iter().take(baton.k).filter_map(|f| self.mark(f));
-        results.any(|mark| is_up(mark.old_home) && is_up(mark.registrar))
-    }
-
-    /// Takes out the hits that are still provisional. If one was a result, the reply is partial.
-    pub fn close(&self, baton: &mut Baton, collection: Option<&Collection>) {
-        let is_down = |&partition: &_| {
-            collection.is_some_and(|collection| collection.layout.servers_of(partition).is_empty())
+/// What a search whose walk is over must do about its doubts. If nothing, it has none left, and has
+/// been marked partial if it had to give any up.
+pub(crate) fn next_step(
+    baton: &mut Baton,
+    layout: &Layout,
+    view: &View,
+    me: ServerId,
+) -> Option<Step> {
+    let Baton { doubts, findings, drained, avoid, ruled_out, k, time_left, .. } = baton;
+    let is_usable = |s: &ServerId| view.loads.contains_key(s) && !ruled_out.contains(s);
+    let mut next = None;
+    doubts.retain(|doubt| {
+        // A server that is a generation behind may not know the cell.
+        let Some(old_home) = layout.partition_of(doubt.replaces.cell) else {
+            findings.partial = true;
+            return false;
         };
-        let findings = &mut baton.findings;
-        for (rank, found) in std::mem::take(&mut findings.hits).into_iter().enumerate() {
-            match self.mark(&found) {
-                None => findings.hits.push(found),
-                Some(Provisional { old_home, registrar, .. }) if rank < baton.k => {
-                    findings.partial = true;
-                    [old_home, registrar]
-                        .into_iter()
-                        .filter(is_down)
-                        .for_each(|p| findings.miss(p));
-                }
-                Some(_) => {}
-            }
+        let Found { hit, .. } = doubt.found;
+        let is_result =
+            findings.hits.get(*k - 1).is_none_or(|kth| hit.distance <= kth.hit.distance);
+        let has_other_version = findings.hits.iter().any(|other| other.hit.id == hit.id);
+        // Otherwise the reply is what it would be if the overwrite had not begun.
+        if !is_result || has_other_version || !(doubt.is_query || drained.contains(&old_home)) {
+            return false;
+        }
+        let servers = layout.servers_of(old_home);
+        if !servers.iter().any(is_usable) {
+            findings.miss(old_home);
+            return false;
+        }
+        next.get_or_insert(servers);
+        true
+    });
+    let inquiry =
+        baton.inquiry.take().unwrap_or(Inquiry { asked: Vec::new(), reserve: *time_left / 3 });
+    let Inquiry { mut asked, reserve } = inquiry;
+    let servers = next?.iter().copied().filter(is_usable);
+    if *time_left <= reserve {
+        findings.partial = true;
+        doubts.clear();
+        return None;
+    }
+    // Even a shunned server is asked in the end: a slow one is likeliest to have the old vector.
+    let unasked = servers.filter(|server| !asked.contains(server));
+    let best = unasked.max_by_key(|server| (*server == me, !avoid.contains(server)));
+    let step = best.map_or(Step::Pause, Step::Ask);
+    match step {
+        Step::Ask(server) => asked.push(server),
+        Step::Pause => asked.clear(),
+    }
+    baton.inquiry = Some(Inquiry { asked, reserve });
+    Some(step)
+}
+
+/// Resolves the doubts that this server's replicas can. Returns the old vectors that still stand.
+pub(crate) fn inquire(baton: &mut Baton, collection: &Collection, now: Moment) -> Shortlist {
+    let (layout, mut shortlist) = (&collection.layout, Shortlist::default());
+    for mut doubt in std::mem::take(&mut baton.doubts) {
+        let old_home = layout.partition_of(doubt.replaces.cell);
+        let replica = old_home.and_then(|partition| collection.local.get_key_value(&partition));
+        let Some((&partition, replica)) = replica.filter(|(_, r)| now < r.lease_until()) else {
+            baton.doubts.push(doubt);
+            continue;
+        };
+        let index = replica.read();
+        if let Some(old) = index.locate(doubt.replaces) {
+            shortlist.add(baton, &layout.space, f32::NEG_INFINITY, 0.0, (partition, old));
+        } else if replica.settled() >= *doubt.dropped_by.get_or_insert(index.last_drop) {
+            baton.findings.add_hit(doubt.found, baton.k);
+        } else {
+            baton.doubts.push(doubt);
         }
     }
-
-    fn mark(&self, found: &Found) -> Option<Provisional> {
-        self.replicas.iter().find_map(|replica| replica.provisional(found.hit.id, found.version))
-    }
+    shortlist
 }

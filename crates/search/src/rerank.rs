@@ -86,8 +86,8 @@ impl Shortlist {
     }
 }
 
-/// Measures a record exactly, and keeps it if it is among the results.
+/// Measures a record exactly, for the engine to screen and add to the hits.
 pub(crate) fn rank(baton: &mut Baton, space: &Space, record: Record) {
     let hit = Hit { id: record.id, distance: space.distance(&baton.query, record.vector) };
-    baton.findings.add_hit(Found { hit, version: record.version }, baton.k);
+    baton.findings.ranked.push(Found { hit, version: record.version });
 }

@@ -9,7 +9,7 @@ use crate::view::View;
 
 /// A partition that cannot be reached makes the reply partial at this share of the usual threshold.
 /// Were it healthy, a holder might have had it to hand and searched it for less than a trip is worth.
-pub(crate) const MISSED_SHARE: f32 = 0.5;
+const MISSED_SHARE: f32 = 0.5;
 /// Staying saves a trip, which is worth this share of the gain in sight.
 const STAYING: f32 = 0.15;
 /// More than any difference in gain or load can make up for.

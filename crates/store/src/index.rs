@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use serde::{Deserialize, Serialize};
 use trellis_graph::Graph;
-use trellis_types::{Address, Moment, PartitionId, Schema};
+use trellis_types::{Address, Moment, Schema};
 
 use crate::checkpoint::Saved;
 use crate::{Gate, Located, Records};
@@ -19,6 +19,8 @@ pub struct Index {
     pub records: Records,
     /// Vectors may have left these cells for their homes in this generation, and in no later one.
     pub generation: u32,
+    /// No vertex has been dropped after this index of the partition's log.
+    pub last_drop: u64,
     pub(crate) saved: Saved,
 }
 
@@ -26,7 +28,13 @@ impl Index {
     /// An index over a graph that has no vertices yet.
     pub fn new(schema: Schema, mut graph: Graph) -> Self {
         graph.turn_journal();
-        Self { graph, records: Records::new(schema), generation: 0, saved: Saved::default() }
+        Self {
+            graph,
+            records: Records::new(schema),
+            generation: 0,
+            last_drop: 0,
+            saved: Saved::default(),
+        }
     }
 
     /// Finds the record of the vertex at `address`, if that is live.
@@ -47,9 +55,8 @@ pub struct Provisional {
     pub version: u64,
     /// Of the new vector's point.
     pub fingerprint: u16,
-    /// The partition of the old vector, and the one that orders the id's writes.
-    pub old_home: PartitionId,
-    pub registrar: PartitionId,
+    /// The vertex of the old vector.
+    pub replaces: Address,
 }
 
 /// Search threads read the index. Only the control thread writes it, and only briefly.
@@ -57,6 +64,7 @@ pub struct SharedIndex {
     index: RwLock<Index>,
     gate: Arc<Gate>,
     lease_until_nanos: AtomicU64,
+    settled: AtomicU64,
     /// By id. It is mostly empty, and searches can tell so without taking a lock.
     provisional: RwLock<BTreeMap<u64, Provisional>>,
     has_provisional: AtomicBool,
@@ -69,6 +77,7 @@ impl SharedIndex {
             index: RwLock::new(index),
             gate: Arc::default(),
             lease_until_nanos: AtomicU64::new(0),
+            settled: AtomicU64::new(0),
             provisional: RwLock::default(),
             has_provisional: AtomicBool::new(false),
         }
@@ -112,6 +121,15 @@ impl SharedIndex {
 
     pub fn provisional(&self, id: u64, version: u64) -> Option<Provisional> {
         self.provisional.read().get(&id).copied().filter(|mark| mark.version == version)
+    }
+
+    /// No replica will ever again answer a search without the log up to here. Only leaders find out.
+    pub fn settled(&self) -> u64 {
+        self.settled.load(Ordering::SeqCst)
+    }
+
+    pub fn raise_settled(&self, index: u64) {
+        self.settled.fetch_max(index, Ordering::SeqCst);
     }
 
     /// Until this moment, every write that is acknowledged anywhere has been applied here first.

@@ -144,7 +144,7 @@ impl State {
         for (number, letter) in self.ledger.mail.inbox(sender).open(parcel) {
             match letter {
                 Letter::Put(put) => {
-                    let address = self.put(sender, put);
+                    let address = self.put(put);
                     self.ledger.mail.inbox(sender).keep_answer(number, address);
                 }
                 Letter::Drop { address, .. } => self.drop_vertex(address),

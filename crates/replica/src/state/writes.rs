@@ -104,13 +104,12 @@ impl State {
         }
     }
 
-    pub(super) fn put(&mut self, registrar: PartitionId, put: Put) -> Address {
+    pub(super) fn put(&mut self, put: Put) -> Address {
         let Put { id, version, cell, vector, replaces, is_provisional } = put;
         assert_eq!(self.owner(cell), self.partition);
         let point = self.layout.space.point_of_stored(&vector);
-        if let Some(old) = replaces.filter(|_| is_provisional) {
-            let (fingerprint, old_home) = (fingerprint(&point), self.owner(old.cell));
-            let mark = Provisional { version, fingerprint, old_home, registrar };
+        if let Some(replaces) = replaces.filter(|_| is_provisional) {
+            let mark = Provisional { version, fingerprint: fingerprint(&point), replaces };
             self.ledger.provisional.insert(id, mark);
             self.index.set_provisional(id, Some(mark));
         }
@@ -133,8 +132,9 @@ impl State {
     }
 
     pub(super) fn drop_vertex(&mut self, address: Address) {
-        let was_live = self.index.write().graph.tombstone(address);
-        assert!(was_live, "the directory lists only live vertices");
+        let mut index = self.index.write();
+        assert!(index.graph.tombstone(address), "the directory lists only live vertices");
+        index.last_drop = self.applied;
         self.ledger.frayed.remove(&address);
         self.ledger.totals.deletes += 1;
         self.ledger.totals.edits += 1;

@@ -26,8 +26,8 @@ pub(crate) struct Doubt {
     replaces: Address,
     /// It is the very vector that is searched for.
     is_query: bool,
-    /// Some replica had dropped the old vertex by this index of its log.
-    dropped_by: Option<u64>,
+    /// If the old vertex has been dropped, that was no later in its partition's log than this.
+    dropped_by: u64,
 }
 
 /// A search's round of the replicas that can resolve its doubts.
@@ -67,7 +67,7 @@ impl Screen {
                 |replica: &Arc<SharedIndex>| replica.provisional(found.hit.id, found.version);
             let Some(mark) = self.replicas.iter().find_map(mark) else { return true };
             let (replaces, is_query) = (mark.replaces, mark.fingerprint == self.query_fingerprint);
-            baton.doubts.push(Doubt { found, replaces, is_query, dropped_by: None });
+            baton.doubts.push(Doubt { found, replaces, is_query, dropped_by: u64::MAX });
             false
         });
     }
@@ -107,7 +107,7 @@ pub(crate) fn next_step(
         true
     });
     let inquiry =
-        baton.inquiry.take().unwrap_or(Inquiry { asked: Vec::new(), reserve: *time_left / 3 });
+        baton.inquiry.take().unwrap_or(Inquiry { asked: Vec::new(), reserve: *time_left / 4 });
     let Inquiry { mut asked, reserve } = inquiry;
     let servers = next?.iter().copied().filter(is_usable);
     if *time_left <= reserve {
@@ -140,7 +140,10 @@ pub(crate) fn inquire(baton: &mut Baton, collection: &Collection, now: Moment) -
         let index = replica.read();
         if let Some(old) = index.locate(doubt.replaces) {
             shortlist.add(baton, &layout.space, f32::NEG_INFINITY, 0.0, (partition, old));
-        } else if replica.settled() >= *doubt.dropped_by.get_or_insert(index.last_drop) {
+            continue;
+        }
+        doubt.dropped_by = doubt.dropped_by.min(index.last_drop);
+        if replica.settled() >= doubt.dropped_by {
             baton.findings.add_hit(doubt.found, baton.k);
         } else {
             baton.doubts.push(doubt);

@@ -2,6 +2,8 @@
 //!
 //! An order waits until the id's previous write has finished, and the id's listing is looked up.
 //! A write is then refused, or its intent is proposed. Once that commits, mail does the rest.
+//! Writes that have queued up for one id are not made in turn: the last upsert stands for those
+//! ahead of it, as if it had overwritten them at once. So a hot id's line does not grow.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -29,6 +31,8 @@ const EXPIRY_INTERVAL: Duration = Duration::from_millis(100);
 struct Waiting {
     order: Order,
     deadline: Moment,
+    /// It is a write, and an upsert that came after it has gone first.
+    is_overtaken: bool,
 }
 
 /// The orders for one id.
@@ -36,6 +40,21 @@ struct Waiting {
 struct Line {
     waiting: VecDeque<Waiting>,
     stage: Stage,
+    /// The partition to which the upsert that overtook others is going, once it has been proposed.
+    overtaken_to: Option<PartitionId>,
+}
+
+impl Line {
+    /// If a client's write is next, puts the last upsert in front of it.
+    fn overtake(&mut self) {
+        let is_write = |w: &Waiting| matches!(w.order.action, Action::Upsert(_) | Action::Delete);
+        let last = self.waiting.iter().rposition(|w| matches!(w.order.action, Action::Upsert(_)));
+        let last = last.filter(|_| is_write(&self.waiting[0])).unwrap_or(0);
+        for (place, waiting) in self.waiting.iter_mut().enumerate().take(last + 1) {
+            waiting.is_overtaken = place < last && is_write(waiting);
+        }
+        self.waiting.make_contiguous()[..=last].rotate_right(1);
+    }
 }
 
 #[derive(Default, PartialEq)]
@@ -68,7 +87,7 @@ impl Registrar {
         self.waiting_orders += 1;
         self.ready.push(order.id);
         let line = self.lines.entry(order.id).or_default();
-        line.waiting.push_back(Waiting { order, deadline: cx.now + patience });
+        line.waiting.push_back(Waiting { order, deadline: cx.now + patience, is_overtaken: false });
     }
 
     /// Whether an order waits for `id`'s present write to finish.
@@ -161,6 +180,15 @@ impl Registrar {
                 proposals.hurry();
                 return None;
             }
+            if let Some(owner) = line.overtaken_to.take() {
+                for saved in line.waiting.iter().filter(|waiting| waiting.is_overtaken) {
+                    self.waiting_orders -= 1;
+                    cx.verdict(saved.order.ticket, Verdict::Saved(owner));
+                }
+                line.waiting.retain(|waiting| !waiting.is_overtaken);
+                continue;
+            }
+            line.overtake();
             match state.directory.lookup(id) {
                 Lookup::Known(listing) => {
                     let order = self.take_first(id);
@@ -222,7 +250,9 @@ impl Registrar {
         if self.lines.len() > MAX_WAITING_ORDERS {
             return cx.verdict(ticket, Verdict::Refused(Refusal::Overloaded));
         }
-        self.lines.entry(id).or_default().stage = Stage::Proposed;
+        let line = self.lines.entry(id).or_default();
+        line.stage = Stage::Proposed;
+        line.overtaken_to = new.as_ref().filter(|_| !is_move).map(|new| state.owner(new.cell));
         proposals.push(Command::Intend { ticket, id, old, new, is_move });
     }
 

@@ -10,11 +10,11 @@ use trellis_build::{BuiltCollection, Options, Plan, build_in_process};
 use trellis_graph::{Graph, Router, State};
 use trellis_search::{Answer, Former, RecallWatch, Request, SearchError, WiringRequest};
 use trellis_standin::{DIM, Standin, Stream, exact_neighbours};
-use trellis_store::{Index, SharedIndex};
+use trellis_store::{Index, Provisional, SharedIndex};
 use trellis_types::{
     Address, CellId, Datatype, Metric, Moment, PartitionId, Phase, Schema, ServerId, Stage, Tuning,
 };
-use trellis_vector::Space;
+use trellis_vector::{Space, fingerprint};
 
 use self::rig::{COLLECTION, Rig, request};
 
@@ -133,6 +133,34 @@ fn an_id_that_is_being_overwritten_appears_once_with_its_new_vector() {
     let answer = rig.search(request(query, 10)).unwrap();
     assert_eq!(ids(&answer).iter().filter(|&&id| id == 0).count(), 1);
     assert!(answer.hits.len() == 10 && answer.hits[0].distance > 0.0);
+}
+
+#[test]
+fn a_provisional_vector_is_returned_only_once_the_old_one_has_left_every_replica() {
+    let mut rig = rig_of(&BUILT);
+    let new = &QUERIES[..DIM];
+    let (home, fingerprint) =
+        (home_partition(&rig, new), fingerprint(&rig.layout.space.point(new)));
+    let old = queries().find(|old| home_partition(&rig, old) != home).unwrap();
+    let (replaces, old_home) = (insert(&rig, ROWS, 1, old), home_partition(&rig, old));
+    let mark = Provisional { version: 2, fingerprint, replaces };
+    replicas(&rig, home).for_each(|shared| shared.set_provisional(ROWS, Some(mark)));
+    insert(&rig, ROWS, 2, new);
+    let shows_new = |rig: &mut Rig| {
+        let answer = rig.search(request(new, 10)).ok().filter(|answer| !answer.partial)?;
+        assert_eq!(answer.hits.len(), 10);
+        Some(answer.hits[0].id == ROWS)
+    };
+
+    for nth in 0..3 {
+        assert_eq!(shows_new(&mut rig), Some(false), "{nth} replicas have dropped the old vector");
+        let mut index = replicas(&rig, old_home).nth(nth).unwrap().write();
+        index.graph.tombstone(replaces);
+        index.last_drop = 7;
+    }
+    assert_eq!(shows_new(&mut rig), None, "a replica that is out of reach might still have it");
+    replicas(&rig, old_home).next().unwrap().raise_settled(7);
+    assert_eq!(shows_new(&mut rig), Some(true));
 }
 
 #[test]

@@ -104,8 +104,10 @@ impl Member {
     }
 
     pub(super) fn publish_topology(&mut self) {
+        // A replica that is still catching up may know only the voters of long ago.
+        let voters = |id| self.voters(id).filter(|voters| voters.contains(&self.cx.me));
         let placement = |id| trellis_replica::Placement {
-            replicas: self.voters(id).unwrap_or_else(|| self.metadata.placement(id).to_vec()),
+            replicas: voters(id).unwrap_or_else(|| self.metadata.placement(id).to_vec()),
             leader: self.groups.leader(id),
         };
         let up = || self.roster.pulses().map(|(server, _)| server);

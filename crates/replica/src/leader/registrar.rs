@@ -48,9 +48,12 @@ impl Line {
     /// If a client's write is next, puts the last upsert in front of it.
     fn overtake(&mut self) {
         let is_write = |w: &Waiting| matches!(w.order.action, Action::Upsert(_) | Action::Delete);
+        if !is_write(&self.waiting[0]) {
+            return;
+        }
         let last = self.waiting.iter().rposition(|w| matches!(w.order.action, Action::Upsert(_)));
-        let last = last.filter(|_| is_write(&self.waiting[0])).unwrap_or(0);
-        for (place, waiting) in self.waiting.iter_mut().enumerate().take(last + 1) {
+        let last = last.unwrap_or(0);
+        for (place, waiting) in self.waiting.iter_mut().enumerate() {
             waiting.is_overtaken = place < last && is_write(waiting);
         }
         self.waiting.make_contiguous()[..=last].rotate_right(1);

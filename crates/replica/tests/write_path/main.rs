@@ -87,6 +87,30 @@ fn the_last_write_to_an_id_in_a_batch_wins() {
 }
 
 #[test]
+fn writes_that_queue_up_for_one_id_are_all_saved_by_making_the_last() {
+    let mut cluster = Cluster::new(2);
+    let writes = upserts(&mut cluster, [1; 100]);
+    let begin = |write: &Write| cluster.begin_write(ServerId(0), vec![write.clone()]);
+    for request in writes.iter().map(begin).collect::<Vec<_>>() {
+        let Reply::Written(written) = cluster.wait(request) else { panic!("not written") };
+        assert_eq!(written[0].outcome, Outcome::Saved);
+    }
+    let vector = cluster.get(vec![1]).remove(0).vector;
+    assert_eq!(Write::Upsert { id: 1, vector }, writes[99]);
+    let slots = |&partition| {
+        cluster
+            .searchable(partition)
+            .into_iter()
+            .map(|index| {
+                let counts = index.read().graph.counts();
+                counts.live() + counts.tombstones
+            })
+            .max()
+    };
+    assert!(cluster.placement.keys().filter_map(slots).sum::<usize>() <= 2);
+}
+
+#[test]
 fn one_bad_vector_fails_its_whole_batch() {
     let mut cluster = Cluster::new(3);
     let mut writes = upserts(&mut cluster, 0..5);

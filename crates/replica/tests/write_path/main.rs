@@ -100,7 +100,6 @@ fn writes_that_queue_up_for_one_id_are_all_saved_by_making_the_last() {
     let slots = |&partition| {
         cluster
             .searchable(partition)
-            .into_iter()
             .map(|index| {
                 let counts = index.read().graph.counts();
                 counts.live() + counts.tombstones

@@ -14,7 +14,7 @@ use crate::link::{Edges, NO_EDGE};
 use crate::seal::Slot;
 
 /// How many of its own edges a vertex keeps, however many it is offered.
-const EDGES_KEPT: usize = 14;
+const EDGES_KEPT: usize = 11;
 /// How many of the twins after it a twin has edges to.
 const TWIN_EDGES: usize = 4;
 

@@ -124,7 +124,7 @@ fn the_partitions_form_one_graph_that_a_short_walk_can_search() {
         subject.neighbours(from).iter().any(|to| !subject.index(from).graph.holds(to.cell))
     };
     assert!(subject.addresses.iter().filter(|from| crosses(from)).count() > 10_000);
-    let recall = subject.recall(&Standin::new(1).rows(Stream::queries(0), 0..200), 24);
+    let recall = subject.recall(&Standin::new(1).rows(Stream::queries(0), 0..200), 32);
     assert!(recall >= 0.96, "recall {recall}");
 }
 
@@ -142,7 +142,7 @@ fn scarce_memory_changes_nothing_but_the_time() {
 fn a_builder_with_almost_no_memory_works_from_its_spools() {
     let options = Options { memory_bytes: 64 << 10, ..Options::new(l2(DIM), 2) };
     let subject = Subject::new(&options, &standin(4000));
-    let recall = subject.recall(&Standin::new(1).rows(Stream::queries(0), 0..100), 24);
+    let recall = subject.recall(&Standin::new(1).rows(Stream::queries(0), 0..100), 32);
     assert!(recall >= 0.96, "recall {recall}");
     for disk in options.servers.values() {
         assert!(disk.list().unwrap().iter().all(|name| name.starts_with("blob-")));

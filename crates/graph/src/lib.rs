@@ -28,5 +28,5 @@ pub use shelf::{
 pub use sweep::Link;
 pub use wiring::{Neighbour, WIRING_CANDIDATES, prune};
 
-/// The most edges that a vertex of a new collection has.
-pub const DEFAULT_MAX_DEGREE: usize = 28;
+/// The most edges that a vertex of a new collection has. With their number they fill one cache line.
+pub const DEFAULT_MAX_DEGREE: usize = 21;

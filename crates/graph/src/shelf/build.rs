@@ -29,7 +29,7 @@ fn build_shelf(id: ShelfId, max_degree: usize, vertices: &[Vertex]) -> Shelf {
     let anchor = mean(vertices[0].point.len(), vertices.iter().map(|vertex| vertex.point));
     let mut shelf = Shelf::new(id, anchor, max_degree);
     shelf.reserve(vertices.len());
-    shelf.palette = most_used_shelves(vertices);
+    shelf.set_palette(&most_used_shelves(vertices));
     let entries: FxHashMap<ShelfId, usize> = shelf.palette.iter().copied().zip(0..).collect();
     for vertex in vertices {
         let index = shelf.insert(vertex.point, vertex.place);
@@ -51,6 +51,5 @@ fn most_used_shelves(vertices: &[Vertex]) -> Vec<ShelfId> {
     let mut shelves: Vec<ShelfId> = uses.keys().copied().collect();
     shelves.sort_by_cached_key(|shelf| (Reverse(uses[shelf]), *shelf));
     shelves.truncate(FOREIGN_ENTRIES);
-    shelves.shrink_to_fit();
     shelves
 }

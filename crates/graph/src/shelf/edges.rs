@@ -6,7 +6,7 @@ use trellis_types::Address;
 use trellis_vector::prefetch;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use super::{DEGREE_AT, DEGREE_LIMIT, INDEX_BITS, SHELF_SLOTS, Shelf, ShelfId};
+use super::{DEGREE_LIMIT, INDEX_BITS, SHELF_SLOTS, Shelf, ShelfId};
 
 pub(super) const PALETTE_ENTRIES: usize = 1 << (24 - INDEX_BITS);
 
@@ -71,7 +71,8 @@ impl Shelf {
 
     #[inline]
     pub fn edges(&self, index: usize) -> &[Edge] {
-        &self.edge_room(index)[..self.row(index)[DEGREE_AT].into()]
+        let (&degree, room) = self.list(index).split_first().expect("a list has a degree");
+        <[Edge]>::ref_from_prefix_with_elems(room, degree.into()).expect("a degree that fits").0
     }
 
     /// The addresses that the vertex's edges lead to.
@@ -82,7 +83,7 @@ impl Shelf {
 
     #[inline]
     pub fn prefetch_edges(&self, index: usize) {
-        prefetch(self.edge_room(index).as_bytes());
+        prefetch(self.list(index));
     }
 
     /// Replaces a vertex's edges. One that the palette has no room for is left out.
@@ -93,16 +94,18 @@ impl Shelf {
         for &target in targets {
             // Most changes keep most edges, and those need no search of the palette.
             let kept = position_of(&before, packed(target));
-            edges.extend(kept.map(|at| self.edge_room(index)[at]).or_else(|| self.edge_to(target)));
+            edges.extend(kept.map(|at| self.edges(index)[at]).or_else(|| self.edge_to(target)));
         }
         self.set_edges(index, &edges);
     }
 
     pub(super) fn set_edges(&mut self, index: usize, edges: &[Edge]) {
-        let room = &mut self.edges[index * self.max_degree..][..self.max_degree];
-        room.as_mut_bytes().fill(0);
-        room[..edges.len()].copy_from_slice(edges);
-        self.row_mut(index)[DEGREE_AT] = edges.len() as u8;
+        assert!(index < self.slots());
+        let bytes = self.list_bytes();
+        let list = &mut self.lists.as_mut_bytes()[index * bytes..][..bytes];
+        list.fill(0);
+        list[0] = edges.len() as u8;
+        list[1..][..size_of_val(edges)].copy_from_slice(edges.as_bytes());
     }
 
     /// Drops the palette's unused entries.
@@ -110,17 +113,18 @@ impl Shelf {
         let mut renumbered = vec![None; self.palette.len()];
         let mut palette = Vec::new();
         for index in 0..self.slots() {
-            let degree = self.edges(index).len();
-            for edge in &mut self.edges[index * self.max_degree..][..degree] {
+            let renumber = |edge: &Edge| {
                 let entry = *renumbered[edge.entry()].get_or_insert_with(|| {
                     palette.push(self.palette[edge.entry()]);
                     palette.len() - 1
                 });
-                *edge = Edge::new(entry, edge.index());
-            }
+                Edge::new(entry, edge.index())
+            };
+            let edges: ArrayVec<Edge, DEGREE_LIMIT> =
+                self.edges(index).iter().map(renumber).collect();
+            self.set_edges(index, &edges);
         }
-        palette.shrink_to_fit();
-        self.palette = palette;
+        self.set_palette(&palette);
     }
 
     fn edge_to(&mut self, target: Address) -> Option<Edge> {
@@ -144,7 +148,17 @@ impl Shelf {
     }
 
     #[inline]
-    fn edge_room(&self, index: usize) -> &[Edge] {
-        &self.edges[index * self.max_degree..][..self.max_degree]
+    pub(super) fn list_bytes(&self) -> usize {
+        1 + self.max_degree * size_of::<Edge>()
+    }
+
+    #[inline]
+    pub(super) fn all_lists(&self) -> &[u8] {
+        &self.lists.as_bytes()[..self.slots() * self.list_bytes()]
+    }
+
+    #[inline]
+    pub(super) fn list(&self, index: usize) -> &[u8] {
+        &self.all_lists()[index * self.list_bytes()..][..self.list_bytes()]
     }
 }

@@ -6,7 +6,7 @@ use xxhash_rust::xxh3::Xxh3;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::edges::PALETTE_ENTRIES;
-use super::{DEGREE_AT, DEGREE_LIMIT, SHELF_SLOTS, STATE_AT, Shelf, ShelfId, State};
+use super::{DEGREE_LIMIT, SHELF_SLOTS, STATE_AT, Shelf, ShelfId, State};
 
 const _: () = assert!(cfg!(target_endian = "little"), "columns are saved as they lie in memory");
 
@@ -42,7 +42,7 @@ impl Shelf {
             self.palette_words().as_bytes(),
             self.all_rows(),
             self.fingerprints.as_bytes(),
-            self.edges.as_bytes(),
+            self.all_lists(),
         ]
         .concat()
     }
@@ -66,12 +66,13 @@ impl Shelf {
         let id = |&[cell, number]: &[u32; 2]| ShelfId { cell: CellId(cell), number };
         let mut shelf =
             Self::new(id(&[header.cell, header.number]), anchor, header.max_degree.into());
-        shelf.palette = palette.iter().map(id).collect();
+        shelf.set_palette(&palette.iter().map(id).collect::<Vec<_>>());
         shelf.reserve(slots);
         shelf.resize(slots);
         fill(&mut shelf.rows.as_mut_bytes()[..slots * shelf.row_bytes], &mut rest)?;
         fill(shelf.fingerprints.as_mut_bytes(), &mut rest)?;
-        fill(shelf.edges.as_mut_bytes(), &mut rest)?;
+        let list_bytes = slots * shelf.list_bytes();
+        fill(&mut shelf.lists.as_mut_bytes()[..list_bytes], &mut rest)?;
         if !rest.is_empty() {
             return Err(BadShelf("bytes follow its last column"));
         }
@@ -91,7 +92,7 @@ impl Shelf {
             hasher.update(&row[STATE_AT..]);
         }
         hasher.update(self.fingerprints.as_bytes());
-        hasher.update(self.edges.as_bytes());
+        hasher.update(self.all_lists());
     }
 
     fn palette_words(&self) -> Vec<[u32; 2]> {
@@ -99,8 +100,8 @@ impl Shelf {
     }
 
     fn check_slot(&self, index: usize) -> Result<(), BadShelf> {
-        let row = self.row(index);
-        if row[STATE_AT] > State::Tombstone as u8 || usize::from(row[DEGREE_AT]) > self.max_degree {
+        let (state, degree) = (self.row(index)[STATE_AT], self.list(index)[0]);
+        if state > State::Tombstone as u8 || usize::from(degree) > self.max_degree {
             return Err(BadShelf("a state or a degree is out of range"));
         }
         if self.edges(index).iter().any(|edge| edge.entry() >= self.palette.len()) {

@@ -1,7 +1,8 @@
 //! A shelf: up to 4,096 vertices of one cell, stored in columns, with codes that share one anchor.
 //!
 //! It is the unit of copy-on-write and of a checkpoint. A vertex's *index* is its position on its
-//! shelf. All that a search needs to score one is in its row, a single cache line at 96 dimensions.
+//! shelf. All that a search needs to score one is in its row, a single cache line at 96 dimensions,
+//! and all that it needs to expand one is in its list of edges, which is another.
 
 mod build;
 mod changes;
@@ -10,6 +11,7 @@ mod format;
 
 use std::iter::Sum;
 
+use aligned_vec::{AVec, ConstAlign};
 use trellis_types::{Address, CellId};
 use trellis_vector::{Scorer, code_bytes, decode, encode, fingerprint, prefetch};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
@@ -28,9 +30,8 @@ pub(crate) const DEGREE_LIMIT: usize = 32;
 /// Columns grow by this many slots at a time. Doubling would waste a quarter of all memory.
 const GROWTH_SLOTS: usize = 32;
 
-// A row is a little-endian place, a state, a degree and then the code.
+// A row is a little-endian place, a state, a byte of padding and then the code.
 const STATE_AT: usize = 4;
-const DEGREE_AT: usize = 5;
 const CODE_AT: usize = 6;
 
 /// Names a shelf, wherever it is held.
@@ -111,18 +112,28 @@ impl Sum for Counts {
 #[repr(C, align(64))]
 struct CacheLine([u8; 64]);
 
+/// All of a shelf that a walk reads is aligned to a cache line. That is also how a server's
+/// allocator knows to put it on huge pages.
+type Aligned<T> = AVec<T, ConstAlign<LINE_BYTES>>;
+const LINE_BYTES: usize = size_of::<CacheLine>();
+
+fn lines_for(bytes: usize) -> usize {
+    bytes.div_ceil(LINE_BYTES)
+}
+
 #[derive(Clone, Debug)]
+#[repr(align(64))]
 pub struct Shelf {
     id: ShelfId,
-    anchor: Box<[f32]>,
+    anchor: Aligned<f32>,
     max_degree: usize,
     row_bytes: usize,
     rows: Vec<CacheLine>,
     fingerprints: Vec<u16>,
-    /// `max_degree` entries for each slot, of which the first `degree` are in use.
-    edges: Vec<Edge>,
+    /// For each slot, its degree in one byte and then room for `max_degree` edges.
+    lists: Vec<CacheLine>,
     /// The shelves that edges point into.
-    palette: Vec<ShelfId>,
+    palette: Aligned<ShelfId>,
     // The rest is derived from the rows. The two lists are sorted.
     fresh: Vec<u16>,
     free: Vec<u16>,
@@ -134,12 +145,12 @@ impl Shelf {
         Self {
             id,
             row_bytes: CODE_AT + code_bytes(anchor.len()),
-            anchor: anchor.into(),
+            anchor: Aligned::from_slice(LINE_BYTES, &anchor),
             max_degree,
             rows: Vec::new(),
             fingerprints: Vec::new(),
-            edges: Vec::new(),
-            palette: Vec::new(),
+            lists: Vec::new(),
+            palette: Aligned::new(LINE_BYTES),
             fresh: Vec::new(),
             free: Vec::new(),
             counts: Counts::default(),
@@ -193,7 +204,7 @@ impl Shelf {
         &self.row(index)[CODE_AT..]
     }
 
-    /// Starts to load the vertex's code, state, place and degree.
+    /// Starts to load the vertex's code, state and place.
     #[inline]
     pub fn prefetch_row(&self, index: usize) {
         prefetch(self.row(index));
@@ -240,9 +251,14 @@ impl Shelf {
             column.capacity() * size_of::<T>()
         }
         let columns =
-            allocated(&self.rows) + allocated(&self.fingerprints) + allocated(&self.edges);
-        let lists = allocated(&self.palette) + allocated(&self.fresh) + allocated(&self.free);
-        size_of::<Self>() + size_of_val(&*self.anchor) + columns + lists
+            allocated(&self.rows) + allocated(&self.fingerprints) + allocated(&self.lists);
+        let palette = self.palette.capacity() * size_of::<ShelfId>();
+        let rest = palette + allocated(&self.fresh) + allocated(&self.free);
+        size_of::<Self>() + size_of_val(&*self.anchor) + columns + rest
+    }
+
+    fn set_palette(&mut self, palette: &[ShelfId]) {
+        self.palette = Aligned::from_slice(LINE_BYTES, palette);
     }
 
     pub(crate) fn has_free_slot(&self) -> bool {
@@ -317,19 +333,15 @@ impl Shelf {
 
     fn reserve(&mut self, slots: usize) {
         let slots = slots.next_multiple_of(GROWTH_SLOTS);
-        self.rows.reserve_exact(self.lines_for(slots) - self.rows.len());
+        self.rows.reserve_exact(lines_for(slots * self.row_bytes) - self.rows.len());
         self.fingerprints.reserve_exact(slots - self.fingerprints.len());
-        self.edges.reserve_exact(slots * self.max_degree - self.edges.len());
+        self.lists.reserve_exact(lines_for(slots * self.list_bytes()) - self.lists.len());
     }
 
     fn resize(&mut self, slots: usize) {
-        self.rows.resize(self.lines_for(slots), CacheLine::new_zeroed());
+        self.rows.resize(lines_for(slots * self.row_bytes), CacheLine::new_zeroed());
         self.fingerprints.resize(slots, 0);
-        self.edges.resize(slots * self.max_degree, Edge::new_zeroed());
-    }
-
-    fn lines_for(&self, slots: usize) -> usize {
-        (slots * self.row_bytes).div_ceil(size_of::<CacheLine>())
+        self.lists.resize(lines_for(slots * self.list_bytes()), CacheLine::new_zeroed());
     }
 
     #[inline]

@@ -53,7 +53,7 @@ fn a_growing_cell_takes_little_more_than_150_bytes_a_vector_and_reuses_its_slots
         (0..VECTORS).map(|_| graph.insert(CELL, &near(&[0.0; 96], 1.0, rng), 0)).collect()
     };
     let mut first = fill(&mut graph);
-    assert!(graph.memory_bytes() < 154 * VECTORS, "{} bytes", graph.memory_bytes());
+    assert!(graph.memory_bytes() < 134 * VECTORS, "{} bytes", graph.memory_bytes());
     first.iter().for_each(|&address| assert!(graph.tombstone(address)));
     reclaim(&mut graph);
     let mut second = fill(&mut graph);

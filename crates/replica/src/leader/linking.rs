@@ -1,4 +1,4 @@
-//! Deciding where back-edges go. An insert offers 28, and each has to be measured against the edges
+//! Deciding where back-edges go. An insert offers 21, and each has to be measured against the edges
 //! that are already there. The leader does that once, while searches run, and replicas only splice.
 
 use std::time::Duration;

@@ -19,7 +19,7 @@ pub(crate) use self::read::Stream;
 pub use self::write::BlobWriter;
 use crate::{Disk, Error, PAGE_BYTES, Result};
 
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 pub(crate) const CHECKSUM_BYTES: usize = 4;
 /// How many of a blob's bytes a block of the usual size holds. Reading an aligned range of this
 /// length takes one page.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use arrayvec::ArrayVec;
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 use trellis_types::{Address, CellId};
 use trellis_vector::squared_distance;
 use xxhash_rust::xxh3::Xxh3;
@@ -24,7 +25,7 @@ pub struct Graph {
     pub wirings: u64,
     dim: usize,
     max_degree: usize,
-    cells: FxHashMap<CellId, Vec<Arc<Shelf>>>,
+    cells: FxHashMap<CellId, SmallVec<[Arc<Shelf>; 2]>>,
     counts: Counts,
     /// Every change of a shelf is made in this file, and noted here.
     pub(crate) journal: Option<Journal>,
@@ -55,7 +56,7 @@ impl Graph {
             assert_eq!((shelf.anchor().len(), shelf.max_degree()), (self.dim, self.max_degree));
         }
         self.counts = shelves.iter().map(|shelf| shelf.counts()).chain([self.counts]).sum();
-        assert!(self.cells.insert(cell, shelves).is_none(), "cell {cell} is already here");
+        assert!(self.cells.insert(cell, shelves.into()).is_none(), "cell {cell} is already here");
         for number in 0..self.shelves(cell).len() as u32 {
             self.note(ShelfId { cell, number }, Changes::image);
         }
@@ -107,7 +108,7 @@ impl Graph {
     /// A cell's shelves. One of another partition has none here.
     #[inline]
     pub fn shelves(&self, cell: CellId) -> &[Arc<Shelf>] {
-        self.cells.get(&cell).map_or(&[], Vec::as_slice)
+        self.cells.get(&cell).map_or(&[], SmallVec::as_slice)
     }
 
     /// Every shelf, in order of address.

@@ -22,6 +22,9 @@ use trellis_types::{PartitionId, Schema, Tuning};
 
 use self::rig::{Rig, request};
 
+#[global_allocator]
+static ALLOCATOR: trellis_allocator::Allocator = trellis_allocator::Allocator;
+
 const K: usize = 10;
 
 fn main() -> Result<()> {

@@ -7,7 +7,7 @@
 
 use rustc_hash::FxHashMap;
 use trellis_types::CellId;
-use trellis_vector::Scoring;
+use trellis_vector::{Scoring, prefetch};
 
 use crate::baton::Baton;
 use crate::layout::Layout;
@@ -36,12 +36,22 @@ pub(crate) fn estimate(baton: &mut Baton, layout: &Layout, point: &[f32]) {
         Scoring::Dot => 4.5 * (nearest.farthest - nearest.home),
     };
     let weigh = |cell: CellId| {
-        let partition = layout.partition_of(cell)?;
+        let partition = layout.partition_of(cell).expect("other leads were dropped");
         let excess = scoring.score(point, layout.router.centroid(cell)) - nearest.home;
-        Some((partition, (-FALL * excess.max(0.0) / scale.max(f32::MIN_POSITIVE)).exp()))
+        (partition, (-FALL * excess.max(0.0) / scale.max(f32::MIN_POSITIVE)).exp())
     };
 
+    let worst = beam.last().map_or(f32::INFINITY, |last| last.score);
+    leads.retain(|lead| {
+        lead.parent_score <= worst && layout.partition_of(lead.address.cell).is_some()
+    });
     let mut cells = FxHashMap::with_capacity_and_hasher(leads.len(), Default::default());
+    for lead in leads.iter() {
+        cells.entry(lead.address.cell).or_insert_with_key(|&cell| {
+            prefetch(layout.router.centroid(cell));
+            None
+        });
+    }
     let mut gains = Vec::new();
     let mut add_unless_drained = |partition, gain| {
         if !drained.contains(&partition) {
@@ -52,13 +62,9 @@ pub(crate) fn estimate(baton: &mut Baton, layout: &Layout, point: &[f32]) {
     // partition anyway follows it.
     leads.retain(|lead| {
         let rank = beam.partition_point(|parent| parent.score < lead.parent_score);
-        if rank == beam.len() && rank > 0 {
-            return false;
-        }
         let cell = lead.address.cell;
-        let Some((partition, weight)) = *cells.entry(cell).or_insert_with(|| weigh(cell)) else {
-            return false;
-        };
+        let weighed = cells.get_mut(&cell).expect("entered above");
+        let (partition, weight) = *weighed.get_or_insert_with(|| weigh(cell));
         let gain = BEST_LEAD * weight / (1.0 + rank as f32 / k as f32);
         add_unless_drained(partition, gain);
         gain >= NEGLIGIBLE

@@ -70,6 +70,13 @@ impl Vertex {
     }
 }
 
+/// An address whose shelf the walk has heard of, but may not have looked up yet.
+#[derive(Clone, Copy)]
+pub(crate) struct Mention {
+    shelf: u32,
+    index: u32,
+}
+
 /// A shelf that the walk has come to.
 #[derive(Clone, Copy)]
 pub(crate) struct Site<'a> {
@@ -81,8 +88,11 @@ pub(crate) struct Site<'a> {
 /// Buffers that a thread keeps from one walk to the next.
 #[derive(Default)]
 pub(crate) struct Scratch {
-    /// `None` for a shelf that is not here.
-    site_of: FxHashMap<ShelfId, Option<u32>>,
+    /// The shelves that the walk has heard of, here or not, numbered in that order.
+    numbers: FxHashMap<ShelfId, u32>,
+    heard_of: Vec<ShelfId>,
+    /// For each that has been looked up, its site, or `None` if it is not here.
+    site_of: Vec<Option<u32>>,
     scorers: Vec<Scorer>,
     seen: Vec<u64>,
 }
@@ -109,6 +119,8 @@ impl<'a> Terrain<'a> {
         point: &'a [f32],
         scratch: &'a mut Scratch,
     ) -> Self {
+        scratch.numbers.clear();
+        scratch.heard_of.clear();
         scratch.site_of.clear();
         scratch.seen.clear();
         Self {
@@ -143,22 +155,51 @@ impl<'a> Terrain<'a> {
         index.map_or(&[], |index| index.graph.shelves(cell))
     }
 
-    /// The number of a shelf's site, or `None` if the shelf is elsewhere. The shelf itself is not
-    /// touched until [`Self::prepare`].
+    /// Notes an address, for [`Self::look_up`].
     #[inline]
-    pub fn enter(&mut self, id: ShelfId) -> Option<usize> {
-        match self.scratch.site_of.get(&id) {
-            Some(&site) => site,
-            None => self.enter_first(id),
-        }
-        .map(|site| site as usize)
+    pub fn mention(&mut self, address: Address) -> Mention {
+        let (id, index) = ShelfId::of(address);
+        let Scratch { numbers, heard_of, .. } = self.scratch;
+        let shelf = *numbers.entry(id).or_insert_with(|| {
+            heard_of.push(id);
+            heard_of.len() as u32 - 1
+        });
+        Mention { shelf, index: index as u32 }
     }
 
-    /// The vertex at `address`, if its shelf is here. The slot need not exist.
+    /// Finds all shelves that have been mentioned. Each takes a chain of cache misses, and in a
+    /// loop that does nothing else the chains overlap.
+    pub fn look_up(&mut self) {
+        let Scratch { heard_of, site_of, seen, .. } = self.scratch;
+        for &id in &heard_of[site_of.len()..] {
+            let site = self.layout.partition_of(id.cell).and_then(|partition| {
+                let index = (self.index_of)(partition)?;
+                Some(Site { shelf: index.graph.shelf(id)?, index, partition })
+            });
+            site_of.push(site.map(|site| {
+                prefetch(site.shelf);
+                self.sites.push(site);
+                self.sites.len() as u32 - 1
+            }));
+        }
+        seen.resize(self.sites.len() * WORDS_PER_SHELF, 0);
+    }
+
+    /// The vertex that was mentioned before the last look-up, or its address if its shelf is not
+    /// here. The slot need not exist.
     #[inline]
+    pub fn resolve(&self, Mention { shelf, index }: Mention) -> Result<Vertex, Address> {
+        match self.scratch.site_of[shelf as usize] {
+            Some(site) => Ok(Vertex::new(site as usize, index as usize)),
+            None => Err(self.scratch.heard_of[shelf as usize].address(index as usize)),
+        }
+    }
+
+    /// All three steps, for a lone address.
     pub fn find(&mut self, address: Address) -> Option<Vertex> {
-        let (id, index) = ShelfId::of(address);
-        Some(Vertex::new(self.enter(id)?, index))
+        let mention = self.mention(address);
+        self.look_up();
+        self.resolve(mention).ok()
     }
 
     /// Starts to load the anchors that [`Self::prepare`] will need.
@@ -178,7 +219,7 @@ impl<'a> Terrain<'a> {
 
     /// Enters a shelf that is known to be here, and prepares it at once.
     pub fn open(&mut self, shelf: &Shelf) -> usize {
-        let site = self.enter(shelf.id()).expect("the shelf is here");
+        let site = self.find(shelf.id().address(0)).expect("the shelf is here").site();
         self.prepare();
         site
     }
@@ -209,21 +250,5 @@ impl<'a> Terrain<'a> {
     /// Marks the first `count` vertices of a site as seen, or nearly as many.
     pub fn see_first(&mut self, site: usize, count: usize) {
         self.scratch.seen[site * WORDS_PER_SHELF..][..count / 64].fill(u64::MAX);
-    }
-
-    fn enter_first(&mut self, id: ShelfId) -> Option<u32> {
-        let site = self.layout.partition_of(id.cell).and_then(|partition| {
-            let index = (self.index_of)(partition)?;
-            Some(Site { shelf: index.graph.shelf(id)?, index, partition })
-        });
-        let number = site.map(|site| {
-            let number = self.sites.len();
-            self.sites.push(site);
-            prefetch(site.shelf);
-            self.scratch.seen.resize((number + 1) * WORDS_PER_SHELF, 0);
-            number as u32
-        });
-        self.scratch.site_of.insert(id, number);
-        number
     }
 }

@@ -10,7 +10,7 @@ use crate::beam::{Beam, Candidate, Origin};
 use crate::gain;
 use crate::layout::Layout;
 use crate::rerank::Shortlist;
-use crate::terrain::{Replicas, Scratch, Terrain, Vertex};
+use crate::terrain::{Mention, Replicas, Scratch, Terrain, Vertex};
 use crate::view::Collection;
 
 /// A cell is scanned whole up to this size. Of a larger one, this many slots are sampled.
@@ -68,6 +68,8 @@ struct Walk<'a> {
     terrain: Terrain<'a>,
     beam: Beam,
     ignored: Option<Vertex>,
+    /// The far ends of the edges being followed, with the scores of their near ends.
+    edges: Vec<(Mention, f32)>,
     /// Vertices that have been reached but not yet scored.
     batch: Vec<Vertex>,
 }
@@ -80,7 +82,7 @@ impl<'a> Walk<'a> {
             beam.insert(Candidate { score, origin, expanded: true });
         }
         let ignored = baton.ignore.and_then(|address| terrain.find(address));
-        Self { baton, terrain, beam, ignored, batch: Vec::with_capacity(128) }
+        Self { baton, terrain, beam, ignored, edges: Vec::new(), batch: Vec::new() }
     }
 
     /// Looks in those of the query's homes whose turn it is, if they are here. Returns the vertices
@@ -130,14 +132,13 @@ impl<'a> Walk<'a> {
 
     /// Scores the vertices that earlier holders saw edges to.
     fn follow_leads(&mut self) {
-        let mut leads = std::mem::take(&mut self.baton.leads);
-        leads.retain(|lead| {
-            let Some(vertex) = self.terrain.find(lead.address) else { return true };
-            self.mark_drained(self.terrain.site(vertex).partition);
-            self.reach(vertex);
-            false
-        });
-        self.baton.leads = leads;
+        for Lead { address, parent_score } in self.baton.leads.drain(..) {
+            self.edges.push((self.terrain.mention(address), parent_score));
+        }
+        self.follow_edges();
+        for position in 0..self.batch.len() {
+            self.mark_drained(self.terrain.site(self.batch[position]).partition);
+        }
         self.score_batch();
     }
 
@@ -145,6 +146,10 @@ impl<'a> Walk<'a> {
     /// search needs no entry point. In the rest only the fresh vertices are, which no edge leads to.
     fn sow_seeds(&mut self) {
         let mut seeds = std::mem::take(&mut self.baton.seeds);
+        for seed in &seeds {
+            self.terrain.mention(Address { cell: seed.cell, slot: 0 });
+        }
+        self.terrain.look_up();
         let mut needs_a_start = self.beam.live().iter().all(|candidate| candidate.expanded);
         seeds.retain(|seed| {
             let Some(partition) = self.terrain.partition_here(seed.cell) else { return true };
@@ -210,6 +215,7 @@ impl<'a> Walk<'a> {
                     .for_each(|edge| prefetch(&palette[edge.entry()]));
             }
             stride.drain(..).for_each(|(vertex, score)| self.expand(vertex, score));
+            self.follow_edges();
             self.score_batch();
             if self.baton.findings.trace.steps >= MAX_STEPS {
                 self.baton.findings.partial = true;
@@ -222,12 +228,23 @@ impl<'a> Walk<'a> {
         let site = self.terrain.site(vertex);
         self.mark_drained(site.partition);
         self.baton.findings.trace.steps += 1;
-        for address in site.shelf.neighbours(vertex.index()) {
-            match self.terrain.find(address) {
-                Some(neighbour) => self.reach(neighbour),
-                None => self.baton.leads.push(Lead { address, parent_score: score }),
+        let neighbours = site.shelf.neighbours(vertex.index());
+        self.edges.extend(neighbours.map(|address| (self.terrain.mention(address), score)));
+    }
+
+    /// Reaches the far ends that are here. The others become leads.
+    fn follow_edges(&mut self) {
+        self.terrain.look_up();
+        let mut edges = std::mem::take(&mut self.edges);
+        self.batch.reserve(edges.len());
+        self.baton.leads.reserve(edges.len());
+        for (mention, parent_score) in edges.drain(..) {
+            match self.terrain.resolve(mention) {
+                Ok(vertex) => self.reach(vertex),
+                Err(address) => self.baton.leads.push(Lead { address, parent_score }),
             }
         }
+        self.edges = edges;
     }
 
     /// While a collection changes its cells, much of a small one can be fresh in cells that are no

@@ -8,8 +8,6 @@
 //! | `search-N` | `searcher` | the API, batons, and reads for searches |
 //! | `import`, `import-lines` | `import` | this server's part in a bulk import, while one lasts |
 
-#[allow(unsafe_code)]
-mod allocator;
 mod api;
 mod config;
 mod control;
@@ -35,7 +33,6 @@ use trellis_node::{Input, Node};
 use trellis_security::Keys;
 use trellis_store::{Disk, RealDisk};
 
-pub use crate::allocator::Allocator;
 use crate::api::Api;
 pub use crate::config::Config;
 use crate::control::Control;
@@ -145,5 +142,5 @@ fn prepare_process() {
     use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
     let maximum = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-    allocator::tune();
+    trellis_allocator::tune();
 }

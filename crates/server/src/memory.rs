@@ -8,9 +8,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::Context;
+use trellis_allocator::release_free_pages;
 use trellis_store::BlockCache;
-
-use crate::allocator::release_free_pages;
 
 const MEASURE_EVERY: Duration = Duration::from_millis(100);
 /// How often to look for free pages when the cache is empty and the budget is still exceeded.

@@ -16,7 +16,7 @@ use anyhow::Result;
 use clap::Parser;
 
 #[global_allocator]
-static ALLOCATOR: trellis_server::Allocator = trellis_server::Allocator;
+static ALLOCATOR: trellis_allocator::Allocator = trellis_allocator::Allocator;
 
 /// Vector search over one graph on many servers. To see it work, run `trellis demo`.
 #[derive(Parser)]

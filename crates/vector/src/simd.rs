@@ -33,7 +33,8 @@ macro_rules! widest {
 }
 pub(crate) use widest;
 
-/// Asks the CPU to start loading `value`, or the first few cache lines of a long one.
+/// Asks the CPU to start loading `value`, or the first few cache lines of a long one. They go to
+/// the second-level cache, which can wait for three times as many lines at once as the first.
 #[inline(always)]
 pub fn prefetch<T: ?Sized>(value: &T) {
     const LINE: usize = 64;
@@ -43,8 +44,8 @@ pub fn prefetch<T: ?Sized>(value: &T) {
         // SAFETY: SSE is part of x86-64, and a prefetch has no effect that a program can see.
         #[cfg(target_arch = "x86_64")]
         unsafe {
-            use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-            _mm_prefetch::<_MM_HINT_T0>(start.wrapping_add(_offset));
+            use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+            _mm_prefetch::<_MM_HINT_T1>(start.wrapping_add(_offset));
         }
     }
 }
@@ -187,7 +188,7 @@ mod x86 {
     pub fn weigh_rows_vnni(rows: &[u8], row_bytes: usize, weights: &[i8], sums: &mut [i32]) {
         for (row, sum) in rows.chunks_exact(row_bytes).zip(sums) {
             // The hardware's own prefetcher stops at each page boundary.
-            _mm_prefetch::<_MM_HINT_T0>(row.as_ptr().wrapping_add(2048).cast());
+            _mm_prefetch::<_MM_HINT_T1>(row.as_ptr().wrapping_add(2048).cast());
             *sum = weigh_vnni(&row[row_bytes - weights.len() / 2..], weights);
         }
     }

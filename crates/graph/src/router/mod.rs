@@ -11,7 +11,7 @@ mod train;
 
 use serde::{Deserialize, Serialize, Serializer};
 use trellis_types::{CellId, MAX_DIM};
-use trellis_vector::{Scorer, Scoring, code_bytes, encode};
+use trellis_vector::{Scorer, Scoring, code_bytes, encode, prefetch};
 
 // Vectors are stored in the cell that these choose, so a change is a change of file format.
 const GROUPS_SCANNED: usize = 16;
@@ -112,6 +112,7 @@ impl Router {
             });
         }
 
+        cells.best.iter().for_each(|&(cell, _)| prefetch(self.centroid(CellId(cell))));
         let measure = |(cell, _)| (CellId(cell), scoring.score(point, self.centroid(CellId(cell))));
         let mut ranked: Vec<(CellId, f32)> = cells.best.into_iter().map(measure).collect();
         // The winner comes from a fixed number of contenders, so that `count` cannot change it.

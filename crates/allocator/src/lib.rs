@@ -1,0 +1,151 @@
+//! Three allocators, each for what it does best.
+//!
+//! Shelves, which are all that asks for the alignment of a cache line, go to a heap on huge pages.
+//! Small objects come from mimalloc, which is the quickest. The rest come from the system's
+//! allocator, because mimalloc rounds them up by as much as a quarter. See journal/walk-speed.md.
+
+#![allow(unsafe_code)]
+
+mod huge;
+
+use std::alloc::{GlobalAlloc, Layout, System};
+
+use mimalloc::MiMalloc;
+
+const MAX_SMALL_BYTES: usize = 1024;
+const CACHE_LINE_BYTES: usize = 64;
+
+/// The binary's global allocator.
+pub struct Allocator;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Shelf,
+    Small,
+    Other,
+}
+
+impl Kind {
+    fn of(layout: Layout) -> Self {
+        match layout.size() {
+            _ if layout.align() == CACHE_LINE_BYTES => Self::Shelf,
+            ..=MAX_SMALL_BYTES => Self::Small,
+            _ => Self::Other,
+        }
+    }
+}
+
+/// An object that spans several huge pages, such as a router, may as well have them.
+fn advised(object: *mut u8, bytes: usize) -> *mut u8 {
+    if bytes >= 2 * huge::HUGE_PAGE_BYTES && !object.is_null() {
+        huge::prefer_huge_pages(object, bytes);
+    }
+    object
+}
+
+// SAFETY: an object's layout is passed to every call, and alone decides its allocator, so each
+// object goes back to the allocator that it came from.
+unsafe impl GlobalAlloc for Allocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the caller's promises are passed on unchanged.
+        unsafe {
+            match Kind::of(layout) {
+                Kind::Shelf => huge::alloc(layout),
+                Kind::Small => MiMalloc.alloc(layout),
+                Kind::Other => advised(System.alloc(layout), layout.size()),
+            }
+        }
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the caller's promises are passed on unchanged, and a new object has room for its size.
+        unsafe {
+            if Kind::of(layout) == Kind::Other {
+                return advised(System.alloc_zeroed(layout), layout.size());
+            }
+            let object = self.alloc(layout);
+            if !object.is_null() {
+                object.write_bytes(0, layout.size());
+            }
+            object
+        }
+    }
+
+    unsafe fn dealloc(&self, object: *mut u8, layout: Layout) {
+        // SAFETY: the caller's promises are passed on unchanged.
+        unsafe {
+            match Kind::of(layout) {
+                Kind::Shelf => huge::dealloc(object, layout),
+                Kind::Small => MiMalloc.dealloc(object, layout),
+                Kind::Other => System.dealloc(object, layout),
+            }
+        }
+    }
+
+    unsafe fn realloc(&self, object: *mut u8, layout: Layout, new_bytes: usize) -> *mut u8 {
+        // SAFETY: the caller promises that `object` has `layout`, and that `new_bytes` makes a valid
+        // layout with the same alignment. A new object does not overlap the old.
+        unsafe {
+            let new_layout = Layout::from_size_align_unchecked(new_bytes, layout.align());
+            match (Kind::of(layout), Kind::of(new_layout)) {
+                (Kind::Small, Kind::Small) => MiMalloc.realloc(object, layout, new_bytes),
+                (Kind::Other, Kind::Other) => System.realloc(object, layout, new_bytes),
+                _ => {
+                    let moved = self.alloc(new_layout);
+                    if !moved.is_null() {
+                        moved.copy_from_nonoverlapping(object, layout.size().min(new_bytes));
+                        self.dealloc(object, layout);
+                    }
+                    moved
+                }
+            }
+        }
+    }
+}
+
+/// Left alone, glibc learns to keep freed buffers of up to 32 MiB in each thread's arena.
+pub fn tune() {
+    // SAFETY: `mallopt` takes no pointer, and locks what it changes.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 2 << 20);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 4 << 20);
+    }
+}
+
+pub fn release_free_pages() {
+    // SAFETY: `malloc_trim` takes no pointer, and touches only memory that is free.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[global_allocator]
+    static ALLOCATOR: super::Allocator = super::Allocator;
+
+    #[test]
+    fn contents_survive_moving_between_the_allocators() {
+        let mut numbers: Vec<u32> = Vec::new();
+        (0..5000).for_each(|number| numbers.push(number));
+        assert!(numbers.iter().copied().eq(0..5000));
+        numbers.truncate(9);
+        numbers.shrink_to_fit();
+        assert!(numbers.iter().copied().eq(0..9));
+    }
+
+    #[test]
+    fn freeing_most_columns_leaves_the_others_intact() {
+        #[derive(Clone, Copy, PartialEq)]
+        #[repr(align(64))]
+        struct Line([u8; 64]);
+
+        let column = |number: usize| vec![Line([number as u8; 64]); 1000 + number];
+        let mut columns: Vec<_> = (0..600).map(|number| (number, column(number))).collect();
+        columns.retain(|(number, _)| number % 3 == 0);
+        columns.extend((600..700).map(|number| (number, column(number))));
+        assert!(columns.iter().all(|(number, lines)| *lines == column(*number)));
+    }
+}

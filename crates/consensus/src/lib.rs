@@ -3,13 +3,14 @@
 //! The host feeds [`Groups`] packets, ticks and news of syncs, and carries out its [`Output`]s.
 //! What entries and checkpoints mean is the host's business.
 //!
-//! Three things are added to plain Raft:
+//! Four things are added to plain Raft:
 //!
 //! - **Read leases** (`lease`) let every replica answer searches without asking anyone. In return
 //!   a write is acknowledged only once it is *settled*: applied by every replica that may answer.
 //! - **Witnesses** (`witness`) notice a server that comes back with an old disk.
 //! - **Shared heartbeats** (`peers`): one packet for each pair of servers, whatever the number of
 //!   groups, which also tells every server who leads each group and who may answer for it.
+//! - **Pace** (`pace`): a member that is much slower than a majority gets no grants and cannot lead.
 
 mod config;
 mod effects;
@@ -19,6 +20,7 @@ mod lease;
 mod log;
 mod membership;
 mod output;
+mod pace;
 mod peers;
 #[cfg(test)]
 mod tests;

@@ -1,17 +1,20 @@
-//! What heartbeats tell about the other servers: who is up, who leads, and who may answer.
+//! What heartbeats tell about the other servers: who is up or slow, who leads, and who may answer.
 //!
 //! All of it is a hint for routing. Nothing here decides what is committed or fresh.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use trellis_types::ServerId;
+use trellis_types::{Moment, ServerId};
 
 use crate::GroupId;
 use crate::config::{DISTANT_BEAT_TICKS, TICK};
 use crate::lease::Stamp;
-use crate::wire::{Roles, ServerBeat};
+use crate::membership::{MemberId, Membership};
+use crate::pace::{self, Pace};
+use crate::wire::{Echo, Roles, ServerBeat};
 use crate::witness::{Life, Verdict};
 
 /// A peer is down after two of its heartbeat periods and this much more.
@@ -29,7 +32,9 @@ pub struct PeerStatus<'a> {
 struct Peer {
     /// Its latest heartbeat.
     heard: Option<(Life, ServerBeat)>,
+    heard_at: Moment,
     silent_ticks: u32,
+    pace: Pace,
     suspected: bool,
     /// What this server makes of its disk.
     verdict: Option<Verdict>,
@@ -44,7 +49,7 @@ impl Peer {
 
     /// Its latest heartbeat, if it is up: if messages get through both ways.
     fn live_beat(&self) -> Option<&ServerBeat> {
-        self.recent_beat().filter(|beat| beat.hears_you && !self.suspected)
+        self.recent_beat().filter(|beat| beat.echo.is_some() && !self.suspected)
     }
 }
 
@@ -127,7 +132,7 @@ impl Peers {
         }
     }
 
-    pub fn handle_beat(&mut self, from: ServerId, life: Life, beat: ServerBeat) {
+    pub fn handle_beat(&mut self, from: ServerId, life: Life, beat: ServerBeat, now: Stamp) {
         let peer = self.peers.entry(from).or_default();
         let overtaken = |(_, last): &(Life, ServerBeat)| {
             last.sent.run == beat.sent.run && last.sent.at > beat.sent.at
@@ -138,8 +143,11 @@ impl Peers {
         if peer.recent_beat().is_none() {
             self.beats_due.insert(from);
         }
-        let unchanged = peer.live_beat().map(|last| &last.roles)
-            == beat.hears_you.then_some(&beat.roles)
+        if let Some(echo) = beat.echo.filter(|echo| peer.shares_group && echo.sent.run == now.run) {
+            peer.pace.record(echo.sent.at, echo.held, beat.disk_wait, now.at);
+        }
+        peer.heard_at = now.at;
+        let unchanged = peer.live_beat().map(|last| &last.roles) == beat.echo.map(|_| &beat.roles)
             && peer.heard.as_ref().is_some_and(|(last_life, _)| *last_life == life);
         (peer.heard, peer.silent_ticks, peer.suspected) = (Some((life, beat)), 0, false);
         if !unchanged {
@@ -169,13 +177,19 @@ impl Peers {
         }
     }
 
-    pub fn take_beats(&mut self, sent: Stamp) -> BTreeMap<ServerId, ServerBeat> {
+    pub fn take_beats(
+        &mut self,
+        sent: Stamp,
+        disk_wait: Duration,
+    ) -> BTreeMap<ServerId, ServerBeat> {
         let beat = |server| {
             let peer = self.peers.get(&server)?;
+            let held = sent.at - peer.heard_at;
             let beat = ServerBeat {
                 sent,
                 period_ticks: if peer.shares_group { 1 } else { DISTANT_BEAT_TICKS },
-                hears_you: peer.recent_beat().is_some(),
+                echo: peer.recent_beat().map(|last| Echo { sent: last.sent, held }),
+                disk_wait,
                 verdict: peer.verdict,
                 roles: self.roles.clone(),
                 payload: self.payload.clone(),
@@ -194,6 +208,20 @@ impl Peers {
             life: *life,
             payload: &beat.payload,
         })
+    }
+
+    /// The servers that a group is better off without, given how long this one's disk is taking.
+    pub fn slow_in(&self, membership: &Membership, disk_wait: Duration) -> Vec<ServerId> {
+        let pace_of = |server| {
+            self.peers.get(&server).filter(|peer| peer.live_beat().is_some()).map(|peer| &peer.pace)
+        };
+        let peak = |voter: MemberId| match voter.server == self.me {
+            true => pace::undue(disk_wait),
+            false => pace_of(voter.server).and_then(Pace::peak).unwrap_or(Duration::MAX),
+        };
+        let Reverse(of_majority) = membership.majority_value(|voter| Reverse(peak(voter)));
+        let is_slow = |&server: &_| pace_of(server).is_some_and(|p| p.is_slow_beside(of_majority));
+        membership.voters().map(|voter| voter.server).filter(is_slow).collect()
     }
 
     pub fn leader(&self, group: GroupId) -> Option<ServerId> {

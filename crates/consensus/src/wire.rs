@@ -1,6 +1,8 @@
 //! What servers send each other. Raft's own messages are copied into these types, so that its
 //! protobuf decoder never sees bytes from the network, and checked on the way back.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use raft::eraftpb::{self, EntryType, Message, MessageType};
 use serde::{Deserialize, Serialize};
@@ -28,11 +30,20 @@ pub(crate) struct ServerBeat {
     pub sent: Stamp,
     /// The next comes within this many ticks.
     pub period_ticks: u8,
-    /// The sender has lately heard from the addressee.
-    pub hears_you: bool,
+    /// Absent unless the sender has lately heard from the addressee.
+    pub echo: Option<Echo>,
+    /// How long the sender's log has been waiting for its disk.
+    pub disk_wait: Duration,
     pub verdict: Option<Verdict>,
     pub roles: Roles,
     pub payload: Bytes,
+}
+
+/// When the addressee sent its latest heartbeat, and how long ago that arrived.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Echo {
+    pub sent: Stamp,
+    pub held: Duration,
 }
 
 /// What a server does for its groups, in order of group.

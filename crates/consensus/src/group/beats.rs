@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
-use trellis_types::Moment;
+use trellis_types::{Moment, ServerId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Group;
@@ -25,6 +25,10 @@ const FOUNDER_WAIT_TICKS: u32 = 30;
 /// not hear would otherwise hold up writes with grants that never reach it.
 const ASKING_TICKS: u32 = 3;
 
+/// A voter takes no entries from a slow leader for this long after a candidate has come forward.
+/// One more entry would put it ahead of the candidate, and spoil the election.
+const REVOLT_TICKS: u32 = 2;
+
 #[derive(Default)]
 pub(super) struct Timers {
     /// For each member that was heard lately, how many more ticks it will be asked for grants.
@@ -34,6 +38,7 @@ pub(super) struct Timers {
     campaign_in_ticks: u32,
     /// How long it has been waiting for its turn.
     turn_ticks: u32,
+    revolt_ticks: u32,
     last_leader: u64,
     last_vote: (u64, u64),
     beat_due: bool,
@@ -43,7 +48,13 @@ pub(super) struct Timers {
 }
 
 impl Group {
-    pub fn tick(&mut self, now: Moment, effects: &mut Effects) {
+    pub fn tick(&mut self, slow: Vec<ServerId>, now: Moment, effects: &mut Effects) {
+        let had_slow_leader = self.has_slow_leader();
+        self.slow = slow;
+        if self.has_slow_leader() && !had_slow_leader {
+            self.campaign_in(1);
+        }
+        self.timers.revolt_ticks = self.timers.revolt_ticks.saturating_sub(1);
         self.leases.expire(now);
         self.timers.asking.retain(|_, ticks| {
             *ticks -= 1;
@@ -85,11 +96,33 @@ impl Group {
         (self.timers.campaign_in_ticks, self.timers.turn_ticks) = (ticks, 0);
     }
 
+    fn has_slow_leader(&self) -> bool {
+        let leader = self.node.raft.leader_id;
+        leader != raft::INVALID_ID && self.slow.contains(&MemberId::from_raft(leader).server)
+    }
+
+    /// Raft turns candidates away while it has a leader, which a slow one does not deserve.
+    pub(super) fn hear_candidate(&mut self) {
+        if self.has_slow_leader() {
+            self.node.raft.leader_id = raft::INVALID_ID;
+            self.timers.revolt_ticks = REVOLT_TICKS;
+        }
+    }
+
+    pub(super) fn is_in_revolt_against(&self, member: MemberId) -> bool {
+        let is_candidate = self.node.raft.state == StateRole::PreCandidate;
+        (is_candidate || self.timers.revolt_ticks > 0) && self.slow.contains(&member.server)
+    }
+
+    /// A slow leader is followed, but puts off no election. That is won only if a majority finds it
+    /// slow, so one bad link deposes nobody.
     pub(super) fn heard_leader(&mut self) {
         self.timers.leader_silent_ticks = 0;
         self.timers.last_leader = self.node.raft.leader_id;
-        // One tick more than the silence, by when the other followers have given up too.
-        self.campaign_in(LEADER_SILENCE_TICKS + 1);
+        if !self.has_slow_leader() {
+            // One tick more than the silence, by when the other followers have given up too.
+            self.campaign_in(LEADER_SILENCE_TICKS + 1);
+        }
     }
 
     /// For a replica that has just restarted, or been told that its leader leads no more.
@@ -228,6 +261,7 @@ impl Group {
         if let Some(asked) = beat.asked
             && self.membership.is_voter(from)
             && self.keeps_up(beat.report.applied)
+            && !self.slow.contains(&from.server)
             && self.leases.grant(from, asked, now)
         {
             self.beat_soon();

@@ -19,9 +19,6 @@ use crate::witness::Life;
 /// Proposals are refused during a transfer, so one that takes longer than this is abandoned.
 const TRANSFER_TICKS: u32 = 4;
 
-/// A leader whose own disk has been the group's slowest for this long hands over.
-const DISK_STALL_TICKS: u32 = 5;
-
 /// A follower that was heard this recently is taken to be running.
 const RESPONSIVE_TICKS: u32 = 3;
 
@@ -39,8 +36,6 @@ pub(super) struct Leadership {
     /// Reads that a majority has confirmed, each with the index that must be applied first.
     reads: VecDeque<(u64, ReadId)>,
     transfer_ticks: u32,
-    /// How far the log was synced at the last tick, and for how long that has held things up.
-    disk_stall: (u64, u32),
     /// Members that have yet to be created.
     pub absent: BTreeSet<MemberId>,
     /// Members that will never run again, with their server's present life.
@@ -210,21 +205,14 @@ impl Group {
         if leadership.transfer_ticks > TRANSFER_TICKS {
             raft.abort_leader_transfer();
         }
-
-        let synced = raft.raft_log.persisted;
-        let (last_synced, ticks) = leadership.disk_stall;
-        let stalled = synced == last_synced && synced < raft.raft_log.committed;
-        leadership.disk_stall = (synced, if stalled { ticks + 1 } else { 0 });
-        if stalled && ticks >= DISK_STALL_TICKS {
-            self.hand_over(|_| true);
-        }
     }
 
     /// Passes the lead to the most advanced of the eligible voters that are fit to take it.
     pub fn hand_over(&mut self, eligible: impl Fn(ServerId) -> bool) {
         let Some(leadership) = &self.leadership else { return };
         let fit = |&id: &MemberId| {
-            eligible(id.server) && leadership.is_responsive(id) && self.keeps_up(self.matched(id))
+            let is_prompt = leadership.is_responsive(id) && !self.slow.contains(&id.server);
+            eligible(id.server) && is_prompt && self.keeps_up(self.matched(id))
         };
         // Raft would not let it stand with a change of membership unapplied, and proposals are
         // refused until the transfer is abandoned.

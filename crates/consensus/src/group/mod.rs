@@ -42,6 +42,8 @@ pub(crate) struct Group {
     membership: Membership,
     /// The servers that the host wants as voters, if it has said.
     desired: Option<BTreeSet<ServerId>>,
+    /// The voters that were much slower than a majority at the last tick.
+    slow: Vec<ServerId>,
     leases: Leases,
     published_lease: Moment,
     timers: Timers,
@@ -95,6 +97,7 @@ impl Group {
             run,
             membership: durable.checkpoint.membership.clone(),
             desired: None,
+            slow: Vec::new(),
             leases: Leases::new(durable.member, durable.checkpoint.index),
             published_lease: Moment::ZERO,
             timers: Timers::default(),
@@ -223,12 +226,18 @@ impl Group {
     fn handle_raft(&mut self, from: MemberId, message: RaftMessage, effects: &Effects) {
         let Some(message) = message.into_raft(from, self.last_index()) else { return };
         let refused = match message.msg_type {
-            MessageType::MsgAppend => effects.log.is_backlogged(),
+            MessageType::MsgAppend => {
+                effects.log.is_backlogged() || self.is_in_revolt_against(from)
+            }
             MessageType::MsgTimeoutNow => !self.may_campaign(),
             _ => false,
         };
         if message.msg_type == MessageType::MsgAppendResponse {
             self.heard_follower(from, message.term);
+        }
+        let seeks_vote = [MessageType::MsgRequestPreVote, MessageType::MsgRequestVote];
+        if seeks_vote.contains(&message.msg_type) {
+            self.hear_candidate();
         }
         if !refused {
             self.step(message);

@@ -28,7 +28,7 @@ impl Groups {
             return;
         }
         if let Some(beat) = packet.beat {
-            self.peers.handle_beat(from, packet.claim.life, beat);
+            self.peers.handle_beat(from, packet.claim.life, beat, Stamp { run: self.run, at: now });
         }
         if self.is_admitted() {
             let genuine = |envelope: &Envelope| envelope.from.server == from;
@@ -162,8 +162,9 @@ impl Groups {
         }
 
         let life_of = |server| self.peers.status(server).filter(|peer| peer.up).map(|p| p.life);
+        let disk_wait = self.effects.log.disk_wait(now);
         for group in self.groups.values_mut() {
-            group.tick(now, &mut self.effects);
+            group.tick(self.peers.slow_in(group.membership(), disk_wait), now, &mut self.effects);
             group.reconfigure(life_of);
             let its_turn = (self.ticks + u64::from(group.id().0)).is_multiple_of(TICKS_PER_SECOND);
             if its_turn || group.has_fresh_learner() {
@@ -177,7 +178,7 @@ impl Groups {
     pub fn poll(&mut self, now: Moment) -> Option<Output> {
         if self.effects.outputs.is_empty() {
             self.advance_groups(now);
-            self.seal_batch();
+            self.seal_batch(now);
             self.send_packets(now);
         }
         self.effects.outputs.pop_front()
@@ -214,7 +215,7 @@ impl Groups {
         }
     }
 
-    fn seal_batch(&mut self) {
+    fn seal_batch(&mut self, now: Moment) {
         let frees_before = self.effects.log.is_restatement_due().then(|| self.restate());
         // It costs no sync to do this with every batch, and whoever has an entry on disk then
         // also knows about how far its sender had got.
@@ -222,7 +223,7 @@ impl Groups {
             self.save_witness();
         }
         // The disk is the slowest step, so it starts first.
-        if let Some(write) = self.effects.log.seal(self.life, frees_before) {
+        if let Some(write) = self.effects.log.seal(self.life, frees_before, now) {
             self.effects.outputs.push_front(write);
         }
     }
@@ -249,7 +250,8 @@ impl Groups {
         }
         let synced = self.effects.log.synced_position();
         let claim = Claim { life: self.life, run: self.run, started_at: self.started_at, synced };
-        let mut beats = self.peers.take_beats(Stamp { run: self.run, at: now });
+        let disk_wait = self.effects.log.disk_wait(now);
+        let mut beats = self.peers.take_beats(Stamp { run: self.run, at: now }, disk_wait);
         while let Some((to, envelopes)) = self.effects.outbox.pop_first() {
             let packet = Packet { claim, beat: beats.remove(&to), envelopes };
             self.effects.emit(Output::Send { to, packet });

@@ -1,6 +1,9 @@
 //! Gathers records into batches, and keeps track of which are synced and which obsolete.
 
 use std::collections::VecDeque;
+use std::time::Duration;
+
+use trellis_types::Moment;
 
 use super::{Batch, Record};
 use crate::output::Output;
@@ -12,6 +15,7 @@ const RESTATEMENTS_PER_LOG: u64 = 16;
 /// A batch that is on its way to the disk.
 #[derive(Debug)]
 struct InFlight {
+    sealed: Moment,
     position: u64,
     bytes: u64,
     frees_before: Option<u64>,
@@ -83,6 +87,11 @@ impl LogWriter {
         self.in_flight_bytes > 64 << 20
     }
 
+    /// How long the oldest batch that is not synced has been waiting.
+    pub fn disk_wait(&self, now: Moment) -> Duration {
+        self.in_flight.front().map_or(Duration::ZERO, |oldest| now - oldest.sealed)
+    }
+
     pub fn is_restatement_due(&self) -> bool {
         self.bytes_since_restated >= self.target_bytes / RESTATEMENTS_PER_LOG
     }
@@ -102,7 +111,7 @@ impl LogWriter {
 
     /// Closes the open batch, unless there is no reason to write it. If it restates everything,
     /// `frees_before` is the oldest batch that still holds a needed entry.
-    pub fn seal(&mut self, life: Life, frees_before: Option<u64>) -> Option<Output> {
+    pub fn seal(&mut self, life: Life, frees_before: Option<u64>, now: Moment) -> Option<Output> {
         if !self.is_batch_due() {
             return None;
         }
@@ -124,7 +133,12 @@ impl LogWriter {
             self.bytes_since_restated += bytes;
         }
         self.in_flight_bytes += bytes;
-        self.in_flight.push_back(InFlight { position: self.position, bytes, frees_before });
+        self.in_flight.push_back(InFlight {
+            sealed: now,
+            position: self.position,
+            bytes,
+            frees_before,
+        });
         Some(Output::Write { batch: number, record })
     }
 

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use trellis_types::ServerId;
+use trellis_types::{PartitionId, ServerId};
 
-use super::cluster::{Cluster, GROUP, ms};
+use super::cluster::{Cluster, GROUP, SYNC, ms};
 use crate::Urgency;
 
 const GRACE: Duration = ms(2000);
@@ -29,6 +29,66 @@ fn writes_resume_within_the_grace_period_whoever_fails_and_however() {
             println!("fault {kind} on server {victim} stalled writes for {stall:?}");
             assert!(stall < GRACE);
         }
+    }
+}
+
+#[test]
+fn a_slow_server_is_done_without_until_it_is_quick_again() {
+    // The delay of its links, and the time of a sync.
+    for slowness in [(ms(25), SYNC), (ms(150), SYNC), (ms(500), SYNC), (ms(0), ms(250))] {
+        for victim in 0..3 {
+            let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+            cluster.run_for(ms(1000));
+            (cluster.servers[victim].link_delay, cluster.servers[victim].sync_time) = slowness;
+            cluster.keep("the others answer", GRACE, |c| {
+                for leader in c.leaders(GROUP) {
+                    c.propose(leader, GROUP, Urgency::Lazy).ok();
+                }
+                (0..3).all(|server| server == victim || c.answers(server))
+            });
+            for _ in 0..100 {
+                let took = cluster.write();
+                assert!(took < ms(20), "{took:?}, with {slowness:?} on server {victim}");
+            }
+
+            (cluster.servers[victim].link_delay, cluster.servers[victim].sync_time) = (ms(0), SYNC);
+            cluster.wait_until("it answers again", |c| c.answers(victim));
+        }
+    }
+}
+
+#[test]
+fn a_slow_server_that_the_majority_needs_is_waited_for() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    cluster.servers[0].link_delay = ms(100);
+    cluster.run_for(ms(3000));
+    cluster.kill(1);
+    assert!(cluster.write() < 2 * GRACE);
+    cluster.wait_until("both answer", |c| c.answers(0) && c.answers(2));
+}
+
+#[test]
+fn servers_that_are_all_slow_keep_their_leases_and_their_leader() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    for server in &mut cluster.servers {
+        (server.link_delay, server.sync_time) = (ms(40), ms(150));
+    }
+    cluster.keep("all answer", ms(10_000), |c| {
+        c.propose(0, GROUP, Urgency::Prompt).is_ok() && (0..3).all(|server| c.answers(server))
+    });
+}
+
+#[test]
+fn a_server_whose_disk_has_stalled_holds_up_no_group_that_was_idle_meanwhile() {
+    for victim in 0..3 {
+        let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+        let busy = PartitionId(1);
+        cluster.create(busy, &[0, 1, 2]);
+        cluster.try_write(busy, GRACE).unwrap();
+        cluster.servers[victim].sync_time = ms(60_000);
+        let stall = cluster.try_write(busy, GRACE).unwrap();
+        cluster.run_for(GRACE - stall);
+        assert!(cluster.write() < ms(20));
     }
 }
 

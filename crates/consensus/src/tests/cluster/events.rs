@@ -184,7 +184,8 @@ impl Cluster {
         }
         for _ in 0..1 + usize::from(self.rng.random_bool(self.mishaps)) {
             let late = self.rng.random_bool(self.mishaps);
-            let delay = DELAY + ms(if late { self.rng.random_range(0..3000) } else { 0 });
+            let links = self.servers[from].link_delay + self.servers[to].link_delay;
+            let delay = DELAY + links + ms(if late { self.rng.random_range(0..3000) } else { 0 });
             self.schedule(delay, to, Event::Packet(ServerId(from as u32), bytes.clone()));
         }
     }

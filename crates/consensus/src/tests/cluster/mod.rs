@@ -29,6 +29,8 @@ pub struct Server {
     pub directory: u64,
     pub process: Option<Process>,
     pub sync_time: Duration,
+    /// Added to every packet that it sends or is sent.
+    pub link_delay: Duration,
     /// Its clock's speed, in hundredths of the true one.
     pub clock_rate: u64,
     frozen_until: Moment,
@@ -90,6 +92,7 @@ impl Cluster {
             directory: 0,
             process: None,
             sync_time: SYNC,
+            link_delay: Duration::ZERO,
             clock_rate: 100,
             frozen_until: Moment::ZERO,
         };

@@ -132,6 +132,7 @@ impl Context {
     pub fn begin_poll(&mut self, now: Moment) {
         self.now = now;
         self.wake = Moment::NEVER;
+        self.atlas.watch_elections(now);
     }
 
     pub fn wake(&self) -> Moment {

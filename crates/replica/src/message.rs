@@ -131,6 +131,8 @@ pub(crate) enum Verdict {
     Refused(Refusal),
     /// The order will never take effect, so it is safe to send again.
     NotTaken,
+    /// The write has begun, and cannot end until a partition has its majority back.
+    Stalled,
     Located(Option<Listing>),
     /// `None` if this replica does not hold that version.
     Fetched(Option<Bytes>),

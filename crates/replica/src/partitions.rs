@@ -80,7 +80,8 @@ impl Partitions {
     }
 
     pub fn set_topology(&mut self, topology: Topology) {
-        self.cx.atlas.set_topology(topology);
+        self.cx.atlas.set_topology(topology, self.cx.now);
+        self.gateway.abandon_stranded(&mut self.cx);
         self.cx.resume_soon();
     }
 
@@ -340,7 +341,7 @@ impl Partitions {
                 self.gateway.handle_verdict(&mut self.cx, number, verdict)
             }
             Note::Parcel { from, to, parcel } => {
-                self.cx.atlas.learn_leader(from, sender);
+                self.cx.atlas.hear_from_leader(from, sender);
                 match self.leading(to) {
                     Some((leader, state, cx)) => leader.handle_parcel(cx, state, from, parcel),
                     None => self.redirect(sender, to),

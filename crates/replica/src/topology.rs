@@ -3,10 +3,15 @@
 //! A stale belief costs time or an early refusal, and never a wrong answer.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use trellis_types::{Moment, PartitionId, ServerId};
 
 use crate::Refusal;
+
+/// Servers that are up but have elected nobody in this long are no majority. One of them may have
+/// lost its disk, and with it its vote.
+const LONGEST_ELECTION: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Topology {
@@ -29,12 +34,16 @@ pub struct Placement {
 pub(crate) struct Atlas {
     topology: Topology,
     leaders: BTreeMap<PartitionId, ServerId>,
+    /// Since when each partition with enough servers up has had no leader.
+    electing_since: BTreeMap<PartitionId, Moment>,
+    /// Those for which that is too long.
+    stranded: BTreeSet<PartitionId>,
     /// Until when each partition's wiring is taken to be behind.
     busy_until: BTreeMap<PartitionId, Moment>,
 }
 
 impl Atlas {
-    pub fn set_topology(&mut self, topology: Topology) {
+    pub fn set_topology(&mut self, topology: Topology, now: Moment) {
         // What was learned from messages stands until the topology has news of that partition.
         self.leaders.retain(|partition, _| {
             let now = topology.partitions.get(partition);
@@ -42,6 +51,17 @@ impl Atlas {
         });
         self.busy_until.retain(|partition, _| topology.partitions.contains_key(partition));
         self.topology = topology;
+
+        let leaderless = self.topology.partitions.iter().filter(|(_, p)| p.leader.is_none());
+        let electing = leaderless.map(|(&id, _)| id).filter(|&id| self.has_enough_up(id));
+        let since = |id| (id, self.electing_since.get(&id).copied().unwrap_or(now));
+        self.electing_since = electing.map(since).collect();
+        self.watch_elections(now);
+    }
+
+    pub fn watch_elections(&mut self, now: Moment) {
+        let overdue = self.electing_since.iter().filter(|&(_, &at)| now >= at + LONGEST_ELECTION);
+        self.stranded = overdue.map(|(&partition, _)| partition).collect();
     }
 
     pub fn set_busy(&mut self, partition: PartitionId, until: Moment) {
@@ -82,8 +102,19 @@ impl Atlas {
         self.leaders.insert(partition, leader);
     }
 
+    /// `sender` led `partition` when it wrote. If it is slow that was long ago, and heartbeats know
+    /// better.
+    pub fn hear_from_leader(&mut self, partition: PartitionId, sender: ServerId) {
+        if self.reported_leader(partition).is_none_or(|reported| reported == sender) {
+            self.learn_leader(partition, sender);
+        }
+    }
+
     /// `asked` does not lead `partition`. Follows its hint, or else turns to the next replica.
     pub fn redirect(&mut self, partition: PartitionId, asked: ServerId, hint: Option<ServerId>) {
+        if self.leader(partition) != Some(asked) {
+            return;
+        }
         let next = || {
             let later = self.live_replicas(partition).filter(|&server| server > asked).min();
             later.or_else(|| self.live_replicas(partition).min())
@@ -97,8 +128,12 @@ impl Atlas {
         self.topology.partitions.get(&partition).map_or(0, |p| p.replicas.len()) / 2 + 1
     }
 
-    pub fn has_majority(&self, partition: PartitionId) -> bool {
+    fn has_enough_up(&self, partition: PartitionId) -> bool {
         self.live_replicas(partition).count() >= self.majority(partition)
+    }
+
+    pub fn has_majority(&self, partition: PartitionId) -> bool {
+        self.has_enough_up(partition) && !self.stranded.contains(&partition)
     }
 
     /// Whether every replica of `partition` has the memory for another vector.

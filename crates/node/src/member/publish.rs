@@ -104,8 +104,8 @@ impl Member {
     }
 
     pub(super) fn publish_topology(&mut self) {
-        // A replica that is still catching up may know only the voters of long ago.
-        let voters = |id| self.voters(id).filter(|voters| voters.contains(&self.cx.me));
+        // A replica with no lease may be catching up, and know only the voters of long ago.
+        let voters = |id| self.voters(id).filter(|_| self.groups.holds_lease(self.cx.me, id));
         let placement = |id| trellis_replica::Placement {
             replicas: voters(id).unwrap_or_else(|| self.metadata.placement(id).to_vec()),
             leader: self.groups.leader(id),

@@ -182,6 +182,7 @@ impl Gateway {
             (Verdict::Refused(why), false) => {
                 self.end_write(cx, number, Outcome::Refused(why), None)
             }
+            (Verdict::Stalled, false) => self.end_write(cx, number, Outcome::Unknown, None),
             (Verdict::Located(None), true) => self.end_get(cx, number, None),
             (Verdict::Located(Some(listing)), true) => fetch(cx, number, errand, listing),
             (Verdict::Fetched(Some(stored)), true) => self.end_get(cx, number, Some(&stored)),
@@ -212,6 +213,19 @@ impl Gateway {
         for partition in busy {
             self.follow_leader(cx, partition);
             self.drain_lane(cx, partition, share);
+        }
+    }
+
+    /// Ends the writes that a directory without a majority may hold, so that their clients can get
+    /// on with others.
+    pub fn abandon_stranded(&mut self, cx: &mut Context) {
+        if self.lanes.keys().all(|&partition| cx.atlas.has_majority(partition)) {
+            return;
+        }
+        let is_stranded = |e: &Errand| e.sent && !e.is_get() && !cx.atlas.has_majority(e.awaited);
+        let stranded = self.errands.iter().filter(|(_, errand)| is_stranded(errand));
+        for number in stranded.map(|(&number, _)| number).collect::<Vec<_>>() {
+            self.end_write(cx, number, Outcome::Unknown, None);
         }
     }
 

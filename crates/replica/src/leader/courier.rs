@@ -27,6 +27,8 @@ struct Route {
     /// The letters before this one have been receipted, and those before `sent` are on their way.
     receipted: u64,
     sent: u64,
+    /// The clients of the letters before this one have been told that their writes are stalled.
+    excused: u64,
     server: Option<ServerId>,
     /// When the wait for the next receipt began.
     waiting_since: Moment,
@@ -142,6 +144,9 @@ impl Courier {
             let (outbox, route) = (&outboxes[&to], self.routes.entry(to).or_default());
             route.receipted = route.receipted.max(outbox.first());
             route.sent = route.sent.max(route.receipted);
+            if is_round && !cx.atlas.has_majority(to) {
+                route.excuse(cx, state, outbox);
+            }
             if route.receipted < outbox.end() && (is_round || outbox.has_urgent_from(route.sent)) {
                 route.send(cx, outbox, from, to);
             }
@@ -150,6 +155,15 @@ impl Courier {
 }
 
 impl Route {
+    /// Writes that wait for a lost partition would fill their gateways' windows, and so hold up
+    /// those that do not need it.
+    fn excuse(&mut self, cx: &mut Context, state: &State, outbox: &Outbox) {
+        for id in outbox.letters_from(self.excused.max(self.receipted)).filter_map(Letter::id) {
+            cx.verdict(state.ledger.intents[&id].ticket, Verdict::Stalled);
+        }
+        self.excused = outbox.end();
+    }
+
     fn send(&mut self, cx: &mut Context, outbox: &Outbox, from: PartitionId, to: PartitionId) {
         let Some(server) = cx.atlas.leader(to) else { return };
         let has_moved = self.server.replace(server) != Some(server);

@@ -278,8 +278,9 @@ impl Registrar {
         self.next_expiry = cx.now + EXPIRY_INTERVAL;
         cx.due(self.next_expiry);
         for (&id, line) in self.lines.iter_mut().filter(|(_, l)| l.stage != Stage::LookingUp) {
-            let ahead = state.ledger.intents.get(&id);
-            let obstacle = ahead.and_then(|intent| cx.atlas.writable(intent.owner).err());
+            let ahead = state.ledger.intents.get(&id).into_iter();
+            let mut needed = ahead.flat_map(|intent| intent.needs(state));
+            let obstacle = needed.find_map(|partition| cx.atlas.writable(partition).err());
             line.waiting.retain(|waiting| {
                 let late = (waiting.deadline < cx.now).then_some(Refusal::Overloaded);
                 let Some(why) = obstacle.or(late) else { return true };

@@ -32,6 +32,12 @@ pub(crate) struct Intent {
 }
 
 impl Intent {
+    /// The partitions that it changes.
+    pub fn needs(&self, state: &State) -> impl Iterator<Item = PartitionId> + use<> {
+        let of_old = self.old.map(|old| state.owner(old.address.cell));
+        of_old.into_iter().chain([self.owner])
+    }
+
     /// Whether the write is saved once this letter of it has been receipted.
     pub fn is_last_step(&self, letter: &Letter) -> bool {
         self.step_after(letter).is_none()

@@ -212,6 +212,31 @@ fn a_partition_without_a_majority_refuses_only_the_writes_that_need_it() {
 }
 
 #[test]
+fn writes_that_a_lost_partition_left_half_done_hold_up_no_others() {
+    let mut cluster = Cluster::new(12);
+    insert(&mut cluster, 1000..3000);
+    let down = [ServerId(0), ServerId(2)];
+    down.into_iter().for_each(|server| cluster.crash(server));
+    // Nobody knows yet, so these begin. The last of them leave ids whose old vectors cannot go.
+    let (via, began) = (ServerId(3), cluster.now);
+    let lost = |partition| partition == PartitionId(1);
+    let mut vectors = std::iter::repeat_with(|| cluster.vector()).take(100).collect::<Vec<_>>();
+    vectors.retain(|vector| lost(cluster.owner(vector)));
+    let doomed = (3000..4000).map(|id| Write::Upsert { id, vector: vectors[0].clone() }).collect();
+    let overwrites = upserts(&mut cluster, 1000..1200);
+    let requests = [cluster.begin_write(via, doomed), cluster.begin_write(ServerId(4), overwrites)];
+    requests.into_iter().for_each(|request| drop(cluster.wait(request)));
+    assert!(cluster.now - began < Duration::from_secs(2), "{:?}", cluster.now - began);
+
+    let writes = upserts(&mut cluster, 1000..1200);
+    let request = cluster.begin_write(via, writes);
+    let Reply::Written(written) = cluster.wait(request) else { panic!("the write failed") };
+    let outcomes = [Outcome::Saved, Outcome::Refused(Refusal::NoMajority(PartitionId(1)))];
+    assert!(written.iter().all(|written| outcomes.contains(&written.outcome)), "{written:?}");
+    assert!(outcomes.iter().all(|&outcome| written.iter().any(|w| w.outcome == outcome)));
+}
+
+#[test]
 fn a_leader_with_a_full_disk_refuses_writes() {
     let mut cluster = Cluster::new(9);
     cluster.disk_full.insert(ServerId(0));

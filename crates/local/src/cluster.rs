@@ -199,6 +199,14 @@ impl LocalCluster {
         self.roster.save(&self.dir)
     }
 
+    /// Asks a server to stop, and returns when it has.
+    pub fn stop(&mut self, index: usize) -> Result<()> {
+        process::signal(&self.servers()[index], Signal::TERM)?;
+        let gone = poll_until(STOP_TIMEOUT, || Ok(self.state(index) == State::Gone))?;
+        ensure!(gone, self.complaint(index, "does not stop"));
+        Ok(())
+    }
+
     /// Kills a server as a crash would, and returns when it is gone.
     pub fn kill(&mut self, index: usize) -> Result<()> {
         self.kill_together(index..index + 1)

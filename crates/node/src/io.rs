@@ -64,4 +64,6 @@ pub struct Standing {
     pub layouts: BTreeMap<CollectionId, Arc<Layout>>,
     /// Whether every replica placed on this server may answer searches.
     pub ready: bool,
+    /// The servers that are about to stop, and that clients should turn away from.
+    pub leaving: Vec<ServerId>,
 }

@@ -198,6 +198,11 @@ impl Partitions {
         });
     }
 
+    /// Whether a client's write or get has yet to be answered.
+    pub fn has_requests(&self) -> bool {
+        self.gateway.has_requests()
+    }
+
     fn take(
         &mut self,
         request: RequestId,

@@ -7,6 +7,7 @@ mod balance;
 mod changes;
 mod collections;
 mod context;
+mod departure;
 mod gossip;
 mod growth;
 mod leadership;
@@ -51,10 +52,6 @@ use crate::{Config, Done, Error, Input, Lane, Output, Reply, Request, RequestId}
 
 /// How often the planner runs and the disk is inspected.
 const ROUNDS_EVERY: Duration = Duration::from_secs(1);
-/// A server that is leaving stays for this long, so that searches stop coming and end.
-const LINGER: Duration = Duration::from_millis(300);
-/// It stays for this much longer if it still leads a group that another could.
-const HAND_OVER_WITHIN: Duration = Duration::from_millis(1500);
 
 #[derive(Clone, Copy)]
 pub enum Ending {
@@ -377,10 +374,7 @@ impl Member {
         self.tend_proposals();
         self.tend_growth();
         let is_handing_over = self.give_up_unfit_leads();
-        let patience = if is_handing_over { LINGER + HAND_OVER_WITHIN } else { LINGER };
-        if self.leaving_since.is_some_and(|since| now >= since + patience) {
-            self.ending = Some(Ending::Left);
-        }
+        self.leave_when_done(is_handing_over);
         if now >= self.rounds_at {
             self.rounds_at = now + ROUNDS_EVERY;
             self.collections.retry_failures();
@@ -395,24 +389,6 @@ impl Member {
         } else if self.metadata.goal.is_some() {
             // A small replica moves in a fraction of a round.
             self.follow_planner();
-        }
-    }
-
-    /// Gives up every lease, and ends every request.
-    fn close(&mut self) {
-        if self.metadata.has_removed(self.cx.me) {
-            tracing::warn!(
-                "this server has been drained and removed from its cluster, and is stopping; \
-                 empty its data directory to have it join again"
-            );
-        }
-        self.groups.leave();
-        for id in std::mem::take(&mut self.collections.open).into_keys() {
-            self.partitions.remove_collection(id);
-        }
-        self.fail_all_proposals();
-        for id in self.surveys.take_requests() {
-            self.cx.reply(id, Reply::Failed(Error::not_a_member()));
         }
     }
 }

@@ -127,14 +127,22 @@ impl Member {
         self.published.was_ever_ready |= ready;
         let open = &self.collections.open;
         let stages = || open.iter().map(|(&id, open)| (id, open.layout.stage));
+        let leaving = self.roster.pulses().filter(|(_, pulse)| pulse.condition.leaving);
+        let leaving: Vec<_> = leaving.map(|(server, _)| server).collect();
         let is_current = |last: &Arc<Standing>| {
             (last.ready, last.metadata.version) == (ready, self.metadata.version)
+                && last.leaving == leaving
                 && last.layouts.iter().map(|(&id, layout)| (id, layout.stage)).eq(stages())
         };
         if !self.published.standing.as_ref().is_some_and(is_current) {
             let layouts = open.iter().map(|(&id, open)| (id, open.layout.clone())).collect();
-            let standing =
-                Standing { server: self.cx.me, metadata: self.metadata.clone(), layouts, ready };
+            let standing = Standing {
+                server: self.cx.me,
+                metadata: self.metadata.clone(),
+                layouts,
+                ready,
+                leaving,
+            };
             self.published.standing = Some(Arc::new(standing));
             self.cx.outputs.push(Output::Standing(self.published.standing.clone()));
         }

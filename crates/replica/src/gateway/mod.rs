@@ -127,6 +127,10 @@ impl Gateway {
         self.start(cx, request, &layout, Batch { is_shipment: true, ..batch }, tasks);
     }
 
+    pub fn has_requests(&self) -> bool {
+        self.batches.values().any(|batch| !batch.is_shipment)
+    }
+
     pub fn take_shipped(&mut self) -> Vec<(RequestId, Vec<u64>)> {
         std::mem::take(&mut self.shipped)
     }

@@ -90,15 +90,15 @@ impl Service {
     }
 
     pub async fn routes(&self, request: proto::RoutesRequest) -> Result<proto::Routes, Error> {
-        let (metadata, view) = (self.handle.metadata().map_err(from_node)?, self.handle.view());
-        let servers = metadata.servers.iter().map(|(id, server)| proto::ServerRoute {
+        let (standing, view) = (self.handle.standing().map_err(from_node)?, self.handle.view());
+        let servers = standing.metadata.servers.iter().map(|(id, server)| proto::ServerRoute {
             id: id.0,
             url: self.handle.transport().url(&server.endpoint),
-            load: view.loads.get(id).copied(),
+            load: view.loads.get(id).copied().filter(|_| !standing.leaving.contains(id)),
             threads: server.threads,
         });
         let mut routes = proto::Routes {
-            answered_by: self.handle.id().map_err(from_node)?.0,
+            answered_by: standing.server.0,
             servers: servers.collect(),
             ..Default::default()
         };

@@ -13,5 +13,6 @@ mod import_failures;
 mod operate;
 mod recovery;
 mod resize;
+mod restart;
 mod security;
 mod writes;

@@ -29,6 +29,12 @@ pub fn write_timeout(items: usize) -> Duration {
     Duration::from_secs(5) + Duration::from_millis(2) * items.min(MAX_BATCH) as u32
 }
 
+/// How long servers may work on a search. The rest of its deadline is for the reply's journey.
+/// This is taken off once, where the deadline is first known.
+pub fn search_time(deadline: Duration) -> Duration {
+    deadline - (deadline / 12).min(Duration::from_millis(40))
+}
+
 /// Checks the value of the field `name`.
 pub fn within<T>(name: &str, value: T, range: RangeInclusive<T>) -> Result<(), Error>
 where

@@ -60,11 +60,11 @@ struct Schedule {
 
 impl Schedule {
     fn new(start: Instant, deadline: Duration) -> Self {
-        let give_up_at = start + deadline - (deadline / 16).min(Duration::from_millis(20));
+        let search_time = limits::search_time(deadline);
         Self {
             hedge_at: start + (deadline * 2 / 5).min(Duration::from_secs(1)),
-            answer_by: give_up_at - (deadline / 16).min(Duration::from_millis(20)),
-            give_up_at,
+            answer_by: start + search_time,
+            give_up_at: start + search_time + (deadline - search_time) / 4,
         }
     }
 }

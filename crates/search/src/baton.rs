@@ -24,7 +24,6 @@ const UNFAMILIAR_BEAM: usize = 2048;
 /// Edges wired one vertex at a time follow Euclidean distance, and lead badly to the long vectors
 /// that win by dot product. Nothing in a walk's scores shows that.
 const UNCALIBRATED_DOT_FACTOR: usize = 4;
-const MAX_REPLY_TIME: Duration = Duration::from_millis(5);
 const WIRING_TIME: Duration = Duration::from_secs(1);
 
 /// One search thread of one server.
@@ -233,8 +232,8 @@ impl Baton {
             collection: request.collection,
             purpose: Purpose::Hits,
             query: vector,
-            // The answer has yet to reach the client when the search ends.
-            time_left: deadline - (deadline / 10).min(MAX_REPLY_TIME),
+            // Timers fire a little late. The reply's journey is for the caller to allow for.
+            time_left: deadline - deadline / 40,
             k,
             width,
             min_gain: min_gain * k.max(10) as f32 / 10.0,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use trellis_api::{Error, ErrorCode, Hit, SearchReply, SearchRequest, Trace};
+use trellis_api::{Error, ErrorCode, Hit, SearchReply, SearchRequest, Trace, limits};
 use trellis_search::{Answer, Request, SearchError};
 use trellis_types::CollectionId;
 use trellis_vector::Space;
@@ -43,9 +43,7 @@ impl Service {
     ) -> Result<SearchReply, Error> {
         let began = Instant::now();
         search.validate()?;
-        // The deadline is for the reply's arrival, so the walk must stop a little before it.
-        let deadline = Duration::from_millis(search.deadline_ms.into());
-        let budget = deadline - (deadline / 8).min(Duration::from_millis(40));
+        let budget = limits::search_time(Duration::from_millis(search.deadline_ms.into()));
         let target = self.find_target(name, budget).await?;
         let trace = search.trace;
         let request = target.admit(search, budget.saturating_sub(began.elapsed()))?;

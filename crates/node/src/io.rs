@@ -50,7 +50,9 @@ pub enum Output {
 }
 
 /// Messages on different channels should not queue behind one another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize,
+)]
 pub enum Channel {
     Control,
     Bulk,

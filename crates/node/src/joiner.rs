@@ -72,7 +72,7 @@ impl Joiner {
             Some(Envelope::Knock { server, .. }) if self.config.join.contains(&server.endpoint) => {
                 self.knockers.insert(server.endpoint);
             }
-            Some(Envelope::Pass(_) | Envelope::Knock { .. }) | None => {}
+            Some(_) | None => {}
         }
     }
 

@@ -29,6 +29,10 @@ pub enum Envelope {
     /// The answer to a knock, once the metadata lists the endpoint that knocked.
     Welcome(Arc<Metadata>),
     Mail(Header),
+    /// Pass the bytes that follow on to this server, which the sender cannot reach.
+    Relay(ServerId, Channel),
+    /// Mail follows, which did not come straight from its sender.
+    Relayed,
 }
 
 impl Envelope {
@@ -51,6 +55,8 @@ pub struct Header {
     pub sequence: u64,
     /// Whoever sees a version newer than its own asks for it. That is all the gossip there is.
     pub metadata_version: u64,
+    /// The servers from which nothing has lately come straight to the sender.
+    pub unheard: Vec<ServerId>,
 }
 
 #[derive(Serialize, Deserialize)]

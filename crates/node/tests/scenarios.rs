@@ -24,6 +24,8 @@ struct Cluster {
     counter: u64,
     replies: BTreeMap<RequestId, Reply>,
     sent: Vec<Bytes>,
+    /// What the first sends to the second is lost.
+    cuts: Vec<(&'static str, &'static str)>,
 }
 
 struct Host {
@@ -63,6 +65,7 @@ impl Cluster {
         for address in Vec::from_iter(self.hosts.keys().cloned()) {
             for output in self.hosts.get_mut(&address).unwrap().node.poll(self.now) {
                 match output {
+                    Output::Send { to, .. } if self.cuts.contains(&(&address, &to)) => {}
                     Output::Send { to, message, .. } => {
                         self.sent.push(message.clone());
                         self.give(&to, Input::Message(message));
@@ -162,6 +165,39 @@ fn the_first_of_a_join_list_founds_nothing_until_most_of_the_list_are_known_to_b
     assert!(cluster.hosts["a"].standing.is_none());
     cluster.start("c", listed("c"), Arc::default());
     cluster.until_ready("c");
+}
+
+#[test]
+fn every_server_takes_writes_while_one_link_is_broken() {
+    for cuts in [&[("a", "b"), ("b", "a")][..], &[("a", "c")], &[("c", "a")], &[("b", "c")]] {
+        let mut cluster = Cluster::of(&["a", "b", "c"]);
+        let collection = cluster.create();
+        cluster.cuts = cuts.to_vec();
+        cluster.run_for(2);
+        for (id, address) in (0..30).zip(["a", "b", "c"].into_iter().cycle()) {
+            assert_eq!(cluster.write(address, collection, upsert(id)), Outcome::Saved, "{cuts:?}");
+        }
+    }
+}
+
+#[test]
+fn a_partition_whose_two_live_servers_have_one_vote_between_them_refuses_writes_at_once() {
+    let mut cluster = Cluster::of(&["a", "b", "c", "d"]);
+    let collection = cluster.create();
+    let metadata = cluster.metadata("a");
+    let placement = &metadata.partitions.first_key_value().unwrap().1.placement;
+    let addresses = placement.iter().map(|server| metadata.servers[server].endpoint.to_string());
+    let [sound, wiped, dead] = <[_; 3]>::try_from(Vec::from_iter(addresses)).unwrap();
+    cluster.kill(&dead);
+    cluster.kill(&wiped);
+    let join = vec![sound.as_str().into()];
+    cluster.start(&wiped, Config { join, ..config(&wiped) }, Arc::default());
+    cluster.run_for(6);
+
+    let began = cluster.now;
+    let outcomes = Vec::from_iter((0..30).map(|id| cluster.write(&sound, collection, upsert(id))));
+    assert!(outcomes.iter().any(|o| matches!(o, Outcome::Refused(Refusal::NoMajority(_)))));
+    assert!(cluster.now - began < Duration::from_secs(3), "{outcomes:?}");
 }
 
 #[test]

@@ -257,7 +257,8 @@ impl Engine {
                 now,
             );
         };
-        for suspect in self.coordinator.health().suspected(now) {
+        for suspect in self.coordinator.health().suspected(now).chain(view.indirect.iter().copied())
+        {
             baton.shun(suspect);
         }
         let mut next = next_stop(&mut baton, &collection.layout, view, self.me.server);

@@ -8,6 +8,7 @@ mod changes;
 mod collections;
 mod context;
 mod departure;
+mod detours;
 mod gossip;
 mod growth;
 mod leadership;
@@ -47,7 +48,7 @@ use self::transfer::Transfers;
 use self::upkeep::Upkeep;
 use crate::enrolment::{Enrolment, Recovered};
 use crate::job::Sequel;
-use crate::wire::{self, Envelope, Message, Pulse};
+use crate::wire::{self, Envelope, Header, Message, Pulse};
 use crate::{Config, Done, Error, Input, Lane, Output, Reply, Request, RequestId};
 
 /// How often the planner runs and the disk is inspected.
@@ -150,7 +151,10 @@ impl Member {
                 self.partitions.handle_neighbours(ticket, neighbours, now)
             }
             Input::Disconnected(endpoint) => {
-                self.cx.post.servers_at(&endpoint).for_each(|server| self.groups.suspect(server))
+                let post = &self.cx.post;
+                let direct =
+                    post.servers_at(&endpoint).filter(|&to| post.detours.relay_for(to).is_none());
+                direct.for_each(|server| self.groups.suspect(server))
             }
             Input::Damaged(blob) => self.handle_bad_blob(&blob),
             // Steps of 5% keep an idle cluster from making a new view at every heartbeat.
@@ -244,19 +248,28 @@ impl Member {
         match wire::take(&mut bytes) {
             Some(Envelope::Knock { server, pass }) => self.handle_knock(server, pass),
             Some(Envelope::Welcome(metadata)) => self.handle_welcome(&metadata),
-            Some(Envelope::Mail(header)) if header.cluster != self.metadata.cluster => {
-                self.handle_stranger(&header)
-            }
-            Some(Envelope::Mail(header))
-                if header.to == self.cx.me && header.from != self.cx.me =>
-            {
-                let is_new = self.cx.post.receive(&header);
-                self.hear_of_version(header.from, header.metadata_version);
-                while let Some(message) = wire::take(&mut bytes) {
-                    self.handle_message(header.from, message, is_new);
+            Some(Envelope::Mail(header)) => self.handle_mail(&header, bytes, true),
+            Some(Envelope::Relay(to, channel)) => self.cx.post.relay(to, channel, bytes),
+            Some(Envelope::Relayed) => {
+                if let Some(Envelope::Mail(header)) = wire::take(&mut bytes) {
+                    self.handle_mail(&header, bytes, false);
                 }
             }
-            Some(Envelope::Mail(_) | Envelope::Pass(_)) | None => {}
+            Some(Envelope::Pass(_)) | None => {}
+        }
+    }
+
+    fn handle_mail(&mut self, header: &Header, mut messages: &[u8], is_direct: bool) {
+        if header.cluster != self.metadata.cluster {
+            return self.handle_stranger(header);
+        }
+        if header.to == self.cx.me && header.from != self.cx.me {
+            let is_new = self.cx.post.receive(header);
+            self.cx.post.detours.hear(header.from, &header.unheard, is_direct, self.cx.now);
+            self.hear_of_version(header.from, header.metadata_version);
+            while let Some(message) = wire::take(&mut messages) {
+                self.handle_message(header.from, message, is_new);
+            }
         }
     }
 
@@ -366,6 +379,7 @@ impl Member {
 
     fn tick(&mut self) {
         let now = self.cx.now;
+        self.is_stale |= self.cx.post.revise_detours(now);
         self.checkpoint_registry();
         self.checkpoint_next();
         self.collect_garbage();

@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use trellis_cluster::{Endpoint, Metadata};
-use trellis_types::ServerId;
+use trellis_types::{Moment, ServerId};
 
-use crate::wire::{Envelope, Header, Message};
+use super::detours::Detours;
+use crate::wire::{self, Envelope, Header, Message};
 use crate::{Channel, Output};
 
 /// An envelope is closed once it is this large.
@@ -24,6 +25,7 @@ pub struct Post {
     peers: BTreeMap<ServerId, Peer>,
     open: BTreeMap<(ServerId, Channel), Vec<u8>>,
     closed: Vec<Output>,
+    pub detours: Detours,
 }
 
 #[derive(Default)]
@@ -45,6 +47,7 @@ impl Post {
             peers: BTreeMap::new(),
             open: BTreeMap::new(),
             closed: Vec::new(),
+            detours: Detours::new(me),
         }
     }
 
@@ -75,6 +78,21 @@ impl Post {
         self.envelope(to, Channel::Control);
     }
 
+    /// Chooses which links to go round, and tries them again. Returns whether the choice has changed.
+    pub fn revise_detours(&mut self, now: Moment) -> bool {
+        let has_changed = self.detours.revise(self.metadata.servers.keys().copied(), now);
+        for to in self.detours.indirect().collect::<Vec<_>>() {
+            let greeting = self.new_envelope(to);
+            self.send_directly(to, Channel::Control, greeting);
+        }
+        has_changed
+    }
+
+    /// Passes on mail between two servers that cannot reach each other.
+    pub fn relay(&mut self, to: ServerId, channel: Channel, mail: &[u8]) {
+        self.send_directly(to, channel, [&wire::encode(&Envelope::Relayed), mail].concat());
+    }
+
     /// Notes an envelope, and says whether it is certain not to have been seen before.
     pub fn receive(&mut self, header: &Header) -> bool {
         let peer = self.peers.entry(header.from).or_default();
@@ -101,26 +119,43 @@ impl Post {
     }
 
     fn envelope(&mut self, to: ServerId, channel: Channel) -> &mut Vec<u8> {
-        self.open.entry((to, channel)).or_insert_with(|| {
-            let peer = self.peers.entry(to).or_default();
-            peer.sent += 1;
-            let header = Header {
-                cluster: self.metadata.cluster,
-                from: self.me,
-                to,
-                endpoint: self.endpoint.clone(),
-                run: self.run,
-                to_run: peer.runs.front().map_or(0, |&(run, _)| run),
-                sequence: peer.sent,
-                metadata_version: self.metadata.version,
-            };
-            let mut envelope = Vec::with_capacity(1024);
-            append(&mut envelope, &Envelope::Mail(header));
-            envelope
-        })
+        if !self.open.contains_key(&(to, channel)) {
+            let envelope = self.new_envelope(to);
+            self.open.insert((to, channel), envelope);
+        }
+        self.open.entry((to, channel)).or_default()
+    }
+
+    fn new_envelope(&mut self, to: ServerId) -> Vec<u8> {
+        let peer = self.peers.entry(to).or_default();
+        peer.sent += 1;
+        let header = Header {
+            cluster: self.metadata.cluster,
+            from: self.me,
+            to,
+            endpoint: self.endpoint.clone(),
+            run: self.run,
+            to_run: peer.runs.front().map_or(0, |&(run, _)| run),
+            sequence: peer.sent,
+            metadata_version: self.metadata.version,
+            unheard: self.detours.unheard().to_vec(),
+        };
+        let mut envelope = Vec::with_capacity(1024);
+        append(&mut envelope, &Envelope::Mail(header));
+        envelope
     }
 
     fn close(&mut self, to: ServerId, channel: Channel, envelope: Vec<u8>) {
+        match self.detours.relay_for(to) {
+            Some(relay) => {
+                let wrapper = wire::encode(&Envelope::Relay(to, channel));
+                self.send_directly(relay, channel, [&wrapper[..], &envelope].concat());
+            }
+            None => self.send_directly(to, channel, envelope),
+        }
+    }
+
+    fn send_directly(&mut self, to: ServerId, channel: Channel, envelope: Vec<u8>) {
         if let Some(to) = self.endpoint_of(to).cloned() {
             self.closed.push(Output::Send { to, channel, message: envelope.into() });
         }
@@ -158,7 +193,7 @@ mod tests {
     use trellis_cluster::ClusterId;
 
     use super::*;
-    use crate::{Config, wire};
+    use crate::Config;
 
     fn post(me: u32, run: u64) -> Post {
         let server = Config::new("founder:1").server;

@@ -33,7 +33,8 @@ impl Member {
             .map(|(&id, open)| (id, self.searchable(id, open)))
             .collect();
         let gate = self.partitions.gate().clone();
-        self.set_view(View { collections, loads: self.loads(), gate });
+        let indirect = self.cx.post.detours.indirect().collect();
+        self.set_view(View { collections, loads: self.loads(), indirect, gate });
     }
 
     pub(super) fn publish_loads(&mut self) {

@@ -103,8 +103,12 @@ unsafe impl GlobalAlloc for Allocator {
     }
 }
 
-/// Left alone, glibc learns to keep freed buffers of up to 32 MiB in each thread's arena.
+/// Call this first in a process that will hold shelves.
 pub fn tune() {
+    // mimalloc keeps its own memory off huge pages by forbidding them to the whole process.
+    // SAFETY: this `prctl` takes no pointer.
+    unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, 0, 0, 0, 0) };
+    // Left alone, glibc learns to keep freed buffers of up to 32 MiB in each thread's arena.
     // SAFETY: `mallopt` takes no pointer, and locks what it changes.
     #[cfg(target_env = "gnu")]
     unsafe {

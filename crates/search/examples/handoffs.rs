@@ -28,6 +28,7 @@ static ALLOCATOR: trellis_allocator::Allocator = trellis_allocator::Allocator;
 const K: usize = 10;
 
 fn main() -> Result<()> {
+    trellis_allocator::tune();
     let args: Vec<String> = std::env::args().skip(1).collect();
     let [data, work, servers, settings @ ..] = &args[..] else {
         anyhow::bail!("usage: handoffs DATA WORK SERVERS BEAM/GAIN[/SLACK]...");

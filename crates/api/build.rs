@@ -16,7 +16,8 @@ const REPORTS: &[&str] = &[
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=proto");
     // Default stubs let a test stand in for a server with only the calls that it needs.
-    let mut builder = tonic_prost_build::configure().bytes(".").generate_default_stubs(true);
+    let mut builder =
+        tonic_prost_build::configure().bytes(".").btree_map(".").generate_default_stubs(true);
     for report in REPORTS {
         builder = builder.type_attribute(
             format!(".trellis.v1.{report}"),

@@ -36,13 +36,6 @@ impl Truth {
         other.distances.into_iter().for_each(|distance| self.offer(distance));
     }
 
-    /// The recall of a reply with these distances. Ties count as hits.
-    pub fn recall(&self, found: impl IntoIterator<Item = f32>) -> f32 {
-        let Some(&last) = self.distances.last() else { return 1.0 };
-        let hits = found.into_iter().filter(|&distance| distance <= last).count();
-        hits.min(self.distances.len()) as f32 / self.distances.len() as f32
-    }
-
     fn offer(&mut self, distance: f32) {
         self.distances.insert(self.distances.partition_point(|&other| other <= distance), distance);
         self.distances.truncate(TRUTH_K);

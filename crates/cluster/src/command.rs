@@ -10,8 +10,8 @@ use trellis_types::{CollectionId, PartitionId, ServerId, Stage, Tuning};
 use crate::balance::Goal;
 use crate::planner::{MAX_KEEPERS, spread_leaders};
 use crate::{
-    Collection, Generation, Layout, METADATA_GROUP, Metadata, Origin, Partition, REPLICAS, Server,
-    Settings,
+    Basis, Collection, Generation, Layout, METADATA_GROUP, Metadata, Origin, Partition, REPLICAS,
+    Server, Settings,
 };
 
 /// Names one request for a change, however often it is sent.
@@ -50,7 +50,7 @@ pub enum Command {
     },
     /// Gives a partition its first state.
     Attach(PartitionId, Origin),
-    Tune(CollectionId, Tuning),
+    Tune(CollectionId, Tuning, Basis),
     /// Ends an import by showing its collection to clients.
     Publish(CollectionId),
     /// Ends an import by deleting its collection, unless it has been published.
@@ -118,8 +118,9 @@ impl Metadata {
                 Some(collection)
             }
             Command::Attach(partition, origin) => Some(self.attach(partition, origin)?),
-            Command::Tune(id, tuning) => {
-                self.collection_mut(id)?.tuning = tuning;
+            Command::Tune(id, tuning, basis) => {
+                let collection = self.collection_mut(id)?;
+                (collection.tuning, collection.basis) = (tuning, basis);
                 Some(id)
             }
             Command::Publish(id) => {
@@ -218,9 +219,10 @@ impl Metadata {
             return Err(Rejection::NameTaken);
         }
         let Settings { name, schema, target_recall } = settings;
-        let tuning = Tuning::default();
+        let (tuning, basis, reshapings, layout) = Default::default();
         let id = CollectionId(self.take_id());
-        let collection = Collection { name, schema, target_recall, tuning, importer, layout: None };
+        let collection =
+            Collection { name, schema, target_recall, tuning, basis, reshapings, importer, layout };
         self.collections.insert(id, collection);
         Ok(id)
     }
@@ -293,7 +295,10 @@ impl Metadata {
         if group == METADATA_GROUP {
             self.keepers = to;
         } else {
-            self.partitions.get_mut(&group).ok_or(Rejection::NoSuchCollection)?.placement = to;
+            let partition = self.partitions.get_mut(&group).ok_or(Rejection::NoSuchCollection)?;
+            partition.placement = to;
+            let collection = partition.collection;
+            self.collection_mut(collection)?.reshapings += 1;
             spread_leaders(&mut self.partitions);
         }
         Ok(())

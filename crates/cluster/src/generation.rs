@@ -55,7 +55,9 @@ impl Metadata {
         }
         layout.stage = from.next();
         layout.former.take_if(|_| from.next().is_settled());
-        self.collection_mut(id)?.layout = Some(Arc::new(layout));
+        let collection = self.collection_mut(id)?;
+        collection.layout = Some(Arc::new(layout));
+        collection.reshapings += 1;
         Ok(())
     }
 

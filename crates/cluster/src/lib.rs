@@ -11,6 +11,7 @@ mod metadata;
 mod moves;
 pub mod planner;
 mod registry;
+mod tuning;
 
 pub use command::{Command, Outcome, Rejection, Ticket};
 pub use generation::Generation;
@@ -19,3 +20,4 @@ pub use metadata::{
     REPLICAS, Server, Settings,
 };
 pub use registry::Registry;
+pub use tuning::Basis;

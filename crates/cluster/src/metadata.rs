@@ -10,8 +10,8 @@ use trellis_consensus::Life;
 use trellis_store::BlobId;
 use trellis_types::{CollectionId, PartitionId, Schema, ServerId, Stage, Tuning};
 
-use crate::Ticket;
 use crate::balance::Goal;
+use crate::{Basis, Ticket};
 
 /// How many servers keep each partition, if the cluster has that many.
 pub const REPLICAS: usize = 3;
@@ -77,6 +77,9 @@ pub struct Collection {
     pub schema: Schema,
     pub target_recall: f32,
     pub tuning: Tuning,
+    pub basis: Basis,
+    /// Counts the changes to where its vectors and its replicas are.
+    pub reshapings: u64,
     /// The request that began its import. While this is set the collection holds its name, but
     /// clients cannot see it.
     pub importer: Option<Ticket>,

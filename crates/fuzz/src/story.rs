@@ -123,7 +123,11 @@ fn import(cluster: &mut Cluster, disks: &[MemoryDisk]) {
         let builder = servers.iter().position(|&id| id == placement[0]).expect("a member");
         cluster.request(builder, Request::Attach(partition.id, manifest.expect("a sound disk")));
     }
-    change(cluster, 0, Request::Change(Command::Tune(COLLECTION, Tuning::default())));
+    change(
+        cluster,
+        0,
+        Request::Change(Command::Tune(COLLECTION, Tuning::default(), Default::default())),
+    );
     change(cluster, 0, Request::Change(Command::Publish(COLLECTION)));
 }
 

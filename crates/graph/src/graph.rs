@@ -21,8 +21,6 @@ use crate::shelf::{Changes, Counts, DEGREE_LIMIT, Edge, Shelf, ShelfId, State};
 pub struct Graph {
     /// The round of reclaiming that the partition is in. Its replica advances it.
     pub epoch: u64,
-    /// How many times a vertex has been wired since the bulk build.
-    pub wirings: u64,
     dim: usize,
     max_degree: usize,
     cells: FxHashMap<CellId, SmallVec<[Arc<Shelf>; 2]>>,
@@ -40,7 +38,6 @@ impl Graph {
         assert!(Self::DEGREES.contains(&max_degree));
         Self {
             epoch: 0,
-            wirings: 0,
             dim,
             max_degree,
             cells: FxHashMap::default(),
@@ -82,11 +79,6 @@ impl Graph {
 
     pub fn max_degree(&self) -> usize {
         self.max_degree
-    }
-
-    /// About what share of the vertices got their edges one at a time, and not from a bulk build.
-    pub fn wear(&self) -> f32 {
-        (self.wirings as f32 / self.counts.live().max(1) as f32).min(1.0)
     }
 
     pub fn counts(&self) -> Counts {

@@ -82,7 +82,6 @@ impl Graph {
         }
         self.set_neighbours(address, &targets);
         self.set_state(address, State::Wired);
-        self.wirings += 1;
         true
     }
 }

@@ -14,7 +14,7 @@ use trellis_replica::{Figures, Progress};
 use trellis_store::BlobId;
 use trellis_types::{CollectionId, PartitionId, ServerId, Stage};
 
-use crate::{Channel, Output};
+use crate::{Channel, Output, Probe};
 
 #[derive(Serialize, Deserialize)]
 pub enum Envelope {
@@ -136,6 +136,15 @@ pub enum GrowthMessage {
         partition: PartitionId,
         one_in: u32,
         points: Vec<f32>,
+    },
+    WantProbes {
+        collection: CollectionId,
+        partition: PartitionId,
+        one_in: u64,
+    },
+    Probes {
+        partition: PartitionId,
+        probes: Vec<Probe>,
     },
 }
 

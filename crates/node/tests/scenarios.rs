@@ -78,7 +78,7 @@ impl Cluster {
                     Output::Standing(standing) => {
                         self.hosts.get_mut(&address).unwrap().standing = standing
                     }
-                    Output::View(_) | Output::Stopped => {}
+                    Output::Calibrate(..) | Output::View(_) | Output::Stopped => {}
                 }
             }
         }

@@ -122,7 +122,7 @@ impl Partitions {
         self.replicas.get(&partition).map(Replica::figures)
     }
 
-    /// `None` unless the replica leads, and has finished its stage.
+    /// `None` unless the replica leads.
     pub fn progress(&self, partition: PartitionId) -> Option<Progress> {
         self.replicas.get(&partition)?.progress()
     }

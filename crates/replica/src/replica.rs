@@ -158,12 +158,14 @@ impl Replica {
     }
 
     pub fn progress(&self) -> Option<Progress> {
-        let finished = self.leader.as_ref()?.finished_stage(&self.state)?;
+        let finished = self.leader.as_ref()?.finished_stage(&self.state);
         let graph = &self.state.index.read().graph;
         let size = |cell| graph.shelves(cell).iter().map(|s| s.counts().live() as u64).sum();
         let cells = graph.cells().into_iter().map(|cell| (cell, size(cell)));
         let cells = cells.filter(|&(_, size)| size > 0).collect();
-        Some(Progress { finished, writes: self.state.ledger.writes_in_generation, cells })
+        let ledger = &self.state.ledger;
+        let (writes, writes_ever) = (ledger.writes_in_generation, ledger.totals.writes);
+        Some(Progress { finished, writes, writes_ever, cells })
     }
 
     pub fn figures(&self) -> Figures {

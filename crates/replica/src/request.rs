@@ -135,9 +135,16 @@ pub struct Figures {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
     /// The partition has done all that this stage asks of it.
-    pub finished: Stage,
+    pub finished: Option<Stage>,
     /// How many writes by clients its directory has taken since the generation was announced.
     pub writes: u64,
+    pub writes_ever: u64,
     /// The live vectors in each of its cells that has any.
     pub cells: Vec<(CellId, u64)>,
+}
+
+impl Progress {
+    pub fn rows(&self) -> u64 {
+        self.cells.iter().fold(0, |sum, &(_, rows)| sum.saturating_add(rows))
+    }
 }

@@ -32,4 +32,4 @@ pub use engine::{Engine, Output, Read, ReadId, Work};
 pub use layout::{Former, Layout, Placement};
 pub use request::{Answer, Hit, Neighbour, Request, SearchError, Trace, WiringRequest};
 pub use view::{Collection, View};
-pub use watch::RecallWatch;
+pub use watch::{RecallWatch, recall, thorough};

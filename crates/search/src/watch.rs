@@ -1,50 +1,50 @@
-//! Holds a collection's recall at its target after calibration, as its data and its queries change.
+//! Holds a collection's recall at its target for the queries that it really gets.
 //!
-//! Now and then a live search is repeated far more thoroughly, and the two answers are compared.
-//! Each server watches the searches that it coordinates, so this needs no agreement, and a server
-//! whose part of the data is harder tries harder.
+//! Calibration has only stored rows to try. So now and then a live search is repeated far more
+//! thoroughly, and what it missed nudges the effort of later searches up or down. Each server
+//! watches the searches that it coordinates, so this needs no agreement, and a server whose part
+//! of the data is harder tries harder.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use trellis_types::{Moment, Tuning};
 
-use crate::request::{Answer, Request};
+use crate::calibrate::MISSES_USED;
+use crate::request::{Answer, Hit, Request};
 use crate::view::Collection;
 
 /// A trial costs about five searches, so at most one search in this many has one, and few a second.
 const SEARCHES_PER_TRIAL: u32 = 50;
 const TRIAL_INTERVAL: Duration = Duration::from_millis(200);
-const TRIALS_PER_VERDICT: u32 = 200;
 const THOROUGH_EFFORT: f32 = 4.0;
 const THOROUGH_DEADLINE: Duration = Duration::from_secs(1);
 
-/// The shares of the allowed misses between which nothing is changed. They leave room for chance,
-/// and for what even a thorough search misses.
-const TOO_FEW_MISSES: f32 = 0.45;
-const TOO_MANY_MISSES: f32 = 0.75;
-const MAX_EFFORT: f32 = 8.0;
-/// The default settings are generous. Calibrated ones are never cut.
-const LEAST_UNCALIBRATED_EFFORT: f32 = 0.4;
-/// A graph wired one vertex at a time gets this much more effort than one built in bulk. It needs
-/// a little more still for the same recall, which the margin of calibration covers.
-const WORN_EFFORT: f32 = 0.15;
+/// The watch aims where calibration does, less what even a thorough search misses.
+const MISSES_AIMED_AT: f32 = 0.9 * MISSES_USED;
+/// Missing one whole allowance too many for this many trials multiplies the effort by e. With
+/// fewer, chance alone would carry recall below its target.
+const TRIALS_PER_FOLD: f32 = 500.0;
+/// Little is taken off, because the next minute's queries may be harder than the last one's.
+const EFFORTS: RangeInclusive<f32> = 0.7..=8.0;
+/// The recall that is reported is a mean over about this many trials, once there have been a few.
+const TRIALS_REMEMBERED: u32 = 300;
+const TRIALS_TO_REPORT: u32 = 20;
 
 pub struct RecallWatch {
-    /// What the verdicts have asked for, as a multiple of the collection's settings.
+    /// What the trials have asked for, as a multiple of `tuning`, the collection's settings.
     effort: f32,
-    /// The share of the graph that was not built in bulk, and when that was looked up.
-    wear: Option<(f32, Moment)>,
+    tuning: Tuning,
     searches_since_trial: u32,
     next_trial: Moment,
     trials: u32,
-    misses: f32,
-    recall: Option<f32>,
+    recall: f32,
 }
 
 impl Default for RecallWatch {
     fn default() -> Self {
-        let (wear, searches_since_trial, next_trial, trials, misses, recall) = Default::default();
-        Self { effort: 1.0, wear, searches_since_trial, next_trial, trials, misses, recall }
+        let (tuning, searches_since_trial, next_trial, trials, recall) = Default::default();
+        Self { effort: 1.0, tuning, searches_since_trial, next_trial, trials, recall }
     }
 }
 
@@ -59,8 +59,11 @@ impl RecallWatch {
         if request.tuning.is_some() {
             return None;
         }
-        let worn = 1.0 + WORN_EFFORT * self.wear(collection, now);
-        let tuning = collection.tuning.scaled(self.effort * worn);
+        // The room that other settings had to spare may be just what these have taken away.
+        if std::mem::replace(&mut self.tuning, collection.tuning) != collection.tuning {
+            self.effort = self.effort.max(1.0);
+        }
+        let tuning = self.tuning.scaled(self.effort);
         request.tuning = Some(tuning);
 
         self.searches_since_trial = self.searches_since_trial.saturating_add(1);
@@ -69,54 +72,79 @@ impl RecallWatch {
             return None;
         }
         (self.searches_since_trial, self.next_trial) = (0, now + TRIAL_INTERVAL);
-        let thorough = Tuning { slack: None, min_gain: 0.002, ..tuning.scaled(THOROUGH_EFFORT) };
-        Some(Request { tuning: Some(thorough), deadline: THOROUGH_DEADLINE, ..request.clone() })
+        let tuning = Some(thorough(tuning));
+        Some(Request { tuning, deadline: THOROUGH_DEADLINE, ..request.clone() })
     }
 
     /// Takes the two answers of a trial.
     pub fn record(&mut self, usual: &Answer, thorough: &Answer, collection: &Collection) {
-        let Some(last) = thorough.hits.last().filter(|_| !usual.partial && !thorough.partial)
-        else {
+        if usual.partial || thorough.partial {
             return;
-        };
-        let found = usual.hits.iter().filter(|hit| hit.distance <= last.distance).count();
-        self.misses += (1.0 - found as f32 / thorough.hits.len() as f32).max(0.0);
-        self.trials += 1;
-        if self.trials == TRIALS_PER_VERDICT {
-            let misses = std::mem::take(&mut self.misses) / std::mem::take(&mut self.trials) as f32;
-            self.recall = Some(1.0 - misses);
-            self.adjust(misses / (1.0 - collection.target_recall).max(1e-4), collection.tuning);
         }
+        let truth: Vec<f32> = thorough.hits.iter().map(|hit| hit.distance).collect();
+        let recall = recall(&usual.hits, &truth);
+        self.trials = TRIALS_REMEMBERED.min(self.trials + 1);
+        self.recall += (recall - self.recall) / self.trials as f32;
+
+        let misses = (1.0 - recall) / (1.0 - collection.target_recall).max(1e-3);
+        let effort = self.effort * ((misses - MISSES_AIMED_AT) / TRIALS_PER_FOLD).exp();
+        self.effort = effort.clamp(*EFFORTS.start(), *EFFORTS.end());
     }
 
-    /// The recall of the last batch of trials, against the thorough searches.
+    /// The recall of recent trials, against the thorough searches.
     pub fn recall(&self) -> Option<f32> {
-        self.recall
+        (self.trials >= TRIALS_TO_REPORT).then_some(self.recall)
     }
 
     pub fn effort(&self) -> f32 {
         self.effort
     }
+}
 
-    /// Effort goes up at once and comes down slowly, since too much costs only time.
-    fn adjust(&mut self, share_of_allowed: f32, tuning: Tuning) {
-        if share_of_allowed > TOO_MANY_MISSES {
-            let aim = TOO_FEW_MISSES.midpoint(TOO_MANY_MISSES);
-            self.effort *= (share_of_allowed / aim).powf(0.7).min(2.0);
-        } else if share_of_allowed < TOO_FEW_MISSES {
-            self.effort *= if share_of_allowed < TOO_FEW_MISSES / 2.0 { 0.8 } else { 0.92 };
+/// Settings that find nearly all that `usual` would miss.
+pub fn thorough(usual: Tuning) -> Tuning {
+    Tuning { slack: None, min_gain: 0.002, ..usual.scaled(THOROUGH_EFFORT) }
+}
+
+/// The recall of `found`, given the true distances in ascending order. Ties count as hits.
+///
+/// The truth may be older than the answer. A near vector that was saved in between must not make
+/// up for one that was missed, so each true distance is looked for and hits are not just counted.
+pub fn recall(found: &[Hit], truth: &[f32]) -> f32 {
+    let is_cut_short = found.len() < truth.len();
+    let mut found = found.iter().map(|hit| hit.distance).peekable();
+    let is_missed = |&&distance: &&f32| {
+        let rounding = 1e-6 * distance.abs();
+        while found.next_if(|&other| other < distance - rounding).is_some() {}
+        match found.next_if(|&other| other <= distance + rounding) {
+            Some(_) => false,
+            // With nothing farther in the answer, it has been pushed out of the results.
+            None => found.peek().is_some() || is_cut_short,
         }
-        let least = if tuning == Tuning::default() { LEAST_UNCALIBRATED_EFFORT } else { 1.0 };
-        self.effort = self.effort.clamp(least, MAX_EFFORT);
+    };
+    1.0 - truth.iter().filter(is_missed).count() as f32 / truth.len().max(1) as f32
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn recall_of(found: &[f32], truth: &[f32]) -> f32 {
+        let found: Vec<_> = (0..).zip(found).map(|(id, &distance)| Hit { id, distance }).collect();
+        recall(&found, truth)
     }
 
-    /// Wear is allowed for outright, because it can build up while there are no searches to try.
-    fn wear(&mut self, collection: &Collection, now: Moment) -> f32 {
-        self.wear.take_if(|(_, looked_up)| now - *looked_up > Duration::from_secs(1));
-        let look_up = || {
-            let wears = collection.local.values().map(|shared| shared.read().graph.wear());
-            (wears.reduce(f32::max).unwrap_or(1.0), now)
-        };
-        self.wear.get_or_insert_with(look_up).0
+    #[test]
+    fn ties_count_as_hits_but_each_only_once() {
+        assert_eq!(recall_of(&[1.0, 2.0, 2.0, 2.0], &[1.0, 2.0, 2.0, 2.0]), 1.0);
+        assert_eq!(recall_of(&[1.0, 2.0, 3.0, 3.0], &[1.0, 2.0, 2.0, 2.0]), 0.5);
+        assert_eq!(recall_of(&[1.0], &[1.0, 2.0, 2.0, 2.0]), 0.25);
+    }
+
+    #[test]
+    fn a_newer_vector_neither_hides_a_miss_nor_causes_one() {
+        let truth = [1.0, 2.0, 3.0, 4.0];
+        assert_eq!(recall_of(&[0.5, 1.0, 3.0, 4.0], &truth), 0.75);
+        assert_eq!(recall_of(&[0.5, 1.0, 2.0, 3.0], &truth), 1.0);
     }
 }

@@ -9,6 +9,7 @@
 //! | `import`, `import-lines` | `import` | this server's part in a bulk import, while one lasts |
 
 mod api;
+mod calibrate;
 mod config;
 mod control;
 mod handle;

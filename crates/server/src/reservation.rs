@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_cluster::{Command, Metadata, Settings};
+use trellis_cluster::{Basis, Command, Metadata, Settings};
 use trellis_graph::Router;
 use trellis_node::{Error, Request, Standing};
 use trellis_replica::Layout;
@@ -121,8 +121,9 @@ impl Reservation {
         }
     }
 
-    pub async fn set_tuning(&self, tuning: Tuning) -> Result<(), Error> {
-        self.handle.change(Request::Change(Command::Tune(self.collection, tuning))).await.map(drop)
+    pub async fn set_tuning(&self, tuning: Tuning, rows: u64) -> Result<(), Error> {
+        let tune = Command::Tune(self.collection, tuning, Basis { rows, ..Basis::default() });
+        self.handle.change(Request::Change(tune)).await.map(drop)
     }
 
     /// Returns once every live server shows the collection.

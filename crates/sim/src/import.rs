@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_cluster::{Command, Metadata, REPLICAS, Settings};
+use trellis_cluster::{Basis, Command, Metadata, REPLICAS, Settings};
 use trellis_graph::{Graph, Router, Vertex, build_cell, prune};
 use trellis_node::{Outcome, Reply, Request, Write};
 use trellis_replica::{IMPORTED_VERSION, complete_first_checkpoint};
@@ -35,7 +35,9 @@ pub fn create_collection(world: &mut World) -> Result<(), Breach> {
         _ => import(world, settings)?,
     };
     world.workload.collection = collection;
-    change(world, IMPORTER, Request::Change(Command::Tune(collection, world.scenario.tuning)))?;
+    let basis = Basis { rows: world.scenario.imported, ..Basis::default() };
+    let tune = Command::Tune(collection, world.scenario.tuning, basis);
+    change(world, IMPORTER, Request::Change(tune))?;
     Ok(())
 }
 

@@ -1,5 +1,7 @@
 //! `trellis status`: the cluster as one server sees it.
 
+use std::collections::BTreeMap;
+
 use anyhow::Result;
 use bytesize::ByteSize;
 use indicatif::HumanCount;
@@ -47,8 +49,22 @@ fn describe(status: &ClusterStatus) -> String {
     if status.partitions.iter().any(|p| p.replicas.iter().any(|id| !p.serving.contains(id))) {
         sections.push("A replica in parentheses is not answering searches.".to_owned());
     }
+    sections.extend(recalls(status));
     sections.extend(status.warnings.iter().map(|warning| format!("warning: {warning}")));
     sections.join("\n\n")
+}
+
+/// What the servers have measured of each collection's live searches.
+fn recalls(status: &ClusterStatus) -> impl Iterator<Item = String> {
+    let mut measured = BTreeMap::<&str, Vec<f32>>::new();
+    for (name, &recall) in status.servers.iter().flat_map(|server| &server.measured_recall) {
+        measured.entry(name).or_default().push(recall);
+    }
+    measured.into_iter().map(|(name, recalls)| {
+        let mean = recalls.iter().sum::<f32>() / recalls.len() as f32;
+        let least = recalls.into_iter().fold(1.0, f32::min);
+        format!("Measured recall of {name}: {mean:.3}, and {least:.3} on the worst server.")
+    })
 }
 
 fn server_row(server: &ServerStatus, status: &ClusterStatus) -> Vec<String> {

@@ -156,6 +156,7 @@ impl Member {
                     post.servers_at(&endpoint).filter(|&to| post.detours.relay_for(to).is_none());
                 direct.for_each(|server| self.groups.suspect(server))
             }
+            Input::Calibrated(collection, tuning) => self.handle_calibrated(collection, tuning),
             Input::Damaged(blob) => self.handle_bad_blob(&blob),
             // Steps of 5% keep an idle cluster from making a new view at every heartbeat.
             Input::Load(load) => {

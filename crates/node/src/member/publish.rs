@@ -72,7 +72,7 @@ impl Member {
         let local =
             partitions.iter().filter_map(|&id| Some((id, self.partitions.index(id)?.clone())));
         let settings = &self.metadata.collections[&id];
-        let (tuning, target_recall) = (settings.tuning, settings.target_recall);
+        let (tuning, target_recall) = (settings.tuning_in_force(), settings.target_recall);
         Collection { layout, tuning, target_recall, local: local.collect() }
     }
 

@@ -36,6 +36,7 @@ impl Service {
                 expansions,
                 reads,
                 cache_hits,
+                measured_recall,
             } = usage.unwrap_or_default();
             ServerStatus {
                 cpu_seconds,
@@ -45,6 +46,7 @@ impl Service {
                 expansions,
                 reads,
                 cache_hits,
+                measured_recall,
                 ..server
             }
         });

@@ -21,6 +21,11 @@ const PEER_TIMEOUT: Duration = Duration::from_millis(500);
 impl Service {
     pub fn usage(&self) -> Usage {
         let (cpu, work) = (clock_gettime(ClockId::ProcessCPUTime), self.handle.searchers().work());
+        let metadata = self.handle.metadata().ok();
+        let collections = metadata.iter().flat_map(|metadata| metadata.visible_collections());
+        let recalls = collections.filter_map(|(id, collection)| {
+            Some((collection.name.clone(), self.handle.searchers().watches().reading(id)?.0?))
+        });
         Usage {
             cpu_seconds: cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9,
             rss_bytes: proc_field("status", "VmRSS:").unwrap_or(0) << 10,
@@ -29,6 +34,7 @@ impl Service {
             expansions: work.steps,
             reads: work.reads,
             cache_hits: work.cache_hits,
+            measured_recall: recalls.collect(),
         }
     }
 }

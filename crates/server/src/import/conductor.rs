@@ -14,27 +14,23 @@ use trellis_api::{CollectionSettings, Error, validate_name};
 use trellis_build::{Plan, Sealed, Shape};
 use trellis_types::{CollectionId, Schema, ServerId};
 
-use super::calibrate::{Trials, take_probes};
 use super::importer::{Events, Importer, Sample, out_of_turn};
 use super::orders::{Brief, Line, Order, Task, decode};
+use super::probes::{take_probes, trials};
 use super::{build_failed, worker};
 use crate::api::from_node;
-use crate::searcher::Searcher;
 use crate::{Handle, Reservation};
 
+/// About how many trials a calibration takes, for showing progress.
+const TRIALS: u64 = 20;
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 const LATECOMER_TIMEOUT: Duration = Duration::from_secs(3);
 const ABORT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Ends with the importer told the outcome, and with the collection either published or gone.
-pub async fn conduct(
-    handle: Handle,
-    searcher: Searcher,
-    steps: Streaming<ImportStep>,
-    events: Events,
-) {
+pub async fn conduct(handle: Handle, steps: Streaming<ImportStep>, events: Events) {
     let (importer, gone) = Importer::new(steps, events.clone());
-    let mut conductor = Conductor { handle, searcher, importer, reserved: None };
+    let mut conductor = Conductor { handle, importer, reserved: None };
     let outcome = tokio::select! {
         outcome = conductor.import() => outcome,
         error = gone => Err(error),
@@ -54,7 +50,6 @@ pub async fn conduct(
 
 struct Conductor {
     handle: Handle,
-    searcher: Searcher,
     importer: Importer,
     reserved: Option<CollectionId>,
 }
@@ -119,9 +114,12 @@ impl Conductor {
             })
             .await?;
 
-        let trials = Trials { searcher: &self.searcher, collection, probes, truths: sealed.truths };
-        let (tuning, measured) = trials.calibrate(settings.target_recall, &self.importer).await?;
-        reservation.set_tuning(tuning).await.map_err(from_node)?;
+        let trials = trials(&self.handle, collection, probes, sealed.truths);
+        let show = |done| self.importer.show(ImportStage::Calibrating, done, TRIALS);
+        let tuning = trials.calibrate(settings.target_recall, show).await?;
+        let measured = trials.measure(tuning).await?;
+        show(TRIALS);
+        reservation.set_tuning(tuning, rows).await.map_err(from_node)?;
         reservation.publish().await.map_err(from_node)?;
         tracing::info!(start.collection, rows, ?tuning, ?measured, "imported");
         let (recall, handoffs) = (measured.recall, measured.handoffs);

@@ -4,10 +4,10 @@
 //! Nothing is resumed. If any server that takes part fails, or the importer does, the collection
 //! is dropped from the metadata, and each server clears up when it sees that.
 
-mod calibrate;
 mod conductor;
 mod importer;
 mod orders;
+mod probes;
 mod worker;
 
 use std::collections::BTreeMap;
@@ -26,7 +26,6 @@ use trellis_types::CollectionId;
 use self::orders::{MAX_MESSAGE_BYTES, Order};
 use self::worker::Worker;
 use crate::Handle;
-use crate::searcher::Searcher;
 
 /// The gRPC service. Make one for a server, and clone it.
 pub fn service(handle: Handle) -> ImportServer<Imports> {
@@ -45,15 +44,8 @@ impl Import for Imports {
         &self,
         request: Request<Streaming<ImportStep>>,
     ) -> Result<Response<BoxStream<ImportEvent>>, Status> {
-        let searcher = request.extensions().get::<Searcher>().cloned();
-        let searcher = searcher.expect("every request carries its thread's searcher");
         let (events, mut queued) = mpsc::channel(16);
-        tokio::spawn(conductor::conduct(
-            self.handle.clone(),
-            searcher,
-            request.into_inner(),
-            events,
-        ));
+        tokio::spawn(conductor::conduct(self.handle.clone(), request.into_inner(), events));
         Ok(Response::new(Box::pin(stream::poll_fn(move |context| queued.poll_recv(context)))))
     }
 

@@ -18,7 +18,6 @@ use crate::{BlobId, BlobWriter, Blobs, Error, Result};
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Outline {
     epoch: u64,
-    wirings: u64,
     dim: usize,
     max_degree: u8,
     /// Each cell and its number of shelves.
@@ -30,7 +29,6 @@ impl Outline {
         let cells = graph.cells().into_iter().map(|cell| (cell, graph.shelves(cell).len() as u32));
         Self {
             epoch: graph.epoch,
-            wirings: graph.wirings,
             dim: graph.dim(),
             max_degree: graph.max_degree() as u8,
             cells: cells.collect(),
@@ -71,7 +69,7 @@ pub(super) fn read(blobs: &Blobs, layers: &[BlobId], dim: usize) -> Result<Graph
     }
     let (mut stack, mut changes) = (Stack::open(blobs, layers)?, Changes::default());
     let mut graph = Graph::new(dim, outline.max_degree.into());
-    (graph.epoch, graph.wirings) = (outline.epoch, outline.wirings);
+    graph.epoch = outline.epoch;
     for &cell in &outline.cells {
         let shelves = shelves_of(cell).map(|id| {
             changes.0.clear();

@@ -57,8 +57,7 @@ impl Member {
         progress: &[&Progress],
     ) -> Option<Draft> {
         let (growth, open) = (self.cx.config.growth?, self.collections.open.get(&collection)?);
-        let rows_of =
-            |progress: &&Progress| progress.cells.iter().map(|&(_, rows)| rows).sum::<u64>();
+        let rows_of = |progress: &&Progress| progress.rows();
         let rows: u64 = progress.iter().map(rows_of).sum();
         let writes: u64 = progress.iter().map(|progress| progress.writes).sum();
         if rows == 0 || writes < growth.min_writes.max(rows / ROWS_PER_WRITE) {

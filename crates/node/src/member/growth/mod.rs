@@ -4,6 +4,7 @@
 //! finished it. It keeps nothing that its successor could not ask for again. While a server that is
 //! up, or any partition, does not answer, the collection stays as it is and goes on serving.
 
+mod calibration;
 mod draft;
 
 use std::collections::BTreeMap;
@@ -14,6 +15,7 @@ use trellis_cluster::{Command, METADATA_GROUP};
 use trellis_replica::Progress;
 use trellis_types::{CollectionId, Moment, PartitionId, Phase, ServerId};
 
+use self::calibration::Calibrator;
 use self::draft::Draft;
 use super::Member;
 use crate::Channel;
@@ -30,16 +32,17 @@ pub struct Grower {
     /// One at a time, because each holds a sample in memory.
     draft: Option<Draft>,
     is_sampling: bool,
+    calibrator: Calibrator,
 }
 
 /// The side of the metadata's leader.
 impl Member {
     pub(super) fn tend_growth(&mut self) {
-        if self.groups.leader(METADATA_GROUP) != Some(self.cx.me) || self.cx.config.growth.is_none()
-        {
+        let is_leader = self.groups.leader(METADATA_GROUP) == Some(self.cx.me);
+        let Some(growth) = self.cx.config.growth.filter(|_| is_leader) else {
             self.grower.reports.clear();
             return self.grower.draft = None;
-        }
+        };
         let mut is_busy = false;
         for (id, collection) in self.metadata.clone().visible_collections() {
             let Some(stage) = collection.layout.as_ref().map(|layout| layout.stage) else {
@@ -55,6 +58,7 @@ impl Member {
             }
         }
         self.tend_draft();
+        self.tend_calibration(growth.min_writes);
         if self.cx.now >= self.grower.ask_at {
             let is_busy = is_busy || self.grower.draft.is_some();
             self.grower.ask_at =
@@ -72,7 +76,8 @@ impl Member {
         for server in self.live_servers().into_iter().chain([self.cx.me]) {
             let report =
                 self.report_of(server, id).filter(|report| report.stage == layout.stage)?;
-            let done = report.led.iter().filter(|(_, progress)| progress.finished == layout.stage);
+            let done =
+                report.led.iter().filter(|(_, progress)| progress.finished == Some(layout.stage));
             finished.extend(done.map(|(partition, progress)| (partition, progress)));
         }
         if layout.stage.phase == Phase::Posted {
@@ -113,6 +118,10 @@ impl Member {
             GrowthMessage::Sample { partition, one_in, points } => {
                 self.handle_sample(partition, one_in, points)
             }
+            GrowthMessage::WantProbes { collection, partition, one_in } => {
+                self.read_probes(from, collection, partition, one_in)
+            }
+            GrowthMessage::Probes { partition, probes } => self.handle_probes(partition, probes),
         }
     }
 
@@ -129,7 +138,7 @@ impl Member {
     fn send_growth(&mut self, to: ServerId, message: GrowthMessage) {
         if to == self.cx.me {
             self.handle_growth_message(to, message);
-        } else if matches!(message, GrowthMessage::Sample { .. }) {
+        } else if matches!(message, GrowthMessage::Sample { .. } | GrowthMessage::Probes { .. }) {
             self.cx.post.send(to, Channel::Bulk, &Message::Growth(message));
         } else {
             self.cx.send(to, Message::Growth(message));

@@ -1,0 +1,51 @@
+//! What a collection's tuning was fitted to, and so whether it can still be trusted.
+
+use serde::{Deserialize, Serialize};
+use trellis_types::Tuning;
+
+use crate::Collection;
+
+/// Calibration is repeated when there has been a write for one in this many rows.
+const ROWS_PER_WRITE: u64 = 4;
+/// A tuning says nothing about a collection that has grown or shrunk by this factor.
+const OUTGROWN_BY: u64 = 2;
+
+/// What searches add while cells or replicas are not where calibration found them. More of a
+/// query's neighbours may be on other servers now, so the baton is passed much more readily.
+const RESHAPED_EFFORT: f32 = 1.15;
+const RESHAPED_MIN_GAIN: f32 = 0.08;
+
+/// The state of a collection when a calibration began.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Basis {
+    pub rows: u64,
+    /// The writes that clients had ever made to it.
+    pub writes: u64,
+    /// Its [`Collection::reshapings`].
+    pub reshapings: u64,
+}
+
+impl Basis {
+    pub fn is_outgrown_at(&self, rows: u64) -> bool {
+        rows > self.rows.saturating_mul(OUTGROWN_BY) || rows < self.rows / OUTGROWN_BY
+    }
+}
+
+impl Collection {
+    /// The settings that its searches should use now.
+    pub fn tuning_in_force(&self) -> Tuning {
+        if self.basis.reshapings == self.reshapings || !self.tuning.is_calibrated() {
+            return self.tuning;
+        }
+        let tuning = self.tuning.scaled(RESHAPED_EFFORT);
+        Tuning { min_gain: tuning.min_gain.min(RESHAPED_MIN_GAIN), ..tuning }
+    }
+
+    /// Whether it has changed enough since its calibration, if it had one, to be worth another.
+    pub fn needs_calibration(&self, now: Basis, min_writes: u64) -> bool {
+        let writes = now.writes.saturating_sub(self.basis.writes);
+        !self.tuning.is_calibrated()
+            || now.reshapings != self.basis.reshapings
+            || writes >= min_writes.max(now.rows / ROWS_PER_WRITE)
+    }
+}

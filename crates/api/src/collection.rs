@@ -72,6 +72,9 @@ pub struct Collection {
     pub partitions: u32,
     /// The beam of a search for the ten nearest that does not set its own.
     pub beam: u32,
+    /// Whether the settings of its searches were fitted to it as it is laid out now. Until they
+    /// are, searches try harder than they need to. A very small collection is never calibrated.
+    pub calibrated: bool,
 }
 
 impl Collection {
@@ -155,8 +158,8 @@ impl TryFrom<proto::CollectionSettings> for CollectionSettings {
 impl From<Collection> for proto::Collection {
     fn from(collection: Collection) -> Self {
         let settings = Some(collection.settings().into());
-        let Collection { name, count, partitions, beam, .. } = collection;
-        Self { name, settings, count, partitions, beam }
+        let Collection { name, count, partitions, beam, calibrated, .. } = collection;
+        Self { name, settings, count, partitions, beam, calibrated }
     }
 }
 
@@ -164,10 +167,10 @@ impl TryFrom<proto::Collection> for Collection {
     type Error = Error;
 
     fn try_from(collection: proto::Collection) -> Result<Self, Error> {
-        let proto::Collection { name, settings, count, partitions, beam } = collection;
+        let proto::Collection { name, settings, count, partitions, beam, calibrated } = collection;
         let CollectionSettings { dim, metric, datatype, target_recall } =
             settings.unwrap_or_default().try_into()?;
-        Ok(Self { name, dim, metric, datatype, target_recall, count, partitions, beam })
+        Ok(Self { name, dim, metric, datatype, target_recall, count, partitions, beam, calibrated })
     }
 }
 

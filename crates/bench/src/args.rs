@@ -240,7 +240,13 @@ pub struct Grow {
     /// Vectors to insert, such as 500k or 10M.
     #[arg(long, value_parser = count)]
     pub rows: u64,
-    /// Queries to ask at the end.
+    /// f32 or f16.
+    #[arg(long, default_value = "f32", value_parser = named::<Datatype>)]
+    pub datatype: Datatype,
+    /// Batches of 100 upserts to keep in flight.
+    #[arg(long, default_value_t = 16)]
+    pub calls: u64,
+    /// Queries to ask on the way and at the end.
     #[arg(long, default_value = "10k", value_parser = count)]
     pub count: u64,
 }

@@ -32,9 +32,18 @@ impl Basis {
 }
 
 impl Collection {
+    /// Whether its tuning was fitted to it as it is laid out now.
+    pub fn is_calibrated(&self) -> bool {
+        self.tuning.is_calibrated() && self.basis.reshapings == self.reshapings && self.is_settled()
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.layout.as_ref().is_some_and(|layout| layout.stage.is_settled())
+    }
+
     /// The settings that its searches should use now.
     pub fn tuning_in_force(&self) -> Tuning {
-        if self.basis.reshapings == self.reshapings || !self.tuning.is_calibrated() {
+        if self.is_calibrated() || !self.tuning.is_calibrated() {
             return self.tuning;
         }
         let tuning = self.tuning.scaled(RESHAPED_EFFORT);

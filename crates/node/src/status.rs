@@ -53,4 +53,6 @@ pub struct PartitionStatus {
     pub letters: u64,
     /// Deleted vectors whose slots are not yet free.
     pub tombstones: u64,
+    /// The moves to new cells that its directory has made.
+    pub moves: u64,
 }

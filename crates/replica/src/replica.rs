@@ -177,6 +177,7 @@ impl Replica {
             unwired: (counts.fresh + ledger.frayed.len()) as u64,
             letters: (ledger.mail.backlog() + ledger.offers.len() / DEFAULT_MAX_DEGREE) as u64,
             tombstones: counts.tombstones as u64,
+            moves: ledger.totals.moves,
             memory_bytes: (index.memory_bytes() + directory.memory_bytes()) as u64,
         }
     }

@@ -128,6 +128,7 @@ pub struct Figures {
     pub letters: u64,
     /// Deleted vertices whose slots are not yet free.
     pub tombstones: u64,
+    pub moves: u64,
     pub memory_bytes: u64,
 }
 

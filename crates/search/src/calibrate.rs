@@ -9,7 +9,7 @@ use trellis_types::Tuning;
 
 /// The share of the misses that the target allows which calibration aims to use. The rest is a
 /// margin for chance in the trials, and for queries and data that differ from the sample.
-pub(crate) const MISSES_USED: f32 = 0.8;
+const MISSES_USED: f32 = 0.8;
 /// The share of the allowed misses that the beam alone may cause.
 const MISSES_OF_BEAM: f32 = 0.55;
 /// The threshold at which the baton is passed freely.

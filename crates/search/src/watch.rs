@@ -10,21 +10,21 @@ use std::time::Duration;
 
 use trellis_types::{Moment, Tuning};
 
-use crate::calibrate::MISSES_USED;
 use crate::request::{Answer, Hit, Request};
 use crate::view::Collection;
 
 /// A trial costs about five searches, so at most one search in this many has one, and few a second.
 const SEARCHES_PER_TRIAL: u32 = 50;
-const TRIAL_INTERVAL: Duration = Duration::from_millis(200);
+const TRIAL_INTERVAL: Duration = Duration::from_millis(100);
 const THOROUGH_EFFORT: f32 = 4.0;
 const THOROUGH_DEADLINE: Duration = Duration::from_secs(1);
 
-/// The watch aims where calibration does, less what even a thorough search misses.
-const MISSES_AIMED_AT: f32 = 0.9 * MISSES_USED;
-/// Missing one whole allowance too many for this many trials multiplies the effort by e. With
-/// fewer, chance alone would carry recall below its target.
-const TRIALS_PER_FOLD: f32 = 500.0;
+/// The share of the allowed misses to aim at. Even a thorough search misses a little, so the truth
+/// is nearer to four fifths.
+const MISSES_AIMED_AT: f32 = 0.72;
+/// Missing one whole allowance too many for this many trials multiplies the effort by e. The first
+/// trials count for more, as in any mean. With fewer, chance would carry recall below its target.
+const TRIALS_PER_FOLD: RangeInclusive<u32> = 150..=600;
 /// Little is taken off, because the next minute's queries may be harder than the last one's.
 const EFFORTS: RangeInclusive<f32> = 0.7..=8.0;
 /// The recall that is reported is a mean over about this many trials, once there have been a few.
@@ -83,11 +83,12 @@ impl RecallWatch {
         }
         let truth: Vec<f32> = thorough.hits.iter().map(|hit| hit.distance).collect();
         let recall = recall(&usual.hits, &truth);
-        self.trials = TRIALS_REMEMBERED.min(self.trials + 1);
-        self.recall += (recall - self.recall) / self.trials as f32;
+        self.trials = self.trials.saturating_add(1);
+        self.recall += (recall - self.recall) / self.trials.min(TRIALS_REMEMBERED) as f32;
 
         let misses = (1.0 - recall) / (1.0 - collection.target_recall).max(1e-3);
-        let effort = self.effort * ((misses - MISSES_AIMED_AT) / TRIALS_PER_FOLD).exp();
+        let per_fold = self.trials.clamp(*TRIALS_PER_FOLD.start(), *TRIALS_PER_FOLD.end());
+        let effort = self.effort * ((misses - MISSES_AIMED_AT) / per_fold as f32).exp();
         self.effort = effort.clamp(*EFFORTS.start(), *EFFORTS.end());
     }
 

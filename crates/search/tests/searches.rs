@@ -306,31 +306,42 @@ fn wiring_brings_back_near_points_from_several_partitions_but_not_the_vertex_its
     assert!((found / nearest - 1.0).abs() < 0.1, "{found} against {nearest}");
 }
 
-#[test]
-fn a_watch_brings_recall_up_to_the_target_from_settings_that_are_too_cheap() {
+/// Has a watch try all of the queries `rounds` times, and returns the recall of each round.
+fn recalls_under(watch: &mut RecallWatch, tuning: Tuning, rounds: usize) -> Vec<f64> {
     let mut rig = rig_of(&BUILT);
     let mut collection = rig.views[&ServerId(1)].collections[&COLLECTION].clone();
-    collection.tuning =
-        Tuning { beam: 10, slack: None, min_gain: 0.8, familiar_distance: f32::MAX };
-    let mut watch = RecallWatch::default();
-    let mut recall_under = |watch: &mut RecallWatch, verdicts: usize| {
-        let mut answers = Vec::new();
-        for query in std::iter::repeat_with(queries).take(verdicts).flatten() {
-            rig.now += Duration::from_secs(1);
-            let trial = |_| {
-                let mut usual = request(query, 10);
-                watch.tune(&mut usual, &collection, rig.now).map(|thorough| (usual, thorough))
-            };
-            let (usual, thorough) = (0..100).find_map(trial).unwrap();
-            answers.push(rig.search(usual).unwrap());
-            watch.record(answers.last().unwrap(), &rig.search(thorough).unwrap(), &collection);
-        }
-        recall(&answers[answers.len() - 200..], 10)
+    collection.tuning = tuning;
+    let mut answer = |query| {
+        rig.now += Duration::from_secs(1);
+        let trial = |_| {
+            let mut usual = request(query, 10);
+            watch.tune(&mut usual, &collection, rig.now).map(|thorough| (usual, thorough))
+        };
+        let (usual, thorough) = (0..100).find_map(trial).unwrap();
+        let usual = rig.search(usual).unwrap();
+        watch.record(&usual, &rig.search(thorough).unwrap(), &collection);
+        usual
     };
-    assert!(recall_under(&mut watch, 1) < 0.9);
-    let held = recall_under(&mut watch, 5);
-    assert!((0.95..0.99).contains(&held), "{held}");
-    assert!((f64::from(watch.recall().unwrap()) - held).abs() < 0.02);
+    (0..rounds).map(|_| recall(&Vec::from_iter(queries().map(&mut answer)), 10)).collect()
+}
+
+#[test]
+fn a_watch_brings_recall_up_to_the_target_from_settings_that_are_too_cheap() {
+    let cheap = Tuning { beam: 10, slack: None, min_gain: 0.8, familiar_distance: f32::MAX };
+    let (mut rig, mut watch) = (rig_of(&BUILT), RecallWatch::default());
+    let unwatched = |query| rig.search(Request { tuning: Some(cheap), ..request(query, 10) });
+    assert!(recall(&queries().map(unwatched).collect::<Result<Vec<_>, _>>().unwrap(), 10) < 0.9);
+    let recalls = recalls_under(&mut watch, cheap, 6);
+    assert!((0.95..0.99).contains(&recalls[5]), "{recalls:?}");
+    assert!((f64::from(watch.recall().unwrap()) - recalls[5]).abs() < 0.02);
+}
+
+#[test]
+fn a_watch_takes_effort_off_settings_that_are_more_than_enough() {
+    let ample = Tuning { familiar_distance: f32::MAX, ..Tuning::default() };
+    let mut watch = RecallWatch::default();
+    let recalls = recalls_under(&mut watch, ample, 2);
+    assert!(watch.effort() < 0.8 && recalls[1] > 0.95, "{} for {recalls:?}", watch.effort());
 }
 
 #[test]

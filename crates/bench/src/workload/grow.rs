@@ -8,25 +8,28 @@ use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt};
 use serde::Serialize;
 use trellis_client::{CollectionSettings, SearchRequest};
-use trellis_standin::{DIM, Standin, Stream};
+use trellis_standin::{DIM, ExactSearch, Standin, Stream, distance};
+use trellis_types::Metric;
 
 use super::Finding;
-use super::recall::new_queries;
 use super::replace::{Stage, examine, examine_fresh_import};
-use crate::args::Grow;
-use crate::data::{Population, Write};
+use crate::args::{Asking, Grow};
+use crate::data::{Population, Queries, Write};
 use crate::load::Writer;
 use crate::measure::{MIN_RECALL, row};
 use crate::target::{Connection, Target};
 
 const BATCH: usize = 100;
-const CALLS: usize = 16;
-/// The collection is examined this many times on the way, for the progress lines.
+const K: usize = 10;
+/// A smaller collection is never divided or calibrated.
+const MIN_ROWS: u64 = 10_000;
+/// The collection is examined this many times on the way, whatever it is in the middle of.
 const LAPS: usize = 20;
 const MAX_OVER_MEAN: f64 = 1.3;
 const MAX_OVER_FRESH: f64 = 1.3;
 /// Long enough for a cluster to notice that its collection has drifted, and to begin on it.
-const QUIET: Duration = Duration::from_secs(5);
+const QUIET: Duration = Duration::from_secs(15);
+const SEARCHES_AT_ONCE: usize = 16;
 
 #[derive(Serialize)]
 pub struct Grown {
@@ -34,6 +37,10 @@ pub struct Grown {
     /// did not return it.
     probes: u64,
     missed: u64,
+    upserts_per_s: f64,
+    moves_per_row: f64,
+    /// The lowest recall of any examination on the way.
+    least_recall: f64,
     /// The vectors on the fullest server, over the mean.
     largest_server: f64,
     grown: Stage,
@@ -42,42 +49,69 @@ pub struct Grown {
 }
 
 pub fn run(options: &Grow) -> Result<Grown> {
-    let Grow { place, rows, .. } = options;
+    let Grow { place, rows, datatype, .. } = options;
+    ensure!(*rows >= MIN_ROWS, "--rows must be at least {MIN_ROWS}");
     let (control, started) = (Connection::shared(&place.access)?, Instant::now());
-    let create =
-        control.client.create_collection(&place.collection, CollectionSettings::new(DIM as u32));
+    let settings =
+        CollectionSettings { datatype: *datatype, ..CollectionSettings::new(DIM as u32) };
+    let create = control.client.create_collection(&place.collection, settings);
     let collection = control.runtime.block_on(create)?;
     ensure!(collection.count == 0, "`{}` is not empty; delete it first", place.collection);
     let mut target =
         Target::to_fill(place, control, &collection, Population::new(place.seed, *rows));
 
     let ids = by_region(&target.standin(), *rows);
+    let mut exam = Exam::new(&mut target, options.count)?;
     let (mut probes, mut missed, mut saved) = (0, 0, 0);
+    let (mut writing, mut least_recall) = (Duration::ZERO, 1.0_f64);
     for lap in ids.chunks(ids.len().div_ceil(LAPS)) {
-        let found = target.control.runtime.block_on(insert(&target, lap, &ids[..saved]))?;
+        exam.add_rows(&target, lap);
+        let began = Instant::now();
+        let inserts = insert(&target, lap, &ids[..saved], options.calls);
+        let found = target.control.runtime.block_on(inserts)?;
+        let rate = lap.len() as f64 / began.elapsed().as_secs_f64();
+        writing += began.elapsed();
         probes += found.len() as u64;
         missed += found.iter().filter(|&&found| !found).count() as u64;
         saved += lap.len();
-        let (seconds, largest) = (started.elapsed().as_secs_f64(), largest_server(&target)?);
+        let [recall, newest] =
+            target.control.runtime.block_on(exam.recalls(&target, lap, options.asking))?;
+        least_recall = least_recall.min(recall);
         eprintln!(
-            "{seconds:>6.1} s  {saved} vectors; the fullest server has {largest:.2} times the mean"
+            "{:>6.1} s  {saved} vectors at {rate:.0}/s, {} moved; recall {recall:.3}, and \
+             {newest:.3} in the newest regions; the fullest server has {:.2} times the mean",
+            started.elapsed().as_secs_f64(),
+            moves(&target)?,
+            largest_server(&target)?,
         );
     }
-    target.control.runtime.block_on(target.control.client.check(&target.name))?;
-    std::thread::sleep(QUIET);
+    wait_for_rest(&target)?;
 
-    let queries = new_queries(&mut target, options.count)?;
+    let queries = Queries::Listed { dim: DIM, vectors: exam.queries };
     let grown = examine(&mut target, options.asking, &queries, started)?;
     let largest_server = largest_server(&target)?;
+    let moves_per_row = moves(&target)? as f64 / *rows as f64;
+    let upserts_per_s = *rows as f64 / writing.as_secs_f64();
     let fresh = examine_fresh_import(target, options.asking, &queries)?;
     let conditions = [
         (grown.recall() >= MIN_RECALL, "recall"),
+        (least_recall >= MIN_RECALL, "recall on the way"),
         (largest_server <= MAX_OVER_MEAN, "even servers"),
         (grown.steps() <= MAX_OVER_FRESH * fresh.steps(), "work"),
         (grown.handoffs() <= MAX_OVER_FRESH * fresh.handoffs(), "hand-offs"),
     ];
     let unmet = conditions.iter().filter(|(is_met, _)| !is_met).map(|(_, name)| name.to_string());
-    Ok(Grown { probes, missed, largest_server, unmet: unmet.collect(), grown, fresh })
+    Ok(Grown {
+        probes,
+        missed,
+        upserts_per_s,
+        moves_per_row,
+        least_recall,
+        largest_server,
+        unmet: unmet.collect(),
+        grown,
+        fresh,
+    })
 }
 
 fn by_region(standin: &Standin, rows: u64) -> Vec<u64> {
@@ -88,7 +122,7 @@ fn by_region(standin: &Standin, rows: u64) -> Vec<u64> {
 
 /// After each batch, searches for one of the `earlier` vectors, which may be on the move. Returns
 /// whether each full search found its own.
-async fn insert(target: &Target, ids: &[u64], earlier: &[u64]) -> Result<Vec<bool>> {
+async fn insert(target: &Target, ids: &[u64], earlier: &[u64], calls: u64) -> Result<Vec<bool>> {
     let client = &target.control.client;
     let writer = &Writer { target, client, write: Write::Insert };
     let batches = futures::stream::iter(ids.chunks(BATCH)).map(async |batch| {
@@ -100,8 +134,80 @@ async fn insert(target: &Target, ids: &[u64], earlier: &[u64]) -> Result<Vec<boo
         let full = answer.ok().filter(|answer| !answer.partial);
         Ok(full.map(|answer| answer.hits.iter().any(|hit| hit.id == id)))
     });
-    let found: Result<Vec<_>> = batches.buffer_unordered(CALLS).try_collect().await;
+    let found: Result<Vec<_>> = batches.buffer_unordered(calls.max(1) as usize).try_collect().await;
     Ok(found?.into_iter().flatten().collect())
+}
+
+/// Queries whose exact answers keep up with the rows as they arrive.
+struct Exam {
+    queries: Vec<f32>,
+    regions: Vec<usize>,
+    /// For each query, the distances of its nearest rows so far.
+    nearest: Vec<Vec<f32>>,
+}
+
+impl Exam {
+    fn new(target: &mut Target, count: u64) -> Result<Self> {
+        let (stream, standin) = (Stream::queries(target.take_query_set()?), target.standin());
+        Ok(Self {
+            queries: standin.rows(stream, 0..count),
+            regions: (0..count).map(|query| standin.region_of(stream, query)).collect(),
+            nearest: vec![Vec::new(); count as usize],
+        })
+    }
+
+    fn add_rows(&mut self, target: &Target, ids: &[u64]) {
+        let fill = |first: u64, out: &mut [f32]| {
+            let rows = out.chunks_exact_mut(DIM).zip(&ids[first as usize..]);
+            rows.for_each(|(row, &id)| target.vectors.fill(id, row));
+        };
+        let search = ExactSearch { metric: Metric::L2, dim: DIM, queries: &self.queries, k: K };
+        let found = search.run(0..ids.len() as u64, fill, |_, _| true);
+        for (nearest, found) in self.nearest.iter_mut().zip(found) {
+            nearest.extend(found.iter().map(|neighbour| neighbour.distance));
+            nearest.sort_by(f32::total_cmp);
+            nearest.truncate(K);
+        }
+    }
+
+    /// The recall in all of the regions that have begun to arrive, and in those of the last lap.
+    async fn recalls(&self, target: &Target, lap: &[u64], asking: Asking) -> Result<[f64; 2]> {
+        let region_of = |id: u64| target.standin().region_of(Stream::BASE, id);
+        let (first, last) = (region_of(lap[0]), region_of(lap[lap.len() - 1]));
+        let asked = (0..self.regions.len()).filter(|&number| self.regions[number] <= last);
+        let searches = futures::stream::iter(asked).map(async |number| {
+            let (query, nearest) = (&self.queries[number * DIM..][..DIM], &self.nearest[number]);
+            let deadline_ms = asking.deadline_ms;
+            let request = SearchRequest { deadline_ms, ..SearchRequest::new(query.to_vec()) };
+            let answer = target.control.client.search(&target.name, request).await;
+            let is_near = |id: &u64| {
+                Some(&distance(Metric::L2, query, &target.vectors.of(*id))) <= nearest.last()
+            };
+            let hits = answer.iter().flat_map(|answer| &answer.hits).map(|hit| hit.id);
+            (self.regions[number], hits.filter(is_near).count() as f64 / nearest.len() as f64)
+        });
+        let scores: Vec<_> = searches.buffer_unordered(SEARCHES_AT_ONCE).collect().await;
+        Ok([0, first].map(|from| {
+            let scores = scores.iter().filter(|&&(region, _)| region >= from);
+            scores.clone().map(|&(_, recall)| recall).sum::<f64>() / scores.count() as f64
+        }))
+    }
+}
+
+fn wait_for_rest(target: &Target) -> Result<()> {
+    let (control, mut quiet_since) = (&target.control, Instant::now());
+    while quiet_since.elapsed() < QUIET {
+        if !control.runtime.block_on(control.client.collection(&target.name))?.calibrated {
+            quiet_since = Instant::now();
+        }
+        std::thread::sleep(Duration::from_millis(250));
+    }
+    Ok(())
+}
+
+fn moves(target: &Target) -> Result<u64> {
+    let partitions = target.control.cluster()?.partitions;
+    Ok(partitions.iter().filter(|p| p.collection == target.name).map(|p| p.moves).sum())
 }
 
 fn largest_server(target: &Target) -> Result<f64> {
@@ -123,6 +229,9 @@ impl Finding for Grown {
 impl Display for Grown {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
         row!(f, "saved vectors sought", "{}, of which {} missed", self.probes, self.missed)?;
+        row!(f, "upserts", "{:.0} a second", self.upserts_per_s)?;
+        row!(f, "moves", "{:.2} for each upsert", self.moves_per_row)?;
+        row!(f, "recall on the way", "{:.4} at its lowest", self.least_recall)?;
         row!(f, "fullest server", "{:.2} times the mean", self.largest_server)?;
         row!(f, "grown", "{}", self.grown)?;
         row!(f, "fresh import", "{}", self.fresh)?;

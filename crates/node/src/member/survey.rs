@@ -187,6 +187,7 @@ impl Member {
             unwired: figures.unwired,
             letters: figures.letters,
             tombstones: figures.tombstones,
+            moves: figures.moves,
         })
     }
 }

@@ -70,8 +70,9 @@ pub(crate) struct Ledger {
 pub(crate) struct Totals {
     pub entries: u64,
     pub entry_bytes: u64,
-    /// Writes by clients that this directory has begun.
+    /// Writes by clients that this directory has begun, and moves.
     pub writes: u64,
+    pub moves: u64,
     pub inserts: u64,
     pub deletes: u64,
     /// Changes to a vertex or its edges, any of which may leave a stray.
@@ -129,6 +130,7 @@ impl State {
             Command::Intend { ticket, id, old, new, is_move } => {
                 self.ledger.writes_in_generation += u64::from(!is_move);
                 self.ledger.totals.writes += u64::from(!is_move);
+                self.ledger.totals.moves += u64::from(is_move);
                 self.intend(ticket, id, old, new, is_move);
             }
             Command::Deliver { from, parcel } => self.deliver(from, parcel),

@@ -163,4 +163,5 @@ fn register_partitions(registry: &mut Registry, partitions: &[PartitionStatus]) 
     gauge("wiring_backlog", "Saved vectors that are not yet wired", |p| p.wiring_backlog);
     gauge("mail_backlog", "Letters that are not yet delivered", |p| p.mail_backlog);
     gauge("tombstones", "Deleted vectors whose slots are not yet free", |p| p.tombstones);
+    gauge("moves", "Vectors that it lists and has moved to new cells", |p| p.moves);
 }

@@ -78,6 +78,7 @@ impl Service {
             wiring_backlog: partition.unwired,
             mail_backlog: partition.letters,
             tombstones: partition.tombstones,
+            moves: partition.moves,
         });
         let (servers, partitions) = (servers.collect(), partitions.collect());
         Ok(ClusterStatus { servers, partitions, warnings: status.warnings })

@@ -48,6 +48,7 @@ impl Service {
         let count = self.handle.count(id).await.map_err(about(name))?;
         let schema = collection.schema;
         Ok(Collection {
+            calibrated: collection.is_calibrated(),
             name: collection.name,
             dim: schema.dim as u32,
             metric: schema.metric,

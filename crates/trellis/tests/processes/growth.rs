@@ -45,3 +45,29 @@ fn an_empty_collection_spreads_over_all_servers_and_loses_nothing_while_its_vect
         assert_eq!(found, !is_deleted(&id), "id {id}");
     }
 }
+
+#[test]
+fn a_collection_that_began_empty_is_calibrated_and_then_meets_its_target_for_less_work() {
+    const QUERIES: u64 = 200;
+    let cluster = Cluster::up(3);
+    let (http, vectors) = (cluster.http(0), Vectors::base(ROWS + QUERIES, 16));
+    http.create("photos", json!({"dim": 16})).ok();
+    let describe = || http.get("/v1/collections/photos").ok();
+    let generous = describe();
+    assert_eq!(generous["calibrated"], false);
+    let rows: Vec<_> = vectors.rows().take(ROWS as usize).collect();
+    rows.chunks(250).for_each(|batch| http.save("photos", batch.iter().copied()));
+    eventually("it is calibrated", || describe()["calibrated"] == true);
+    assert!(describe()["beam"].as_u64() < generous["beam"].as_u64(), "{}", describe());
+
+    let found = |query: &[f32]| {
+        let distance = |row: &[f32]| row.iter().zip(query).map(|(a, b)| (a - b) * (a - b)).sum();
+        let mut nearest: Vec<(f32, u64)> = rows.iter().map(|&(id, v)| (distance(v), id)).collect();
+        nearest.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let hits = hit_ids(&http.search("photos", query, 10));
+        nearest[..10].iter().filter(|(_, id)| hits.contains(id)).count()
+    };
+    let found: usize = (ROWS..ROWS + QUERIES).map(|id| found(vectors.row(id))).sum();
+    // The target, less three times the standard error of so few queries.
+    assert!(found as f64 >= 0.935 * (10 * QUERIES) as f64, "{found} were found");
+}

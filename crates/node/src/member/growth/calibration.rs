@@ -20,6 +20,9 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const GATHER_WITHIN: Duration = Duration::from_secs(10);
 /// A collection that never stops changing is left alone for this long between calibrations.
 const REST: Duration = Duration::from_secs(3);
+/// A small collection's generations are over sooner than a calibration, so it waits for them. One
+/// with this many times the least number of rows may never be at rest while it is being loaded.
+const IN_FLUX_FROM: u64 = 10;
 
 /// One collection is calibrated at a time, and they take turns.
 #[derive(Default)]
@@ -54,7 +57,11 @@ impl Member {
             let Some(now) = self.basis_of(id) else { continue };
             if collection.tuning.is_calibrated() && collection.basis.is_outgrown_at(now.rows) {
                 self.propose_unasked(Command::Tune(id, Tuning::default(), Basis::default()));
-            } else if now.rows >= min_writes && collection.needs_calibration(now, min_writes) {
+                continue;
+            }
+            let is_changing = self.grower.draft.is_some() || !collection.is_settled();
+            let least = if is_changing { IN_FLUX_FROM * min_writes } else { min_writes };
+            if now.rows >= least && collection.needs_calibration(now, min_writes) {
                 due.push((id, now));
             }
         }

@@ -2,7 +2,8 @@
 //!
 //! | Threads | File | Work |
 //! |---|---|---|
-//! | the caller's | `listener`, `transport`, `memory` | accepts connections and shakes hands, keeps the memory budget |
+//! | the caller's | `listener`, `transport` | accepts connections and shakes hands |
+//! | `memory` | `memory` | keeps the memory budget, and tends the block cache |
 //! | `control` | `control`, `peers` | drives the [`Node`]: Raft, writes, metadata, recovery |
 //! | `log`, `lookup`, `transfer`, `background` | `jobs` | the node's blocking jobs |
 //! | `search-N` | `searcher` | the API, batons, and reads for searches |
@@ -62,7 +63,8 @@ async fn run(config: Config) -> anyhow::Result<()> {
     tracing::info!(endpoint = %handle.endpoint(), memory_mib = handle.memory_bytes() >> 20, "listening");
 
     tokio::spawn(listener::accept_all(listener, handle.clone(), max_clients));
-    tokio::spawn(handle.memory().clone().keep_budget());
+    let memory = handle.memory().clone();
+    std::thread::Builder::new().name("memory".into()).spawn(move || memory.keep_budget())?;
     loop {
         tokio::select! {
             _ = terminate.recv() => {}

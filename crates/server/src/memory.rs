@@ -5,27 +5,26 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use trellis_allocator::release_free_pages;
 use trellis_store::BlockCache;
 
-const MEASURE_EVERY: Duration = Duration::from_millis(100);
-/// How often to look for free pages when the cache is empty and the budget is still exceeded.
-const OVER_BUDGET_PAUSE: Duration = Duration::from_secs(5);
-/// The cache leaves this share of the budget free, or [`MIN_SLACK_BYTES`].
-const SLACK_DIVISOR: u64 = 6;
-const MIN_SLACK_BYTES: u64 = 32 << 20;
+const MEASURE_EVERY: Duration = Duration::from_millis(50);
+/// How much of each period may go to preloading, which keeps one long read in flight.
+const PRELOAD_FOR: Duration = Duration::from_millis(20);
+/// Releasing the allocator's free pages locks its arenas in turn, so it is done seldom, and only
+/// while memory is short.
+const RELEASE_EVERY: Duration = Duration::from_secs(5);
+/// The cache shrinks at once, so the slack need only cover what is allocated between two
+/// measurements. It is this share of the budget, or [`MIN_SLACK_BYTES`].
+const SLACK_DIVISOR: u64 = 40;
+const MIN_SLACK_BYTES: u64 = 16 << 20;
 
 pub struct Memory {
     /// The cache grows until the process is this large.
     target_bytes: u64,
-    /// Above this, the process is brought back to the target. The gap has room for what a
-    /// checkpoint copies, which makes that rare, since it
-    /// locks the allocator's arenas in turn. The rest of the slack is for what is allocated between
-    /// two measurements.
-    limit_bytes: u64,
     cache: Arc<BlockCache>,
     lent_bytes: AtomicU64,
 }
@@ -38,13 +37,9 @@ pub struct MemoryLoan {
 
 impl Memory {
     pub fn new(budget_bytes: u64) -> Self {
-        let slack_bytes = (budget_bytes / SLACK_DIVISOR).max(MIN_SLACK_BYTES);
-        Self {
-            target_bytes: budget_bytes - slack_bytes,
-            limit_bytes: budget_bytes - slack_bytes / 4,
-            cache: Arc::new(BlockCache::new(0)),
-            lent_bytes: AtomicU64::new(0),
-        }
+        let target_bytes = budget_bytes - (budget_bytes / SLACK_DIVISOR).max(MIN_SLACK_BYTES);
+        let cache = Arc::new(BlockCache::new(target_bytes as usize));
+        Self { target_bytes, cache, lent_bytes: AtomicU64::new(0) }
     }
 
     pub fn cache(&self) -> &Arc<BlockCache> {
@@ -59,36 +54,25 @@ impl Memory {
 
     pub fn lend(self: &Arc<Self>, bytes: u64) -> MemoryLoan {
         self.lent_bytes.fetch_add(bytes, Ordering::Relaxed);
-        self.cache.set_budget(self.spare_bytes() as usize);
         release_free_pages();
+        self.cache.set_budget(self.spare_bytes() as usize);
         MemoryLoan { memory: self.clone(), bytes }
     }
 
-    pub async fn keep_budget(self: Arc<Self>) {
+    /// Runs for ever, on a thread of its own.
+    pub fn keep_budget(&self) {
+        let mut released = Instant::now();
         loop {
-            let pause = if resident_bytes() > self.limit_bytes {
-                self.shrink()
-            } else {
-                // An evicted block stays resident until free pages are released. Evicting more on
-                // account of it, at every measurement, would empty the cache to no purpose.
-                self.cache.set_budget(self.cache.used_bytes().max(self.spare_bytes() as usize));
-                MEASURE_EVERY
-            };
-            tokio::time::sleep(pause).await;
+            let (began, spare_bytes) = (Instant::now(), self.spare_bytes());
+            self.cache.set_budget(spare_bytes as usize);
+            let is_short = self.cache.tend() || spare_bytes == 0;
+            if is_short && released.elapsed() >= RELEASE_EVERY {
+                release_free_pages();
+                released = Instant::now();
+            }
+            while began.elapsed() < PRELOAD_FOR && self.cache.preload() {}
+            std::thread::sleep(MEASURE_EVERY.saturating_sub(began.elapsed()));
         }
-    }
-
-    /// Returns how long to wait before measuring again.
-    fn shrink(&self) -> Duration {
-        release_free_pages();
-        let (cached_bytes, spare_bytes) = (self.cache.used_bytes(), self.spare_bytes() as usize);
-        self.cache.set_budget(spare_bytes);
-        if spare_bytes < cached_bytes {
-            release_free_pages();
-        }
-        tracing::debug!(cached_bytes, spare_bytes, "gave memory back");
-        let is_hopeless = cached_bytes == 0 && resident_bytes() > self.limit_bytes;
-        if is_hopeless { OVER_BUDGET_PAUSE } else { MEASURE_EVERY }
     }
 }
 

@@ -37,7 +37,7 @@ fn main() -> Result {
     println!("segment of {ROWS} rows written in {:.2?}", start.elapsed());
     let records = Index::load(&blobs, SCHEMA, &manifest)?.records;
 
-    let cache = Arc::new(BlockCache::new(16 << 20));
+    let cache = Arc::new(BlockCache::new(1 << 30));
     let mut reader = Reader::new(cache.clone(), 64)?;
     searches("12 reads, io_uring", &records, &mut reader)?;
     searches("12 reads, pread", &records, &mut Reader::with_threads(cache.clone(), 64)?)?;
@@ -55,13 +55,16 @@ fn main() -> Result {
         measured
     })?;
 
+    let start = Instant::now();
     cache.set_budget(usize::MAX);
-    (0..ROWS).for_each(|row| reader.request(handle(&records, row), ()));
-    drain(&mut reader)?;
+    while cache.preload() {}
+    println!("preloaded in {:.2?}", start.elapsed());
+    let (mut handles, mut buffer) = (Vec::new(), Vec::new());
     time("12 cache hits", 100_000, |round| {
-        for handle in random_handles(&records, round) {
-            let sum = cache.with(&handle, |r| r.vector.iter().fold(0, |sum, byte| sum ^ byte));
-            black_box(sum.ok_or("a block is not cached")?);
+        handles.extend(random_handles(&records, round));
+        handles.iter().for_each(|handle| cache.prefetch(handle));
+        for handle in handles.drain(..) {
+            black_box(cache.get(&handle, &mut buffer).ok_or("a block is not cached")?);
         }
         Ok(())
     })

@@ -1,6 +1,7 @@
 //! Both kinds of reader, and the cache that they fill, on a real disk.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
@@ -8,30 +9,51 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tempfile::TempDir;
 use trellis_graph::Graph;
 use trellis_store::{
-    Blobs, BlockCache, Error, Index, Located, Manifest, PAGE_BYTES, Reader, RealDisk, RecordHandle,
-    Result, SegmentWriter,
+    Blobs, BlockCache, Error, Index, Located, Manifest, OwnedRecord, PAGE_BYTES, Reader, RealDisk,
+    RecordHandle, Result, SegmentWriter,
 };
 use trellis_types::{Datatype, Metric, PartitionId, Schema};
 
-const SCHEMA: Schema = Schema { dim: 96, metric: Metric::L2, datatype: Datatype::F32 };
 const ROWS: usize = 1000;
 const BLOCK_ROWS: usize = 10;
 const DEPTH: usize = 8;
+/// The least that a cache can take, and how many blocks of one page that is.
+const SMALL_CACHE_BYTES: usize = 2 << 20;
+const SMALL_CACHE_BLOCKS: usize = SMALL_CACHE_BYTES / PAGE_BYTES;
+
+fn vector(dim: usize, id: u64) -> Vec<u8> {
+    (0..4 * dim as u64).map(|at| ((id + at) % 251) as u8).collect()
+}
 
 /// A segment in which each record's id is its row.
-fn segment() -> (TempDir, Vec<RecordHandle>) {
+fn segment_of(dim: usize, rows: usize) -> (TempDir, Vec<RecordHandle>) {
+    let schema = Schema { dim, metric: Metric::L2, datatype: Datatype::F32 };
     let directory = tempfile::tempdir().unwrap();
     let blobs = Blobs::new(Arc::new(RealDisk::open(directory.path()).unwrap()), PartitionId(1));
-    let mut writer = SegmentWriter::new(&blobs, &SCHEMA).unwrap();
+    let mut writer = SegmentWriter::new(&blobs, &schema).unwrap();
     let places: Vec<_> =
-        (0..ROWS as u64).map(|id| writer.push(id, 0, &[1; 384]).unwrap()).collect();
-    let manifest = Manifest::first(&blobs, &Graph::new(96, 8), writer.finish().unwrap()).unwrap();
-    let records = Index::load(&blobs, SCHEMA, &manifest).unwrap().records;
+        (0..rows as u64).map(|id| writer.push(id, 0, &vector(dim, id)).unwrap()).collect();
+    let manifest = Manifest::first(&blobs, &Graph::new(dim, 8), writer.finish().unwrap()).unwrap();
+    let records = Index::load(&blobs, schema, &manifest).unwrap().records;
     let handle = |place| match records.locate(place) {
         Some(Located::Disk(handle)) => handle,
         _ => panic!("place {place} is not on disk"),
     };
     (directory, places.into_iter().map(handle).collect())
+}
+
+fn segment() -> (TempDir, Vec<RecordHandle>) {
+    segment_of(96, ROWS)
+}
+
+fn cache_of(bytes: usize) -> Arc<BlockCache> {
+    let cache = BlockCache::new(bytes);
+    cache.set_budget(bytes);
+    Arc::new(cache)
+}
+
+fn cached_id(cache: &BlockCache, handle: &RecordHandle) -> Option<u64> {
+    cache.get(handle, &mut Vec::new()).map(|record| record.id)
 }
 
 fn readers(cache: &Arc<BlockCache>) -> [Reader<usize>; 2] {
@@ -75,29 +97,89 @@ fn a_bad_block_is_neither_served_nor_cached() {
     file.write_all_at(b"rot", 100).unwrap();
     file.set_len(50 * PAGE_BYTES as u64).unwrap();
 
-    let cache = Arc::new(BlockCache::new(1 << 20));
+    let cache = cache_of(SMALL_CACHE_BYTES);
     for mut reader in readers(&cache) {
         let ids = read(&mut reader, &handles, [0, BLOCK_ROWS, ROWS - 1]);
         assert_eq!(ids[&BLOCK_ROWS], Ok(BLOCK_ROWS as u64));
+        cache.tend();
+        while cache.preload() {}
         for row in [0, ROWS - 1] {
             assert!(matches!(ids[&row], Err(Error::BadBlob { blob: named, .. }) if named == blob));
-            assert_eq!(cache.with(&handles[row], |record| record.id), None);
+            assert_eq!(cached_id(&cache, &handles[row]), None);
+        }
+    }
+    assert_eq!(cached_id(&cache, &handles[BLOCK_ROWS]), Some(BLOCK_ROWS as u64));
+}
+
+/// Asks for one record of each block as a search would, and returns how many had to be read.
+fn misses(cache: &Arc<BlockCache>, handles: &[RecordHandle], blocks: Range<usize>) -> usize {
+    let rows = blocks.map(|block| block * BLOCK_ROWS);
+    let missed: Vec<_> = rows.filter(|&row| cached_id(cache, &handles[row]).is_none()).collect();
+    let count = read(&mut Reader::new(cache.clone(), 64).unwrap(), handles, missed).len();
+    cache.tend();
+    count
+}
+
+#[test]
+fn hot_blocks_outlast_a_scan_and_give_way_when_the_heat_moves() {
+    const FULL: usize = SMALL_CACHE_BLOCKS;
+    let (_directory, handles) = segment_of(96, 4 * FULL * BLOCK_ROWS);
+    let cache = cache_of(SMALL_CACHE_BYTES);
+    for _ in 0..20 {
+        misses(&cache, &handles, 0..FULL);
+    }
+    assert_eq!(misses(&cache, &handles, FULL..4 * FULL), 3 * FULL);
+    assert_eq!(misses(&cache, &handles, 0..FULL), 0);
+    assert!((0..20).any(|_| misses(&cache, &handles, FULL..2 * FULL) == 0));
+    assert!(!cache.preload(), "too little of the segment fits");
+}
+
+#[test]
+fn the_cache_takes_memory_only_on_demand_and_obeys_its_budget() {
+    const BLOCKS: usize = 3 * SMALL_CACHE_BLOCKS;
+    let (_directory, handles) = segment_of(96, BLOCKS * BLOCK_ROWS);
+    let cache = cache_of(8 * SMALL_CACHE_BYTES);
+    cache.tend();
+    assert_eq!(cache.used_bytes(), 0);
+    let passes = [(); 3].map(|()| misses(&cache, &handles, 0..BLOCKS));
+    assert_eq!((passes, cache.used_bytes()), ([BLOCKS, BLOCKS, 0], 3 * SMALL_CACHE_BYTES));
+
+    cache.set_budget(SMALL_CACHE_BYTES + PAGE_BYTES);
+    assert_eq!(misses(&cache, &handles, 0..BLOCKS), BLOCKS - SMALL_CACHE_BLOCKS);
+    assert_eq!(cache.used_bytes(), SMALL_CACHE_BYTES);
+}
+
+#[test]
+fn a_segment_that_fits_is_preloaded_into_the_frames_of_one_that_is_gone() {
+    let cache = cache_of(SMALL_CACHE_BYTES);
+    // The larger records lie across pages.
+    for (dim, rows) in [(96, 4000), (600, 600), (1536, 200), (4096, 80)] {
+        let (_directory, handles) = segment_of(dim, rows);
+        read(&mut Reader::new(cache.clone(), DEPTH).unwrap(), &handles, [0]);
+        cache.tend();
+        while cache.preload() {}
+        for (id, handle) in (0..).zip(&handles) {
+            let cached = cache.get(handle, &mut Vec::new()).map(|record| record.into_owned());
+            assert_eq!(cached, Some(OwnedRecord { id, version: 0, vector: vector(dim, id) }));
         }
     }
 }
 
 #[test]
-fn the_cache_keeps_a_hot_block_through_a_scan_and_obeys_its_budget() {
-    let (_directory, handles) = segment();
-    let cache = Arc::new(BlockCache::new(10 * PAGE_BYTES));
-    let cached_rows =
-        || handles.iter().filter(|handle| cache.with(handle, |_| ()).is_some()).count();
-    let [mut reader, _] = readers(&cache);
-    for row in (0..ROWS).step_by(BLOCK_ROWS) {
-        read(&mut reader, &handles, [row]);
-        assert_eq!(cache.with(&handles[3], |record| record.id), Some(3));
-    }
-    assert_eq!(cached_rows(), 9 * BLOCK_ROWS);
-    cache.set_budget(3 * PAGE_BYTES);
-    assert_eq!(cached_rows(), 2 * BLOCK_ROWS);
+fn a_lookup_never_sees_another_block_while_frames_change_hands() {
+    const BLOCKS: usize = 2 * SMALL_CACHE_BLOCKS;
+    let (_directory, handles) = segment_of(96, BLOCKS * BLOCK_ROWS);
+    let cache = cache_of(SMALL_CACHE_BYTES);
+    std::thread::scope(|scope| {
+        let churn = scope.spawn(|| {
+            for turn in 0..40 {
+                cache.set_budget(if turn % 4 == 3 { 0 } else { SMALL_CACHE_BYTES });
+                misses(&cache, &handles, turn % 2 * SMALL_CACHE_BLOCKS..BLOCKS);
+            }
+        });
+        let rows = (0..).zip(&handles).step_by(BLOCK_ROWS).cycle();
+        let lookups = rows.take_while(|_| !churn.is_finished());
+        let hits = lookups.filter_map(|(id, handle)| Some((id, cached_id(&cache, handle)?)));
+        hits.for_each(|(id, cached)| assert_eq!(id, cached));
+    });
 }

@@ -16,7 +16,7 @@ use trellis_search::{
     Answer, Endpoint, Engine, Neighbour, Output, Read, ReadId, SearchError, Ticket, View,
     affordable_wait,
 };
-use trellis_store::{Reader, now};
+use trellis_store::{Reader, RecordHandle, now};
 use trellis_types::Moment;
 
 use super::links::{self, Links};
@@ -40,6 +40,9 @@ pub(super) struct Driver {
     watches: Arc<Watches>,
     serve_api: ServeApi,
     reader: Reader<ReadTag>,
+    /// One round of records, which are looked up together so that their cache misses overlap.
+    wanted: Vec<(ReadId, RecordHandle)>,
+    record_buffer: Vec<u8>,
     report: Arc<Mutex<Report>>,
     /// `None` until the server has joined a cluster.
     joined: Option<(Engine, Links)>,
@@ -68,6 +71,8 @@ impl Driver {
             watches,
             serve_api,
             reader,
+            wanted: Vec::new(),
+            record_buffer: Vec::new(),
             report,
             joined,
             queue,
@@ -220,6 +225,27 @@ impl Driver {
     }
 
     fn carry_out(&mut self, view: &View, now: Moment) {
+        self.take_outputs();
+        while !self.wanted.is_empty() {
+            self.look_up(view, now);
+            self.take_outputs();
+        }
+    }
+
+    /// Gives the engine the wanted records that are cached, and asks the disk for the rest.
+    fn look_up(&mut self, view: &View, now: Moment) {
+        let (engine, _) = self.joined.as_mut().expect("an engine wanted them");
+        for (id, record) in self.wanted.drain(..) {
+            if let Some(cached) = self.setup.cache.get(&record, &mut self.record_buffer) {
+                engine.handle_record(view, id, Read::Cached(cached), now);
+            } else {
+                let first = !self.reader.is_reading(&record);
+                self.reader.request(record, (id, first));
+            }
+        }
+    }
+
+    fn take_outputs(&mut self) {
         let Some((engine, links)) = &mut self.joined else { return };
         while let Some(output) = engine.poll_output() {
             match output {
@@ -228,13 +254,8 @@ impl Driver {
                 }
                 Output::Send { to, message } => links.send(to, &message),
                 Output::Read { id, record } => {
-                    let cached = self.setup.cache.with(&record, |record| record.into_owned());
-                    if let Some(cached) = cached {
-                        engine.handle_record(view, id, Read::Cached(cached.as_record()), now);
-                    } else {
-                        let first = !self.reader.is_reading(&record);
-                        self.reader.request(record, (id, first));
-                    }
+                    self.setup.cache.prefetch(&record);
+                    self.wanted.push((id, record));
                 }
                 Output::Answer { ticket, result } => {
                     self.answers.remove(&ticket).expect("one answer for each search")(result);

@@ -59,7 +59,12 @@ impl Blob {
         self.visit(0..self.id.blocks(), |_, _| {})
     }
 
-    fn visit(&self, mut blocks: Range<u64>, mut each: impl FnMut(u64, &[u8])) -> Result<()> {
+    /// Shows the payload of each block, with its number, until one is unsound.
+    pub(crate) fn visit(
+        &self,
+        mut blocks: Range<u64>,
+        mut each: impl FnMut(u64, &[u8]),
+    ) -> Result<()> {
         let mut chunk = Pages::default();
         while !blocks.is_empty() {
             let read = self.read_chunk(blocks.clone(), &mut chunk)?;

@@ -122,7 +122,7 @@ impl<T> Reader<T> {
             self.in_flight -= 1;
             let payload = handle.verify(read, &buffer);
             if let Ok(payload) = payload {
-                self.cache.insert(&handle, payload);
+                self.cache.offer(&handle, payload);
             }
             let mut waiters = self.waiters.remove(&key_of(&handle)).expect("a read has waiters");
             for (handle, tag) in waiters.drain(..) {

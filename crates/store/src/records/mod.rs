@@ -12,7 +12,7 @@ use std::sync::Arc;
 use trellis_types::Schema;
 
 pub(crate) use self::merge::{Merge, Move};
-use self::segment::Segment;
+pub(crate) use self::segment::Segment;
 pub use self::segment::{RecordHandle, SegmentEntry, SegmentWriter};
 use self::tail::Tail;
 use crate::{Blobs, Result};
@@ -50,7 +50,7 @@ pub struct OwnedRecord {
 }
 
 impl<'a> Record<'a> {
-    fn parse(bytes: &'a [u8]) -> Self {
+    pub(crate) fn parse(bytes: &'a [u8]) -> Self {
         let (header, vector) = bytes.split_first_chunk().expect("a record has a header");
         let header = u128::from_le_bytes(*header);
         Self { id: header as u64, version: (header >> 64) as u64, vector }
@@ -138,7 +138,7 @@ impl Records {
 
     /// All RAM but the cached blocks, which count against the cache's budget.
     pub fn memory_bytes(&self) -> usize {
-        self.tail_bytes() + self.segments.iter().map(|s| s.cached.memory_bytes()).sum::<usize>()
+        self.tail_bytes() + self.segments.iter().map(|s| s.slots.memory_bytes()).sum::<usize>()
     }
 
     pub fn disk_bytes(&self) -> u64 {

@@ -1,6 +1,7 @@
 //! A segment is a blob of fixed-size records, none of which straddles two blocks. So a row number
 //! is all that it takes to find a record, and one read fetches it.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -8,7 +9,7 @@ use trellis_types::Schema;
 
 use super::{HEADER_BYTES, LAST_SEGMENT, OwnedRecord, ROW_MASK, Record, TAIL, place};
 use crate::blob::CHECKSUM_BYTES;
-use crate::cache::CachedBlocks;
+use crate::cache::Slots;
 use crate::{Blob, BlobId, BlobWriter, Blobs, Error, PAGE_BYTES, Pages, Result};
 
 /// How a manifest lists a segment.
@@ -44,7 +45,7 @@ impl Layout {
 pub(crate) struct Segment {
     pub entry: SegmentEntry,
     pub blob: Blob,
-    pub cached: Arc<CachedBlocks>,
+    pub slots: Arc<Slots>,
     pub(super) layout: Layout,
 }
 
@@ -59,12 +60,13 @@ impl Segment {
         {
             return Err(Error::bad_blob(&entry.blob, "it is not the segment that was listed"));
         }
-        let cached = Arc::new(CachedBlocks::new(blocks as usize));
-        Ok(Arc::new(Self { entry: *entry, blob, cached, layout }))
+        let slots = Arc::new(Slots::new(blocks as usize * usize::from(layout.block_pages)));
+        Ok(Arc::new(Self { entry: *entry, blob, slots, layout }))
     }
 
     pub(super) fn handle(self: &Arc<Self>, row: u32) -> Option<RecordHandle> {
         let (block, index) = (row / self.layout.block_rows, row % self.layout.block_rows);
+        self.slots.prefetch(block as usize * usize::from(self.layout.block_pages));
         (row < self.entry.rows).then(|| RecordHandle { segment: self.clone(), block, index })
     }
 }
@@ -112,6 +114,12 @@ impl RecordHandle {
 
     pub(crate) fn offset(&self) -> u64 {
         u64::from(self.block) * self.block_bytes() as u64
+    }
+
+    pub(crate) fn bytes_in_file(&self) -> Range<usize> {
+        let record_bytes = self.segment.layout.record_bytes;
+        let start = self.offset() as usize + self.index as usize * record_bytes;
+        start..start + record_bytes
     }
 
     /// The payload of the record's block, if the read succeeded and what it brought is sound.

@@ -1,0 +1,201 @@
+//! The cache of verified blocks: one budget for all of a server's replicas and threads.
+//!
+//! Some vectors are in far more results than others, and a server is mostly asked about the middle
+//! of what it holds. So the cache counts the uses of every page of every segment, cached or not,
+//! and a page that has just been read displaces only a colder one. See journal/record-cache.md.
+//!
+//! A search neither waits nor allocates here. Whatever is slow is left to one background thread,
+//! which calls [`BlockCache::tend`] and [`BlockCache::preload`].
+
+mod arena;
+mod frames;
+mod slots;
+
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use trellis_vector::prefetch;
+
+use self::arena::{Arena, CHUNK_FRAMES, map_chunk};
+use self::frames::Frames;
+pub(crate) use self::slots::Slots;
+use self::slots::{MAX_FRAMES, Slot};
+use crate::blob::CHUNK_BYTES;
+use crate::records::Segment;
+use crate::{PAGE_BYTES, Record, RecordHandle};
+
+/// All heat is halved after this many misses for each frame. So the past is forgotten fastest just
+/// when it has stopped being a guide.
+const MISSES_PER_COOLING: usize = 4;
+/// Segments are read ahead of any need if at least one page in this many can be kept.
+const PRELOAD_IF_ONE_IN: usize = 2;
+
+pub struct BlockCache {
+    arena: Arena,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    frames: Frames,
+    budget_frames: usize,
+    /// The segments that searches have read from.
+    known: Vec<Known>,
+    /// Pages that found no free frame: since the cache was last tended, and since it last cooled.
+    crowded_out: usize,
+    misses: usize,
+}
+
+struct Known {
+    segment: Weak<Segment>,
+    slots: Arc<Slots>,
+    unloaded_blocks: Range<usize>,
+}
+
+impl BlockCache {
+    /// It starts with a budget of nothing, and will never be given more than `max_bytes`.
+    pub fn new(max_bytes: usize) -> Self {
+        let arena = Arena::new((max_bytes / PAGE_BYTES).min(MAX_FRAMES));
+        Self { arena, state: Mutex::default() }
+    }
+
+    /// Starts to load a record from memory, so that the waits of several lookups overlap.
+    pub fn prefetch(&self, handle: &RecordHandle) {
+        if let Some((slot, part)) = parts_of(handle).next() {
+            self.arena.read(slot, |page| prefetch(&page[part]));
+        }
+    }
+
+    /// Counts a use of the record, and copies it into `buffer` if it is cached.
+    pub fn get<'a>(&self, handle: &RecordHandle, buffer: &'a mut Vec<u8>) -> Option<Record<'a>> {
+        parts_of(handle).for_each(|(slot, _)| slot.warm());
+        buffer.clear();
+        for (slot, part) in parts_of(handle) {
+            self.arena.read(slot, |page| buffer.extend_from_slice(&page[part]))?;
+        }
+        Some(Record::parse(buffer))
+    }
+
+    /// Takes note of a block that had to be read, and may keep it.
+    pub(crate) fn offer(&self, handle: &RecordHandle, payload: &[u8]) {
+        let Some(mut state) = self.state.try_lock() else { return };
+        let Segment { slots, blob, .. } = &*handle.segment;
+        if !slots.is_known.swap(true, Relaxed) {
+            state.known.push(Known {
+                segment: Arc::downgrade(&handle.segment),
+                slots: slots.clone(),
+                unloaded_blocks: 0..blob.id().blocks() as usize,
+            });
+        }
+        for (page, bytes) in pages_of(handle.block as usize, payload) {
+            state.crowded_out += usize::from(state.frames.free() == 0);
+            state.frames.admit(&self.arena, slots, page, bytes);
+        }
+    }
+
+    /// The memory that the cache takes now, all of which is resident.
+    pub fn used_bytes(&self) -> usize {
+        self.state.lock().frames.len() * PAGE_BYTES
+    }
+
+    /// Gives memory back to the system, down to the new budget, before it returns.
+    pub fn set_budget(&self, budget_bytes: usize) {
+        self.state.lock().budget_frames = self.arena.max_frames().min(budget_bytes / PAGE_BYTES);
+        loop {
+            let mut state = self.state.lock();
+            if state.frames.len() <= state.budget_frames {
+                return;
+            }
+            state.frames.remove_chunk();
+            let chunk = self.arena.replace(state.frames.len(), None);
+            drop((state, chunk));
+        }
+    }
+
+    /// Frees the pages of segments that are gone, lets heat fade, and grows as misses demand.
+    /// Returns whether the budget was too small for that.
+    pub fn tend(&self) -> bool {
+        let mut state = self.state.lock();
+        let State { known, frames, crowded_out, misses, .. } = &mut *state;
+        for gone in known.extract_if(.., |known| known.segment.strong_count() == 0) {
+            gone.slots.pages.iter().filter_map(Slot::frame).for_each(|frame| frames.evict(frame));
+        }
+        let demand = std::mem::take(crowded_out);
+        *misses += demand;
+        let mut cooling = Vec::new();
+        if *misses > MISSES_PER_COOLING * frames.len().max(CHUNK_FRAMES) {
+            *misses = 0;
+            cooling.extend(known.iter().map(|known| known.slots.clone()));
+        }
+        drop(state);
+
+        cooling.iter().flat_map(|slots| &slots.pages).for_each(Slot::cool);
+        !(0..demand.div_ceil(CHUNK_FRAMES)).all(|_| self.grow())
+    }
+
+    fn grow(&self) -> bool {
+        let has_room = |state: &State| state.frames.len() + CHUNK_FRAMES <= state.budget_frames;
+        if !has_room(&self.state.lock()) {
+            return false;
+        }
+        let Ok(chunk) = map_chunk() else { return false };
+        let mut state = self.state.lock();
+        let still_has_room = has_room(&state);
+        if still_has_room {
+            self.arena.replace(state.frames.len(), Some(chunk));
+            state.frames.add_chunk();
+        }
+        still_has_room
+    }
+
+    /// Reads the next stretch of a segment into free frames, which is far cheaper than missing each
+    /// of its blocks. It blocks, and returns whether there may be more to do.
+    pub fn preload(&self) -> bool {
+        let Some((segment, blocks)) = self.next_to_preload() else { return false };
+        // A damaged block is left for the search or the scrub that will report it.
+        let _ = segment.blob.visit(blocks.start as u64..blocks.end as u64, |block, payload| {
+            let frames = &mut self.state.lock().frames;
+            for (page, bytes) in pages_of(block as usize, payload) {
+                frames.admit(&self.arena, &segment.slots, page, bytes);
+            }
+        });
+        true
+    }
+
+    fn next_to_preload(&self) -> Option<(Arc<Segment>, Range<usize>)> {
+        let is_unloaded = |known: &Known| !known.unloaded_blocks.is_empty();
+        let state = self.state.lock();
+        let pages: usize = state.known.iter().map(|known| known.slots.pages.len()).sum();
+        let is_due =
+            pages <= PRELOAD_IF_ONE_IN * state.budget_frames && state.known.iter().any(is_unloaded);
+        let has_room = state.frames.free() >= CHUNK_BYTES / PAGE_BYTES;
+        drop(state);
+        if !(is_due && (has_room || self.grow())) {
+            return None;
+        }
+        let mut state = self.state.lock();
+        let known = state.known.iter_mut().find(|known| is_unloaded(known))?;
+        let segment = known.segment.upgrade()?;
+        let Range { start, end } = known.unloaded_blocks;
+        let next = end.min(start + (CHUNK_BYTES / segment.blob.id().block_bytes()).max(1));
+        known.unloaded_blocks.start = next;
+        Some((segment, start..next))
+    }
+}
+
+/// The pages that a record lies on, each with the record's part of it.
+fn parts_of(handle: &RecordHandle) -> impl Iterator<Item = (&Slot, Range<usize>)> {
+    let Range { start, end } = handle.bytes_in_file();
+    (start / PAGE_BYTES..end.div_ceil(PAGE_BYTES)).map(move |page| {
+        let origin = page * PAGE_BYTES;
+        let part = start.saturating_sub(origin)..(end - origin).min(PAGE_BYTES);
+        (&handle.segment.slots.pages[page], part)
+    })
+}
+
+/// Cuts a block into pages, each with its number in the file.
+fn pages_of(block: usize, payload: &[u8]) -> impl Iterator<Item = (usize, &[u8])> {
+    (block * payload.len().div_ceil(PAGE_BYTES)..).zip(payload.chunks(PAGE_BYTES))
+}

@@ -1,0 +1,69 @@
+//! What the cache knows of each page of a segment: how much it is used, and where it is kept.
+
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicU32};
+
+const HEAT_BITS: u32 = 4;
+const MAX_HEAT: u32 = (1 << HEAT_BITS) - 1;
+pub(super) const MAX_FRAMES: usize = (u32::MAX >> HEAT_BITS) as usize;
+
+/// A page's heat in the low bits. Above them is one more than its frame, or zero if it has none.
+#[derive(Default)]
+pub(super) struct Slot(AtomicU32);
+
+impl Slot {
+    pub fn frame(&self) -> Option<usize> {
+        ((self.0.load(Acquire) >> HEAT_BITS) as usize).checked_sub(1)
+    }
+
+    pub fn set_frame(&self, frame: Option<usize>) {
+        let bits = frame.map_or(0, |frame| frame as u32 + 1) << HEAT_BITS;
+        self.0.update(Release, Relaxed, |old| bits | old & MAX_HEAT);
+    }
+
+    /// How often the page has been wanted lately, whether or not it was cached.
+    pub fn heat(&self) -> u32 {
+        self.0.load(Relaxed) & MAX_HEAT
+    }
+
+    pub fn warm(&self) {
+        self.change_heat(|heat| (heat + 1).min(MAX_HEAT));
+    }
+
+    pub fn cool(&self) {
+        self.change_heat(|heat| heat / 2);
+    }
+
+    /// Heat is only a hint, so a change that loses a race is dropped. The hottest pages, which
+    /// threads share the most, are not written at all.
+    fn change_heat(&self, change: impl Fn(u32) -> u32) {
+        let old = self.0.load(Relaxed);
+        let new = old & !MAX_HEAT | change(old & MAX_HEAT);
+        if new != old {
+            let _ = self.0.compare_exchange(old, new, Relaxed, Relaxed);
+        }
+    }
+}
+
+/// One segment's slots. They cost a thousandth of its size.
+pub(crate) struct Slots {
+    pub(super) pages: Box<[Slot]>,
+    /// Whether the cache has met the segment.
+    pub(super) is_known: AtomicBool,
+}
+
+impl Slots {
+    pub fn new(pages: usize) -> Self {
+        let pages = std::iter::repeat_with(Slot::default).take(pages).collect();
+        Self { pages, is_known: AtomicBool::new(false) }
+    }
+
+    /// Starts to load a slot that is about to be looked up.
+    pub fn prefetch(&self, page: usize) {
+        self.pages.get(page).into_iter().for_each(trellis_vector::prefetch);
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        size_of_val(&*self.pages)
+    }
+}

@@ -1,20 +1,19 @@
 //! Exact nearest neighbours by brute force. It shares no code with the index that it judges.
 //!
-//! A blocked matrix product rules out nearly every row. That form of the distance loses digits to
-//! cancellation, so the rows that it cannot rule out are measured again directly.
+//! The [`sieve`] rules out nearly every row, by a bound that is never more than its distance. The
+//! rows that it cannot rule out are measured directly.
+
+mod sieve;
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use ndarray::linalg::general_mat_mul;
-use ndarray::{ArrayView2, ArrayViewMut2};
 use rayon::prelude::*;
 use trellis_types::Metric;
 
-const BLOCK_ROWS: usize = 1024;
-const BLOCK_QUERIES: usize = 256;
-/// A generous bound on the product's rounding error, relative to the squared norms.
-const PRODUCT_ERROR: f32 = 1e-5;
+use self::sieve::{QUERIES, ROWS, Tiles};
+
+const BLOCK_ROWS: usize = 512;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Neighbour {
@@ -73,12 +72,11 @@ impl ExactSearch<'_> {
     ) -> Vec<Vec<Neighbour>> {
         assert!(self.k > 0);
         let none = || vec![Vec::new(); self.queries.len() / self.dim];
-        let mut queries = self.queries.to_vec();
-        let query_terms = self.prepare(&mut queries);
+        let queries = Tiles::<QUERIES>::new(self.metric, self.dim, self.queries);
         let next = AtomicU64::new(ids.start);
         let scan = |_| {
             let mut nearest = none();
-            let mut products = vec![0.0; BLOCK_QUERIES * BLOCK_ROWS];
+            let mut limits = vec![f32::INFINITY; nearest.len()];
             loop {
                 let first = next.fetch_add(BLOCK_ROWS as u64, Ordering::Relaxed);
                 if first >= ids.end {
@@ -86,26 +84,17 @@ impl ExactSearch<'_> {
                 }
                 let mut rows = vec![0.0; BLOCK_ROWS.min((ids.end - first) as usize) * self.dim];
                 fill(first, &mut rows);
-                let mut prepared = rows.clone();
-                let row_terms = self.prepare(&mut prepared);
-                for (block, queries) in queries.chunks(BLOCK_QUERIES * self.dim).enumerate() {
-                    let products = self.multiply(queries, &prepared, &mut products);
-                    for (query, products) in
-                        (block * BLOCK_QUERIES..).zip(products.chunks(row_terms.len()))
-                    {
-                        let nearest: &mut Vec<Neighbour> = &mut nearest[query];
-                        let worst = nearest.get(self.k - 1).map_or(f32::INFINITY, |n| n.distance);
-                        for_each_below(worst - query_terms[query], products, &row_terms, |row| {
-                            let id = first + row as u64;
-                            if visible(query, id) {
-                                let query = &self.queries[query * self.dim..][..self.dim];
-                                let row = &rows[row * self.dim..][..self.dim];
-                                let distance = distance(self.metric, query, row);
-                                self.offer(nearest, Neighbour { id, distance });
-                            }
-                        });
+                let tiles = Tiles::<ROWS>::new(self.metric, self.dim, &rows);
+                sieve::sift(&queries, &tiles, &mut limits, &mut |query, row| {
+                    let (id, nearest) = (first + row as u64, &mut nearest[query]);
+                    if visible(query, id) {
+                        let query = &self.queries[query * self.dim..][..self.dim];
+                        let row = &rows[row * self.dim..][..self.dim];
+                        let distance = distance(self.metric, query, row);
+                        self.offer(nearest, Neighbour { id, distance });
                     }
-                }
+                    nearest.get(self.k - 1).map_or(f32::INFINITY, |kth| kth.distance)
+                });
             }
         };
         (0..rayon::current_num_threads()).into_par_iter().map(scan).reduce(none, |mut all, part| {
@@ -116,50 +105,10 @@ impl ExactSearch<'_> {
         })
     }
 
-    /// Rescales vectors, and returns a term for each, such that the terms of two vectors less
-    /// their product is never more than their distance.
-    fn prepare(&self, vectors: &mut [f32]) -> Vec<f32> {
-        let prepare = |vector: &mut [f32]| {
-            let square: f32 = vector.iter().map(|x| x * x).sum();
-            let (scale, term) = match self.metric {
-                Metric::L2 => (std::f32::consts::SQRT_2, square * (1.0 - PRODUCT_ERROR)),
-                Metric::Cosine => (square.sqrt().recip(), 0.5 - PRODUCT_ERROR),
-                Metric::Dot => (1.0, -square * PRODUCT_ERROR),
-            };
-            vector.iter_mut().for_each(|x| *x *= scale);
-            term
-        };
-        vectors.chunks_exact_mut(self.dim).map(prepare).collect()
-    }
-
-    fn multiply<'a>(&self, queries: &[f32], rows: &[f32], room: &'a mut [f32]) -> &'a [f32] {
-        let [queries, rows] = [queries, rows].map(|vectors| {
-            ArrayView2::from_shape((vectors.len() / self.dim, self.dim), vectors)
-                .expect("whole vectors")
-        });
-        let products = &mut room[..queries.nrows() * rows.nrows()];
-        let mut view = ArrayViewMut2::from_shape((queries.nrows(), rows.nrows()), &mut *products)
-            .expect("cut to size above");
-        general_mat_mul(1.0, &queries, &rows.t(), 0.0, &mut view);
-        products
-    }
-
     fn offer(&self, nearest: &mut Vec<Neighbour>, new: Neighbour) {
         let place = nearest.partition_point(|old| (old.distance, old.id) < (new.distance, new.id));
         nearest.insert(place, new);
         nearest.truncate(self.k);
-    }
-}
-
-/// Calls `found` with each row whose term less its product is at most `limit`.
-fn for_each_below(limit: f32, products: &[f32], terms: &[f32], mut found: impl FnMut(usize)) {
-    const RUN: usize = 64;
-    for (run, (products, terms)) in products.chunks(RUN).zip(terms.chunks(RUN)).enumerate() {
-        let below = products.iter().zip(terms).map(|(product, term)| term - product <= limit);
-        // Counting vectorises, and most runs hold nothing.
-        if below.clone().map(u32::from).sum::<u32>() > 0 {
-            below.enumerate().filter(|row| row.1).for_each(|(row, _)| found(run * RUN + row));
-        }
     }
 }
 

@@ -1,0 +1,150 @@
+//! Rules out pairs of a query and a row, a tile of them at a time, mostly from their first components.
+//!
+//! Under every metric, a distance is half the squared distance between rescaled vectors, plus a term
+//! for each. A sum over some of the components is a lower bound. So a tile is summed in stages,
+//! and given up as soon as every pair in it is farther apart than its query's limit.
+
+use std::array::from_fn;
+use std::f32::consts::SQRT_2;
+
+use trellis_types::Metric;
+
+/// A tile's sums fill eight AVX-512 registers.
+pub const ROWS: usize = 32;
+pub const QUERIES: usize = 4;
+const STAGE_COMPONENTS: usize = 16;
+/// A generous bound on the rounding error of a sum, relative to the squared norms.
+const ROUNDING: f32 = 1e-5;
+
+/// Rescaled vectors, side by side in groups of `N`.
+pub struct Tiles<const N: usize> {
+    count: usize,
+    stages_per_tile: usize,
+    stages: Vec<Stage<N>>,
+}
+
+#[derive(Clone)]
+#[repr(C, align(64))]
+struct Stage<const N: usize> {
+    components: [[f32; N]; STAGE_COMPONENTS],
+    /// Each vector's term, plus half the squares of its components up to the end of this stage.
+    bases: [f32; N],
+}
+
+/// Takes a query and a row that may be within the query's limit, and returns its new limit.
+pub type Found<'a> = &'a mut dyn FnMut(usize, usize) -> f32;
+
+impl<const N: usize> Tiles<N> {
+    pub fn new(metric: Metric, dim: usize, vectors: &[f32]) -> Self {
+        let (count, stages_per_tile) = (vectors.len() / dim, dim.div_ceil(STAGE_COMPONENTS));
+        let vacant = Stage { components: [[0.0; N]; STAGE_COMPONENTS], bases: [f32::INFINITY; N] };
+        let mut stages = vec![vacant; count.div_ceil(N) * stages_per_tile];
+        let square = |part: &[f32]| part.iter().map(|x| x * x).sum::<f32>();
+        for (position, vector) in vectors.chunks_exact(dim).enumerate() {
+            let whole: f32 = vector.chunks(STAGE_COMPONENTS).map(square).sum();
+            let (scale, mut base) = match metric {
+                Metric::L2 => (SQRT_2, -whole * ROUNDING),
+                Metric::Cosine => (whole.sqrt().recip(), -ROUNDING),
+                Metric::Dot => (1.0, -whole * (0.5 + ROUNDING)),
+            };
+            let (tile, lane) = (position / N, position % N);
+            let stages = &mut stages[tile * stages_per_tile..];
+            for (stage, part) in stages.iter_mut().zip(vector.chunks(STAGE_COMPONENTS)) {
+                stage.components.iter_mut().zip(part).for_each(|(all, x)| all[lane] = x * scale);
+                base += 0.5 * scale * scale * square(part);
+                stage.bases[lane] = base;
+            }
+        }
+        Self { count, stages_per_tile, stages }
+    }
+
+    fn iter(&self) -> impl Iterator<Item = (usize, &[Stage<N>])> {
+        (0..).step_by(N).zip(self.stages.chunks_exact(self.stages_per_tile))
+    }
+}
+
+/// Calls `found` for every pair whose distance is at most its query's limit, and for a few more.
+#[allow(unsafe_code)]
+pub fn sift(queries: &Tiles<QUERIES>, rows: &Tiles<ROWS>, limits: &mut [f32], found: Found) {
+    #[cfg(target_arch = "x86_64")]
+    {
+        #[target_feature(enable = "avx512f")]
+        fn avx512(queries: &Tiles<QUERIES>, rows: &Tiles<ROWS>, limits: &mut [f32], found: Found) {
+            sift_with(queries, rows, limits, found, f32::mul_add);
+        }
+        #[target_feature(enable = "avx2,fma")]
+        fn avx2(queries: &Tiles<QUERIES>, rows: &Tiles<ROWS>, limits: &mut [f32], found: Found) {
+            sift_with(queries, rows, limits, found, f32::mul_add);
+        }
+
+        if is_x86_feature_detected!("avx512f") {
+            // SAFETY: the CPU has the feature.
+            return unsafe { avx512(queries, rows, limits, found) };
+        }
+        if is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma") {
+            // SAFETY: the CPU has the features.
+            return unsafe { avx2(queries, rows, limits, found) };
+        }
+    }
+    sift_with(queries, rows, limits, found, |a, b, sum| a * b + sum);
+}
+
+#[inline(always)]
+fn sift_with(
+    queries: &Tiles<QUERIES>,
+    rows: &Tiles<ROWS>,
+    limits: &mut [f32],
+    found: Found,
+    multiply_add: impl Fn(f32, f32, f32) -> f32 + Copy,
+) {
+    for ((first_query, query_tile), limits) in queries.iter().zip(limits.chunks_mut(QUERIES)) {
+        for (first_row, row_tile) in rows.iter() {
+            let tile_limits = from_fn(|query| limits.get(query).copied().unwrap_or(0.0));
+            let Some(bounds) = bounds(query_tile, row_tile, tile_limits, multiply_add) else {
+                continue;
+            };
+            for ((query, limit), bounds) in (first_query..).zip(&mut *limits).zip(bounds) {
+                for (row, bound) in (first_row..rows.count).zip(bounds) {
+                    if bound <= *limit {
+                        *limit = found(query, row);
+                    }
+                }
+            }
+        }
+    }
+}
+
+/// The bounds of a tile's pairs, unless all are over their limits.
+#[inline(always)]
+fn bounds(
+    queries: &[Stage<QUERIES>],
+    rows: &[Stage<ROWS>],
+    limits: [f32; QUERIES],
+    multiply_add: impl Fn(f32, f32, f32) -> f32,
+) -> Option<[[f32; ROWS]; QUERIES]> {
+    let mut products = [[0.0; ROWS]; QUERIES];
+    for (queries, rows) in queries.iter().zip(rows) {
+        for (own, others) in queries.components.iter().zip(&rows.components) {
+            for query in 0..QUERIES {
+                for row in 0..ROWS {
+                    let sum = &mut products[query][row];
+                    *sum = multiply_add(own[query], others[row], *sum);
+                }
+            }
+        }
+        let mut is_near = [false; ROWS];
+        for query in 0..QUERIES {
+            let limit = limits[query] - queries.bases[query];
+            for row in 0..ROWS {
+                is_near[row] |= rows.bases[row] - products[query][row] <= limit;
+            }
+        }
+        if is_near == [false; ROWS] {
+            return None;
+        }
+    }
+    let (queries, rows) = (queries.last()?, rows.last()?);
+    Some(from_fn(|query| {
+        from_fn(|row| rows.bases[row] - products[query][row] + queries.bases[query])
+    }))
+}

@@ -4,10 +4,12 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::value_parser;
+use serde::{Deserialize, Serialize};
 use trellis_api::limits::{DEFAULT_DEADLINE_MS, DEFAULT_K, DEFAULT_TARGET_RECALL};
 use trellis_types::{Datatype, Metric};
 
 use crate::data::{Shape, StateFile};
+use crate::measure::P99_UNDER_MS;
 
 /// Generates data, drives load and checks the answers. Exits 1 if any answer is wrong.
 #[derive(Debug, clap::Args)]
@@ -37,6 +39,14 @@ pub enum Command {
     Replace(Replace),
     /// Grow a new collection by upserts that drift from region to region, then compare it with an import.
     Grow(Grow),
+    /// Send a share of the searches for a `run` or `rated` on another machine.
+    Assist {
+        #[command(flatten)]
+        access: trellis_client::Access,
+        /// The host:port to take orders on. Anyone who can reach it can make this process send load.
+        #[arg(long, value_name = "ADDR")]
+        listen: String,
+    },
 }
 
 #[derive(Debug, clap::Args)]
@@ -91,7 +101,7 @@ pub struct Load {
 }
 
 /// How each search is asked.
-#[derive(Clone, Copy, Debug, clap::Args)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, clap::Args)]
 pub struct Asking {
     #[arg(long, default_value_t = DEFAULT_K, value_parser = value_parser!(u32).range(1..=1000))]
     pub k: u32,
@@ -161,6 +171,9 @@ pub struct Job {
     /// Searches to score for recall. [default: 50 for each second, and at least 5,000]
     #[arg(long, value_parser = count)]
     pub samples: Option<u64>,
+    /// What p99 must stay under. Raise it only where the network alone rules the default out.
+    #[arg(long, default_value_t = P99_UNDER_MS, value_parser = amount)]
+    pub p99_ms: f64,
 }
 
 #[derive(Debug, clap::Args)]
@@ -169,6 +182,9 @@ pub struct Run {
     pub place: Place,
     #[command(flatten)]
     pub job: Job,
+    /// The host:port of other generators, each running `bench assist`, to share the searches with.
+    #[arg(long, value_name = "ADDR", value_delimiter = ',')]
+    pub assistants: Vec<String>,
     /// Searches a second, sent on schedule whatever the replies do (an open loop).
     #[arg(long, value_parser = amount, required_unless_present = "concurrency")]
     pub rate: Option<f64>,
@@ -191,6 +207,9 @@ pub struct Rated {
     pub place: Place,
     #[command(flatten)]
     pub job: Job,
+    /// The host:port of other generators, each running `bench assist`, to share the searches with.
+    #[arg(long, value_name = "ADDR", value_delimiter = ',')]
+    pub assistants: Vec<String>,
     /// The first rate to try. A good guess saves a few probes.
     #[arg(long, default_value = "4k", value_parser = count)]
     pub from: u64,

@@ -3,6 +3,7 @@
 use anyhow::{Result, anyhow};
 
 use crate::args::{Args, Command};
+use crate::load::assist;
 use crate::workload::{Finding, freshness, generate, grow, import, job, rated, recall, replace};
 
 /// Blocks until the workload ends. It makes its own threads, so call it outside any runtime.
@@ -16,6 +17,7 @@ pub fn run(args: Args) -> Result<()> {
         Command::Freshness(options) => print(freshness::run(options)?, args.json),
         Command::Replace(options) => print(replace::run(options)?, args.json),
         Command::Grow(options) => print(grow::run(options)?, args.json),
+        Command::Assist { access, listen } => assist(access, listen),
     }
 }
 

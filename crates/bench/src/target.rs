@@ -51,6 +51,8 @@ pub struct Target {
     pub population: Population,
     /// Absent if the collection is only read.
     pub state_file: Option<StateFile>,
+    /// The addresses of other generators that share in its searches.
+    pub assistants: Vec<String>,
 }
 
 impl Target {
@@ -110,7 +112,16 @@ impl Target {
     ) -> Self {
         let (access, name) = (place.access.clone(), place.collection.clone());
         let schema = collection.settings().schema();
-        Self { access, name, schema, control, vectors, population, state_file: None }
+        Self {
+            access,
+            name,
+            schema,
+            control,
+            vectors,
+            population,
+            state_file: None,
+            assistants: Vec::new(),
+        }
     }
 
     pub fn standin(&self) -> Arc<Standin> {

@@ -1,12 +1,12 @@
 //! The checks that are cheap enough to make on every reply, full or partial.
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use trellis_api::Hit;
 
 use super::{FIRST_PROBE_ID, Ledger, Span};
 
 /// A way in which an answer can be wrong, as opposed to approximate.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum Breach {
     TooManyHits {
@@ -41,7 +41,7 @@ pub enum Breach {
 }
 
 /// How many answers were wrong, with the first few of them.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Breaches {
     pub count: u64,
     pub examples: Vec<Breach>,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::distr::weighted::WeightedIndex;
 use rand::rngs::Xoshiro256PlusPlus as Random;
 use rand::{RngExt, SeedableRng};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use trellis_standin::{REGIONS, Standin, Stream};
 
 /// How long the same region stays hottest.
@@ -15,7 +15,7 @@ const HEAT_MOVES_EVERY: Duration = Duration::from_secs(30);
 const HOT_SPOT_SHARE: f64 = 0.4;
 
 /// Where searches are aimed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum Shape {
     /// Drawn like the data.
@@ -55,8 +55,8 @@ impl Queries {
 /// Stand-in queries that never repeat, however skewed, because a repeat would flatter a cache.
 pub struct Traffic {
     standin: Arc<Standin>,
-    set: u32,
-    shape: Shape,
+    pub set: u32,
+    pub shape: Shape,
     zipf: WeightedIndex<f64>,
 }
 

@@ -1,10 +1,12 @@
 //! Putting a cluster under load. A [`Trial`] is one run, with threads that search and one that writes.
 
+mod assistant;
 mod pace;
 mod searches;
 mod trial;
 mod writes;
 
+pub use assistant::assist;
 pub use pace::Clock;
 pub use trial::{Pace, Trial};
 pub use writes::Writer;

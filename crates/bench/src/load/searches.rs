@@ -1,37 +1,80 @@
-//! One thread's share of a trial's searches: sending each, checking its reply and counting it.
+//! One generator's share of a trial's searches: sending each, checking its reply and counting it.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
 use std::time::Duration;
 
 use anyhow::Result;
 use futures::StreamExt;
-use trellis_client::{Client, SearchRequest};
+use trellis_client::{Access, Client, SearchRequest};
 
-use super::pace::{open_loop, poisson};
-use super::trial::{Pace, Run};
-use crate::answers::{Sample, Span, check};
+use super::pace::{Clock, open_loop, poisson};
+use super::trial::{Pace, Trial, join};
+use crate::answers::{Ledger, Sample, Span, check, check_order};
+use crate::data::Queries;
 use crate::measure::{Ending, SearchTally};
+use crate::target::Connection;
 
-pub struct Searcher<'a> {
-    pub run: &'a Run<'a>,
-    pub client: &'a Client,
-    pub thread: u64,
-    pub threads: u64,
+pub struct Searches<'a> {
+    pub trial: &'a Trial,
+    pub collection: &'a str,
+    pub queries: &'a Queries,
+    /// Only the generator that makes the writes has one.
+    pub ledger: Option<&'a Ledger>,
+    pub clock: Clock,
+    pub stop: &'a AtomicBool,
+    /// Which of the trial's generators this is.
+    pub generator: u64,
 }
 
-impl Searcher<'_> {
-    pub async fn drive(&self) -> Result<SearchTally> {
-        let Run { trial, queries, clock, .. } = self.run;
-        let (deadline, samples) = (trial.asking.deadline(), trial.samples.div_ceil(self.threads));
-        let mut tally = SearchTally::new(trial.warm_up, deadline, samples as usize, self.thread);
-        let mut numbers = (self.thread..queries.count()).step_by(self.threads as usize);
+/// One connection for each of a generator's search threads.
+pub fn connect_threads(
+    trial: &Trial,
+    access: &Access,
+    collection: &str,
+) -> Result<Vec<Connection>> {
+    let connect = |_| {
+        let connection = Connection::for_one_thread(access)?;
+        connection.runtime.block_on(connection.client.prepare(collection))?;
+        Ok(connection)
+    };
+    (0..trial.threads()).map(connect).collect()
+}
+
+impl Searches<'_> {
+    /// Runs a thread on each connection, and returns when all have ended.
+    pub fn drive(&self, connections: &[Connection]) -> Result<SearchTally> {
+        let first = self.generator * self.trial.threads();
+        let tallies: Result<Vec<_>> = thread::scope(|scope| {
+            let threads: Vec<_> = (first..)
+                .zip(connections)
+                .map(|(thread, Connection { client, runtime })| {
+                    scope.spawn(move || runtime.block_on(self.drive_thread(client, thread)))
+                })
+                .collect();
+            threads.into_iter().map(join).collect()
+        });
+        Ok(tallies?.into_iter().reduce(SearchTally::merge).expect("a thread or more"))
+    }
+
+    /// `thread` counts through those of all generators.
+    async fn drive_thread(&self, client: &Client, thread: u64) -> Result<SearchTally> {
+        let Self { trial, queries, clock, stop, .. } = self;
+        let threads = trial.generators * trial.threads();
+        let (deadline, samples) =
+            (trial.asking.deadline(), trial.samples.div_ceil(trial.threads()));
+        let mut tally = SearchTally::new(trial.warm_up, deadline, samples as usize, thread);
+        let mut numbers = (thread..queries.count()).step_by(threads as usize);
+        let goes_on = || !stop.load(Ordering::Relaxed);
         match trial.pace {
             Pace::Open { per_s } => {
-                let schedule = poisson(per_s / self.threads as f64, trial.end(), self.thread);
+                let schedule = poisson(per_s / threads as f64, trial.end(), thread);
                 open_loop(
                     *clock,
-                    schedule.take_while(|_| !self.run.is_stopped()),
+                    schedule.take_while(|_| goes_on()),
                     |due| {
-                        self.search(numbers.next().expect("open loops have endless queries"), due)
+                        let number = numbers.next().expect("open loops have endless queries");
+                        self.search(client, number, due)
                     },
                     |(sample, ending)| tally.record(sample, ending),
                 )
@@ -40,9 +83,9 @@ impl Searcher<'_> {
             Pace::Closed { in_flight } => {
                 let searches = numbers
                     .map(|number| (number, clock.now()))
-                    .take_while(|&(_, now)| now < trial.end() && !self.run.is_stopped())
-                    .map(|(number, now)| self.search(number, now));
-                let share = (in_flight + self.thread) / self.threads;
+                    .take_while(|&(_, now)| now < trial.end() && goes_on())
+                    .map(|(number, now)| self.search(client, number, now));
+                let share = ((in_flight + thread) / threads).max(1);
                 let mut searches = futures::stream::iter(searches).buffer_unordered(share as usize);
                 while let Some((sample, ending)) = searches.next().await {
                     tally.record(sample, ending);
@@ -52,8 +95,8 @@ impl Searcher<'_> {
         Ok(tally)
     }
 
-    async fn search(&self, number: u64, due: Duration) -> (Sample, Ending) {
-        let Run { trial, target, queries, ledger, clock, .. } = self.run;
+    async fn search(&self, client: &Client, number: u64, due: Duration) -> (Sample, Ending) {
+        let Self { trial, collection, queries, ledger, clock, .. } = self;
         let asking = trial.asking;
         let too_late = due + asking.deadline();
         let failed = |span, reason| {
@@ -72,13 +115,17 @@ impl Searcher<'_> {
             trace: true,
         };
         let sent = clock.now();
-        let result = self.client.search(&target.name, request).await;
+        let result = client.search(collection, request).await;
         let span = Span { sent, answered: clock.now() };
         let reply = match result {
             Ok(reply) => reply,
             Err(error) => return failed(span, error.code.name()),
         };
-        match check(&reply.hits, asking.k as usize, span, ledger) {
+        let checked = match ledger {
+            Some(ledger) => check(&reply.hits, asking.k as usize, span, ledger),
+            None => check_order(&reply.hits, asking.k as usize),
+        };
+        match checked {
             Err(breach) => (Sample { number, due, span, hits: Vec::new() }, Ending::Wrong(breach)),
             Ok(()) if span.answered > too_late => failed(span, "late"),
             Ok(()) => (

@@ -6,22 +6,23 @@ use std::thread::{self, ScopedJoinHandle};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
+use super::assistant::Assistant;
 use super::pace::{Clock, poisson};
-use super::searches::Searcher;
+use super::searches::{Searches, connect_threads};
 use super::writes::Writer;
 use crate::answers::Ledger;
 use crate::args::{Asking, Job};
 use crate::data::{Queries, Write};
-use crate::measure::{Monitor, Observed, SearchTally, WriteTally};
+use crate::measure::{Monitor, Observed, P99_UNDER_MS, WriteTally};
 use crate::target::{Connection, Target};
 
 /// Keeps a thread about half idle, so that searches seldom queue in the generator.
 const SEARCHES_PER_THREAD_S: f64 = 6_000.0;
 const IN_FLIGHT_PER_THREAD: u64 = 64;
 
-#[derive(Clone, Copy, Debug, Serialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Pace {
     /// Searches leave on a schedule. Only this shows the latency that users would see.
@@ -30,7 +31,7 @@ pub enum Pace {
     Closed { in_flight: u64 },
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Trial {
     pub pace: Pace,
     pub asking: Asking,
@@ -42,13 +43,15 @@ pub struct Trial {
     pub duration: Duration,
     /// How many searches to keep for scoring.
     pub samples: u64,
+    pub p99_under_ms: f64,
+    /// How many processes share the searches.
+    pub generators: u64,
 }
 
 /// What the threads of a trial share while it runs.
 pub struct Run<'a> {
     pub trial: &'a Trial,
     pub target: &'a Target,
-    pub queries: &'a Queries,
     pub ledger: &'a Ledger,
     pub clock: Clock,
     pub unanswered_writes: AtomicU64,
@@ -73,6 +76,8 @@ impl Trial {
             warm_up: job.warm_up,
             duration,
             samples: job.samples.unwrap_or((50 * duration.as_secs()).max(5000)),
+            p99_under_ms: job.p99_ms,
+            generators: 1,
         }
     }
 
@@ -87,6 +92,8 @@ impl Trial {
             warm_up: Duration::ZERO,
             duration: Duration::MAX,
             samples: queries.count(),
+            p99_under_ms: P99_UNDER_MS,
+            generators: 1,
         }
     }
 
@@ -116,31 +123,30 @@ impl Trial {
     ) -> Result<Observed> {
         let ledger = self.blank_ledger(target)?;
         let writing = Connection::for_one_thread(&target.access)?;
-        let searching: Vec<_> =
-            (0..self.threads()).map(|_| connect_to_search(target)).collect::<Result<_>>()?;
+        let searching = connect_threads(self, &target.access, &target.name)?;
+        let mut assistants = Assistant::brief_all(target, self, queries)?;
         let mut monitor = Monitor::start(target)?;
 
+        assistants.iter_mut().try_for_each(Assistant::start)?;
         let (clock, unanswered_writes) = (Clock::start(), AtomicU64::new(0));
-        let run =
-            &Run { trial: self, target, queries, ledger: &ledger, clock, unanswered_writes, stop };
+        let run = &Run { trial: self, target, ledger: &ledger, clock, unanswered_writes, stop };
+        let searches = Searches {
+            trial: self,
+            collection: &target.name,
+            queries,
+            ledger: Some(&ledger),
+            clock,
+            stop,
+            generator: 0,
+        };
         let (searches, writes, elapsed) = thread::scope(|scope| {
             let writer = scope.spawn(|| writing.runtime.block_on(write_both(run, &writing)));
-            let threads = searching.len() as u64;
-            let searchers: Vec<_> = (0..threads)
-                .zip(&searching)
-                .map(|(thread, Connection { client, runtime })| {
-                    let searcher = Searcher { run, client, thread, threads };
-                    scope.spawn(move || runtime.block_on(searcher.drive()))
-                })
-                .collect();
-            let is_over = || {
-                searchers.iter().all(ScopedJoinHandle::is_finished)
-                    && (writer.is_finished() || clock.now() >= self.end())
-            };
+            let searcher = scope.spawn(|| searches.drive(&searching));
+            let is_over =
+                || searcher.is_finished() && (writer.is_finished() || clock.now() >= self.end());
             let elapsed =
                 monitor.watch(target, clock, self.warm_up, &run.unanswered_writes, is_over);
-            let searches: Result<Vec<_>> = searchers.into_iter().map(join).collect();
-            (searches, join(writer), elapsed)
+            (join(searcher), join(writer), elapsed)
         });
 
         let [(inserts, inserts_end), (deletes, deletes_end)] = writes?;
@@ -149,7 +155,10 @@ impl Trial {
             (progress.next, progress.owed) = (end, ledger.unsaved(write, end));
         }
         target.save(&target.population)?;
-        let searches = searches?.into_iter().reduce(SearchTally::merge).expect("a thread or more");
+        let mut searches = searches?;
+        for assistant in assistants {
+            searches = searches.merge(assistant.finish()?);
+        }
         let measured = elapsed.min(self.end()).saturating_sub(self.warm_up);
         Ok(Observed { trial: *self, measured, searches, inserts, deletes, monitor, ledger })
     }
@@ -166,23 +175,20 @@ impl Trial {
         Ok(Ledger::new(population.clone(), inserts, deletes))
     }
 
-    fn threads(&self) -> u64 {
+    /// How many threads each generator searches with.
+    pub fn threads(&self) -> u64 {
         let chosen = self.asking.threads.map(u64::from);
         match self.pace {
             Pace::Open { per_s } => {
-                chosen.unwrap_or((per_s / SEARCHES_PER_THREAD_S).ceil().max(1.0) as u64)
+                let own_per_s = per_s / self.generators as f64;
+                chosen.unwrap_or((own_per_s / SEARCHES_PER_THREAD_S).ceil().max(1.0) as u64)
             }
             Pace::Closed { in_flight } => {
-                chosen.unwrap_or(in_flight.div_ceil(IN_FLIGHT_PER_THREAD)).min(in_flight)
+                let own = (in_flight / self.generators).max(1);
+                chosen.unwrap_or(own.div_ceil(IN_FLIGHT_PER_THREAD)).min(own)
             }
         }
     }
-}
-
-fn connect_to_search(target: &Target) -> Result<Connection> {
-    let connection = Connection::for_one_thread(&target.access)?;
-    connection.runtime.block_on(connection.client.prepare(&target.name))?;
-    Ok(connection)
 }
 
 async fn write_both(run: &Run<'_>, connection: &Connection) -> Result<[(WriteTally, u64); 2]> {
@@ -192,6 +198,6 @@ async fn write_both(run: &Run<'_>, connection: &Connection) -> Result<[(WriteTal
     Ok(futures::try_join!(inserts.drive(run, &reserved), deletes.drive(run, &reserved))?.into())
 }
 
-fn join<T>(thread: ScopedJoinHandle<T>) -> T {
+pub fn join<T>(thread: ScopedJoinHandle<T>) -> T {
     thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }

@@ -4,12 +4,12 @@ use super::report::Figures;
 use super::servers::ratio;
 
 pub const MIN_RECALL: f64 = 0.95;
-const P99_UNDER_MS: f64 = 15.0;
+pub const P99_UNDER_MS: f64 = 15.0;
 /// Of searches that are partial or errors, and of writes that are not saved.
 const MAX_FAILED_SHARE: f64 = 0.001;
 
 /// Says what was wrong, for each condition that was not met. Recall is judged only if scored.
-pub fn unmet(figures: &Figures) -> Vec<String> {
+pub fn unmet(figures: &Figures, p99_under_ms: f64) -> Vec<String> {
     let Figures { recall, searches, writes, backlog, wrong_answers } = figures;
     let mut unmet = Vec::new();
     if wrong_answers.count > 0 {
@@ -18,7 +18,7 @@ pub fn unmet(figures: &Figures) -> Vec<String> {
     if let Some(recall) = recall.filter(|recall| recall.mean < MIN_RECALL) {
         unmet.push(format!("recall {:.4}", recall.mean));
     }
-    if searches.latency_ms.p99 >= P99_UNDER_MS {
+    if searches.latency_ms.p99 >= p99_under_ms {
         unmet.push(format!("p99 {:.1} ms", searches.latency_ms.p99));
     }
     let incomplete = ratio((searches.partial + searches.errors) as f64, searches.sent as f64);
@@ -49,7 +49,7 @@ mod tests {
         searches.latency_ms.p99 = 14.99;
         (writes.saved, writes.refused) = (999, 1);
         change(&mut figures);
-        unmet(&figures)
+        unmet(&figures, P99_UNDER_MS)
     }
 
     #[test]

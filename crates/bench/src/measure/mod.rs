@@ -9,7 +9,7 @@ mod table;
 mod tally;
 
 pub use backlog::Backlog;
-pub use conditions::MIN_RECALL;
+pub use conditions::{MIN_RECALL, P99_UNDER_MS};
 pub use monitor::Monitor;
 pub use report::{Observed, Report};
 pub use table::mebibytes;

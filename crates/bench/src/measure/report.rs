@@ -32,6 +32,7 @@ pub struct Report {
     pub pace: Pace,
     pub seconds: f64,
     pub k: u32,
+    pub p99_under_ms: f64,
     /// The fewest that any partition has.
     pub replicas: usize,
     #[serde(flatten)]
@@ -67,7 +68,7 @@ pub struct Searches {
     pub sent: u64,
     pub partial: u64,
     pub errors: u64,
-    pub error_reasons: BTreeMap<&'static str, u64>,
+    pub error_reasons: BTreeMap<String, u64>,
     pub full_per_s: f64,
     pub latency_ms: Latency,
     pub handoffs: Spread,
@@ -89,6 +90,8 @@ pub struct Writes {
 /// Shows whether the load generator, and not the cluster, was the limit.
 #[derive(Clone, Debug, Serialize)]
 pub struct Generator {
+    /// How many shared the searches. The CPU is the principal's, and the lateness that of all.
+    pub count: u64,
     pub cores: f64,
     pub cpu_us_per_search: f64,
     pub lateness_ms: Latency,
@@ -155,16 +158,18 @@ impl Observed {
             pace: self.trial.pace,
             seconds,
             k: self.trial.asking.k,
+            p99_under_ms: self.trial.p99_under_ms,
             replicas: last.cluster.partitions.iter().map(|p| p.replicas.len()).min().unwrap_or(0),
             servers: Costs::of(&self.monitor, seconds, sent, self.inserts.saved),
             generator: Generator {
+                count: self.trial.generators,
                 cores: ratio(own_cpu_s, seconds),
-                cpu_us_per_search: ratio(own_cpu_s * 1e6, sent as f64),
+                cpu_us_per_search: ratio(own_cpu_s * 1e6, (sent / self.trial.generators) as f64),
                 lateness_ms: self.searches.lateness.in_ms(),
             },
             network_round_trip_ms: round_trips.in_ms(),
             windows: self.windows(&grades),
-            unmet: conditions::unmet(&figures),
+            unmet: conditions::unmet(&figures, self.trial.p99_under_ms),
             figures,
         }
     }

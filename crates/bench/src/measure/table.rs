@@ -55,7 +55,12 @@ impl Display for Report {
         }
         servers.fmt(f)?;
         let (cpu_us, cores) = (generator.cpu_us_per_search, generator.cores);
-        row!(f, "generator CPU", "{cpu_us:.0} µs a search, {cores:.1} cores")?;
+        row!(
+            f,
+            "generator CPU",
+            "{cpu_us:.0} µs a search, {cores:.1} cores (1 of {})",
+            generator.count
+        )?;
         row!(f, "generator lateness", "{}", generator.lateness_ms)?;
         row!(f, "network round trip", "{}", self.network_round_trip_ms)?;
         if let Pace::Open { .. } = pace {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use hdrhistogram::Histogram;
 use rand::rngs::Xoshiro256PlusPlus as Random;
 use rand::{RngExt, SeedableRng};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use trellis_api::{Outcome, Trace};
 
 use crate::answers::{Breach, Breaches, Sample};
@@ -27,8 +27,32 @@ pub enum Ending {
 }
 
 /// A distribution of small counts.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "Bars", into = "Bars")]
 pub struct Counts(Histogram<u64>);
+
+/// Each value that has occurred, and how often.
+type Bars = Vec<(u64, u64)>;
+
+impl From<Counts> for Bars {
+    fn from(counts: Counts) -> Self {
+        counts
+            .0
+            .iter_recorded()
+            .map(|bar| (bar.value_iterated_to(), bar.count_at_value()))
+            .collect()
+    }
+}
+
+impl From<Bars> for Counts {
+    fn from(bars: Bars) -> Self {
+        let mut counts = Self::default();
+        for (value, count) in bars {
+            counts.0.record_n(value, count).expect("the histogram grows to fit");
+        }
+        counts
+    }
+}
 
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct Spread {
@@ -53,7 +77,7 @@ impl Counts {
 }
 
 /// A distribution of times, kept in microseconds.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Latencies(Counts);
 
 #[derive(Clone, Copy, Debug, Default, Serialize)]
@@ -81,7 +105,7 @@ impl Latencies {
 }
 
 /// The searches that were due in some stretch of time.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Stretch {
     pub sent: u64,
     pub partial: u64,
@@ -98,12 +122,13 @@ impl Stretch {
     }
 }
 
+#[derive(Serialize, Deserialize)]
 pub struct SearchTally {
     warm_up: Duration,
     deadline: Duration,
     /// One for each [`WINDOW`] after the warm-up.
     pub windows: Vec<Stretch>,
-    pub error_reasons: BTreeMap<&'static str, u64>,
+    pub error_reasons: BTreeMap<String, u64>,
     /// From a search's scheduled send to its real one.
     pub lateness: Latencies,
     pub handoffs: Counts,
@@ -112,10 +137,17 @@ pub struct SearchTally {
     /// The warm-up's too: it excuses slowness, but not a wrong answer.
     pub breaches: Breaches,
     /// A uniform choice from all searches, failed ones included.
+    #[serde(skip)]
     pub samples: Vec<Sample>,
     max_samples: usize,
     seen: usize,
+    #[serde(skip, default = "unused_random")]
     random: Random,
+}
+
+/// A tally that has been handed over is only merged.
+fn unused_random() -> Random {
+    Random::seed_from_u64(0)
 }
 
 impl SearchTally {
@@ -163,7 +195,7 @@ impl SearchTally {
         };
         if let Some(reason) = failure {
             window.errors += 1;
-            *self.error_reasons.entry(reason).or_default() += 1;
+            *self.error_reasons.entry(reason.into()).or_default() += 1;
             // A quick refusal must not pass for a quick answer.
             latency = latency.max(self.deadline);
         }

@@ -14,13 +14,16 @@ pub fn run(options: &Run) -> Result<Report> {
     trial.pace = options.concurrency.map_or(trial.pace, |in_flight| Pace::Closed { in_flight });
     trial.inserts_per_s = options.inserts.unwrap_or(trial.inserts_per_s);
     trial.deletes_per_s = options.deletes.unwrap_or(trial.deletes_per_s);
-    hold(&mut Target::of_standin(&options.place)?, &trial, options.job.traffic)
+    let mut target = Target::of_standin(&options.place)?;
+    target.assistants.clone_from(&options.assistants);
+    hold(&mut target, &trial, options.job.traffic)
 }
 
 /// Runs a trial from rest, on queries that have not been asked before, and scores it.
 pub fn hold(target: &mut Target, trial: &Trial, shape: Shape) -> Result<Report> {
     target.settle()?;
     let queries = Queries::Endless(target.new_traffic(shape)?);
+    let trial = Trial { generators: 1 + target.assistants.len() as u64, ..*trial };
     Ok(trial.run(target, &queries)?.score(target, &queries))
 }
 

@@ -39,6 +39,7 @@ pub struct Rating {
 
 pub fn run(options: &Rated) -> Result<Rating> {
     let mut target = Target::of_standin(&options.place)?;
+    target.assistants.clone_from(&options.assistants);
     let traffic = options.job.traffic;
     let mut trials = Vec::new();
     let rated_per_s = find(options.from as f64, |stage, per_s| {
@@ -69,8 +70,8 @@ pub fn run(options: &Rated) -> Result<Rating> {
 /// One stall can spoil the p99 of a short probe, and would then cap the whole search. Overload is
 /// different: it slows the median too.
 fn may_be_a_hiccup(report: &Report) -> bool {
-    const CALM_P50_MS: f64 = 3.0;
-    let calm = report.figures.searches.latency_ms.p50 < CALM_P50_MS;
+    const CALM_SHARE_OF_BOUND: f64 = 0.2;
+    let calm = report.figures.searches.latency_ms.p50 < CALM_SHARE_OF_BOUND * report.p99_under_ms;
     calm && !report.unmet.is_empty() && report.failure().is_none()
 }
 

@@ -6,6 +6,7 @@
 
 use std::array::from_fn;
 use std::f32::consts::SQRT_2;
+use std::hint::black_box;
 
 use trellis_types::Metric;
 
@@ -124,22 +125,24 @@ fn bounds(
 ) -> Option<[[f32; ROWS]; QUERIES]> {
     let mut products = [[0.0; ROWS]; QUERIES];
     for (queries, rows) in queries.iter().zip(rows) {
-        for (own, others) in queries.components.iter().zip(&rows.components) {
-            for query in 0..QUERIES {
-                for row in 0..ROWS {
-                    let sum = &mut products[query][row];
-                    *sum = multiply_add(own[query], others[row], *sum);
-                }
+        // Left to unroll this loop, or to see one over the queries, the optimiser gives up on SIMD.
+        let [mut a, mut b, mut c, mut d] = products;
+        for (own, others) in queries.components.iter().zip(black_box(&rows.components[..])) {
+            for (row, &other) in others.iter().enumerate() {
+                a[row] = multiply_add(own[0], other, a[row]);
+                b[row] = multiply_add(own[1], other, b[row]);
+                c[row] = multiply_add(own[2], other, c[row]);
+                d[row] = multiply_add(own[3], other, d[row]);
             }
         }
-        let mut is_near = [false; ROWS];
-        for query in 0..QUERIES {
-            let limit = limits[query] - queries.bases[query];
-            for row in 0..ROWS {
-                is_near[row] |= rows.bases[row] - products[query][row] <= limit;
-            }
+        products = [a, b, c, d];
+        let limit: [f32; QUERIES] = from_fn(|query| limits[query] - queries.bases[query]);
+        let mut near = 0;
+        for (row, base) in rows.bases.iter().enumerate() {
+            let is_near = |sums: &[f32; ROWS], query: usize| base - sums[row] <= limit[query];
+            near += u32::from(is_near(&a, 0) | is_near(&b, 1) | is_near(&c, 2) | is_near(&d, 3));
         }
-        if is_near == [false; ROWS] {
+        if near == 0 {
             return None;
         }
     }

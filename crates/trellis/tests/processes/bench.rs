@@ -1,6 +1,7 @@
 //! `trellis bench` against real servers: the main job, freshness rounds, and that it notices a
 //! cluster which gives wrong answers.
 
+use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 
 use serde_json::{Value, json};
@@ -47,6 +48,26 @@ fn the_main_job_keeps_its_recall_and_a_second_run_carries_on_from_the_first() {
         assert_eq!(report["writes"]["saved"], 600, "{report}");
     }
     assert_eq!(cluster.check("bench")["live"], ROWS + 2 * (400 - 200));
+}
+
+#[test]
+fn an_assistant_sends_half_of_the_searches_and_all_are_counted() {
+    let cluster = loaded(3);
+    let mut assist =
+        trellis(["bench", "assist", "--listen", "127.0.0.1:0", "--url", cluster.url(0)]);
+    let mut assistant = assist.stdout(Stdio::piped()).spawn().unwrap();
+    let greeting =
+        BufReader::new(assistant.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+    let address = greeting.rsplit(' ').next().unwrap();
+    let words = format!("run --rate 400 --warm-up 0 --seconds 1 --assistants {address}");
+    let output = bench(&cluster, &words).output().unwrap();
+    assistant.kill().unwrap();
+    assistant.wait().unwrap();
+
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_recall_and_no_wrong_answer(&report);
+    assert_eq!(report["searches"]["sent"], 400, "{report}");
+    assert_eq!(report["recall"]["samples"], 200, "{report}");
 }
 
 #[test]

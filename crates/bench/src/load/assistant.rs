@@ -1,0 +1,122 @@
+//! Load generators on other machines, for more searches than one machine can send.
+//!
+//! The *principal* generator makes all of the writes, and so it alone knows what was live when. Its
+//! assistants send equal shares of the searches, check what can be checked without that knowledge,
+//! and hand over their tallies. Recall is sampled from the principal's share.
+//!
+//! A trial is one connection, which carries lines of JSON: an [`Order`], the assistant's word that
+//! it is ready, the principal's word to start, and the tally.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use anyhow::{Context, Result};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use trellis_client::Access;
+use trellis_standin::Standin;
+
+use super::pace::Clock;
+use super::searches::{Searches, connect_threads};
+use super::trial::Trial;
+use crate::data::{Queries, Shape, Traffic};
+use crate::measure::SearchTally;
+use crate::target::Target;
+
+#[derive(Serialize, Deserialize)]
+struct Order {
+    collection: String,
+    seed: u64,
+    query_set: u32,
+    shape: Shape,
+    trial: Trial,
+    /// The assistant's number among the generators. The principal's is 0.
+    generator: u64,
+}
+
+/// The principal's end of one trial's connection.
+pub struct Assistant(Line);
+
+impl Assistant {
+    /// Returns once all of the target's assistants have connected to the cluster.
+    pub fn brief_all(target: &Target, trial: &Trial, queries: &Queries) -> Result<Vec<Self>> {
+        let Queries::Endless(traffic) = queries else { return Ok(Vec::new()) };
+        let brief = |(generator, address): (u64, &String)| {
+            let stream = TcpStream::connect(address).with_context(|| {
+                format!("reaching {address}; start `trellis bench assist` there")
+            })?;
+            let mut line = Line::new(stream)?;
+            line.send(&Order {
+                collection: target.name.clone(),
+                seed: target.population.seed,
+                query_set: traffic.set,
+                shape: traffic.shape,
+                trial: Trial { samples: 0, ..*trial },
+                generator,
+            })?;
+            Ok(Self(line))
+        };
+        let mut all: Vec<_> = (1..).zip(&target.assistants).map(brief).collect::<Result<_>>()?;
+        all.iter_mut().try_for_each(|assistant| assistant.0.receive::<()>())?;
+        Ok(all)
+    }
+
+    pub fn start(&mut self) -> Result<()> {
+        self.0.send(&())
+    }
+
+    pub fn finish(mut self) -> Result<SearchTally> {
+        self.0.receive()
+    }
+}
+
+/// Takes part in one trial after another, for whoever asks, until the process is ended.
+pub fn assist(access: &Access, address: &str) -> Result<()> {
+    let listener = TcpListener::bind(address).with_context(|| format!("listening on {address}"))?;
+    println!("assisting at {}", listener.local_addr()?);
+    loop {
+        if let Err(error) = take_part(access, listener.accept()?.0) {
+            eprintln!("a trial failed: {error:#}");
+        }
+    }
+}
+
+fn take_part(access: &Access, stream: TcpStream) -> Result<()> {
+    let mut line = Line::new(stream)?;
+    let Order { collection, seed, query_set, shape, trial, generator } = line.receive()?;
+    let traffic = Traffic::new(Arc::new(Standin::new(seed)), query_set, shape);
+    let connections = connect_threads(&trial, access, &collection)?;
+    line.send(&())?;
+    line.receive::<()>()?;
+    let searches = Searches {
+        trial: &trial,
+        collection: &collection,
+        queries: &Queries::Endless(traffic),
+        ledger: None,
+        clock: Clock::start(),
+        stop: &AtomicBool::new(false),
+        generator,
+    };
+    line.send(&searches.drive(&connections)?)
+}
+
+struct Line(BufReader<TcpStream>);
+
+impl Line {
+    fn new(stream: TcpStream) -> Result<Self> {
+        stream.set_nodelay(true)?;
+        Ok(Self(BufReader::new(stream)))
+    }
+
+    fn send(&mut self, message: &impl Serialize) -> Result<()> {
+        Ok(self.0.get_mut().write_all((serde_json::to_string(message)? + "\n").as_bytes())?)
+    }
+
+    fn receive<T: DeserializeOwned>(&mut self) -> Result<T> {
+        let mut text = String::new();
+        self.0.read_line(&mut text)?;
+        serde_json::from_str(&text).context("the other generator gave up; see its output")
+    }
+}

@@ -48,6 +48,10 @@ fn measure_router(router: &Router, points: &[Vec<f32>], homes: &[CellId]) {
     let exact = points.par_iter().zip(homes).take(2000).filter(is_nearest).count();
     println!("home is the nearest centroid for {exact} of 2000 points");
 
+    let to_home = |(point, &home): (&Vec<f32>, _)| squared_distance(point, router.centroid(home));
+    let total: f64 = points.iter().zip(homes).map(to_home).map(f64::from).sum();
+    println!("the mean squared distance to home is {:.4}", total / points.len() as f64);
+
     let mut sizes = vec![0; router.cell_count()];
     homes.iter().for_each(|home| sizes[home.0 as usize] += 1);
     sizes.sort_unstable();

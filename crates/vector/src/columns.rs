@@ -10,9 +10,10 @@ pub const COLUMNS: usize = 64;
 type Scores = [f32; COLUMNS];
 
 /// [`COLUMNS`] points, component by component. They start at the origin.
+#[derive(Clone, Debug)]
 pub struct Columns(Vec<Component>);
 
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 #[repr(align(64))]
 struct Component([f32; COLUMNS]);
 
@@ -33,6 +34,32 @@ impl Columns {
             Scoring::L2 => squared_distances(&self.0, point),
             Scoring::Dot => negated_dots(&self.0, point),
         }
+    }
+}
+
+/// Any number of points, as [`Columns`].
+#[derive(Clone, Debug)]
+pub struct Table {
+    count: usize,
+    parts: Vec<Columns>,
+}
+
+impl Table {
+    pub fn new(dim: usize, rows: &[f32]) -> Self {
+        let part = |rows: &[f32]| {
+            let mut part = Columns::new(dim);
+            rows.chunks_exact(dim).enumerate().for_each(|(column, row)| part.set(column, row));
+            part
+        };
+        Self { count: rows.len() / dim, parts: rows.chunks(COLUMNS * dim).map(part).collect() }
+    }
+
+    /// The score of each point, in order.
+    pub fn scores(&self, scoring: Scoring, point: &[f32]) -> Vec<f32> {
+        let scores: Vec<_> = self.parts.iter().map(|part| part.scores(scoring, point)).collect();
+        let mut scores = scores.into_flattened();
+        scores.truncate(self.count);
+        scores
     }
 }
 

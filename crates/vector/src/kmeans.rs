@@ -6,8 +6,8 @@
 use rayon::prelude::*;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::distance::{dot, sum};
-use crate::simd::widest;
+use crate::columns::Table;
+use crate::distance::{Scoring, dot};
 
 /// A cluster is split to replace one that is this many times smaller.
 const UNEVEN_RATIO: usize = 3;
@@ -28,8 +28,9 @@ pub fn kmeans(points: &[&[f32]], count: usize, rounds: usize) -> Clustering {
     order.sort_by_cached_key(|&i| xxh3_64(&(i as u64).to_le_bytes()));
     let seeds = order.iter().cycle().take(count).flat_map(|&i| points[i]).copied().collect();
     let assign = |centroids: Vec<f32>| {
+        let table = Table::new(points[0].len(), &centroids);
         let homes: Vec<u32> =
-            points.par_iter().with_min_len(64).map(|point| nearest(point, &centroids)).collect();
+            points.par_iter().with_min_len(64).map(|point| nearest(point, &table)).collect();
         Clustering::new(points, centroids, &homes)
     };
     let mut clustering = assign(seeds);
@@ -55,7 +56,9 @@ impl Clustering {
     }
 
     /// Gives up the smallest clusters to halve the largest. Points must be assigned again after.
-    pub fn even_out(&mut self, points: &[&[f32]]) {
+    /// Returns, for each cluster that was halved, the one that took its other half.
+    pub fn even_out(&mut self, points: &[&[f32]]) -> Vec<Option<u32>> {
+        let mut other_halves = vec![None; self.members.len()];
         let dim = points[0].len();
         let mut by_size: Vec<usize> = (0..self.members.len()).collect();
         by_size.sort_by_key(|&cluster| self.members[cluster].len());
@@ -67,7 +70,9 @@ impl Clustering {
             for (cluster, half) in [small, large].into_iter().zip(halve(points, members)) {
                 recentre(&mut self.centroids[cluster * dim..][..dim], points, &half);
             }
+            other_halves[large] = Some(small as u32);
         }
+        other_halves
     }
 }
 
@@ -106,15 +111,10 @@ fn halve(points: &[&[f32]], members: &[u32]) -> [Vec<u32>; 2] {
     [order, right]
 }
 
-widest! {
-    fn nearest(point: &[f32], centroids: &[f32]) -> u32 {
-        let mut best = (f32::INFINITY, 0);
-        for (cluster, centroid) in (0..).zip(centroids.chunks_exact(point.len())) {
-            let distance = sum(point, centroid, |a, b| (a - b) * (a - b));
-            if distance < best.0 {
-                best = (distance, cluster);
-            }
-        }
-        best.1
-    }
+fn nearest(point: &[f32], centroids: &Table) -> u32 {
+    let distances = centroids.scores(Scoring::L2, point);
+    // Non-negative floats order as their bits do, and an integer minimum vectorises.
+    let least = distances.iter().map(|distance| distance.to_bits() as i32).min();
+    distances.iter().position(|distance| Some(distance.to_bits() as i32) == least).unwrap_or(0)
+        as u32
 }

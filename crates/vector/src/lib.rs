@@ -18,7 +18,7 @@ mod simd;
 mod space;
 
 pub use code::{code_bytes, decode, encode};
-pub use columns::{COLUMNS, Columns};
+pub use columns::{COLUMNS, Columns, Table};
 pub use distance::{Scoring, dot, squared_distance};
 pub use kmeans::{Clustering, kmeans, mean};
 pub use scorer::Scorer;

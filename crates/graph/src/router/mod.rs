@@ -11,7 +11,7 @@ mod train;
 
 use serde::{Deserialize, Serialize, Serializer};
 use trellis_types::{CellId, MAX_DIM};
-use trellis_vector::{Scorer, Scoring, code_bytes, encode, prefetch};
+use trellis_vector::{Scorer, Scoring, Table, code_bytes, encode, prefetch};
 
 // Vectors are stored in the cell that these choose, so a change is a change of file format.
 const GROUPS_SCANNED: usize = 16;
@@ -24,6 +24,7 @@ const RETIRED: u32 = u32::MAX;
 pub struct Router {
     centroids: Centroids,
     groups: Vec<Group>,
+    group_centroids: Table,
 }
 
 /// What a router is made from, and all of it that is saved or sent.
@@ -66,7 +67,7 @@ impl Router {
             groups[group as usize].cells.push(CellId(cell));
             groups[group as usize].codes.extend(&code);
         }
-        Self { centroids, groups }
+        Self { group_centroids: Table::new(*dim, of_groups), centroids, groups }
     }
 
     pub fn dim(&self) -> usize {
@@ -96,9 +97,9 @@ impl Router {
     /// Under L2 the first is always [`Router::home`].
     pub fn nearest(&self, scoring: Scoring, point: &[f32], count: usize) -> Vec<(CellId, f32)> {
         let mut groups = Shortlist::new(GROUPS_SCANNED);
-        for (number, centroid) in (0..).zip(self.centroids.of_groups.chunks_exact(self.dim())) {
+        for (number, score) in (0..).zip(self.group_centroids.scores(scoring, point)) {
             if !self.groups[number as usize].cells.is_empty() {
-                groups.offer(number, scoring.score(point, centroid));
+                groups.offer(number, score);
             }
         }
         let mut cells = Shortlist::new(count.max(CONTENDERS).min(self.cell_count()));

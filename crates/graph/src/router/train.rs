@@ -1,10 +1,13 @@
 //! Training a router. Flat k-means costs points times cells a round, which is too much for tens of
 //! thousands of cells. So the sample is clustered coarsely, each part is clustered on its own, and
-//! the cells are then refined together, with the router itself to assign the points.
+//! the cells are then refined together. The router is asked only once for each point's nearest few
+//! cells, and from then on the point chooses among those.
+
+use std::array::from_fn;
 
 use rayon::prelude::*;
 use trellis_types::CellId;
-use trellis_vector::{Clustering, kmeans};
+use trellis_vector::{Clustering, Scoring, kmeans, prefetch, squared_distance};
 
 use super::{Centroids, RETIRED, Router};
 
@@ -13,6 +16,10 @@ const REFINING_ROUNDS: usize = 6;
 
 /// The last rounds only settle the cells that earlier ones split.
 const SETTLING_ROUNDS: usize = 2;
+const CHOICES: usize = 16;
+
+/// The cells that may become a sampled point's home.
+type Choices = [u32; CHOICES];
 
 impl Router {
     /// A router with `cells` cells of about even size. `sample` is rows of `dim` components, drawn
@@ -20,16 +27,27 @@ impl Router {
     pub fn train(dim: usize, sample: &[f32], cells: usize) -> Self {
         let points: Vec<&[f32]> = sample.chunks_exact(dim).collect();
         assert!(!points.is_empty() && cells > 0);
-        let mut router = Self::of_cells(dim, first_centroids(&points, cells), |_| false);
+        let router = Self::of_cells(dim, first_centroids(&points, cells), |_| false);
+        let look_up = |point: &&[f32]| {
+            let nearest = router.nearest(Scoring::L2, point, CHOICES);
+            from_fn(|rank| nearest[rank.min(nearest.len() - 1)].0.0)
+        };
+        let mut choices: Vec<Choices> = points.par_iter().map(look_up).collect();
+        let mut centroids = router.centroids.of_cells;
+        let mut other_halves = vec![None; cells];
         for round in 0..REFINING_ROUNDS {
-            let homes: Vec<u32> = points.par_iter().map(|point| router.home(point).0).collect();
-            let mut clustering = Clustering::new(&points, router.centroids.of_cells, &homes);
+            let choose = |(point, choices): (&&[f32], &mut Choices)| {
+                choose_home(point, choices, &centroids, &other_halves)
+            };
+            let homes: Vec<u32> = points.par_iter().zip(&mut choices).map(choose).collect();
+            let mut clustering = Clustering::new(&points, centroids, &homes);
+            other_halves.fill(None);
             if round + SETTLING_ROUNDS < REFINING_ROUNDS {
-                clustering.even_out(&points);
+                other_halves = clustering.even_out(&points);
             }
-            router = Self::of_cells(dim, clustering.centroids, |_| false);
+            centroids = clustering.centroids;
         }
-        router
+        Self::of_cells(dim, centroids, |_| false)
     }
 
     /// The router whose cells have these centroids, one row each. Some cell must not be retired.
@@ -60,4 +78,23 @@ fn first_centroids(points: &[&[f32]], cells: usize) -> Vec<f32> {
         kmeans(&part, share, KMEANS_ROUNDS / 2).centroids
     };
     work.into_par_iter().flat_map_iter(cluster).collect()
+}
+
+/// The nearest of a point's choices, which are brought up to date with the cells just halved.
+fn choose_home(
+    point: &[f32],
+    choices: &mut Choices,
+    centroids: &[f32],
+    other_halves: &[Option<u32>],
+) -> u32 {
+    let centroid = |cell: u32| &centroids[cell as usize * point.len()..][..point.len()];
+    let halves = choices.iter().filter_map(|&cell| other_halves[cell as usize]);
+    let cells = choices.iter().copied().chain(halves);
+    cells.clone().for_each(|cell| prefetch(centroid(cell)));
+    let mut ranked: Vec<_> =
+        cells.map(|cell| (squared_distance(point, centroid(cell)), cell)).collect();
+    ranked.sort_by(|a, b| a.0.total_cmp(&b.0));
+    ranked.dedup();
+    *choices = from_fn(|rank| ranked[rank.min(ranked.len() - 1)].1);
+    choices[0]
 }

@@ -20,7 +20,7 @@ use crate::plan::{Plan, ROWS_PER_CELL};
 use crate::spool::Spool;
 
 /// No message between builders is much larger, unless a single cell is.
-pub(crate) const MESSAGE_BYTES: usize = 2 << 20;
+pub(crate) const MESSAGE_BYTES: usize = 1 << 20;
 pub(crate) const ID_BYTES: usize = 8;
 
 /// How a builder reaches the others, and itself. Calls block, and come from many threads.

@@ -15,21 +15,12 @@ pub fn encode(point: &[f32], centroid: &[f32], codes: &mut Vec<u8>) {
     codes.extend(offsets().map(|offset| round(offset / scale)));
 }
 
+#[inline(always)]
 pub fn decode(code: &[u8], centroid: &[f32], point: &mut [f32]) {
     let (scale, levels) = split(code);
     for ((x, &level), c) in point.iter_mut().zip(levels).zip(centroid) {
         *x = c + scale * f32::from(level as i8);
     }
-}
-
-/// The points of a run of codes, row after row.
-pub fn decode_all(codes: &[u8], centroid: &[f32]) -> Vec<f32> {
-    let dim = centroid.len();
-    let mut points = vec![0.0; codes.len() / code_bytes(dim) * dim];
-    for (code, point) in codes.chunks_exact(code_bytes(dim)).zip(points.chunks_exact_mut(dim)) {
-        decode(code, centroid, point);
-    }
-    points
 }
 
 /// A code's scale and levels.
@@ -39,7 +30,7 @@ pub fn split(code: &[u8]) -> (f32, &[u8]) {
 }
 
 /// The step that brings the largest of `values` to `max_level`.
-#[inline]
+#[inline(always)]
 pub fn scale_for(values: impl Iterator<Item = f32>, max_level: f32) -> f32 {
     // Magnitudes order as their bits do, and a maximum of integers vectorises.
     let largest = values.map(|value| value.abs().to_bits() as i32).fold(0, i32::max);

@@ -5,8 +5,8 @@
 
 use std::cmp::Reverse;
 
-use crate::codes::{code_bytes, decode_all};
-use crate::dense::{Lists, Targets};
+use crate::codes::code_bytes;
+use crate::dense::{Lists, Points, Targets};
 
 /// How many vertices of the cell such a query reads.
 const READ_TOGETHER: usize = 12;
@@ -19,7 +19,8 @@ pub fn pack(codes: &[u8], centroid: &[f32], first_row: usize, block_rows: usize)
         return seeds;
     }
     let mut reads = Lists::new(count, READ_TOGETHER);
-    Targets::new(codes, centroid, 0).scan(&decode_all(codes, centroid), &seeds, &mut reads);
+    Points { codes, centroid }
+        .compare(&seeds, &mut [(&Targets::new(codes, centroid, 0), &mut reads)]);
     let mut readers = vec![Vec::new(); count];
     for query in 0..count {
         reads.of(query).for_each(|vertex| readers[vertex as usize].push(query));

@@ -4,6 +4,10 @@
 //! the graph does not depend on the CPU that built it.
 #![allow(unsafe_code)]
 
+use trellis_vector::dot;
+
+use crate::codes;
+
 /// How many targets are scored at once.
 pub const LANES: usize = 16;
 /// How many queries share each load of the targets.
@@ -11,7 +15,7 @@ pub const QUERIES: usize = 8;
 /// A query's components are stored with this added, because the instructions want one side unsigned.
 pub const QUERY_OFFSET: i32 = 64;
 /// Small enough that two products with a target's components fit the 16 bits that AVX2 sums them in.
-pub const QUERY_MAX: f32 = 63.0;
+const QUERY_MAX: f32 = 63.0;
 
 /// Four consecutive components of each of [`LANES`] targets.
 #[derive(Clone, Copy)]
@@ -32,11 +36,58 @@ pub struct Factors {
 /// Queries in the form that the kernels take.
 pub struct Queries {
     /// For each four components, those of every query.
-    pub quads: Vec<[[u8; 4]; QUERIES]>,
+    quads: Vec<[[u8; 4]; QUERIES]>,
     /// Each query's scale, times minus two.
-    pub weight: [f32; QUERIES],
+    weight: [f32; QUERIES],
     /// Only scores below this are reported. A score is a squared distance less the query's own norm.
     pub limit: [f32; QUERIES],
+    /// Room to work in: a query's components, padded to whole quads.
+    offset: Vec<f32>,
+    levels: Vec<[u8; 4]>,
+}
+
+impl Queries {
+    pub fn new(dim: usize) -> Self {
+        let depth = dim.div_ceil(4);
+        Self {
+            quads: vec![[[0; 4]; QUERIES]; depth],
+            weight: [0.0; QUERIES],
+            limit: [0.0; QUERIES],
+            offset: vec![0.0; 4 * depth],
+            levels: vec![[0; 4]; depth],
+        }
+    }
+
+    /// Makes a query of the offset that `code` stands for, plus `shift`. Returns its squared length.
+    pub fn set(&mut self, query: usize, code: &[u8], shift: &[f32]) -> f32 {
+        #[cfg(target_arch = "x86_64")]
+        if is_x86_feature_detected!("avx2") {
+            // SAFETY: the CPU has the feature.
+            return unsafe { self.set_avx2(query, code, shift) };
+        }
+        self.set_portable(query, code, shift)
+    }
+
+    #[cfg(target_arch = "x86_64")]
+    #[target_feature(enable = "avx2")]
+    fn set_avx2(&mut self, query: usize, code: &[u8], shift: &[f32]) -> f32 {
+        self.set_portable(query, code, shift)
+    }
+
+    #[inline(always)]
+    fn set_portable(&mut self, query: usize, code: &[u8], shift: &[f32]) -> f32 {
+        codes::decode(code, shift, &mut self.offset);
+        let scale = codes::scale_for(self.offset.iter().copied(), QUERY_MAX);
+        let inverse = scale.recip();
+        for (level, offset) in self.levels.as_flattened_mut().iter_mut().zip(&self.offset) {
+            *level = codes::round(offset * inverse + QUERY_OFFSET as f32);
+        }
+        for (quads, &levels) in self.quads.iter_mut().zip(&self.levels) {
+            quads[query] = levels;
+        }
+        self.weight[query] = -2.0 * scale;
+        dot(&self.offset, &self.offset)
+    }
 }
 
 /// Calls `hit(query, target, score)` for each score below its query's limit. That returns the new
@@ -218,7 +269,7 @@ mod tests {
                 norm: from_fn(|_| draw(1, 9999) as f32 / 3.0),
             })
             .collect();
-        let mut queries = Queries { quads: own, weight: [-0.3; QUERIES], limit: [0.0; QUERIES] };
+        let mut queries = Queries { quads: own, weight: [-0.3; QUERIES], ..Queries::new(28) };
         let mut hits = Vec::new();
         kernel(&mut queries, &quads, &factors, &mut |query, target, score| {
             hits.push((query, target, score.to_bits()));

@@ -5,9 +5,11 @@
 
 mod kernel;
 
-use trellis_vector::dot;
+use std::array::from_fn;
 
-use self::kernel::{Factors, LANES, QUERIES, QUERY_MAX, QUERY_OFFSET, Quads, Queries};
+use trellis_vector::prefetch;
+
+use self::kernel::{Factors, LANES, QUERIES, QUERY_OFFSET, Quads, Queries};
 use crate::codes::{self, code_bytes};
 
 /// A cell's codes, arranged for the kernel.
@@ -56,42 +58,46 @@ impl<'a> Targets<'a> {
         }
         Self { centroid, first, step, quads, factors }
     }
+}
 
-    /// Offers every target to the lists of `rows`, which index both `points` and `lists`.
-    pub fn scan(&self, points: &[f32], rows: &[u32], lists: &mut Lists) {
-        let dim = self.centroid.len();
-        let mut queries = Queries {
-            quads: vec![[[0; 4]; QUERIES]; dim.div_ceil(4)],
-            weight: [0.0; QUERIES],
-            limit: [0.0; QUERIES],
-        };
-        let mut offset = vec![0.0; dim];
-        let mut levels = vec![[0; 4]; dim.div_ceil(4)];
+/// A cell's codes, as the points to be compared with targets.
+#[derive(Clone, Copy)]
+pub struct Points<'a> {
+    pub codes: &'a [u8],
+    pub centroid: &'a [f32],
+}
+
+impl Points<'_> {
+    /// Offers each set of targets to its lists, for `rows`, which index both the points and the
+    /// lists. All of the sets must be of one cell.
+    pub fn compare(self, rows: &[u32], sets: &mut [(&Targets, &mut Lists)]) {
+        let (dim, size) = (self.centroid.len(), code_bytes(self.centroid.len()));
+        let code = |row: u32| &self.codes[row as usize * size..][..size];
+        let shift: Vec<f32> =
+            self.centroid.iter().zip(sets[0].0.centroid).map(|(own, other)| own - other).collect();
+        let mut queries = Queries::new(dim);
+        let mut ahead = rows.chunks(QUERIES).skip(1);
         for rows in rows.chunks(QUERIES) {
-            let mut norms = [0.0; QUERIES];
-            queries.limit = [f32::NEG_INFINITY; QUERIES];
-            for (query, &row) in rows.iter().enumerate() {
-                let point = &points[row as usize * dim..][..dim];
-                for ((offset, x), c) in offset.iter_mut().zip(point).zip(self.centroid) {
-                    *offset = x - c;
-                }
-                let scale = codes::scale_for(offset.iter().copied(), QUERY_MAX);
-                let inverse = scale.recip();
-                for (level, offset) in levels.as_flattened_mut().iter_mut().zip(&offset) {
-                    *level = codes::round(offset * inverse + QUERY_OFFSET as f32);
-                }
-                for (quads, &levels) in queries.quads.iter_mut().zip(&levels) {
-                    quads[query] = levels;
-                }
-                norms[query] = dot(&offset, &offset);
-                queries.weight[query] = -2.0 * scale;
-                queries.limit[query] = lists.limit(row as usize) - norms[query];
+            for &row in ahead.next().unwrap_or_default() {
+                prefetch(code(row));
+                sets.iter().for_each(|(_, lists)| prefetch(lists.last(row as usize)));
             }
-            kernel::scan(&mut queries, &self.quads, &self.factors, |query, target, score| {
-                let row = rows[query] as usize;
-                lists.offer(row, self.first + self.step * target as u32, score + norms[query]);
-                lists.limit(row) - norms[query]
-            });
+            let mut norms = [0.0; QUERIES];
+            for (query, &row) in rows.iter().enumerate() {
+                norms[query] = queries.set(query, code(row), &shift);
+            }
+            for (targets, lists) in &mut *sets {
+                let limit =
+                    |lists: &Lists, query: usize| lists.limit(rows[query] as usize) - norms[query];
+                queries.limit = from_fn(|query| {
+                    if query < rows.len() { limit(lists, query) } else { f32::NEG_INFINITY }
+                });
+                kernel::scan(&mut queries, &targets.quads, &targets.factors, |query, at, score| {
+                    let number = targets.first + targets.step * at as u32;
+                    lists.offer(rows[query] as usize, number, score + norms[query]);
+                    limit(lists, query)
+                });
+            }
         }
     }
 }
@@ -124,7 +130,12 @@ impl Lists {
     /// The squared distance that a target must beat to join a row's list.
     #[inline]
     pub fn limit(&self, row: usize) -> f32 {
-        f32::from_bits((self.entries[(row + 1) * self.capacity - 1] >> 32) as u32)
+        f32::from_bits((self.last(row) >> 32) as u32)
+    }
+
+    #[inline]
+    fn last(&self, row: usize) -> &u64 {
+        &self.entries[(row + 1) * self.capacity - 1]
     }
 
     #[inline]

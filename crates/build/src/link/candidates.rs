@@ -6,7 +6,7 @@
 
 use trellis_vector::COLUMNS;
 
-use crate::dense::{Lists, Targets};
+use crate::dense::{Lists, Points, Targets};
 
 const NEAREST: usize = COLUMNS;
 const LANDMARK_STEP: u32 = 64;
@@ -40,10 +40,10 @@ impl Candidates {
         Self { nearest: Lists::new(slots, NEAREST), landmarks: Lists::new(slots, LANDMARKS) }
     }
 
-    /// Compares the vertices in `slots` with a cell. `points` has a row for every slot.
-    pub fn visit(&mut self, cell: &Visited, points: &[f32], slots: &[u32]) {
-        cell.all.scan(points, slots, &mut self.nearest);
-        cell.landmarks.scan(points, slots, &mut self.landmarks);
+    /// Compares the vertices in `slots` with a cell.
+    pub fn visit(&mut self, cell: &Visited, points: Points, slots: &[u32]) {
+        let mut sets = [(&cell.all, &mut self.nearest), (&cell.landmarks, &mut self.landmarks)];
+        points.compare(slots, &mut sets);
     }
 
     /// Nearest first, and so usually beginning with the vertex itself.

@@ -1,37 +1,38 @@
 //! Chooses each vertex's edges, a batch of adjacent cells at a time.
 //!
-//! The cells near a batch pass through memory in waves, each fetched from its builder and scored
-//! against the vertices that have it among their nearest. Then only the winners' codes are fetched
+//! The cells near a batch pass through memory in waves, each fetched from its builders while the one
+//! before is scored against the vertices that visit it. Then only the winners' codes are fetched
 //! again, for pruning. Nothing here cares which partition a candidate is in.
 
 mod candidates;
 mod halo;
+mod itinerary;
 mod numbering;
 mod prune;
 
 use std::array::from_fn;
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use rayon::prelude::*;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use trellis_graph::DEFAULT_MAX_DEGREE;
 use trellis_types::{Address, CellId, ServerId};
-use trellis_vector::{Columns, squared_distance};
+use trellis_vector::Columns;
 use zerocopy::{IntoBytes, LE, U32};
 
 use self::candidates::{Candidates, Visited};
 use self::halo::{Halo, Members};
+use self::itinerary::{Itinerary, cells_visited};
 pub use self::numbering::Numbering;
 use self::prune::prune;
 use crate::builder::{Builder, MESSAGE_BYTES, Offer, Parcel, Peers, Wanted, Workpiece};
-use crate::codes::{code_bytes, decode_all, encode};
-use crate::dense::{Lists, Targets};
+use crate::codes::code_bytes;
+use crate::dense::Points;
 use crate::error::{Result, expect};
 
-/// The cells that a vertex visits are among this many that are nearest to its own.
-const NEARBY_CELLS: usize = 4096;
+/// A wave stays in the processor's cache while every cell of the batch visits it.
+const WAVE_BYTES: usize = 16 << 20;
 /// The targets of this many of its best edges are offered an edge back.
 const EDGES_OFFERED: u8 = 16;
 /// A vertex in a clump has this many edges out of it, ranked high enough to be kept.
@@ -41,12 +42,6 @@ const EDGES_BEFORE_BRIDGES: usize = 8;
 /// A vertex's edges, as numbers, most useful first. Unused ones are [`NO_EDGE`].
 pub(crate) type Edges = [U32<LE>; DEFAULT_MAX_DEGREE];
 pub(crate) const NO_EDGE: U32<LE> = U32::MAX_VALUE;
-
-/// How many other cells a vertex is compared with. The more cells there are, the more of them a
-/// neighbourhood is spread over.
-fn cells_visited(cells: usize) -> usize {
-    cells.isqrt().clamp(24, 128)
-}
 
 impl Builder {
     /// Call once every builder has sealed, with the sizes of all cells.
@@ -59,11 +54,12 @@ impl Builder {
         // A repeated id should end the import before its longest stage rather than after.
         workpieces.iter().try_for_each(|workpiece| self.directory(workpiece).map(drop))?;
 
-        let vertex_bytes = Candidates::BYTES_PER_VERTEX + 4 * cells_visited(sizes.len());
+        let vertex_bytes =
+            Candidates::BYTES_PER_VERTEX + linker.code_bytes() + 4 * cells_visited(sizes.len());
         for workpiece in &workpieces {
             let vertices: usize =
                 workpiece.cells.iter().map(|&cell| numbering.of(cell).len()).sum();
-            let batches = (vertices * vertex_bytes).div_ceil(self.memory_bytes / 3).max(1);
+            let batches = (vertices * vertex_bytes).div_ceil(self.memory_bytes * 2 / 5 + 1).max(1);
             for cells in workpiece.cells.chunks(workpiece.cells.len().div_ceil(batches).max(1)) {
                 let sources = linker.find_candidates(cells)?;
                 linker.choose_edges(workpiece, sources)?;
@@ -82,8 +78,9 @@ struct Linker<'a> {
 /// A cell whose vertices are being linked.
 struct Source {
     cell: CellId,
-    /// For each other cell, the slots that have yet to be compared with it.
-    visits: FxHashMap<CellId, Vec<u32>>,
+    codes: Vec<u8>,
+    /// The visits that have yet to be made.
+    itinerary: Itinerary,
     candidates: Candidates,
 }
 
@@ -91,35 +88,27 @@ impl Linker<'_> {
     fn find_candidates(&self, cells: &[CellId]) -> Result<Vec<Source>> {
         let mut sources: Vec<Source> =
             cells.par_iter().map(|&cell| self.start(cell)).collect::<Result<_>>()?;
-        let mut demand = FxHashMap::<CellId, usize>::default();
-        for (&cell, slots) in sources.iter().flat_map(|source| &source.visits) {
-            *demand.entry(cell).or_default() += slots.len();
-        }
-        // The most wanted come first, because near candidates raise the bar for the rest.
-        let mut targets: Vec<(CellId, usize)> = demand.into_iter().collect();
-        targets.sort_unstable_by_key(|&(cell, visits)| (Reverse(visits), cell));
-        let all_visits: usize = targets.iter().map(|&(_, visits)| visits).sum();
-        let vertices: usize = cells.iter().map(|&cell| self.numbering.of(cell).len()).sum();
+        // The order of a hash mixes cells that many visit with cells that few do, and those of all
+        // builders, so that every wave has its share of both the work and the waiting.
+        let targets: FxHashSet<CellId> =
+            sources.iter().flat_map(|source| source.itinerary.keys().copied()).collect();
+        let targets: Vec<CellId> = targets.into_iter().collect();
+        let bytes = |&cell: &CellId| self.numbering.of(cell).len() * self.code_bytes();
+        let wave_bytes = WAVE_BYTES.min(self.builder.memory_bytes / 16);
+        let fetch = |wave: &[CellId]| {
+            let wanted = wave.iter().map(|&cell| Wanted { cell, slots: None }).collect();
+            self.fetch(wanted, |cell, codes| (cell, self.visited(cell, &codes)))
+        };
 
-        let bytes =
-            |&(cell, _): &(CellId, usize)| self.numbering.of(cell).len() * self.code_bytes();
-        let (mut visits_made, mut reported) = (0, 0);
-        for wave in split_by_size(&targets, self.builder.memory_bytes / 8, bytes) {
-            let wanted = wave.iter().map(|&(cell, _)| Wanted { cell, slots: None }).collect();
-            let fetched = self.fetch(wanted, |cell, codes| (cell, self.visited(cell, &codes)))?;
-            sources.par_iter_mut().with_max_len(1).try_for_each(|source| {
-                let points = decode_all(&self.own_codes(source.cell)?, self.centroid(source.cell));
-                for (cell, visited) in &fetched {
-                    if let Some(slots) = source.visits.remove(cell) {
-                        source.candidates.visit(visited, &points, &slots);
-                    }
-                }
-                self.builder.advance(0)
-            })?;
-            visits_made += wave.iter().map(|&(_, visits)| visits).sum::<usize>();
-            let done = (vertices as f64 * visits_made as f64 / all_visits as f64) as usize;
+        let vertices: usize = cells.iter().map(|&cell| self.numbering.of(cell).len()).sum();
+        let (mut arrived, mut passed, mut reported) = (Vec::new(), 0, 0);
+        for wave in split_by_size(&targets, wave_bytes, bytes) {
+            arrived = rayon::join(|| self.visit(&mut sources, &arrived), || fetch(wave)).1?;
+            passed += wave.len();
+            let done = vertices * passed / targets.len();
             self.builder.advance(done - std::mem::replace(&mut reported, done))?;
         }
+        self.visit(&mut sources, &arrived);
         self.builder.advance(vertices - reported)?;
         Ok(sources)
     }
@@ -127,41 +116,25 @@ impl Linker<'_> {
     /// Compares a cell's vertices with each other, and finds which other cells each must visit.
     fn start(&self, cell: CellId) -> Result<Source> {
         self.builder.advance(0)?;
-        let router = &self.builder.plan.router;
-        let codes = self.own_codes(cell)?;
-        let points = decode_all(&codes, self.centroid(cell));
+        let codes = self.builder.code_spool()?.read(cell.0 as usize)?;
         let slots: Vec<u32> = (0..self.numbering.of(cell).len() as u32).collect();
-        expect(points.len() == slots.len() * router.dim(), "a cell's size")?;
+        expect(codes.len() == slots.len() * self.code_bytes(), "a cell's size")?;
+        let points = Points { codes: &codes, centroid: self.centroid(cell) };
         let mut candidates = Candidates::new(slots.len());
-        candidates.visit(&self.visited(cell, &codes), &points, &slots);
-
-        let (nearby, centroids) = self.nearby_cells(cell);
-        let mut nearest = Lists::new(slots.len(), cells_visited(router.cell_count()));
-        Targets::new(&centroids, self.centroid(cell), 0).scan(&points, &slots, &mut nearest);
-        let mut visits = FxHashMap::<CellId, Vec<u32>>::default();
-        for slot in slots {
-            for position in nearest.of(slot as usize) {
-                visits.entry(nearby[position as usize]).or_default().push(slot);
-            }
-        }
-        visits.values_mut().for_each(Vec::shrink_to_fit);
-        Ok(Source { cell, visits, candidates })
+        candidates.visit(&self.visited(cell, &codes), points, &slots);
+        let itinerary = itinerary::plan(&self.builder.plan.router, self.numbering, cell, points);
+        Ok(Source { cell, codes, itinerary, candidates })
     }
 
-    /// The other cells that a cell's vertices choose among, and their centroids as codes. The router
-    /// is no use here: it is sure of the nearest few, but misses many of the nearest hundred.
-    fn nearby_cells(&self, cell: CellId) -> (Vec<CellId>, Vec<u8>) {
-        let own = self.centroid(cell);
-        let others = (0..self.builder.plan.owners.len() as u32).map(CellId);
-        let mut others: Vec<(f32, CellId)> = others
-            .filter(|&other| other != cell && !self.numbering.of(other).is_empty())
-            .map(|other| (squared_distance(own, self.centroid(other)), other))
-            .collect();
-        others.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
-        others.truncate(NEARBY_CELLS);
-        let mut centroids = Vec::new();
-        others.iter().for_each(|&(_, other)| encode(self.centroid(other), own, &mut centroids));
-        (others.into_iter().map(|(_, other)| other).collect(), centroids)
+    fn visit(&self, sources: &mut [Source], wave: &[(CellId, Visited)]) {
+        sources.par_iter_mut().with_max_len(1).for_each(|source| {
+            let points = Points { codes: &source.codes, centroid: self.centroid(source.cell) };
+            for (cell, visited) in wave {
+                if let Some(slots) = source.itinerary.remove(cell) {
+                    source.candidates.visit(visited, points, &slots);
+                }
+            }
+        });
     }
 
     /// Prunes as many cells at a time as there is room for the candidates of.
@@ -262,10 +235,6 @@ impl Linker<'_> {
             replies.collect::<Result<Vec<Vec<_>>>>()?.into_iter().flatten().collect();
         converted.sort_unstable_by_key(|&(position, _)| position);
         Ok(converted.into_iter().map(|(_, converted)| converted).collect())
-    }
-
-    fn own_codes(&self, cell: CellId) -> Result<Vec<u8>> {
-        Ok(self.builder.code_spool()?.read(cell.0 as usize)?)
     }
 
     fn visited(&self, cell: CellId, codes: &[u8]) -> Visited<'_> {

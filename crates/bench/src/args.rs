@@ -169,7 +169,7 @@ pub struct Job {
     #[arg(long, default_value = "2", value_parser = seconds)]
     pub warm_up: Duration,
     /// Searches to score for recall. [default: 50 for each second, and at least 5,000]
-    #[arg(long, value_parser = count)]
+    #[arg(long, value_parser = count_or_zero)]
     pub samples: Option<u64>,
     /// What p99 must stay under. Raise it only where the network alone rules the default out.
     #[arg(long, default_value_t = P99_UNDER_MS, value_parser = amount)]
@@ -280,8 +280,12 @@ fn amount(text: &str) -> Result<f64, String> {
     number.map(|number| number * unit).ok_or("use a number such as 250, 2.5k or 10M".into())
 }
 
+fn count_or_zero(text: &str) -> Result<u64, String> {
+    Ok(amount(text)?.round() as u64)
+}
+
 fn count(text: &str) -> Result<u64, String> {
-    match amount(text)?.round() as u64 {
+    match count_or_zero(text)? {
         0 => Err("use at least 1".into()),
         count => Ok(count),
     }

@@ -10,7 +10,9 @@ fn space(dim: usize, metric: Metric, datatype: Datatype) -> Space {
 }
 
 fn pairs() -> impl Strategy<Value = (Vec<f32>, Vec<f32>)> {
-    let vector = |dim| vec(prop_oneof![-100f32..-0.01, 0.01f32..100.0], dim);
+    // Proptest's own sampler of f32 ranges now and then fails an assertion.
+    let magnitude = || (1 << 10..100 << 17).prop_map(|fixed: i32| fixed as f32 / 131_071.0);
+    let vector = move |dim| vec(prop_oneof![magnitude(), magnitude().prop_map(|x| -x)], dim);
     prop_oneof![1..40usize, 40..800usize, Just(4096)]
         .prop_flat_map(move |dim| (vector(dim), vector(dim)))
 }

@@ -20,7 +20,7 @@ pub use point::{
     GetReply, IdsRequest, Outcome, Point, StoredPoint, UpsertRequest, WriteReply, WriteResult,
 };
 pub use proto::{
-    CheckReport, ClusterStatus, DrainReport, Health, PartitionStatus, ServerStatus, Trace,
+    CheckReport, ClusterStatus, DrainReport, Health, IdPage, PartitionStatus, ServerStatus, Trace,
 };
 pub use search::{Hit, SearchReply, SearchRequest, pack_vector, unpack_vector};
 pub use trellis_types::{Datatype, Metric};

@@ -35,7 +35,7 @@ use std::time::Duration;
 use trellis_api::proto;
 pub use trellis_api::{
     CheckReport, ClusterStatus, Collection, CollectionSettings, Datatype, DrainReport, Error,
-    ErrorCode, Hit, Metric, Outcome, PartitionStatus, Point, SearchReply, SearchRequest,
+    ErrorCode, Hit, IdPage, Metric, Outcome, PartitionStatus, Point, SearchReply, SearchRequest,
     ServerStatus, StoredPoint, Trace, WriteResult,
 };
 
@@ -155,6 +155,17 @@ impl Client {
             |mut stub, request| async move { stub.get(request).await },
         );
         Ok(trellis_api::GetReply::from(call.await?).points)
+    }
+
+    /// A page of ids, in ascending order from `from`. Its `next` is where the following one begins.
+    pub async fn list_ids(&self, collection: &str, from: u64) -> Result<IdPage, Error> {
+        let call = self.routes.call(
+            Retry::Always,
+            READ_TIMEOUT,
+            proto::ListIdsRequest { collection: collection.to_owned(), from },
+            |mut stub, request| async move { stub.list_ids(request).await },
+        );
+        Ok(call.await?)
     }
 
     pub async fn cluster(&self) -> Result<ClusterStatus, Error> {

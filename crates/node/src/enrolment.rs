@@ -17,6 +17,11 @@ const FILES: [&str; 2] = ["enrolment-a", "enrolment-b"];
 /// Written once and never read. Its identity tells the data directory from a copy of it.
 const IDENTITY_FILE: &str = "identity";
 
+/// The version of all that a server keeps on disk. Raise it with any change to a file or to a log
+/// entry. It is kept in the name of a file, where damage to contents cannot alter it.
+const FORMAT: &str = "1";
+const FORMAT_PREFIX: &str = "format-";
+
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
     #[error(transparent)]
@@ -26,6 +31,11 @@ pub enum OpenError {
          restore its data directory from a backup"
     )]
     Irreplaceable(String),
+    #[error(
+        "its files are in format {0}, and this version of Trellis reads only format {FORMAT}; \
+         start the version that wrote them, and move the data with `trellis export`"
+    )]
+    OtherFormat(String),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -87,7 +97,11 @@ pub fn recover(
     seed: u64,
     now: Moment,
 ) -> Result<Option<Recovered>, OpenError> {
+    let is_marked = check_format(&**disk)?;
     let Some(enrolment) = Enrolment::load(disk)? else { return Ok(None) };
+    if !is_marked {
+        write_small_file(disk, &format!("{FORMAT_PREFIX}{FORMAT}"), &[])?;
+    }
     let open = || open_log(config, disk, enrolment.server, seed, now);
     let (log, groups) = match open() {
         Err(damage @ Error::Damaged { .. }) => {
@@ -107,6 +121,15 @@ pub fn recover(
         opened => opened?,
     };
     Ok(Some(Recovered { enrolment, log, groups, seed }))
+}
+
+/// Whether the disk names its format. Another's files would be taken for damaged ones, and erased.
+fn check_format(disk: &dyn Disk) -> Result<bool, OpenError> {
+    match disk.list()?.iter().find_map(|name| name.strip_prefix(FORMAT_PREFIX)) {
+        Some(FORMAT) => Ok(true),
+        Some(other) => Err(OpenError::OtherFormat(other.to_owned())),
+        None => Ok(false),
+    }
 }
 
 fn directory_identity(disk: &Arc<dyn Disk>) -> Result<u64, Error> {

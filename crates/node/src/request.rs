@@ -4,7 +4,7 @@ use std::sync::Weak;
 use std::time::Duration;
 
 use trellis_cluster::{Command, Rejection, Settings};
-use trellis_replica::{Found, Report, Write, Written};
+use trellis_replica::{Found, IdPage, Report, Write, Written};
 use trellis_store::Manifest;
 use trellis_types::{CollectionId, PartitionId};
 
@@ -20,6 +20,12 @@ pub enum Request {
     Get {
         collection: CollectionId,
         ids: Vec<u64>,
+        timeout: Duration,
+    },
+    /// A page of ids, from this one on.
+    List {
+        collection: CollectionId,
+        from: u64,
         timeout: Duration,
     },
     Check {
@@ -47,6 +53,7 @@ pub enum Reply {
     Written(Vec<Written>),
     /// In the order asked for, with absent ids left out.
     Found(Vec<Found>),
+    Listed(IdPage),
     Report(Report),
     Status(Status),
     /// The change is committed, and this server's metadata has it.
@@ -102,6 +109,7 @@ impl From<trellis_replica::Reply> for Reply {
         match reply {
             Answer::Written(written) => Self::Written(written),
             Answer::Found(found) => Self::Found(found),
+            Answer::Listed(page) => Self::Listed(page),
             Answer::Report(report) => Self::Report(report),
             Answer::Failed(failure) => Self::Failed(match failure {
                 Failure::NoSuchCollection => Error::NoSuchCollection,

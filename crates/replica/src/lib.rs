@@ -42,4 +42,5 @@ pub use partitions::Partitions;
 pub use request::{
     Error, Figures, Found, Outcome, Progress, Refusal, Reply, Report, RequestId, Write, Written,
 };
+pub use state::IdPage;
 pub use topology::{Placement, Topology};

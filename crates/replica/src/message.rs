@@ -8,7 +8,7 @@ use trellis_types::{CellId, PartitionId, ServerId};
 
 use crate::Refusal;
 use crate::check::{Finding, Question};
-use crate::state::{Listing, Parcel, Receipt};
+use crate::state::{IdPage, Listing, Parcel, Receipt};
 
 /// It may be lost or late, but must not arrive twice: a repeated order would be a second write.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -75,6 +75,7 @@ impl Note {
                 ..
             } => upsert.vector.len(),
             Self::Verdict { verdict: Verdict::Fetched(Some(vector)), .. } => vector.len(),
+            Self::Verdict { verdict: Verdict::Listed(page), .. } => 8 * page.ids.len(),
             Self::Parcel { parcel, .. } => parcel.letters.iter().map(|l| l.bytes()).sum(),
             _ => 0,
         }
@@ -114,6 +115,8 @@ pub(crate) enum Action {
     Delete,
     /// Say where the id's vector is.
     Locate,
+    /// List the directory from this id on. The order is for no id of its own.
+    List(u64),
 }
 
 /// A vector in its stored form, and its home cell in some generation.
@@ -134,6 +137,7 @@ pub(crate) enum Verdict {
     /// The write has begun, and cannot end until a partition has its majority back.
     Stalled,
     Located(Option<Listing>),
+    Listed(IdPage),
     /// `None` if this replica does not hold that version.
     Fetched(Option<Bytes>),
 }

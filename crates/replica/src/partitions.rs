@@ -181,6 +181,21 @@ impl Partitions {
         });
     }
 
+    /// The page has every id in its range that lives from the request until the reply.
+    pub fn list(
+        &mut self,
+        request: RequestId,
+        collection: CollectionId,
+        from: u64,
+        timeout: Duration,
+        now: Moment,
+    ) {
+        self.take(request, collection, now, |this, layout| {
+            this.gateway.list(&mut this.cx, request, &layout, from, now + timeout);
+            Ok(())
+        });
+    }
+
     /// Waits for the collection's backlogs to drain, and audits its graph.
     pub fn check(
         &mut self,

@@ -131,6 +131,14 @@ impl Replica {
                     leader.handle_looked_up(cx, &self.state, listings);
                 }
             }
+            Product::Page { page: Err(error), .. } => {
+                cx.output(Output::Damaged { partition: self.state.partition, error });
+            }
+            Product::Page { reign, ticket, page: Ok(page) } => {
+                if let Some(leader) = self.leader.as_mut().filter(|leader| leader.reign == reign) {
+                    leader.handle_page(ticket, page);
+                }
+            }
             Product::Misplaced { reign, found } => {
                 if let Some(leader) = self.leader.as_mut().filter(|leader| leader.reign == reign) {
                     leader.handle_inspected(cx, &self.state, found);

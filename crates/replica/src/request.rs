@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use trellis_types::{CellId, PartitionId, ServerId, Stage};
 
+use crate::IdPage;
+
 /// The caller's name for a request. Its [`Reply`] carries the same one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RequestId(pub u64);
@@ -97,6 +99,7 @@ pub enum Reply {
     Written(Vec<Written>),
     /// In the order asked for, with absent ids left out.
     Found(Vec<Found>),
+    Listed(IdPage),
     Report(Report),
     /// The request changed nothing.
     Failed(Error),

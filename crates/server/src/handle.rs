@@ -10,6 +10,7 @@ use trellis_cluster::{Collection, Command, Endpoint, Metadata, Server, Settings}
 use trellis_node::{
     Error, Found, Reply, Report, Request, ServerStatus, Standing, Status, Write, Written,
 };
+use trellis_replica::IdPage;
 use trellis_search::View;
 use trellis_store::Disk;
 use trellis_types::{CollectionId, Schema, ServerId};
@@ -212,6 +213,15 @@ impl Handle {
         timeout: Duration,
     ) -> Result<Vec<Found>, Error> {
         ask!(self, Request::Get { collection, ids, timeout }, Reply::Found(found) => found)
+    }
+
+    pub async fn list(
+        &self,
+        collection: CollectionId,
+        from: u64,
+        timeout: Duration,
+    ) -> Result<IdPage, Error> {
+        ask!(self, Request::List { collection, from, timeout }, Reply::Listed(page) => page)
     }
 
     pub async fn status(&self) -> Result<Status, Error> {

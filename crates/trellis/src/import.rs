@@ -23,13 +23,13 @@ pub struct Args {
     collection: String,
     /// A .fbin, .npy or Parquet file. Ids are row numbers, unless a Parquet file has its own
     file: PathBuf,
-    /// How nearness is measured
-    #[arg(long, default_value = "l2", value_parser = one_of::<Metric>(&["l2", "cosine", "dot"]))]
-    metric: Metric,
-    /// How vectors are stored
-    #[arg(long, default_value = "f32", value_parser = one_of::<Datatype>(&["f32", "f16"]))]
-    datatype: Datatype,
-    /// The recall@10 that searches are calibrated to reach [default: 0.95]
+    /// How nearness is measured [default: as exported, or l2]
+    #[arg(long, value_parser = one_of::<Metric>(&["l2", "cosine", "dot"]))]
+    metric: Option<Metric>,
+    /// How vectors are stored [default: as exported, or f32]
+    #[arg(long, value_parser = one_of::<Datatype>(&["f32", "f16"]))]
+    datatype: Option<Datatype>,
+    /// The recall@10 that searches are calibrated to reach [default: as exported, or 0.95]
     #[arg(long, value_name = "RECALL")]
     target_recall: Option<f32>,
     #[command(flatten)]
@@ -46,10 +46,15 @@ where
 
 pub async fn run(args: Args) -> Result<()> {
     let Args { remote, collection, file, metric, datatype, target_recall, columns } = args;
-    let source = files::open(&file, &columns)
-        .with_context(|| format!("cannot import {}", file.display()))?;
+    let unusable = || format!("cannot import {}", file.display());
+    let source = files::open(&file, &columns).with_context(unusable)?;
+    let exported = files::exported_settings(&file).with_context(unusable)?;
     let (client, began) = (remote.connect().await?, Instant::now());
-    let options = ImportOptions { metric, datatype, target_recall };
+    let options = ImportOptions {
+        metric: metric.or(exported.map(|settings| settings.metric)).unwrap_or_default(),
+        datatype: datatype.or(exported.map(|settings| settings.datatype)).unwrap_or_default(),
+        target_recall: target_recall.or(exported.map(|settings| settings.target_recall)),
+    };
     let summary = import(&client, &collection, options, source).await?;
     print(&format!(
         "`{collection}` is searchable after {:.1} s (vectors: {}, partitions: {}).",

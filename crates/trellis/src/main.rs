@@ -4,6 +4,7 @@ mod check;
 mod cluster;
 mod demo;
 mod drain;
+mod export;
 mod import;
 mod remote;
 mod secrets;
@@ -35,6 +36,8 @@ enum Command {
     Cluster(cluster::Command),
     /// Create a collection from a .fbin, .npy or Parquet file
     Import(import::Args),
+    /// Write a collection to a Parquet file, which `import` restores
+    Export(export::Args),
     /// Show the servers, partitions, leaders, lag and backlogs
     Status(status::Args),
     /// Wait for backlogs to drain, then audit a collection's graph; exit 1 on damage
@@ -53,6 +56,7 @@ fn main() -> ExitCode {
         Command::Key(args) => secrets::key(args),
         Command::Cluster(command) => cluster::run(command),
         Command::Import(args) => block_on(import::run(args)),
+        Command::Export(args) => block_on(export::run(args)),
         Command::Status(args) => block_on(status::run(args)),
         Command::Check(args) => block_on(check::run(args)),
         Command::Drain(args) => block_on(drain::run(args)),

@@ -220,6 +220,7 @@ impl Member {
         }
         if let Request::Write { collection, .. }
         | Request::Get { collection, .. }
+        | Request::List { collection, .. }
         | Request::Check { collection, .. } = request
             && self.metadata.collections.contains_key(&collection)
             && !self.collections.open.contains_key(&collection)
@@ -233,6 +234,9 @@ impl Member {
             }
             Request::Get { collection, ids, timeout } => {
                 self.partitions.get(id, collection, ids, timeout, now)
+            }
+            Request::List { collection, from, timeout } => {
+                self.partitions.list(id, collection, from, timeout, now)
             }
             Request::Check { collection, timeout } => {
                 self.partitions.check(id, collection, timeout, now)

@@ -3,7 +3,7 @@
 use rustc_hash::FxHashMap;
 use trellis_types::{Moment, PartitionId};
 
-use crate::{Error, Found, Outcome, Reply, Written};
+use crate::{Error, Found, IdPage, Outcome, Reply, Written};
 
 pub(super) struct Batch {
     pub deadline: Moment,
@@ -20,6 +20,7 @@ pub(super) struct Batch {
 pub(super) enum Results {
     Written(FxHashMap<u64, (Outcome, PartitionId)>),
     Found(FxHashMap<u64, Found>),
+    Listed(IdPage),
     Failed(Error),
 }
 
@@ -45,6 +46,7 @@ impl Batch {
             Results::Found(found) => {
                 Reply::Found(self.ids.iter().filter_map(|id| found.get(id).cloned()).collect())
             }
+            Results::Listed(page) => Reply::Listed(page),
             Results::Failed(error) => Reply::Failed(error),
         }
     }

@@ -32,11 +32,19 @@ pub(super) enum Task {
     },
     Delete,
     Get,
+    /// One directory's page of ids.
+    List {
+        directory: PartitionId,
+        from: u64,
+    },
 }
 
 impl Errand {
     pub fn registrar(&self) -> PartitionId {
-        self.layout.registrar(self.id)
+        match self.task {
+            Task::List { directory, .. } => directory,
+            _ => self.layout.registrar(self.id),
+        }
     }
 
     pub fn set_layout(&mut self, layout: Arc<Layout>) {
@@ -50,8 +58,9 @@ impl Errand {
         matches!(self.task, Task::Upsert { from: Some(_), .. })
     }
 
+    /// Whether it only reads.
     pub fn is_get(&self) -> bool {
-        matches!(self.task, Task::Get)
+        matches!(self.task, Task::Get | Task::List { .. })
     }
 
     /// What it adds to the gateway's memory.
@@ -73,6 +82,7 @@ impl Errand {
             }
             Task::Delete => Action::Delete,
             Task::Get => Action::Locate,
+            Task::List { from, .. } => Action::List(*from),
         }
     }
 

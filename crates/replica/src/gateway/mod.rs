@@ -21,7 +21,7 @@ use crate::context::Context;
 use crate::leader::{Misplaced, Shipment};
 use crate::message::{Backlog, Note, Order, Ticket, Verdict};
 use crate::state::Listing;
-use crate::{Error, Found, Layout, Outcome, Refusal, RequestId, Write};
+use crate::{Error, Found, IdPage, Layout, Outcome, Refusal, RequestId, Write};
 
 /// Once errands take this much memory, new requests are turned away.
 const MAX_WAITING_BYTES: usize = 32 << 20;
@@ -117,6 +117,20 @@ impl Gateway {
         Ok(())
     }
 
+    pub fn list(
+        &mut self,
+        cx: &mut Context,
+        request: RequestId,
+        layout: &Arc<Layout>,
+        from: u64,
+        deadline: Moment,
+    ) {
+        let directories = layout.partitions[..layout.registrars].iter();
+        let tasks = (0..).zip(directories.map(|&directory| Task::List { directory, from }));
+        let batch = Batch::new(Vec::new(), Results::Listed(IdPage::default()), deadline);
+        self.start(cx, request, layout, batch, tasks.collect());
+    }
+
     pub fn ship(&mut self, cx: &mut Context, Shipment { request, layout, moves }: Shipment) {
         let task = |Misplaced { id, listing, vector, home }| {
             (id, Task::Upsert { vector, home: Some(home), from: Some(listing) })
@@ -156,8 +170,8 @@ impl Gateway {
             let (number, awaited, layout) = (cx.number(), layout.registrar(id), layout.clone());
             let errand = Errand { request, layout, id, task, take_by, sent: false, awaited };
             self.waiting_bytes += errand.bytes();
+            self.lanes.entry(errand.registrar()).or_default().waiting.push_back(number);
             self.errands.insert(number, errand);
-            self.lanes.entry(awaited).or_default().waiting.push_back(number);
             batch.errands.push(number);
         }
         batch.unfinished = batch.errands.len();
@@ -187,6 +201,11 @@ impl Gateway {
                 self.end_write(cx, number, Outcome::Refused(why), None)
             }
             (Verdict::Stalled, false) => self.end_write(cx, number, Outcome::Unknown, None),
+            (Verdict::Listed(page), true) => self.end(cx, number, |_, results| {
+                if let Results::Listed(merged) = results {
+                    merged.merge(page);
+                }
+            }),
             (Verdict::Located(None), true) => self.end_get(cx, number, None),
             (Verdict::Located(Some(listing)), true) => fetch(cx, number, errand, listing),
             (Verdict::Fetched(Some(stored)), true) => self.end_get(cx, number, Some(&stored)),

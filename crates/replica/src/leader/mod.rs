@@ -32,9 +32,10 @@ use self::upkeep::Upkeep;
 use self::wiring::Wiring;
 pub use self::wiring::WiringTicket;
 use crate::context::Context;
-use crate::message::{Order, Ticket, Verdict};
+use crate::job::{Job, Work};
+use crate::message::{Action, Order, Ticket, Verdict};
 use crate::state::{Event, Listing, Parcel, Receipt, State};
-use crate::{Refusal, RequestId};
+use crate::{IdPage, Output, Refusal, RequestId};
 
 pub(crate) struct Leader {
     /// Tells this leader's jobs from those of an earlier one on the same server.
@@ -131,10 +132,19 @@ impl Leader {
         order: Order,
         patience: Duration,
     ) {
+        if let Action::List(from) = order.action {
+            let page = state.directory.page(from, state.ledger.intents.keys().copied());
+            let work = Work::List { reign: self.reign, ticket: order.ticket, page };
+            return cx.output(Output::Job(Job::new(state.partition, work)));
+        }
         if !self.ration.admits(cx, state, &order.action) {
             return cx.verdict(order.ticket, Verdict::Refused(Refusal::Overloaded));
         }
         self.registrar.handle_order(cx, order, patience);
+    }
+
+    pub fn handle_page(&mut self, ticket: Ticket, page: IdPage) {
+        self.registrar.answer_once_confirmed(ticket, Verdict::Listed(page));
     }
 
     pub fn handle_looked_up(

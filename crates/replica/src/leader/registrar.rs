@@ -129,6 +129,10 @@ impl Registrar {
         }
     }
 
+    pub fn answer_once_confirmed(&mut self, ticket: Ticket, verdict: Verdict) {
+        self.unconfirmed.push((ticket, verdict));
+    }
+
     pub fn handle_readable(&mut self, cx: &mut Context, read: ReadId) {
         while let Some((_, ticket, verdict)) = self.confirming.pop_front_if(|c| c.0 <= read) {
             cx.verdict(ticket, verdict);
@@ -223,6 +227,7 @@ impl Registrar {
         let is_move = matches!(action, Action::Move(..));
         let mut new = match (action, old) {
             (Action::Locate, _) => return self.unconfirmed.push((ticket, Verdict::Located(old))),
+            (Action::List(_), _) => unreachable!("it waits in no line"),
             (Action::Delete, None) => {
                 return self.unconfirmed.push((ticket, Verdict::Saved(state.partition)));
             }

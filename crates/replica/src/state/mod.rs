@@ -21,7 +21,10 @@ use trellis_store::{Provisional, SharedIndex};
 use trellis_types::{Address, PartitionId};
 
 pub(crate) use self::command::{Command, Sighting};
-pub(crate) use self::directory::{Directory, Listing, Lookup, Supplement, Table, TableWriter};
+pub use self::directory::IdPage;
+pub(crate) use self::directory::{
+    Directory, Listing, Lookup, Supplement, Table, TableWriter, UnreadPage,
+};
 pub(crate) use self::division::Advance;
 use self::division::Division;
 use self::edges::Offer;

@@ -72,6 +72,11 @@ impl Trellis for Grpc {
         reply(self.0.get(&collection, ids).await)
     }
 
+    async fn list_ids(&self, request: Request<proto::ListIdsRequest>) -> Reply<proto::IdPage> {
+        let proto::ListIdsRequest { collection, from } = request.into_inner();
+        reply(self.0.list_ids(&collection, from).await)
+    }
+
     async fn search(&self, request: Request<proto::SearchRequest>) -> Reply<proto::SearchReply> {
         let (searcher, mut search) = with_searcher(request);
         let collection = std::mem::take(&mut search.collection);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use trellis_api::{
     CheckReport, Collection, CollectionList, CollectionSettings, Error, ErrorCode, GetReply,
-    Outcome, Point, StoredPoint, WriteReply, WriteResult, limits, validate_name,
+    IdPage, Outcome, Point, StoredPoint, WriteReply, WriteResult, limits, validate_name,
 };
 use trellis_replica::{Found, Write, Written};
 use trellis_types::CollectionId;
@@ -111,6 +111,12 @@ impl Service {
         let point =
             |Found { id, vector, partition }| StoredPoint { id, vector, partition: partition.0 };
         Ok(GetReply { points: found.into_iter().map(point).collect() })
+    }
+
+    pub async fn list_ids(&self, name: &str, from: u64) -> Result<IdPage, Error> {
+        let (id, _) = self.resolve(name).await?;
+        let page = self.handle.list(id, from, GET_TIMEOUT).await.map_err(about(name))?;
+        Ok(IdPage { ids: page.ids.into_iter().collect(), next: page.next })
     }
 
     pub async fn check(&self, name: &str) -> Result<CheckReport, Error> {

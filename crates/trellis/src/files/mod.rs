@@ -2,6 +2,7 @@
 //! file is refused before the cluster hears of it. Rows are read only as they are asked for.
 
 mod columns;
+mod export;
 mod matrix;
 mod parquet;
 
@@ -15,6 +16,7 @@ use trellis_api::limits::MAX_DIM;
 use trellis_client::RowSource;
 
 pub use self::columns::Columns;
+pub use self::export::{Export, exported_settings};
 use self::matrix::Matrix;
 use self::parquet::Parquet;
 

@@ -4,6 +4,7 @@
 
 mod bad_input;
 mod bench;
+mod export;
 mod growth;
 mod grpc;
 mod harness;

@@ -134,3 +134,21 @@ fn an_interrupted_demo_leaves_nothing_behind() {
     eventually("its servers are gone", || !is_listening(&url));
     assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
 }
+
+#[test]
+fn a_data_directory_of_another_format_is_refused_and_left_as_it_is() {
+    let mut cluster = Cluster::up(1);
+    cluster.http(0).create("c", json!({"dim": 1})).ok();
+    cluster.down().unwrap();
+    let dir = cluster.servers()[0].data_dir.clone();
+    let mut files = std::fs::read_dir(&dir).unwrap().map(|entry| entry.unwrap());
+    let mark = files.find(|file| file.file_name().to_str().unwrap().starts_with("format-"));
+    let (ours, theirs) = (mark.unwrap().path(), dir.join("format-999"));
+
+    std::fs::rename(&ours, &theirs).unwrap();
+    let refusal = cluster.start().unwrap_err().to_string();
+    assert!(refusal.contains("its files are in format 999"), "{refusal}");
+    std::fs::rename(&theirs, &ours).unwrap();
+    cluster.start().unwrap();
+    cluster.http(0).describe("c").ok();
+}

@@ -4,6 +4,8 @@
 //! table was written is in RAM: a sorted patch, which each checkpoint saves whole, and a map of the
 //! changes after that. The table is rewritten when the patch has grown large.
 
+mod page;
+
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
@@ -11,6 +13,9 @@ use serde::{Deserialize, Serialize};
 use trellis_store::{BLOCK_PAYLOAD_BYTES, Blob, BlobId, BlobWriter, Blobs, Error, Result};
 use trellis_types::{Address, CellId};
 use xxhash_rust::xxh3::xxh3_64;
+
+pub use self::page::IdPage;
+pub(crate) use self::page::UnreadPage;
 
 const ROW_BYTES: usize = 24;
 const ROWS_PER_BLOCK: usize = BLOCK_PAYLOAD_BYTES / ROW_BYTES;
@@ -277,6 +282,11 @@ mod tests {
 
     use super::*;
 
+    fn all_ids(directory: &Directory) -> impl Iterator<Item = u64> {
+        let page = |from| directory.page(from, std::iter::empty()).read().unwrap();
+        std::iter::successors(Some(page(0)), move |last| last.next.map(page)).flat_map(|p| p.ids)
+    }
+
     #[test]
     fn it_agrees_with_a_map_while_tables_are_rewritten_beside_writes() {
         let blobs = Blobs::new(Arc::new(MemoryDisk::new()), PartitionId(1));
@@ -294,6 +304,10 @@ mod tests {
             let new = rng.random_bool(0.8).then_some(Listing { address, version });
             directory.replace(id, old, new);
             model.insert(id, new);
+            if version % 2000 == 100 {
+                let listed = model.iter().filter(|(_, listing)| listing.is_some());
+                assert!(listed.map(|(&id, _)| id).eq(all_ids(&directory)));
+            }
             match version % 250 {
                 200 => captured = directory.clone(),
                 249 => {

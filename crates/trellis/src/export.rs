@@ -1,0 +1,94 @@
+//! `trellis export`: writes a collection to a Parquet file, in order of id.
+//!
+//! It pages through the directory and gets each id, so an id that lives throughout is written
+//! exactly once, however often it is overwritten or moved meanwhile.
+
+use std::path::{Path, PathBuf};
+use std::pin::pin;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use futures::{Stream, TryStreamExt, stream};
+use indicatif::{HumanCount, ProgressBar};
+use tempfile::NamedTempFile;
+use trellis::files::Export;
+use trellis_client::{Client, Error};
+
+use crate::remote::{Remote, print};
+
+const BATCH_BYTES: usize = 1 << 20;
+const MAX_BATCH_IDS: usize = 1024;
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    remote: Remote,
+    /// The collection to write out
+    #[arg(long)]
+    collection: String,
+    /// The Parquet file, which appears only once it is whole
+    file: PathBuf,
+    /// How many batches to read at once; fewer leave more of the cluster to searches
+    #[arg(long, value_name = "N", default_value_t = 4, value_parser = 1..=256)]
+    parallel: i64,
+    /// How long to wait for a partition that is down, before failing
+    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    patience_s: u64,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let (client, began) = (args.remote.connect_to_all().await?, Instant::now());
+    let dir = std::path::absolute(&args.file)?.parent().map(Path::to_owned).unwrap_or_default();
+    let unwritable = || format!("cannot write {}", args.file.display());
+    let draft = NamedTempFile::new_in(&dir).with_context(unwritable)?;
+    let rows = tokio::select! {
+        rows = copy(&client, &args, &draft) => rows.context("nothing was exported")?,
+        _ = tokio::signal::ctrl_c() => anyhow::bail!("interrupted; nothing was exported"),
+    };
+    draft.persist(&args.file).with_context(unwritable)?;
+    std::fs::File::open(dir)?.sync_all()?;
+    let (rows, seconds) = (HumanCount(rows), began.elapsed().as_secs_f64());
+    print(&format!("Wrote {rows} vectors to {} in {seconds:.1} s.", args.file.display()))
+}
+
+async fn copy(client: &Client, args: &Args, draft: &NamedTempFile) -> Result<u64> {
+    let collection = insist(args, || client.collection(&args.collection)).await?;
+    let mut export = Export::new(draft.reopen()?, &collection.settings())?;
+    let batch_ids = (BATCH_BYTES / (size_of::<f32>() * collection.dim as usize)).min(MAX_BATCH_IDS);
+    let get =
+        async |ids: Vec<u64>| insist(args, || client.get(&args.collection, ids.clone())).await;
+    let batches = ids(client, args).try_chunks(batch_ids).map_err(|failed| failed.1);
+    let mut batches = pin!(batches.map_ok(get).try_buffered(args.parallel as usize));
+    let progress = ProgressBar::new(collection.count);
+    while let Some(points) = batches.try_next().await? {
+        points.iter().try_for_each(|point| export.push(point.id, &point.vector))?;
+        progress.inc(points.len() as u64);
+    }
+    export.finish().map(|()| progress.position())
+}
+
+fn ids(client: &Client, args: &Args) -> impl Stream<Item = Result<u64, Error>> {
+    let pages = stream::try_unfold(Some(0), async move |from| {
+        let Some(from) = from else { return Ok::<_, Error>(None) };
+        let page = insist(args, || client.list_ids(&args.collection, from)).await?;
+        Ok(Some((stream::iter(page.ids.into_iter().map(Ok)), page.next)))
+    });
+    pages.try_flatten()
+}
+
+/// Repeats a read for as long as the cluster may yet recover.
+async fn insist<T, F>(args: &Args, read: impl Fn() -> F) -> Result<T, Error>
+where
+    F: Future<Output = Result<T, Error>>,
+{
+    let began = Instant::now();
+    loop {
+        match read().await {
+            Err(e) if !e.code.blames_request() && began.elapsed().as_secs() < args.patience_s => {
+                tokio::time::sleep(RETRY_PAUSE).await;
+            }
+            result => return result,
+        }
+    }
+}

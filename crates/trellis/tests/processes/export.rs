@@ -1,0 +1,89 @@
+//! `trellis export`, and `import` of what it wrote.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use serde_json::json;
+use trellis::files::{self, Columns};
+
+use crate::harness::*;
+
+/// Each id, with the bits of its vector.
+fn contents(file: &Path) -> BTreeMap<u64, Vec<u32>> {
+    let source = files::open(file, &Columns::default()).unwrap();
+    let rows = source.read(0..source.len()).unwrap();
+    assert!(rows.ids.is_sorted_by(|a, b| a < b), "each id comes once, in order");
+    rows.ids.into_iter().zip(rows.vectors.chunks(source.dim()).map(bits)).collect()
+}
+
+fn bits(vector: &[f32]) -> Vec<u32> {
+    vector.iter().map(|x| x.to_bits()).collect()
+}
+
+#[test]
+fn an_export_restores_the_same_ids_vectors_and_settings() {
+    let (cluster, vectors) = (Cluster::up(3), Vectors::base(6000, 8));
+    let http = cluster.http(0);
+    for (name, metric) in [("f32", "cosine"), ("f16", "dot")] {
+        let flags = ["--datatype", name, "--metric", metric, "--target-recall", "0.9"];
+        cluster.import(name, &vectors, &flags);
+        let odd = [-0.0, 1e-40, 65504.0, 6e-8, 0.1, 1.0, 2.0, 3.0];
+        let written = [(3, &odd[..]), (1 << 63, vectors.row(0)), (u64::MAX, vectors.row(1))];
+        http.save(name, written);
+        http.post(name, "delete", json!({"ids": [0, 4000]})).ok();
+        let stored = |&x: &f32| if name == "f16" { half::f16::from_f32(x).to_f32() } else { x };
+        let live = vectors.rows().chain(written).filter(|(id, _)| ![0, 4000].contains(id));
+        let expected: BTreeMap<_, _> =
+            live.map(|(id, v)| (id, bits(&v.iter().map(stored).collect::<Vec<_>>()))).collect();
+
+        let (file, copy) = (cluster.path("export.parquet"), format!("{name}-copy"));
+        succeed(cluster.command("export", name).arg(&file));
+        assert!(contents(&file) == expected, "{name} differs");
+        succeed(cluster.command("import", &copy).arg(&file));
+        succeed(cluster.command("export", &copy).arg(&file));
+        assert!(contents(&file) == expected, "{copy} differs");
+        let [original, restored] = [name, &copy].map(|name| http.describe(name).ok());
+        for field in ["dim", "metric", "datatype", "target_recall"] {
+            assert_eq!(original[field], restored[field]);
+        }
+    }
+}
+
+#[test]
+fn ids_that_move_between_partitions_meanwhile_are_each_exported_once() {
+    let (cluster, vectors) = (Cluster::up(3), Vectors::base(12_000, 8));
+    cluster.import("c", &vectors, &[]);
+    let other = |id: u64| vectors.row((id + 6000) % 12_000);
+    let (http, file, done) = (cluster.http(1), cluster.path("c.parquet"), AtomicBool::new(false));
+    let exported = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            for round in (0..).take_while(|_| !done.load(Ordering::Relaxed)) {
+                let vector = |id| if round % 2 == 0 { other(id) } else { vectors.row(id) };
+                http.save("c", (0..12_000).step_by(100).map(|id| (id, vector(id))));
+            }
+        });
+        let exported = cluster.command("export", "c").arg(&file).status();
+        done.store(true, Ordering::Relaxed);
+        exported
+    });
+    assert!(exported.unwrap().success());
+    let contents = contents(&file);
+    assert!(contents.keys().copied().eq(0..12_000));
+    for (id, vector) in contents {
+        assert!(vector == bits(vectors.row(id)) || (id % 100 == 0 && vector == bits(other(id))));
+    }
+}
+
+#[test]
+fn an_export_survives_one_lost_server_and_writes_nothing_without_a_majority() {
+    let mut cluster = Cluster::up(3);
+    cluster.import("c", &Vectors::base(2000, 8), &[]);
+    let (whole, broken) = (cluster.path("whole.parquet"), cluster.path("broken.parquet"));
+    cluster.kill(2).unwrap();
+    succeed(cluster.command("export", "c").arg(&whole));
+    assert_eq!(contents(&whole).len(), 2000);
+    cluster.kill(1).unwrap();
+    fail(cluster.command("export", "c").arg(&broken).arg("--patience-s=0"), "nothing was exported");
+    assert!(!broken.exists());
+}

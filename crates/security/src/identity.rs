@@ -25,8 +25,9 @@ pub struct Identity {
 }
 
 impl Identity {
-    /// Reads `ca.pem`, `cert.pem` and `key.pem`, and checks that its peers would accept them.
-    pub fn load(dir: &Path) -> Result<Self> {
+    /// Reads `ca.pem`, `cert.pem` and `key.pem`, and checks that its peers would accept them, and
+    /// so would clients that know it as `host`.
+    pub fn load(dir: &Path, host: &str) -> Result<Self> {
         let read = |name| fs::read(dir.join(name)).with_context(|| format!("cannot read {name}"));
         let (ca_pem, chain_pem, key_pem) =
             (read(CA_FILE)?, read(CERTIFICATE_FILE)?, read(KEY_FILE)?);
@@ -46,6 +47,9 @@ impl Identity {
             .verify_server_cert(own, issuers, &Self::peer_name(), &[], UnixTime::now())
             .and(callers.verify_client_cert(own, issuers, UnixTime::now()))
             .context("other servers would not accept cert.pem; make one with `trellis certs`")?;
+        verify_server_name(&own.try_into()?, &host.try_into()?).with_context(|| {
+            format!("clients would not accept cert.pem; give --advertise a name in it, not {host}")
+        })?;
 
         let mut accepting = ServerConfig::builder_with_provider(crypto.clone())
             .with_safe_default_protocol_versions()?
@@ -90,7 +94,7 @@ mod tests {
     }
 
     fn complaint(dir: &Path) -> String {
-        Identity::load(dir).err().expect("it is refused").to_string()
+        Identity::load(dir, "host").err().expect("it is refused").to_string()
     }
 
     #[test]
@@ -98,7 +102,8 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let (first, later) = (issue(dir.path(), "10.0.0.1"), issue(dir.path(), "later.example"));
         fs::copy(first.join(CA_FILE), later.join(CA_FILE)).unwrap();
-        Identity::load(&later).unwrap();
+        Identity::load(&later, "later.example").unwrap();
+        assert!(complaint(&later).contains("clients would not accept"));
     }
 
     #[test]

@@ -95,20 +95,19 @@ impl Config {
             "anyone who can reach {bound} could read and change the data; give --tls and --keys \
              (see `trellis certs` and `trellis key`), or --insecure on a network that you trust"
         );
+        let endpoint = self.endpoint(bound)?;
+        let (host, _) = endpoint.rsplit_once(':').expect("an endpoint has a port");
+        let host = host.trim_matches(['[', ']']);
         let unusable = |path: &PathBuf| format!("cannot use {}", path.display());
-        let identity = self.tls_dir.as_ref().map(|dir| Identity::load(dir).context(unusable(dir)));
+        let identity =
+            self.tls_dir.as_ref().map(|dir| Identity::load(dir, host).context(unusable(dir)));
         let keys = self.keys_file.as_ref().map(|file| Keys::load(file).context(unusable(file)));
         Ok((Transport::new(identity.transpose()?), keys.transpose()?))
     }
 
     /// Checks the settings and fills in the defaults, for a server that is listening on `bound`.
     pub(crate) fn resolve(&self, bound: SocketAddr) -> anyhow::Result<trellis_node::Config> {
-        let endpoint = match &self.advertise {
-            Some(advertise) => endpoint(advertise)?,
-            None if bound.ip().is_unspecified() => self.outward_address(bound).to_string().into(),
-            None if self.listen.ends_with(":0") => bound.to_string().into(),
-            None => endpoint(&self.listen)?,
-        };
+        let endpoint = self.endpoint(bound)?;
         let memory_bytes = self.memory_bytes.map_or_else(memory::default_budget_bytes, Ok)?;
         ensure!(
             memory_bytes >= MIN_MEMORY_BYTES,
@@ -144,6 +143,17 @@ impl Config {
                 .then(|| Growth { moves_per_s: self.moves_per_s, ..Growth::default() }),
             ..trellis_node::Config::new(endpoint)
         })
+    }
+
+    fn endpoint(&self, bound: SocketAddr) -> anyhow::Result<Endpoint> {
+        match &self.advertise {
+            Some(advertise) => endpoint(advertise),
+            None if bound.ip().is_unspecified() => {
+                Ok(self.outward_address(bound).to_string().into())
+            }
+            None if self.listen.ends_with(":0") => Ok(bound.to_string().into()),
+            None => endpoint(&self.listen),
+        }
     }
 
     /// This host's address on the route to its cluster, or else on its default route.

@@ -207,7 +207,8 @@ fn an_unprotected_server_does_not_listen_beyond_loopback() {
     fail(&mut serve(" --tls certs/host"), "--insecure");
     fail(&mut serve(" --keys keys --insecure"), "--keys needs --tls");
     fail(&mut serve(" --insecure"), "--memory must be");
-    fail(&mut serve(" --tls certs/host --keys keys"), "--memory must be");
+    fail(&mut serve(" --tls certs/host --keys keys --advertise other:1"), "would not accept");
+    fail(&mut serve(" --tls certs/host --keys keys --advertise host:1"), "--memory must be");
 }
 
 #[test]

@@ -20,6 +20,7 @@ pub struct Metrics {
     searches: Outcomes,
     writes: Outcomes,
     search_seconds: Histogram,
+    write_seconds: Histogram,
     handoffs: Counter,
 }
 
@@ -45,6 +46,7 @@ impl Default for Metrics {
             searches: Outcomes::new(["full", "partial", "error"]),
             writes: Outcomes::new(["saved", "refused", "unknown"]),
             search_seconds: Histogram::new(exponential_buckets(125e-6, 2.0, 14)),
+            write_seconds: Histogram::new(exponential_buckets(1e-3, 2.0, 14)),
             handoffs: Counter::default(),
         }
     }
@@ -67,6 +69,10 @@ impl Metrics {
         };
     }
 
+    pub fn time_write(&self, took: Duration) {
+        self.write_seconds.observe(took.as_secs_f64());
+    }
+
     pub fn searches(&self) -> u64 {
         self.searches.counters.iter().map(Counter::get).sum()
     }
@@ -79,6 +85,7 @@ impl Metrics {
             self.writes.family.clone(),
         );
         registry.register("search_seconds", "Time to answer", self.search_seconds.clone());
+        registry.register("write_seconds", "Time to answer a batch", self.write_seconds.clone());
         registry.register("handoffs", "Baton moves in searches coordinated", self.handoffs.clone());
     }
 }
@@ -88,7 +95,8 @@ impl Service {
         let (usage, me) = (self.usage(), self.health().server);
         let ClusterStatus { servers, mut partitions, .. } =
             self.cluster_without_usage().await.unwrap_or_default();
-        let server = servers.into_iter().find(|server| Some(server.id) == me).unwrap_or_default();
+        let server =
+            servers.iter().find(|server| Some(server.id) == me).cloned().unwrap_or_default();
         let mut root = Registry::default();
         root.register("process_cpu_seconds", "CPU time", ConstCounter::new(usage.cpu_seconds));
         root.register("process_resident_memory_bytes", "RSS", ConstGauge::new(usage.rss_bytes));
@@ -98,6 +106,7 @@ impl Service {
         register_server(registry, &server, &usage);
         registry.register("load", "Busy share of search threads", ConstGauge::new(self.load()));
         self.register_recall(registry);
+        register_cluster(registry, &servers, &partitions);
         // Each partition is reported by its leader alone, so that a sum over servers is right.
         partitions.retain(|partition| partition.leader == Some(server.id));
         register_partitions(registry, &partitions);
@@ -143,6 +152,24 @@ fn register_server(registry: &mut Registry, server: &ServerStatus, usage: &Usage
         ("stored_vectors", "Live vectors in the replicas here", server.stored_vectors),
     ] {
         registry.register(name, help, ConstGauge::new(value));
+    }
+}
+
+/// As this server sees it. A partition with no leader has nobody else to report it.
+fn register_cluster(
+    registry: &mut Registry,
+    servers: &[ServerStatus],
+    partitions: &[PartitionStatus],
+) {
+    let down = servers.iter().filter(|server| !server.up).count();
+    let degraded = partitions.iter().filter(|p| p.serving.len() < p.replicas.len()).count();
+    let unavailable = partitions.iter().filter(|p| p.serving.is_empty()).count();
+    for (name, help, value) in [
+        ("cluster_servers_down", "Servers that are silent", down),
+        ("cluster_partitions_degraded", "With a replica that cannot answer searches", degraded),
+        ("cluster_partitions_unavailable", "With no replica that can", unavailable),
+    ] {
+        registry.register(name, help, ConstGauge::new(value as u64));
     }
 }
 

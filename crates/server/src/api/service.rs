@@ -2,7 +2,7 @@
 //!
 //! Each checks its whole input before it changes anything, so that an error never means "partly".
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use trellis_api::{
@@ -147,8 +147,9 @@ impl Service {
         id: CollectionId,
         writes: Vec<Write>,
     ) -> Result<WriteReply, Error> {
-        let timeout = limits::write_timeout(writes.len());
+        let (timeout, began) = (limits::write_timeout(writes.len()), Instant::now());
         let written = self.handle.write(id, writes, timeout).await;
+        self.metrics.time_write(began.elapsed());
         let results: Vec<_> = written.map_err(about(name))?.into_iter().map(result).collect();
         results.iter().for_each(|result| self.metrics.count_write(result.outcome));
         Ok(WriteReply { results })

@@ -63,11 +63,11 @@ fn ids_that_move_between_partitions_meanwhile_are_each_exported_once() {
                 http.save("c", (0..12_000).step_by(100).map(|id| (id, vector(id))));
             }
         });
-        let exported = cluster.command("export", "c").arg(&file).status();
+        let exported = cluster.command("export", "c").arg(&file).output();
         done.store(true, Ordering::Relaxed);
         exported
     });
-    assert!(exported.unwrap().success());
+    assert!(exported.as_ref().unwrap().status.success(), "{exported:?}");
     let contents = contents(&file);
     assert!(contents.keys().copied().eq(0..12_000));
     for (id, vector) in contents {
@@ -86,4 +86,9 @@ fn an_export_survives_one_lost_server_and_writes_nothing_without_a_majority() {
     cluster.kill(1).unwrap();
     fail(cluster.command("export", "c").arg(&broken).arg("--patience-s=0"), "nothing was exported");
     assert!(!broken.exists());
+    eventually("the metrics tell an operator why", || {
+        let metrics = cluster.http(0).get("/metrics").text;
+        metrics.contains("trellis_cluster_servers_down 2\n")
+            && !metrics.contains("trellis_cluster_partitions_unavailable 0\n")
+    });
 }

@@ -38,6 +38,10 @@ and [ARCHITECTURE.md](../ARCHITECTURE.md) says how the parts fit.
 - [recovery.md](recovery.md): repairing damage, and surviving full disks, with no operator.
 - [metadata.md](metadata.md): what the cluster agrees on, and why nothing waits for it.
 
+## Operating
+- [security.md](security.md): TLS on one port, who counts as a server, and what it costs.
+- [export.md](export.md): a backup that misses nothing while ids move, and refusing other versions.
+
 ## Testing and measuring
 - [simulator.md](simulator.md): a whole cluster on one thread, from a seed.
 - [bugs-found.md](bugs-found.md): what the fault tests found.

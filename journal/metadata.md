@@ -63,4 +63,3 @@ with the cluster.
 - A rebuilt replica is placed without regard to which partitions are adjacent. [rebalancing.md](rebalancing.md) is about
   the moves that do regard it.
 - Replicas that are cut off together from the keepers go on serving a deleted collection until they hear of it.
-- Peers are not authenticated. The port must be on a trusted network.

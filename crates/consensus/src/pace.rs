@@ -11,17 +11,17 @@ use trellis_types::Moment;
 
 use crate::config::TICK;
 
-/// Every trip in this long must have been slow, and at least two. One stall is not slowness.
-const WINDOW: Duration = Duration::from_millis(400);
-const MIN_TRIPS: usize = 2;
-/// A heartbeat that is still being echoed this much later counts as another trip.
-const REPEAT_AFTER: Duration = Duration::from_millis(150);
+/// A member is slow once it has made no quick trip for this long.
+const QUICK_WITHIN: Duration = Duration::from_millis(400);
+/// And its first slow trip must be this old. After a mere stall, a quick one would have followed.
+const CONFIRMED_AFTER: Duration = Duration::from_millis(150);
+const MAX_TRIPS: usize = 32;
 /// A member is slow if its trips take twice those of the majority, and this much more.
 const SLACK: Duration = Duration::from_millis(30);
 /// A sound disk can take this long over a sync, while it also writes a checkpoint.
 const FAIR_DISK_WAIT: Duration = Duration::from_millis(100);
-/// A longer trip is an outage, which need not be remembered for longer than this one would be.
-const MAX_PEAK: Duration = Duration::from_secs(1);
+/// Longer trips are all alike: of two servers that are stuck, neither is the slow one.
+const LONGEST_TRIP: Duration = Duration::from_secs(1);
 
 /// How much of a wait for the disk is held against a server.
 pub(crate) fn undue(disk_wait: Duration) -> Duration {
@@ -30,38 +30,33 @@ pub(crate) fn undue(disk_wait: Duration) -> Duration {
 
 #[derive(Debug, Default)]
 pub(crate) struct Pace {
-    /// When each of the latest trips ended, and how long it took.
+    /// When each of the latest trips ended, and how long it took. The newest is first.
     trips: VecDeque<(Moment, Duration)>,
-    last_began: Moment,
     /// The longest trip, fading with each later one.
-    peak: Duration,
+    peak: Option<Duration>,
 }
 
 impl Pace {
     /// Times the heartbeat that left at `began`, and that the peer `held` before it echoed it.
     pub fn record(&mut self, began: Moment, held: Duration, disk_wait: Duration, now: Moment) {
-        let is_recent = self.trips.back().is_some_and(|&(ended, _)| now < ended + REPEAT_AFTER);
-        if began <= self.last_began && is_recent {
-            return;
-        }
-        self.last_began = began;
         // The next heartbeat left a tick later, so if this was held for longer, that one is late.
         let took = (now - began).saturating_sub(held.min(TICK)).saturating_add(undue(disk_wait));
-        self.peak = took.min(MAX_PEAK).max(self.peak * 7 / 8);
-        self.trips.push_back((now, took));
-        while self.trips.len() > MIN_TRIPS && now - self.trips[0].0 >= WINDOW {
-            self.trips.pop_front();
-        }
+        let took = took.min(LONGEST_TRIP);
+        self.peak = Some(took.max(self.peak.unwrap_or_default() * 7 / 8));
+        self.trips.push_front((now, took));
+        self.trips.truncate(MAX_TRIPS);
     }
 
-    /// How long a trip may take, or `None` if that is not known yet.
+    /// How long a trip may take, if that is known yet.
     pub fn peak(&self) -> Option<Duration> {
-        (self.trips.len() >= MIN_TRIPS).then_some(self.peak)
+        self.peak
     }
 
     /// Whether its best is much worse than `peak`, the worst of some others.
-    pub fn is_slow_beside(&self, peak: Duration) -> bool {
+    pub fn is_slow_beside(&self, peak: Duration, now: Moment) -> bool {
         let limit = peak.saturating_mul(2).saturating_add(SLACK);
-        self.trips.len() >= MIN_TRIPS && self.trips.iter().all(|&(_, took)| took > limit)
+        let slow = self.trips.iter().take_while(|&&(_, took)| took > limit).count();
+        let is_older = |at: usize, age| self.trips.get(at).is_none_or(|trip| now - trip.0 >= age);
+        slow > 0 && is_older(slow - 1, CONFIRMED_AFTER) && is_older(slow, QUICK_WITHIN)
     }
 }

@@ -211,7 +211,12 @@ impl Peers {
     }
 
     /// The servers that a group is better off without, given how long this one's disk is taking.
-    pub fn slow_in(&self, membership: &Membership, disk_wait: Duration) -> Vec<ServerId> {
+    pub fn slow_in(
+        &self,
+        membership: &Membership,
+        disk_wait: Duration,
+        now: Moment,
+    ) -> Vec<ServerId> {
         let pace_of = |server| {
             self.peers.get(&server).filter(|peer| peer.live_beat().is_some()).map(|peer| &peer.pace)
         };
@@ -220,7 +225,8 @@ impl Peers {
             false => pace_of(voter.server).and_then(Pace::peak).unwrap_or(Duration::MAX),
         };
         let Reverse(of_majority) = membership.majority_value(|voter| Reverse(peak(voter)));
-        let is_slow = |&server: &_| pace_of(server).is_some_and(|p| p.is_slow_beside(of_majority));
+        let is_slow =
+            |&server: &_| pace_of(server).is_some_and(|p| p.is_slow_beside(of_majority, now));
         membership.voters().map(|voter| voter.server).filter(is_slow).collect()
     }
 

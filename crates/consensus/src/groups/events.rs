@@ -1,6 +1,7 @@
 //! How [`Groups`] takes in packets, ticks and syncs, and turns its groups' work into outputs.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use trellis_types::{Moment, ServerId};
 
@@ -162,9 +163,10 @@ impl Groups {
         }
 
         let life_of = |server| self.peers.status(server).filter(|peer| peer.up).map(|p| p.life);
-        let disk_wait = self.effects.log.disk_wait(now);
+        let disk_wait = self.disk_wait(now);
         for group in self.groups.values_mut() {
-            group.tick(self.peers.slow_in(group.membership(), disk_wait), now, &mut self.effects);
+            let slow = self.peers.slow_in(group.membership(), disk_wait, now);
+            group.tick(slow, now, &mut self.effects);
             group.reconfigure(life_of);
             let its_turn = (self.ticks + u64::from(group.id().0)).is_multiple_of(TICKS_PER_SECOND);
             if its_turn || group.has_fresh_learner() {
@@ -209,6 +211,10 @@ impl Groups {
         }
     }
 
+    fn disk_wait(&self, now: Moment) -> Duration {
+        if self.is_disk_full { Duration::MAX } else { self.effects.log.disk_wait(now) }
+    }
+
     fn save_witness(&mut self) {
         for (server, lives) in self.witness.take_unsaved() {
             self.effects.log.push(Record::Witnessed { server, lives });
@@ -250,8 +256,12 @@ impl Groups {
         }
         let synced = self.effects.log.synced_position();
         let claim = Claim { life: self.life, run: self.run, started_at: self.started_at, synced };
-        let disk_wait = self.effects.log.disk_wait(now);
+        let disk_wait = self.disk_wait(now);
         let mut beats = self.peers.take_beats(Stamp { run: self.run, at: now }, disk_wait);
+        if matches!(self.standing, Standing::Left) {
+            // A server that hears nobody is down, and this way its peers know that at once.
+            beats.values_mut().for_each(|beat| beat.echo = None);
+        }
         while let Some((to, envelopes)) = self.effects.outbox.pop_first() {
             let packet = Packet { claim, beat: beats.remove(&to), envelopes };
             self.effects.emit(Output::Send { to, packet });

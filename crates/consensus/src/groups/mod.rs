@@ -37,6 +37,7 @@ pub struct Groups {
     peers: Peers,
     witness: Witness,
     effects: Effects,
+    is_disk_full: bool,
     ticks: u64,
     next_tick: Moment,
     /// Leaders or leases may have changed since the peers were told.
@@ -82,6 +83,7 @@ impl Groups {
             peers,
             witness,
             effects: Effects::new(log),
+            is_disk_full: false,
             ticks: 0,
             next_tick: now,
             roles_stale: false,
@@ -233,8 +235,15 @@ impl Groups {
         if self.is_admitted() {
             self.standing = Standing::Left;
             self.groups.values_mut().for_each(|group| group.release_lease(&mut self.effects));
+            self.peers.beat_all_soon();
             self.roles_stale = true;
         }
+    }
+
+    /// A disk that is nearly full will soon stop the log. Its groups do without it beforehand if
+    /// they can, as if it were slow, and so no write has to wait for its leases to lapse.
+    pub fn set_disk_full(&mut self, is_full: bool) {
+        self.is_disk_full = is_full;
     }
 
     /// Sets the few bytes that ride on every heartbeat.

@@ -93,6 +93,24 @@ fn a_server_whose_disk_has_stalled_holds_up_no_group_that_was_idle_meanwhile() {
 }
 
 #[test]
+fn a_disk_that_is_nearly_full_stalls_no_write_when_it_stops() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    cluster.act(2, |process| process.groups.set_disk_full(true));
+    cluster.keep("writes go on", GRACE, |c| c.write() < ms(20));
+    cluster.servers[2].sync_time = ms(60_000);
+    assert!(cluster.write() < ms(20));
+}
+
+#[test]
+fn searches_go_on_when_most_disks_are_nearly_full() {
+    for full in [&[1, 2][..], &[0, 1, 2]] {
+        let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+        full.iter().for_each(|&at| cluster.act(at, |process| process.groups.set_disk_full(true)));
+        cluster.keep("some answer", 2 * GRACE, |c| (0..3).filter(|&at| c.answers(at)).count() > 1);
+    }
+}
+
+#[test]
 fn both_survivors_answer_throughout_an_election_even_if_one_missed_the_last_entry() {
     let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
     cluster.cuts.insert((0, 2));

@@ -362,6 +362,7 @@ impl Member {
             unloaded: self.replicas.those(|replica| replica.stage != Stage::Current),
             damaged: self.replicas.those(|replica| replica.damage.is_known()),
         };
+        self.groups.set_disk_full(self.pulse.condition.disk_full);
         self.groups.set_payload(wire::encode(&self.pulse));
         self.roster.refresh(&self.cx, &self.metadata, &self.groups, &self.pulse);
         if self.roster.version() != self.seen_versions.1 {

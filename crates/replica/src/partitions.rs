@@ -80,8 +80,9 @@ impl Partitions {
     }
 
     pub fn set_topology(&mut self, topology: Topology) {
+        let failed = self.cx.atlas.failed_in(&topology);
         self.cx.atlas.set_topology(topology, self.cx.now);
-        self.gateway.abandon_stranded(&mut self.cx);
+        self.gateway.abandon(&mut self.cx, &failed);
         self.cx.resume_soon();
     }
 

@@ -18,6 +18,8 @@ pub struct Topology {
     pub partitions: BTreeMap<PartitionId, Placement>,
     /// Includes this server.
     pub up: BTreeSet<ServerId>,
+    /// Those that are up, and finishing what they have taken before they stop.
+    pub leaving: BTreeSet<ServerId>,
     pub disk_full: BTreeSet<ServerId>,
     pub memory_full: BTreeSet<ServerId>,
 }
@@ -57,6 +59,12 @@ impl Atlas {
         let since = |id| (id, self.electing_since.get(&id).copied().unwrap_or(now));
         self.electing_since = electing.map(since).collect();
         self.watch_elections(now);
+    }
+
+    /// The servers that `next` shows to have gone without warning.
+    pub fn failed_in(&self, next: &Topology) -> Vec<ServerId> {
+        let gone = self.topology.up.difference(&next.up);
+        gone.copied().filter(|server| !self.topology.leaving.contains(server)).collect()
     }
 
     pub fn watch_elections(&mut self, now: Moment) {

@@ -115,6 +115,7 @@ impl Member {
         let topology = Topology {
             partitions: self.metadata.partitions.keys().map(|&id| (id, placement(id))).collect(),
             up: up().collect(),
+            leaving: self.roster.leaving().collect(),
             memory_full: (self.roster.pulses())
                 .filter_map(|(server, pulse)| pulse.condition.memory_full.then_some(server))
                 .collect(),
@@ -128,8 +129,7 @@ impl Member {
         self.published.was_ever_ready |= ready;
         let open = &self.collections.open;
         let stages = || open.iter().map(|(&id, open)| (id, open.layout.stage));
-        let leaving = self.roster.pulses().filter(|(_, pulse)| pulse.condition.leaving);
-        let leaving: Vec<_> = leaving.map(|(server, _)| server).collect();
+        let leaving: Vec<_> = self.roster.leaving().collect();
         let is_current = |last: &Arc<Standing>| {
             (last.ready, last.metadata.version) == (ready, self.metadata.version)
                 && last.leaving == leaving

@@ -56,6 +56,11 @@ impl Roster {
         self.up.iter().map(|(&server, present)| (server, &present.pulse))
     }
 
+    /// The servers that are about to stop.
+    pub fn leaving(&self) -> impl Iterator<Item = ServerId> {
+        self.pulses().filter(|(_, pulse)| pulse.condition.leaving).map(|(server, _)| server)
+    }
+
     pub fn is_up(&self, server: ServerId) -> bool {
         self.up.contains_key(&server)
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use trellis_types::{CellId, Moment, PartitionId};
+use trellis_types::{CellId, Moment, PartitionId, ServerId};
 
 use crate::message::{Action, Upsert};
 use crate::state::Listing;
@@ -16,8 +16,8 @@ pub(super) struct Errand {
     pub task: Task,
     /// A write that has not been taken by then is refused, in time for its client to be told so.
     pub take_by: Moment,
-    /// Whether a server may hold its order. While it is not set, a write cannot take effect.
-    pub sent: bool,
+    /// The server that may hold its order. While there is none, a write cannot take effect.
+    pub holder: Option<ServerId>,
     /// The partition that it is waiting for.
     pub awaited: PartitionId,
 }

@@ -168,7 +168,7 @@ impl Gateway {
         let take_by = cx.now + (batch.deadline - cx.now) * 3 / 4;
         for (id, task) in tasks {
             let (number, awaited, layout) = (cx.number(), layout.registrar(id), layout.clone());
-            let errand = Errand { request, layout, id, task, take_by, sent: false, awaited };
+            let errand = Errand { request, layout, id, task, take_by, holder: None, awaited };
             self.waiting_bytes += errand.bytes();
             self.lanes.entry(errand.registrar()).or_default().waiting.push_back(number);
             self.errands.insert(number, errand);
@@ -239,16 +239,22 @@ impl Gateway {
         }
     }
 
-    /// Ends the writes that a directory without a majority may hold, so that their clients can get
-    /// on with others.
-    pub fn abandon_stranded(&mut self, cx: &mut Context) {
-        if self.lanes.keys().all(|&partition| cx.atlas.has_majority(partition)) {
+    /// Stops waiting for the servers that have just `failed`, and for directories that have no
+    /// majority, so that clients can get on with other things.
+    pub fn abandon(&mut self, cx: &mut Context, failed: &[ServerId]) {
+        if failed.is_empty() && self.lanes.keys().all(|&id| cx.atlas.has_majority(id)) {
             return;
         }
-        let is_stranded = |e: &Errand| e.sent && !e.is_get() && !cx.atlas.has_majority(e.awaited);
-        let stranded = self.errands.iter().filter(|(_, errand)| is_stranded(errand));
-        for number in stranded.map(|(&number, _)| number).collect::<Vec<_>>() {
-            self.end_write(cx, number, Outcome::Unknown, None);
+        let is_hopeless = |errand: &Errand| {
+            let is_stranded = || !errand.is_get() && !cx.atlas.has_majority(errand.awaited);
+            errand.holder.is_some_and(|holder| failed.contains(&holder) || is_stranded())
+        };
+        let hopeless = self.errands.iter().filter(|(_, errand)| is_hopeless(errand));
+        for (number, is_get) in hopeless.map(|(&n, e)| (n, e.is_get())).collect::<Vec<_>>() {
+            match is_get {
+                true => self.retry(cx, number),
+                false => self.end_write(cx, number, Outcome::Unknown, None),
+            }
         }
     }
 
@@ -266,19 +272,8 @@ impl Gateway {
     fn follow_leader(&mut self, cx: &mut Context, partition: PartitionId) {
         let lane = self.lanes.entry(partition).or_default();
         let leader = cx.atlas.leader(partition);
-        let former = std::mem::replace(&mut lane.leader, leader);
-        if former == leader {
-            return;
-        }
-        let held = std::mem::take(&mut lane.window);
-        if former.is_some_and(|server| !cx.atlas.is_up(server)) {
-            for number in held {
-                match self.errands.get(&number).map(Errand::is_get) {
-                    Some(true) => self.retry(cx, number),
-                    Some(false) => self.end_write(cx, number, Outcome::Unknown, None),
-                    None => {}
-                }
-            }
+        if std::mem::replace(&mut lane.leader, leader) != leader {
+            lane.window.clear();
         }
     }
 
@@ -313,7 +308,8 @@ impl Gateway {
             return congestion.held.push(number);
         }
         let lane = self.lanes.entry(partition).or_default();
-        errand.sent = true;
+        // With no server to ask, a get waits here until it is repeated.
+        errand.holder = Some(lane.leader.unwrap_or(cx.me));
         errand.awaited = partition;
         if errand.is_get() {
             self.repeats.push_back((cx.now + GET_PATIENCE, number));
@@ -327,11 +323,11 @@ impl Gateway {
     }
 
     fn retry(&mut self, cx: &Context, number: u64) {
-        let Some(errand) = self.errands.get_mut(&number).filter(|errand| errand.sent) else {
+        let Some(errand) = self.errands.get_mut(&number).filter(|e| e.holder.is_some()) else {
             return;
         };
         let lane = self.lanes.entry(errand.registrar()).or_default();
-        errand.sent = false;
+        errand.holder = None;
         lane.window.remove(&number);
         lane.waiting.push_front(number);
         lane.paused_until = cx.now + RETRY_PAUSE;
@@ -345,7 +341,7 @@ impl Gateway {
                 let batch = self.batches.get_mut(&request).expect("an errand has a batch");
                 batch.results = Results::Failed(Error::Unavailable(errand.awaited));
                 self.end_get(cx, number, None);
-            } else if errand.sent {
+            } else if errand.holder.is_some() {
                 self.end_write(cx, number, Outcome::Unknown, None);
             } else {
                 self.refuse_late(cx, number);

@@ -108,6 +108,7 @@ impl Server {
         self.partitions.set_topology(Topology {
             partitions,
             up,
+            leaving: BTreeSet::new(),
             disk_full: disk_full.clone(),
             ..Topology::default()
         });

@@ -11,6 +11,8 @@ use crate::witness::Life;
 
 /// How many times everything is restated while one log's worth is written.
 const RESTATEMENTS_PER_LOG: u64 = 16;
+/// A batch may take a page of the disk however small it is, so a log is also limited to this many.
+const BATCHES_PER_LOG: u64 = 1 << 15;
 
 /// A batch that is on its way to the disk.
 #[derive(Debug)]
@@ -46,7 +48,7 @@ impl LogWriter {
             if log.is_restatement_due() {
                 log.note_restatement();
             }
-            log.bytes_since_restated += u64::from(bytes);
+            log.count_batch(bytes.into());
             log.next_batch += 1;
         }
         log
@@ -96,6 +98,10 @@ impl LogWriter {
         self.bytes_since_restated >= self.target_bytes / RESTATEMENTS_PER_LOG
     }
 
+    fn count_batch(&mut self, bytes: u64) {
+        self.bytes_since_restated += bytes.max(self.target_bytes / BATCHES_PER_LOG);
+    }
+
     fn note_restatement(&mut self) {
         self.bytes_since_restated = 0;
         self.restated_at.push_back(self.next_batch);
@@ -130,7 +136,7 @@ impl LogWriter {
         let record = postcard::to_stdvec(&batch).expect("a batch can be encoded");
         let bytes = record.len() as u64;
         if frees_before.is_none() {
-            self.bytes_since_restated += bytes;
+            self.count_batch(bytes);
         }
         self.in_flight_bytes += bytes;
         self.in_flight.push_back(InFlight {

@@ -1,14 +1,20 @@
 //! Group commit: all that the Raft groups write during one sync goes into the next.
+//!
+//! A sync writes at least a page, however little it saves. So those that would not fill one are
+//! spaced out, which under a steady stream of small writes is what bounds the bytes written.
 
 use std::time::Duration;
 
-use trellis_store::{Error, Log};
+use trellis_store::{Error, Log, PAGE_BYTES};
 use trellis_types::Moment;
 
 use super::{Context, Ending, Member};
 use crate::Lane;
 
 const RETRY_FULL_DISK_AFTER: Duration = Duration::from_millis(200);
+const SYNC_SPACING: Duration = Duration::from_millis(2);
+/// After a lull, this much spacing is waived, so that a lone write is not slowed at all.
+const SYNC_CREDIT_NANOS: u64 = 16_000_000;
 
 /// A batch of the Raft groups is one record of the log, and its number is that record's position.
 pub struct LogWriter {
@@ -20,6 +26,8 @@ pub struct LogWriter {
     obsolete_before_batch: u64,
     /// Set while the disk has no room for the records that wait.
     retry_at: Option<Moment>,
+    /// Until then, a sync must fill a page.
+    paced_until: Moment,
 }
 
 impl LogWriter {
@@ -31,6 +39,7 @@ impl LogWriter {
             next_batch,
             obsolete_before_batch: 0,
             retry_at: None,
+            paced_until: Moment::ZERO,
         }
     }
 
@@ -48,11 +57,20 @@ impl LogWriter {
         self.retry_at.is_some()
     }
 
-    pub fn poll(&mut self, cx: &mut Context) {
-        if self.waiting.is_empty() || self.retry_at.is_some_and(|at| cx.now < at) {
-            return;
+    /// When the next sync is due.
+    pub fn next_timeout(&self) -> Moment {
+        if self.waiting.is_empty() || self.log.is_none() {
+            return Moment::NEVER;
         }
-        let Some(mut log) = self.log.take() else { return };
+        let fills_page = self.waiting.iter().map(Vec::len).sum::<usize>() >= PAGE_BYTES;
+        self.retry_at.unwrap_or(if fills_page { Moment::ZERO } else { self.paced_until })
+    }
+
+    pub fn poll(&mut self, cx: &mut Context) {
+        let is_due = cx.now >= self.next_timeout();
+        let Some(mut log) = self.log.take_if(|_| is_due) else { return };
+        let earliest = Moment::from_nanos(cx.now.as_nanos().saturating_sub(SYNC_CREDIT_NANOS));
+        self.paced_until = self.paced_until.clamp(earliest, cx.now) + SYNC_SPACING;
         let records = std::mem::take(&mut self.waiting);
         log.release_before(self.obsolete_before_batch);
         cx.spawn(

@@ -211,6 +211,7 @@ impl Member {
             .next_tick()
             .min(self.partitions.next_timeout())
             .min(self.transfers.next_timeout())
+            .min(self.log.next_timeout())
     }
 
     fn handle_request(&mut self, id: RequestId, request: Request) {

@@ -54,8 +54,14 @@ impl Member {
             return;
         }
         let others = placement.iter().copied().filter(|&server| self.roster.is_up(server));
-        let (sources, wanted) =
+        let (sources, mut wanted) =
             (std::iter::once(from).chain(others), blobs_of(&arrival.checkpoint().1));
+        // A replica that has only fallen behind shares its largest blobs with its peers. They need
+        // no more reading through than at any restart.
+        if let Some(replica) = self.replicas.all.get(&id).filter(|r| !r.damage.is_known()) {
+            let own = replica.blobs();
+            wanted.retain(|blob| !own.contains(blob));
+        }
         let then = move |member: &mut Self, fetched| member.handle_fetched(id, arrival, fetched);
         self.transfers.fetch(&mut self.cx, id, wanted, sources, purpose, then);
     }
@@ -66,7 +72,10 @@ impl Member {
         }
         self.read_checkpoint(id, arrival.checkpoint().1, move |member, stored| match stored {
             Ok(stored) => member.handle_arrived(id, arrival, stored),
-            Err(error) => member.try_again_later(id, &error),
+            Err(error) => {
+                member.try_again_later(id, &error);
+                member.handle_damage(id, &error);
+            }
         });
     }
 

@@ -162,7 +162,7 @@ impl Saver {
         Some(Capture {
             generation: self.generation,
             patience,
-            index: state.index.write().capture(Manner { afresh, patience }),
+            index: state.index.capture(Manner { afresh, patience }),
             directory: state.directory.clone(),
             ledger: state.ledger.clone(),
         })

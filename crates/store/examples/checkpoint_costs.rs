@@ -53,7 +53,7 @@ fn main() -> Result {
         churn(&mut shared.write(), &mut dice);
 
         let start = Instant::now();
-        let capture = shared.write().capture(Manner::default());
+        let capture = shared.capture(Manner::default());
         longest_hold = longest_hold.max(start.elapsed());
         let mut checkpoint = capture.write(&blobs)?;
         let mut is_installed = false;

@@ -65,7 +65,7 @@ impl Replica {
     }
 
     fn checkpoint(&self) -> Manifest {
-        let capture = self.shared.write().capture(Manner::default());
+        let capture = self.shared.capture(Manner::default());
         self.finish(capture)
     }
 
@@ -111,9 +111,9 @@ proptest! {
                 Step::Insert(count) => replica.insert(count),
                 Step::Delete { every, free } => replica.delete(|id| id % every == 0, free),
                 Step::Capture { afresh } => {
-                    let mut index = replica.shared.write();
-                    let capture = index.capture(Manner { afresh, ..Manner::default() });
-                    captured = Some((capture, replica.model.clone(), index.graph.digest()));
+                    let digest = replica.shared.read().graph.digest();
+                    let capture = replica.shared.capture(Manner { afresh, ..Manner::default() });
+                    captured = Some((capture, replica.model.clone(), digest));
                 }
                 Step::Finish => if let Some((capture, model, digest)) = captured.take() {
                     let manifest = replica.finish(capture);

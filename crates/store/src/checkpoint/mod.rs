@@ -1,6 +1,6 @@
 //! Saving what has changed in an index while it goes on changing, in three steps:
 //!
-//! 1. [`Index::capture`] takes the graph's journal and the new records, on the control thread.
+//! 1. [`SharedIndex::capture`] takes the graph's journal and the new records, on the control thread.
 //! 2. [`Capture::write`] writes them as a layer and a segment, in the background. It merges earlier
 //!    ones with them if it is time, from the disk, so the graph in RAM is neither locked nor copied.
 //! 3. [`SharedIndex::install`] points the live index at the new segment, on the control thread.
@@ -97,8 +97,12 @@ impl Index {
         self.saved.journal_bytes() + self.graph.journal_bytes()
     }
 
-    pub fn capture(&mut self, mut manner: Manner) -> Capture {
+    fn seal_journal(&mut self) {
         self.saved.journals.push(Arc::new(self.graph.turn_journal()));
+    }
+
+    /// The graph's own journal must be empty.
+    fn capture(&self, mut manner: Manner) -> Capture {
         manner.afresh |= self.saved.layers.is_empty();
         let new = self.new_vertices();
         let is_merge_due =
@@ -198,6 +202,13 @@ fn note_moves(shelf: ShelfId, moves: &mut &[Move], changes: &mut Changes) {
 }
 
 impl SharedIndex {
+    /// Only for the thread that writes the index.
+    pub fn capture(&self, manner: Manner) -> Capture {
+        self.write().seal_journal();
+        self.open_gate();
+        self.read().capture(manner)
+    }
+
     /// Takes one short step in switching to a checkpoint of this very index, and returns whether
     /// that was the last. The index may be searched and changed between steps: both places of a
     /// record are valid until the end.
@@ -222,9 +233,9 @@ impl SharedIndex {
         let saved = Saved { layers: manifest.layers.clone(), journals: Vec::new() };
         let replaced =
             (merge.finish(&mut index.records), std::mem::replace(&mut index.saved, saved));
-        // Freeing journals and cached blocks takes a while, so walks are let in first.
         drop(index);
         self.open_gate();
+        // This takes a while, which searches need not wait for.
         drop(replaced);
         true
     }

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use proptest::prelude::*;
-use trellis_graph::{DEFAULT_MAX_DEGREE, Graph, Vertex, build_cell};
+use trellis_graph::{DEFAULT_MAX_DEGREE, Graph, Neighbour, Vertex, build_cell};
 use trellis_store::{
-    Blobs, Capture, Error, Faults, Index, Located, Manifest, Manner, MemoryDisk, SegmentWriter,
-    SharedIndex,
+    BlobId, Blobs, Capture, Error, Faults, Index, Located, Manifest, Manner, MemoryDisk,
+    SegmentWriter, SharedIndex,
 };
 use trellis_types::{Address, CellId, Datatype, Metric, PartitionId, Schema};
 
@@ -53,6 +53,27 @@ impl Replica {
             if free {
                 index.graph.free(address);
             }
+        }
+    }
+
+    /// Offers edges between live vertices that `seed` picks.
+    fn link(&mut self, count: usize, seed: usize) {
+        let live: Vec<Address> = self.model.keys().copied().collect();
+        let pick = |number: usize| live[(number * 7919 + seed * 104_729) % live.len()];
+        for number in 0..count {
+            let to = Neighbour { address: pick(count + number), distance: 1.0 };
+            self.shared.write().graph.link(pick(number), to);
+        }
+    }
+
+    /// Gives a cell one shelf with a free slot, and then perhaps none.
+    fn use_cell_briefly(&mut self, releases: bool) {
+        let (graph, cell) = (&mut self.shared.write().graph, CellId(1000));
+        let address = graph.insert(cell, &vec![0.0; self.schema.dim], 0);
+        graph.tombstone(address);
+        graph.free(address);
+        if releases {
+            graph.release_if_empty(cell);
         }
     }
 
@@ -145,6 +166,47 @@ fn disk_memory_and_segment_count_level_off_under_churn() {
         assert!(replica.disk.used_bytes() <= fresh_bytes * 5 / 4);
         assert!(replica.shared.read().records.tail_bytes() <= 64 * 400);
     }
+}
+
+#[test]
+fn small_changes_to_a_large_graph_are_saved_as_layers_that_are_merged_and_at_last_folded() {
+    let mut replica = Replica::new(3);
+    replica.insert(9000);
+    let first = replica.checkpoint();
+    let (mut layers, mut written_bytes, mut depths) = (first.layers.clone(), 0, Vec::new());
+    for round in 0..100 {
+        replica.delete(|id| id % 1000 == round, round % 2 == 0);
+        replica.insert(10);
+        replica.link(400, round as usize);
+        replica.use_cell_briefly(round % 3 == 0);
+        let manifest = replica.checkpoint();
+        let loaded = Index::load(&replica.blobs, replica.schema, &manifest).unwrap();
+        assert_eq!(loaded.graph.digest(), replica.shared.read().graph.digest());
+        if round % 10 == 0 {
+            replica.assert_holds(&loaded, &replica.model);
+        }
+        let is_new = |layer: &&BlobId| !layers.contains(layer);
+        written_bytes += manifest.layers.iter().filter(is_new).map(|layer| layer.len).sum::<u64>();
+        layers = manifest.layers;
+        depths.push(layers.len());
+    }
+    assert!(depths.windows(2).any(|pair| (2..pair[0]).contains(&pair[1])), "none was merged");
+    assert!(depths.contains(&1), "none was folded");
+    assert!(written_bytes < 3 * first.layers[0].len, "{written_bytes} bytes in 100 checkpoints");
+}
+
+#[test]
+fn a_checkpoint_taken_afresh_needs_no_earlier_layer() {
+    let mut replica = Replica::new(3);
+    replica.insert(100);
+    replica.blobs.remove(&replica.checkpoint().layers[0]).unwrap();
+    replica.insert(500);
+    let failure = replica.shared.capture(Manner::default()).write(&replica.blobs).err();
+    assert!(matches!(failure, Some(Error::BadBlob { .. })));
+
+    let capture = replica.shared.capture(Manner { afresh: true, ..Manner::default() });
+    let loaded = Index::load(&replica.blobs, replica.schema, &replica.finish(capture)).unwrap();
+    replica.assert_holds(&loaded, &replica.model);
 }
 
 #[test]

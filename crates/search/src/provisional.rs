@@ -82,7 +82,8 @@ pub(crate) fn next_step(
     me: ServerId,
 ) -> Option<Step> {
     let Baton { doubts, findings, drained, avoid, ruled_out, k, time_left, .. } = baton;
-    let is_usable = |s: &ServerId| view.loads.contains_key(s) && !ruled_out.contains(s);
+    let is_usable = |s: &ServerId| view.loads.contains_key(s);
+    let is_shunned = |server: &ServerId| avoid.contains(server) || ruled_out.contains(server);
     let mut next = None;
     doubts.retain(|doubt| {
         // A server that is a generation behind may not know the cell.
@@ -117,7 +118,7 @@ pub(crate) fn next_step(
     }
     // Even a shunned server is asked in the end: a slow one is likeliest to have the old vector.
     let unasked = servers.filter(|server| !asked.contains(server));
-    let best = unasked.max_by_key(|server| (*server == me, !avoid.contains(server)));
+    let best = unasked.max_by_key(|server| (*server == me, !is_shunned(server)));
     let step = best.map_or(Step::Pause, Step::Ask);
     match step {
         Step::Ask(server) => asked.push(server),

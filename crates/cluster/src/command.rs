@@ -254,7 +254,7 @@ impl Metadata {
             router,
             owners,
             partitions: partitions.clone(),
-            registrars: partitions.len(),
+            first_partitions: partitions.len(),
             stage: Stage::default(),
             former: None,
         };

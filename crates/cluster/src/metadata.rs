@@ -96,8 +96,8 @@ pub struct Layout {
     pub owners: Vec<PartitionId>,
     /// Every partition, oldest first.
     pub partitions: Vec<PartitionId>,
-    /// The first so many partitions share out the hashes of ids.
-    pub registrars: usize,
+    /// How many partitions the first generation had.
+    pub first_partitions: usize,
     pub stage: Stage,
     /// Present unless the stage is settled.
     pub former: Option<Former>,

@@ -17,7 +17,7 @@ use crate::state::{Directory, Ledger, Listing, State, Supplement, TableWriter, T
 /// The version of every record that an import writes. Later writes have higher ones.
 pub const IMPORTED_VERSION: u64 = 0;
 
-const FORMAT: u8 = 3;
+const FORMAT: u8 = 4;
 /// Only a checkpoint gives back the disk of deleted vectors, so one is taken when this share of the
 /// vertices have been inserted or deleted, even if the log has room.
 const CHANGED_SHARE: f64 = 0.05;

@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::check::{self, Answer, Finding, Occupancy};
 use crate::leader::{Inspection, Misplaced};
 use crate::message::Ticket;
-use crate::state::{IdPage, Listing, Table, UnreadPage};
+use crate::state::{Excerpt, IdPage, Listing, Table, UnreadPage};
 
 /// It may be run on any thread, at any later time.
 pub struct Job {
@@ -21,6 +21,7 @@ pub struct Job {
 pub(crate) enum Work {
     LookUp { reign: u64, lookups: Vec<(u64, Arc<Table>)> },
     List { reign: u64, ticket: Ticket, page: UnreadPage },
+    Excerpt { reign: u64, excerpt: Excerpt },
     Fetch { wanted: Wanted, record: RecordHandle },
     Inspect { reign: u64, inspection: Inspection },
     Audit { asker: Asker, entries: u64, graph: Graph, audit: Audit },
@@ -59,6 +60,7 @@ pub struct Done {
 pub(crate) enum Product {
     Listings { reign: u64, listings: Vec<(u64, Result<Option<Listing>>)> },
     Page { reign: u64, ticket: Ticket, page: Result<IdPage> },
+    Excerpt { reign: u64, listings: Result<Vec<(u64, Listing)>> },
     Record { wanted: Wanted, record: Result<OwnedRecord> },
     Misplaced { reign: u64, found: Result<Vec<Misplaced>> },
     Finding { asker: Asker, finding: Finding },
@@ -71,7 +73,10 @@ impl Job {
 
     /// Whether it is a read or two that a client waits for. It must not queue behind slow jobs.
     pub fn is_quick(&self) -> bool {
-        matches!(self.work, Work::LookUp { .. } | Work::List { .. } | Work::Fetch { .. })
+        matches!(
+            self.work,
+            Work::LookUp { .. } | Work::Excerpt { .. } | Work::List { .. } | Work::Fetch { .. }
+        )
     }
 
     pub fn run(self) -> Done {
@@ -82,6 +87,9 @@ impl Job {
             }
             Work::List { reign, ticket, page } => {
                 Product::Page { reign, ticket, page: page.read() }
+            }
+            Work::Excerpt { reign, excerpt } => {
+                Product::Excerpt { reign, listings: excerpt.read() }
             }
             Work::Fetch { wanted, record } => Product::Record { wanted, record: record.read() },
             Work::Inspect { reign, inspection } => {

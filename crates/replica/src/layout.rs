@@ -18,8 +18,8 @@ pub struct Layout {
     pub owners: Vec<PartitionId>,
     /// Every partition, oldest first.
     pub partitions: Vec<PartitionId>,
-    /// The first so many partitions share out the hashes of ids.
-    pub registrars: usize,
+    /// How many partitions the first generation had.
+    pub first_partitions: usize,
     pub stage: Stage,
     /// Present unless the stage is settled.
     pub former: Option<Former>,
@@ -38,9 +38,16 @@ impl Layout {
         self.owners[cell.0 as usize]
     }
 
-    /// The partition whose directory lists `id`, and which orders its writes.
+    /// The partition whose directory lists `id`, and which orders its writes. While ids are being
+    /// handed over, it is the one to ask first.
     pub fn registrar(&self, id: u64) -> PartitionId {
-        self.partitions[directory_share(id, self.registrars)]
+        self.registrars()[directory_share(id, self.registrars().len())]
+    }
+
+    /// The partitions that share out the ids.
+    pub fn registrars(&self) -> &[PartitionId] {
+        let former = self.former.as_ref().filter(|_| self.stage.phase < Phase::Moving);
+        former.map_or(&self.partitions, |former| &self.partitions[..former.partitions])
     }
 
     /// The partitions that may hold vectors.

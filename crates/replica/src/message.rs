@@ -115,8 +115,12 @@ pub(crate) enum Action {
     Delete,
     /// Say where the id's vector is.
     Locate,
-    /// List the directory from this id on. The order is for no id of its own.
-    List(u64),
+    /// List the directory from this id on. The order is for no id of its own. It has gone to all of
+    /// the directories, of which the gateway takes there to be `shares`.
+    List {
+        from: u64,
+        shares: usize,
+    },
 }
 
 /// A vector in its stored form, and its home cell in some generation.
@@ -134,6 +138,8 @@ pub(crate) enum Verdict {
     Refused(Refusal),
     /// The order will never take effect, so it is safe to send again.
     NotTaken,
+    /// Likewise, and the id is in the custody of this other partition.
+    Elsewhere(PartitionId),
     /// The write has begun, and cannot end until a partition has its majority back.
     Stalled,
     Located(Option<Listing>),

@@ -139,6 +139,11 @@ impl Replica {
                     leader.handle_page(ticket, page);
                 }
             }
+            Product::Excerpt { reign, listings } => {
+                if let Some(leader) = self.leader.as_mut().filter(|leader| leader.reign == reign) {
+                    leader.handle_excerpt(cx, &self.state, listings);
+                }
+            }
             Product::Misplaced { reign, found } => {
                 if let Some(leader) = self.leader.as_mut().filter(|leader| leader.reign == reign) {
                     leader.handle_inspected(cx, &self.state, found);

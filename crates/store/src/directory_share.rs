@@ -2,9 +2,32 @@
 
 use xxhash_rust::xxh3::xxh3_64;
 
-/// Which of `shares` equal ranges of hashes `id` falls in: a position in a collection's partitions.
+/// Which of `shares` equal shares `id` falls in: a position in a collection's partitions.
 ///
-/// Ranges, unlike remainders, let one directory be cut in two without moving any other's ids.
+/// It is Lamping and Veach's jump hash, so when shares are added an id moves only to a new one.
 pub fn directory_share(id: u64, shares: usize) -> usize {
-    ((u128::from(xxh3_64(&id.to_le_bytes())) * shares as u128) >> 64) as usize
+    let (mut hash, mut share) = (xxh3_64(&id.to_le_bytes()), 0);
+    loop {
+        let next = ((share + 1) << 31) / ((hash >> 33) + 1);
+        if next >= shares as u64 {
+            return share as usize;
+        }
+        (hash, share) = (hash.wrapping_mul(2_862_933_555_777_941_757).wrapping_add(1), next);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shares_are_even_and_ids_leave_them_only_for_new_ones() {
+        let mut sizes = [0; 40];
+        for id in 0..100_000 {
+            let (before, after) = (directory_share(id, 12), directory_share(id, 40));
+            assert!(before < 12 && (after == before || after >= 12));
+            sizes[after] += 1;
+        }
+        assert!(sizes.iter().all(|size| (2300..2700).contains(size)), "{sizes:?}");
+    }
 }

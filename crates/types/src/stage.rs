@@ -17,7 +17,8 @@ pub enum Phase {
     Posted,
     /// Partitions learn of the new cells, and from then on make searches look in both homes.
     Announced,
-    /// Writes go to the new homes, and those on their way to the former ones finish.
+    /// Writes go to the new homes, and those on their way to the former ones finish. Directories
+    /// hand the new partitions their shares of the ids.
     Switched,
     /// Partitions move the vectors whose homes have changed.
     Moving,

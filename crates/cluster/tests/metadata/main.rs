@@ -281,5 +281,5 @@ fn a_generation_passes_through_each_stage_once_however_often_a_command_is_repeat
     assert_eq!(cluster.apply(command), Err(Rejection::OutOfOrder), "only a plan begins the next");
     let layout = layout(&cluster);
     assert_eq!(layout.owners, [first, layout.partitions[1], first]);
-    assert_eq!(layout.registrars, 1);
+    assert_eq!(layout.first_partitions, 1);
 }

@@ -154,7 +154,7 @@ impl Member {
             router,
             owners: agreed.owners.clone(),
             partitions: agreed.partitions.clone(),
-            registrars: agreed.registrars,
+            first_partitions: agreed.first_partitions,
             stage: agreed.stage,
             former,
         });

@@ -14,6 +14,8 @@ pub(super) struct Errand {
     pub layout: Arc<Layout>,
     pub id: u64,
     pub task: Task,
+    /// The partition that is believed to have custody of the id.
+    pub registrar: PartitionId,
     /// A write that has not been taken by then is refused, in time for its client to be told so.
     pub take_by: Moment,
     /// The server that may hold its order. While there is none, a write cannot take effect.
@@ -36,17 +38,11 @@ pub(super) enum Task {
     List {
         directory: PartitionId,
         from: u64,
+        shares: usize,
     },
 }
 
 impl Errand {
-    pub fn registrar(&self) -> PartitionId {
-        match self.task {
-            Task::List { directory, .. } => directory,
-            _ => self.layout.registrar(self.id),
-        }
-    }
-
     pub fn set_layout(&mut self, layout: Arc<Layout>) {
         if let Task::Upsert { home, .. } = &mut self.task {
             *home = None;
@@ -82,7 +78,7 @@ impl Errand {
             }
             Task::Delete => Action::Delete,
             Task::Get => Action::Locate,
-            Task::List { from, .. } => Action::List(*from),
+            &mut Task::List { from, shares, .. } => Action::List { from, shares },
         }
     }
 

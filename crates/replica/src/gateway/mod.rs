@@ -125,8 +125,8 @@ impl Gateway {
         from: u64,
         deadline: Moment,
     ) {
-        let directories = layout.partitions[..layout.registrars].iter();
-        let tasks = (0..).zip(directories.map(|&directory| Task::List { directory, from }));
+        let (directories, shares) = (layout.registrars().iter(), layout.registrars().len());
+        let tasks = (0..).zip(directories.map(|&directory| Task::List { directory, from, shares }));
         let batch = Batch::new(Vec::new(), Results::Listed(IdPage::default()), deadline);
         self.start(cx, request, layout, batch, tasks.collect());
     }
@@ -167,10 +167,23 @@ impl Gateway {
         }
         let take_by = cx.now + (batch.deadline - cx.now) * 3 / 4;
         for (id, task) in tasks {
-            let (number, awaited, layout) = (cx.number(), layout.registrar(id), layout.clone());
-            let errand = Errand { request, layout, id, task, take_by, holder: None, awaited };
+            let awaited = match task {
+                Task::List { directory, .. } => directory,
+                _ => layout.registrar(id),
+            };
+            let (number, layout) = (cx.number(), layout.clone());
+            let errand = Errand {
+                request,
+                layout,
+                id,
+                task,
+                registrar: awaited,
+                take_by,
+                holder: None,
+                awaited,
+            };
             self.waiting_bytes += errand.bytes();
-            self.lanes.entry(errand.registrar()).or_default().waiting.push_back(number);
+            self.lanes.entry(errand.registrar).or_default().waiting.push_back(number);
             self.errands.insert(number, errand);
             batch.errands.push(number);
         }
@@ -209,6 +222,7 @@ impl Gateway {
             (Verdict::Located(None), true) => self.end_get(cx, number, None),
             (Verdict::Located(Some(listing)), true) => fetch(cx, number, errand, listing),
             (Verdict::Fetched(Some(stored)), true) => self.end_get(cx, number, Some(&stored)),
+            (Verdict::Elsewhere(registrar), _) => self.redirect(cx, number, registrar),
             (Verdict::NotTaken, _) | (Verdict::Refused(_) | Verdict::Fetched(None), true) => {
                 self.retry(cx, number);
             }
@@ -226,7 +240,7 @@ impl Gateway {
         for (_, ended) in self.congestion.extract_if(.., |_, congestion| cx.due(congestion.until)) {
             for number in ended.held.into_iter().rev() {
                 if let Some(errand) = self.errands.get(&number) {
-                    self.lanes.entry(errand.registrar()).or_default().waiting.push_front(number);
+                    self.lanes.entry(errand.registrar).or_default().waiting.push_front(number);
                 }
             }
         }
@@ -291,7 +305,7 @@ impl Gateway {
 
     fn dispatch(&mut self, cx: &mut Context, number: u64) {
         let Some(errand) = self.errands.get_mut(&number) else { return };
-        let (partition, owner) = (errand.registrar(), errand.owner());
+        let (partition, owner) = (errand.registrar, errand.owner());
         if !errand.is_get() {
             let mut needed = owner.into_iter().chain([partition]);
             let writable = needed.try_for_each(|partition| cx.atlas.writable(partition));
@@ -326,11 +340,26 @@ impl Gateway {
         let Some(errand) = self.errands.get_mut(&number).filter(|e| e.holder.is_some()) else {
             return;
         };
-        let lane = self.lanes.entry(errand.registrar()).or_default();
+        let lane = self.lanes.entry(errand.registrar).or_default();
         errand.holder = None;
         lane.window.remove(&number);
         lane.waiting.push_front(number);
         lane.paused_until = cx.now + RETRY_PAUSE;
+    }
+
+    fn redirect(&mut self, cx: &Context, number: u64, to: PartitionId) {
+        let Some(errand) = self.errands.get_mut(&number).filter(|e| e.holder.is_some()) else {
+            return;
+        };
+        let from = std::mem::replace(&mut errand.registrar, to);
+        errand.holder = None;
+        self.lanes.entry(from).or_default().window.remove(&number);
+        let lane = self.lanes.entry(to).or_default();
+        lane.waiting.push_back(number);
+        // Ids move only to later partitions. A leader that says otherwise may be out of date.
+        if to <= from {
+            lane.paused_until = cx.now + RETRY_PAUSE;
+        }
     }
 
     /// Ends a request now, whatever its errands are doing.
@@ -351,7 +380,7 @@ impl Gateway {
 
     /// Refuses a write that no server holds, and that has run out of time.
     fn refuse_late(&mut self, cx: &mut Context, number: u64) {
-        let partition = self.errands[&number].registrar();
+        let partition = self.errands[&number].registrar;
         let between_leaders = cx.now < self.lanes[&partition].paused_until + RETRY_PAUSE;
         let why =
             if between_leaders { Refusal::NoMajority(partition) } else { Refusal::Overloaded };
@@ -395,7 +424,7 @@ impl Gateway {
     ) {
         let mut errand = self.errands.remove(&number).expect("an errand ends once");
         self.waiting_bytes -= errand.bytes();
-        self.lanes.entry(errand.registrar()).or_default().window.remove(&number);
+        self.lanes.entry(errand.registrar).or_default().window.remove(&number);
         let request = errand.request;
         let batch = self.batches.get_mut(&request).expect("an errand has a batch");
         record(&mut errand, &mut batch.results);

@@ -4,6 +4,7 @@
 //! letters in the outboxes, fresh and frayed vertices, open sweeps.
 
 mod courier;
+mod giver;
 mod linking;
 mod mover;
 mod proposals;
@@ -21,6 +22,7 @@ use trellis_store::Result;
 use trellis_types::{Moment, PartitionId, Stage};
 
 use self::courier::Courier;
+use self::giver::Giver;
 use self::linking::Linking;
 use self::mover::Mover;
 pub(crate) use self::mover::{Inspection, Misplaced, Shipment};
@@ -50,6 +52,7 @@ pub(crate) struct Leader {
     upkeep: Upkeep,
     strays: Strays,
     mover: Mover,
+    giver: Giver,
 }
 
 impl Leader {
@@ -67,6 +70,7 @@ impl Leader {
             upkeep: Upkeep::new(state, cx.now),
             strays: Strays::new(state, cx.now),
             mover: Mover::new(state),
+            giver: Giver::default(),
         };
         leader.handle_layout(state);
         leader
@@ -109,6 +113,15 @@ impl Leader {
         self.mover.handle_inspected(cx, state, found);
     }
 
+    pub fn handle_excerpt(
+        &mut self,
+        cx: &mut Context,
+        state: &State,
+        listings: Result<Vec<(u64, Listing)>>,
+    ) {
+        self.giver.handle_read(cx, state, &mut self.proposals, listings);
+    }
+
     pub fn handle_shipped(&mut self, cx: &Context, request: RequestId, unsaved: &[u64]) {
         self.mover.handle_shipped(cx, request, unsaved);
     }
@@ -132,7 +145,10 @@ impl Leader {
         order: Order,
         patience: Duration,
     ) {
-        if let Action::List(from) = order.action {
+        if let Action::List { from, shares } = order.action {
+            if !state.has_whole_share(shares) {
+                return cx.verdict(order.ticket, Verdict::NotTaken);
+            }
             let page = state.directory.page(from, state.ledger.intents.keys().copied());
             let work = Work::List { reign: self.reign, ticket: order.ticket, page };
             return cx.output(Output::Job(Job::new(state.partition, work)));
@@ -205,6 +221,7 @@ impl Leader {
         groups: &mut Groups,
         state: &State,
     ) -> Option<(u64, Vec<Ticket>)> {
+        self.giver.poll(cx, state, &mut self.registrar, &mut self.proposals, self.reign);
         self.registrar.poll(cx, groups, state, &mut self.proposals, self.reign);
         self.courier.poll(cx, state, self.settled);
         self.wiring.poll(cx, state);

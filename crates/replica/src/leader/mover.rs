@@ -89,7 +89,11 @@ impl Mover {
         let is_done = match stage.phase {
             // No replica may answer a search any more without knowing of the generation.
             Phase::Announced => settled >= index,
-            Phase::Switched => state.ledger.intents.values().all(|intent| intent.stage >= stage),
+            Phase::Switched => {
+                state.ledger.intents.values().all(|intent| intent.stage >= stage)
+                    && state.next_to_hand_over().is_none()
+                    && !state.is_handing_over()
+            }
             Phase::Moving => matches!(self.step, Step::Done),
             Phase::Posted | Phase::Settled => true,
         };

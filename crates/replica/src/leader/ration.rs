@@ -30,7 +30,7 @@ impl Ration {
         let credit = self.credits.entry(owner).or_default();
         let before = *credit;
         if matches!(action, Action::Upsert(_)) {
-            *credit = MAX_CREDIT.div_ceil(state.layout.registrars).min(before + 1);
+            *credit = MAX_CREDIT.div_ceil(state.layout.registrars().len()).min(before + 1);
             return true;
         }
         *credit = before.saturating_sub(1);

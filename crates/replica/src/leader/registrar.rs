@@ -6,6 +6,7 @@
 //! ahead of it, as if it had overwritten them at once. So a hot id's line does not grow.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use super::Proposals;
 use crate::context::Context;
 use crate::job::{Job, Work};
 use crate::message::{Action, Order, Ticket, Verdict};
-use crate::state::{Command, Listing, Lookup, State, Table};
+use crate::state::{Command, Custody, Listing, Lookup, State, Table};
 use crate::{Output, Refusal};
 
 const MAX_WAITING_ORDERS: usize = 8192;
@@ -80,6 +81,8 @@ pub(super) struct Registrar {
     unconfirmed: Vec<(Ticket, Verdict)>,
     confirming: VecDeque<(ReadId, Ticket, Verdict)>,
     next_expiry: Moment,
+    /// Of these ids, those that are leaving for other directories begin nothing new.
+    held: Option<RangeInclusive<u64>>,
 }
 
 impl Registrar {
@@ -96,6 +99,23 @@ impl Registrar {
     /// Whether an order waits for `id`'s present write to finish.
     pub fn is_awaited(&self, id: u64) -> bool {
         self.lines.get(&id).is_some_and(|line| !line.waiting.is_empty())
+    }
+
+    pub fn hold(&mut self, ids: RangeInclusive<u64>) {
+        self.held = Some(ids);
+    }
+
+    pub fn release(&mut self) {
+        if let Some(ids) = self.held.take() {
+            self.ready.extend(self.lines.range(ids).map(|(&id, _)| id));
+        }
+    }
+
+    /// Whether any of these ids that is leaving has a write under way, or may be about to.
+    pub fn is_writing(&self, state: &State, ids: &RangeInclusive<u64>) -> bool {
+        let busy = self.lines.range(ids.clone()).filter(|(_, line)| line.stage != Stage::Free);
+        let begun = state.ledger.intents.range(ids.clone()).map(|(&id, _)| id);
+        busy.map(|(&id, _)| id).chain(begun).any(|id| state.is_leaving(id))
     }
 
     /// The state now has the intent that was proposed for `id`.
@@ -195,6 +215,20 @@ impl Registrar {
                 line.waiting.retain(|waiting| !waiting.is_overtaken);
                 continue;
             }
+            let verdict = match state.custody(id) {
+                Custody::Here => None,
+                Custody::Elsewhere(other) => Some(Verdict::Elsewhere(other)),
+                Custody::Coming(giver) => Some(
+                    cx.atlas.writable(giver).map_or_else(Verdict::Refused, |()| Verdict::NotTaken),
+                ),
+            };
+            if let Some(verdict) = verdict {
+                cx.verdict(self.take_first(id).ticket, verdict);
+                continue;
+            }
+            if self.held.as_ref().is_some_and(|held| held.contains(&id) && state.is_leaving(id)) {
+                return None;
+            }
             line.overtake();
             match state.directory.lookup(id) {
                 Lookup::Known(listing) => {
@@ -227,7 +261,7 @@ impl Registrar {
         let is_move = matches!(action, Action::Move(..));
         let mut new = match (action, old) {
             (Action::Locate, _) => return self.unconfirmed.push((ticket, Verdict::Located(old))),
-            (Action::List(_), _) => unreachable!("it waits in no line"),
+            (Action::List { .. }, _) => unreachable!("it waits in no line"),
             (Action::Delete, None) => {
                 return self.unconfirmed.push((ticket, Verdict::Saved(state.partition)));
             }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use trellis_graph::{Adoption, Neighbour, Splice};
 use trellis_types::{Address, PartitionId};
 
-use super::{Advance, Listing, Parcel, Receipt};
+use super::{Advance, Listing, Parcel, Receipt, Stretch};
 use crate::message::{Ticket, Upsert};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,6 +25,8 @@ pub(crate) enum Command {
     Adopt(Vec<Adoption>),
     /// Go on to a later stage of the collection.
     Advance(Advance),
+    /// Post these listings to the new partitions, and take no more orders for their shares of ids.
+    HandOver(Stretch),
     /// Take up the oldest offers of back-edges, or turn them down, one for each item.
     Link(Vec<Option<Splice>>),
     /// Free the next few slots of a round that every partition has answered.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trellis_types::{CellId, PartitionId, Phase, Stage};
 
-use super::State;
+use super::{Handover, State};
 use crate::Layout;
 
 /// The lists are empty in the first generation, which every layout knows.
@@ -17,6 +17,8 @@ pub(crate) struct Division {
     pub stage: Stage,
     owners: Arc<[PartitionId]>,
     partitions: Arc<[PartitionId]>,
+    /// How many of the partitions are new in a generation that has yet to settle.
+    pub new_partitions: usize,
 }
 
 /// Takes a partition to a later stage.
@@ -29,13 +31,15 @@ pub(crate) struct Advance {
 
 impl Advance {
     pub fn to(layout: &Layout, partition: PartitionId) -> Self {
-        let Layout { stage, owners, partitions, router, .. } = layout;
+        let Layout { stage, owners, partitions, router, former, .. } = layout;
         let new = (layout.first_new_cell().0..owners.len() as u32).map(CellId);
         let own =
             new.filter(|&cell| stage.phase == Phase::Announced && layout.owner(cell) == partition);
+        let new_partitions =
+            former.as_ref().map_or(0, |former| partitions.len() - former.partitions);
         let (owners, partitions) = (owners.as_slice().into(), partitions.as_slice().into());
         Self {
-            division: Division { stage: *stage, owners, partitions },
+            division: Division { stage: *stage, owners, partitions, new_partitions },
             opened: own.map(|cell| (cell, router.centroid(cell).to_vec())).collect(),
         }
     }
@@ -48,6 +52,7 @@ impl State {
         }
         if division.stage.phase == Phase::Announced {
             self.ledger.writes_in_generation = 0;
+            self.ledger.handover = Handover::default();
         }
         let mut index = self.index.write();
         index.generation = division.stage.generation;
@@ -71,9 +76,9 @@ impl State {
     }
 
     /// Every partition that may have an edge into this one.
-    pub(super) fn partitions(&self) -> &[PartitionId] {
+    pub fn partitions(&self) -> &[PartitionId] {
         match &*self.ledger.division.partitions {
-            [] => &self.layout.partitions[..self.layout.registrars],
+            [] => &self.layout.partitions[..self.layout.first_partitions],
             agreed => agreed,
         }
     }

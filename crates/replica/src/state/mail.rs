@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 use trellis_graph::Neighbour;
 use trellis_types::{Address, CellId, PartitionId};
 
+use super::Stretch;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Letter {
     /// Store this vector, and answer with its address.
@@ -20,6 +22,8 @@ pub(crate) enum Letter {
     Drop { id: u64, address: Address },
     /// No search can return this id's old vector any more, so let them return the new.
     Confirm { id: u64 },
+    /// Your share of these ids is yours from now on. No write of one has had a later version.
+    TakeOver { stretch: Stretch, last_version: u64 },
     /// Give each of your vertices `from` an edge back to my vertex `to`.
     Link { from: Vec<Neighbour>, to: Address },
     /// I want these slots (ascending) back: remove your edges to them, and make no more.
@@ -45,19 +49,20 @@ impl Letter {
     pub fn id(&self) -> Option<u64> {
         match *self {
             Self::Put(Put { id, .. }) | Self::Drop { id, .. } | Self::Confirm { id } => Some(id),
-            Self::Link { .. } | Self::Condemn { .. } | Self::Swept { .. } => None,
+            _ => None,
         }
     }
 
     /// Whether a client is waiting for it.
     pub fn is_urgent(&self) -> bool {
-        self.id().is_some()
+        self.id().is_some() || matches!(self, Self::TakeOver { .. })
     }
 
     /// About how large it is once encoded.
     pub fn bytes(&self) -> usize {
         24 + match self {
             Self::Put(put) => put.vector.len(),
+            Self::TakeOver { stretch, .. } => size_of_val(stretch.listings.as_slice()),
             Self::Link { from, .. } => size_of_val(from.as_slice()),
             Self::Condemn { slots, .. } => size_of_val::<[Address]>(slots),
             Self::Drop { .. } | Self::Confirm { .. } | Self::Swept { .. } => 0,

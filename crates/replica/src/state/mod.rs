@@ -9,6 +9,7 @@ mod command;
 mod directory;
 mod division;
 mod edges;
+mod handover;
 mod mail;
 mod reclaim;
 mod writes;
@@ -23,11 +24,13 @@ use trellis_types::{Address, PartitionId};
 pub(crate) use self::command::{Command, Sighting};
 pub use self::directory::IdPage;
 pub(crate) use self::directory::{
-    Directory, Listing, Lookup, Supplement, Table, TableWriter, UnreadPage,
+    Directory, Excerpt, Listing, Lookup, Supplement, Table, TableWriter, UnreadPage,
 };
 pub(crate) use self::division::Advance;
 use self::division::Division;
 use self::edges::Offer;
+use self::handover::Handover;
+pub(crate) use self::handover::{Custody, Stretch};
 use self::mail::Mail;
 pub(crate) use self::mail::{Letter, Outbox, Parcel, Put, Receipt};
 use self::reclaim::Reclaim;
@@ -64,6 +67,7 @@ pub(crate) struct Ledger {
     pub offers: VecDeque<Option<Offer>>,
     pub totals: Totals,
     division: Division,
+    handover: Handover,
     /// How many writes by clients this directory has begun since the generation was announced.
     pub writes_in_generation: u64,
 }
@@ -140,6 +144,7 @@ impl State {
             Command::Record { from, receipt } => self.record(from, &receipt),
             Command::Wire { vertex, edges } => self.wire(vertex, edges),
             Command::Advance(advance) => self.advance(advance),
+            Command::HandOver(stretch) => self.hand_over(stretch),
             Command::Link(plan) => self.link(plan),
             Command::Condemn => self.condemn(),
             Command::Free => self.free(),
@@ -157,6 +162,9 @@ impl State {
                 }
                 Letter::Drop { address, .. } => self.drop_vertex(address),
                 Letter::Confirm { id } => self.confirm(id),
+                Letter::TakeOver { stretch, last_version } => {
+                    self.take_over(sender, stretch, last_version);
+                }
                 Letter::Link { from, to } => self.offer(&from, to),
                 Letter::Condemn { epoch, slots } => self.begin_sweep(sender, epoch, &slots),
                 Letter::Swept { epoch } => self.count_swept(sender, epoch),

@@ -89,6 +89,8 @@ impl State {
 
     pub(super) fn record(&mut self, from: PartitionId, receipt: &Receipt) {
         while let Some((letter, answer)) = self.ledger.mail.outbox(from).take_receipted(receipt) {
+            self.ledger.handover.unreceipted -=
+                usize::from(matches!(letter, Letter::TakeOver { .. }));
             let Some(id) = letter.id() else { continue };
             let intent = self.ledger.intents.get_mut(&id).expect("a write's letter has an intent");
             if let Letter::Put(Put { version, .. }) = letter {

@@ -58,14 +58,14 @@ impl Cluster {
         let placement = partitions.iter().map(|&p| (p, replicas(p))).collect();
         let owners = partitions.iter().copied().cycle().take(CELLS).collect();
         let router = Arc::new(Router::train(DIM, &sample, CELLS));
-        let (registrars, stage) = (partitions.len(), Default::default());
+        let (first_partitions, stage) = (partitions.len(), Default::default());
         let layout = Arc::new(Layout {
             collection: COLLECTION,
             space,
             router,
             owners,
             partitions,
-            registrars,
+            first_partitions,
             stage,
             former: None,
         });

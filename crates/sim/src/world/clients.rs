@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use trellis_node::{Input, Outcome, Reply, Request, RequestId, Write};
+use trellis_store::directory_share;
 use trellis_types::{PartitionId, Phase};
 
 use super::World;
@@ -93,7 +94,7 @@ impl World {
         Some(operation)
     }
 
-    /// While vectors are being moved, they are in either of two homes.
+    /// While vectors are being moved, they are in either of two homes. So are ids' listings.
     fn partitions_involved(&self, call: &Call) -> Vec<PartitionId> {
         let layout = self.layout.as_ref().expect("clients start after the import");
         let former = layout.former.as_ref().map(|former| &former.router);
@@ -107,8 +108,15 @@ impl World {
             let point = layout.space.point(vector);
             former.into_iter().chain(latest).map(move |router| layout.owner(router.home(&point)))
         };
-        let of_id =
-            |id| self.workload.latest_vectors(id).flat_map(owners).chain([layout.registrar(id)]);
+        let of_id = |id| {
+            let taker = layout.partitions[directory_share(id, layout.partitions.len())];
+            let taker = (layout.stage.phase == Phase::Switched).then_some(taker);
+            self.workload
+                .latest_vectors(id)
+                .flat_map(owners)
+                .chain([layout.registrar(id)])
+                .chain(taker)
+        };
         Vec::from_iter(ids.into_iter().flat_map(of_id).collect::<BTreeSet<_>>())
     }
 

@@ -4,6 +4,7 @@
 //! table was written is in RAM: a sorted patch, which each checkpoint saves whole, and a map of the
 //! changes after that. The table is rewritten when the patch has grown large.
 
+mod excerpt;
 mod page;
 
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use trellis_store::{BLOCK_PAYLOAD_BYTES, Blob, BlobId, BlobWriter, Blobs, Error,
 use trellis_types::{Address, CellId};
 use xxhash_rust::xxh3::xxh3_64;
 
+pub(crate) use self::excerpt::Excerpt;
 pub use self::page::IdPage;
 pub(crate) use self::page::UnreadPage;
 
@@ -274,6 +276,7 @@ fn rewrite(blobs: &Blobs, table: Option<&Table>, mut patch: &[Change]) -> Result
 #[cfg(test)]
 mod tests {
     use std::collections::{BTreeMap, BTreeSet};
+    use std::ops::RangeInclusive;
 
     use rand::rngs::SmallRng;
     use rand::{RngExt, SeedableRng};
@@ -285,6 +288,28 @@ mod tests {
     fn all_ids(directory: &Directory) -> impl Iterator<Item = u64> {
         let page = |from| directory.page(from, std::iter::empty()).read().unwrap();
         std::iter::successors(Some(page(0)), move |last| last.next.map(page)).flat_map(|p| p.ids)
+    }
+
+    fn in_stretches(directory: &Directory) -> Vec<Vec<(u64, Listing)>> {
+        let next =
+            |ids: &RangeInclusive<u64>| Some(directory.stretch_from(ids.end().checked_add(1)?));
+        let stretches = std::iter::successors(Some(directory.stretch_from(0)), next);
+        stretches.map(|ids| directory.excerpt(ids).read().unwrap()).collect()
+    }
+
+    #[test]
+    fn a_stretch_is_short_wherever_its_listings_are_kept() {
+        let blobs = Blobs::new(Arc::new(MemoryDisk::new()), PartitionId(1));
+        let listing = Listing { address: Address { cell: CellId(0), slot: 0 }, version: 1 };
+        let mut directory = Directory::default();
+        // These end up in the table, in the patch, and among the recent changes.
+        for ids in [0..100_000, 100_000..106_000, 106_000..112_000] {
+            directory.install(&directory.clone(), directory.write(&blobs, 1.0).unwrap());
+            ids.for_each(|id| directory.replace(id, None, Some(listing)));
+        }
+        let sizes: Vec<_> = in_stretches(&directory).iter().map(Vec::len).collect();
+        assert_eq!((directory.patch.len(), sizes.iter().sum::<usize>()), (6000, 112_000));
+        assert!(sizes.iter().all(|&size| size < 3000), "{sizes:?}");
     }
 
     #[test]
@@ -307,6 +332,10 @@ mod tests {
             if version % 2000 == 100 {
                 let listed = model.iter().filter(|(_, listing)| listing.is_some());
                 assert!(listed.map(|(&id, _)| id).eq(all_ids(&directory)));
+            }
+            if version % 1009 == 0 {
+                let listed = model.iter().filter_map(|(&id, &listing)| Some((id, listing?)));
+                assert_eq!(in_stretches(&directory).concat(), Vec::from_iter(listed));
             }
             match version % 250 {
                 200 => captured = directory.clone(),

@@ -18,27 +18,28 @@ use crate::state::{Command, Listing, State, Stretch};
 
 /// The pause after a stretch could not be read.
 const REREAD_PAUSE: Duration = Duration::from_millis(250);
+/// A leader's first stretch is cut to this many listings, and each that follows to four times as
+/// many. So a small directory, as in a simulation, goes through the same steps as a large one.
+const FIRST_LISTINGS: usize = 8;
 
-#[derive(Default)]
 pub(super) struct Giver {
     step: Step,
+    max_listings: usize,
     paused_until: Moment,
 }
 
-#[derive(Default)]
 enum Step {
-    #[default]
     Idle,
     Draining(RangeInclusive<u64>),
-    Reading {
-        last: u64,
-    },
-    Proposed {
-        last: u64,
-    },
+    Reading { last: u64 },
+    Proposed { last: u64 },
 }
 
 impl Giver {
+    pub fn new() -> Self {
+        Self { step: Step::Idle, max_listings: FIRST_LISTINGS, paused_until: Moment::ZERO }
+    }
+
     pub fn handle_read(
         &mut self,
         cx: &mut Context,
@@ -50,6 +51,9 @@ impl Giver {
         match listings {
             Ok(mut listings) => {
                 listings.retain(|&(id, _)| state.is_leaving(id));
+                let last = listings.get(self.max_listings).map_or(last, |&(id, _)| id - 1);
+                listings.truncate(self.max_listings);
+                self.max_listings = self.max_listings.saturating_mul(4);
                 proposals.push(Command::HandOver(Stretch { last, listings }));
                 self.step = Step::Proposed { last };
             }

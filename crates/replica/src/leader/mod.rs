@@ -70,7 +70,7 @@ impl Leader {
             upkeep: Upkeep::new(state, cx.now),
             strays: Strays::new(state, cx.now),
             mover: Mover::new(state),
-            giver: Giver::default(),
+            giver: Giver::new(),
         };
         leader.handle_layout(state);
         leader

@@ -44,6 +44,12 @@ fn an_empty_collection_spreads_over_all_servers_and_loses_nothing_while_its_vect
         let found = hit_ids(&http.search("photos", vectors.row(id), 1)) == [id];
         assert_eq!(found, !is_deleted(&id), "id {id}");
     }
+
+    // The delete of an absent id names the partition whose directory would list it.
+    let reply =
+        http.post("photos", "delete", json!({"ids": Vec::from_iter(ROWS..ROWS + 1000)})).ok();
+    let directories = reply["results"].as_array().unwrap().iter().map(|r| r["partition"].as_u64());
+    assert_eq!(http.describe("photos").ok()["partitions"], BTreeSet::from_iter(directories).len());
 }
 
 #[test]

@@ -69,6 +69,8 @@ pub struct Collection {
     pub target_recall: f32,
     /// Live vectors.
     pub count: u64,
+    /// If not, a partition has no replica serving, and `count` has only an old figure for it, or none.
+    pub count_is_current: bool,
     pub partitions: u32,
     /// The beam of a search for the ten nearest that does not set its own.
     pub beam: u32,
@@ -158,8 +160,9 @@ impl TryFrom<proto::CollectionSettings> for CollectionSettings {
 impl From<Collection> for proto::Collection {
     fn from(collection: Collection) -> Self {
         let settings = Some(collection.settings().into());
-        let Collection { name, count, partitions, beam, calibrated, .. } = collection;
-        Self { name, settings, count, partitions, beam, calibrated }
+        let Collection { name, count, count_is_current, partitions, beam, calibrated, .. } =
+            collection;
+        Self { name, settings, count, count_is_current, partitions, beam, calibrated }
     }
 }
 
@@ -167,10 +170,29 @@ impl TryFrom<proto::Collection> for Collection {
     type Error = Error;
 
     fn try_from(collection: proto::Collection) -> Result<Self, Error> {
-        let proto::Collection { name, settings, count, partitions, beam, calibrated } = collection;
+        let proto::Collection {
+            name,
+            settings,
+            count,
+            count_is_current,
+            partitions,
+            beam,
+            calibrated,
+        } = collection;
         let CollectionSettings { dim, metric, datatype, target_recall } =
             settings.unwrap_or_default().try_into()?;
-        Ok(Self { name, dim, metric, datatype, target_recall, count, partitions, beam, calibrated })
+        Ok(Self {
+            name,
+            dim,
+            metric,
+            datatype,
+            target_recall,
+            count,
+            count_is_current,
+            partitions,
+            beam,
+            calibrated,
+        })
     }
 }
 

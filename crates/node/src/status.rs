@@ -43,8 +43,9 @@ pub struct PartitionStatus {
     /// The replicas that may answer searches now.
     pub serving: Vec<ServerId>,
     pub leader: Option<ServerId>,
-    /// Live vectors.
+    /// Live vectors. Unless it is current, it is the last figure that this server heard, or zero.
     pub count: u64,
+    pub count_is_current: bool,
     /// How many log entries the slowest replica is behind.
     pub lag: u64,
     /// Vectors that are saved and wait to be wired.

@@ -201,6 +201,27 @@ fn a_partition_whose_two_live_servers_have_one_vote_between_them_refuses_writes_
 }
 
 #[test]
+fn the_count_of_a_partition_that_is_down_is_the_last_known_and_says_so() {
+    let mut cluster = Cluster::of(&["a", "b", "c", "d"]);
+    let collection = cluster.create();
+    assert_eq!(cluster.write("a", collection, upsert(1)), Outcome::Saved);
+    let metadata = cluster.metadata("a");
+    let placement = &metadata.partitions.first_key_value().unwrap().1.placement;
+    let mut servers = Vec::from_iter(&metadata.servers);
+    servers.sort_by_key(|(id, _)| placement.contains(id));
+    let addresses = Vec::from_iter(servers.iter().map(|(_, server)| server.endpoint.to_string()));
+    for (victim, is_current) in addresses[1..].iter().zip([true, false, false]) {
+        cluster.kill(victim);
+        cluster.run_for(3);
+        let Reply::Status(status) = cluster.ask(&addresses[0], Request::Status) else {
+            panic!("no status")
+        };
+        let partition = &status.partitions[0];
+        assert_eq!((partition.count, partition.count_is_current), (1, is_current));
+    }
+}
+
+#[test]
 fn a_replica_with_lost_blobs_is_repaired_and_keeps_voting_while_another_is_dead() {
     for is_restarted in [false, true] {
         let mut cluster = Cluster::default();

@@ -228,10 +228,11 @@ impl Handle {
         ask!(self, Request::Status, Reply::Status(status) => status)
     }
 
-    /// Live vectors, as the partitions count them now.
-    pub async fn count(&self, collection: CollectionId) -> Result<u64, Error> {
+    /// Live vectors, and whether every partition's figure is current.
+    pub async fn count(&self, collection: CollectionId) -> Result<(u64, bool), Error> {
         let partitions = self.status().await?.partitions;
-        Ok(partitions.iter().filter(|p| p.collection == collection).map(|p| p.count).sum())
+        let own = || partitions.iter().filter(|p| p.collection == collection);
+        Ok((own().map(|p| p.count).sum(), own().all(|p| p.count_is_current)))
     }
 
     pub async fn check(&self, collection: CollectionId) -> Result<Report, Error> {

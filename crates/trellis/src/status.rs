@@ -103,8 +103,7 @@ fn partition_row(partition: &PartitionStatus) -> Vec<String> {
         partition.leader.map_or_else(|| "NONE".to_owned(), |leader| leader.to_string()),
     ];
     let PartitionStatus { count, lag, wiring_backlog, mail_backlog, tombstones, .. } = *partition;
-    row.extend(
-        [count, lag, wiring_backlog, mail_backlog, tombstones].map(|n| HumanCount(n).to_string()),
-    );
+    row.push(format!("{}{}", HumanCount(count), if partition.count_is_current { "" } else { "?" }));
+    row.extend([lag, wiring_backlog, mail_backlog, tombstones].map(|n| HumanCount(n).to_string()));
     row
 }

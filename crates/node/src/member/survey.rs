@@ -18,6 +18,8 @@ pub struct Surveys {
     current: Option<Survey>,
     /// A request is answered by a round that began after it, so it sees all that came before it.
     queued: Vec<RequestId>,
+    /// The last round's, for a partition of which no replica answers in the next.
+    counts: BTreeMap<PartitionId, u64>,
 }
 
 struct Survey {
@@ -29,7 +31,7 @@ struct Survey {
 
 impl Surveys {
     pub fn new(seed: u64) -> Self {
-        Self { round: seed, current: None, queued: Vec::new() }
+        Self { round: seed, current: None, queued: Vec::new(), counts: BTreeMap::new() }
     }
 
     pub fn request(&mut self, request: RequestId) {
@@ -61,6 +63,7 @@ impl Member {
             {
                 survey.summaries.insert(self.cx.me, self.summary());
                 let status = self.status(&survey.summaries);
+                self.surveys.counts = status.partitions.iter().map(|p| (p.id, p.count)).collect();
                 for request in survey.requests {
                     self.cx.reply(request, Reply::Status(status.clone()));
                 }
@@ -126,7 +129,7 @@ impl Member {
         let speakers: BTreeMap<_, _> =
             replicas.into_iter().map(|replica| (replica.partition, replica)).collect();
         let partitions: Vec<_> = (self.metadata.partitions.keys())
-            .filter_map(|&id| self.partition_status(id, speakers.get(&id).copied()))
+            .filter_map(|&id| self.partition_status(id, speakers.get(&id).copied(), summaries))
             .collect();
 
         let metadata_leader = self.groups.leader(METADATA_GROUP);
@@ -167,6 +170,7 @@ impl Member {
         &self,
         id: PartitionId,
         speaker: Option<&ReplicaSummary>,
+        summaries: &BTreeMap<ServerId, Summary>,
     ) -> Option<PartitionStatus> {
         let partition = &self.metadata.partitions[&id];
         let collection = self
@@ -175,6 +179,10 @@ impl Member {
             .get(&partition.collection)
             .filter(|c| c.importer.is_none())?;
         let figures = speaker.map(|replica| replica.figures).unwrap_or_default();
+        let last_count = self.surveys.counts.get(&id).copied().unwrap_or(0);
+        // A replica without a lease may be any way behind.
+        let count_is_current = speaker.is_some()
+            && self.servers_serving(id).any(|server| summaries.contains_key(&server));
         Some(PartitionStatus {
             id,
             collection: partition.collection,
@@ -182,7 +190,8 @@ impl Member {
             replicas: partition.placement.clone(),
             serving: self.servers_serving(id).collect(),
             leader: self.groups.leader(id),
-            count: figures.live,
+            count: speaker.map_or(last_count, |replica| replica.figures.live),
+            count_is_current,
             lag: speaker.map_or(0, |replica| replica.lag),
             unwired: figures.unwired,
             letters: figures.letters,

@@ -74,6 +74,7 @@ impl Service {
             serving: numbers(&partition.serving),
             leader: partition.leader.map(|leader| leader.0),
             count: partition.count,
+            count_is_current: partition.count_is_current,
             lag: partition.lag,
             wiring_backlog: partition.unwired,
             mail_backlog: partition.letters,

@@ -45,7 +45,7 @@ impl Service {
 
     pub async fn collection(&self, name: &str) -> Result<Collection, Error> {
         let (id, collection) = self.resolve(name).await?;
-        let count = self.handle.count(id).await.map_err(about(name))?;
+        let (count, count_is_current) = self.handle.count(id).await.map_err(about(name))?;
         let schema = collection.schema;
         Ok(Collection {
             calibrated: collection.is_calibrated(),
@@ -55,6 +55,7 @@ impl Service {
             datatype: schema.datatype,
             target_recall: collection.target_recall,
             count,
+            count_is_current,
             partitions: collection.layout.map_or(0, |layout| layout.partitions.len() as u32),
             beam: collection.tuning.beam,
         })

@@ -387,6 +387,7 @@ impl Member {
     fn tick(&mut self) {
         let now = self.cx.now;
         self.is_stale |= self.cx.post.revise_detours(now);
+        self.measure_room();
         self.checkpoint_registry();
         self.checkpoint_next();
         self.collect_garbage();

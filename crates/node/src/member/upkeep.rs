@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use trellis_cluster::planner::Health;
-use trellis_store::{BlobId, Blobs, Error, Log};
+use trellis_store::{BlobId, Blobs, Log};
 use trellis_types::PartitionId;
 
 use super::Member;
@@ -20,6 +20,7 @@ const UNSAVED_DIVISOR: u64 = 4;
 pub struct Upkeep {
     pub is_short_of_room: bool,
     pub is_short_of_memory: bool,
+    is_measuring: bool,
     is_inspecting: bool,
     /// Replicas take turns, starting after this one.
     last_checkpointed: PartitionId,
@@ -97,7 +98,26 @@ impl Member {
         }
     }
 
-    /// Measures the free space, and looks for blobs that belong to no replica.
+    /// Done at every tick, because the groups then need a lease's time to do without a full server.
+    pub(super) fn measure_room(&mut self) {
+        if std::mem::replace(&mut self.upkeep.is_measuring, true) {
+            return;
+        }
+        let disk = self.cx.disk.clone();
+        self.cx.spawn(
+            Lane::Quick,
+            move || disk.free_bytes(),
+            |member, measured| {
+                member.upkeep.is_measuring = false;
+                if let Ok(free_bytes) = measured {
+                    member.upkeep.is_short_of_room =
+                        free_bytes < member.cx.config.reserved_disk_bytes;
+                }
+            },
+        );
+    }
+
+    /// Sets room aside for the log, and looks for blobs that belong to no replica.
     pub(super) fn inspect_disk(&mut self) {
         if std::mem::replace(&mut self.upkeep.is_inspecting, true) {
             return;
@@ -109,13 +129,11 @@ impl Member {
             if wants_reserve && let Err(error) = Log::lay_reserve(&disk, reserve_bytes) {
                 tracing::warn!("cannot set room aside for the log: {error}");
             }
-            Ok::<_, Error>((disk.free_bytes()?, Blobs::owners(&*disk)?))
+            Blobs::owners(&*disk)
         };
         self.cx.spawn(Lane::Quick, inspect, |member, found| {
             member.upkeep.is_inspecting = false;
-            let Ok((free_bytes, owners)) = found else { return };
-            member.upkeep.is_short_of_room = free_bytes < member.cx.config.reserved_disk_bytes;
-            for owner in owners {
+            for owner in found.unwrap_or_default() {
                 if !member.replicas.all.contains_key(&owner) && member.is_unneeded_here(owner) {
                     member.remove_blobs_but(owner, Vec::new());
                 }

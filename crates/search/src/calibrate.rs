@@ -11,7 +11,7 @@ use trellis_types::Tuning;
 /// margin for chance in the trials, and for queries and data that differ from the sample.
 const MISSES_USED: f32 = 0.8;
 /// The share of the allowed misses that the beam alone may cause.
-const MISSES_OF_BEAM: f32 = 0.55;
+const MISSES_OF_BEAM: f32 = 0.45;
 /// The threshold at which the baton is passed freely.
 const LEAST_GAIN: f32 = 0.002;
 

@@ -1,4 +1,4 @@
-//! A heap on huge pages, for the shelves.
+//! Heaps on huge pages, for the shelves.
 //!
 //! A walk touches some 1,500 cache lines that lie all over the graph. On small pages each also
 //! misses the TLB, which doubles its cost. See journal/walk-speed.md.
@@ -14,12 +14,16 @@ const SEGMENT_BYTES: usize = 32 << 20;
 /// Freed bytes stay resident, ready for the next shelf that grows, up to this share of the heap.
 const IDLE_DIVISOR: usize = 8;
 
+/// Shelves' headers and anchors have a heap to themselves. Every search reads a hundred of them, and
+/// packed together they take few pages, where between the columns each would have its own.
 // The standard mutex, because `parking_lot`'s allocates when it has to wait.
-static HEAP: Mutex<Heap> = Mutex::new(Heap {
-    blocks: Dlmalloc::new_with_allocator(Segments),
-    live_bytes: 0,
-    idle_bytes: 0,
-});
+static HEAPS: [Mutex<Heap>; 2] = [const {
+    Mutex::new(Heap {
+        blocks: Dlmalloc::new_with_allocator(Segments),
+        live_bytes: 0,
+        idle_bytes: 0,
+    })
+}; 2];
 
 struct Heap {
     blocks: Dlmalloc<Segments>,
@@ -28,12 +32,14 @@ struct Heap {
     idle_bytes: usize,
 }
 
-fn heap() -> MutexGuard<'static, Heap> {
-    HEAP.lock().unwrap_or_else(PoisonError::into_inner)
+fn heap_for(layout: Layout) -> MutexGuard<'static, Heap> {
+    HEAPS[usize::from(layout.size() > super::MAX_SMALL_BYTES)]
+        .lock()
+        .unwrap_or_else(PoisonError::into_inner)
 }
 
 pub(super) fn alloc(layout: Layout) -> *mut u8 {
-    let mut heap = heap();
+    let mut heap = heap_for(layout);
     heap.live_bytes += layout.size();
     heap.idle_bytes = heap.idle_bytes.saturating_sub(layout.size());
     // SAFETY: a layout's alignment is a power of two.
@@ -43,7 +49,7 @@ pub(super) fn alloc(layout: Layout) -> *mut u8 {
 /// # Safety
 /// `object` must have come from [`alloc`] with this `layout`, and not be used again.
 pub(super) unsafe fn dealloc(object: *mut u8, layout: Layout) {
-    let mut heap = heap();
+    let mut heap = heap_for(layout);
     heap.live_bytes -= layout.size();
     if heap.idle_bytes < heap.live_bytes / IDLE_DIVISOR + HUGE_PAGE_BYTES {
         heap.idle_bytes += layout.size();

@@ -41,10 +41,7 @@ pub(crate) fn estimate(baton: &mut Baton, layout: &Layout, point: &[f32]) {
         (partition, (-FALL * excess.max(0.0) / scale.max(f32::MIN_POSITIVE)).exp())
     };
 
-    let worst = beam.last().map_or(f32::INFINITY, |last| last.score);
-    leads.retain(|lead| {
-        lead.parent_score <= worst && layout.partition_of(lead.address.cell).is_some()
-    });
+    leads.retain(|lead| layout.partition_of(lead.address.cell).is_some());
     let mut cells = FxHashMap::with_capacity_and_hasher(leads.len(), Default::default());
     for lead in leads.iter() {
         cells.entry(lead.address.cell).or_insert_with_key(|&cell| {

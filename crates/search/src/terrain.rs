@@ -49,7 +49,7 @@ impl<'a> Replicas<'a> {
     }
 }
 
-/// A vertex on this server: one of the shelves that the walk has come to, and an index on it.
+/// One of the shelves that the walk has heard of, here or elsewhere, and an index on it.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Vertex(u32);
 
@@ -70,14 +70,7 @@ impl Vertex {
     }
 }
 
-/// An address whose shelf the walk has heard of, but may not have looked up yet.
-#[derive(Clone, Copy)]
-pub(crate) struct Mention {
-    shelf: u32,
-    index: u32,
-}
-
-/// A shelf that the walk has come to.
+/// A shelf that is on this server.
 #[derive(Clone, Copy)]
 pub(crate) struct Site<'a> {
     pub shelf: &'a Shelf,
@@ -91,9 +84,8 @@ pub(crate) struct Scratch {
     /// The shelves that the walk has heard of, here or not, numbered in that order.
     numbers: FxHashMap<ShelfId, u32>,
     heard_of: Vec<ShelfId>,
-    /// For each that has been looked up, its site, or `None` if it is not here.
-    site_of: Vec<Option<u32>>,
     scorers: Vec<Scorer>,
+    /// A bit for each vertex. All are set on a shelf that is elsewhere, so none of those is scored.
     seen: Vec<u64>,
 }
 
@@ -105,9 +97,12 @@ pub(crate) struct Terrain<'a> {
     index_of: IndexOf<'a>,
     scoring: Scoring,
     point: &'a [f32],
-    sites: Vec<Site<'a>>,
-    /// How many of the sites have their scorers.
-    prepared: usize,
+    /// For each shelf that has been looked up, its site, or `None` if it is not here.
+    sites: Vec<Option<Site<'a>>>,
+    /// The sites that have no scorer yet.
+    unprepared: Vec<(usize, &'a Shelf)>,
+    /// What `index_of` has said, by the partition's position in the layout.
+    indexes: Vec<Option<Option<&'a Index>>>,
     scratch: &'a mut Scratch,
 }
 
@@ -121,7 +116,6 @@ impl<'a> Terrain<'a> {
     ) -> Self {
         scratch.numbers.clear();
         scratch.heard_of.clear();
-        scratch.site_of.clear();
         scratch.seen.clear();
         Self {
             layout,
@@ -129,7 +123,8 @@ impl<'a> Terrain<'a> {
             scoring,
             point,
             sites: Vec::with_capacity(256),
-            prepared: 0,
+            unprepared: Vec::with_capacity(64),
+            indexes: vec![None; layout.partitions.len()],
             scratch,
         }
     }
@@ -155,66 +150,68 @@ impl<'a> Terrain<'a> {
         index.map_or(&[], |index| index.graph.shelves(cell))
     }
 
-    /// Notes an address, for [`Self::look_up`].
+    /// Gives an address a number. Nothing else is known of it until the next [`Self::look_up`].
     #[inline]
-    pub fn mention(&mut self, address: Address) -> Mention {
+    pub fn mention(&mut self, address: Address) -> Vertex {
         let (id, index) = ShelfId::of(address);
         let Scratch { numbers, heard_of, .. } = self.scratch;
-        let shelf = *numbers.entry(id).or_insert_with(|| {
+        let number = *numbers.entry(id).or_insert_with(|| {
             heard_of.push(id);
             heard_of.len() as u32 - 1
         });
-        Mention { shelf, index: index as u32 }
+        Vertex::new(number as usize, index)
     }
 
     /// Finds all shelves that have been mentioned. Each takes a chain of cache misses, and in a
     /// loop that does nothing else the chains overlap.
     pub fn look_up(&mut self) {
-        let Scratch { heard_of, site_of, seen, .. } = self.scratch;
-        for &id in &heard_of[site_of.len()..] {
-            let site = self.layout.partition_of(id.cell).and_then(|partition| {
-                let index = (self.index_of)(partition)?;
-                Some(Site { shelf: index.graph.shelf(id)?, index, partition })
-            });
-            site_of.push(site.map(|site| {
-                prefetch(site.shelf);
-                self.sites.push(site);
-                self.sites.len() as u32 - 1
-            }));
+        let first = self.sites.len();
+        for number in first..self.scratch.heard_of.len() {
+            let site = self.site_of(self.scratch.heard_of[number]);
+            if let Some(Site { shelf, .. }) = site {
+                prefetch(shelf);
+                self.unprepared.push((number, shelf));
+            }
+            self.sites.push(site);
         }
-        seen.resize(self.sites.len() * WORDS_PER_SHELF, 0);
+        for site in &self.sites[first..] {
+            self.scratch.seen.extend([if site.is_some() { 0 } else { u64::MAX }; WORDS_PER_SHELF]);
+        }
     }
 
-    /// The vertex that was mentioned before the last look-up, or its address if its shelf is not
-    /// here. The slot need not exist.
     #[inline]
-    pub fn resolve(&self, Mention { shelf, index }: Mention) -> Result<Vertex, Address> {
-        match self.scratch.site_of[shelf as usize] {
-            Some(site) => Ok(Vertex::new(site as usize, index as usize)),
-            None => Err(self.scratch.heard_of[shelf as usize].address(index as usize)),
-        }
+    fn site_of(&mut self, id: ShelfId) -> Option<Site<'a>> {
+        let position = *self.layout.cells.get(id.cell.0 as usize)? as usize;
+        let partition = self.layout.partitions.get(position)?.id;
+        let index = (*self.indexes[position].get_or_insert_with(|| (self.index_of)(partition)))?;
+        Some(Site { shelf: index.graph.shelf(id)?, index, partition })
     }
 
-    /// All three steps, for a lone address.
+    /// Whether a vertex's shelf is on this server. The slot need not exist.
+    #[inline]
+    pub fn is_here(&self, vertex: Vertex) -> bool {
+        self.sites[vertex.site()].is_some()
+    }
+
+    /// The vertex at a lone address, if its shelf is here.
     pub fn find(&mut self, address: Address) -> Option<Vertex> {
-        let mention = self.mention(address);
+        let vertex = self.mention(address);
         self.look_up();
-        self.resolve(mention).ok()
+        self.is_here(vertex).then_some(vertex)
     }
 
     /// Starts to load the anchors that [`Self::prepare`] will need.
     pub fn prefetch_anchors(&self) {
-        self.sites[self.prepared..].iter().for_each(|site| prefetch(site.shelf.anchor()));
+        self.unprepared.iter().for_each(|(_, shelf)| prefetch(shelf.anchor()));
     }
 
     /// Gives a scorer to each site that has none yet.
     pub fn prepare(&mut self) {
         let scorers = &mut self.scratch.scorers;
         scorers.resize_with(scorers.len().max(self.sites.len()), Scorer::default);
-        for (site, scorer) in self.sites.iter().zip(scorers).skip(self.prepared) {
-            scorer.prepare(self.scoring, self.point, site.shelf.anchor());
+        for (number, shelf) in self.unprepared.drain(..) {
+            scorers[number].prepare(self.scoring, self.point, shelf.anchor());
         }
-        self.prepared = self.sites.len();
     }
 
     /// Enters a shelf that is known to be here, and prepares it at once.
@@ -226,16 +223,17 @@ impl<'a> Terrain<'a> {
 
     #[inline]
     pub fn site(&self, vertex: Vertex) -> Site<'a> {
-        self.sites[vertex.site()]
+        self.sites[vertex.site()].expect("the vertex is here")
     }
 
     #[inline]
     pub fn scorer(&self, site: usize) -> &Scorer {
-        &self.scratch.scorers[..self.prepared][site]
+        debug_assert!(self.unprepared.is_empty());
+        &self.scratch.scorers[site]
     }
 
     pub fn address(&self, vertex: Vertex) -> Address {
-        self.site(vertex).shelf.id().address(vertex.index())
+        self.scratch.heard_of[vertex.site()].address(vertex.index())
     }
 
     /// Marks a vertex as seen, and says whether that is new.

@@ -10,7 +10,7 @@ use crate::beam::{Beam, Candidate, Origin};
 use crate::gain;
 use crate::layout::Layout;
 use crate::rerank::Shortlist;
-use crate::terrain::{Mention, Replicas, Scratch, Terrain, Vertex};
+use crate::terrain::{Replicas, Scratch, Terrain, Vertex};
 use crate::view::Collection;
 
 /// A cell is scanned whole up to this size. Of a larger one, this many slots are sampled.
@@ -69,9 +69,9 @@ struct Walk<'a> {
     beam: Beam,
     ignored: Option<Vertex>,
     /// The far ends of the edges being followed, with the scores of their near ends.
-    edges: Vec<(Mention, f32)>,
-    /// Vertices that have been reached but not yet scored.
-    batch: Vec<Vertex>,
+    edges: Vec<(Vertex, f32)>,
+    /// Those that have been found to lead elsewhere.
+    leads: Vec<(Vertex, f32)>,
 }
 
 impl<'a> Walk<'a> {
@@ -82,7 +82,8 @@ impl<'a> Walk<'a> {
             beam.insert(Candidate { score, origin, expanded: true });
         }
         let ignored = baton.ignore.and_then(|address| terrain.find(address));
-        Self { baton, terrain, beam, ignored, edges: Vec::new(), batch: Vec::new() }
+        let [edges, leads] = [256, 1024].map(Vec::with_capacity);
+        Self { baton, terrain, beam, ignored, edges, leads }
     }
 
     /// Looks in those of the query's homes whose turn it is, if they are here. Returns the vertices
@@ -135,11 +136,14 @@ impl<'a> Walk<'a> {
         for Lead { address, parent_score } in self.baton.leads.drain(..) {
             self.edges.push((self.terrain.mention(address), parent_score));
         }
-        self.follow_edges();
-        for position in 0..self.batch.len() {
-            self.mark_drained(self.terrain.site(self.batch[position]).partition);
+        self.terrain.look_up();
+        for position in 0..self.edges.len() {
+            let (vertex, _) = self.edges[position];
+            if self.terrain.is_here(vertex) {
+                self.mark_drained(self.terrain.site(vertex).partition);
+            }
         }
-        self.score_batch();
+        self.follow_edges();
     }
 
     /// Takes up those of the query's nearest cells that are here. The nearest is scanned, so a
@@ -150,6 +154,7 @@ impl<'a> Walk<'a> {
             self.terrain.mention(Address { cell: seed.cell, slot: 0 });
         }
         self.terrain.look_up();
+        self.terrain.prefetch_anchors();
         let mut needs_a_start = self.beam.live().iter().all(|candidate| candidate.expanded);
         seeds.retain(|seed| {
             let Some(partition) = self.terrain.partition_here(seed.cell) else { return true };
@@ -163,7 +168,7 @@ impl<'a> Walk<'a> {
             false
         });
         self.baton.seeds = seeds;
-        self.score_batch();
+        self.follow_edges();
     }
 
     fn scan(&mut self, cell: CellId) {
@@ -216,7 +221,6 @@ impl<'a> Walk<'a> {
             }
             stride.drain(..).for_each(|(vertex, score)| self.expand(vertex, score));
             self.follow_edges();
-            self.score_batch();
             if self.baton.findings.trace.steps >= MAX_STEPS {
                 self.baton.findings.partial = true;
                 return;
@@ -232,18 +236,33 @@ impl<'a> Walk<'a> {
         self.edges.extend(neighbours.map(|address| (self.terrain.mention(address), score)));
     }
 
-    /// Reaches the far ends that are here. The others become leads.
+    /// Scores the far ends that are here and new. The others become leads. Every load is asked for
+    /// before the first is waited for.
     fn follow_edges(&mut self) {
-        self.terrain.look_up();
-        let mut edges = std::mem::take(&mut self.edges);
-        self.batch.reserve(edges.len());
-        self.baton.leads.reserve(edges.len());
-        for (mention, parent_score) in edges.drain(..) {
-            match self.terrain.resolve(mention) {
-                Ok(vertex) => self.reach(vertex),
-                Err(address) => self.baton.leads.push(Lead { address, parent_score }),
+        let (terrain, mut edges) = (&mut self.terrain, std::mem::take(&mut self.edges));
+        terrain.look_up();
+        let known_leads = self.leads.len();
+        self.leads.extend(&edges);
+        sift(&mut self.leads, known_leads, |(vertex, _)| !terrain.is_here(vertex));
+        sift(&mut edges, 0, |(vertex, _)| terrain.see(vertex));
+
+        terrain.prefetch_anchors();
+        edges.retain(|&(vertex, _)| {
+            let shelf = terrain.site(vertex).shelf;
+            // A replica that lags behind another may not have the target of the other's newest edge.
+            let exists = vertex.index() < shelf.slots();
+            if exists {
+                shelf.prefetch_row(vertex.index());
             }
+            exists
+        });
+        terrain.prepare();
+        for (vertex, score) in &mut edges {
+            let code = terrain.site(*vertex).shelf.code(vertex.index());
+            *score = terrain.scorer(vertex.site()).score(code);
         }
+        sift(&mut edges, 0, |(_, score)| score < self.beam.bound());
+        edges.drain(..).for_each(|(vertex, score)| self.offer(vertex, score));
         self.edges = edges;
     }
 
@@ -258,7 +277,7 @@ impl<'a> Walk<'a> {
                 }
             }
         }
-        self.score_batch();
+        self.follow_edges();
         self.drain();
     }
 
@@ -266,7 +285,7 @@ impl<'a> Walk<'a> {
         for shelf in self.terrain.shelves(cell) {
             for index in shelf.fresh() {
                 let site = self.terrain.open(shelf);
-                self.reach(Vertex::new(site, index));
+                self.edges.push((Vertex::new(site, index), 0.0));
             }
         }
     }
@@ -284,34 +303,6 @@ impl<'a> Walk<'a> {
             }
         }
         self.drain();
-    }
-
-    #[inline]
-    fn reach(&mut self, vertex: Vertex) {
-        if self.terrain.see(vertex) {
-            self.batch.push(vertex);
-        }
-    }
-
-    /// Scores what has been reached. Every load is asked for before the first is waited for.
-    fn score_batch(&mut self) {
-        let mut batch = std::mem::take(&mut self.batch);
-        self.terrain.prefetch_anchors();
-        batch.retain(|&vertex| {
-            let shelf = self.terrain.site(vertex).shelf;
-            // A replica that lags behind another may not have the target of the other's newest edge.
-            let exists = vertex.index() < shelf.slots();
-            if exists {
-                shelf.prefetch_row(vertex.index());
-            }
-            exists
-        });
-        self.terrain.prepare();
-        for vertex in batch.drain(..) {
-            let code = self.terrain.site(vertex).shelf.code(vertex.index());
-            self.offer(vertex, self.terrain.scorer(vertex.site()).score(code));
-        }
-        self.batch = batch;
     }
 
     #[inline]
@@ -413,6 +404,13 @@ impl<'a> Walk<'a> {
             score: candidate.score,
         };
         self.baton.beam = self.beam.live().iter().map(scored).collect();
+        // A lead from a vertex that has fallen off the beam no longer matters.
+        let worst = self.beam.live().last().map_or(f32::INFINITY, |last| last.score);
+        let leads = self.leads.iter().filter(|&&(_, parent_score)| parent_score <= worst);
+        let lead =
+            |&(vertex, parent_score)| Lead { address: self.terrain.address(vertex), parent_score };
+        self.baton.leads.reserve(self.leads.len());
+        self.baton.leads.extend(leads.map(lead));
         self.baton.width = self.beam.width();
     }
 
@@ -422,4 +420,16 @@ impl<'a> Walk<'a> {
             Origin::Carried(position) => self.baton.beam[position as usize].address,
         }
     }
+}
+
+/// As `retain` from `start` on, but with no branch on the verdict, which here is a coin's toss.
+#[inline]
+fn sift<T: Copy>(items: &mut Vec<T>, start: usize, mut keep: impl FnMut(T) -> bool) {
+    let mut kept = start;
+    for position in start..items.len() {
+        let item = items[position];
+        items[kept] = item;
+        kept += usize::from(keep(item));
+    }
+    items.truncate(kept);
 }

@@ -4,6 +4,8 @@
 //! `|q - a|² + |r|² - 2 <q - a, r>` and the negated dot product is `-<q, a> - <q, r>`. Only the last
 //! term of each is estimated, from the code's levels and the query rounded to 8-bit weights.
 
+use std::array::from_fn;
+
 use crate::code::{MIDDLE, SCALAR_BYTES, Scalars, code_bytes};
 use crate::distance::{Scoring, sum};
 use crate::simd::{Kernel, widest};
@@ -38,8 +40,8 @@ impl Scorer {
             Scoring::L2 => (1.0, -2.0),
             Scoring::Dot => (0.0, -1.0),
         };
-        self.weights.clear();
         self.weights.resize(2 * (code_bytes(query.len()) - SCALAR_BYTES), 0);
+        self.weights[query.len()..].fill(0);
         let (unit, total) = round_to_weights(query, anchor, share, &mut self.weights);
         self.scoring = scoring;
         self.base = scoring.score(query, anchor);
@@ -105,13 +107,29 @@ widest! {
     fn round_to_weights(query: &[f32], anchor: &[f32], share: f32, weights: &mut [i8]) -> (f32, i32) {
         /// Adding this leaves a small number, rounded to an integer, in the low bits of the sum.
         const ROUNDER: f32 = 12_582_912.0;
-        let offsets = || query.iter().zip(anchor).map(|(q, a)| q - share * a);
+        const LANES: usize = 32;
+        // Whole registers and then a tail, or the compiler leaves much of a short vector to the tail.
+        let ((query, query_tail), (anchor, anchor_tail)) = (query.as_chunks::<LANES>(), anchor.as_chunks::<LANES>());
+        let (weights, weights_tail) = weights.split_at_mut(query.len() * LANES);
         // Non-negative floats order as their bits do, and an integer maximum vectorises.
-        let largest = f32::from_bits(offsets().map(|x| x.abs().to_bits()).fold(0, u32::max));
-        let unit = (largest / 127.0).max(f32::MIN_POSITIVE);
-        let (scale, mut total) = (unit.recip(), 0);
-        for (weight, offset) in weights.iter_mut().zip(offsets()) {
-            *weight = (offset * scale + ROUNDER).to_bits() as i8;
+        let size = |q: f32, a: f32| (q - share * a).abs().to_bits();
+        let mut sizes = [0; LANES];
+        for (q, a) in query.iter().zip(anchor) {
+            sizes = from_fn(|lane| sizes[lane].max(size(q[lane], a[lane])));
+        }
+        let tail = query_tail.iter().zip(anchor_tail);
+        let largest = tail.clone().map(|(&q, &a)| size(q, a)).fold(sizes.into_iter().fold(0, u32::max), u32::max);
+        let unit = (f32::from_bits(largest) / 127.0).max(f32::MIN_POSITIVE);
+
+        let scale = unit.recip();
+        let round = |q: f32, a: f32| ((q - share * a) * scale + ROUNDER).to_bits() as i8;
+        let mut total = 0;
+        for ((weights, q), a) in weights.as_chunks_mut::<LANES>().0.iter_mut().zip(query).zip(anchor) {
+            *weights = from_fn(|lane| round(q[lane], a[lane]));
+            total += i32::from(weights.iter().map(|&weight| i16::from(weight)).sum::<i16>());
+        }
+        for (weight, (&q, &a)) in weights_tail.iter_mut().zip(tail) {
+            *weight = round(q, a);
             total += i32::from(*weight);
         }
         (unit, total)

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::time::Instant;
 use tonic::{Response, Status};
 use trellis_api::{Error, ErrorCode};
 
@@ -95,17 +96,23 @@ impl Server {
     where
         F: Future<Output = Result<Response<A>, Status>>,
     {
-        match tokio::time::timeout(timeout, send(self.stub())).await {
-            Ok(Ok(reply)) => Ok(reply.into_inner()),
-            Ok(Err(status)) => {
+        let began = Instant::now();
+        let answer = tokio::select! {
+            biased;
+            answer = send(self.stub()) => Some(answer),
+            _ = tokio::time::timeout(timeout, self.until_gone()) => None,
+        };
+        match answer {
+            Some(Ok(reply)) => Ok(reply.into_inner()),
+            Some(Err(status)) => {
                 if Error::sent_by_server(&status).is_none() {
                     self.suspect();
                 }
                 Err(status.into())
             }
-            Err(_) => {
+            None => {
                 self.suspect();
-                let message = format!("{} did not answer within {timeout:?}", self.url);
+                let message = format!("{} did not answer within {:.1?}", self.url, began.elapsed());
                 Err(Failure::InDoubt(Error::new(ErrorCode::DeadlineExceeded, message)))
             }
         }

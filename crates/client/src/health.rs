@@ -44,6 +44,10 @@ impl Health {
         self.set_load(load.unwrap_or_default());
     }
 
+    pub fn is_reported_down(&self) -> bool {
+        self.reported_down.load(Relaxed)
+    }
+
     pub fn answered_in_time(&self) {
         self.strikes.store(0, Relaxed);
     }

@@ -65,6 +65,22 @@ impl Server {
         futures::future::join_all(calls).await;
     }
 
+    /// Returns once neither its peers nor this client can hear it. A host that freezes or loses
+    /// power closes no connection, and writers should not wait out their time-outs for it.
+    pub async fn until_gone(&self) {
+        loop {
+            sleep(PROBE_INTERVAL).await;
+            if self.health.is_reported_down() && !self.answers_within(PROBE_TIMEOUT / 2).await {
+                return;
+            }
+        }
+    }
+
+    async fn answers_within(&self, patience: Duration) -> bool {
+        let mut stub = self.stub();
+        matches!(timeout(patience, stub.get_routes(RoutesRequest::default())).await, Ok(Ok(_)))
+    }
+
     /// Avoids this server until it answers a probe.
     pub fn suspect(self: &Arc<Self>) {
         if let Some(penalty) = self.health.suspect(Instant::now()) {
@@ -76,8 +92,7 @@ impl Server {
 async fn probe(server: Weak<Server>, penalty: Duration) {
     sleep(penalty).await;
     while let Some(server) = server.upgrade() {
-        let mut stub = server.stub();
-        if let Ok(Ok(_)) = timeout(PROBE_TIMEOUT, stub.get_routes(RoutesRequest::default())).await {
+        if server.answers_within(PROBE_TIMEOUT).await {
             return server.health.acquit(penalty, Instant::now());
         }
         sleep(PROBE_INTERVAL).await;

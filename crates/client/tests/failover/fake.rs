@@ -32,6 +32,8 @@ pub struct Fake {
     behaviour: Mutex<Behaviour>,
     /// Searches and writes taken.
     requests: AtomicUsize,
+    /// The servers that it says are down.
+    lost: Mutex<Vec<u32>>,
 }
 
 pub struct FakeCluster {
@@ -49,7 +51,13 @@ impl FakeCluster {
         let mut cluster = Self { servers: Vec::new(), runtimes: Vec::new() };
         for (id, listener) in (0..).zip(listeners) {
             let behaviour = Mutex::new(Behaviour::Healthy);
-            let fake = Arc::new(Fake { id, urls: urls.clone(), behaviour, requests: 0.into() });
+            let fake = Arc::new(Fake {
+                id,
+                urls: urls.clone(),
+                behaviour,
+                requests: 0.into(),
+                lost: Mutex::default(),
+            });
             let mut builder = tokio::runtime::Builder::new_multi_thread();
             let runtime = builder.worker_threads(1).enable_all().build().unwrap();
             let service = TrellisServer::new(Service(fake.clone()));
@@ -75,6 +83,10 @@ impl FakeCluster {
 
     pub fn set_all(&self, behaviour: Behaviour) {
         (0..self.servers.len()).for_each(|server| self.set(server, behaviour.clone()));
+    }
+
+    pub fn report_down(&self, server: u32) {
+        self.servers.iter().for_each(|fake| fake.lost.lock().push(server));
     }
 
     /// Returns once the server's sockets are closed.
@@ -134,7 +146,7 @@ impl Trellis for Service {
         let route = |(id, url): (u32, &String)| proto::ServerRoute {
             id,
             url: url.clone(),
-            load: Some(0.0),
+            load: (!self.0.lost.lock().contains(&id)).then_some(0.0),
             threads: 1,
         };
         let servers = (0..).zip(&self.0.urls).map(route).collect();

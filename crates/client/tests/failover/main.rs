@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use fake::{Behaviour, FakeCluster};
 use futures::future::join_all;
+use trellis_api::limits;
 use trellis_client::{Client, Error, ErrorCode, Outcome, SearchReply, SearchRequest};
 
 /// Long, so that a slow test machine is not taken for a slow server.
@@ -115,6 +116,24 @@ async fn a_write_whose_connection_breaks_is_unknown_and_is_not_sent_again() {
     cluster.set_all(Behaviour::Breaking);
     assert_eq!(delete(&client).await, Ok(vec![Outcome::Unknown; 2]));
     assert_eq!(cluster.requests().iter().sum::<usize>(), 1);
+}
+
+#[tokio::test]
+async fn a_write_stops_waiting_for_a_frozen_server_once_the_others_have_lost_it() {
+    let (cluster, client) = start(3).await;
+    cluster.set(1, Behaviour::Frozen);
+    let ids = Vec::from_iter(0..limits::MAX_BATCH as u64);
+    let writes = join_all((0..3).map(|_| client.delete("c", ids.clone())));
+    let freeze_is_noticed = async {
+        while cluster.requests()[1] == 0 {
+            tokio::task::yield_now().await;
+        }
+        cluster.report_down(1);
+    };
+    let both = async { tokio::join!(writes, freeze_is_noticed).0 };
+    let replies = tokio::time::timeout(limits::write_timeout(ids.len()), both).await.unwrap();
+    let unknown = replies.iter().flatten().filter(|results| results[0].outcome == Outcome::Unknown);
+    assert_eq!(unknown.count(), 1);
 }
 
 #[tokio::test]

@@ -80,6 +80,10 @@ impl Partitions {
     }
 
     pub fn set_topology(&mut self, topology: Topology) {
+        for partition in self.cx.atlas.elected_in(&topology) {
+            let leaders = self.replicas.values_mut().filter_map(|replica| replica.leader.as_mut());
+            leaders.for_each(|leader| leader.handle_elected(partition));
+        }
         let failed = self.cx.atlas.failed_in(&topology);
         self.cx.atlas.set_topology(topology, self.cx.now);
         self.gateway.abandon(&mut self.cx, &failed);

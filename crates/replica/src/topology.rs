@@ -67,6 +67,12 @@ impl Atlas {
         gone.copied().filter(|server| !self.topology.leaving.contains(server)).collect()
     }
 
+    /// The partitions for which `next` names a new leader.
+    pub fn elected_in(&self, next: &Topology) -> Vec<PartitionId> {
+        let is_new = |id, leader: Option<_>| leader.is_some() && leader != self.reported_leader(id);
+        next.partitions.iter().filter(|&(&id, p)| is_new(id, p.leader)).map(|(&id, _)| id).collect()
+    }
+
     pub fn watch_elections(&mut self, now: Moment) {
         let overdue = self.electing_since.iter().filter(|&(_, &at)| now >= at + LONGEST_ELECTION);
         self.stranded = overdue.map(|(&partition, _)| partition).collect();

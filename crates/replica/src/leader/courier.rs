@@ -57,6 +57,14 @@ impl Courier {
         self.stirred.push(to);
     }
 
+    /// What was on its way to the former leader is lost, and goes again at once.
+    pub fn handle_elected(&mut self, partition: PartitionId) {
+        if let Some(route) = self.routes.get_mut(&partition) {
+            route.sent = route.receipted;
+            self.stirred.push(partition);
+        }
+    }
+
     pub fn handle_parcel(
         &mut self,
         cx: &Context,

@@ -130,6 +130,11 @@ impl Leader {
         self.mover.finished(state, self.settled)
     }
 
+    /// Some partition has a new leader.
+    pub fn handle_elected(&mut self, partition: PartitionId) {
+        self.courier.handle_elected(partition);
+    }
+
     pub fn handle_settled(&mut self, index: u64) {
         self.settled = self.settled.max(index);
     }

@@ -213,6 +213,9 @@ pub struct Rated {
     /// The first rate to try. A good guess saves a few probes.
     #[arg(long, default_value = "4k", value_parser = count)]
     pub from: u64,
+    /// How long to search flat out before the first probe, so that caches fill and replicas follow.
+    #[arg(long, default_value = "30", value_parser = seconds)]
+    pub prime_seconds: Duration,
     /// How long each probe lasts.
     #[arg(long, default_value = "6", value_parser = seconds)]
     pub probe_seconds: Duration,

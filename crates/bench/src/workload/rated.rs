@@ -2,14 +2,14 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use serde::Serialize;
 
 use super::Finding;
 use super::job::hold;
 use crate::args::Rated;
 use crate::data::Shape;
-use crate::load::Trial;
+use crate::load::{Pace, Trial};
 use crate::measure::{Report, row};
 use crate::target::Target;
 
@@ -17,6 +17,7 @@ use crate::target::Target;
 const RESOLUTION: f64 = 1.06;
 /// Overload leaves writes to repeat and queues to drain, so probes climb by less than doubling.
 const CLIMB: f64 = 1.6;
+const PRIMING_IN_FLIGHT: u64 = 256;
 const MIN_PER_S: f64 = 50.0;
 /// The shares of the best probe's rate at which holds are tried, in turn. A hold meets checkpoints
 /// and reclaiming that a probe is too short to see.
@@ -41,6 +42,7 @@ pub fn run(options: &Rated) -> Result<Rating> {
     let mut target = Target::of_standin(&options.place)?;
     target.assistants.clone_from(&options.assistants);
     let traffic = options.job.traffic;
+    prime(&mut target, options)?;
     let mut trials = Vec::new();
     let rated_per_s = find(options.from as f64, |stage, per_s| {
         let trial = match stage {
@@ -65,6 +67,16 @@ pub fn run(options: &Rated) -> Result<Rating> {
         Ok(verdict)
     })?;
     Ok(Rating { rated_per_s, traffic, trials })
+}
+
+/// A probe of cold servers would fail, and cap the whole search. Nothing here is measured, and none
+/// of these queries is asked again.
+fn prime(target: &mut Target, options: &Rated) -> Result<()> {
+    let pace = Pace::Closed { in_flight: PRIMING_IN_FLIGHT };
+    let trial =
+        Trial { pace, samples: 0, ..Trial::of_job(&options.job, 0.0, options.prime_seconds) };
+    let report = hold(target, &trial, options.job.traffic)?;
+    report.failure().map_or(Ok(()), |wrong| Err(anyhow!(wrong)))
 }
 
 /// One stall can spoil the p99 of a short probe, and would then cap the whole search. Overload is

@@ -65,6 +65,9 @@ pub enum Command {
         from: Vec<ServerId>,
         to: Vec<ServerId>,
     },
+    /// Gives a partition a replica that answers searches, but has no vote.
+    AddReader(PartitionId, ServerId),
+    RetireReader(PartitionId, ServerId),
     /// Sets or ends the goal that replicas move towards.
     Aim(Option<Goal>),
     /// Marks a server to be emptied and removed. It is a success if it has been already.
@@ -142,6 +145,17 @@ impl Metadata {
             }
             Command::Place { group, from, to } => {
                 self.place(group, &from, to)?;
+                None
+            }
+            Command::AddReader(partition, server) => {
+                let holders = self.partition_mut(partition)?.holders();
+                let holders: Vec<_> = holders.chain([server]).collect();
+                self.check_placement(&holders)?;
+                self.partition_mut(partition)?.readers.push(server);
+                None
+            }
+            Command::RetireReader(partition, server) => {
+                self.partition_mut(partition)?.readers.retain(|&reader| reader != server);
                 None
             }
             Command::Aim(goal) => {
@@ -245,7 +259,7 @@ impl Metadata {
         let mut partitions = Vec::new();
         for placement in placements {
             let id = PartitionId(self.take_id());
-            self.partitions.insert(id, Partition { collection, placement, origin: None });
+            self.partitions.insert(id, Partition::new(collection, placement, None));
             partitions.push(id);
         }
         spread_leaders(&mut self.partitions);
@@ -295,7 +309,8 @@ impl Metadata {
         if group == METADATA_GROUP {
             self.keepers = to;
         } else {
-            let partition = self.partitions.get_mut(&group).ok_or(Rejection::NoSuchCollection)?;
+            let partition = self.partition_mut(group)?;
+            partition.readers.retain(|reader| !to.contains(reader));
             partition.placement = to;
             let collection = partition.collection;
             self.collection_mut(collection)?.reshapings += 1;
@@ -327,6 +342,10 @@ impl Metadata {
         id: CollectionId,
     ) -> Result<&mut Collection, Rejection> {
         self.collections.get_mut(&id).ok_or(Rejection::NoSuchCollection)
+    }
+
+    fn partition_mut(&mut self, id: PartitionId) -> Result<&mut Partition, Rejection> {
+        self.partitions.get_mut(&id).ok_or(Rejection::NoSuchCollection)
     }
 
     pub(crate) fn take_id(&mut self) -> u32 {

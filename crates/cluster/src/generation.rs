@@ -39,7 +39,7 @@ impl Metadata {
         (layout.router, layout.stage) = (Some(router), from.next());
         for (placement, origin) in partitions {
             let (id, origin) = (PartitionId(self.take_id()), Some(Arc::new(origin)));
-            self.partitions.insert(id, Partition { collection, placement, origin });
+            self.partitions.insert(id, Partition::new(collection, placement, origin));
             layout.partitions.push(id);
         }
         spread_leaders(&mut self.partitions);

@@ -10,6 +10,7 @@ mod generation;
 mod metadata;
 mod moves;
 pub mod planner;
+pub mod readers;
 mod registry;
 mod tuning;
 

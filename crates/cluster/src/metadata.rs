@@ -117,8 +117,25 @@ pub struct Partition {
     /// Where its replicas should be, with the one that should lead first. Its Raft group follows
     /// this, one change at a time. There is one too many while a replica moves.
     pub placement: Vec<ServerId>,
+    /// Servers with an extra replica that only answers searches, oldest first.
+    pub readers: Vec<ServerId>,
     /// Absent until an import has built the partition.
     pub origin: Option<Arc<Origin>>,
+}
+
+impl Partition {
+    pub(crate) fn new(
+        collection: CollectionId,
+        placement: Vec<ServerId>,
+        origin: Option<Arc<Origin>>,
+    ) -> Self {
+        Self { collection, placement, readers: Vec::new(), origin }
+    }
+
+    /// Every server that should have a replica, with a vote or without.
+    pub fn holders(&self) -> impl Iterator<Item = ServerId> {
+        self.placement.iter().chain(&self.readers).copied()
+    }
 }
 
 /// How a partition's Raft group begins.
@@ -174,11 +191,12 @@ impl Metadata {
         server < self.next_server && !self.servers.contains_key(&server)
     }
 
-    /// Whether a server is in any placement, or is driving an import.
+    /// Whether a server is in any placement, is a reader, or is driving an import.
     pub(crate) fn needs(&self, server: ServerId) -> bool {
         let mut importers = self.collections.values().filter_map(|collection| collection.importer);
-        self.groups().any(|group| self.placement(group).contains(&server))
-            || importers.any(|ticket| ticket.server == server)
+        self.groups().any(|group| {
+            self.placement(group).contains(&server) || self.readers(group).contains(&server)
+        }) || importers.any(|ticket| ticket.server == server)
     }
 
     /// How many replicas of partitions are placed on a server.
@@ -206,6 +224,10 @@ impl Metadata {
             None if group == METADATA_GROUP => &self.keepers,
             None => &[],
         }
+    }
+
+    pub fn readers(&self, group: PartitionId) -> &[ServerId] {
+        self.partitions.get(&group).map_or(&[], |partition| &partition.readers)
     }
 
     /// Every Raft group: the metadata's, then the partitions'.

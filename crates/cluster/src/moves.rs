@@ -16,6 +16,10 @@ use crate::{Command, METADATA_GROUP, Metadata, REPLICAS};
 const SERVERS_PER_MOVE: usize = 4;
 const MIN_MOVES: usize = 2;
 
+pub(crate) fn most_arrivals(servers: usize) -> usize {
+    (servers / SERVERS_PER_MOVE).max(MIN_MOVES)
+}
+
 /// The second halves of the moves that are under way.
 pub(crate) fn finish(
     metadata: &Metadata,
@@ -99,8 +103,7 @@ pub(crate) fn begin(metadata: &Metadata, health: &impl Health) -> Vec<Command> {
         let to = from.iter().copied().chain([receiver]).collect();
         Some(Command::Place { group, from, to })
     };
-    let most = (servers.len() / SERVERS_PER_MOVE).max(MIN_MOVES);
-    let room = most.saturating_sub(metadata.moving_partitions().count());
+    let room = most_arrivals(servers.len()).saturating_sub(metadata.moving_partitions().count());
     receivers.into_iter().filter_map(begin).take(room).collect()
 }
 
@@ -110,10 +113,14 @@ fn is_current(metadata: &Metadata, goal: &Goal, servers: &[ServerId]) -> bool {
     goal.servers == servers && goal.placements.keys().eq(visible.map(|(id, _)| id))
 }
 
-/// Whether a group has a leader, and is served by all the servers of its placement and no other.
+/// Whether a group has a leader, and is served by all the servers of its placement and, readers
+/// apart, no other.
 fn is_at_rest(metadata: &Metadata, health: &impl Health, group: PartitionId) -> bool {
     let placement = metadata.placement(group);
-    let is_as_placed = |server| health.serves(server, group) == placement.contains(&server);
+    let is_as_placed = |server| {
+        health.serves(server, group) == placement.contains(&server)
+            || metadata.readers(group).contains(&server)
+    };
     health.has_leader(group) && metadata.servers.keys().copied().all(is_as_placed)
 }
 

@@ -5,7 +5,8 @@
 //! majority of voters, the voter and all its holders have applied it. The two majorities share a
 //! voter, which either listed the replica, so the replica has the write, or began granting to it
 //! later, with a floor that includes the write. No rule mentions terms or leaders, so an election
-//! disturbs no lease.
+//! disturbs no lease. Nor does any ask that the holder votes, so a **reader** holds a lease in just
+//! the same way, only without a grant of its own to count.
 //!
 //! The rules, each of which `tests::lease_model` shows to be needed:
 //!
@@ -146,7 +147,7 @@ impl Leases {
 
     /// Until when this replica may answer, given the membership as of what it has applied.
     pub fn lease_until(&self, membership: &Membership) -> Moment {
-        if !membership.is_voter(self.me) || self.applied < self.inherited {
+        if !membership.may_hold_lease(self.me) || self.applied < self.inherited {
             return Moment::ZERO;
         }
         membership.majority_value(|voter| match self.held.get(&voter) {

@@ -36,7 +36,16 @@ pub(crate) struct Member {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Seat {
     life: Life,
-    voter: bool,
+    role: Role,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Role {
+    /// It only follows the log, on its way in or out.
+    Learner,
+    /// It follows the log and may hold a lease, but counts towards no majority.
+    Reader,
+    Voter,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,7 +58,11 @@ pub(crate) struct Membership {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Change {
     AddLearner(ServerId, Life),
+    /// To a voter.
     Promote(MemberId),
+    /// From a learner to a reader.
+    License(MemberId),
+    /// To a learner.
     Demote(MemberId),
     Remove(MemberId),
     /// Swaps a member that has lost its state for a learner on the same server.
@@ -61,7 +74,7 @@ impl Membership {
         let mut membership = Self { seats: BTreeMap::new(), last_serial: 0 };
         for &(server, life) in founders {
             assert!(membership.on(server).is_none(), "two replicas on server {server}");
-            membership.seat(server, Seat { life, voter: true });
+            membership.seat(server, Seat { life, role: Role::Voter });
         }
         membership
     }
@@ -83,9 +96,10 @@ impl Membership {
     }
 
     pub fn voters(&self) -> impl Iterator<Item = MemberId> + Clone {
-        self.seats.iter().filter(|(_, seat)| seat.voter).map(|(&id, _)| id)
+        self.seats.iter().filter(|(_, seat)| seat.role == Role::Voter).map(|(&id, _)| id)
     }
 
+    /// Those that do not vote, readers included, as Raft sees it.
     pub fn learners(&self) -> impl Iterator<Item = MemberId> {
         self.ids().filter(|&id| !self.is_voter(id))
     }
@@ -103,7 +117,23 @@ impl Membership {
     }
 
     pub fn is_voter(&self, id: MemberId) -> bool {
-        self.seats.get(&id).is_some_and(|seat| seat.voter)
+        self.role(id) == Some(Role::Voter)
+    }
+
+    pub fn is_reader(&self, id: MemberId) -> bool {
+        self.role(id) == Some(Role::Reader)
+    }
+
+    pub fn may_hold_lease(&self, id: MemberId) -> bool {
+        self.is_voter(id) || self.is_reader(id)
+    }
+
+    fn role(&self, id: MemberId) -> Option<Role> {
+        self.seats.get(&id).map(|seat| seat.role)
+    }
+
+    fn set_role(&mut self, id: MemberId, role: Role) {
+        self.seats.get_mut(&id).expect("only a member changes its role").role = role;
     }
 
     /// Whether `id` was once a member and is no more, as opposed to not yet.
@@ -122,17 +152,18 @@ impl Membership {
     pub fn after(&self, change: Change) -> Self {
         let mut next = self.clone();
         match change {
-            Change::AddLearner(server, life) => next.seat(server, Seat { life, voter: false }),
-            Change::Promote(id) | Change::Demote(id) => {
-                let seat = next.seats.get_mut(&id).expect("only a member changes its role");
-                seat.voter = change == Change::Promote(id);
+            Change::AddLearner(server, life) => {
+                next.seat(server, Seat { life, role: Role::Learner })
             }
+            Change::Promote(id) => next.set_role(id, Role::Voter),
+            Change::License(id) => next.set_role(id, Role::Reader),
+            Change::Demote(id) => next.set_role(id, Role::Learner),
             Change::Remove(id) => {
                 next.seats.remove(&id);
             }
             Change::Rebuild(id, life) => {
                 next.seats.remove(&id);
-                next.seat(id.server, Seat { life, voter: false });
+                next.seat(id.server, Seat { life, role: Role::Learner });
             }
         }
         next

@@ -227,7 +227,8 @@ impl Peers {
         let Reverse(of_majority) = membership.majority_value(|voter| Reverse(peak(voter)));
         let is_slow =
             |&server: &_| pace_of(server).is_some_and(|p| p.is_slow_beside(of_majority, now));
-        membership.voters().map(|voter| voter.server).filter(is_slow).collect()
+        let holders = membership.ids().filter(|&id| membership.may_hold_lease(id));
+        holders.map(|holder| holder.server).filter(is_slow).collect()
     }
 
     pub fn leader(&self, group: GroupId) -> Option<ServerId> {

@@ -19,7 +19,7 @@ const IDENTITY_FILE: &str = "identity";
 
 /// The version of all that a server keeps on disk. Raise it with any change to a file or to a log
 /// entry. It is kept in the name of a file, where damage to contents cannot alter it.
-const FORMAT: &str = "1";
+const FORMAT: &str = "2";
 const FORMAT_PREFIX: &str = "format-";
 
 #[derive(Debug, thiserror::Error)]

@@ -40,7 +40,9 @@ pub struct PartitionStatus {
     pub collection: CollectionId,
     pub collection_name: String,
     pub replicas: Vec<ServerId>,
-    /// The replicas that may answer searches now.
+    /// The servers with an extra replica, which has no vote, because the partition is hot.
+    pub readers: Vec<ServerId>,
+    /// Those of `replicas` that may answer searches now.
     pub serving: Vec<ServerId>,
     pub leader: Option<ServerId>,
     /// Live vectors. Unless it is current, it is the last figure that this server heard, or zero.

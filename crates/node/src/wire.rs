@@ -8,6 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use trellis_cluster::readers::Usage;
 use trellis_cluster::{ClusterId, Command, Endpoint, Metadata, Outcome, Server, Ticket};
 use trellis_consensus::Packet;
 use trellis_replica::{Figures, Progress};
@@ -67,6 +68,7 @@ pub enum Message {
     Transfer(TransferMessage),
     Loan(LoanMessage),
     Growth(GrowthMessage),
+    Usage(Usage),
     Survey { round: u64 },
     Summary { round: u64, summary: Summary },
 }

@@ -26,6 +26,8 @@ pub struct Summary {
     pub faults: u64,
     /// Servers that were drained to the end.
     pub removals: u64,
+    /// How often a replica without a vote was seen to hold a lease.
+    pub readers_seen: u64,
     pub saved_writes: u64,
     pub refused_writes: u64,
     pub unknown_writes: u64,
@@ -57,6 +59,7 @@ pub fn run(seed: u64) -> Result<Summary, Breach> {
     Ok(Summary {
         faults: nemesis.faults,
         removals: world.removals,
+        readers_seen: world.readers_seen,
         bound_to_find,
         ..summarise(&world)
     })

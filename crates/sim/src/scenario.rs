@@ -31,10 +31,12 @@ pub struct Scenario {
     pub gentle: bool,
     /// Generations follow one another all through the run.
     pub growth: Option<Growth>,
+    /// Readers are added and retired all through the run, as if the heat kept moving.
+    pub readers: bool,
 }
 
 impl Scenario {
-    pub fn draw(dice: &mut Dice) -> Self {
+    pub fn draw(seed: u64, dice: &mut Dice) -> Self {
         let gentle = dice.chance(0.2);
         let possible = if gentle { Trouble::GENTLE } else { Trouble::ALL };
         let mut troubles: Vec<_> = possible.iter().copied().filter(|_| dice.chance(0.4)).collect();
@@ -63,6 +65,7 @@ impl Scenario {
             short_log: dice.chance(0.7),
             troubles,
             gentle,
+            readers: seed % 3 == 2,
             growth: dice.chance(0.5).then(|| Growth {
                 min_writes: dice.pick(&[10, 40]),
                 moves_per_s: dice.pick(&[100, 2000]),

@@ -17,6 +17,7 @@ fn every_promise_holds_through_faults_that_really_bite() {
     assert!(runs.iter().any(|run| run.handoffs > 0));
     assert!(runs.iter().any(|run| run.generations > 2));
     assert!(runs.iter().any(|run| run.removals > 0));
+    assert!(runs.iter().any(|run| run.readers_seen > 100));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use serde::{Deserialize, Serialize};
@@ -65,6 +65,7 @@ pub struct SharedIndex {
     gate: Arc<Gate>,
     lease_until_nanos: AtomicU64,
     settled: AtomicU64,
+    turns: AtomicU32,
     /// By id. It is mostly empty, and searches can tell so without taking a lock.
     provisional: RwLock<BTreeMap<u64, Provisional>>,
     has_provisional: AtomicBool,
@@ -78,6 +79,7 @@ impl SharedIndex {
             gate: Arc::default(),
             lease_until_nanos: AtomicU64::new(0),
             settled: AtomicU64::new(0),
+            turns: AtomicU32::new(0),
             provisional: RwLock::default(),
             has_provisional: AtomicBool::new(false),
         }
@@ -130,6 +132,15 @@ impl SharedIndex {
 
     pub fn raise_settled(&self, index: u64) {
         self.settled.fetch_max(index, Ordering::SeqCst);
+    }
+
+    /// Notes that a baton has come to this server for the sake of this replica.
+    pub fn count_turn(&self) {
+        self.turns.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub fn take_turns(&self) -> u32 {
+        self.turns.swap(0, Ordering::Relaxed)
     }
 
     /// Until this moment, every write that is acknowledged anywhere has been applied here first.

@@ -49,6 +49,10 @@ fn describe(status: &ClusterStatus) -> String {
     if status.partitions.iter().any(|p| p.replicas.iter().any(|id| !p.serving.contains(id))) {
         sections.push("A replica in parentheses is not answering searches.".to_owned());
     }
+    if status.partitions.iter().any(|partition| !partition.readers.is_empty()) {
+        sections
+            .push("A replica with a plus is a reader, added because searches are many.".to_owned());
+    }
     sections.extend(recalls(status));
     sections.extend(status.warnings.iter().map(|warning| format!("warning: {warning}")));
     sections.join("\n\n")
@@ -96,10 +100,11 @@ fn server_row(server: &ServerStatus, status: &ClusterStatus) -> Vec<String> {
 fn partition_row(partition: &PartitionStatus) -> Vec<String> {
     let replica =
         |id| if partition.serving.contains(id) { format!("{id}") } else { format!("({id})") };
+    let readers = partition.readers.iter().map(|id| format!("+{id}"));
     let mut row = vec![
         partition.id.to_string(),
         partition.collection.clone(),
-        partition.replicas.iter().map(replica).collect::<Vec<_>>().join(" "),
+        partition.replicas.iter().map(replica).chain(readers).collect::<Vec<_>>().join(" "),
         partition.leader.map_or_else(|| "NONE".to_owned(), |leader| leader.to_string()),
     ];
     let PartitionStatus { count, lag, wiring_backlog, mail_backlog, tombstones, .. } = *partition;

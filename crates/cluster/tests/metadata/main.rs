@@ -1,6 +1,7 @@
 //! Commands and plans, on a registry with no Raft under it.
 
 mod moves;
+mod readers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -41,7 +42,8 @@ impl Health for Cluster {
     }
 
     fn serves(&self, server: ServerId, group: PartitionId) -> bool {
-        self.metadata().placement(group).contains(&server)
+        (self.metadata().placement(group).contains(&server)
+            || self.metadata().readers(group).contains(&server))
             && !self.down.contains_key(&server)
             && !self.catching_up.contains(&server)
     }

@@ -259,7 +259,7 @@ impl Group {
             self.beat_soon();
         }
         if let Some(asked) = beat.asked
-            && self.membership.is_voter(from)
+            && self.membership.may_hold_lease(from)
             && self.keeps_up(beat.report.applied)
             && !self.slow.contains(&from.server)
             && self.leases.grant(from, asked, now)

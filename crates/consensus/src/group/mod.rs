@@ -42,7 +42,9 @@ pub(crate) struct Group {
     membership: Membership,
     /// The servers that the host wants as voters, if it has said.
     desired: Option<BTreeSet<ServerId>>,
-    /// The voters that were much slower than a majority at the last tick.
+    /// The servers that it wants as readers, unless they are wanted as voters.
+    desired_readers: BTreeSet<ServerId>,
+    /// The voters and readers that were much slower than a majority at the last tick.
     slow: Vec<ServerId>,
     leases: Leases,
     published_lease: Moment,
@@ -98,6 +100,7 @@ impl Group {
             membership: durable.checkpoint.membership.clone(),
             desired: None,
             slow: Vec::new(),
+            desired_readers: BTreeSet::new(),
             leases: Leases::new(durable.member, durable.checkpoint.index),
             published_lease: Moment::ZERO,
             timers: Timers::default(),
@@ -156,8 +159,9 @@ impl Group {
         self.published_lease
     }
 
-    pub fn set_desired(&mut self, servers: &[ServerId]) {
-        self.desired = Some(servers.iter().copied().collect());
+    pub fn set_desired(&mut self, voters: &[ServerId], readers: &[ServerId]) {
+        self.desired = Some(voters.iter().copied().collect());
+        self.desired_readers = readers.iter().copied().collect();
     }
 
     fn applied(&self) -> u64 {

@@ -2,6 +2,7 @@
 //!
 //! A replica moves by joining as a learner, catching up and being promoted; only then is the old
 //! one demoted, and later removed. A replica that has lost its state is swapped for a learner.
+//! A reader comes and goes as a learner too.
 
 use raft::StateRole;
 use trellis_types::ServerId;
@@ -15,7 +16,7 @@ use crate::output::Urgency;
 use crate::wire::Entry;
 use crate::witness::Life;
 
-/// A demoted voter stays on as a learner until its grants have lapsed. Writes wait for it until
+/// A demoted member stays on as a learner until its grants have lapsed. Writes wait for it until
 /// then, and would stall if it stopped getting them.
 const LINGER_TICKS: u32 = (GRANT.as_millis() / TICK.as_millis()) as u32 + 3;
 
@@ -27,17 +28,22 @@ impl Group {
         if leadership.settlement.settled < self.node.raft.pending_conf_index {
             return;
         }
-        let wanted = self.desired.clone().unwrap_or_else(|| self.membership.servers());
+        let seated = |id: &MemberId| !self.membership.is_reader(*id);
+        let seated = || self.membership.ids().filter(seated).map(|id| id.server).collect();
+        let wanted = self.desired.clone().unwrap_or_else(seated);
         let is_wanted = |server| wanted.contains(&server);
-        let newcomer = wanted.iter().filter(|&&server| self.membership.on(server).is_none());
-        let newcomer = newcomer.filter_map(|&server| Some((server, life_of(server)?))).next();
+        let is_kept = |server| is_wanted(server) || self.desired_readers.contains(&server);
+        let newcomer = (wanted.iter().chain(&self.desired_readers))
+            .filter(|&&server| self.membership.on(server).is_none())
+            .find_map(|&server| Some((server, life_of(server)?)));
         let complete = !wanted.is_empty()
             && wanted.iter().all(|&server| self.membership.voters().any(|id| id.server == server));
 
-        let change = (self.repair(leadership, is_wanted))
+        let change = (self.repair(leadership, is_kept))
             .or(newcomer.map(|(server, life)| Change::AddLearner(server, life)))
             .or_else(|| self.promotion(leadership, is_wanted))
-            .or_else(|| self.dismissal(leadership, is_wanted, complete));
+            .or_else(|| self.dismissal(leadership, is_wanted, complete))
+            .or_else(|| self.farewell(leadership, is_kept));
         match change {
             Some(change) => self.propose_change(change),
             None if complete && !is_wanted(self.me.server) => self.hand_over(is_wanted),
@@ -55,12 +61,15 @@ impl Group {
         leadership: &Leadership,
         wanted: impl Fn(ServerId) -> bool,
     ) -> Option<Change> {
-        let ready = |&id: &MemberId| {
-            wanted(id.server)
-                && leadership.is_responsive(id)
-                && self.keeps_up(self.leases.applied_by(id))
+        let is_ready = |&id: &MemberId| {
+            leadership.is_responsive(id) && self.keeps_up(self.leases.applied_by(id))
         };
-        self.membership.learners().find(ready).map(Change::Promote)
+        let ready = || self.membership.learners().filter(is_ready);
+        let is_to_read = |&id: &MemberId| {
+            self.desired_readers.contains(&id.server) && !self.membership.is_reader(id)
+        };
+        (ready().find(|id| wanted(id.server)).map(Change::Promote))
+            .or_else(|| ready().find(is_to_read).map(Change::License))
     }
 
     /// Voters go only when every wanted server votes, and the dead go first.
@@ -70,16 +79,24 @@ impl Group {
         wanted: impl Fn(ServerId) -> bool,
         complete: bool,
     ) -> Option<Change> {
-        let unwanted = || self.others().filter(|id| !wanted(id.server));
-        let voters = unwanted().filter(|&id| complete && self.membership.is_voter(id));
+        let unwanted = self.others().filter(|id| !wanted(id.server));
+        let voters = unwanted.filter(|&id| complete && self.membership.is_voter(id));
         let keeps_majority = |&id: &MemberId| {
             let after = self.membership.after(Change::Demote(id));
             after.majority_value(|id| id == self.me || leadership.is_responsive(id))
         };
         let voter = voters.filter(keeps_majority).min_by_key(|&id| leadership.is_responsive(id));
+        voter.map(Change::Demote)
+    }
+
+    /// Sees out a reader or a learner that is wanted in no role.
+    fn farewell(&self, leadership: &Leadership, kept: impl Fn(ServerId) -> bool) -> Option<Change> {
+        let unwanted = || self.membership.learners().filter(|id| !kept(id.server));
+        if let Some(reader) = unwanted().find(|&id| self.membership.is_reader(id)) {
+            return Some(Change::Demote(reader));
+        }
         let lingered = leadership.ticks_since_change >= LINGER_TICKS;
-        let learner = unwanted().find(|&id| lingered && !self.membership.is_voter(id));
-        voter.map(Change::Demote).or(learner.map(Change::Remove))
+        unwanted().next().filter(|_| lingered).map(Change::Remove)
     }
 
     fn propose_change(&mut self, change: Change) {

@@ -177,11 +177,11 @@ impl Groups {
         self.groups.get_mut(&group).ok_or(NotTaken::NotLeader)?.read()
     }
 
-    /// Says which servers should vote in a group. Whichever replica leads works towards that, so
-    /// tell them all, and again after a restart.
-    pub fn set_replicas(&mut self, group: GroupId, servers: &[ServerId]) {
+    /// Says which servers should vote in a group, and which others should only answer reads.
+    /// Whichever replica leads works towards that, so tell them all, and again after a restart.
+    pub fn set_replicas(&mut self, group: GroupId, voters: &[ServerId], readers: &[ServerId]) {
         if let Some(group) = self.groups.get_mut(&group) {
-            group.set_desired(servers);
+            group.set_desired(voters, readers);
         }
     }
 

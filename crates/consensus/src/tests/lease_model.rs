@@ -127,6 +127,16 @@ impl Scenario {
         }
     }
 
+    /// The reader has no vote, but may hold a lease.
+    fn without_a_vote(voters: &[&[usize]], reader: usize) -> Self {
+        let everyone = Vec::from_iter(0..=reader);
+        let mut scenario = Self::new(&[&[&everyone[..]], voters].concat(), reader);
+        let memberships = scenario.memberships[1..].iter();
+        scenario.memberships =
+            memberships.map(|m| m.after(Change::License(member(reader)))).collect();
+        scenario
+    }
+
     fn one_write(reader: usize) -> Self {
         Self { restarts: 1, ..Self::new(&[&[0, 1, 2], &[0, 1, 2]], reader) }
     }
@@ -361,6 +371,13 @@ fn nobody_reads_stale_while_a_voter_is_replaced() {
 }
 
 #[test]
+fn a_reader_without_a_vote_never_reads_stale() {
+    let shrinking = || Scenario::without_a_vote(&[&[0, 1, 2], &[0, 2], &[0]], 3);
+    assert_safe(Scenario { delays: false, ..shrinking() });
+    assert_stale_read(Scenario { delays: false, ..shrinking() }, Flaw::ChangesDoNotWaitToSettle);
+}
+
+#[test]
 fn nobody_reads_stale_after_giving_grants_back_and_restarting() {
     assert_safe(Scenario::releasing());
 }
@@ -372,6 +389,8 @@ fn nobody_reads_stale_under_more_faults_at_once() {
     assert_safe(Scenario { restarts: 2, ..Scenario::one_write(JUDGE) });
     assert_safe(Scenario { restarts: 1, ..Scenario::shrinking() });
     assert_safe(Scenario::replacing());
+    let without_a_vote = Scenario::without_a_vote(&[&[0, 1, 2], &[0, 1, 2]], 3);
+    assert_safe(Scenario { restarts: 1, delays: false, ..without_a_vote });
     assert_safe(Scenario { restarts: 1, delays: false, ..Scenario::replacing() });
 }
 

@@ -72,3 +72,36 @@ fn a_retired_replica_is_rebuilt_on_the_same_server() {
         assert_eq!(cluster.counts.snapshots, 1);
     }
 }
+
+/// Three voters, and readers on the last two servers.
+fn with_readers() -> Cluster {
+    let mut cluster = Cluster::with_group(5, &[0, 1, 2]);
+    cluster.set_roles(GROUP, &[0, 1, 2], &[3, 4]);
+    cluster.wait_until("all five answer", |c| runs_on(c, &[0, 1, 2, 3, 4]));
+    cluster
+}
+
+#[test]
+fn readers_answer_without_a_vote_and_leave_without_stalling_writes() {
+    let mut cluster = with_readers();
+    let replicas = cluster.status(0).unwrap().replicas;
+    assert_eq!(replicas.iter().filter(|replica| replica.voter).count(), 3);
+    assert!(move_to(&mut cluster, &[0, 1, 2]) < 100);
+}
+
+#[test]
+fn readers_make_no_majority() {
+    let mut cluster = with_readers();
+    cluster.kill(1);
+    cluster.kill(2);
+    assert_eq!(cluster.try_write(GROUP, ms(3000)), None);
+    assert!([0, 3, 4].iter().all(|&server| !cluster.answers(server)));
+}
+
+#[test]
+fn a_reader_that_is_cut_off_stops_answering_before_a_write_settles_without_it() {
+    let mut cluster = with_readers();
+    cluster.isolate(3);
+    assert!(cluster.write() < ms(1500));
+    assert!(!cluster.answers(3) && cluster.answers(4));
+}

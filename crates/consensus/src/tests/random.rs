@@ -19,6 +19,8 @@ const GROUPS: [GroupId; 2] = [PartitionId(0), PartitionId(1)];
 struct Trial {
     cluster: Cluster,
     placement: BTreeMap<GroupId, Vec<usize>>,
+    /// Whether every server that does not vote in a group is to be a reader of it.
+    has_readers: bool,
 }
 
 impl Trial {
@@ -29,14 +31,19 @@ impl Trial {
         for server in 0..SERVERS {
             cluster.servers[server].clock_rate = cluster.rng.random_range(96..=104);
         }
-        Self { cluster, placement }
+        Self { cluster, placement, has_readers: false }
+    }
+
+    fn readers(&self) -> Vec<usize> {
+        (0..SERVERS).filter(|_| self.has_readers).collect()
     }
 
     fn load(&mut self, steps: u32) {
+        let readers = self.readers();
         let cluster = &mut self.cluster;
         for _ in 0..steps {
             for (&group, servers) in &self.placement {
-                cluster.set_replicas(group, servers);
+                cluster.set_roles(group, servers, &readers);
                 for leader in cluster.leaders(group) {
                     // A refusal is as good an outcome as any.
                     match cluster.rng.random_range(0..4) {
@@ -99,15 +106,17 @@ impl Trial {
     /// Heals everything, and waits until each group is whole, in its place, and takes writes.
     fn recover(&mut self) {
         self.heal();
+        let readers = self.readers();
         for (&group, servers) in &self.placement {
             self.cluster.wait_until("the group is whole", |c| {
-                c.set_replicas(group, servers);
+                c.set_roles(group, servers, &readers);
                 let in_place = |leader: usize| {
                     let replicas = c.groups(leader).status(group).unwrap().replicas;
-                    replicas.len() == servers.len() && replicas.iter().all(|r| r.voter)
+                    replicas.len() == servers.len().max(readers.len())
+                        && replicas.iter().filter(|r| r.voter).count() == servers.len()
                 };
                 c.leaders(group).into_iter().any(in_place)
-                    && servers.iter().all(|&server| c.answers_for(server, group))
+                    && servers.iter().chain(&readers).all(|&server| c.answers_for(server, group))
             });
             self.cluster.try_write(group, ms(10_000)).expect("the group takes writes");
         }
@@ -127,10 +136,12 @@ impl Trial {
     }
 }
 
-fn run(seed: u64) -> Cluster {
+/// `has_readers` is asked before each fault.
+fn run(seed: u64, has_readers: impl Fn(&mut Cluster) -> bool) -> Cluster {
     let mut trial = Trial::new(seed);
     for _ in 0..3 {
         for _ in 0..20 {
+            trial.has_readers = has_readers(&mut trial.cluster);
             trial.inject_fault();
             let steps = trial.cluster.rng.random_range(0..60);
             trial.load(steps);
@@ -153,8 +164,16 @@ fn seeds() -> Range<u64> {
 fn random_faults_never_lose_a_write_or_allow_a_stale_answer() {
     for seed in seeds() {
         println!("seed {seed}");
-        let counts = run(seed).counts;
+        let counts = run(seed, |_| false).counts;
         assert!(counts.reads > 0 && counts.snapshots > 0, "the trial did too little");
+    }
+}
+
+#[test]
+fn random_faults_allow_no_stale_answer_while_readers_come_and_go() {
+    for seed in seeds().step_by(2) {
+        println!("seed {seed}");
+        run(seed, |cluster| cluster.rng.random_bool(0.8));
     }
 }
 
@@ -162,5 +181,5 @@ fn random_faults_never_lose_a_write_or_allow_a_stale_answer() {
 fn a_seed_replays_exactly() {
     let outcome =
         |cluster: Cluster| (cluster.now, cluster.counts.packets, cluster.servers[0].disk.clone());
-    assert!(outcome(run(7)) == outcome(run(7)));
+    assert!(outcome(run(7, |_| false)) == outcome(run(7, |_| false)));
 }

@@ -237,11 +237,18 @@ impl Member {
     pub(super) fn follow_planner(&mut self) {
         let leads = self.groups.leader(METADATA_GROUP) == Some(self.cx.me);
         if leads && self.changes.proposals.is_empty() {
-            for command in planner::plan(&self.metadata, self, self.cx.config.rebuild_after) {
+            self.propose_plan(planner::plan(&self.metadata, self, self.cx.config.rebuild_after));
+            self.aim();
+        }
+    }
+
+    /// A plan is dropped if the last is still undecided, since it was made without regard to that.
+    pub(super) fn propose_plan(&mut self, commands: Vec<Command>) {
+        if self.changes.proposals.is_empty() {
+            for command in commands {
                 tracing::info!(?command, "planned");
                 self.propose(None, command);
             }
-            self.aim();
         }
     }
 }
@@ -289,7 +296,7 @@ impl Member {
 
     fn set_registry(&mut self, registry: Registry) {
         self.offer_metadata(Arc::clone(registry.metadata()));
-        self.groups.set_replicas(METADATA_GROUP, &self.metadata.keepers);
+        self.groups.set_replicas(METADATA_GROUP, &self.metadata.keepers, &[]);
         self.changes.registry = Some(registry);
     }
 

@@ -98,7 +98,7 @@ impl Member {
         self.groups.set_servers(&servers);
         self.groups.excuse_witnesses(|server| metadata.has_removed(server));
         for group in metadata.groups() {
-            self.groups.set_replicas(group, metadata.placement(group));
+            self.groups.set_replicas(group, metadata.placement(group), metadata.readers(group));
         }
         self.cx.post.set_metadata(metadata.clone());
         if self.groups.leader(METADATA_GROUP) == Some(self.cx.me) {

@@ -11,6 +11,7 @@ mod departure;
 mod detours;
 mod gossip;
 mod growth;
+mod heat;
 mod leadership;
 mod log_writer;
 mod post;
@@ -26,6 +27,7 @@ mod upkeep;
 use std::sync::Arc;
 use std::time::Duration;
 
+use trellis_cluster::readers::Heat;
 use trellis_cluster::{METADATA_GROUP, Metadata};
 use trellis_consensus::{Groups, Output as Event};
 use trellis_replica::Partitions;
@@ -80,6 +82,7 @@ pub struct Member {
     scrub: Scrub,
     surveys: Surveys,
     grower: Grower,
+    heat: Heat,
     published: Published,
 
     pulse: Pulse,
@@ -122,6 +125,7 @@ impl Member {
             scrub: Scrub::default(),
             surveys: Surveys::new(seed),
             grower: Grower::default(),
+            heat: Heat::default(),
             published: Published::default(),
             pulse: Pulse::default(),
             is_stale: true,
@@ -293,6 +297,7 @@ impl Member {
             }
             Message::Loan(message) => self.handle_loan_message(from, message),
             Message::Growth(message) => self.handle_growth_message(from, message),
+            Message::Usage(usage) => self.handle_usage(from, usage),
             Message::Survey { round } => {
                 self.cx.send(from, Message::Summary { round, summary: self.summary() })
             }
@@ -402,10 +407,12 @@ impl Member {
             self.collections.retry_failures();
             self.tend_gossip();
             self.inspect_disk();
-            self.inspect_memory();
+            let usage = self.take_usage();
+            self.inspect_memory(&usage);
             self.scrub();
             self.return_leads();
             self.plan();
+            self.report_usage(usage);
             // A group's voters can change with no news in the heartbeats.
             self.publish_topology();
         } else if self.metadata.goal.is_some() {

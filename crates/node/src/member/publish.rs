@@ -84,7 +84,10 @@ impl Member {
                 .condition(server)
                 .is_some_and(|c| !c.leaving && !c.damaged.contains(&partition))
         };
-        let (fit, unfit): (Vec<_>, _) = self.servers_serving(partition).partition(is_fit);
+        let readers = self.metadata.readers(partition).iter().copied();
+        let readers = readers.filter(|&server| self.serves(server, partition));
+        let (fit, unfit): (Vec<_>, _) =
+            self.servers_serving(partition).chain(readers).partition(is_fit);
         if fit.is_empty() { unfit } else { fit }
     }
 

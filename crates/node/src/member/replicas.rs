@@ -271,7 +271,7 @@ impl Member {
         replica.backlog.retain(|&(entry, _)| entry > index);
         (replica.stage, replica.backlog_after) = (Stage::Replaying, None);
         self.partitions.start(layout.collection, id, index, stored);
-        self.groups.set_replicas(id, self.metadata.placement(id));
+        self.groups.set_replicas(id, self.metadata.placement(id), self.metadata.readers(id));
         self.replicas.founded.insert(id);
     }
 

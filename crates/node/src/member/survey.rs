@@ -188,6 +188,7 @@ impl Member {
             collection: partition.collection,
             collection_name: collection.name.clone(),
             replicas: partition.placement.clone(),
+            readers: partition.readers.clone(),
             serving: self.servers_serving(id).collect(),
             leader: self.groups.leader(id),
             count: speaker.map_or(last_count, |replica| replica.figures.live),

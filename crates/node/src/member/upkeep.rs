@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use trellis_cluster::planner::Health;
+use trellis_cluster::readers::Usage;
 use trellis_store::{BlobId, Blobs, Log};
 use trellis_types::PartitionId;
 
@@ -151,9 +152,8 @@ impl Member {
 
     /// The block cache gives way to the replicas. Once they need nearly the whole budget, only
     /// refusing new vectors keeps the server within it.
-    pub(super) fn inspect_memory(&mut self) {
-        let figures = self.replicas.all.keys().filter_map(|&id| self.partitions.figures(id));
-        let used_bytes: u64 = figures.map(|figures| figures.memory_bytes).sum();
+    pub(super) fn inspect_memory(&mut self, usage: &Usage) {
+        let used_bytes = usage.memory_bytes();
         self.upkeep.is_short_of_memory = used_bytes > self.cx.config.server.memory_bytes / 10 * 9;
     }
 
@@ -162,8 +162,12 @@ impl Member {
         let placement = self.metadata.placement(owner);
         let is_well_elsewhere = |&server: &_| server != self.cx.me && self.serves(server, owner);
         let is_current = self.metadata.version >= self.gossip.rumoured_version();
+        let is_reader = self.metadata.readers(owner).contains(&self.cx.me);
         self.metadata.is_dropped(owner)
-            || (is_current && !placement.is_empty() && placement.iter().all(is_well_elsewhere))
+            || (is_current
+                && !is_reader
+                && !placement.is_empty()
+                && placement.iter().all(is_well_elsewhere))
     }
 
     /// Returns whether it could begin.

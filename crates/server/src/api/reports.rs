@@ -71,6 +71,7 @@ impl Service {
             id: partition.id.0,
             collection: partition.collection_name,
             replicas: numbers(&partition.replicas),
+            readers: numbers(&partition.readers),
             serving: numbers(&partition.serving),
             leader: partition.leader.map(|leader| leader.0),
             count: partition.count,

@@ -7,6 +7,8 @@ mod trouble;
 
 use std::time::Duration;
 
+use trellis_cluster::Command;
+use trellis_node::Request;
 use trellis_store::MemoryDisk;
 use trellis_types::PartitionId;
 
@@ -35,6 +37,7 @@ impl Nemesis {
         for (backups, machine) in self.backups.iter_mut().zip(&world.machines) {
             backups.push(machine.disk.image());
         }
+        move_readers(world);
         match world.scenario.gentle {
             true => self.one_fault(world),
             false => self.many_faults(world),
@@ -78,6 +81,7 @@ impl Nemesis {
         let start = world.now();
         for (at, ends, trouble, server) in steps {
             world.run_for((start + at).saturating_sub(world.now()));
+            move_readers(world);
             match ends {
                 false => self.inflict(world, trouble, server),
                 true => relieve(world, trouble, server)?,
@@ -87,6 +91,26 @@ impl Nemesis {
             wait_until_whole(world)?;
         }
         Ok(())
+    }
+}
+
+/// Gives some partitions a reader and takes one from others, without waiting for either.
+fn move_readers(world: &mut World) {
+    if !world.scenario.readers {
+        return;
+    }
+    let server = world.dice.below(world.scenario.servers);
+    let Some(metadata) = world.standing(server).map(|standing| standing.metadata.clone()) else {
+        return;
+    };
+    let servers: Vec<_> = metadata.staying_servers().collect();
+    for (&id, partition) in &metadata.partitions {
+        let chosen = world.dice.pick(&servers);
+        if partition.readers.contains(&chosen) {
+            world.tell(server, Request::Change(Command::RetireReader(id, chosen)));
+        } else if !partition.placement.contains(&chosen) {
+            world.tell(server, Request::Change(Command::AddReader(id, chosen)));
+        }
     }
 }
 

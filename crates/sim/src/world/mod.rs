@@ -45,6 +45,7 @@ pub struct World {
     pub fingerprint: u64,
     pub events: u64,
     pub removals: u64,
+    pub readers_seen: u64,
     /// The first breach that an inspection has found.
     pub inspected: Result<(), Breach>,
     /// The latest layout of the clients' collection that any server has had.
@@ -57,7 +58,7 @@ pub struct World {
 impl World {
     pub fn new(seed: u64) -> Self {
         let mut dice = Dice::new(seed);
-        let scenario = Scenario::draw(&mut dice);
+        let scenario = Scenario::draw(seed, &mut dice);
         let machine = |_| Machine::new(scenario.disk_delay, Clock::boot(Time::ZERO, &mut dice));
         Self {
             machines: (0..scenario.servers).map(machine).collect(),
@@ -67,6 +68,7 @@ impl World {
             fingerprint: 0,
             events: 0,
             removals: 0,
+            readers_seen: 0,
             inspected: Ok(()),
             layout: None,
             agenda: Agenda::default(),
@@ -136,6 +138,10 @@ impl World {
                 process.as_ref().and_then(|p| p.view.collections.get(&self.workload.collection));
             for (&partition, index) in collection.iter().flat_map(|collection| &collection.local) {
                 if clock.read(self.now()) < index.lease_until() {
+                    let standing = process.as_ref().and_then(|p| p.standing.as_ref());
+                    let reads =
+                        |s: &Arc<Standing>| s.metadata.readers(partition).contains(&s.server);
+                    self.readers_seen += u64::from(standing.is_some_and(reads));
                     replicas.entry(partition).or_default().push(index.read().graph.clone());
                 }
             }

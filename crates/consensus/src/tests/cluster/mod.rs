@@ -219,9 +219,14 @@ impl Cluster {
     }
 
     pub fn set_replicas(&mut self, group: GroupId, replicas: &[usize]) {
+        self.set_roles(group, replicas, &[]);
+    }
+
+    pub fn set_roles(&mut self, group: GroupId, voters: &[usize], readers: &[usize]) {
+        let (voters, readers) = (ids(voters), ids(readers));
         for server in 0..self.servers.len() {
             if self.is_running(server) {
-                self.act(server, |process| process.groups.set_replicas(group, &ids(replicas)));
+                self.act(server, |process| process.groups.set_replicas(group, &voters, &readers));
             }
         }
     }

@@ -1,0 +1,104 @@
+//! Readers for a partition that is hot.
+
+use std::time::Duration;
+
+use trellis_cluster::readers::{Heat, ReplicaUsage, Usage};
+use trellis_cluster::{Command, Rejection};
+use trellis_types::{PartitionId, ServerId};
+
+use super::Cluster;
+
+/// Twelve servers with a dozen small replicas each.
+struct Scene {
+    cluster: Cluster,
+    heat: Heat,
+    hot: PartitionId,
+    replica_bytes: u64,
+}
+
+impl Scene {
+    fn new() -> Self {
+        let mut cluster = Cluster::in_zones("aaaaaaaaaaaa");
+        let ids: Vec<_> = (0..48).map(|number| cluster.create(&format!("c{number}"))).collect();
+        Self { cluster, heat: Heat::default(), hot: ids[0], replica_bytes: 1 << 20 }
+    }
+
+    /// Every partition takes 6% of a server, and the hot one `extra` whole servers more.
+    fn usage(&self, server: ServerId, extra: f32) -> Usage {
+        let mut usage = Usage::default();
+        for (&id, partition) in &self.cluster.metadata().partitions {
+            if partition.holders().any(|holder| holder == server) {
+                let percent = 6.0 + if id == self.hot { 100.0 * extra } else { 0.0 };
+                let turns = (percent / partition.holders().count() as f32).round() as u32;
+                usage.replicas.insert(id, ReplicaUsage { turns, memory_bytes: self.replica_bytes });
+                usage.load_percent = (usage.load_percent + turns as u8).min(100);
+            }
+        }
+        usage
+    }
+
+    /// Returns the hot partition's readers afterwards. No other may get one.
+    fn run(&mut self, seconds: u32, extra: f32) -> Vec<ServerId> {
+        for _ in 0..seconds {
+            for &server in self.cluster.metadata().servers.keys() {
+                self.heat.record(server, self.usage(server, extra));
+            }
+            for command in
+                self.heat.plan(self.cluster.metadata(), &self.cluster, Duration::from_secs(1))
+            {
+                assert!(!matches!(command, Command::AddReader(id, _) if id != self.hot));
+                self.cluster.apply(command).unwrap();
+            }
+        }
+        self.cluster.metadata().readers(self.hot).to_vec()
+    }
+}
+
+#[test]
+fn a_hot_partition_gets_readers_until_its_servers_are_not_busy_and_loses_them_when_it_cools() {
+    let mut scene = Scene::new();
+    assert_eq!(scene.run(60, 0.0), []);
+    let readers = scene.run(60, 1.0);
+    assert!((3..=5).contains(&readers.len()), "{readers:?}");
+    assert_eq!(scene.run(600, 1.0), readers);
+    assert_eq!(scene.run(200, 0.0), readers);
+    assert_eq!(scene.run(200, 0.0), []);
+}
+
+#[test]
+fn heat_that_passes_sooner_than_a_copy_would_pay_gets_no_reader() {
+    let mut scene = Scene { replica_bytes: 60 << 20, ..Scene::new() };
+    for _ in 0..3 {
+        assert_eq!(scene.run(15, 1.0), []);
+        assert_eq!(scene.run(15, 0.0), []);
+    }
+    assert_ne!(scene.run(30, 1.0), []);
+}
+
+#[test]
+fn no_reader_goes_where_memory_is_short_nor_while_the_last_is_on_its_way() {
+    let memory_bytes = Scene::new().cluster.metadata().servers[&ServerId(0)].memory_bytes;
+    assert_eq!(Scene { replica_bytes: memory_bytes / 14, ..Scene::new() }.run(200, 1.0), []);
+
+    let mut scene = Scene::new();
+    let first = scene.run(4, 1.0);
+    assert_eq!(first.len(), 1);
+    scene.cluster.catching_up.insert(first[0]);
+    assert_eq!(scene.run(60, 1.0), first);
+}
+
+#[test]
+fn a_reader_is_retired_if_its_server_is_dead_or_drained_and_replaced_by_a_voter_placed_there() {
+    let mut scene = Scene::new();
+    let [dead, drained, placed, ..] = scene.run(60, 1.0)[..] else { panic!("too few readers") };
+    scene.cluster.down.insert(dead, Duration::from_secs(10));
+    scene.cluster.apply(Command::Drain(drained)).unwrap();
+    let (group, from) = (scene.hot, scene.cluster.metadata().placement(scene.hot).to_vec());
+    let to = from.iter().copied().chain([placed]).collect();
+    scene.cluster.apply(Command::Place { group, from, to }).unwrap();
+
+    let readers = scene.run(2, 1.0);
+    assert!([dead, drained, placed].iter().all(|server| !readers.contains(server)));
+    let twice = scene.cluster.apply(Command::AddReader(group, placed));
+    assert_eq!(twice, Err(Rejection::BadPlacement));
+}

@@ -23,6 +23,8 @@ pub struct Health {
     strikes: AtomicU32,
     /// The bits of an `f32`.
     load: AtomicU32,
+    /// The backlog that came with its last answers, and when.
+    backlog: Mutex<Option<(u32, Instant)>>,
     /// When it was last acquitted, and what its penalty had been.
     last_acquittal: Mutex<Option<(Instant, Duration)>>,
 }
@@ -32,6 +34,16 @@ impl Health {
     pub fn load(&self) -> Option<f32> {
         let avoided = self.suspect.load(Relaxed) || self.reported_down.load(Relaxed);
         (!avoided).then(|| f32::from_bits(self.load.load(Relaxed)))
+    }
+
+    /// Its load, raised by its backlog.
+    pub fn strain(&self, now: Instant) -> Option<f32> {
+        let (backlog, heard) = self.backlog.lock().unwrap_or((0, now));
+        Some(trellis_search::strain(self.load()?, backlog, now - heard))
+    }
+
+    pub fn set_backlog(&self, backlog: u32, now: Instant) {
+        *self.backlog.lock() = Some((backlog, now));
     }
 
     pub fn set_load(&self, load: f32) {
@@ -92,6 +104,14 @@ mod tests {
         };
         let penalties = [0, 20, 20, 20, 20, 20, 20, 20, 600].map(penalty_after);
         assert_eq!(penalties, [25, 50, 100, 200, 400, 800, 1600, 1600, 25]);
+    }
+
+    #[test]
+    fn a_backlog_outweighs_any_load_at_first_and_then_fades() {
+        let (health, now) = (Health::default(), Instant::now());
+        health.set_backlog(30, now);
+        assert!(health.strain(now) > Some(1.0));
+        assert!(health.strain(now + Duration::from_secs(1)) < Some(0.1));
     }
 
     #[test]

@@ -32,18 +32,18 @@ pub enum Advice {
 }
 
 impl Layouts {
-    /// Where to start a search. `load` is as for [`Layout::first_server`].
+    /// Where to start a search. `strain` is as for [`Layout::first_server`].
     pub fn advise(
         &self,
         collection: &str,
         vector: &[f32],
-        load: impl Fn(u32) -> Option<f32>,
+        strain: impl Fn(u32) -> Option<f32>,
     ) -> Advice {
         let followed = self.0.load();
         match followed.get(collection) {
             // What is wrong with a vector is for a server to say: this layout may be stale.
             Some(Some(Versioned { layout, .. })) if layout.space.check_query(vector).is_ok() => {
-                let server = layout.first_server(vector, |server| load(server.0));
+                let server = layout.first_server(vector, |server| strain(server.0));
                 server.map_or(Advice::Anywhere, |server| Advice::StartAt(server.0))
             }
             None if followed.len() < MAX_FOLLOWED => {

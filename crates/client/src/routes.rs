@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 use trellis_api::{Error, proto};
 
 use crate::access::{Access, Dialer};
@@ -82,9 +83,9 @@ impl Routes {
         tried: &[u32],
     ) -> Option<Arc<Server>> {
         if !self.pinned {
-            let servers = self.servers.load();
-            let load = |id| servers.get(&id).filter(|_| !tried.contains(&id))?.health.load();
-            match self.layouts.advise(collection, vector, load) {
+            let (servers, now) = (self.servers.load(), Instant::now());
+            let strain = |id| servers.get(&id).filter(|_| !tried.contains(&id))?.health.strain(now);
+            match self.layouts.advise(collection, vector, strain) {
                 Advice::StartAt(id) => return servers.get(&id).cloned(),
                 Advice::Fetch => self.refresh_now.notify_one(),
                 Advice::Anywhere => {}

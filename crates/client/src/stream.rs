@@ -121,6 +121,7 @@ async fn run(mut stub: Stub, session: Arc<Mutex<Session>>, health: Arc<Health>) 
         let mut answers = stub.search_stream(batches).await?.into_inner();
         while let Some(batch) = answers.message().await? {
             health.set_load(batch.load);
+            health.set_backlog(batch.backlog, Instant::now());
             session.lock().deliver(batch);
         }
         Ok(())

@@ -41,7 +41,12 @@ pub struct Ticket(pub(crate) u64);
 
 /// What search threads send each other. Any of it may be lost, delayed or repeated.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Message(pub(crate) Body);
+pub struct Message {
+    pub(crate) body: Body,
+    pub(crate) sender: ServerId,
+    /// The searches that the sending thread had in hand.
+    pub(crate) backlog: u32,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Body {
@@ -175,14 +180,14 @@ impl Message {
     /// How long this can afford to wait for a busy thread. `None` for news, which takes no time to
     /// handle. A search that is under way is more pressing than one that may yet be turned away.
     pub fn affordable_wait(&self) -> Option<Duration> {
-        let Body::Baton(baton) = &self.0 else { return None };
+        let Body::Baton(baton) = &self.body else { return None };
         let wait = affordable_wait(baton.time_left);
         Some(if baton.is_new_search() { wait } else { wait / 8 })
     }
 
     /// Charges a wait to the search's deadline.
     pub fn spend(&mut self, waited: Duration) {
-        if let Body::Baton(baton) = &mut self.0 {
+        if let Body::Baton(baton) = &mut self.body {
             baton.time_left = baton.time_left.saturating_sub(waited);
         }
     }

@@ -10,6 +10,7 @@ use trellis_types::{Moment, PartitionId, ServerId};
 use trellis_vector::Space;
 
 use crate::admission::Admission;
+use crate::backlog::Backlogs;
 use crate::baton::{Baton, Body, Endpoint, Findings, Message, News, Purpose, Ticket};
 use crate::coordinator::{Coordinator, Overdue};
 use crate::provisional::{self, Screen, Step};
@@ -90,6 +91,8 @@ pub struct Engine {
     paused: VecDeque<(Moment, Box<Baton>)>,
     admission: Admission,
     queue_wait: Duration,
+    queue_len: usize,
+    backlogs: Backlogs,
     work: Work,
     scratch: Scratch,
     outputs: VecDeque<Output>,
@@ -126,6 +129,8 @@ impl Engine {
             paused: VecDeque::new(),
             admission: Admission::default(),
             queue_wait: Duration::ZERO,
+            queue_len: 0,
+            backlogs: Backlogs::default(),
             work: Work::default(),
             scratch: Scratch::default(),
             outputs: VecDeque::new(),
@@ -158,7 +163,10 @@ impl Engine {
     }
 
     pub fn handle_message(&mut self, view: &View, message: Message, now: Moment) {
-        match message.0 {
+        if message.sender != self.me.server && view.loads.contains_key(&message.sender) {
+            self.backlogs.hear(message.sender, message.backlog, now);
+        }
+        match message.body {
             Body::Baton(baton) => self.hold(view, baton, now),
             Body::News { ticket, news } => self.hear(ticket, news, now),
         }
@@ -213,6 +221,16 @@ impl Engine {
         self.queue_wait = wait;
     }
 
+    /// Says how many walks are waiting for this thread to get to them.
+    pub fn set_queue_len(&mut self, walks: usize) {
+        self.queue_len = walks;
+    }
+
+    /// The searches that are waiting for this thread, or for its disk.
+    pub fn backlog(&self) -> u32 {
+        (self.queue_len + self.visits.len()) as u32
+    }
+
     /// How long a new search would wait for the thread and then for the disk.
     pub fn wait(&self, now: Moment) -> Duration {
         // One slow read is not a queue, so this looks past the oldest few.
@@ -261,7 +279,8 @@ impl Engine {
         {
             baton.shun(suspect);
         }
-        let mut next = next_stop(&mut baton, &collection.layout, view, self.me.server);
+        let strain = |server| Some(self.backlogs.strain(server, *view.loads.get(&server)?, now));
+        let mut next = next_stop(&mut baton, &collection.layout, strain, self.me.server);
         if next.is_none() {
             match provisional::next_step(&mut baton, &collection.layout, view, self.me.server) {
                 Some(Step::Ask(server)) => next = Some(server),
@@ -274,7 +293,7 @@ impl Engine {
         if next.is_none() && baton.is_short_of_hits() {
             next = baton
                 .begin_again(&collection.layout)
-                .and_then(|baton| next_stop(baton, &collection.layout, view, self.me.server));
+                .and_then(|baton| next_stop(baton, &collection.layout, strain, self.me.server));
         }
         baton.findings.partial |= next.is_some() && baton.time_left.is_zero();
         match next.filter(|_| !baton.time_left.is_zero()) {
@@ -341,6 +360,9 @@ impl Engine {
         now: Moment,
     ) -> Shortlist {
         let (progress, steps) = (baton.progress(), baton.findings.trace.steps);
+        if let Some(drawn_by) = baton.gains.iter().find_map(|(id, _)| collection.local.get(id)) {
+            drawn_by.count_turn();
+        }
         let shortlist = walk(baton, point, collection, &mut self.scratch, now);
         if baton.purpose == Purpose::Hits {
             self.work.turns += 1;
@@ -433,6 +455,7 @@ impl Engine {
     }
 
     fn send(&mut self, to: Endpoint, body: Body) {
-        self.outputs.push_back(Output::Send { to, message: Message(body) });
+        let message = Message { body, sender: self.me.server, backlog: self.backlog() };
+        self.outputs.push_back(Output::Send { to, message });
     }
 }

@@ -78,14 +78,14 @@ impl Nearest {
 impl Layout {
     /// The server that should begin a search for a checked `vector`, if any holds a nearby cell.
     ///
-    /// `load` gives a server's load from 0 to 1, or `None` to rule it out.
+    /// `strain` gives a server's [`strain`](crate::strain), or `None` to rule it out.
     pub fn first_server(
         &self,
         vector: &[f32],
-        load: impl Fn(ServerId) -> Option<f32>,
+        strain: impl Fn(ServerId) -> Option<f32>,
     ) -> Option<ServerId> {
         let Survey { shares, .. } = self.survey(self.space.scoring(), &self.space.point(vector));
-        let appeal = |server| Some(route::appeal(load(server)?));
+        let appeal = |server| Some(route::appeal(strain(server)?));
         let prospects = Prospects::new(self, &shares);
         shares.iter().find_map(|&(first, _)| prospects.best_of(self.servers_of(first), appeal))
     }

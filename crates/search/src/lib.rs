@@ -8,6 +8,7 @@
 //! [`Engine`] ties these together, and `walk.rs` is the search itself.
 
 mod admission;
+mod backlog;
 mod baton;
 mod beam;
 mod calibrate;
@@ -26,6 +27,7 @@ mod walk;
 mod watch;
 
 pub use admission::affordable_wait;
+pub use backlog::strain;
 pub use baton::{Endpoint, MAX_BEAM, Message, Ticket};
 pub use calibrate::{Calibration, Measured};
 pub use engine::{Engine, Output, Read, ReadId, Work};

@@ -5,29 +5,29 @@ use trellis_types::{PartitionId, ServerId};
 use crate::baton::Baton;
 use crate::gain::add;
 use crate::layout::Layout;
-use crate::view::View;
 
 /// A partition that cannot be reached makes the reply partial at this share of the usual threshold.
 /// Were it healthy, a holder might have had it to hand and searched it for less than a trip is worth.
 const MISSED_SHARE: f32 = 0.5;
 /// Staying saves a trip, which is worth this share of the gain in sight.
 const STAYING: f32 = 0.15;
-/// More than any difference in gain or load can make up for.
+/// More than any difference in gain or strain can make up for.
 const AVOIDED: f32 = 10.0;
 
 /// The server that should hold the baton next. If there is none the search is over, and it has
-/// been marked partial if it needed a partition that is out of reach.
+/// been marked partial if it needed a partition that is out of reach. A server that is down has no
+/// [`strain`](crate::strain).
 pub(crate) fn next_stop(
     baton: &mut Baton,
     layout: &Layout,
-    view: &View,
+    strain: impl Fn(ServerId) -> Option<f32>,
     me: ServerId,
 ) -> Option<ServerId> {
     let appeal = |server: ServerId| {
-        let load = view.loads.get(&server).filter(|_| !baton.ruled_out.contains(&server))?;
+        let strain = strain(server).filter(|_| !baton.ruled_out.contains(&server))?;
         let staying = if server == me { STAYING } else { 0.0 };
         let avoided = if baton.avoid.contains(&server) { AVOIDED } else { 0.0 };
-        Some(appeal(*load) + staying - avoided)
+        Some(appeal(strain) + staying - avoided)
     };
     // Before the first walk the gains are only shares, and some server must take the baton.
     let min_gain = if baton.has_begun() { baton.min_gain } else { 0.0 };
@@ -86,8 +86,7 @@ impl Prospects {
     }
 }
 
-/// What a server's load counts for, as a share of the gain in sight. Like the wait in a queue, it
-/// hardly matters until the server is nearly saturated.
-pub(crate) fn appeal(load: f32) -> f32 {
-    -0.1 / (1.1 - load.clamp(0.0, 1.0))
+/// What a server's strain counts for, as a share of the gain in sight.
+pub(crate) fn appeal(strain: f32) -> f32 {
+    -0.3 * strain
 }

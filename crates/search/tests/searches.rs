@@ -446,3 +446,20 @@ fn a_search_is_partial_if_no_holder_of_its_home_knows_where_vectors_have_gone() 
         assert_eq!(answer.missing_partitions, [PartitionId(1)], "through {server}");
     }
 }
+
+#[test]
+fn batons_go_round_a_server_with_a_backlog_until_that_is_old_news() {
+    let (mut rig, busy) = (rig_of(&BUILT), ServerId(3));
+    let arrivals = |rig: &mut Rig| {
+        let answers = queries().map(|query| rig.search(request(query, 10)).unwrap());
+        answers.filter(|answer| answer.trace.servers[1..].contains(&busy)).count()
+    };
+    let usual = arrivals(&mut rig);
+    rig.set_backlog(busy, 100);
+    arrivals(&mut rig);
+    assert!(arrivals(&mut rig) < usual / 10, "usually {usual}");
+
+    rig.set_backlog(busy, 0);
+    rig.now += Duration::from_secs(10);
+    assert!(arrivals(&mut rig) > usual / 2);
+}

@@ -127,7 +127,7 @@ impl Fake {
             |search: &proto::TaggedSearch| proto::TaggedAnswer::new(search.tag, result.clone());
         Some(Ok(proto::AnswerBatch {
             answers: batch.searches.iter().map(answer).collect(),
-            load: 0.0,
+            ..Default::default()
         }))
     }
 }

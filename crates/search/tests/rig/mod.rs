@@ -101,6 +101,10 @@ impl Rig {
         self.answers.remove(&(via, ticket)).expect("every search is answered")
     }
 
+    pub fn set_backlog(&mut self, server: ServerId, walks: usize) {
+        self.engines.get_mut(&server).expect("a server").set_queue_len(walks);
+    }
+
     pub fn wire_via(&mut self, via: ServerId, request: WiringRequest) -> Vec<Neighbour> {
         self.engines.get_mut(&via).expect("a server").wire(&self.views[&via], request, self.now);
         self.run(via);

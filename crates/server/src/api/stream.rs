@@ -81,7 +81,8 @@ impl Stream for Answers {
         let mut answers = Vec::new();
         ready!(self.ready.poll_recv_many(context, &mut answers, MAX_BATCH_ANSWERS));
         self.unanswered -= answers.len();
-        Poll::Ready(Some(Ok(AnswerBatch { answers, load: self.starter.service.load() })))
+        let (load, backlog) = (self.starter.service.load(), self.starter.searcher.backlog());
+        Poll::Ready(Some(Ok(AnswerBatch { answers, load, backlog })))
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::os::fd::{AsFd, OwnedFd};
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -151,6 +152,8 @@ impl Driver {
         let Some((engine, _)) = &mut self.joined else { return Moment::NEVER };
         let head = self.queue.first_key_value();
         engine.set_queue_wait(head.map_or(Duration::ZERO, |(_, &(_, since))| time - since));
+        engine.set_queue_len(self.queue.len());
+        self.searchers[usize::from(self.thread)].backlog.store(engine.backlog(), Relaxed);
         *self.report.lock() = Report { work: engine.work(), wait: engine.wait(time) };
         engine.poll_timeout()
     }
@@ -172,6 +175,9 @@ impl Driver {
         // Read afresh for each event: a lease is checked against a time after the search arrived.
         let now = now();
         let waited = now - queued.unwrap_or(now);
+        if let Some((engine, _)) = &mut self.joined {
+            engine.set_queue_len(self.queue.len());
+        }
         match (event, self.joined.as_mut().map(|(engine, _)| engine)) {
             (Event::Search { mut request, reply }, Some(engine)) => {
                 engine.set_queue_wait(waited);

@@ -7,7 +7,7 @@ mod recall;
 
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 use std::time::Duration;
 use std::{io, thread};
 
@@ -69,6 +69,7 @@ enum Event {
 pub struct Searcher {
     /// The driver empties this on every turn, into queues that it bounds.
     events: mpsc::UnboundedSender<(Event, Moment)>,
+    backlog: Arc<AtomicU32>,
 }
 
 impl Searcher {
@@ -85,6 +86,11 @@ impl Searcher {
         let (reply, answer) = oneshot::channel();
         self.submit(request, |result| drop(reply.send(result)));
         answer.await.unwrap_or(Err(SearchError::Overloaded))
+    }
+
+    /// The searches that the thread had in hand at the end of its last turn.
+    pub fn backlog(&self) -> u32 {
+        self.backlog.load(Ordering::Relaxed)
     }
 
     fn send(&self, event: Event) {
@@ -130,7 +136,7 @@ impl Searchers {
         let setup = Arc::new(setup);
         let (searchers, inboxes): (Vec<_>, Vec<_>) = (0..setup.threads)
             .map(|_| mpsc::unbounded_channel())
-            .map(|(events, inbox)| (Searcher { events }, inbox))
+            .map(|(events, inbox)| (Searcher { events, backlog: Arc::default() }, inbox))
             .unzip();
         let watches = Arc::new(Watches::new(setup.view.clone()));
         let mut threads = Vec::new();

@@ -2,7 +2,7 @@
 //!
 //! An order waits until the id's previous write has finished, and the id's listing is looked up.
 //! A write is then refused, or its intent is proposed. Once that commits, mail does the rest.
-//! Writes that have queued up for one id are not made in turn: the last upsert stands for those
+//! Writes that have queued up for one id are not made in turn: the last stands for those
 //! ahead of it, as if it had overwritten them at once. So a hot id's line does not grow.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -32,7 +32,7 @@ const EXPIRY_INTERVAL: Duration = Duration::from_millis(100);
 struct Waiting {
     order: Order,
     deadline: Moment,
-    /// It is a write, and an upsert that came after it has gone first.
+    /// It is a write, and one that came after it has gone first.
     is_overtaken: bool,
 }
 
@@ -41,23 +41,29 @@ struct Waiting {
 struct Line {
     waiting: VecDeque<Waiting>,
     stage: Stage,
-    /// The partition to which the upsert that overtook others is going, once it has been proposed.
+    /// The partition of the write that overtook others, once that has been proposed.
     overtaken_to: Option<PartitionId>,
 }
 
 impl Line {
-    /// If a client's write is next, puts the last upsert in front of it.
+    /// If a client's write is next, puts the last one in front of it.
     fn overtake(&mut self) {
         let is_write = |w: &Waiting| matches!(w.order.action, Action::Upsert(_) | Action::Delete);
         if !is_write(&self.waiting[0]) {
             return;
         }
-        let last = self.waiting.iter().rposition(|w| matches!(w.order.action, Action::Upsert(_)));
-        let last = last.unwrap_or(0);
+        let last = self.waiting.iter().rposition(is_write).expect("the first is one");
         for (place, waiting) in self.waiting.iter_mut().enumerate() {
             waiting.is_overtaken = place < last && is_write(waiting);
         }
         self.waiting.make_contiguous()[..=last].rotate_right(1);
+    }
+
+    fn take_overtaken(&mut self) -> Vec<Ticket> {
+        let overtaken = self.waiting.iter().filter(|waiting| waiting.is_overtaken);
+        let tickets = overtaken.map(|waiting| waiting.order.ticket).collect();
+        self.waiting.retain(|waiting| !waiting.is_overtaken);
+        tickets
     }
 }
 
@@ -208,11 +214,10 @@ impl Registrar {
                 return None;
             }
             if let Some(owner) = line.overtaken_to.take() {
-                for saved in line.waiting.iter().filter(|waiting| waiting.is_overtaken) {
+                for ticket in line.take_overtaken() {
                     self.waiting_orders -= 1;
-                    cx.verdict(saved.order.ticket, Verdict::Saved(owner));
+                    cx.verdict(ticket, Verdict::Saved(owner));
                 }
-                line.waiting.retain(|waiting| !waiting.is_overtaken);
                 continue;
             }
             let verdict = match state.custody(id) {
@@ -263,7 +268,10 @@ impl Registrar {
             (Action::Locate, _) => return self.unconfirmed.push((ticket, Verdict::Located(old))),
             (Action::List { .. }, _) => unreachable!("it waits in no line"),
             (Action::Delete, None) => {
-                return self.unconfirmed.push((ticket, Verdict::Saved(state.partition)));
+                let overtaken = self.lines.entry(id).or_default().take_overtaken();
+                self.waiting_orders -= overtaken.len();
+                let saved = |ticket| (ticket, Verdict::Saved(state.partition));
+                return self.unconfirmed.extend(overtaken.into_iter().chain([ticket]).map(saved));
             }
             (Action::Delete, Some(_)) => None,
             (Action::Move(from, _), _) if old != Some(from) => {
@@ -294,7 +302,8 @@ impl Registrar {
         }
         let line = self.lines.entry(id).or_default();
         line.stage = Stage::Proposed;
-        line.overtaken_to = new.as_ref().filter(|_| !is_move).map(|new| state.owner(new.cell));
+        let cell = new.as_ref().map(|new| new.cell).or(old.map(|old| old.address.cell));
+        line.overtaken_to = cell.filter(|_| !is_move).map(|cell| state.owner(cell));
         proposals.push(Command::Intend { ticket, id, old, new, is_move });
     }
 

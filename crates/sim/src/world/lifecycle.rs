@@ -123,6 +123,12 @@ impl World {
         let searches_first = self.dice.chance(0.5);
         backlog
             .sort_by_key(|happening| matches!(happening, Happening::Search(_)) != searches_first);
-        backlog.into_iter().for_each(|happening| self.happen(server, happening));
+        // A server that wakes to find itself removed is replaced, and takes its backlog with it.
+        let run = self.machines[server].runs;
+        for happening in backlog {
+            if self.machines[server].runs == run {
+                self.happen(server, happening);
+            }
+        }
     }
 }

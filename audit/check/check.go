@@ -23,7 +23,6 @@ type Verdict struct {
 	Breaches []string
 	Misses   []string
 	Figures  []string
-	Notes    []string // oddities that break no promise
 }
 
 func (v *Verdict) breach(format string, args ...any) {
@@ -122,9 +121,6 @@ func (r Report) Print(out io.Writer, examples int) {
 		}
 		for i := 0; i < len(v.Breaches) && i < examples; i++ {
 			fmt.Fprintln(out, "      BREACH: "+v.Breaches[i])
-		}
-		for i := 0; i < len(v.Notes) && i < examples/5; i++ {
-			fmt.Fprintln(out, "      note: "+v.Notes[i])
 		}
 	}
 	breaches, misses := r.Count()

@@ -96,6 +96,12 @@ var doctored = []struct {
 		key := s.upsert(1, Unknown)
 		s.as(1, key, func() { s.seek(1, key) })
 	}},
+	{"a search that goes back to an overwritten vector", 3, "but then", func(s *story) {
+		key := s.upsert(1, Unknown)
+		s.as(1, key, func() { s.seek(1, key) })
+		s.seek(1, 1)
+		s.live[1] = key
+	}},
 	{"an unknown write that happens twice", 3, "linearizable", func(s *story) {
 		s.delete(1, Unknown)
 		delete(s.live, 1)

@@ -1,8 +1,6 @@
 package check
 
 import (
-	"fmt"
-
 	"trellis/audit/history"
 )
 
@@ -35,13 +33,12 @@ func checkFresh(r *run, v *Verdict) {
 	for _, c := range r.collections {
 		c.checkSightings(v)
 	}
-	v.figure("%d ids put to Porcupine; %d searches went back to the old vector while an overwrite was unconfirmed",
-		len(anomalies), len(v.Notes))
+	v.figure("%d ids put to Porcupine", len(anomalies))
 }
 
 // checkSightings compares searches with each other, and with gets. A vector that a search has
-// returned must have become the id's value, so the read-back cannot show an
-// older one. While a write is still unconfirmed, replicas may differ on it: that is only noted.
+// returned must have become the id's value, so neither a later search nor the read-back can show an
+// older one.
 func (c *collection) checkSightings(v *Verdict) {
 	firstSeen := map[*write]*history.Op{}
 	for _, s := range c.searches {
@@ -58,7 +55,7 @@ func (c *collection) checkSightings(v *Verdict) {
 			}
 			for _, w := range c.registers[old.id].writes {
 				if seen := firstSeen[w]; seen != nil && old.applied < w.sent && seen.Done < s.Sent {
-					v.Notes = append(v.Notes, fmt.Sprintf("id %d: %s saw %s, but then %s saw %s", w.id, seen, w, s.Op, old))
+					v.breach("id %d: %s saw %s, but then %s saw %s", w.id, seen, w, s.Op, old)
 					break
 				}
 			}

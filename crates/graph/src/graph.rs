@@ -150,6 +150,12 @@ impl Graph {
         })
     }
 
+    /// As [`Self::addresses`] of the tombstones, but it reads no row.
+    pub fn tombstones(&self) -> impl Iterator<Item = Address> {
+        self.all_shelves()
+            .flat_map(|shelf| shelf.tombstones().map(|index| shelf.id().address(index)))
+    }
+
     /// Stores a fresh vertex in `cell`, which must be the router's home for `point`.
     pub fn insert(&mut self, cell: CellId, point: &[f32], place: u32) -> Address {
         let id = self.shelf_for(cell, point);

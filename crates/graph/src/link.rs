@@ -16,6 +16,9 @@ use crate::wiring::Neighbour;
 /// How well an edge must be covered to be evicted ahead of longer ones, as in [`crate::prune`].
 const COVER_FACTOR: f32 = 1.1;
 
+/// How well a new edge must be covered to be refused, rather than take the place of another.
+const REFUSAL_FACTOR: f32 = 1.2;
+
 /// A vertex's edges, and the one that is on offer.
 type Overfull<T> = ArrayVec<T, { DEGREE_LIMIT + 1 }>;
 
@@ -52,7 +55,11 @@ impl Graph {
         let is_remote = |target: &Address| !self.holds(target.cell);
         let survey = Survey::new(self, from, &targets);
         survey.sort(&mut targets, is_remote(&to.address).then_some(to.distance));
-        let evicted = (targets.len() > self.max_degree()).then(|| {
+        let is_full = targets.len() > self.max_degree();
+        if is_full && survey.is_covered(to.address, REFUSAL_FACTOR) {
+            return None;
+        }
+        let evicted = is_full.then(|| {
             // A lot decides which kind of edge gives way. If only those known to be covered did,
             // edges that cross partitions would slowly crowd out the rest.
             let lot = targets[(from.slot ^ to.address.slot) as usize % targets.len()];
@@ -147,13 +154,18 @@ impl Survey {
 
     /// The longest edge that a shorter one covers, or else simply the longest.
     fn least_useful(&self) -> Option<Address> {
+        let mut longest_first = self.shortest_first.iter().rev().map(|edge| edge.target);
+        let covered = longest_first.clone().find(|&target| self.is_covered(target, COVER_FACTOR));
+        covered.or(longest_first.next())
+    }
+
+    /// Whether the edge was measured, and a shorter one leads `factor` times nearer to its target.
+    fn is_covered(&self, target: Address, factor: f32) -> bool {
         let edges = &self.shortest_first;
         let point = |edge: &Measured| &self.points[edge.row * self.dim..][..self.dim];
-        let is_covered = |&(rank, far): &(usize, &Measured)| {
-            let gap = |near| squared_distance(point(near), point(far));
-            edges[..rank].iter().any(|near| COVER_FACTOR * gap(near) <= far.distance)
-        };
-        let covered = edges.iter().enumerate().rfind(is_covered).map(|(_, edge)| edge);
-        covered.or(edges.last()).map(|edge| edge.target)
+        edges.iter().position(|edge| edge.target == target).is_some_and(|rank| {
+            let gap = |near| squared_distance(point(near), point(&edges[rank]));
+            edges[..rank].iter().any(|near| factor * gap(near) <= edges[rank].distance)
+        })
     }
 }

@@ -59,7 +59,10 @@ impl Graph {
                     frayed.push(from);
                 }
             }
-            self.compact_palette(shelf_of(&on_shelf[0]));
+            let swept = shelf_of(&on_shelf[0]);
+            if self.shelf(swept).is_some_and(Shelf::is_palette_wasteful) {
+                self.compact_palette(swept);
+            }
         }
         frayed
     }

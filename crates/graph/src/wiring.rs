@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 use trellis_types::Address;
-use trellis_vector::squared_distance;
+use trellis_vector::{Scoring, squared_distance};
 
 use crate::graph::Graph;
 use crate::shelf::State;
@@ -31,6 +31,7 @@ pub fn prune<'a>(
     point: &[f32],
     candidates: impl IntoIterator<Item = (Address, &'a [f32])>,
     max_degree: usize,
+    scoring: Scoring,
 ) -> Vec<Neighbour> {
     let measure =
         |(address, at)| (Neighbour { address, distance: squared_distance(point, at) }, at);
@@ -41,6 +42,16 @@ pub fn prune<'a>(
     let mut gaps = vec![(0, f32::INFINITY); candidates.len()];
     let mut chosen: Vec<usize> = Vec::with_capacity(max_degree);
     for factor in COVER_FACTORS {
+        if factor == f32::MAX && scoring == Scoring::Dot {
+            // A search by dot product ends among the longest vectors, which cover gives few edges,
+            // all to shorter ones. So the room that is left goes to the greatest dot products.
+            let rest = (0..candidates.len()).filter(|&rank| gaps[rank].1 > 0.0);
+            let mut rest: Vec<_> =
+                rest.map(|rank| (scoring.score(point, candidates[rank].1), rank)).collect();
+            rest.sort_by(|a, b| a.0.total_cmp(&b.0));
+            chosen.extend(rest.iter().take(max_degree - chosen.len()).map(|&(_, rank)| rank));
+            break;
+        }
         for (rank, ((candidate, at), (compared, gap))) in
             candidates.iter().zip(&mut gaps).enumerate()
         {

@@ -10,7 +10,7 @@ use trellis_node::{Outcome, Reply, Request, Write};
 use trellis_replica::{IMPORTED_VERSION, complete_first_checkpoint};
 use trellis_store::{Blobs, Manifest, SegmentWriter, directory_share};
 use trellis_types::{Address, CellId, CollectionId, PartitionId, ServerId};
-use trellis_vector::Space;
+use trellis_vector::{Scoring, Space};
 
 use crate::checks::{Breach, Rule};
 use crate::history::{Call, Operation, Response, Time};
@@ -116,7 +116,8 @@ fn build(
     let max_degree = world.scenario.max_degree;
     let neighbours_of = |row: &Row| -> Vec<Address> {
         let others = rows.iter().filter(|other| other.id != row.id);
-        let edges = prune(&row.point, others.map(|o| (o.address, &o.point[..])), max_degree);
+        let edges =
+            prune(&row.point, others.map(|o| (o.address, &o.point[..])), max_degree, Scoring::L2);
         edges.into_iter().map(|edge| edge.address).collect()
     };
     let mut graph = Graph::new(schema.dim, max_degree);

@@ -121,7 +121,7 @@ impl Experiment {
             );
             if done % (self.live / RECLAIMS_PER_TURNOVER) == 0 {
                 for frayed in world.reclaim() {
-                    world.wire(frayed);
+                    world.wire(frayed, self.scoring);
                     rewired += 1;
                 }
                 adopted += world
@@ -156,7 +156,7 @@ impl Experiment {
     fn insert(&self, world: &mut World, row: usize) -> Address {
         let cell = world.router.home(&self.rows[row]);
         let address = world.graph_mut(cell).insert(cell, &self.rows[row], row as u32);
-        world.wire(address);
+        world.wire(address, self.scoring);
         address
     }
 

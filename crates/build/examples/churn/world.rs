@@ -77,7 +77,7 @@ impl World {
     }
 
     /// Wires a vertex as its partition's leader would: from codes alone.
-    pub fn wire(&mut self, address: Address) {
+    pub fn wire(&mut self, address: Address, scoring: Scoring) {
         let point = self.graph(address.cell).point(address).expect("a vertex");
         let found = self.walk(Scoring::L2, &point, WIRING_CANDIDATES).found;
         let others = found
@@ -90,7 +90,7 @@ impl World {
             .collect();
         let graph = self.graph_mut(address.cell);
         let borrowed = candidates.iter().map(|(other, point)| (*other, &point[..]));
-        let chosen = prune(&point, borrowed, graph.max_degree());
+        let chosen = prune(&point, borrowed, graph.max_degree(), scoring);
         graph.wire(address, &chosen);
         for Neighbour { address: from, distance } in chosen {
             self.graph_mut(from.cell).link(from, Neighbour { address, distance });

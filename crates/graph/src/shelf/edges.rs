@@ -108,6 +108,17 @@ impl Shelf {
         list[1..][..size_of_val(edges)].copy_from_slice(edges.as_bytes());
     }
 
+    /// Whether compacting the palette is worth rewriting every edge.
+    pub(crate) fn is_palette_wasteful(&self) -> bool {
+        let mut is_used = [false; PALETTE_ENTRIES];
+        for index in 0..self.slots() {
+            self.edges(index).iter().for_each(|edge| is_used[edge.entry()] = true);
+        }
+        let entries = self.palette.len();
+        let unused = is_used[..entries].iter().filter(|&&is_used| !is_used).count();
+        unused > if entries < FOREIGN_ENTRIES { entries / 8 } else { 0 }
+    }
+
     /// Drops the palette's unused entries.
     pub(crate) fn compact_palette(&mut self) {
         let mut renumbered = vec![None; self.palette.len()];

@@ -30,6 +30,8 @@ pub(crate) const DEGREE_LIMIT: usize = 32;
 /// Columns grow by this many slots at a time. Doubling would waste a quarter of all memory.
 const GROWTH_SLOTS: usize = 32;
 
+const KEPT_LIST_ROOM: usize = 16;
+
 // A row is a little-endian place, a state, a byte of padding and then the code.
 const STATE_AT: usize = 4;
 const CODE_AT: usize = 6;
@@ -134,9 +136,10 @@ pub struct Shelf {
     lists: Vec<CacheLine>,
     /// The shelves that edges point into.
     palette: Aligned<ShelfId>,
-    // The rest is derived from the rows. The two lists are sorted.
+    // The rest is derived from the rows. The lists are sorted.
     fresh: Vec<u16>,
     free: Vec<u16>,
+    tombstones: Vec<u16>,
     counts: Counts,
 }
 
@@ -153,6 +156,7 @@ impl Shelf {
             palette: Aligned::new(LINE_BYTES),
             fresh: Vec::new(),
             free: Vec::new(),
+            tombstones: Vec::new(),
             counts: Counts::default(),
         }
     }
@@ -234,6 +238,11 @@ impl Shelf {
         self.fresh.iter().map(|&index| index.into())
     }
 
+    /// The indexes of the tombstones, ascending.
+    pub(crate) fn tombstones(&self) -> impl Iterator<Item = usize> {
+        self.tombstones.iter().map(|&index| index.into())
+    }
+
     /// The indexes of the live vertices whose points have this fingerprint.
     pub fn with_fingerprint(&self, wanted: u16) -> impl Iterator<Item = usize> {
         const RUN: usize = 128;
@@ -253,7 +262,8 @@ impl Shelf {
         let columns =
             allocated(&self.rows) + allocated(&self.fingerprints) + allocated(&self.lists);
         let palette = self.palette.capacity() * size_of::<ShelfId>();
-        let rest = palette + allocated(&self.fresh) + allocated(&self.free);
+        let rest = palette
+            + [&self.fresh, &self.free, &self.tombstones].map(allocated).iter().sum::<usize>();
         size_of::<Self>() + size_of_val(&*self.anchor) + columns + rest
     }
 
@@ -299,6 +309,9 @@ impl Shelf {
         *self.counts.of(old) -= 1;
         if let Some(list) = self.list_of(old) {
             list.remove(list.partition_point(|&other| usize::from(other) < index));
+            if list.is_empty() {
+                list.shrink_to(KEPT_LIST_ROOM);
+            }
         }
         self.row_mut(index)[STATE_AT] = state as u8;
         self.enlist(index);
@@ -317,7 +330,8 @@ impl Shelf {
         match state {
             State::Free => Some(&mut self.free),
             State::Fresh => Some(&mut self.fresh),
-            State::Wired | State::Tombstone => None,
+            State::Tombstone => Some(&mut self.tombstones),
+            State::Wired => None,
         }
     }
 

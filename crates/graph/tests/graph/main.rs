@@ -10,6 +10,7 @@ use rand::rngs::StdRng;
 use rand_distr::StandardNormal;
 use trellis_graph::{Graph, Neighbour, ShelfId, State, prune};
 use trellis_types::{Address, CellId};
+use trellis_vector::Scoring;
 
 const CELL: CellId = CellId(0);
 
@@ -22,7 +23,7 @@ fn wire(graph: &mut Graph, address: Address) {
     let others = graph.addresses(State::Wired).filter(|&other| other != address);
     let others: Vec<_> = others.map(|other| (other, graph.point(other).unwrap())).collect();
     let candidates = others.iter().map(|(other, point)| (*other, &point[..]));
-    let chosen = prune(&graph.point(address).unwrap(), candidates, graph.max_degree());
+    let chosen = prune(&graph.point(address).unwrap(), candidates, graph.max_degree(), Scoring::L2);
     graph.wire(address, &chosen);
     for Neighbour { address: from, distance } in chosen {
         graph.link(from, Neighbour { address, distance });

@@ -4,6 +4,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use trellis_graph::{Graph, Neighbour, State, prune};
 use trellis_types::{Address, CellId};
+use trellis_vector::Scoring;
 
 use crate::{CELL, near, reclaim, wire};
 
@@ -28,9 +29,17 @@ fn pruning_prefers_a_new_direction_to_a_nearer_vertex_behind_another() {
     let points = [[2.0, 0.0], [-5.0, 0.0], [1.0, 0.0], [1.0, 0.0]];
     let candidates = (0..).map(abroad).zip(points.iter().map(|point| &point[..]));
     let edge = |slot, distance| Neighbour { address: abroad(slot), distance };
-    assert_eq!(prune(&[0.0; 2], candidates.clone(), 2), [edge(2, 1.0), edge(1, 25.0)]);
+    assert_eq!(prune(&[0.0; 2], candidates.clone(), 2, Scoring::L2), [edge(2, 1.0), edge(1, 25.0)]);
     let all_but_the_duplicate = [edge(2, 1.0), edge(0, 4.0), edge(1, 25.0)];
-    assert_eq!(prune(&[0.0; 2], candidates, 4), all_but_the_duplicate);
+    assert_eq!(prune(&[0.0; 2], candidates, 4, Scoring::L2), all_but_the_duplicate);
+}
+
+#[test]
+fn under_dot_the_spare_room_goes_to_the_longest_in_the_same_direction() {
+    let points = [[2.0], [3.0], [4.0], [5.0]];
+    let candidates = (0..).map(abroad).zip(points.iter().map(|point| &point[..]));
+    let chosen = prune(&[1.0], candidates, 3, Scoring::Dot);
+    assert_eq!(chosen.iter().map(|edge| edge.address.slot).collect::<Vec<_>>(), [0, 2, 3]);
 }
 
 #[test]

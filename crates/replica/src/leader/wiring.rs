@@ -95,7 +95,8 @@ impl Wiring {
             |found: &&Neighbour| (found.address.cell.0 as usize) < state.layout.owners.len();
         let candidates =
             found.iter().filter(is_known).map(|found| (found.address, found.point.as_slice()));
-        let edges = prune(&point, candidates, graph.max_degree()).into_iter().map(|neighbour| {
+        let chosen = prune(&point, candidates, graph.max_degree(), state.layout.space.scoring());
+        let edges = chosen.into_iter().map(|neighbour| {
             let seen = found.iter().find(|found| found.address == neighbour.address);
             Sighting { neighbour, epoch: seen.expect("pruning only chooses").epoch }
         });

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trellis_graph::{Link, ShelfId, State as Slot};
+use trellis_graph::{Link, ShelfId};
 use trellis_types::{Address, CellId, PartitionId};
 
 use super::{Event, Letter, State};
@@ -74,8 +74,7 @@ impl State {
         if self.ledger.reclaim.is_in_round() {
             return;
         }
-        let slots: Arc<[_]> =
-            self.index.read().graph.addresses(Slot::Tombstone).take(MAX_ROUND_SLOTS).collect();
+        let slots: Arc<[_]> = self.index.read().graph.tombstones().take(MAX_ROUND_SLOTS).collect();
         let epoch = {
             let graph = &mut self.index.write().graph;
             graph.epoch += 1;
@@ -113,6 +112,7 @@ impl State {
             if !self.ledger.reclaim.is_sweeping() {
                 return;
             }
+            self.index.open_gate();
             self.sweep_next_shelf();
             let Reclaim { sweeps, epochs, cursor, .. } = &mut self.ledger.reclaim;
             for (owner, _) in sweeps.extract_if(.., |_, sweep| sweep.until <= *cursor) {

@@ -71,6 +71,7 @@ impl Control {
     }
 
     pub fn run(mut self) -> io::Result<()> {
+        crate::promptness::ask_for_short_slices();
         let mut ready = Events::with_capacity(1024);
         loop {
             self.wait(&mut ready)?;

@@ -1,11 +1,12 @@
 //! The threads that run the node's blocking jobs. Each lane has its own, so that a log sync or a
 //! directory lookup never waits behind a checkpoint.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
+use std::sync::Arc;
 use std::thread;
 
-use crossbeam_channel::Sender;
+use parking_lot::{Condvar, Mutex};
 use trellis_node::{Input, Job, Lane};
 
 use crate::inbox::{Event, Inbox};
@@ -16,7 +17,23 @@ const BACKGROUND_NICENESS: i32 = 5;
 
 /// The queues have no bound of their own, because the node bounds the jobs that it has out.
 pub struct Jobs {
-    queues: BTreeMap<Lane, Sender<Job>>,
+    queues: BTreeMap<Lane, Arc<Queue>>,
+}
+
+/// Unlike a channel's receiver, a thread that finds this empty sleeps at once. It would otherwise
+/// yield its core several times after every sync, to no purpose.
+#[derive(Default)]
+struct Queue {
+    jobs: Mutex<VecDeque<Job>>,
+    posted: Condvar,
+}
+
+impl Queue {
+    fn take(&self) -> Job {
+        let mut jobs = self.jobs.lock();
+        self.posted.wait_while(&mut jobs, |jobs| jobs.is_empty());
+        jobs.pop_front().expect("it is not empty")
+    }
 }
 
 impl Jobs {
@@ -28,19 +45,21 @@ impl Jobs {
             (Lane::Transfer, "transfer", 2),
             (Lane::Slow, "background", search_threads.clamp(2, 4)),
         ] {
-            let (sender, receiver) = crossbeam_channel::unbounded::<Job>();
-            jobs.queues.insert(lane, sender);
+            let queue = jobs.queues.entry(lane).or_default();
             for _ in 0..threads {
-                let (receiver, inbox) = (receiver.clone(), inbox.clone());
+                let (queue, inbox) = (queue.clone(), inbox.clone());
                 thread::Builder::new().name(name.into()).spawn(move || {
                     if matches!(lane, Lane::Transfer | Lane::Slow) {
                         // On Linux this concerns the calling thread alone. A refusal does no harm.
                         let _ = rustix::process::nice(BACKGROUND_NICENESS);
+                    } else {
+                        crate::promptness::ask_for_short_slices();
                     }
                     if lane == Lane::Slow {
                         trellis_store::RealDisk::write_in_background();
                     }
-                    for job in receiver {
+                    loop {
+                        let job = queue.take();
                         inbox.push(Event::Input(Input::Done(job.run())));
                     }
                 })?;
@@ -50,6 +69,8 @@ impl Jobs {
     }
 
     pub fn run(&self, job: Job) {
-        self.queues[&job.lane()].send(job).expect("the threads last as long as the process");
+        let queue = &self.queues[&job.lane()];
+        queue.jobs.lock().push_back(job);
+        queue.posted.notify_one();
     }
 }

@@ -20,6 +20,8 @@ mod jobs;
 mod listener;
 mod memory;
 mod peers;
+#[allow(unsafe_code)]
+mod promptness;
 mod refusals;
 mod reservation;
 mod searcher;

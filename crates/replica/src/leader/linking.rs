@@ -9,8 +9,8 @@ use super::proposals::Proposals;
 use crate::context::Context;
 use crate::state::{Command, State};
 
-/// Planning this many takes about two milliseconds, in which no write is attended to.
-const MAX_BATCH: usize = 384;
+/// Planning this many takes about a millisecond, in which no write is attended to.
+const MAX_BATCH: usize = 256;
 const MIN_BATCH: usize = 48;
 /// How long fewer than that wait for company.
 const LINGER: Duration = Duration::from_millis(30);
@@ -28,6 +28,14 @@ impl Linking {
     }
 
     pub fn poll(&mut self, cx: &mut Context, state: &State, proposals: &mut Proposals) {
+        self.plan(cx, state, proposals);
+        // A plan rides in some write's entry, unless it holds many offers up.
+        if state.ledger.offers.len() >= MAX_BATCH {
+            proposals.hurry();
+        }
+    }
+
+    fn plan(&mut self, cx: &mut Context, state: &State, proposals: &mut Proposals) {
         let offers = &state.ledger.offers;
         if self.is_under_way || offers.is_empty() {
             return;
@@ -40,7 +48,7 @@ impl Linking {
         batch.clone().flatten().for_each(|offer| index.graph.prefetch_link(offer.from));
         let plan =
             batch.map(|offer| offer.and_then(|offer| index.graph.plan_link(offer.from, offer.to)));
-        proposals.push(Command::Link(plan.collect()));
+        proposals.push_lazily(Command::Link(plan.collect()), cx.now);
         (self.is_under_way, self.due) = (true, None);
     }
 }

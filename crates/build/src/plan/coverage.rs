@@ -6,56 +6,60 @@ const MAX_BONUS: f32 = u8::MAX as f32 - WHOLE;
 /// How far one adjustment moves the bonus of a server that is the best for no query.
 const BONUS_STEP: f32 = 6.0;
 
-/// Sixteen servers' worth of one query, which the compiler keeps in one register.
-type Lanes = [u8; 16];
+/// Rows are padded to a multiple of this many servers, so that their maxima take whole registers.
+const LANES: usize = 16;
 
 /// For each sampled query, how much of its neighbourhood each server holds.
 pub struct Coverage {
-    held: Vec<Lanes>,
+    /// A row of `stride` for each query.
+    held: Vec<u8>,
     stride: usize,
     best: Vec<u8>,
-    /// For each server, 1 if it gains the shares being moved, and -1 (wrapped) if it loses them.
-    signs: Vec<Lanes>,
     /// What is added to each server's holdings. See [`Self::favour_the_idle`].
     bonuses: Vec<u8>,
 }
 
+/// The servers that lose some shares, and those that gain them. None does both.
+struct Move {
+    losers: Vec<usize>,
+    gainers: Vec<usize>,
+    /// All ones for each loser, and zero for every other server.
+    loser_mask: Vec<u8>,
+}
+
 impl Coverage {
     pub fn new(queries: usize, servers: usize) -> Self {
-        let stride = servers.div_ceil(16);
+        let stride = servers.next_multiple_of(LANES);
         Self {
-            held: vec![[0; 16]; queries * stride],
+            held: vec![0; queries * stride],
             stride,
             best: vec![0; queries],
-            signs: vec![[0; 16]; stride],
             bonuses: vec![0; servers],
         }
     }
 
     /// Moves `shares` off some servers and onto others. Returns the rise in the sum of best holdings.
     pub fn shift(&mut self, shares: &[Share], from: &[u32], to: &[u32]) -> i32 {
-        self.aim(from, to);
+        let change = Move::new(from, to, self.stride);
         let mut gain = 0;
-        for share in shares {
-            let query = share.query as usize;
-            let held = &mut self.held[query * self.stride..][..self.stride];
-            let best = best_after(held, &self.signs, share.weight);
-            for (held, signs) in held.iter_mut().zip(&self.signs) {
-                *held = moved(held, signs, share.weight);
-            }
-            gain += i32::from(best) - i32::from(self.best[query]);
-            self.best[query] = best;
+        for &Share { query, weight } in shares {
+            let held = &mut self.held[query as usize * self.stride..][..self.stride];
+            let best = &mut self.best[query as usize];
+            let before = std::mem::replace(best, change.best_after(held, *best, weight));
+            gain += i32::from(*best) - i32::from(before);
+            change.losers.iter().for_each(|&server| held[server] -= weight);
+            change.gainers.iter().for_each(|&server| held[server] += weight);
         }
         gain
     }
 
     /// What [`Self::shift`] would return.
-    pub fn gain(&mut self, shares: &[Share], from: &[u32], to: &[u32]) -> i32 {
-        self.aim(from, to);
-        let gain = |share: &Share| {
-            let query = share.query as usize;
-            let held = &self.held[query * self.stride..][..self.stride];
-            i32::from(best_after(held, &self.signs, share.weight)) - i32::from(self.best[query])
+    pub fn gain(&self, shares: &[Share], from: &[u32], to: &[u32]) -> i32 {
+        let change = Move::new(from, to, self.stride);
+        let gain = |&Share { query, weight }: &Share| {
+            let held = &self.held[query as usize * self.stride..][..self.stride];
+            let best = self.best[query as usize];
+            i32::from(change.best_after(held, best, weight)) - i32::from(best)
         };
         shares.iter().map(gain).sum()
     }
@@ -80,7 +84,6 @@ impl Coverage {
         let bonuses: Vec<u8> =
             wishes.iter().map(|wish| (wish - least).round().min(MAX_BONUS) as u8).collect();
         for (held, best) in self.held.chunks_exact_mut(self.stride).zip(&mut self.best) {
-            let held = held.as_flattened_mut();
             for (held, (old, new)) in held.iter_mut().zip(self.bonuses.iter().zip(&bonuses)) {
                 *held = *held - old + new;
             }
@@ -97,33 +100,37 @@ impl Coverage {
 
     /// What each server really holds of a query's neighbourhood.
     fn holdings(&self, query: usize) -> impl Iterator<Item = u8> {
-        let held = self.held[query * self.stride..][..self.stride].as_flattened();
+        let held = &self.held[query * self.stride..][..self.stride];
         held.iter().zip(&self.bonuses).map(|(held, bonus)| held - bonus)
     }
-
-    fn aim(&mut self, from: &[u32], to: &[u32]) {
-        let signs = self.signs.as_flattened_mut();
-        signs.fill(0);
-        for &server in from {
-            signs[server as usize] = u8::MAX;
-        }
-        for &server in to {
-            signs[server as usize] = signs[server as usize].wrapping_add(1);
-        }
-    }
 }
 
-#[inline(always)]
-fn moved(held: &Lanes, signs: &Lanes, weight: u8) -> Lanes {
-    std::array::from_fn(|lane| held[lane].wrapping_add(signs[lane].wrapping_mul(weight)))
-}
-
-#[inline(always)]
-fn best_after(held: &[Lanes], signs: &[Lanes], weight: u8) -> u8 {
-    let mut best = [0; 16];
-    for (held, signs) in held.iter().zip(signs) {
-        let moved = moved(held, signs, weight);
-        best = std::array::from_fn(|lane| best[lane].max(moved[lane]));
+impl Move {
+    fn new(from: &[u32], to: &[u32], stride: usize) -> Self {
+        let only = |these: &[u32], those: &[u32]| -> Vec<usize> {
+            these
+                .iter()
+                .filter(|server| !those.contains(server))
+                .map(|&server| server as usize)
+                .collect()
+        };
+        let (losers, gainers, mut loser_mask) = (only(from, to), only(to, from), vec![0; stride]);
+        losers.iter().for_each(|&server| loser_mask[server] = u8::MAX);
+        Self { losers, gainers, loser_mask }
     }
-    best.into_iter().fold(0, u8::max)
+
+    /// Only if the best server loses must all be looked at, which in a large cluster is seldom.
+    #[inline]
+    fn best_after(&self, held: &[u8], mut best: u8, weight: u8) -> u8 {
+        if self.losers.iter().any(|&server| held[server] == best) {
+            let mut bests = [0; LANES];
+            let masks = self.loser_mask.as_chunks::<LANES>().0;
+            for (held, mask) in held.as_chunks::<LANES>().0.iter().zip(masks) {
+                bests =
+                    std::array::from_fn(|lane| bests[lane].max(held[lane] - (mask[lane] & weight)));
+            }
+            best = bests.into_iter().fold(0, u8::max);
+        }
+        self.gainers.iter().map(|&server| held[server] + weight).fold(best, u8::max)
+    }
 }

@@ -76,6 +76,23 @@ fn ids_that_move_between_partitions_meanwhile_are_each_exported_once() {
 }
 
 #[test]
+fn every_export_is_whole_while_a_collection_spreads_to_new_partitions() {
+    // Just enough writes to begin its first generation.
+    let (cluster, vectors) = (Cluster::up(3), Vectors::base(10_000, 8));
+    let (http, file) = (cluster.http(0), cluster.path("c.parquet"));
+    http.create("c", json!({"dim": 8})).ok();
+    let rows: Vec<_> = vectors.rows().collect();
+    rows.chunks(500).for_each(|batch| http.save("c", batch.iter().copied()));
+    let expected = rows.iter().map(|&(id, vector)| (id, bits(vector))).collect();
+    eventually("vectors have begun to move", || {
+        let status = http.get("/v1/cluster").ok();
+        succeed(cluster.command("export", "c").arg(&file));
+        assert!(contents(&file) == expected);
+        status["partitions"].as_array().unwrap().iter().filter(|p| p["count"] != 0).count() > 1
+    });
+}
+
+#[test]
 fn an_export_survives_one_lost_server_and_writes_nothing_without_a_majority() {
     let mut cluster = Cluster::up(3);
     cluster.import("c", &Vectors::base(2000, 8), &[]);

@@ -177,6 +177,12 @@ impl Group {
         }
     }
 
+    pub fn set_wants_lease(&mut self, wants: bool) {
+        if std::mem::replace(&mut self.wants_lease, wants) != wants {
+            self.beat_soon();
+        }
+    }
+
     pub fn beat_soon(&mut self) {
         (self.timers.beat_due, self.stirred) = (true, true);
     }
@@ -194,15 +200,12 @@ impl Group {
                 _ if leader == Some(to) => Stance::Follower,
                 _ => Stance::Neither,
             };
+            let asks = self.wants_lease && self.timers.asking.contains_key(&to);
             let beat = GroupBeat {
                 life: self.membership.get(to).map(|member| member.life),
                 term: raft.term,
                 stance,
-                asked: self
-                    .timers
-                    .asking
-                    .contains_key(&to)
-                    .then_some(Stamp { run: self.run, at: now }),
+                asked: asks.then_some(Stamp { run: self.run, at: now }),
                 grant: self.leases.grant_for(to),
                 report: self.leases.report(&self.membership),
             };

@@ -47,6 +47,7 @@ pub(crate) struct Group {
     /// The voters and readers that were much slower than a majority at the last tick.
     slow: Vec<ServerId>,
     leases: Leases,
+    wants_lease: bool,
     published_lease: Moment,
     timers: Timers,
     leadership: Option<Leadership>,
@@ -102,6 +103,7 @@ impl Group {
             slow: Vec::new(),
             desired_readers: BTreeSet::new(),
             leases: Leases::new(durable.member, durable.checkpoint.index),
+            wants_lease: true,
             published_lease: Moment::ZERO,
             timers: Timers::default(),
             leadership: None,

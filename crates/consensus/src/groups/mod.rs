@@ -185,6 +185,13 @@ impl Groups {
         }
     }
 
+    /// Writes wait for every replica that has a lease, so one that could not use it should want none.
+    pub fn set_wants_lease(&mut self, group: GroupId, wants: bool) {
+        if let Some(group) = self.groups.get_mut(&group) {
+            group.set_wants_lease(wants);
+        }
+    }
+
     /// Passes the lead to a voter, if this replica has it and that one is up and keeping up.
     pub fn transfer_leadership(&mut self, group: GroupId, to: ServerId) {
         if let Some(group) = self.groups.get_mut(&group) {

@@ -111,6 +111,17 @@ fn searches_go_on_when_most_disks_are_nearly_full() {
 }
 
 #[test]
+fn no_write_waits_for_a_replica_that_wants_no_lease() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    cluster.act(2, |process| process.groups.set_wants_lease(GROUP, false));
+    cluster.run_for(GRACE);
+    cluster.freeze(2, ms(500));
+    assert!(cluster.write() < ms(20) && !cluster.answers(2));
+    cluster.act(2, |process| process.groups.set_wants_lease(GROUP, true));
+    cluster.wait_until("it answers again", |c| c.answers(2));
+}
+
+#[test]
 fn both_survivors_answer_throughout_an_election_even_if_one_missed_the_last_entry() {
     let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
     cluster.cuts.insert((0, 2));

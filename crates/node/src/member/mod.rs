@@ -377,6 +377,7 @@ impl Member {
         }
         self.open_collections();
         self.start_replicas();
+        self.ask_for_leases();
 
         let versions = (self.groups.view_version(), self.roster.version());
         let is_news = std::mem::replace(&mut self.seen_versions, versions) != versions;

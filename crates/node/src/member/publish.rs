@@ -18,7 +18,7 @@ use crate::{Output, Standing};
 pub struct Published {
     view: Arc<View>,
     standing: Option<Arc<Standing>>,
-    was_ever_ready: bool,
+    pub was_ever_ready: bool,
 }
 
 impl Published {

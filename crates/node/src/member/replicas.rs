@@ -301,6 +301,16 @@ impl Member {
         }
     }
 
+    /// A server that is starting answers slowly until it has replayed everything. Were its first
+    /// replicas to take leases meanwhile, writes throughout the cluster would go at that pace.
+    pub(super) fn ask_for_leases(&mut self) {
+        let is_busy = self.replicas.is_replaying() || self.replicas.doing(Chore::Load) > 0;
+        let is_starting = is_busy && !self.published.was_ever_ready;
+        for (&id, replica) in &self.replicas.all {
+            self.groups.set_wants_lease(id, replica.stage == Stage::Current && !is_starting);
+        }
+    }
+
     pub(super) fn layout_of(&self, id: PartitionId) -> Option<Arc<Layout>> {
         let collection = self.metadata.partitions.get(&id)?.collection;
         Some(self.collections.open.get(&collection)?.layout.clone())

@@ -18,6 +18,7 @@ const RESOLUTION: f64 = 1.06;
 /// Overload leaves writes to repeat and queues to drain, so probes climb by less than doubling.
 const CLIMB: f64 = 1.6;
 const PRIMING_IN_FLIGHT: u64 = 256;
+const PRIMING_DEADLINE_MS: u32 = 1000;
 const MIN_PER_S: f64 = 50.0;
 /// The shares of the best probe's rate at which holds are tried, in turn. A hold meets checkpoints
 /// and reclaiming that a probe is too short to see.
@@ -73,8 +74,10 @@ pub fn run(options: &Rated) -> Result<Rating> {
 /// of these queries is asked again.
 fn prime(target: &mut Target, options: &Rated) -> Result<()> {
     let pace = Pace::Closed { in_flight: PRIMING_IN_FLIGHT };
-    let trial =
+    let mut trial =
         Trial { pace, samples: 0, ..Trial::of_job(&options.job, 0.0, options.prime_seconds) };
+    // With time to spare, none is turned away.
+    trial.asking.deadline_ms = PRIMING_DEADLINE_MS;
     let report = hold(target, &trial, options.job.traffic)?;
     report.failure().map_or(Ok(()), |wrong| Err(anyhow!(wrong)))
 }

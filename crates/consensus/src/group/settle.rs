@@ -109,7 +109,9 @@ impl Group {
 
     pub(super) fn handle_settle(&mut self, leader: MemberId, commit: Commit) {
         self.learn_commit(commit);
-        self.debts.report = Some((leader, commit.index));
+        // An earlier request may arrive later, and must not cancel this one.
+        let owed = self.debts.report.map_or(0, |(_, index)| index);
+        self.debts.report = Some((leader, commit.index.max(owed)));
     }
 
     pub(super) fn report_if_owed(&mut self, effects: &mut Effects) {

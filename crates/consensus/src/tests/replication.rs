@@ -137,3 +137,26 @@ fn a_server_outside_the_group_knows_who_leads_and_who_answers() {
     assert!((0..3).all(|server| !outsider.holds_lease(ServerId(server), GROUP)));
     assert!(!outsider.peer(ServerId(1)).unwrap().up);
 }
+
+#[test]
+fn writes_settle_without_waiting_for_a_heartbeat_when_their_packets_arrive_in_reverse() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    for _ in 0..10 {
+        cluster.run_for(ms(500));
+        cluster.wiretap = Some(Vec::new());
+        cluster.cuts.insert((0, 2));
+        let [_, last] = [(); 2].map(|()| {
+            let index = cluster.propose(0, GROUP, Urgency::Prompt).unwrap();
+            cluster.run_for(ms(6));
+            index
+        });
+        cluster.cuts.clear();
+        let packets = cluster.wiretap.take().unwrap().into_iter().rev();
+        for (from, to, bytes) in packets.filter(|&(from, to, _)| (from, to) == (0, 2)) {
+            cluster.transmit(from, to, bytes);
+            cluster.run_for(DELAY / 10);
+        }
+        cluster.run_for(ms(15));
+        assert_eq!(cluster.settled(GROUP), last);
+    }
+}

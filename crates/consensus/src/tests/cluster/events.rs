@@ -174,7 +174,7 @@ impl Cluster {
         }
     }
 
-    fn transmit(&mut self, from: usize, to: usize, bytes: Vec<u8>) {
+    pub fn transmit(&mut self, from: usize, to: usize, bytes: Vec<u8>) {
         self.counts.packets += 1;
         if let Some(packets) = &mut self.wiretap {
             packets.push((from, to, bytes.clone()));

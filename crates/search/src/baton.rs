@@ -9,8 +9,9 @@ use trellis_vector::Scoring;
 use crate::admission::affordable_wait;
 use crate::beam::{Unfamiliar, Width};
 use crate::layout::{Layout, Nearest};
+use crate::nearby::Nearby;
 use crate::provisional::{Doubt, Inquiry};
-use crate::request::{Answer, Hit, Neighbour, Request, SearchError, Trace, WiringRequest};
+use crate::request::{Answer, Hit, Request, SearchError, Trace, WiringRequest};
 use crate::rerank::doubt_sigmas;
 use crate::view::Collection;
 
@@ -154,7 +155,7 @@ pub(crate) struct Findings {
     /// What the present holder has measured, and has yet to add to the hits.
     #[serde(skip)]
     pub ranked: Vec<Found>,
-    pub neighbours: Vec<Nearby>,
+    pub neighbours: Nearby,
     pub partial: bool,
     pub missing_partitions: Vec<PartitionId>,
     pub trace: Trace,
@@ -164,16 +165,6 @@ pub(crate) struct Findings {
 pub(crate) struct Found {
     pub hit: Hit,
     pub version: u64,
-}
-
-/// A [`Neighbour`] packed for the trip: its point is an offset from the query, in bytes.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Nearby {
-    pub address: Address,
-    pub epoch: u64,
-    unit: f32,
-    #[serde(with = "serde_bytes")]
-    offset: Vec<u8>,
 }
 
 impl Message {
@@ -419,24 +410,3 @@ impl Findings {
 
 /// Hits kept beyond `k`, to stand in for one that turns out to have been overwritten.
 const SPARE_HITS: usize = 2;
-
-impl Nearby {
-    pub fn pack(address: Address, epoch: u64, point: &[f32], query: &[f32]) -> Self {
-        let offsets = || point.iter().zip(query).map(|(p, q)| p - q);
-        let largest = f32::from_bits(offsets().map(|x| x.abs().to_bits()).fold(0, u32::max));
-        let unit = (largest / 127.0).max(f32::MIN_POSITIVE);
-        let scale = unit.recip();
-        let offset = offsets().map(|x| (x * scale + 128.5) as u8).collect();
-        Self { address, epoch, unit, offset }
-    }
-
-    /// `None` if this was packed for a query of another length.
-    pub fn unpack(&self, query: &[f32]) -> Option<Neighbour> {
-        let component = |(&byte, q): (&u8, &f32)| q + self.unit * (f32::from(byte) - 128.0);
-        (self.offset.len() == query.len()).then(|| Neighbour {
-            address: self.address,
-            point: self.offset.iter().zip(query).map(component).collect(),
-            epoch: self.epoch,
-        })
-    }
-}

@@ -447,9 +447,8 @@ impl Engine {
                 Output::Answer { ticket, result: outcome.map(|found| found.into_answer(baton.k)) }
             }
             Purpose::Wiring => {
-                let nearby = outcome.iter().flat_map(|findings| &findings.neighbours);
-                let neighbours = nearby.filter_map(|nearby| nearby.unpack(&baton.query)).collect();
-                Output::Neighbours { ticket, neighbours }
+                let unpacked = outcome.map(|findings| findings.neighbours.unpack(&baton.query));
+                Output::Neighbours { ticket, neighbours: unpacked.unwrap_or_default() }
             }
         });
     }

@@ -17,6 +17,7 @@ mod engine;
 mod gain;
 mod health;
 mod layout;
+mod nearby;
 mod provisional;
 mod request;
 mod rerank;

@@ -3,12 +3,13 @@
 
 use trellis_graph::State;
 use trellis_types::{Address, CellId, Moment, PartitionId};
-use trellis_vector::{Scoring, fingerprint, prefetch};
+use trellis_vector::{Scoring, decode, fingerprint, prefetch};
 
-use crate::baton::{Baton, Lead, Nearby, Purpose, Scored};
+use crate::baton::{Baton, Lead, Purpose, Scored};
 use crate::beam::{Beam, Candidate, Origin};
 use crate::gain;
 use crate::layout::Layout;
+use crate::nearby::Nearby;
 use crate::rerank::Shortlist;
 use crate::terrain::{Replicas, Scratch, Terrain, Vertex};
 use crate::view::Collection;
@@ -379,22 +380,22 @@ impl<'a> Walk<'a> {
 
     /// Keeps the decoded points of the best `k` vertices, wherever they were found.
     fn gather_neighbours(&mut self, point: &[f32]) {
-        let mut earlier = std::mem::take(&mut self.baton.findings.neighbours);
+        let mut nearby = Nearby::with_capacity(self.baton.k, point.len());
+        let mut decoded = vec![0.0; point.len()];
         for candidate in self.beam.live().iter().take(self.baton.k) {
-            let nearby = match candidate.origin {
+            let address = self.address(candidate);
+            match candidate.origin {
                 Origin::Here(vertex) => {
                     let site = self.terrain.site(vertex);
-                    let (address, epoch) = (self.terrain.address(vertex), site.index.graph.epoch);
-                    Some(Nearby::pack(address, epoch, &site.shelf.point(vertex.index()), point))
+                    decode(site.shelf.code(vertex.index()), site.shelf.anchor(), &mut decoded);
+                    nearby.push(address, site.index.graph.epoch, &decoded, point);
                 }
                 Origin::Carried(_) => {
-                    let address = self.address(candidate);
-                    let position = earlier.iter().position(|nearby| nearby.address == address);
-                    position.map(|position| earlier.swap_remove(position))
+                    nearby.carry(address, &self.baton.findings.neighbours, point.len());
                 }
-            };
-            self.baton.findings.neighbours.extend(nearby);
+            }
         }
+        self.baton.findings.neighbours = nearby;
     }
 
     /// Puts the beam back into the baton.

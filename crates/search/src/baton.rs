@@ -176,6 +176,10 @@ impl Message {
         Some(if baton.is_new_search() { wait } else { wait / 8 })
     }
 
+    pub fn is_for_wiring(&self) -> bool {
+        matches!(&self.body, Body::Baton(baton) if baton.purpose == Purpose::Wiring)
+    }
+
     /// Charges a wait to the search's deadline.
     pub fn spend(&mut self, waited: Duration) {
         if let Body::Baton(baton) = &mut self.body {
@@ -279,8 +283,16 @@ impl Baton {
     }
 
     fn set_homes(&mut self, layout: &Layout, first: CellId, generation: u32, point: &[f32]) {
-        self.homes = layout.homes(first, generation, self.scoring(layout), point);
+        let next = layout.next_seeds(generation, self.scoring(layout), point, self.nearest.home);
+        let second = next.first().map(|seed| seed.cell).filter(|&second| second != first);
+        self.homes = [first].into_iter().chain(second).collect();
         self.generation = generation;
+        // Wiring has no need of fresh vertices, which will find this one when their turn comes.
+        for seed in next.into_iter().filter(|_| self.purpose == Purpose::Hits) {
+            if self.seeds.iter().all(|known| known.cell != seed.cell) {
+                self.seeds.push(seed);
+            }
+        }
         self.seeds.retain(|seed| !self.homes.contains(&seed.cell));
         self.seeds.splice(..0, self.homes.iter().map(|&cell| Seed { cell, is_close: true }));
     }

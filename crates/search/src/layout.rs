@@ -15,6 +15,7 @@ use crate::route::{self, Prospects};
 const SEEDS: usize = 16;
 /// A cell is close if its centroid is no more than this much farther than home's.
 const CLOSE: f32 = 1.02;
+const CLOSE_NEW_CELLS: usize = 8;
 
 #[derive(Clone)]
 pub struct Layout {
@@ -116,18 +117,32 @@ impl Layout {
         }
     }
 
-    /// The cells that may store a vector equal to the query, up to `generation`, oldest first.
-    /// `first` is the one that the starting router gives.
-    pub(crate) fn homes(
+    /// The nearest cells under the router that vectors are moving to, its home first. There are
+    /// none unless `generation` is the one that the collection is changing to.
+    ///
+    /// A vector that has just moved has no edges yet, and a new cell may have no others. So a few
+    /// new cells count as close, if they are as near as the former home, whose score is `home`.
+    pub(crate) fn next_seeds(
         &self,
-        first: CellId,
         generation: u32,
         scoring: Scoring,
         point: &[f32],
-    ) -> Vec<CellId> {
-        let is_between = self.former.is_some() && generation == self.stage.generation;
-        let second = is_between.then(|| self.router.nearest(scoring, point, 1)[0].0);
-        [first].into_iter().chain(second.filter(|&second| second != first)).collect()
+        home: f32,
+    ) -> Vec<Seed> {
+        let Some(former) = self.former.as_ref().filter(|_| generation == self.stage.generation)
+        else {
+            return Vec::new();
+        };
+        let seed = |(rank, (cell, score)): (usize, (CellId, f32))| {
+            let is_new = cell.0 as usize >= former.router.cell_count();
+            Seed {
+                cell,
+                is_close: is_new
+                    && rank < CLOSE_NEW_CELLS
+                    && score <= home + (CLOSE - 1.0) * home.abs(),
+            }
+        };
+        self.router.nearest(scoring, point, SEEDS).into_iter().enumerate().map(seed).collect()
     }
 
     pub(crate) fn survey(&self, scoring: Scoring, point: &[f32]) -> Survey {

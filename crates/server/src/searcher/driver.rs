@@ -1,6 +1,6 @@
 //! One search thread's loop: it feeds events to the engine, and carries out what the engine asks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::os::fd::{AsFd, OwnedFd};
 use std::pin::pin;
 use std::sync::Arc;
@@ -27,7 +27,7 @@ use super::{Callback, Event, Report, Searcher, ServeApi, Setup};
 /// How long the driver works before it lets the thread's sockets be served.
 const TURN: Duration = Duration::from_micros(400);
 const MAX_QUEUED: usize = 16_384;
-/// Longer than a usual search can wait, since no client is waiting for it.
+/// Wiring gives way to searches for this long, and then gets at least one walk in each turn.
 const WIRING_WAIT: Duration = Duration::from_millis(20);
 const MAX_SLEEP: Duration = Duration::from_secs(60);
 
@@ -50,6 +50,9 @@ pub(super) struct Driver {
     /// Walks to be made, with when each arrived. The one that can wait the least comes first.
     queue: BTreeMap<(Moment, u64), (Event, Moment)>,
     enqueued: u64,
+    /// Wiring's walks wait apart. A bulk load sends as many as the thread can make, and searches
+    /// would otherwise queue behind them, or be turned away for the wait.
+    wiring_queue: VecDeque<(Event, Moment)>,
     answers: FxHashMap<Ticket, Callback<Result<Answer, SearchError>>>,
     wirings: FxHashMap<Ticket, Callback<Vec<Neighbour>>>,
 }
@@ -78,6 +81,7 @@ impl Driver {
             joined,
             queue,
             enqueued,
+            wiring_queue: VecDeque::new(),
             answers,
             wirings,
         }
@@ -88,7 +92,7 @@ impl Driver {
         let (mut timer, mut timer_at) = (pin!(sleep(MAX_SLEEP)), Moment::NEVER);
         let mut events = Vec::new();
         loop {
-            if self.queue.is_empty() {
+            if self.queue.is_empty() && self.wiring_queue.is_empty() {
                 tokio::select! {
                     biased;
                     _ = inbox.recv_many(&mut events, usize::MAX) => {}
@@ -115,11 +119,16 @@ impl Driver {
         for (event, arrived) in events {
             let affordable = match &event {
                 Event::Search { request, .. } => Some(affordable_wait(request.deadline)),
-                Event::Wire { .. } => Some(WIRING_WAIT),
                 Event::Message(message) => message.affordable_wait(),
                 _ => None,
             };
             match (event, affordable) {
+                (event @ Event::Wire { .. }, _) => self.wiring_queue.push_back((event, arrived)),
+                (Event::Message(message), _) if message.is_for_wiring() => {
+                    if self.wiring_queue.len() < MAX_QUEUED {
+                        self.wiring_queue.push_back((Event::Message(message), arrived));
+                    }
+                }
                 (event, None) => self.handle(&view, event, None),
                 (Event::Search { reply, .. }, _) if self.queue.len() >= MAX_QUEUED => {
                     reply(Err(SearchError::Overloaded));
@@ -142,6 +151,16 @@ impl Driver {
             self.handle(&view, event, Some(arrived));
             self.reader.submit();
             time = now();
+        }
+        while let Some((event, arrived)) = self
+            .wiring_queue
+            .pop_front_if(|(_, arrived)| self.queue.is_empty() || time - *arrived > WIRING_WAIT)
+        {
+            self.handle(&view, event, Some(arrived));
+            time = now();
+            if time - began >= TURN {
+                break;
+            }
         }
 
         if let Some((engine, _)) = &mut self.joined {

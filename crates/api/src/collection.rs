@@ -72,6 +72,8 @@ pub struct Collection {
     /// If not, a partition has no replica serving, and `count` has only an old figure for it, or none.
     pub count_is_current: bool,
     pub partitions: u32,
+    /// The clusters that its vectors are stored by. They split and merge as it changes.
+    pub cells: u32,
     /// The beam of a search for the ten nearest that does not set its own.
     pub beam: u32,
     /// Whether the settings of its searches were fitted to it as it is laid out now. Until they
@@ -160,9 +162,10 @@ impl TryFrom<proto::CollectionSettings> for CollectionSettings {
 impl From<Collection> for proto::Collection {
     fn from(collection: Collection) -> Self {
         let settings = Some(collection.settings().into());
-        let Collection { name, count, count_is_current, partitions, beam, calibrated, .. } =
-            collection;
-        Self { name, settings, count, count_is_current, partitions, beam, calibrated }
+        let Collection {
+            name, count, count_is_current, partitions, cells, beam, calibrated, ..
+        } = collection;
+        Self { name, settings, count, count_is_current, partitions, cells, beam, calibrated }
     }
 }
 
@@ -176,6 +179,7 @@ impl TryFrom<proto::Collection> for Collection {
             count,
             count_is_current,
             partitions,
+            cells,
             beam,
             calibrated,
         } = collection;
@@ -190,6 +194,7 @@ impl TryFrom<proto::Collection> for Collection {
             count,
             count_is_current,
             partitions,
+            cells,
             beam,
             calibrated,
         })

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use clap::Parser;
 use rayon::prelude::*;
-use trellis_build::{Plan, Shape};
+use trellis_build::{Plan, Shape, Tolerance};
 use trellis_graph::Router;
 use trellis_standin::{DIM, Standin, Stream, exact_neighbours};
 use trellis_types::{CellId, Datatype, Metric, Schema, ServerId};
@@ -22,14 +22,19 @@ struct Args {
     rows: usize,
     #[arg(long, default_value_t = 10)]
     servers: u32,
+    /// Have the rows arrive from all regions at once.
+    #[arg(long)]
+    even: bool,
 }
 
 fn main() {
-    let Args { rows, servers } = Args::parse();
+    let Args { rows, servers, even } = Args::parse();
     let (standin, space) = (Standin::new(1), Space::new(SCHEMA));
     let servers: Vec<_> = (0..servers).map(|server| (ServerId(server), None)).collect();
     let mut ids: Vec<u64> = (0..rows as u64).collect();
-    ids.sort_by_cached_key(|&id| standin.region_of(Stream::BASE, id));
+    if !even {
+        ids.sort_by_cached_key(|&id| standin.region_of(Stream::BASE, id));
+    }
     let vectors: Vec<f32> =
         ids.par_iter().flat_map_iter(|&id| standin.row(Stream::BASE, id)).collect();
     let points: Vec<f32> = vectors.par_chunks(DIM).flat_map_iter(|row| space.point(row)).collect();
@@ -38,13 +43,22 @@ fn main() {
     let mut plan = Plan { router: Arc::new(Router::single(DIM)), owners: vec![0], placement };
     let (mut cells, mut generations, mut moves) = (Vec::new(), 0, 0);
     while cells.len() < rows {
-        let stored = rows.min(cells.len() + (cells.len() / 15).max(10_000));
+        let stored = rows.min(cells.len() + (cells.len() / 31).max(10_000));
         cells.extend(homes(&plan, &points[cells.len() * DIM..stored * DIM]));
         let (shape, sizes) = (Shape::new(stored as u64, servers.len()), sizes(&plan, &cells));
-        if plan.has_drifted(shape, &sizes) {
-            plan = plan.revise(shape, &sizes, &sample(&points[..stored * DIM], shape), &servers);
+        let tolerance = if stored < rows { Tolerance::BUSY } else { Tolerance::IDLE };
+        if plan.has_drifted(shape, &sizes, tolerance) {
+            plan = plan.revise(
+                shape,
+                &sizes,
+                &sample(&points[..stored * DIM], shape),
+                &servers,
+                tolerance,
+            );
             let before = std::mem::replace(&mut cells, homes(&plan, &points[..stored * DIM]));
-            moves += before.iter().zip(&cells).filter(|(before, now)| before != now).count();
+            let moved = before.iter().zip(&cells).filter(|(before, now)| before != now).count();
+            println!("at {stored} rows, {:.2} of them move", moved as f64 / stored as f64);
+            moves += moved;
             generations += 1;
         }
     }
@@ -72,7 +86,7 @@ fn sizes(plan: &Plan, cells: &[CellId]) -> Vec<u64> {
 }
 
 fn sample(rows: &[f32], shape: Shape) -> Vec<f32> {
-    let one_in = (rows.len() / DIM).div_ceil(shape.sample_rows(DIM, 96 << 20) as usize);
+    let one_in = (rows.len() / DIM).div_ceil(shape.sample_rows(DIM, 256 << 20) as usize);
     rows.chunks(DIM).step_by(one_in).flatten().copied().collect()
 }
 

@@ -29,6 +29,6 @@ pub use assemble::Assembled;
 pub use builder::{Builder, Delivery, Parcel, Peers, Wanted};
 pub use error::{Error, Result};
 pub use local::{BuiltCollection, BuiltPartition, Options, build_in_process};
-pub use plan::{Plan, Shape};
+pub use plan::{Plan, Shape, Tolerance};
 pub use seal::Sealed;
 pub use truth::{Probe, TRUTH_K, Truth};

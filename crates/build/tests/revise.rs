@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use trellis_build::{Plan, Shape};
+use trellis_build::{Plan, Shape, Tolerance};
 use trellis_graph::Router;
 use trellis_standin::{DIM, Standin, Stream};
 use trellis_types::{CellId, ServerId};
@@ -42,14 +42,14 @@ impl Collection {
 
     fn has_drifted(&self) -> bool {
         let (shape, sizes) = self.census();
-        self.plan.has_drifted(shape, &sizes)
+        self.plan.has_drifted(shape, &sizes, Tolerance::BUSY)
     }
 
     /// Returns the share of the rows that must move.
     fn revise(&mut self) -> f64 {
         let servers: Vec<_> = (0..SERVERS as u32).map(|server| (ServerId(server), None)).collect();
         let ((shape, sizes), before) = (self.census(), self.homes());
-        let revised = self.plan.revise(shape, &sizes, &self.points, &servers);
+        let revised = self.plan.revise(shape, &sizes, &self.points, &servers, Tolerance::BUSY);
         assert!(revised.owners.starts_with(&self.plan.owners), "a cell has changed its partition");
         assert!(revised.placement.starts_with(&self.plan.placement), "a partition has moved");
         let all = (0..self.plan.owners.len() as u32).map(CellId);
@@ -91,4 +91,18 @@ fn the_cells_of_a_region_that_has_been_deleted_are_retired() {
     let (router, (shape, _)) = (&collection.plan.router, collection.census());
     let in_use = (0..router.cell_count() as u32).filter(|&cell| !router.is_retired(CellId(cell)));
     assert!(in_use.count() <= 2 * shape.cells);
+}
+
+#[test]
+fn cells_that_have_all_swollen_together_are_split_a_share_at_a_time() {
+    let mut collection = Collection::grown_from_empty(4);
+    let ((shape, sizes), before) = (collection.census(), collection.homes());
+    let twice = Shape { cells: 2 * shape.cells, ..shape };
+    let servers: Vec<_> = (0..SERVERS as u32).map(|server| (ServerId(server), None)).collect();
+    let revised =
+        collection.plan.revise(twice, &sizes, &collection.points, &servers, Tolerance::BUSY);
+    assert!(revised.owners.len() > collection.plan.owners.len());
+    collection.plan = revised;
+    let moved = before.iter().zip(collection.homes()).filter(|&(&a, b)| a != b).count();
+    assert!(moved < before.len() / 2, "{moved} of {} rows moved", before.len());
 }

@@ -35,7 +35,7 @@ pub struct Config {
 pub struct Growth {
     /// The fewest writes between two generations, or two calibrations.
     pub min_writes: u64,
-    /// How many vectors this server may send to new homes. Each costs about as much as an upsert.
+    /// How many vectors this server may send to new homes, if it has no searches to serve.
     pub moves_per_s: u32,
     /// A collection is divided as if it had this many times its vectors.
     pub magnification: u64,
@@ -43,7 +43,7 @@ pub struct Growth {
 
 impl Default for Growth {
     fn default() -> Self {
-        Self { min_writes: 10_000, moves_per_s: 1000, magnification: 1 }
+        Self { min_writes: 10_000, moves_per_s: 8000, magnification: 1 }
     }
 }
 

@@ -28,6 +28,8 @@ pub enum Input {
     Damaged(BlobId),
     /// The busy share of the search threads, from 0 to 1.
     Load(f32),
+    /// The part of that which is for clients, and not for wiring or calibration.
+    SearchLoad(f32),
     /// Hand over leadership, and then give [`Output::Stopped`].
     Shutdown,
 }

@@ -14,6 +14,8 @@ pub enum Lane {
     Transfer,
     /// Loads, checkpoints and audits, which may take seconds.
     Slow,
+    /// Planning, which can keep several cores busy for minutes.
+    Plan,
 }
 
 pub struct Job {

@@ -22,6 +22,8 @@ use crate::{
     Stored, Topology, WiringTicket, Write,
 };
 
+/// However slow the pace is meant to be, a generation must end.
+const MIN_MOVES_PER_S: u32 = 20;
 const MAX_CHECKS: usize = 16;
 
 /// A state machine with no I/O of its own. Give it a turn's events, and then [`poll`](Self::poll).
@@ -48,7 +50,7 @@ impl Partitions {
 
     /// Limits how fast this server's leaders, together, move vectors to new homes.
     pub fn pace_moves(&mut self, moves_per_s: u32) {
-        self.cx.move_interval = Duration::from_secs(1) / moves_per_s.max(1);
+        self.cx.move_interval = Duration::from_secs(1) / moves_per_s.max(MIN_MOVES_PER_S);
     }
 
     /// Adds a collection, or takes it to a later stage. Every server needs every collection,

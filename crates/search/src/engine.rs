@@ -73,9 +73,11 @@ pub enum Read<'a> {
 /// What a thread has done as a holder of batons, since it started.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Work {
-    /// Turns with the baton of a search for hits, and the vertices that those expanded.
+    /// Turns with the baton of a client's search, and the vertices that those expanded.
     pub turns: u64,
     pub steps: u64,
+    /// Those expanded for wiring and for calibration.
+    pub upkeep_steps: u64,
     pub reads: u64,
     pub cache_hits: u64,
 }
@@ -364,9 +366,12 @@ impl Engine {
             drawn_by.count_turn();
         }
         let shortlist = walk(baton, point, collection, &mut self.scratch, now);
-        if baton.purpose == Purpose::Hits {
+        let steps = u64::from(baton.findings.trace.steps - steps);
+        if baton.ignore.is_none() {
             self.work.turns += 1;
-            self.work.steps += u64::from(baton.findings.trace.steps - steps);
+            self.work.steps += steps;
+        } else {
+            self.work.upkeep_steps += steps;
         }
         // Every walk makes progress or rules out a server, so every search ends.
         if baton.progress() == progress {

@@ -51,7 +51,7 @@ pub struct Config {
     pub read_depth: NonZeroU8,
     /// How fast this server may fetch blobs to rebuild a replica.
     pub rebuild_bytes_per_s: u64,
-    /// How fast this server moves vectors when cells change. With none, it lets no cells change.
+    /// How fast it may move vectors, for each search thread. With none, it lets no cells change.
     pub moves_per_s: u32,
     /// Writes are refused once less than this is free, so that the log and checkpoints can go on.
     /// By default, 2% of the file system, from 16 MiB to 512 MiB.
@@ -139,8 +139,10 @@ impl Config {
                 .map_or_else(|| self.default_reserve_bytes(), Ok)?,
             log_bytes: (memory_bytes / 8).min(256 << 20),
             tail_bytes: (memory_bytes / 128).min(64 << 20),
-            growth: (self.moves_per_s > 0)
-                .then(|| Growth { moves_per_s: self.moves_per_s, ..Growth::default() }),
+            growth: (self.moves_per_s > 0).then(|| Growth {
+                moves_per_s: self.moves_per_s.saturating_mul(threads as u32),
+                ..Growth::default()
+            }),
             ..trellis_node::Config::new(endpoint)
         })
     }

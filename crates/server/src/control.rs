@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use mio::{Events, Poll};
 use trellis_node::{Input, Node, Output, RequestId};
+use trellis_search::Work;
 use trellis_store::now;
 use trellis_types::Moment;
 
@@ -42,6 +43,8 @@ pub struct Control {
     callers: HashMap<RequestId, Caller>,
     last_request: u64,
     measure_load_at: Moment,
+    /// What the search threads had done when their load was last measured.
+    work: Work,
     /// When the turns so far would have ended, had they all been evenly spaced.
     paced_until: Moment,
     spacing: Duration,
@@ -61,6 +64,7 @@ impl Control {
             callers: HashMap::new(),
             last_request: 0,
             measure_load_at: Moment::ZERO,
+            work: Work::default(),
             paced_until: Moment::ZERO,
             spacing: TURN_SPACING,
             node,
@@ -91,11 +95,21 @@ impl Control {
                 let load = self.searchers.load();
                 self.spacing = turn_spacing(load);
                 self.node.handle(Input::Load(load), turn);
+                let search_load = load * self.clients_share();
+                self.node.handle(Input::SearchLoad(search_load), turn);
             }
             if !self.finish_turn() {
                 return Ok(());
             }
         }
+    }
+
+    /// How much of the search threads' work since the last call has been for clients.
+    fn clients_share(&mut self) -> f32 {
+        let work = self.searchers.work();
+        let before = std::mem::replace(&mut self.work, work);
+        let (steps, upkeep) = (work.steps - before.steps, work.upkeep_steps - before.upkeep_steps);
+        steps as f32 / (steps + upkeep).max(1) as f32
     }
 
     fn wait(&mut self, ready: &mut Events) -> io::Result<()> {

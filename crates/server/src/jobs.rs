@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::thread;
 
 use parking_lot::{Condvar, Mutex};
-use trellis_node::{Input, Job, Lane};
+use trellis_node::{Done, Input, Job, Lane};
 
 use crate::inbox::{Event, Inbox};
 
@@ -44,6 +44,7 @@ impl Jobs {
             (Lane::Quick, "lookup", 4),
             (Lane::Transfer, "transfer", 2),
             (Lane::Slow, "background", search_threads.clamp(2, 4)),
+            (Lane::Plan, "plan", 1),
         ] {
             let queue = jobs.queues.entry(lane).or_default();
             for _ in 0..threads {
@@ -60,7 +61,7 @@ impl Jobs {
                     }
                     loop {
                         let job = queue.take();
-                        inbox.push(Event::Input(Input::Done(job.run())));
+                        inbox.push(Event::Input(Input::Done(run(job, search_threads))));
                     }
                 })?;
             }
@@ -72,5 +73,13 @@ impl Jobs {
         let queue = &self.queues[&job.lane()];
         queue.jobs.lock().push_back(job);
         queue.posted.notify_one();
+    }
+}
+
+/// A plan is made in parallel, on threads that give way to searches and last no longer than it does.
+fn run(job: Job, search_threads: usize) -> Done {
+    match (job.lane() == Lane::Plan).then(|| crate::import::pool(2 * search_threads + 2)) {
+        Some(Ok(pool)) => pool.install(|| job.run()),
+        _ => job.run(),
     }
 }

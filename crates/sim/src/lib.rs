@@ -32,3 +32,4 @@ mod world;
 
 pub use checks::{Breach, Rule};
 pub use run::{Summary, run};
+pub use world::Reshaping;

@@ -53,7 +53,14 @@ fn main() -> ExitCode {
         total(|run| run.faults),
         total(|run| run.generations),
     );
-    println!("{} servers were drained and removed", total(|run| run.removals));
+    println!(
+        "{} servers joined and {} were drained; {} cells were split off, {} merged, {} vectors moved",
+        total(|run| run.reshaping.joins),
+        total(|run| run.reshaping.removals),
+        total(|run| run.reshaping.splits),
+        total(|run| run.reshaping.merges),
+        total(|run| run.reshaping.moves),
+    );
     println!(
         "writes: {} saved, {} refused, {} unknown",
         total(|run| run.saved_writes),

@@ -10,7 +10,7 @@ use crate::checks::{self, Breach, Rule};
 use crate::history::{Call, Calm, Response, Time};
 use crate::import::create_collection;
 use crate::nemesis::{GRACE, Nemesis};
-use crate::world::World;
+use crate::world::{Reshaping, World};
 
 const TROUBLED_FOR: Duration = Duration::from_secs(15);
 /// How long a cluster with no fault left may take to become whole.
@@ -24,10 +24,9 @@ pub struct Summary {
     pub simulated: Duration,
     pub events: u64,
     pub faults: u64,
-    /// Servers that were drained to the end.
-    pub removals: u64,
     /// How often a replica without a vote was seen to hold a lease.
     pub readers_seen: u64,
+    pub reshaping: Reshaping,
     pub saved_writes: u64,
     pub refused_writes: u64,
     pub unknown_writes: u64,
@@ -58,8 +57,8 @@ pub fn run(seed: u64) -> Result<Summary, Breach> {
     checks::timeliness(&world.history)?;
     Ok(Summary {
         faults: nemesis.faults,
-        removals: world.removals,
         readers_seen: world.readers_seen,
+        reshaping: world.reshaping,
         bound_to_find,
         ..summarise(&world)
     })
@@ -91,6 +90,9 @@ pub(crate) fn wait_until_whole(world: &mut World) -> Result<(), Breach> {
     loop {
         let server = world.dice.below(world.scenario.servers);
         let reply = world.ask(server, Request::Status)?;
+        if let Reply::Status(status) = &reply {
+            world.reshaping.moves = status.partitions.iter().map(|p| p.moves).sum();
+        }
         if let Some(defect) = defect(&reply, world.scenario.servers) {
             whole_since = None;
             if world.now() > limit {

@@ -16,8 +16,11 @@ fn every_promise_holds_through_faults_that_really_bite() {
     assert!(runs.iter().any(|run| run.refused_writes > 0 && run.unknown_writes > 0));
     assert!(runs.iter().any(|run| run.handoffs > 0));
     assert!(runs.iter().any(|run| run.generations > 2));
-    assert!(runs.iter().any(|run| run.removals > 0));
     assert!(runs.iter().any(|run| run.readers_seen > 100));
+    let reshapings = || runs.iter().map(|run| run.reshaping);
+    assert!(reshapings().any(|run| run.splits > 0 && run.merges > 0 && run.moves > 0));
+    assert!(reshapings().any(|run| run.joins > 0 && run.moves > 0));
+    assert!(reshapings().any(|run| run.removals > 0 && run.moves > 0));
 }
 
 #[test]

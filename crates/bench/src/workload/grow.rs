@@ -16,7 +16,7 @@ use super::replace::{Stage, examine, examine_fresh_import};
 use crate::args::{Asking, Grow};
 use crate::data::{Population, Queries, Write};
 use crate::load::Writer;
-use crate::measure::{MIN_RECALL, row};
+use crate::measure::{Backlog, MIN_RECALL, row};
 use crate::target::{Connection, Target};
 
 const BATCH: usize = 100;
@@ -74,14 +74,16 @@ pub fn run(options: &Grow) -> Result<Grown> {
         probes += found.len() as u64;
         missed += found.iter().filter(|&&found| !found).count() as u64;
         saved += lap.len();
+        let unwired = Backlog::of(&target.control.cluster()?, &target.name).unwired;
         let [recall, newest] =
             target.control.runtime.block_on(exam.recalls(&target, lap, options.asking))?;
         least_recall = least_recall.min(recall);
         eprintln!(
-            "{:>6.1} s  {saved} vectors at {rate:.0}/s, {} moved; recall {recall:.3}, and \
+            "{:>6.1} s  {saved} vectors at {rate:.0}/s, {} moved, {} unwired; recall {recall:.3}, and \
              {newest:.3} in the newest regions; the fullest server has {:.2} times the mean",
             started.elapsed().as_secs_f64(),
             moves(&target)?,
+            unwired,
             largest_server(&target)?,
         );
     }
@@ -180,16 +182,25 @@ impl Exam {
             let deadline_ms = asking.deadline_ms;
             let request = SearchRequest { deadline_ms, ..SearchRequest::new(query.to_vec()) };
             let answer = target.control.client.search(&target.name, request).await;
+            let is_full = answer.as_ref().is_ok_and(|answer| !answer.partial);
             let is_near = |id: &u64| {
                 Some(&distance(Metric::L2, query, &target.vectors.of(*id))) <= nearest.last()
             };
             let hits = answer.iter().flat_map(|answer| &answer.hits).map(|hit| hit.id);
-            (self.regions[number], hits.filter(is_near).count() as f64 / nearest.len() as f64)
+            (
+                self.regions[number],
+                hits.filter(is_near).count() as f64 / nearest.len() as f64,
+                is_full,
+            )
         });
         let scores: Vec<_> = searches.buffer_unordered(SEARCHES_AT_ONCE).collect().await;
+        let failed = scores.iter().filter(|&&(.., is_full)| !is_full).count();
+        if failed > 0 {
+            eprintln!("{failed} of {} searches were partial or failed", scores.len());
+        }
         Ok([0, first].map(|from| {
-            let scores = scores.iter().filter(|&&(region, _)| region >= from);
-            scores.clone().map(|&(_, recall)| recall).sum::<f64>() / scores.count() as f64
+            let scores = scores.iter().filter(|&&(region, ..)| region >= from);
+            scores.clone().map(|&(_, recall, _)| recall).sum::<f64>() / scores.count() as f64
         }))
     }
 }

@@ -19,6 +19,7 @@ use trellis_types::{CellId, Schema, ServerId};
 use trellis_vector::Space;
 
 use self::neighbourhood::Neighbourhoods;
+pub use self::revise::Tolerance;
 use crate::error::{Error, Result, expect};
 
 pub(crate) const ROWS_PER_CELL: u64 = 1750;

@@ -18,8 +18,6 @@ const STRANGERS: usize = 8;
 // These are in units of a cell's own share of all neighbourhoods.
 const FIRST_TEMPERATURE: f32 = 0.08;
 const LAST_TEMPERATURE: f32 = 0.004;
-/// What a cell must gain to be worth moving, if it would otherwise stay where it is.
-const MOVING_COST: f32 = 0.12;
 /// Servers, or partitions, that are a tenth fuller than others repel a cell by a tenth of these.
 const SERVER_STIFFNESS: f32 = 1.5;
 const PARTITION_STIFFNESS: f32 = 0.08;
@@ -43,10 +41,12 @@ pub fn add_partitions(placement: &mut Placement, wanted: usize, zones: &[u32], r
     }
 }
 
-/// Changes `owners`, of which the first `settled` hold their vectors already. Returns the coverage.
+/// Changes `owners`, of which the first `settled` hold their vectors already, and so move only
+/// for a gain of `moving_cost`. Returns the coverage.
 pub fn rebalance(
     owners: &mut [u32],
     settled: usize,
+    moving_cost: f32,
     neighbourhoods: &Neighbourhoods,
     placement: &Placement,
     rng: &mut SmallRng,
@@ -75,7 +75,7 @@ pub fn rebalance(
             choices.dedup();
             let appeal = |&to: &u32| {
                 let gain = coverage.gain(&shares[cell], from, &placement[to as usize]) as f32;
-                let staying = if origin == Some(to) { MOVING_COST } else { 0.0 };
+                let staying = if origin == Some(to) { moving_cost } else { 0.0 };
                 gain / (WHOLE * queries as f32 * size(cell)) + staying - fills.repulsion(to)
             };
             let mut appeals: Vec<f32> = choices.iter().map(appeal).collect();

@@ -19,14 +19,32 @@ use super::{Plan, Shape, place, rebalance, zones};
 /// Sizes are in units of the shape's mean cell. Those that call for a revision are well beyond
 /// those that it leaves alone, so that one revision does not call for the next.
 const SPLIT_ABOVE: f64 = 1.6;
+const RESPLIT_ABOVE: f64 = 2.0;
 const RETIRE_BELOW: f64 = 0.3;
 const FITTING: std::ops::RangeInclusive<f64> = 0.2..=2.5;
-/// A revision is due when this share of the rows is in cells that do not fit.
-const MISFIT_SHARE: f64 = 0.1;
-/// Or when a server holds this many times the mean.
-const UNEVEN_SERVER: f64 = 1.2;
+/// Cells that still fit are split only until they make up this share of the rows, the largest
+/// first. Under even growth all swell together, and most of the collection would move at once.
+const SPLIT_SHARE: f64 = 0.25;
 const KMEANS_ROUNDS: usize = 6;
 const REFINING_ROUNDS: usize = 3;
+
+/// How far a collection may be from its shape before it is revised.
+#[derive(Clone, Copy)]
+pub struct Tolerance {
+    /// The share of the rows in cells that do not fit.
+    misfits: f64,
+    /// The fullest server over the mean.
+    fullest: f64,
+    /// What a cell must gain to be worth moving, as a part of its share of all neighbourhoods.
+    moving_cost: f32,
+}
+
+impl Tolerance {
+    /// While rows keep coming, a revision that waits has more to go by, and moves them less often.
+    pub const BUSY: Self = Self { misfits: 0.1, fullest: 1.2, moving_cost: 0.2 };
+    /// Once they stop, whatever is left untidy stays so.
+    pub const IDLE: Self = Self { misfits: 0.02, fullest: 1.15, moving_cost: 0.1 };
+}
 
 /// A cell of the revised plan.
 #[derive(Clone)]
@@ -40,7 +58,7 @@ struct Cell {
 
 impl Plan {
     /// Whether cells with these numbers of rows are far enough from `shape` to be worth revising.
-    pub fn has_drifted(&self, shape: Shape, sizes: &[u64]) -> bool {
+    pub fn has_drifted(&self, shape: Shape, sizes: &[u64], tolerance: Tolerance) -> bool {
         let rows = sizes.iter().sum::<u64>() as f64;
         let is_misfit =
             |&&size: &&u64| !FITTING.contains(&(size as f64 * shape.cells as f64 / rows));
@@ -51,8 +69,8 @@ impl Plan {
             }
         }
         let mean = held.values().sum::<f64>() / held.len() as f64;
-        sizes.iter().filter(is_misfit).sum::<u64>() as f64 > MISFIT_SHARE * rows
-            || held.values().any(|&held| held > UNEVEN_SERVER * mean)
+        sizes.iter().filter(is_misfit).sum::<u64>() as f64 > tolerance.misfits * rows
+            || held.values().any(|&held| held > tolerance.fullest * mean)
     }
 
     /// A plan that has this one's cells and partitions, each where it is, and then new ones.
@@ -65,6 +83,7 @@ impl Plan {
         sizes: &[u64],
         points: &[f32],
         servers: &[(ServerId, Option<&str>)],
+        Tolerance { moving_cost, .. }: Tolerance,
     ) -> Self {
         let dim = self.router.dim();
         let mut cells = self.recut(shape, sizes, &points.chunks_exact(dim).collect::<Vec<_>>());
@@ -81,8 +100,14 @@ impl Plan {
         rebalance::add_partitions(&mut placement, shape.partitions, &zones(servers), &mut rng);
         let mut owners: Vec<u32> = cells.iter().map(|cell| cell.owner).collect();
         let settled = self.owners.len();
-        let coverage =
-            rebalance::rebalance(&mut owners, settled, &neighbourhoods, &placement, &mut rng);
+        let coverage = rebalance::rebalance(
+            &mut owners,
+            settled,
+            moving_cost,
+            &neighbourhoods,
+            &placement,
+            &mut rng,
+        );
 
         for (at, owner) in owners.into_iter().enumerate() {
             if at >= settled {
@@ -112,22 +137,33 @@ impl Plan {
         let mut cells: Vec<Cell> = (0..).map(CellId).zip(&self.owners).map(cell).collect();
         self.retire_small(&mut cells, sizes, RETIRE_BELOW * unit);
 
-        for (at, members) in cluster(&cells, points).members.iter().enumerate() {
-            // The sample shows what the cell has inherited too, but only roughly.
-            let sampled = members.len() as f64 * shape.cells as f64 / points.len() as f64;
-            let size = (sizes[at] as f64 / unit).max(sampled / SPLIT_ABOVE);
-            let pieces = (size.round() as usize).min(members.len() / 2);
-            if size > SPLIT_ABOVE && pieces >= 2 {
-                let members: Vec<_> = members.iter().map(|&at| points[at as usize]).collect();
-                split(&mut cells, at, &kmeans(&members, pieces, KMEANS_ROUNDS));
+        let sampled =
+            |members: &[u32]| members.len() as f64 * shape.cells as f64 / points.len() as f64;
+        let members = cluster(&cells, points).members;
+        // The sample shows what a cell has inherited too, but only roughly.
+        let size = |at: usize| (sizes[at] as f64 / unit).max(sampled(&members[at]) / SPLIT_ABOVE);
+        let mut large = Vec::from_iter((0..cells.len()).filter(|&at| size(at) > SPLIT_ABOVE));
+        large.sort_by(|&a, &b| size(b).total_cmp(&size(a)));
+        let mut allowance = SPLIT_SHARE * shape.cells as f64;
+        for at in large {
+            if FITTING.contains(&size(at)) {
+                allowance -= size(at);
+            }
+            if allowance >= 0.0 {
+                split(&mut cells, at, size(at), &members[at], points);
             }
         }
-        // The pieces draw rows from the cells around them too.
-        for _ in 0..REFINING_ROUNDS {
-            let centroids = cluster(&cells, points).centroids;
-            let recut = cells.iter_mut().zip(centroids.chunks_exact(self.router.dim()));
-            for (cell, centroid) in recut.filter(|(cell, _)| cell.is_recut) {
-                cell.centroid.copy_from_slice(centroid);
+        // The pieces draw rows from the cells around them too, and some then need cutting again.
+        for round in 0..REFINING_ROUNDS {
+            let Clustering { centroids, members } = cluster(&cells, points);
+            let centroids = centroids.chunks_exact(self.router.dim());
+            for (at, (centroid, members)) in centroids.zip(&members).enumerate() {
+                if cells[at].is_recut {
+                    cells[at].centroid.copy_from_slice(centroid);
+                    if round + 1 < REFINING_ROUNDS && sampled(members) > RESPLIT_ABOVE {
+                        split(&mut cells, at, sampled(members), members, points);
+                    }
+                }
             }
         }
         cells
@@ -154,7 +190,13 @@ impl Plan {
 
 /// When a cell is cut in two, the half nearer to its centroid stays. If it is cut in more, none
 /// does: its shelves would be mostly free slots, with codes whose anchors fit them badly.
-fn split(cells: &mut Vec<Cell>, at: usize, pieces: &Clustering) {
+fn split(cells: &mut Vec<Cell>, at: usize, size: f64, members: &[u32], points: &[&[f32]]) {
+    let count = (size.round() as usize).min(members.len() / 2);
+    if count < 2 {
+        return;
+    }
+    let members: Vec<_> = members.iter().map(|&at| points[at as usize]).collect();
+    let pieces = kmeans(&members, count, KMEANS_ROUNDS);
     let parent = cells[at].clone();
     let centroids = pieces.centroids.chunks_exact(parent.centroid.len()).zip(&pieces.members);
     let mut centroids: Vec<&[f32]> = centroids

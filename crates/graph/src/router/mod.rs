@@ -84,6 +84,10 @@ impl Router {
         &self.centroids.of_cells[cell.0 as usize * self.dim()..][..self.dim()]
     }
 
+    pub fn cells_in_use(&self) -> usize {
+        self.groups.iter().map(|group| group.cells.len()).sum()
+    }
+
     pub fn is_retired(&self, cell: CellId) -> bool {
         self.centroids.group_of_cell[cell.0 as usize] == RETIRED
     }

@@ -24,7 +24,7 @@ impl Member {
         self.is_aiming = true;
         let metadata = self.metadata.clone();
         self.cx.spawn(
-            Lane::Slow,
+            Lane::Plan,
             move || choose_goal(&metadata, &servers, &plans),
             |member, goal| {
                 member.is_aiming = false;

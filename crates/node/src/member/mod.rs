@@ -108,8 +108,7 @@ impl Member {
         let Recovered { enrolment: Enrolment { server: me, metadata }, log, groups, seed } =
             recovered;
         let post = Post::new(me, config.server.endpoint.clone(), seed, metadata.clone());
-        let mut partitions = Partitions::new(me, seed);
-        partitions.pace_moves(config.growth.unwrap_or_default().moves_per_s);
+        let partitions = Partitions::new(me, seed);
         let mut member = Self {
             cx: Context { me, config, disk, now, post, outputs: Vec::new() },
             metadata: metadata.clone(),
@@ -137,6 +136,7 @@ impl Member {
             ending: None,
             groups,
         };
+        member.pace_moves(0.0);
         member.open_registry();
         member.adopt(metadata);
         member
@@ -166,6 +166,7 @@ impl Member {
             Input::Load(load) => {
                 self.pulse.load_percent = 5 * (load.clamp(0.0, 1.0) * 20.0).round() as u8
             }
+            Input::SearchLoad(load) => self.pace_moves(load),
             Input::Shutdown => {
                 self.leaving_since.get_or_insert(now);
                 self.is_stale = true;

@@ -47,7 +47,9 @@ impl Service {
         let (id, collection) = self.resolve(name).await?;
         let (count, count_is_current) = self.handle.count(id).await.map_err(about(name))?;
         let schema = collection.schema;
+        let cells = self.handle.view().collections.get(&id).map(|c| c.layout.router.cells_in_use());
         Ok(Collection {
+            cells: cells.unwrap_or(0) as u32,
             calibrated: collection.is_calibrated(),
             name: collection.name,
             dim: schema.dim as u32,

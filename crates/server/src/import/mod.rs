@@ -25,6 +25,7 @@ use trellis_types::CollectionId;
 
 use self::orders::{MAX_MESSAGE_BYTES, Order};
 use self::worker::Worker;
+pub use self::worker::pool;
 use crate::Handle;
 
 /// The gRPC service. Make one for a server, and clone it.

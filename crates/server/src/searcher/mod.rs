@@ -213,6 +213,7 @@ impl Searchers {
         works.fold(Work::default(), |sum, work| Work {
             turns: sum.turns + work.turns,
             steps: sum.steps + work.steps,
+            upkeep_steps: sum.upkeep_steps + work.upkeep_steps,
             reads: sum.reads + work.reads,
             cache_hits: sum.cache_hits + work.cache_hits,
         })

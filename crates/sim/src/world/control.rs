@@ -57,7 +57,7 @@ impl World {
             Output::Job(job) => {
                 let accesses = match job.lane() {
                     Lane::Log | Lane::Quick | Lane::Transfer => 1,
-                    Lane::Slow => 10,
+                    Lane::Slow | Lane::Plan => 10,
                 };
                 let delay = self.dice.delay(accesses * self.machines[server].disk_delay);
                 let number = self.take_number();
@@ -84,7 +84,12 @@ impl World {
                 if let Some(standing) = &standing {
                     self.start_searcher(server, standing.server);
                     let layouts = standing.layouts.values().chain(&self.layout);
-                    self.layout = layouts.max_by_key(|layout| layout.stage).cloned();
+                    let latest = layouts.max_by_key(|layout| layout.stage).cloned();
+                    let known = self.layout.as_ref().map_or(0, |known| known.stage.generation);
+                    if let Some(new) = latest.as_ref().filter(|new| new.stage.generation > known) {
+                        self.reshaping.count_cells(new);
+                    }
+                    self.layout = latest;
                     self.process(server).is_removed =
                         standing.metadata.has_removed(standing.server);
                 }

@@ -37,6 +37,7 @@ impl World {
         let clock = Clock::boot(self.now(), &mut self.dice);
         self.machines.push(Machine::new(self.scenario.disk_delay, clock));
         self.scenario.servers += 1;
+        self.reshaping.joins += 1;
     }
 
     fn config(&self, server: usize) -> Config {
@@ -82,7 +83,7 @@ impl World {
     /// Throws away the disk of a server that its cluster has removed, and starts a new one there.
     pub(super) fn replace(&mut self, server: usize) {
         self.end_process(server);
-        self.removals += 1;
+        self.reshaping.removals += 1;
         self.machines[server].disk = MemoryDisk::new();
         self.start(server).expect("a server can start on a new disk");
     }

@@ -7,6 +7,7 @@ mod control;
 mod lifecycle;
 mod machine;
 mod network;
+mod reshaping;
 mod search;
 
 use std::collections::BTreeMap;
@@ -22,6 +23,7 @@ use self::agenda::{Agenda, Control, Event, Happening};
 pub use self::machine::Stall;
 use self::machine::{Clock, Machine, Process};
 use self::network::Network;
+pub use self::reshaping::Reshaping;
 use crate::checks::{Breach, Rule, no_dangling_edge};
 use crate::dice::Dice;
 use crate::history::{History, Time};
@@ -44,8 +46,8 @@ pub struct World {
     /// A hash of every message and when it was sent. Two runs that differ at all differ here.
     pub fingerprint: u64,
     pub events: u64,
-    pub removals: u64,
     pub readers_seen: u64,
+    pub reshaping: Reshaping,
     /// The first breach that an inspection has found.
     pub inspected: Result<(), Breach>,
     /// The latest layout of the clients' collection that any server has had.
@@ -67,8 +69,8 @@ impl World {
             history: History::default(),
             fingerprint: 0,
             events: 0,
-            removals: 0,
             readers_seen: 0,
+            reshaping: Reshaping::default(),
             inspected: Ok(()),
             layout: None,
             agenda: Agenda::default(),

@@ -1,4 +1,4 @@
-//! A collection that begins empty, and spreads over its cluster as it is written to.
+//! Collections whose cells split and merge as they are written to.
 
 use std::collections::BTreeSet;
 
@@ -56,12 +56,12 @@ fn an_empty_collection_spreads_over_all_servers_and_loses_nothing_while_its_vect
 fn a_collection_that_began_empty_is_calibrated_and_then_meets_its_target_for_less_work() {
     const QUERIES: u64 = 200;
     let cluster = Cluster::up(3);
-    let (http, vectors) = (cluster.http(0), Vectors::base(ROWS + QUERIES, 16));
+    let (http, vectors) = (cluster.http(0), Vectors::base(ROWS, 16));
     http.create("photos", json!({"dim": 16})).ok();
-    let describe = || http.get("/v1/collections/photos").ok();
+    let describe = || http.describe("photos").ok();
     let generous = describe();
     assert_eq!(generous["calibrated"], false);
-    let rows: Vec<_> = vectors.rows().take(ROWS as usize).collect();
+    let rows: Vec<_> = vectors.rows().collect();
     rows.chunks(250).for_each(|batch| http.save("photos", batch.iter().copied()));
     eventually("it is calibrated", || describe()["calibrated"] == true);
     assert!(describe()["beam"].as_u64() < generous["beam"].as_u64(), "{}", describe());
@@ -73,7 +73,42 @@ fn a_collection_that_began_empty_is_calibrated_and_then_meets_its_target_for_les
         let hits = hit_ids(&http.search("photos", query, 10));
         nearest[..10].iter().filter(|(_, id)| hits.contains(id)).count()
     };
-    let found: usize = (ROWS..ROWS + QUERIES).map(|id| found(vectors.row(id))).sum();
+    let found: usize = Vectors::queries(QUERIES, 16).rows().map(|(_, query)| found(query)).sum();
     // The target, less three times the standard error of so few queries.
     assert!(found as f64 >= 0.935 * (10 * QUERIES) as f64, "{found} were found");
+}
+
+#[test]
+fn cells_merge_as_a_collection_empties_though_a_server_dies_and_is_replaced_meanwhile() {
+    let mut cluster = Cluster::up_with(4, &["--move-rate", "100"]);
+    let (http, vectors) = (cluster.http(0), Vectors::base(ROWS, 16));
+    cluster.import("photos", &vectors, &[]);
+    let cells = || http.describe("photos").ok()["cells"].as_u64().unwrap();
+    let imported_cells = cells();
+
+    let mut ids = Vec::from_iter(0..ROWS);
+    ids.sort_by(|&a, &b| vectors.row(a)[0].total_cmp(&vectors.row(b)[0]));
+    let (kept, deleted) = ids.split_at(ROWS as usize / 10);
+    for ids in deleted.chunks(500) {
+        let reply = http.post("photos", "delete", json!({"ids": ids})).ok();
+        assert!(reply["results"].as_array().unwrap().iter().all(|r| r["outcome"] == "saved"));
+    }
+    eventually("vectors have begun to move", || {
+        let status = http.get("/v1/cluster").ok();
+        status["partitions"].as_array().unwrap().iter().any(|partition| partition["moves"] != 0)
+    });
+    cluster.kill(3).unwrap();
+    eventually("the dead server is gone", || {
+        http.send("POST", "/v1/servers/3/drain", "").ok()["removed"] == true
+    });
+    std::fs::remove_dir_all(&cluster.servers()[3].data_dir).unwrap();
+    cluster.start().unwrap();
+
+    assert_eq!(cluster.check("photos")["live"], kept.len());
+    assert!(cells() < imported_cells / 2, "{} cells are left of {imported_cells}", cells());
+    let http = cluster.http(3);
+    for &id in kept.iter().step_by(4).chain(deleted.iter().step_by(40)) {
+        let found = hit_ids(&http.search("photos", vectors.row(id), 1)) == [id];
+        assert_eq!(found, kept.contains(&id), "id {id}");
+    }
 }

@@ -81,7 +81,7 @@ impl Member {
     }
 
     /// How a collection stands, if every partition's leader has said.
-    fn basis_of(&self, id: CollectionId) -> Option<Basis> {
+    pub(super) fn basis_of(&self, id: CollectionId) -> Option<Basis> {
         let reports = self.live_servers().into_iter().filter_map(|s| self.report_of(s, id));
         let led: BTreeMap<_, _> = reports.flat_map(|r| &r.led).map(|(p, led)| (p, led)).collect();
         let reshapings = self.metadata.collections.get(&id)?.reshapings;

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use trellis_build::{Plan, Shape};
+use trellis_build::{Plan, Shape, Tolerance};
 use trellis_cluster::planner::Health;
 use trellis_cluster::{Command, Generation, Metadata, REPLICAS};
 use trellis_graph::State;
@@ -17,8 +17,9 @@ use crate::member::Member;
 use crate::wire::{self, GrowthMessage};
 
 /// A generation reads every record, so it waits for writes to one in this many of them.
-const ROWS_PER_WRITE: u64 = 16;
-const SAMPLE_BYTES: usize = 96 << 20;
+const ROWS_PER_WRITE: u64 = 32;
+/// The sample may take this share of the server's memory.
+const MEMORY_PER_SAMPLE_BYTE: u64 = 8;
 /// One partition's sample must fit in a message.
 const MAX_MESSAGE_BYTES: u64 = 32 << 20;
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
@@ -42,6 +43,7 @@ struct Sampling {
     plan: Plan,
     shape: Shape,
     sizes: Vec<u64>,
+    tolerance: Tolerance,
     one_in: u32,
     /// They are asked one at a time, the last first.
     unsampled: Vec<PartitionId>,
@@ -55,6 +57,7 @@ impl Member {
         &self,
         collection: CollectionId,
         progress: &[&Progress],
+        tolerance: Tolerance,
     ) -> Option<Draft> {
         let (growth, open) = (self.cx.config.growth?, self.collections.open.get(&collection)?);
         let rows_of = |progress: &&Progress| progress.rows();
@@ -82,15 +85,24 @@ impl Member {
                 .collect(),
         };
         let shape = Shape::new(rows * growth.magnification, self.live_servers().len());
-        if !plan.has_drifted(shape, &sizes) {
+        if !plan.has_drifted(shape, &sizes, tolerance) {
             return None;
         }
         let largest_bytes = progress.iter().map(rows_of).max()? * 4 * dim as u64;
-        let one_in = rows.div_ceil(shape.sample_rows(dim, SAMPLE_BYTES));
+        let sample_bytes = self.cx.config.server.memory_bytes / MEMORY_PER_SAMPLE_BYTE;
+        let one_in = rows.div_ceil(shape.sample_rows(dim, sample_bytes as usize));
         let one_in = one_in.max(largest_bytes.div_ceil(MAX_MESSAGE_BYTES)) as u32;
         let (unsampled, ask_at) = (layout.partitions.clone(), self.cx.now);
-        let sampling =
-            Sampling { plan, shape, sizes, one_in, unsampled, ask_at, points: Vec::new() };
+        let sampling = Sampling {
+            plan,
+            shape,
+            sizes,
+            tolerance,
+            one_in,
+            unsampled,
+            ask_at,
+            points: Vec::new(),
+        };
         let (from, deadline) = (layout.stage, self.cx.now + GIVE_UP_AFTER);
         Some(Draft { collection, from, deadline, step: Step::Sampling(sampling) })
     }
@@ -184,7 +196,7 @@ impl Member {
         let Step::Sampling(sampling) = std::mem::replace(&mut draft.step, Step::Revising) else {
             unreachable!("a draft is revised after it has been sampled")
         };
-        let Sampling { plan, shape, sizes, points, .. } = sampling;
+        let Sampling { plan, shape, sizes, tolerance, points, .. } = sampling;
         let (collection, from, present) =
             (draft.collection, draft.from, (plan.owners.len(), plan.placement.len()));
         draft.deadline = Moment::NEVER;
@@ -196,11 +208,11 @@ impl Member {
         let revise = move || {
             let zoned = |server: &ServerId| (*server, metadata.servers[server].zone.as_deref());
             let servers: Vec<_> = able.iter().map(zoned).collect();
-            let plan =
-                (!points.is_empty()).then(|| plan.revise(shape, &sizes, &points, &servers))?;
+            let plan = (!points.is_empty())
+                .then(|| plan.revise(shape, &sizes, &points, &servers, tolerance))?;
             Some((blobs.write(&wire::encode(&plan.router)).ok()?, plan))
         };
-        self.cx.spawn(Lane::Slow, revise, move |member, revised| {
+        self.cx.spawn(Lane::Plan, revise, move |member, revised| {
             let is_awaited = |draft: &mut Draft| {
                 (draft.collection, draft.from) == (collection, from)
                     && matches!(draft.step, Step::Revising)

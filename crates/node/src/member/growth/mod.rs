@@ -10,6 +10,7 @@ mod draft;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use trellis_build::Tolerance;
 use trellis_cluster::planner::Health;
 use trellis_cluster::{Command, METADATA_GROUP};
 use trellis_replica::Progress;
@@ -24,11 +25,19 @@ use crate::wire::{GrowthMessage, GrowthReport, Message};
 /// How often servers are asked while a generation is being made, and otherwise.
 const ASK_BUSY_EVERY: Duration = Duration::from_millis(200);
 const ASK_IDLE_EVERY: Duration = Duration::from_secs(1);
+/// A collection that has had no write for this long is taken to be loaded.
+const IDLE_AFTER: Duration = Duration::from_secs(3);
+
+/// Moves cost what upserts do, and can wait. An idle server makes them as fast as they are wired,
+/// but one that is fully taken up by clients' searches goes this many times slower.
+const SLOWEST_MOVES: f32 = 300.0;
 
 #[derive(Default)]
 pub struct Grower {
     ask_at: Moment,
     reports: BTreeMap<ServerId, BTreeMap<CollectionId, GrowthReport>>,
+    /// Each collection's count of writes, and since when it has stood there.
+    writes: BTreeMap<CollectionId, (u64, Moment)>,
     /// One at a time, because each holds a sample in memory.
     draft: Option<Draft>,
     is_sampling: bool,
@@ -43,16 +52,18 @@ impl Member {
             self.grower.reports.clear();
             return self.grower.draft = None;
         };
+        self.grower.writes.retain(|id, _| self.metadata.collections.contains_key(id));
         let mut is_busy = false;
         for (id, collection) in self.metadata.clone().visible_collections() {
             let Some(stage) = collection.layout.as_ref().map(|layout| layout.stage) else {
                 continue;
             };
             is_busy |= !stage.is_settled();
+            let tolerance = if self.is_idle(id) { Tolerance::IDLE } else { Tolerance::BUSY };
             match self.progress_of_all(id) {
                 Some(_) if !stage.is_settled() => self.propose_unasked(Command::Advance(id, stage)),
                 Some(progress) if self.grower.draft.is_none() => {
-                    self.grower.draft = self.consider(id, &progress);
+                    self.grower.draft = self.consider(id, &progress, tolerance);
                 }
                 _ => {}
             }
@@ -67,6 +78,15 @@ impl Member {
                 self.send_growth(server, GrowthMessage::Ask { offer: self.offer() });
             }
         }
+    }
+
+    fn is_idle(&mut self, id: CollectionId) -> bool {
+        let Some(writes) = self.basis_of(id).map(|basis| basis.writes) else { return false };
+        let last = self.grower.writes.entry(id).or_insert((writes, self.cx.now));
+        if last.0 != writes {
+            *last = (writes, self.cx.now);
+        }
+        self.cx.now - last.1 >= IDLE_AFTER
     }
 
     /// Every partition's progress, if all have finished the stage and all live servers are at it.
@@ -103,6 +123,12 @@ impl Member {
 
 /// Any server's side.
 impl Member {
+    pub(super) fn pace_moves(&mut self, search_load: f32) {
+        let most = self.cx.config.growth.unwrap_or_default().moves_per_s;
+        let slowness = 1.0 + SLOWEST_MOVES * search_load.clamp(0.0, 1.0);
+        self.partitions.pace_moves((most as f32 / slowness) as u32);
+    }
+
     pub(super) fn handle_growth_message(&mut self, from: ServerId, message: GrowthMessage) {
         match message {
             GrowthMessage::Ask { offer } => {

@@ -1,0 +1,35 @@
+//! Counts how the cluster and its collection changed shape, to show that runs really do so.
+
+use trellis_replica::Layout;
+use trellis_types::CellId;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Reshaping {
+    /// Servers that joined while clients were at work.
+    pub joins: u64,
+    /// Servers that were drained to the end.
+    pub removals: u64,
+    /// Cells that were cut from others, and cells that were given up to their neighbours.
+    pub splits: u64,
+    pub merges: u64,
+    /// Vectors that were moved to new cells.
+    pub moves: u64,
+}
+
+impl Reshaping {
+    /// Takes a layout that is leaving one generation for the next.
+    pub(super) fn count_cells(&mut self, layout: &Layout) {
+        let Some(former) = &layout.former else { return };
+        let (old, new) = (&former.router, &layout.router);
+        let old_cells = || (0..old.cell_count() as u32).map(CellId);
+        // A cell that only changes its partition is replaced by one with the same centroid.
+        let is_cut = |&cell: &CellId| old_cells().all(|o| old.centroid(o) != new.centroid(cell));
+        let is_merged = |&cell: &CellId| {
+            let heir = new.home(old.centroid(cell));
+            !old.is_retired(cell) && new.is_retired(cell) && (heir.0 as usize) < old.cell_count()
+        };
+        let opened = (old.cell_count() as u32..new.cell_count() as u32).map(CellId);
+        self.splits += opened.filter(is_cut).count() as u64;
+        self.merges += old_cells().filter(is_merged).count() as u64;
+    }
+}

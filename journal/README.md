@@ -23,6 +23,8 @@ and [ARCHITECTURE.md](../ARCHITECTURE.md) says how the parts fit.
 
 ## Writing
 - [write-path.md](write-path.md): the directory of ids, and mail between partitions.
+- [overwrites.md](overwrites.md): why no search goes back to an id's old vector, and none waits for a commit.
+- [directory.md](directory.md): sharing the ids out again when a collection gains partitions.
 - [graph-upkeep.md](graph-upkeep.md): keeping the graph good under churn, without a rebuild.
 - [slot-reuse.md](slot-reuse.md): freeing slots so that no edge points at a reused one.
 - [applying-under-searches.md](applying-under-searches.md): changing a graph that is being searched, and reading an overloaded disk.

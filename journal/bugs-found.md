@@ -16,6 +16,10 @@ the run in which each was first seen.
 | Writes took over 400 ms at a routine change of leader | A parcel or receipt went to the former leader, and was sent again only after 500 ms. | Letters that a client waits for are sent again within 170 ms. This and the row above took such seeds from 41 in 1,000 to 3. |
 | Writes stalled for 400 ms as a rebuild began (2 in 1,000) | The lead was handed to a voter that had not applied the latest change of membership. Raft would not let it stand, and proposals were refused until the transfer was abandoned. | The heir must have applied it. |
 | Writes resumed 2.5 s after a leader's death (2 in 7,000) | Followers kept only a short tail, so the new leader had to send the other survivor a snapshot. | Followers keep what a lagging member lacks. |
+| **A search returned an id's old vector after another had returned its new one** (64 in 100, once hits counted as reads) | Both were live between an overwrite's two steps, and replicas apply each step at different moments. | The new one is [provisional](overwrites.md) until the old has gone. |
+| A full reply had 9 hits of 10 (1 in 300) | Vertices that gave no hit made the beam look full enough, so even the second try went to no other partition. | The second try goes on until it has as many vertices as it may read. |
+| A write was refused for want of a majority that was there (1 in 420) | A server that had just been sent a replica went by the voters in its snapshot, of which one was down and one long removed. | It goes by the placement until it is a voter itself. |
+| A hot id's write was refused as overload (1 in about 400) | Overwrites had become two commits longer, and queued. | The last write that waits stands for those ahead of it. |
 | Writes failed just after the grace when a disk filled at once (2 in 6,250) | The server notices up to a second late. | **Not fixed.** docs/guarantees.md states the limit. |
 
 No run showed a saved write lost, a refused one applied, or a deleted vector returned. The first row could have led there.

@@ -24,7 +24,7 @@ reported it finished, and every live server has reached it.
 |---|---|---|
 | Posted | servers have the router, and the new partitions serve | otherwise searches would be partial for a moment |
 | Announced | the new cells are in each partition's log, and that entry is settled | replicas must apply alike, and must be able to tell a stale search so |
-| Switched | each directory uses the new router, and its older writes have ended | a late write to a former home would be missed by the scan |
+| Switched | each directory uses the new router, its older writes have ended, and it has [handed over](directory.md) the new partitions' ids | a late write to a former home would be missed by the scan |
 | Moving | each leader has read all its records, and seen every move saved | |
 | Settled | | the former router is dropped |
 
@@ -88,8 +88,6 @@ No window suits both. Now a partition says when 128 vertices wait to be wired, l
 until it has caught up directories let one move through to it for each upsert (`leader/ration.rs`).
 
 ## Limits
-- The directory does not grow. A collection created empty lists every id in its first partition, so all its
-  writes pass through that one log, and stop if that partition loses its majority.
 - Partitions are never removed, and a retired cell keeps its centroid in the router for ever.
 - A collection created empty is not calibrated. Its searches start from generous settings, which only the
   recall watch lowers.

@@ -11,15 +11,15 @@ These options were weighed, and only the last was built.
 |---|---|
 | Two-phase commit | Locks and a recovery protocol, for writes that can never need to abort once begun |
 | Idempotent calls, each with its own rule for repeats | A late `Put` must not revive a deleted id, so the owner would have to remember every id that it ever dropped |
-| **Numbered mail, applied exactly once and in order** | One rule for five kinds of letter, and two counters for each pair of partitions |
+| **Numbered mail, applied exactly once and in order** | One rule for every kind of letter, and two counters for each pair of partitions |
 
 A letter is posted by *applying* a command, so no leader has anything to remember: its successor sends what is in the
 outboxes. Order does the rest. A back-edge to a vertex is always ahead of the letter that condemns it. The price is that
 a client's letter can queue behind others, so back-edges to a partition that is 8,192 letters behind are dropped.
 
 An insert or a delete takes two commits, the intent and the delivery. The client is answered on the receipt, and
-recording that rides in a later entry. An overwrite that changes partition takes four, because the old vector may go only
-once the new one is everywhere. A delete of an absent id, and a get, take none.
+recording that rides in a later entry. An overwrite takes four, or six if it changes partition
+([overwrites.md](overwrites.md)). A delete of an absent id, and a get, take none.
 
 ## Smaller choices
 - **The ticket is in the intent**, so whichever leader finishes a write answers its gateway. A deposed leader that sees
@@ -67,6 +67,5 @@ Write latency on a quiet host is in [baseline.md](baseline.md).
 ## Limits
 - An id's directory is chosen by its hash, so a partition that loses its majority refuses the writes of its share of all
   ids, wherever their vectors would go. With 4 of 40 partitions down, 17% of a run's writes were not saved.
-- While an overwrite is unacknowledged, one search may return the new vector and a later one the old. A get never does.
 - One partition is wired by one leader. Before collections could [grow](growth.md), one that was created empty took 2,400
   inserts/s on the crowded host. Six clients with batches of 5,000 outran that, and 5% of their writes were refused.

@@ -12,7 +12,8 @@
 //! 5. A dropped vertex is a tombstone until every partition has swept its edges to it (`reclaim`).
 //!
 //! When a collection's cells change, each leader's `mover` sends the vectors whose homes have
-//! changed through the same steps.
+//! changed through the same steps. Before that its `giver` hands new partitions their shares of
+//! the directory.
 //!
 //! `state` is what replicas agree on, and `leader` decides which commands change it. Nothing here
 //! does I/O, reads a clock or starts a thread: [`Partitions`] is told what has happened, and says

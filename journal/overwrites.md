@@ -1,0 +1,51 @@
+# Overwrites that searches see at one moment
+
+**Problem.** Each id is meant to be a linearizable register. An overwrite put its new vector and then dropped the old, and
+three replicas applied each step at slightly different times. So a search could return the new vector, and a later one
+the old. The simulator's checker was made to take every hit as a read of its id, and **64 of 100 seeds then failed**
+(`trellis-sim --count 100`, at a955399 with that checker).
+
+## What has to hold
+The old vector must be gone from every replica before any returns the new. But to drop it first would make the id vanish
+for a while, which a client that looks for the old and then for the new can see. Inserts and deletes must pay nothing.
+
+| Option | Why not, or why |
+|---|---|
+| Mark the old vector as in doubt, put the new, drop the old | Not built. A search must look again after waiting, and a hot id is in doubt again by then. If the new home is down, searches near the old one suffer. |
+| Make every change visible only when it has settled | Not built. It would make absence a read too, but every search near a new vector would wait for the slowest replica. |
+| Put the new vector as provisional, drop the old, confirm the new; **searches wait** for the confirmation | Built (09e9965). It was right, but the wait is two to four commits. 24 of 111 seeds had a partial reply in a calm time. |
+| The same steps; **searches ask** the old vector's replicas | Chosen. It depends on no commit, and on no partition but the old vector's. |
+
+An overwrite takes effect when the drop of its old vector has settled. A search that ranks a provisional vector sets it
+aside, and at the end of its walk (`search/src/provisional.rs`):
+- If it is not among the results, or the search has the old vector anyway, that is all.
+- If the search never touched the old vector's partition, it could not have found the old vector, and its reply is what it
+  would have been before the overwrite. So an overwrite that is stuck on a lost partition spoils no search far from that.
+  A search for exactly the new vector is the exception.
+- Otherwise the baton goes round that partition's replicas. One that still has the old vector proves that nobody has
+  returned the new. A leader that knows the drop to be settled proves that nobody will return the old. If neither is
+  found it goes round again each millisecond, and in the end it is partial.
+
+A get waits for the whole write, as it always did. A move has the same vector in both places, and is never provisional.
+
+The planted bugs `early-overwrite` and `unsettled-drop` were caught at seeds 0 and 11.
+
+## What it costs
+A search pays one atomic load for each of its holder's replicas. An overwrite pays two more commits. That made a hot id's
+writes queue up until one was refused, in about one seed of 400. Now the last write that waits for an id stands for those
+ahead of it. Nobody can ever see those, so the leader alone remembers them, and hands them back if it is deposed.
+
+On six real servers (a development build, on a shared host), with 30,000 vectors in 24 partitions, eight ids were overwritten
+without pause for 20 s, 4,215 times in all. Their vectors lay at the border of two partitions, on either side by chance,
+and six clients searched for that very spot with the default deadline. **Of 10,923 searches none was partial, none lacked
+any of the eight, and none went back.** An overwrite took 34 ms at the median there, and a search over HTTP from Python 9 ms.
+
+## Wrong guesses
+- Waiting seemed cheap, since a write takes a few milliseconds. But it ties a search to the tail of four syncs.
+- An inquiry at first skipped servers that the search had shunned or ruled out. Those are the likeliest to have the answer.
+- It at first waited for the latest drop that any replica had seen. The earliest is the one that matters.
+
+## Limits
+- While a replica of the old vector's partition is dead and its lease has not run out, for about 1.1 s, searches that need
+  to ask are partial. They are also while it is so slow that it answers neither them nor its leader.
+- A vector that is overwritten without pause is never wired, so only searches that look in its cell find it.

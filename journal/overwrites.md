@@ -28,6 +28,7 @@ aside, and at the end of its walk (`search/src/provisional.rs`):
 
 A get waits for the whole write, as it always did. A move has the same vector in both places, and is never provisional.
 
+At b6802fc, `trellis-sim --count 1200` passed every seed, with 1.7 million searches.
 The planted bugs `early-overwrite` and `unsettled-drop` were caught at seeds 0 and 11.
 
 ## What it costs

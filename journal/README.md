@@ -20,6 +20,7 @@ and [ARCHITECTURE.md](../ARCHITECTURE.md) says how the parts fit.
 - [partitioning.md](partitioning.md): cutting cells into partitions, and placing their replicas.
 - [growth.md](growth.md): splitting and merging cells while a collection serves.
 - [rebalancing.md](rebalancing.md): moving replicas when servers join or are drained.
+- [hot-regions.md](hot-regions.md): choosing among replicas, and adding more where searches crowd.
 
 ## Writing
 - [write-path.md](write-path.md): the directory of ids, and mail between partitions.
@@ -33,6 +34,7 @@ and [ARCHITECTURE.md](../ARCHITECTURE.md) says how the parts fit.
 ## Storage
 - [log.md](log.md): a cheap sync, and telling a tear from damage.
 - [segments.md](segments.md): records on disk, and reading them.
+- [record-cache.md](record-cache.md): halving the reads of searches that never repeat.
 
 ## Replication and faults
 - [read-leases.md](read-leases.md): how every replica answers searches and none is stale.

@@ -21,6 +21,7 @@ the run in which each was first seen.
 | A write was refused for want of a majority that was there (1 in 420) | A server that had just been sent a replica went by the voters in its snapshot, of which one was down and one long removed. | It goes by the placement until it is a voter itself. |
 | A hot id's write was refused as overload (1 in about 400) | Overwrites had become two commits longer, and queued. | The last write that waits stands for those ahead of it. |
 | Writes failed just after the grace when a disk filled at once (2 in 6,250) | The server notices up to a second late. | **Not fixed.** docs/guarantees.md states the limit. |
+| A search was partial, and a write took 100 ms, in a calm cluster (1 in 300 with readers) | Two requests to settle reached a follower out of order. The older cancelled the report that the newer had asked for, so the entry settled only at the next heartbeat. | The follower keeps the higher index. |
 
 No run showed a saved write lost, a refused one applied, or a deleted vector returned. The first row could have led there.
 

@@ -24,6 +24,9 @@ The rules are at the top of `crates/consensus/src/lease.rs`. Three choices diffe
 - **Nothing is synced for a lease.** The commit index is not synced either, so after a power cut no replica knows how
   much it had applied. Each assumes that it was its whole log.
 
+No rule asks that a holder votes. So the readers of a [hot partition](hot-regions.md) hold leases in the same way, and the
+model and the random test below cover them too.
+
 ## Timing
 Heartbeats go every 100 ms. A lease lasts 1 s for its holder and 1.1 s for its grantor. The election starts after 0.9 s.
 Time-outs other than the lease count ticks that were really run, so a stalled server accuses nobody.

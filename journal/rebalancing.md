@@ -73,6 +73,6 @@ second. A new member is now offered one at once.
 - Replicas are counted and not weighed, and all servers count as equal. With few replicas to a server, one more is a
   large step: 1M vectors on 19 servers left the largest at 1.14 times the mean.
 - Partitions are not cut again for the larger cluster, unless later writes call for a [generation](growth.md).
-- Placement does not follow load, and a hot region gets no extra replicas.
+- Voters do not move for load. A hot region gets extra replicas instead ([hot-regions.md](hot-regions.md)).
 - A drain cannot be taken back. It waits, with no limit, while another server is down or its receiver is full.
 - `trellis cluster start` still tries to start a server that was removed, and fails until its directory is emptied.

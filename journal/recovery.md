@@ -71,10 +71,9 @@ The block cache gets what the rest of the process leaves, and the rest is measur
 our own structures counts the allocator's waste or clients' buffers.
 
 The first version cut the cache at every measurement by which the process was over its target. But an evicted block
-stays resident until the allocator is told to release pages, so the same excess could be paid for again and again.
-Under steady load the resident size swung between 249 and 351 MiB, of 384. Now the cache grows up to one mark, and only
-a second, higher mark releases pages and cuts it, once. In the run above, import and overload included, no server
-passed 243 MiB of 256, and on the server that we followed the cache went down from 77 to 51 MiB as the graph grew.
+stayed resident until the allocator was told to release pages, so the same excess could be paid for again and again.
+Under steady load the resident size swung between 249 and 351 MiB, of 384. A second, higher mark cured that, at the
+price of much slack. Now the cache has memory of its own, and one mark is enough ([record-cache.md](record-cache.md)).
 
 ## Found by running real processes
 `crates/trellis/tests/processes/recovery.rs` has a test for most rows of the first table, and

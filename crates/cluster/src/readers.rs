@@ -15,10 +15,10 @@ use crate::planner::{Health, can_receive};
 use crate::{Command, Metadata, Partition};
 
 /// Servers are busy if their load is above this, and this many times the cluster's mean.
-const BUSY_LOAD: f32 = 0.4;
+const BUSY_LOAD: f32 = 0.6;
 const BUSY_OVER_MEAN: f32 = 1.25;
-/// The load that a partition puts on each of its servers, over the mean load. With even traffic it
-/// is one part in the dozen replicas that a server has.
+/// The load that a partition puts on each of its servers, over the cluster's mean load or the busy
+/// one. With even traffic it is at most one part in the dozen replicas that a server has.
 const HOT_SHARE: f32 = 0.2;
 const COLD_SHARE: f32 = 0.125;
 /// A copy pays only if the heat outlasts it, so a larger partition must have been hot for longer.
@@ -118,8 +118,9 @@ impl Heat {
         let count = holders.len() as f32;
         let load: f32 = holders.iter().map(|usage| usage.load()).sum();
         let heat: f32 = holders.iter().map(|usage| usage.heat(id)).sum();
-        let is_hot = load > count * self.busy_load() && heat > count * HOT_SHARE * self.mean_load();
-        let is_cold = heat < (count - 1.0) * COLD_SHARE * self.mean_load().max(BUSY_LOAD);
+        let share = heat / self.mean_load().max(BUSY_LOAD);
+        let is_hot = load > count * self.busy_load() && share > count * HOT_SHARE;
+        let is_cold = share < (count - 1.0) * COLD_SHARE;
 
         let Spell { hot_s, cold_s, .. } = self.spells.get(&id).copied().unwrap_or_default();
         let enough_s =

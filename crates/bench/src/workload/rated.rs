@@ -17,7 +17,7 @@ use crate::target::Target;
 const RESOLUTION: f64 = 1.06;
 /// Overload leaves writes to repeat and queues to drain, so probes climb by less than doubling.
 const CLIMB: f64 = 1.6;
-const PRIMING_IN_FLIGHT: u64 = 256;
+const PRIMING_IN_FLIGHT_PER_SERVER: u64 = 24;
 const PRIMING_DEADLINE_MS: u32 = 1000;
 const MIN_PER_S: f64 = 50.0;
 /// The shares of the best probe's rate at which holds are tried, in turn. A hold meets checkpoints
@@ -73,7 +73,8 @@ pub fn run(options: &Rated) -> Result<Rating> {
 /// A probe of cold servers would fail, and cap the whole search. Nothing here is measured, and none
 /// of these queries is asked again.
 fn prime(target: &mut Target, options: &Rated) -> Result<()> {
-    let pace = Pace::Closed { in_flight: PRIMING_IN_FLIGHT };
+    let servers = target.control.cluster()?.servers.len() as u64;
+    let pace = Pace::Closed { in_flight: PRIMING_IN_FLIGHT_PER_SERVER * servers };
     let mut trial =
         Trial { pace, samples: 0, ..Trial::of_job(&options.job, 0.0, options.prime_seconds) };
     // With time to spare, none is turned away.

@@ -58,9 +58,9 @@ impl Scene {
 fn a_hot_partition_gets_readers_until_its_servers_are_not_busy_and_loses_them_when_it_cools() {
     let mut scene = Scene::new();
     assert_eq!(scene.run(60, 0.0), []);
-    let readers = scene.run(60, 1.0);
+    let readers = scene.run(60, 2.0);
     assert!((3..=5).contains(&readers.len()), "{readers:?}");
-    assert_eq!(scene.run(600, 1.0), readers);
+    assert_eq!(scene.run(600, 2.0), readers);
     assert_eq!(scene.run(200, 0.0), readers);
     assert_eq!(scene.run(200, 0.0), []);
 }
@@ -69,35 +69,35 @@ fn a_hot_partition_gets_readers_until_its_servers_are_not_busy_and_loses_them_wh
 fn heat_that_passes_sooner_than_a_copy_would_pay_gets_no_reader() {
     let mut scene = Scene { replica_bytes: 60 << 20, ..Scene::new() };
     for _ in 0..3 {
-        assert_eq!(scene.run(15, 1.0), []);
+        assert_eq!(scene.run(15, 2.0), []);
         assert_eq!(scene.run(15, 0.0), []);
     }
-    assert_ne!(scene.run(30, 1.0), []);
+    assert_ne!(scene.run(30, 2.0), []);
 }
 
 #[test]
 fn no_reader_goes_where_memory_is_short_nor_while_the_last_is_on_its_way() {
     let memory_bytes = Scene::new().cluster.metadata().servers[&ServerId(0)].memory_bytes;
-    assert_eq!(Scene { replica_bytes: memory_bytes / 14, ..Scene::new() }.run(200, 1.0), []);
+    assert_eq!(Scene { replica_bytes: memory_bytes / 14, ..Scene::new() }.run(200, 2.0), []);
 
     let mut scene = Scene::new();
-    let first = scene.run(4, 1.0);
+    let first = scene.run(4, 2.0);
     assert_eq!(first.len(), 1);
     scene.cluster.catching_up.insert(first[0]);
-    assert_eq!(scene.run(60, 1.0), first);
+    assert_eq!(scene.run(60, 2.0), first);
 }
 
 #[test]
 fn a_reader_is_retired_if_its_server_is_dead_or_drained_and_replaced_by_a_voter_placed_there() {
     let mut scene = Scene::new();
-    let [dead, drained, placed, ..] = scene.run(60, 1.0)[..] else { panic!("too few readers") };
+    let [dead, drained, placed, ..] = scene.run(60, 2.0)[..] else { panic!("too few readers") };
     scene.cluster.down.insert(dead, Duration::from_secs(10));
     scene.cluster.apply(Command::Drain(drained)).unwrap();
     let (group, from) = (scene.hot, scene.cluster.metadata().placement(scene.hot).to_vec());
     let to = from.iter().copied().chain([placed]).collect();
     scene.cluster.apply(Command::Place { group, from, to }).unwrap();
 
-    let readers = scene.run(2, 1.0);
+    let readers = scene.run(2, 2.0);
     assert!([dead, drained, placed].iter().all(|server| !readers.contains(server)));
     let twice = scene.cluster.apply(Command::AddReader(group, placed));
     assert_eq!(twice, Err(Rejection::BadPlacement));

@@ -50,7 +50,9 @@ pub(super) struct Timers {
 impl Group {
     pub fn tick(&mut self, slow: Vec<ServerId>, now: Moment, effects: &mut Effects) {
         let had_slow_leader = self.has_slow_leader();
-        self.slow = slow;
+        if std::mem::replace(&mut self.slow, slow) != self.slow {
+            tracing::info!(group = %self.id, servers = ?self.slow, "the servers that are too slow to wait for");
+        }
         if self.has_slow_leader() && !had_slow_leader {
             self.campaign_in(1);
         }

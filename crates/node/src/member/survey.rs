@@ -136,6 +136,10 @@ impl Member {
         let mut status = Status { metadata_leader, servers, partitions, warnings: Vec::new() };
         status.warnings = warnings(&status);
         status.warnings.extend(self.balance_warnings());
+        let indirect = self.cx.post.detours.indirect().filter(|&server| self.roster.is_up(server));
+        status.warnings.extend(indirect.map(|server| {
+            format!("server {} reaches server {server} only by way of another", self.cx.me)
+        }));
         for (server, pulse) in self.roster.pulses() {
             status.warnings.extend(pulse.condition.damaged.iter().map(|partition| {
                 format!("server {server} is repairing a damaged replica of partition {partition}")

@@ -118,6 +118,8 @@ pub struct Mark {
 pub struct Status {
     pub term: u64,
     pub leader: Option<ServerId>,
+    /// It has heard no leader for longer than an election takes.
+    pub is_leaderless: bool,
     pub applied: u64,
     pub checkpointed: u64,
     /// The size of the entries that a restart would apply again.

@@ -64,6 +64,7 @@ impl Group {
         });
         self.beat_soon();
         if self.node.raft.state == StateRole::Leader {
+            self.timers.leader_silent_ticks = 0;
             self.note_leader_beat();
             self.tick_leader(effects);
         } else {
@@ -96,6 +97,10 @@ impl Group {
 
     fn campaign_in(&mut self, ticks: u32) {
         (self.timers.campaign_in_ticks, self.timers.turn_ticks) = (ticks, 0);
+    }
+
+    pub(super) fn is_leaderless(&self) -> bool {
+        self.timers.leader_silent_ticks > 2 * LEADER_SILENCE_TICKS
     }
 
     fn has_slow_leader(&self) -> bool {

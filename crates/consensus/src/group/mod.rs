@@ -198,6 +198,7 @@ impl Group {
         Status {
             term: raft.term,
             leader: (raft.leader_id != 0).then(|| MemberId::from_raft(raft.leader_id).server),
+            is_leaderless: self.is_leaderless(),
             applied: self.applied(),
             checkpointed: self.checkpoint().index,
             bytes_since_checkpoint: self.bytes_since_checkpoint(),

@@ -143,7 +143,7 @@ impl Member {
         // A group that replaced this server while it was dead may have forgotten to tell it. One
         // that still has a leader is being let go in good order: writes wait for its grants.
         for id in self.replicas.those(|_| true) {
-            let is_forsaken = self.groups.status(id).is_some_and(|group| group.leader.is_none());
+            let is_forsaken = self.groups.status(id).is_some_and(|group| group.is_leaderless);
             if is_forsaken && self.is_unneeded_here(id) {
                 self.groups.retire(id);
             }

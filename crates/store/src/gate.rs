@@ -12,7 +12,10 @@ use std::time::{Duration, Instant};
 /// four times as long, since all of a collection's walks may be slow.
 const PATIENCE: Duration = Duration::from_micros(500);
 /// After changes have taken this long, the walks that wait get as long for themselves.
-const MAX_CLOSED: Duration = Duration::from_micros(500);
+const SPELL: Duration = Duration::from_micros(500);
+/// Changes may go on for as long as they had to wait, up to this. Otherwise they would all but stop
+/// on an overloaded machine, where every closing meets a straggler.
+const MAX_SPELL: Duration = Duration::from_millis(4);
 
 #[derive(Default)]
 pub struct Gate {
@@ -24,6 +27,8 @@ pub struct Gate {
 #[derive(Default)]
 struct State {
     closed_since: Option<Instant>,
+    /// How long the gate last took to close.
+    delay: Duration,
     waiting: usize,
     /// The walks under way, in two shifts: the present one, and the stragglers of the last.
     walks: [usize; 2],
@@ -54,14 +59,15 @@ impl Gate {
     pub fn close(&self) {
         let mut state = self.lock();
         if let Some(since) = state.closed_since {
-            if state.waiting == 0 || since.elapsed() < MAX_CLOSED {
+            if state.waiting == 0 || since.elapsed() < state.delay.clamp(SPELL, MAX_SPELL) {
                 return;
             }
             self.admit(state);
-            std::thread::sleep(MAX_CLOSED);
+            std::thread::sleep(SPELL);
             state = self.lock();
         }
         let mut patience = PATIENCE;
+        let asked = Instant::now();
         state.is_keeper_waiting = true;
         loop {
             let shift = state.shift;
@@ -76,11 +82,20 @@ impl Gate {
             state = self.emptied.wait_while(self.lock(), has_walks).expect(SOUND);
             patience *= 4;
         }
+        state.delay = asked.elapsed();
         (state.closed_since, state.is_keeper_waiting) = (Some(Instant::now()), false);
     }
 
     pub fn open(&self) {
         self.admit(self.lock());
+    }
+
+    /// Opens the gate for a moment's work that changes nothing, unless it is too hard to close.
+    pub fn ease(&self) {
+        let state = self.lock();
+        if state.delay < PATIENCE {
+            self.admit(state);
+        }
     }
 
     fn admit(&self, mut state: MutexGuard<State>) {

@@ -103,7 +103,7 @@ impl SharedIndex {
 
     /// For the thread that writes, before anything slow that walks need not wait for.
     pub fn open_gate(&self) {
-        self.gate.open();
+        self.gate.ease();
     }
 
     /// Marks an id's vertex before it is inserted, or with `None` confirms it. A confirmed vertex

@@ -224,6 +224,25 @@ impl Graph {
         });
     }
 
+    /// As [`Shelf::add_edge`]. Nearly all changes are these, so they skip the work of the general case.
+    pub(crate) fn add_edge(
+        &mut self,
+        from: Address,
+        to: Address,
+        evicted: Option<usize>,
+        position: usize,
+    ) {
+        let (id, index) = ShelfId::of(from);
+        let shelf = self.shelf_mut(id);
+        let old_entries = shelf.palette().len();
+        let Some(position) = shelf.add_edge(index, to, evicted, position) else { return };
+        self.note(id, |changes, shelf| {
+            changes.extend_palette(&shelf.palette()[old_entries..]);
+            evicted.into_iter().for_each(|evicted| changes.remove_edge(index, evicted as u8));
+            changes.add_edge(index, position as u8, shelf.edges(index)[position]);
+        });
+    }
+
     pub(crate) fn compact_palette(&mut self, id: ShelfId) {
         self.shelf_mut(id).compact_palette();
         self.note(id, |changes, _| changes.compact_palette());

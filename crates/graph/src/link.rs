@@ -50,8 +50,8 @@ impl Graph {
 
     /// The costly half of [`Self::link`], which changes nothing. `None` if the edge is not wanted.
     pub fn plan_link(&self, from: Address, to: Neighbour) -> Option<Splice> {
-        let mut targets = self.edges_without(from, to.address)?;
-        targets.push(to.address);
+        let (shelf, index) = self.linkable(from, to.address)?;
+        let mut targets: Overfull<Address> = shelf.neighbours(index).chain([to.address]).collect();
         let is_remote = |target: &Address| !self.holds(target.cell);
         let survey = Survey::new(self, from, &targets);
         survey.sort(&mut targets, is_remote(&to.address).then_some(to.distance));
@@ -76,21 +76,20 @@ impl Graph {
 
     /// Carries out a plan. If the vertex's edges have changed since, the last of them gives way.
     pub fn splice(&mut self, from: Address, to: Address, splice: Splice) {
-        let Some(mut targets) = self.edges_without(from, to) else { return };
-        if targets.len() == self.max_degree() {
-            let evicted = targets.iter().position(|&target| Some(target) == splice.evicted);
-            targets.remove(evicted.unwrap_or(targets.len() - 1));
-        }
-        targets.insert(targets.len().min(splice.position.into()), to);
-        self.set_neighbours(from, &targets);
+        let Some((shelf, index)) = self.linkable(from, to) else { return };
+        let degree = shelf.edges(index).len();
+        let planned = || splice.evicted.and_then(|evicted| shelf.position_of_edge(index, evicted));
+        let evicted = (degree == self.max_degree()).then(|| planned().unwrap_or(degree - 1));
+        self.add_edge(from, to, evicted, splice.position.into());
     }
 
-    /// The edges of a live vertex that could have one to `to`, and has not.
-    fn edges_without(&self, from: Address, to: Address) -> Option<Overfull<Address>> {
-        let (shelf, index) =
-            self.find(from).filter(|(shelf, index)| shelf.state(*index).is_live())?;
-        let targets: Overfull<Address> = shelf.neighbours(index).collect();
-        (from != to && !targets.contains(&to)).then_some(targets)
+    /// A live vertex that could have an edge to `to`, and has not.
+    fn linkable(&self, from: Address, to: Address) -> Option<(&Shelf, usize)> {
+        self.find(from).filter(|&(shelf, index)| {
+            from != to
+                && shelf.state(index).is_live()
+                && shelf.position_of_edge(index, to).is_none()
+        })
     }
 }
 

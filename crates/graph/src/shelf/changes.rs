@@ -92,12 +92,20 @@ impl Changes {
             self.begin(SET_EDGES, index).put(&(new.len() as u8)).put(new);
             return;
         }
-        for position in removed.iter().rev() {
-            self.begin(REMOVE_EDGE, index).put(position);
+        for &position in removed.iter().rev() {
+            self.remove_edge(index, position);
         }
         for position in added {
-            self.begin(ADD_EDGE, index).put(&position).put(&new[usize::from(position)]);
+            self.add_edge(index, position, new[usize::from(position)]);
         }
+    }
+
+    pub(crate) fn remove_edge(&mut self, index: usize, position: u8) {
+        self.begin(REMOVE_EDGE, index).put(&position);
+    }
+
+    pub(crate) fn add_edge(&mut self, index: usize, position: u8, edge: Edge) {
+        self.begin(ADD_EDGE, index).put(&position).put(&edge);
     }
 
     fn begin(&mut self, kind: u16, index: usize) -> &mut Self {

@@ -86,6 +86,34 @@ impl Shelf {
         prefetch(self.list(index));
     }
 
+    /// Where a vertex has its edge to `target`. The palette is read only where the index matches.
+    pub(crate) fn position_of_edge(&self, index: usize, target: Address) -> Option<usize> {
+        let (shelf, wanted) = ShelfId::of(target);
+        let is_it = |edge: &Edge| edge.index() == wanted && self.palette[edge.entry()] == shelf;
+        self.edges(index).iter().position(is_it)
+    }
+
+    /// Removes the edge at `evicted`, and adds one as near to `position` as can be. Returns where
+    /// that is, or `None`, with nothing changed, if the palette has no room.
+    pub(crate) fn add_edge(
+        &mut self,
+        index: usize,
+        target: Address,
+        evicted: Option<usize>,
+        position: usize,
+    ) -> Option<usize> {
+        let edge = self.edge_to(target)?;
+        let mut edges = ArrayVec::<Edge, DEGREE_LIMIT>::try_from(self.edges(index))
+            .expect("the degree is within its limit");
+        if let Some(evicted) = evicted {
+            edges.remove(evicted);
+        }
+        let position = position.min(edges.len());
+        edges.insert(position, edge);
+        self.set_edges(index, &edges);
+        Some(position)
+    }
+
     /// Replaces a vertex's edges. One that the palette has no room for is left out.
     pub(crate) fn set_neighbours(&mut self, index: usize, targets: &[Address]) {
         assert!(targets.len() <= self.max_degree);

@@ -3,6 +3,7 @@
 //! That costs a pass over the whole partition, so it is paced by how much has been deleted: its cost
 //! per write is then the same at any size and any rate. A slow timer mops up after the last write.
 
+use std::f64::consts::GOLDEN_RATIO;
 use std::time::Duration;
 
 use trellis_types::Moment;
@@ -86,10 +87,13 @@ impl Upkeep {
         let (graph, reclaim) = (&state.index.read().graph, &state.ledger.reclaim);
         let counts = graph.counts();
         let round_slots = (RECLAIM_SHARE * counts.live() as f64).max(MIN_ROUND_SLOTS);
-        let overdue = counts.tombstones > 0 && cx.now >= self.last_round + MOP_UP_AFTER;
+        // Every replica looks through its palettes for each round, so they must not all begin at once.
+        let stagger = 0.75 + (f64::from(state.partition.0) * GOLDEN_RATIO).fract() / 2.0;
+        let mop_up_at = self.last_round + MOP_UP_AFTER.mul_f64(stagger);
+        let overdue = counts.tombstones > 0 && cx.now >= mop_up_at;
         if reclaim.is_in_round() {
             self.last_round = cx.now;
-        } else if counts.tombstones as f64 >= round_slots || overdue {
+        } else if counts.tombstones as f64 >= stagger * round_slots || overdue {
             proposals.push_lazily(Command::Condemn, cx.now);
         }
 

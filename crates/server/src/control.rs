@@ -20,6 +20,7 @@ use crate::calibrate::recalibrate;
 use crate::inbox::{Caller, Event};
 use crate::jobs::Jobs;
 use crate::peers::Peers;
+use crate::priority::Priority;
 use crate::searcher::Searchers;
 
 /// The mean time between turns never falls below this. A write takes about a dozen in a row.
@@ -75,7 +76,7 @@ impl Control {
     }
 
     pub fn run(mut self) -> io::Result<()> {
-        crate::promptness::ask_for_short_slices();
+        Priority::Prompt.assume();
         let mut ready = Events::with_capacity(1024);
         loop {
             self.wait(&mut ready)?;

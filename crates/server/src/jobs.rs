@@ -10,10 +10,7 @@ use parking_lot::{Condvar, Mutex};
 use trellis_node::{Done, Input, Job, Lane};
 
 use crate::inbox::{Event, Inbox};
-
-/// Background work gets about a third of a search thread's share of a busy core. Any less, and a
-/// checkpoint might never end under overload.
-const BACKGROUND_NICENESS: i32 = 5;
+use crate::priority::Priority;
 
 /// The queues have no bound of their own, because the node bounds the jobs that it has out.
 pub struct Jobs {
@@ -50,12 +47,8 @@ impl Jobs {
             for _ in 0..threads {
                 let (queue, inbox) = (queue.clone(), inbox.clone());
                 thread::Builder::new().name(name.into()).spawn(move || {
-                    if matches!(lane, Lane::Transfer | Lane::Slow) {
-                        // On Linux this concerns the calling thread alone. A refusal does no harm.
-                        let _ = rustix::process::nice(BACKGROUND_NICENESS);
-                    } else {
-                        crate::promptness::ask_for_short_slices();
-                    }
+                    let can_wait = matches!(lane, Lane::Transfer | Lane::Slow);
+                    if can_wait { Priority::Background } else { Priority::Prompt }.assume();
                     if lane == Lane::Slow {
                         trellis_store::RealDisk::write_in_background();
                     }

@@ -21,7 +21,7 @@ mod listener;
 mod memory;
 mod peers;
 #[allow(unsafe_code)]
-mod promptness;
+mod priority;
 mod refusals;
 mod reservation;
 mod searcher;

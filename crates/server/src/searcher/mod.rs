@@ -24,6 +24,7 @@ use self::driver::Driver;
 pub use self::links::BATON_PREFIX;
 use self::recall::Watches;
 use crate::api::Client;
+use crate::priority::Priority;
 use crate::transport::{Stream, Transport};
 
 type Callback<T> = Box<dyn FnOnce(T) + Send>;
@@ -151,6 +152,7 @@ impl Searchers {
             });
             let (setup, searchers, watches) = (setup.clone(), searchers.clone(), watches.clone());
             thread::Builder::new().name(format!("search-{number}")).spawn(move || {
+                Priority::Search.assume();
                 let tasks = LocalSet::new();
                 let run = async move {
                     Driver::new(number, setup, searchers, watches, reader, report).run(inbox).await

@@ -126,6 +126,9 @@ impl Peers {
             let has_ended = ready.is_error() || ready.is_readable() && link.has_ended();
             if has_ended { self.close(token) } else { link.flush() }
         } else if let Some((stream, decoder)) = self.incoming.get_mut(&token) {
+            // Nothing flows back to carry acknowledgements, so the kernel would spend a packet on
+            // each message. This makes it wait for a second, but lapses whenever none comes.
+            let _ = SockRef::from(&stream.tcp).set_tcp_quickack(false);
             let is_open = loop {
                 match stream.read(&mut self.buffer) {
                     Ok(0) => break false,

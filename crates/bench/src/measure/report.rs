@@ -127,6 +127,17 @@ impl Observed {
         self.score_within(&scorer, &scorer.radii(&self.searches.samples, &self.ledger))
     }
 
+    /// Like [`Self::score`], but a trial that has failed whatever its recall gets none, because
+    /// exact search over 100M rows takes about as long as a hold. Its distances are still checked.
+    pub fn score_unless_failed(&self, target: &Target, queries: &Queries) -> Report {
+        let anywhere = vec![f32::INFINITY; self.searches.samples.len()];
+        let mut report = self.score_within(&self.scorer(target, queries), &anywhere);
+        report.figures.recall = None;
+        report.windows.iter_mut().for_each(|window| window.recall = None);
+        report.unmet = conditions::unmet(&report.figures, report.p99_under_ms);
+        if report.unmet.is_empty() { self.score(target, queries) } else { report }
+    }
+
     pub fn scorer<'a>(&self, target: &'a Target, queries: &'a Queries) -> Scorer<'a> {
         let k = self.trial.asking.k as usize;
         Scorer { schema: target.schema, k, vectors: &target.vectors, queries }

@@ -6,7 +6,7 @@ use super::Finding;
 use crate::args::Run;
 use crate::data::{Queries, Shape};
 use crate::load::{Pace, Trial};
-use crate::measure::Report;
+use crate::measure::{Observed, Report};
 use crate::target::Target;
 
 pub fn run(options: &Run) -> Result<Report> {
@@ -21,10 +21,16 @@ pub fn run(options: &Run) -> Result<Report> {
 
 /// Runs a trial from rest, on queries that have not been asked before, and scores it.
 pub fn hold(target: &mut Target, trial: &Trial, shape: Shape) -> Result<Report> {
+    let (observed, queries) = observe(target, trial, shape)?;
+    Ok(observed.score(target, &queries))
+}
+
+/// Like [`hold`], but leaves the scoring to the caller.
+pub fn observe(target: &mut Target, trial: &Trial, shape: Shape) -> Result<(Observed, Queries)> {
     target.settle()?;
     let queries = Queries::Endless(target.new_traffic(shape)?);
     let trial = Trial { generators: 1 + target.assistants.len() as u64, ..*trial };
-    Ok(trial.run(target, &queries)?.score(target, &queries))
+    Ok((trial.run(target, &queries)?, queries))
 }
 
 impl Finding for Report {

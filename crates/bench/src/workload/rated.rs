@@ -6,7 +6,7 @@ use anyhow::{Result, anyhow};
 use serde::Serialize;
 
 use super::Finding;
-use super::job::hold;
+use super::job::{hold, observe};
 use crate::args::Rated;
 use crate::data::Shape;
 use crate::load::{Pace, Trial};
@@ -54,7 +54,8 @@ pub fn run(options: &Rated) -> Result<Rating> {
             Stage::Hold => Trial::of_job(&options.job, per_s, options.seconds),
         };
         let mut attempt = || -> Result<Report> {
-            let report = hold(&mut target, &trial, traffic)?;
+            let (observed, queries) = observe(&mut target, &trial, traffic)?;
+            let report = observed.score_unless_failed(&target, &queries);
             eprintln!("{}", report.summary());
             Ok(report)
         };

@@ -217,7 +217,7 @@ fn writes_that_a_lost_partition_left_half_done_hold_up_no_others() {
     insert(&mut cluster, 1000..3000);
     let down = [ServerId(0), ServerId(2)];
     down.into_iter().for_each(|server| cluster.crash(server));
-    // Nobody knows yet, so these begin. The last of them leave ids whose old vectors cannot go.
+    // Nobody knows yet, so these begin. Some overwrites stick fast at dropping the old vector.
     let (via, began) = (ServerId(3), cluster.now);
     let lost = |partition| partition == PartitionId(1);
     let mut vectors = std::iter::repeat_with(|| cluster.vector()).take(100).collect::<Vec<_>>();

@@ -45,8 +45,15 @@ impl Member {
         let placement = self.metadata.placement(id);
         let purpose =
             if matches!(arrival, Arrival::First(_)) { Purpose::Start } else { Purpose::Repair };
-        // A voter that the placement has given up may still be needed for a majority.
-        let can_begin = (placement.contains(&self.cx.me) || purpose == Purpose::Repair)
+        // A voter that the placement has given up may still be needed for a majority. So may a
+        // founder that was away when an empty partition began.
+        let is_needed = match &arrival {
+            Arrival::First(origin) => {
+                origin.manifest.is_empty() && self.groups.leader(id).is_none()
+            }
+            Arrival::Snapshot(_) | Arrival::Loan { .. } => true,
+        };
+        let can_begin = (placement.contains(&self.cx.me) || is_needed)
             && self.layout_of(id).is_some()
             && !self.pulse.condition.disk_full
             && self.replicas.doing(Chore::Arrive) < MAX_ARRIVALS;

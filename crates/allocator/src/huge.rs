@@ -67,7 +67,7 @@ pub(super) unsafe fn dealloc(object: *mut u8, layout: Layout) {
 /// # Safety
 /// The object's contents are lost.
 unsafe fn give_back(object: *mut u8, bytes: usize) {
-    let page = rustix::param::page_size();
+    let page = page_bytes();
     let (start, end) =
         (object.addr().next_multiple_of(page), (object.addr() + bytes) / page * page);
     if start < end {
@@ -79,7 +79,7 @@ unsafe fn give_back(object: *mut u8, bytes: usize) {
 
 /// Asks for huge pages under an object of any allocator.
 pub(super) fn prefer_huge_pages(object: *mut u8, bytes: usize) {
-    let page = rustix::param::page_size();
+    let page = page_bytes();
     let start = object.addr() / page * page;
     advise(object.with_addr(start), object.addr() + bytes - start, libc::MADV_HUGEPAGE);
 }
@@ -95,6 +95,11 @@ fn advise(start: *mut u8, bytes: usize, advice: i32) {
     assert!(advice == libc::MADV_HUGEPAGE || advice == libc::MADV_NOHUGEPAGE);
     // SAFETY: advice about the size of pages changes no contents, and may fail with no harm.
     unsafe { libc::madvise(start.cast(), bytes, advice) };
+}
+
+fn page_bytes() -> usize {
+    // SAFETY: `sysconf` takes no pointer, and does not allocate.
+    unsafe { libc::sysconf(libc::_SC_PAGESIZE) as usize }
 }
 
 /// Where the heap gets its memory.
@@ -137,6 +142,6 @@ unsafe impl dlmalloc::Allocator for Segments {
     }
 
     fn page_size(&self) -> usize {
-        rustix::param::page_size()
+        page_bytes()
     }
 }

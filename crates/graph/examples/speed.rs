@@ -72,7 +72,7 @@ fn measure_codes(points: &[Vec<f32>]) {
     time("encode", points, |point| encode(point, shelf.anchor(), &mut code));
     time("prepare", points, |point| scorer.prepare(Scoring::L2, point, shelf.anchor()));
     time("score 1000", points, |_| (0..1000).map(|i| scorer.score(shelf.code(i))).sum::<f32>());
-    time("scan 1000", points, |_| shelf.scan(&scorer, 0..1000, |_, score| _ = black_box(score)));
+    time("scan 1000", points, |_| drop(black_box(shelf.scan(&scorer, 1000))));
 
     let error = |(index, point): (usize, &Vec<f32>)| {
         squared_distance(point, &shelf.point(index)) / squared_distance(point, shelf.anchor())

@@ -129,11 +129,11 @@ impl Graph {
         let mut nearest = (f32::INFINITY, self.entry(stray.cell).expect("a stray is wired"));
         for shelf in self.shelves(stray.cell) {
             let scorer = Scorer::new(Scoring::L2, &point, shelf.anchor());
-            shelf.scan(&scorer, 0..shelf.slots(), |index, distance| {
+            for (index, distance) in shelf.scan(&scorer, shelf.slots()).into_iter().enumerate() {
                 if distance < nearest.0 && eligible(shelf.id().address(index)) {
                     nearest = (distance, shelf.id().address(index));
                 }
-            });
+            }
         }
         nearest.1
     }

@@ -6,10 +6,10 @@
 //! right for other data, because the threshold that it is compared with is calibrated.
 
 use rustc_hash::FxHashMap;
-use trellis_types::CellId;
+use trellis_types::{CellId, PartitionId};
 use trellis_vector::{Scoring, prefetch};
 
-use crate::baton::Baton;
+use crate::baton::{Baton, Lead};
 use crate::layout::Layout;
 
 /// The gain of a partition that a search cannot be complete without.
@@ -36,39 +36,46 @@ pub(crate) fn estimate(baton: &mut Baton, layout: &Layout, point: &[f32]) {
         Scoring::Dot => 4.5 * (nearest.farthest - nearest.home),
     };
     let weigh = |cell: CellId| {
-        let partition = layout.partition_of(cell).expect("other leads were dropped");
         let excess = scoring.score(point, layout.router.centroid(cell)) - nearest.home;
-        (partition, (-FALL * excess.max(0.0) / scale.max(f32::MIN_POSITIVE)).exp())
+        (-FALL * excess.max(0.0) / scale.max(f32::MIN_POSITIVE)).exp()
     };
 
-    leads.retain(|lead| layout.partition_of(lead.address.cell).is_some());
-    let mut cells = FxHashMap::with_capacity_and_hasher(leads.len(), Default::default());
-    for lead in leads.iter() {
-        cells.entry(lead.address.cell).or_insert_with_key(|&cell| {
+    // Each cell that leads go into is weighed once, when all of their centroids are on their way.
+    let mut cells: Vec<(CellId, PartitionId)> = Vec::with_capacity(leads.len());
+    let mut numbers = FxHashMap::with_capacity_and_hasher(leads.len(), Default::default());
+    let number_cell = |lead: &Lead| {
+        *numbers.entry(lead.address.cell).or_insert_with_key(|&cell| {
+            cells.push((cell, layout.partition_of(cell)?));
             prefetch(layout.router.centroid(cell));
-            None
-        });
-    }
-    let mut gains = Vec::new();
-    let mut add_unless_drained = |partition, gain| {
-        if !drained.contains(&partition) {
-            add(&mut gains, partition, gain);
-        }
+            Some(cells.len() as u32 - 1)
+        })
     };
+    let mut cell_of_lead = leads.iter().map(number_cell).collect::<Vec<_>>().into_iter();
+    let weights: Vec<f32> = cells.iter().map(|&(cell, _)| weigh(cell)).collect();
+
+    let mut sums = vec![0.0; cells.len()];
+    let mut parent = (f32::NAN, 0.0);
+    leads.retain(|lead| {
+        // A vertex's leads are adjacent.
+        if parent.0 != lead.parent_score {
+            let rank = beam.partition_point(|parent| parent.score < lead.parent_score);
+            parent = (lead.parent_score, BEST_LEAD / (1.0 + rank as f32 / k as f32));
+        }
+        cell_of_lead.next().flatten().is_some_and(|cell| {
+            let gain = parent.1 * weights[cell as usize];
+            sums[cell as usize] += gain;
+            gain >= NEGLIGIBLE
+        })
+    });
+
     // A lead into a drained partition draws the baton nowhere, but a later holder that has the
     // partition anyway follows it.
-    leads.retain(|lead| {
-        let rank = beam.partition_point(|parent| parent.score < lead.parent_score);
-        let cell = lead.address.cell;
-        let weighed = cells.get_mut(&cell).expect("entered above");
-        let (partition, weight) = *weighed.get_or_insert_with(|| weigh(cell));
-        let gain = BEST_LEAD * weight / (1.0 + rank as f32 / k as f32);
-        add_unless_drained(partition, gain);
-        gain >= NEGLIGIBLE
-    });
+    let mut gains = Vec::with_capacity(32);
+    cells.iter().zip(sums).for_each(|(&(_, partition), sum)| add(&mut gains, partition, sum));
     if beam.len() < fewest {
-        layout.partitions_in_use().iter().for_each(|used| add_unless_drained(used.id, CERTAIN));
+        layout.partitions_in_use().iter().for_each(|used| add(&mut gains, used.id, CERTAIN));
     }
+    gains.retain(|(partition, _)| !drained.contains(partition));
     let home = baton.homes.first().map(|home| (home, CERTAIN));
     let close = baton.seeds.iter().filter(|seed| seed.is_close);
     for (&cell, gain) in home.into_iter().chain(close.map(|seed| (&seed.cell, 4.0 * BEST_LEAD))) {

@@ -82,7 +82,7 @@ pub(crate) struct Site<'a> {
 #[derive(Default)]
 pub(crate) struct Scratch {
     /// The shelves that the walk has heard of, here or not, numbered in that order.
-    numbers: FxHashMap<ShelfId, u32>,
+    numbers: FxHashMap<u64, u32>,
     heard_of: Vec<ShelfId>,
     scorers: Vec<Scorer>,
     /// A bit for each vertex. All are set on a shelf that is elsewhere, so none of those is scored.
@@ -154,12 +154,17 @@ impl<'a> Terrain<'a> {
     #[inline]
     pub fn mention(&mut self, address: Address) -> Vertex {
         let (id, index) = ShelfId::of(address);
-        let Scratch { numbers, heard_of, .. } = self.scratch;
-        let number = *numbers.entry(id).or_insert_with(|| {
-            heard_of.push(id);
-            heard_of.len() as u32 - 1
-        });
-        Vertex::new(number as usize, index)
+        let key = u64::from(id.cell.0) | u64::from(id.number) << 32;
+        let number = self.scratch.numbers.get(&key).copied();
+        Vertex::new(number.unwrap_or_else(|| self.hear_of(id, key)) as usize, index)
+    }
+
+    #[inline(never)]
+    fn hear_of(&mut self, id: ShelfId, key: u64) -> u32 {
+        let number = self.scratch.heard_of.len() as u32;
+        self.scratch.heard_of.push(id);
+        self.scratch.numbers.insert(key, number);
+        number
     }
 
     /// Finds all shelves that have been mentioned. Each takes a chain of cache misses, and in a

@@ -1,9 +1,11 @@
 //! One holder's turn with the baton: seed the beam, expand every local candidate, and note the edges
 //! that lead elsewhere. It works on codes in memory alone and never waits.
 
+use std::array::from_fn;
+
 use trellis_graph::State;
 use trellis_types::{Address, CellId, Moment, PartitionId};
-use trellis_vector::{Scoring, decode, fingerprint, prefetch};
+use trellis_vector::{Scorer, Scoring, TOGETHER, decode, fingerprint, prefetch};
 
 use crate::baton::{Baton, Lead, Purpose, Scored};
 use crate::beam::{Beam, Candidate, Origin};
@@ -73,6 +75,8 @@ struct Walk<'a> {
     edges: Vec<(Vertex, f32)>,
     /// Those that have been found to lead elsewhere.
     leads: Vec<(Vertex, f32)>,
+    /// Those that are here and new, on their way from memory.
+    codes: Vec<(Vertex, &'a [u8])>,
 }
 
 impl<'a> Walk<'a> {
@@ -84,7 +88,7 @@ impl<'a> Walk<'a> {
         }
         let ignored = baton.ignore.and_then(|address| terrain.find(address));
         let [edges, leads] = [256, 1024].map(Vec::with_capacity);
-        Self { baton, terrain, beam, ignored, edges, leads }
+        Self { baton, terrain, beam, ignored, edges, leads, codes: Vec::with_capacity(128) }
     }
 
     /// Looks in those of the query's homes whose turn it is, if they are here. Returns the vertices
@@ -179,11 +183,11 @@ impl<'a> Walk<'a> {
         for shelf in shelves {
             let site = self.terrain.open(shelf);
             let share = (shelf.slots() * SCAN_SLOTS).div_ceil(slots.max(SCAN_SLOTS));
-            let mut scores = vec![0.0; share];
-            shelf.scan(self.terrain.scorer(site), 0..share, |index, score| scores[index] = score);
+            let scores = shelf.scan(self.terrain.scorer(site), share);
 
             // The runs with the best scores go first, and the bound that they set spares the rest.
-            let lowest = |run: &[f32]| run.iter().copied().fold(f32::INFINITY, f32::min);
+            let lowest =
+                |run: &[f32]| run.iter().fold(f32::INFINITY, |a, &b| if b < a { b } else { a });
             let mut runs: Vec<(f32, usize)> = scores.chunks(RUN).map(lowest).zip(0..).collect();
             runs.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
             for (lowest, run) in runs {
@@ -248,20 +252,23 @@ impl<'a> Walk<'a> {
         sift(&mut edges, 0, |(vertex, _)| terrain.see(vertex));
 
         terrain.prefetch_anchors();
-        edges.retain(|&(vertex, _)| {
+        for (vertex, _) in edges.drain(..) {
             let shelf = terrain.site(vertex).shelf;
             // A replica that lags behind another may not have the target of the other's newest edge.
-            let exists = vertex.index() < shelf.slots();
-            if exists {
-                shelf.prefetch_row(vertex.index());
+            if vertex.index() < shelf.slots() {
+                let code = shelf.code(vertex.index());
+                prefetch(code);
+                self.codes.push((vertex, code));
             }
-            exists
-        });
-        terrain.prepare();
-        for (vertex, score) in &mut edges {
-            let code = terrain.site(*vertex).shelf.code(vertex.index());
-            *score = terrain.scorer(vertex.site()).score(code);
         }
+        terrain.prepare();
+        for codes in self.codes.chunks(TOGETHER) {
+            let code = |i: usize| codes[i.min(codes.len() - 1)];
+            let scored: [_; TOGETHER] = from_fn(|i| (terrain.scorer(code(i).0.site()), code(i).1));
+            let scores = Scorer::score_together(&scored);
+            edges.extend(codes.iter().map(|&(vertex, _)| vertex).zip(scores));
+        }
+        self.codes.clear();
         sift(&mut edges, 0, |(_, score)| score < self.beam.bound());
         edges.drain(..).for_each(|(vertex, score)| self.offer(vertex, score));
         self.edges = edges;
@@ -426,11 +433,11 @@ impl<'a> Walk<'a> {
 /// As `retain` from `start` on, but with no branch on the verdict, which here is a coin's toss.
 #[inline]
 fn sift<T: Copy>(items: &mut Vec<T>, start: usize, mut keep: impl FnMut(T) -> bool) {
-    let mut kept = start;
-    for position in start..items.len() {
-        let item = items[position];
-        items[kept] = item;
+    let (rest, mut kept) = (&mut items[start..], 0);
+    for position in 0..rest.len() {
+        let item = rest[position];
+        rest[kept] = item;
         kept += usize::from(keep(item));
     }
-    items.truncate(kept);
+    items.truncate(start + kept);
 }

@@ -22,5 +22,5 @@ pub use columns::{COLUMNS, Columns, Table};
 pub use distance::{Scoring, dot, squared_distance};
 pub use kmeans::{Clustering, kmeans, mean};
 pub use scorer::Scorer;
-pub use simd::prefetch;
+pub use simd::{TOGETHER, prefetch};
 pub use space::{BadVector, Space, fingerprint};

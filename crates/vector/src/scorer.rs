@@ -8,12 +8,11 @@ use std::array::from_fn;
 
 use crate::code::{MIDDLE, SCALAR_BYTES, Scalars, code_bytes};
 use crate::distance::{Scoring, sum};
-use crate::simd::{Kernel, widest};
+use crate::simd::{TOGETHER, weigh, weigh_rows, widest};
 
 /// A query prepared for the codes of one anchor. Prepare it again to reuse its buffer.
 #[derive(Clone, Debug, Default)]
 pub struct Scorer {
-    kernel: Kernel,
     scoring: Scoring,
     weights: Vec<i8>,
     /// The score of the anchor itself.
@@ -62,21 +61,34 @@ impl Scorer {
     /// The estimated score of a code's point. Under L2 it may fall a little below zero.
     #[inline]
     pub fn score(&self, code: &[u8]) -> f32 {
-        self.finish(code, self.kernel.weigh(&code[SCALAR_BYTES..], &self.weights))
+        Self::score_together(&[(self, code)])[0]
     }
 
-    /// Calls `visit` with the position and estimate of each code in `rows`. A row is `row_bytes`
-    /// long and ends with its code.
+    /// Scores up to [`TOGETHER`] codes, each with its own scorer, for the price of one.
     #[inline]
-    pub fn scan(&self, rows: &[u8], row_bytes: usize, mut visit: impl FnMut(usize, f32)) {
-        const BATCH: usize = 32;
+    pub fn score_together(codes: &[(&Self, &[u8])]) -> [f32; TOGETHER] {
+        let codes: [_; TOGETHER] = from_fn(|i| codes[i.min(codes.len() - 1)]);
+        let levels = from_fn(|i| &codes[i].1[SCALAR_BYTES..]);
+        let sums = weigh(levels, from_fn(|i| &codes[i].0.weights[..]));
+        from_fn(|i| codes[i].0.finish(codes[i].1, sums[i]))
+    }
+
+    /// Appends the estimate of each code in `rows`. A row is `row_bytes` long and ends with its code.
+    pub fn scan(&self, rows: &[u8], row_bytes: usize, scores: &mut Vec<f32>) {
         let code_start = row_bytes - SCALAR_BYTES - self.weights.len() / 2;
-        let mut sums = [0; BATCH];
-        for (batch, rows) in rows.chunks(BATCH * row_bytes).enumerate() {
-            self.kernel.weigh_rows(rows, row_bytes, &self.weights, &mut sums);
-            for (i, (row, &sum)) in rows.chunks_exact(row_bytes).zip(&sums).enumerate() {
-                visit(batch * BATCH + i, self.finish(&row[code_start..], sum));
+        scores.reserve(rows.len() / row_bytes);
+        let rest = weigh_rows(rows, row_bytes, &self.weights, |rows, sums| {
+            let mut batch = [0.0; TOGETHER];
+            for (i, score) in batch.iter_mut().enumerate() {
+                *score = self.finish(&rows[i * row_bytes + code_start..], sums[i]);
             }
+            scores.extend(batch);
+        });
+        if !rest.is_empty() {
+            let count = rest.len() / row_bytes;
+            let code = |i: usize| &rest[i.min(count - 1) * row_bytes..][code_start..row_bytes];
+            let codes: [_; TOGETHER] = from_fn(|i| (self, code(i)));
+            scores.extend(&Self::score_together(&codes)[..count]);
         }
     }
 

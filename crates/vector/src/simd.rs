@@ -2,6 +2,8 @@
 
 #![allow(unsafe_code)]
 
+use std::array::from_fn;
+
 /// Compiles a function for AVX-512, AVX2 and the baseline, and calls the widest that the CPU has.
 /// Rust never reorders or fuses floating-point operations, so the three agree to the bit.
 macro_rules! widest {
@@ -38,76 +40,60 @@ pub(crate) use widest;
 #[inline(always)]
 pub fn prefetch<T: ?Sized>(value: &T) {
     const LINE: usize = 64;
-    let start = std::ptr::from_ref(value).cast::<i8>();
-    let span = start.addr() % LINE + size_of_val(value).min(512);
-    for _offset in (0..span).step_by(LINE) {
-        // SAFETY: SSE is part of x86-64, and a prefetch has no effect that a program can see.
-        #[cfg(target_arch = "x86_64")]
-        unsafe {
-            use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-            _mm_prefetch::<_MM_HINT_T1>(start.wrapping_add(_offset));
-        }
+    let (start, bytes) = (std::ptr::from_ref(value).cast::<i8>(), size_of_val(value).min(8 * LINE));
+    prefetch_line(start);
+    if bytes > 8 {
+        (LINE..bytes).step_by(LINE).for_each(|offset| prefetch_line(start.wrapping_add(offset)));
+        prefetch_line(start.wrapping_add(bytes - 1));
     }
 }
 
-/// The dot product of packed 4-bit levels with 8-bit weights, in instructions that this CPU has.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Kernel(Instructions);
-
-#[derive(Clone, Copy, Debug)]
-enum Instructions {
-    Portable,
+#[inline(always)]
+fn prefetch_line(_address: *const i8) {
+    // SAFETY: SSE is part of x86-64, and a prefetch has no effect that a program can see.
     #[cfg(target_arch = "x86_64")]
-    Avx2,
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(_address);
+    }
+}
+
+/// How many codes are scored at once. Summing across a register costs as much as a short
+/// dot product does, and eight registers can be summed together for the price of two.
+pub const TOGETHER: usize = 8;
+
+/// The dot products of packed 4-bit levels with 8-bit weights. Each `weights` has one entry for each
+/// low half of its `levels`, then one for each high half. All `levels` are equally long.
+#[inline]
+pub(crate) fn weigh(levels: [&[u8]; TOGETHER], weights: [&[i8]; TOGETHER]) -> [i32; TOGETHER] {
     #[cfg(target_arch = "x86_64")]
-    Vnni,
+    if is_x86_feature_detected!("avx2") {
+        // SAFETY: the CPU has the feature.
+        return unsafe { x86::weigh(levels, weights) };
+    }
+    from_fn(|i| weigh_portable(levels[i], weights[i]))
 }
 
-impl Default for Kernel {
-    fn default() -> Self {
-        Self::available().next().expect("the portable kernel runs anywhere")
+/// Weighs the levels that end each row, [`TOGETHER`] rows at a time, and passes those rows and their
+/// sums to `finish`. Returns the rows that are left over.
+#[inline]
+pub(crate) fn weigh_rows<'a>(
+    rows: &'a [u8],
+    row_bytes: usize,
+    weights: &[i8],
+    mut finish: impl FnMut(&[u8], [i32; TOGETHER]),
+) -> &'a [u8] {
+    let (whole, rest) = rows.split_at(rows.len() - rows.len() % (TOGETHER * row_bytes));
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx2") {
+        // SAFETY: the CPU has the feature.
+        unsafe { x86::weigh_rows(whole, row_bytes, weights, finish) };
+        return rest;
     }
-}
-
-impl Kernel {
-    /// The kernels that this CPU can run, fastest first. There is no other way to obtain one.
-    fn available() -> impl Iterator<Item = Self> {
-        let kernels = [
-            #[cfg(target_arch = "x86_64")]
-            (is_x86_feature_detected!("avx512vl") && is_x86_feature_detected!("avx512vnni"))
-                .then_some(Instructions::Vnni),
-            #[cfg(target_arch = "x86_64")]
-            is_x86_feature_detected!("avx2").then_some(Instructions::Avx2),
-            Some(Instructions::Portable),
-        ];
-        kernels.into_iter().flatten().map(Self)
+    for rows in whole.chunks_exact(TOGETHER * row_bytes) {
+        let levels = |i: usize| &rows[(i + 1) * row_bytes - weights.len() / 2..(i + 1) * row_bytes];
+        finish(rows, from_fn(|i| weigh_portable(levels(i), weights)));
     }
-
-    /// `weights` has one entry for each low half of `levels`, then one for each high half.
-    #[inline]
-    pub fn weigh(self, levels: &[u8], weights: &[i8]) -> i32 {
-        match self.0 {
-            Instructions::Portable => weigh_portable(levels, weights),
-            // SAFETY: `available` saw the feature.
-            #[cfg(target_arch = "x86_64")]
-            Instructions::Avx2 => unsafe { x86::weigh_avx2(levels, weights) },
-            // SAFETY: `available` saw the features.
-            #[cfg(target_arch = "x86_64")]
-            Instructions::Vnni => unsafe { x86::weigh_vnni(levels, weights) },
-        }
-    }
-
-    /// Weighs the levels that end each row.
-    pub fn weigh_rows(self, rows: &[u8], row_bytes: usize, weights: &[i8], sums: &mut [i32]) {
-        #[cfg(target_arch = "x86_64")]
-        if let Instructions::Vnni = self.0 {
-            // SAFETY: `available` saw the features.
-            return unsafe { x86::weigh_rows_vnni(rows, row_bytes, weights, sums) };
-        }
-        for (row, sum) in rows.chunks_exact(row_bytes).zip(sums) {
-            *sum = self.weigh(&row[row_bytes - weights.len() / 2..], weights);
-        }
-    }
+    rest
 }
 
 fn weigh_portable(levels: &[u8], weights: &[i8]) -> i32 {
@@ -124,72 +110,81 @@ mod x86 {
 
     use zerocopy::transmute;
 
+    use super::{TOGETHER, prefetch_line};
+
+    /// A product is at most 15 × 128, and a lane gains four for every 16 bytes of levels.
+    const BYTES_BEFORE_OVERFLOW: usize = 64;
+
     #[target_feature(enable = "avx2")]
-    pub fn weigh_avx2(levels: &[u8], weights: &[i8]) -> i32 {
-        let (low, high) = weights.split_at(levels.len());
-        let registers = levels.as_chunks::<16>().0.iter();
-        let mut sums = _mm256_setzero_si256();
-        for ((levels, low), high) in
-            registers.zip(low.as_chunks::<16>().0).zip(high.as_chunks::<16>().0)
-        {
-            // SAFETY: each load reads one array of 16 bytes.
-            let (packed, weights) = unsafe {
-                let weights = _mm256_loadu2_m128i(high.as_ptr().cast(), low.as_ptr().cast());
-                (_mm_loadu_si128(levels.as_ptr().cast()), weights)
-            };
-            let both = _mm256_set_m128i(_mm_srli_epi16::<4>(packed), packed);
-            let pairs = _mm256_maddubs_epi16(_mm256_and_si256(both, _mm256_set1_epi8(15)), weights);
-            sums = _mm256_add_epi32(sums, _mm256_madd_epi16(pairs, _mm256_set1_epi16(1)));
-        }
-        let four = _mm_add_epi32(_mm256_castsi256_si128(sums), _mm256_extracti128_si256::<1>(sums));
-        let two = _mm_add_epi32(four, _mm_unpackhi_epi64(four, four));
-        _mm_cvtsi128_si32(two) + _mm_extract_epi32::<1>(two)
+    pub fn weigh(levels: [&[u8]; TOGETHER], weights: [&[i8]; TOGETHER]) -> [i32; TOGETHER] {
+        let bytes = levels[0].len();
+        assert!(bytes.is_multiple_of(16));
+        assert!((0..TOGETHER).all(|i| levels[i].len() == bytes && weights[i].len() == 2 * bytes));
+        // SAFETY: the lengths have been checked.
+        unsafe { weigh_unchecked(|i| levels[i].as_ptr(), |i| weights[i].as_ptr(), bytes) }
     }
 
-    #[inline]
-    #[target_feature(enable = "avx512vl,avx512vnni")]
-    pub fn weigh_vnni(levels: &[u8], weights: &[i8]) -> i32 {
-        assert_eq!(weights.len(), 2 * levels.len());
-        let (low, high) = weights.split_at(levels.len());
-        // A masked 64-byte load would be simpler, but it waits for the next row's cache line too.
-        let (wide, rest) = levels.as_chunks::<32>();
-        let ((wide_low, rest_low), (wide_high, rest_high)) = (low.as_chunks(), high.as_chunks());
-        let nibble = _mm256_set1_epi8(15);
-        let weigh = |packed, low, high| {
-            let upper = _mm256_and_si256(_mm256_srli_epi16::<4>(packed), nibble);
-            let lower = _mm256_and_si256(packed, nibble);
-            _mm256_dpbusd_epi32(
-                _mm256_dpbusd_epi32(_mm256_setzero_si256(), lower, low),
-                upper,
-                high,
-            )
-        };
-        let mut sums = _mm256_setzero_si256();
-        for ((&packed, &low), &high) in wide.iter().zip(wide_low).zip(wide_high) {
-            let (low, high): ([i8; 32], [i8; 32]) = (low, high);
-            sums = _mm256_add_epi32(
-                sums,
-                weigh(transmute!(packed), transmute!(low), transmute!(high)),
-            );
-        }
-        let rests =
-            (rest.first_chunk::<16>(), rest_low.first_chunk::<16>(), rest_high.first_chunk::<16>());
-        if let (Some(&packed), Some(&low), Some(&high)) = rests {
-            let [packed, low, high] = [transmute!(packed), transmute!(low), transmute!(high)];
-            let widen = |half| _mm256_zextsi128_si256(half);
-            sums = _mm256_add_epi32(sums, weigh(widen(packed), widen(low), widen(high)));
-        }
-        let sums = _mm_add_epi32(_mm256_castsi256_si128(sums), _mm256_extracti128_si256::<1>(sums));
-        let sums = _mm_add_epi32(sums, _mm_unpackhi_epi64(sums, sums));
-        _mm_cvtsi128_si32(_mm_add_epi32(sums, _mm_shuffle_epi32::<1>(sums)))
-    }
-
-    #[target_feature(enable = "avx512vl,avx512vnni")]
-    pub fn weigh_rows_vnni(rows: &[u8], row_bytes: usize, weights: &[i8], sums: &mut [i32]) {
-        for (row, sum) in rows.chunks_exact(row_bytes).zip(sums) {
+    #[target_feature(enable = "avx2")]
+    pub fn weigh_rows(
+        rows: &[u8],
+        row_bytes: usize,
+        weights: &[i8],
+        mut finish: impl FnMut(&[u8], [i32; TOGETHER]),
+    ) {
+        let bytes = weights.len() / 2;
+        assert!(bytes.is_multiple_of(16) && bytes <= row_bytes);
+        for rows in rows.chunks_exact(TOGETHER * row_bytes) {
+            let row = |i: usize| rows.as_ptr().wrapping_add(i * row_bytes);
             // The hardware's own prefetcher stops at each page boundary.
-            _mm_prefetch::<_MM_HINT_T1>(row.as_ptr().wrapping_add(2048).cast());
-            *sum = weigh_vnni(&row[row_bytes - weights.len() / 2..], weights);
+            (0..TOGETHER).for_each(|i| prefetch_line(row(i).wrapping_add(2048).cast()));
+            let levels = |i: usize| row(i + 1).wrapping_sub(bytes);
+            // SAFETY: each of these rows ends with `bytes` of levels.
+            finish(rows, unsafe { weigh_unchecked(levels, |_| weights.as_ptr(), bytes) });
+        }
+    }
+
+    /// Each register works on two dot products, one in either half.
+    ///
+    /// # Safety
+    /// The CPU has AVX2, `bytes` is a multiple of 16, each of `levels` points at that many bytes,
+    /// and each of `weights` at twice as many.
+    #[inline(always)]
+    unsafe fn weigh_unchecked(
+        levels: impl Fn(usize) -> *const u8,
+        weights: impl Fn(usize) -> *const i8,
+        bytes: usize,
+    ) -> [i32; TOGETHER] {
+        // SAFETY: every load is of 16 bytes, within what the caller has promised.
+        unsafe {
+            let (nibble, one) = (_mm256_set1_epi8(15), _mm256_set1_epi16(1));
+            let mut totals = [_mm256_setzero_si256(); 4];
+            let mut at = 0;
+            while at < bytes {
+                let end = bytes.min(at + BYTES_BEFORE_OVERFLOW);
+                let mut sums = [_mm256_setzero_si256(); 4];
+                while at < end {
+                    for (i, sum) in sums.iter_mut().enumerate() {
+                        let (first, second) = (weights(i).add(at), weights(i + 4).add(at));
+                        let low_weights = _mm256_loadu2_m128i(second.cast(), first.cast());
+                        let high_weights =
+                            _mm256_loadu2_m128i(second.add(bytes).cast(), first.add(bytes).cast());
+                        let packed = _mm256_loadu2_m128i(
+                            levels(i + 4).add(at).cast(),
+                            levels(i).add(at).cast(),
+                        );
+                        let low = _mm256_and_si256(packed, nibble);
+                        let high = _mm256_and_si256(_mm256_srli_epi16::<4>(packed), nibble);
+                        *sum = _mm256_add_epi16(*sum, _mm256_maddubs_epi16(low, low_weights));
+                        *sum = _mm256_add_epi16(*sum, _mm256_maddubs_epi16(high, high_weights));
+                    }
+                    at += 16;
+                }
+                for (total, sum) in totals.iter_mut().zip(sums) {
+                    *total = _mm256_add_epi32(*total, _mm256_madd_epi16(sum, one));
+                }
+            }
+            let [a, b, c, d] = totals;
+            transmute!(_mm256_hadd_epi32(_mm256_hadd_epi32(a, b), _mm256_hadd_epi32(c, d)))
         }
     }
 }
@@ -203,19 +198,27 @@ mod tests {
 
     proptest! {
         #[test]
-        fn every_kernel_agrees_with_the_portable_one(
-            (levels, weights) in (1..20usize).prop_flat_map(|registers| {
-                (vec(any::<u8>(), 16 * registers), vec(any::<i8>(), 32 * registers))
+        fn the_kernels_agree_with_the_portable_one(
+            cases in (1..20usize).prop_flat_map(|registers| {
+                let level = prop_oneof![any::<u8>(), Just(0xff)];
+                let weight = prop_oneof![any::<i8>(), Just(-128)];
+                vec((vec(level, 16 * registers), vec(weight, 32 * registers)), TOGETHER)
             })
         ) {
-            let expected = weigh_portable(&levels, &weights);
-            let row = [&[0xff; 16], &levels[..]].concat();
-            for kernel in Kernel::available() {
-                prop_assert_eq!(kernel.weigh(&levels, &weights), expected);
-                let mut sums = [0; 2];
-                kernel.weigh_rows(&row.repeat(2), row.len(), &weights, &mut sums);
-                prop_assert_eq!(sums, [expected; 2]);
-            }
+            let levels: [&[u8]; TOGETHER] = from_fn(|i| &cases[i].0[..]);
+            let weights: [&[i8]; TOGETHER] = from_fn(|i| &cases[i].1[..]);
+            prop_assert_eq!(weigh(levels, weights), from_fn(|i| weigh_portable(levels[i], weights[i])));
+
+            let rows = levels.map(|levels| [&[0xff; 5], levels].concat()).concat();
+            let mut found = Vec::new();
+            weigh_rows(&rows, rows.len() / TOGETHER, weights[0], |_, sums| found.extend(sums));
+            prop_assert_eq!(found, levels.map(|levels| weigh_portable(levels, weights[0])));
         }
+    }
+
+    #[test]
+    fn the_largest_products_do_not_overflow() {
+        let (levels, weights) = (&[0xff; 2048][..], &[-128; 4096][..]);
+        assert_eq!(weigh([levels; TOGETHER], [weights; TOGETHER]), [-128 * 15 * 4096; TOGETHER]);
     }
 }

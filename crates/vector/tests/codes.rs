@@ -94,11 +94,8 @@ fn a_scan_gives_the_same_scores_as_scoring_one_by_one() {
     let rows: Vec<u8> = codes.iter().flat_map(|code| [&[9; 3], &code[..]].concat()).collect();
     let scorer = Scorer::new(Scoring::L2, &near(&anchor, 1.0, rng), &anchor);
     let mut scanned = Vec::new();
-    scorer.scan(&rows, 3 + code_bytes(150), |position, score| scanned.push((position, score)));
-    assert_eq!(
-        scanned,
-        codes.iter().map(|code| scorer.score(code)).enumerate().collect::<Vec<_>>()
-    );
+    scorer.scan(&rows, 3 + code_bytes(150), &mut scanned);
+    assert_eq!(scanned, codes.iter().map(|code| scorer.score(code)).collect::<Vec<_>>());
 }
 
 /// Saved files and other replicas depend on these bits, on whatever CPU they were made.

@@ -107,14 +107,15 @@ impl Router {
             }
         }
         let mut cells = Shortlist::new(count.max(CONTENDERS).min(self.cell_count()));
-        let mut scorer = Scorer::default();
+        let (mut scorer, mut estimates) = (Scorer::default(), Vec::with_capacity(256));
         for (number, _) in groups.best {
             let group = &self.groups[number as usize];
             let anchor = &self.centroids.of_groups[number as usize * self.dim()..][..self.dim()];
             scorer.prepare(scoring, point, anchor);
-            scorer.scan(&group.codes, code_bytes(self.dim()), |position, estimate| {
-                cells.offer(group.cells[position].0, estimate);
-            });
+            scorer.scan(&group.codes, code_bytes(self.dim()), &mut estimates);
+            for (cell, estimate) in group.cells.iter().zip(estimates.drain(..)) {
+                cells.offer(cell.0, estimate);
+            }
         }
 
         cells.best.iter().for_each(|&(cell, _)| prefetch(self.centroid(CellId(cell))));
@@ -155,16 +156,18 @@ impl TryFrom<Centroids> for Router {
 struct Shortlist {
     best: Vec<(u32, f32)>,
     capacity: usize,
+    /// The last of the best.
+    bound: f32,
 }
 
 impl Shortlist {
     fn new(capacity: usize) -> Self {
-        Self { best: Vec::with_capacity(capacity), capacity }
+        Self { best: Vec::with_capacity(capacity), capacity, bound: f32::INFINITY }
     }
 
     #[inline]
     fn offer(&mut self, item: u32, score: f32) {
-        if self.best.len() < self.capacity || score < self.best[self.capacity - 1].1 {
+        if score < self.bound || self.best.len() < self.capacity {
             self.admit(item, score);
         }
     }
@@ -172,5 +175,6 @@ impl Shortlist {
     fn admit(&mut self, item: u32, score: f32) {
         self.best.truncate(self.capacity - 1);
         self.best.insert(self.best.partition_point(|other| other.1 <= score), (item, score));
+        self.bound = self.best[self.best.len() - 1].1;
     }
 }

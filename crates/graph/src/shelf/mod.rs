@@ -214,16 +214,11 @@ impl Shelf {
         prefetch(self.row(index));
     }
 
-    /// Calls `visit` with the index and estimated score of each slot in `range`, whatever its state.
-    #[inline]
-    pub fn scan(
-        &self,
-        scorer: &Scorer,
-        range: std::ops::Range<usize>,
-        mut visit: impl FnMut(usize, f32),
-    ) {
-        let rows = &self.all_rows()[range.start * self.row_bytes..range.end * self.row_bytes];
-        scorer.scan(rows, self.row_bytes, |offset, score| visit(range.start + offset, score));
+    /// The estimated scores of the first `count` slots, whatever their states.
+    pub fn scan(&self, scorer: &Scorer, count: usize) -> Vec<f32> {
+        let mut scores = Vec::new();
+        scorer.scan(&self.all_rows()[..count * self.row_bytes], self.row_bytes, &mut scores);
+        scores
     }
 
     /// The point that the vertex's code stands for.
@@ -365,7 +360,8 @@ impl Shelf {
 
     #[inline]
     fn row(&self, index: usize) -> &[u8] {
-        &self.all_rows()[index * self.row_bytes..][..self.row_bytes]
+        assert!(index < self.slots());
+        &self.rows.as_bytes()[index * self.row_bytes..][..self.row_bytes]
     }
 
     fn row_mut(&mut self, index: usize) -> &mut [u8] {

@@ -85,7 +85,8 @@ proptest! {
         damage.iter().for_each(|(at, byte)| *at.get_mut(&mut bytes) = *byte);
         if let Ok(shelf) = Shelf::from_bytes(&bytes) {
             let scorer = Scorer::new(Scoring::L2, shelf.anchor(), shelf.anchor());
-            shelf.scan(&scorer, 0..shelf.slots(), |index, _| shelf.neighbours(index).for_each(drop));
+            shelf.scan(&scorer, shelf.slots());
+            (0..shelf.slots()).for_each(|index| shelf.neighbours(index).for_each(drop));
             prop_assert_eq!(shelf.to_bytes(), bytes);
         }
     }

@@ -21,7 +21,8 @@ the walks in progress. Meanwhile the other search threads queued behind it.
 With the gate, the control thread waits for the walks once in a turn, and then finds every lock free.
 Two other ways were weighed and not built. Walks could yield between strides, which shortens each wait
 but gives up the single state that a walk sees. Or edges could be atomics, written with no lock at all.
-That is the design to try next: the gate still stops every search of a server while it applies.
+Atomic edges would not do away with the gate, though. Nearly every turn also inserts a vertex, whose code
+goes into a row that a scan may be reading, and whose shelf may have to grow.
 
 ## Less to do behind the gate
 A profile then showed a control thread busy 65% of the time at 5,000 inserts a second, nearly half of
@@ -34,6 +35,34 @@ The first version let wiring run ahead of that queue. A bulk load into one parti
 and recall on 20,000 Gaussian vectors fell from 0.954 to 0.795. No test noticed; `scripts/other-data`
 did. Now wiring pauses while 1,024 back-edges wait, which in turn slows writers. With the leader
 planning, the churn experiment takes 22.3 steps where it took 22.0.
+
+## A gate that gives way
+As a plain lock, the gate made convoys wherever threads outnumber cores: one walk that lost its core kept the
+control thread waiting, and every other search of the server waited behind that. Four servers with 2M vectors,
+left a third of their cores by other work, failed 5.5% of 12,000 searches a second with no writes and 71% with them.
+
+`store/src/gate.rs` bounds the wait instead.
+- It closes at the first change of a turn, and not at the first entry. Intents, receipts and offers touch no index.
+- If a walk has not ended in 0.5 ms, the gate opens for the others, and closes again once that one has gone.
+- After 0.5 ms of changes, the walks that wait get as long for themselves.
+- Whatever reads a whole partition does so with the gate open, or in slices, or not at all. Shelves list their tombstones, a
+  round's slots are freed 1,024 at a time, and strays are sought in the live graph. That used to take a clone, and every shelf
+  that was then written to was copied behind the gate.
+
+**The first version (fbc85e5) starved writes.** With twice as many threads as cores, a third of all closings met a straggler,
+and each bought only 0.5 ms of changes. A control thread spent 37% of its time closing the gate and 8% applying, and its turns
+reached 113 ms. Now changes may go on for as long as the closing took, up to 4 ms.
+
+What the gate costs one server that applies 1,500 inserts and 750 deletes a second, from timers put in for the purpose. Ten
+servers of three threads held 3M vectors, on a host of which other work took over a third:
+
+| Searches a second | Closings a second | Closing | Closed | A search thread is held up for |
+|---|---|---|---|---|
+| 1,000 | 1,321 | 3% of the time | 7.5% | 0.5% of its time |
+| 40,000, which was overload there | 680 | 18% | 12% | 30%, mostly waiting for a core afterwards |
+
+So near saturation the gate is still the largest thing that writes cost searches, apart from their CPU. It is why a busy
+server spaces its turns out ([control-thread.md](control-thread.md)).
 
 ## An overloaded disk
 In the ssd profile, 13,000 searches a second against a disk that can

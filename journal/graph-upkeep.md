@@ -61,6 +61,29 @@ buys 10% fewer steps and no fewer codes.
 | **28** | 23.8 | 327 | 151 |
 | 32 | 21.5 | 330 | 163 |
 
+## At degree 21
+Edges now fill one cache line ([walk-speed.md](walk-speed.md)), so the rules were tried again, for a cheaper insert as much as for a
+better graph. One run each, on working copies. The import takes 23.0 steps and 231 codes. "Doubled" is an import of half, and
+then inserts of the other half.
+
+| Steps / codes | Replaced once | Rewired for each insert | Doubled |
+|---|---|---|---|
+| The rules above | 28.3 / 248 | 0.29 | 24.9 / 241 |
+| **Chosen**: a full vertex refuses a back-edge that one of its edges covers | **27.8 / 245** | 0.29 | **24.5 / 240** |
+| 96 candidates, of which only the best 32 are expanded | 33.6 / 270 | 0.31 | 28.4 / 262 |
+| 64 candidates | 29.3 / 245 | 0.33 | 25.6 / 239 |
+| 160 candidates | 27.1 / 250 | 0.26 | 24.0 / 243 |
+| 14 back-edges, and none on rewiring | 29.6 / 241 | 0.83 | 25.5 / 245 |
+| Up to 12 more back-edges, from candidates that have room | 28.1 / 253 | 0.07 | 24.9 / 241 |
+| Pruning from a cover factor of 1.2, or of 0.9 | 28.7 / 244, 28.2 / 247 | 0.33, 0.28 | 25.8 / 243, 24.8 / 240 |
+
+- **There is no cheap wiring search.** Expanding fewer vertices was the guess, and the worst row. A narrow search stays near
+  its home cell, so edges that cross partitions fell from 44% to 38%, and the graph that results leads the next search no better.
+- **Fewer back-edges cost more than they save**, because they are what refills the edges that sweeps take.
+- A worn graph takes 1.21 times the steps and 1.06 times the codes. Its vertices have 19.4 edges, so it follows 1.12 times the edges.
+- Offering edges to candidates with room saves most rewiring, but only when deletes keep up with inserts, and each wiring baton
+  would have to carry degrees. It was left out.
+
 ## Dot product
 Edges are chosen by Euclidean distance. When lengths vary, a search ends among the longest vectors, whose
 neighbours are all shorter and cover each other, so pruning left them few edges. Recall@10 of the real search (the
@@ -72,10 +95,13 @@ neighbours are all shorter and cover each other, so pruning left them few edges.
 | the nearest | 0.70, 0.89, 0.99 | 0.86, 0.98, 1.00 |
 | **the greatest dot products** | 0.77, 0.94, 1.00 | 0.93, 1.00, 1.00 |
 
-Such data still needs a far wider beam than data of one length. Live wiring fills with the nearest, so churn should
-move a collection towards the middle row. Candidates found by dot product would be the next thing to try.
+Such data still needs a far wider beam than data of one length. Live wiring fills its spare edges by the same rule, from
+candidates found by Euclidean distance. What that gains under churn has not been measured.
 
 ## Strays
 About one insert in 200 leaves a vertex that nothing in its partition leads to. A reachable neighbour adopts it. If
 that one is full, the stray is spliced into one of its edges, so nothing else is cut off and one pass ends with no
 strays, also among 5,000 duplicates.
+
+The leader searches its live graph 512 vertices at a time (`leader/strays.rs`). A vertex that is wired meanwhile looks like a stray, so
+before adopting one it checks whether a neighbour that was reached leads back to it. Only a search that no edit has disturbed counts for `check`.

@@ -33,7 +33,9 @@ were condemned would save them, but could never be forgotten.
 - A partition keeps only the condemned slots on shelves that its palettes name, and answers at once if there are none.
   Otherwise its memory would grow with the whole collection.
 - The cursor is paced by deletes, not by time: one lap for each 2% deleted, and at least five shelves a second.
-- A shelf's edges are tested against bitmaps, a few shelves to a log entry. Searches on that server wait meanwhile.
+- A shelf's edges are tested against bitmaps, a few shelves to a log entry. Searches wait only while edges are removed, and
+  the palette is compacted only once an eighth of it is unused.
+- Looking through its palettes costs a replica a pass for each `Condemn`, so partitions begin their rounds at different thresholds.
 
 ## Measured
 `trellis bench load --rows 1M --seed 92`, then `trellis bench replace --times 3 --count 3k --deadline-ms 1000`: 10 servers of

@@ -11,6 +11,7 @@ const REPORTS: &[&str] = &[
     "CheckReport",
     "DrainReport",
     "Health",
+    "IdPage",
 ];
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {

@@ -17,7 +17,8 @@ pub mod proto {
 pub use collection::{Collection, CollectionList, CollectionSettings, validate_name};
 pub use error::{Error, ErrorBody, ErrorCode};
 pub use point::{
-    GetReply, IdsRequest, Outcome, Point, StoredPoint, UpsertRequest, WriteReply, WriteResult,
+    GetReply, IdsRequest, ListIdsRequest, Outcome, Point, StoredPoint, UpsertRequest, WriteReply,
+    WriteResult,
 };
 pub use proto::{
     CheckReport, ClusterStatus, DrainReport, Health, IdPage, PartitionStatus, ServerStatus, Trace,

@@ -31,6 +31,16 @@ pub struct IdsRequest {
     pub ids: Vec<u64>,
 }
 
+/// Where a page of ids begins.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ListIdsRequest {
+    /// The `next` of the page before.
+    #[serde(default)]
+    #[schema(format = "uint64")]
+    pub from: u64,
+}
+
 /// How a write ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]

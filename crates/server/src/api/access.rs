@@ -46,8 +46,8 @@ fn needed(method: &Method, path: &str) -> Trust {
         // Load balancers and init systems ask these, and learn only a server's id and readiness.
         ["healthz" | "readyz"] => Trust::Exposed,
         // These are the same in every cluster.
-        ["" | "openapi.json"] => Trust::Anonymous,
-        ["metrics"] | ["v1", "collections", _, "search" | "get"] => Trust::Reader,
+        ["" | "openapi.json"] | ["page", _] => Trust::Anonymous,
+        ["metrics"] | ["v1", "collections", _, "search" | "get" | "ids"] => Trust::Reader,
         ["v1", ..] if is_get => Trust::Reader,
         [
             "trellis.v1.Trellis",

@@ -13,13 +13,14 @@ use trellis_api::proto::Usage;
 use trellis_api::{ClusterStatus, Outcome, PartitionStatus, ServerStatus};
 use trellis_search::Answer;
 
+use super::latencies::Latencies;
 use super::service::Service;
 use crate::refusals;
 
 pub struct Metrics {
     searches: Outcomes,
     writes: Outcomes,
-    search_seconds: Histogram,
+    search_seconds: Latencies,
     write_seconds: Histogram,
     handoffs: Counter,
 }
@@ -45,7 +46,7 @@ impl Default for Metrics {
         Self {
             searches: Outcomes::new(["full", "partial", "error"]),
             writes: Outcomes::new(["saved", "refused", "unknown"]),
-            search_seconds: Histogram::new(exponential_buckets(125e-6, 2.0, 14)),
+            search_seconds: Latencies::default(),
             write_seconds: Histogram::new(exponential_buckets(1e-3, 2.0, 14)),
             handoffs: Counter::default(),
         }
@@ -57,7 +58,7 @@ impl Metrics {
         let [full, partial, error] = &self.searches.counters;
         answer.map_or(error, |answer| if answer.partial { partial } else { full }).inc();
         self.handoffs.inc_by(answer.map_or(0, |answer| answer.trace.handoffs() as u64));
-        self.search_seconds.observe(took.as_secs_f64());
+        self.search_seconds.record(took);
     }
 
     pub fn count_write(&self, outcome: Outcome) {
@@ -73,8 +74,18 @@ impl Metrics {
         self.write_seconds.observe(took.as_secs_f64());
     }
 
-    pub fn searches(&self) -> u64 {
-        self.searches.counters.iter().map(Counter::get).sum()
+    /// The part of a server's usage that is counted here.
+    pub fn usage(&self) -> Usage {
+        let [full, partial, error] = self.searches.counters.each_ref().map(Counter::get);
+        let [saved, ..] = &self.writes.counters;
+        Usage {
+            searches: full + partial + error,
+            incomplete_searches: partial + error,
+            handoffs: self.handoffs.get(),
+            latency_counts: self.search_seconds.counts(),
+            saved_writes: saved.get(),
+            ..Default::default()
+        }
     }
 
     fn register(&self, registry: &mut Registry) {

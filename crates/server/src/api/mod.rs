@@ -3,6 +3,7 @@
 mod access;
 mod grpc;
 mod http;
+mod latencies;
 mod metrics;
 mod reports;
 mod search;

@@ -37,6 +37,10 @@ impl Service {
                 reads,
                 cache_hits,
                 measured_recall,
+                incomplete_searches,
+                handoffs,
+                latency_counts,
+                saved_writes,
             } = usage.unwrap_or_default();
             ServerStatus {
                 cpu_seconds,
@@ -47,6 +51,10 @@ impl Service {
                 reads,
                 cache_hits,
                 measured_recall,
+                incomplete_searches,
+                handoffs,
+                latency_counts,
+                saved_writes,
                 ..server
             }
         });

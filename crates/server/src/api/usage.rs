@@ -30,11 +30,11 @@ impl Service {
             cpu_seconds: cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9,
             rss_bytes: proc_field("status", "VmRSS:").unwrap_or(0) << 10,
             written_bytes: proc_field("io", "write_bytes:").unwrap_or(0),
-            searches: self.metrics.searches(),
             expansions: work.steps,
             reads: work.reads,
             cache_hits: work.cache_hits,
             measured_recall: recalls.collect(),
+            ..self.metrics.usage()
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The HTTP routes. `/openapi.json` is generated from the annotations here, so it cannot drift.
 
 mod json;
+mod page;
 
 use std::sync::Arc;
 
@@ -13,8 +14,8 @@ use axum::routing::get;
 use axum::{Extension, Json, Router};
 use trellis_api::{
     CheckReport, ClusterStatus, Collection, CollectionList, CollectionSettings, DrainReport, Error,
-    ErrorBody, ErrorCode, GetReply, Health, IdsRequest, SearchReply, SearchRequest, UpsertRequest,
-    WriteReply,
+    ErrorBody, ErrorCode, GetReply, Health, IdPage, IdsRequest, ListIdsRequest, SearchReply,
+    SearchRequest, UpsertRequest, WriteReply,
 };
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{Modify, OpenApi};
@@ -54,6 +55,7 @@ pub fn routes(service: Arc<Service>) -> Router {
         .routes(routes!(upsert))
         .routes(routes!(delete))
         .routes(routes!(get_points))
+        .routes(routes!(list_ids))
         .routes(routes!(search))
         .routes(routes!(check))
         .routes(routes!(cluster))
@@ -64,6 +66,7 @@ pub fn routes(service: Arc<Service>) -> Router {
         .split_for_parts();
     let document = Arc::new(document);
     router
+        .merge(page::routes())
         .route("/openapi.json", get(async move || Json(document)))
         .fallback(no_such_route)
         .method_not_allowed_fallback(no_such_method)
@@ -143,6 +146,20 @@ async fn get_points(
     Body(request): Body<IdsRequest>,
 ) -> Reply<GetReply> {
     Ok(Json(service.get(&name.collection, request.ids).await?))
+}
+
+/// List the ids, a page at a time
+///
+/// A page has every id in its range that lives throughout the call.
+#[utoipa::path(post, path = "/v1/collections/{collection}/ids", tag = "points", params(Name),
+    request_body = ListIdsRequest,
+    responses((status = OK, description = "Ids in ascending order", body = IdPage), Failures))]
+async fn list_ids(
+    State(service): Shared,
+    name: Name,
+    Body(request): Body<ListIdsRequest>,
+) -> Reply<IdPage> {
+    Ok(Json(service.list_ids(&name.collection, request.from).await?))
 }
 
 /// Find the nearest points

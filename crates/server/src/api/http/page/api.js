@@ -1,0 +1,51 @@
+// The calls that the page makes, all to the server that it came from. None changes anything.
+
+const TIMEOUT_MS = 8000;
+const SEARCH_DEADLINE_MS = 1000;
+
+export class NeedsKey extends Error {}
+
+export const setKey = (key) => sessionStorage.setItem("key", key.trim());
+export const hasKey = () => sessionStorage.getItem("key") !== null;
+
+async function call(path, body) {
+  const response = await fetch(`v1/${path}`, {
+    method: body ? "POST" : "GET",
+    body,
+    headers: hasKey() ? { Authorization: `Bearer ${sessionStorage.getItem("key")}` } : {},
+    signal: AbortSignal.timeout(TIMEOUT_MS),
+  });
+  if (response.ok) return response;
+  const { message } = (await response.json()).error;
+  throw response.status === 401 ? new NeedsKey(message) : new Error(message);
+}
+
+export const cluster = async () => (await call("cluster")).json();
+
+/** The first few thousand ids, as text: a JavaScript number cannot hold all of their 64 bits. */
+async function firstIds(collection) {
+  for (let from = "0"; from; ) {
+    const page = await (await call(`collections/${collection}/ids`, `{"from":${from}}`)).text();
+    const ids = page.match(/\[.*\]/)[0].match(/\d+/g);
+    if (ids) return ids;
+    from = page.match(/"next":(\d+)/)?.[1];
+  }
+  throw new Error(`${collection} is empty`);
+}
+
+const knownIds = new Map();
+
+/** Searches for the neighbours of a stored vector, chosen at random. */
+export async function tracedSearch(collection) {
+  if (!knownIds.has(collection)) knownIds.set(collection, await firstIds(collection));
+  const ids = knownIds.get(collection);
+  const id = ids[Math.floor(Math.random() * ids.length)];
+  const { points } = await (await call(`collections/${collection}/get`, `{"ids":[${id}]}`)).json();
+  if (points.length === 0) {
+    knownIds.delete(collection);
+    throw new Error(`id ${id} has just been deleted`);
+  }
+  const search = { vector: points[0].vector, trace: true, deadline_ms: SEARCH_DEADLINE_MS };
+  const reply = await call(`collections/${collection}/search`, JSON.stringify(search));
+  return { id, ...(await reply.json()) };
+}

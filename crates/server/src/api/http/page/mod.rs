@@ -1,0 +1,31 @@
+//! The status page. Its files are built into the binary, and are the same in every cluster: the
+//! browser gets all that it shows from the public API, with the viewer's own key.
+
+use axum::Router;
+use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
+use axum::routing::get;
+
+const SCRIPT: &str = "text/javascript; charset=utf-8";
+
+const FILES: [(&str, &str, &str); 9] = [
+    ("/", "text/html; charset=utf-8", include_str!("index.html")),
+    ("/page/style.css", "text/css; charset=utf-8", include_str!("style.css")),
+    ("/page/icon.svg", "image/svg+xml", include_str!("icon.svg")),
+    ("/page/main.js", SCRIPT, include_str!("main.js")),
+    ("/page/api.js", SCRIPT, include_str!("api.js")),
+    ("/page/baton.js", SCRIPT, include_str!("baton.js")),
+    ("/page/cluster.js", SCRIPT, include_str!("cluster.js")),
+    ("/page/dom.js", SCRIPT, include_str!("dom.js")),
+    ("/page/traffic.js", SCRIPT, include_str!("traffic.js")),
+];
+
+/// The page holds an API key, so it may load nothing from elsewhere, and send nothing there.
+const POLICY: &str = "default-src 'self'; form-action 'none'; frame-ancestors 'none'";
+
+pub fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
+    FILES.into_iter().fold(Router::new(), |router, (path, kind, text)| {
+        let headers =
+            [(CONTENT_TYPE, kind), (CONTENT_SECURITY_POLICY, POLICY), (CACHE_CONTROL, "no-cache")];
+        router.route(path, get(async move || (headers, text)))
+    })
+}

@@ -36,23 +36,25 @@ The exit status is 1 if a promise was breached, and 2 if the audit could not be 
 `
 
 type settings struct {
-	binary    api.Binary
-	dir       string
-	seed      int64
-	duration  time.Duration
-	rows      int
-	rate      float64
-	benchRows string
-	benchRate int
-	urls      string
-	scenario  string
-	inFlight  int
-	cluster   cluster.Options
-	faults    string
-	hold      time.Duration
-	calm      time.Duration
-	timely    bool
-	examples  int
+	binary      api.Binary
+	dir         string
+	seed        int64
+	duration    time.Duration
+	rows        int
+	rate        float64
+	growth      float64
+	exportCount int
+	benchRows   string
+	benchRate   int
+	urls        string
+	scenario    string
+	inFlight    int
+	cluster     cluster.Options
+	faults      string
+	hold        time.Duration
+	calm        time.Duration
+	timely      bool
+	examples    int
 }
 
 func (s *settings) historyFile() string { return filepath.Join(s.dir, "history.jsonl.gz") }
@@ -64,13 +66,18 @@ func (s *settings) flags() *flag.FlagSet {
 	f.Int64Var(&s.seed, "seed", 1, "sets the vectors, the faults and the collections' names")
 	f.DurationVar(&s.duration, "for", 5*time.Minute, "how long to record; an interrupt ends it early")
 	f.IntVar(&s.rows, "rows", 20000, "vectors to import")
-	f.Float64Var(&s.rate, "rate", 300, "errands a second, each of about two requests")
+	f.Float64Var(&s.rate, "rate", 300, "errands a second, each of about three requests")
+	f.Float64Var(&s.growth, "grow", 0, "new ids a second, in a region that drifts, for the collection that is created empty")
+	f.IntVar(&s.exportCount, "exports", 0, "exports to make during the run")
 	f.StringVar(&s.benchRows, "bench-rows", "", "also run the main job, on this many vectors, such as 200k")
 	f.IntVar(&s.benchRate, "bench-rate", 1000, "the main job's searches a second; for a scenario, the rated load")
 	f.StringVar(&s.urls, "urls", "", "remote: every server's URL, with commas between")
 	f.StringVar(&s.scenario, "name", "", "scenario: kill-in-flight, freeze-in-flight, zone-down, majority-down or overload")
 	f.IntVar(&s.inFlight, "in-flight", 2000, "scenario: searches in flight for each server")
 	f.IntVar(&s.cluster.Servers, "servers", 5, "servers to start")
+	f.IntVar(&s.cluster.FirstPort, "port", 28000, "the first port that the servers may use")
+	f.BoolVar(&s.cluster.TLS, "tls", false, "secure the servers, and try requests that lack the right")
+	f.StringVar(&s.cluster.Faketime, "faketime", "", "the path of libfaketimeMT.so.1, for clock jumps")
 	f.StringVar(&s.cluster.Memory, "memory", "512MiB", "each server's memory")
 	f.IntVar(&s.cluster.Threads, "threads", 1, "each server's search threads")
 	f.BoolVar(&s.cluster.OwnDisks, "own-disks", false, "mount a file system for each server, for power cuts and full or failed disks; needs root")
@@ -131,7 +138,7 @@ func main() {
 }
 
 func local(ctx context.Context, s *settings) error {
-	kinds, err := faults.Select(s.faults, s.cluster.OwnDisks)
+	kinds, err := faults.Select(s.faults, s.cluster)
 	if err != nil {
 		return err
 	}
@@ -139,7 +146,7 @@ func local(ctx context.Context, s *settings) error {
 	return onCluster(s, func(r *recording, injector *faults.Injector) error {
 		ctx, cancel := context.WithTimeout(ctx, s.duration)
 		defer cancel()
-		r.under(func() error { return injector.Run(ctx, kinds) }, r.runBench)
+		r.under(func() error { return injector.Run(ctx, kinds) }, r.runBench, r.exportNowAndThen)
 		return nil
 	})
 }
@@ -156,7 +163,8 @@ func onCluster(s *settings, script func(*recording, *faults.Injector) error) err
 	if err != nil {
 		return err
 	}
-	if err := script(r, &faults.Injector{Cluster: c, Log: r.log, Seed: s.seed, Hold: s.hold, Calm: s.calm}); err != nil {
+	r.readOnlyKey = c.ReadOnlyKey
+	if err := script(r, &faults.Injector{Cluster: c, Log: r.log, Seed: s.seed, Hold: s.hold, Calm: s.calm, Heat: r.loads[0].Heat}); err != nil {
 		return err
 	}
 	return r.finish()
@@ -165,6 +173,9 @@ func onCluster(s *settings, script func(*recording, *faults.Injector) error) err
 func remote(ctx context.Context, s *settings) error {
 	if s.urls == "" {
 		return errors.New("remote needs -urls")
+	}
+	if err := api.TrustAuthority(); err != nil {
+		return err
 	}
 	r, err := begin(s, strings.Split(s.urls, ","))
 	if err != nil {
@@ -175,7 +186,7 @@ func remote(ctx context.Context, s *settings) error {
 	r.under(func() error {
 		<-ctx.Done()
 		return nil
-	}, r.runBench)
+	}, r.runBench, r.exportNowAndThen)
 	return r.finish()
 }
 

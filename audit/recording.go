@@ -20,9 +20,11 @@ import (
 // recording is a run against some servers: its collections, its clients and its history.
 type recording struct {
 	*settings
-	urls  []string
-	log   *history.Log
-	loads []*load.Load // of the imported collection, and of the one created empty
+	urls        []string
+	log         *history.Log
+	loads       []*load.Load // of the imported collection, and of the one created empty
+	exports     []export
+	readOnlyKey string // of a secured local cluster
 }
 
 // begin makes the collections and starts the history.
@@ -71,10 +73,14 @@ func (r *recording) name(role string) string { return fmt.Sprintf("audit-%d-%s",
 func (r *recording) under(during func() error, others ...func(context.Context)) {
 	log.Print("recording")
 	ctx, stop := context.WithCancel(context.Background())
+	if r.readOnlyKey != "" {
+		others = append(others, func(ctx context.Context) { r.loads[0].Intrude(ctx, r.readOnlyKey) })
+	}
 	var workers sync.WaitGroup
 	for _, work := range append(others, r.watchLayout,
 		func(ctx context.Context) { r.loads[0].Run(ctx, 0.8*r.rate) },
 		func(ctx context.Context) { r.loads[1].Run(ctx, 0.2*r.rate) },
+		func(ctx context.Context) { r.loads[1].Grow(ctx, r.growth) },
 	) {
 		workers.Add(1)
 		go func(work func(context.Context)) {
@@ -92,19 +98,21 @@ func (r *recording) under(during func() error, others ...func(context.Context)) 
 
 // watchLayout asks each server in turn where the replicas are, and records every change.
 func (r *recording) watchLayout(ctx context.Context) {
-	var last map[int][]string
+	var last history.Layout
 	for turn := 0; ctx.Err() == nil; turn++ {
 		if status, err := api.GetStatus(r.urls[turn%len(r.urls)]); err == nil {
-			replicas := map[int][]string{}
+			layout := history.Layout{At: last.At, Replicas: map[int][]string{}}
 			for _, p := range status.Partitions {
+				layout.Readers, layout.Moves = layout.Readers+len(p.Readers), layout.Moves+p.Moves
 				for _, id := range p.Replicas {
-					replicas[p.ID] = append(replicas[p.ID], status.URL(id))
+					layout.Replicas[p.ID] = append(layout.Replicas[p.ID], status.URL(id))
 				}
 			}
-			if !reflect.DeepEqual(replicas, last) {
-				r.log.Add(history.Entry{Layout: &history.Layout{At: r.log.Now(), Replicas: replicas}})
+			if !reflect.DeepEqual(layout, last) {
+				layout.At = r.log.Now()
+				r.log.Add(history.Entry{Layout: &layout})
 			}
-			last = replicas
+			last = layout
 		}
 		time.Sleep(500 * time.Millisecond)
 	}
@@ -125,6 +133,7 @@ func (r *recording) finish() error {
 	if r.benchRows != "" {
 		r.audit(r.name("bench"))
 	}
+	r.readExports()
 	return r.log.Close()
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"trellis/audit/api"
+	"trellis/audit/cluster"
 	"trellis/audit/faults"
 	"trellis/audit/history"
 )
@@ -38,7 +39,7 @@ func scenario(_ context.Context, s *settings) error {
 }
 
 func kind(name string) faults.Kind {
-	kinds, _ := faults.Select(name, false)
+	kinds, _ := faults.Select(name, cluster.Options{})
 	return kinds[0]
 }
 

@@ -10,15 +10,18 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"os/exec"
 	"strings"
 	"time"
 )
 
-var client = &http.Client{Transport: &http.Transport{
+var transport = &http.Transport{
 	DialContext:         (&net.Dialer{Timeout: 500 * time.Millisecond}).DialContext,
 	MaxIdleConnsPerHost: 256,
-}}
+}
+
+var client = &http.Client{Transport: transport}
 
 // ErrMalformed marks a reply that is not what the interface describes.
 var ErrMalformed = errors.New("malformed reply")
@@ -48,6 +51,11 @@ func NotTaken(err error) bool {
 
 // Call makes one request, and never repeats it. The request and the reply may each be nil.
 func Call(method, url string, patience time.Duration, request, reply any) error {
+	return CallAs(os.Getenv(KeyVariable), method, url, patience, request, reply)
+}
+
+// CallAs is Call with the given API key, or with none.
+func CallAs(key, method, url string, patience time.Duration, request, reply any) error {
 	var body bytes.Buffer
 	if request != nil {
 		if err := json.NewEncoder(&body).Encode(request); err != nil {
@@ -61,6 +69,9 @@ func Call(method, url string, patience time.Duration, request, reply any) error 
 		return err
 	}
 	req.Header.Set("Content-Type", "application/json")
+	if key != "" {
+		req.Header.Set("Authorization", "Bearer "+key)
+	}
 	response, err := client.Do(req)
 	if err != nil {
 		return err
@@ -96,7 +107,9 @@ type Partition struct {
 	ID       int
 	Replicas []int
 	Serving  []int
+	Readers  []int
 	Leader   *int
+	Moves    int
 }
 
 // GetStatus asks one server about the cluster.
@@ -115,12 +128,27 @@ func (s *Status) URL(id int) string {
 	return fmt.Sprintf("unlisted server %d", id)
 }
 
+// Drain asks for a server to be drained, and reports whether it has been removed.
+func Drain(url string, server int) (removed bool, err error) {
+	var reply struct{ Removed bool }
+	err = Call("POST", fmt.Sprintf("%s/v1/servers/%d/drain", url, server), 10*time.Second, nil, &reply)
+	return reply.Removed, err
+}
+
+// Ready returns nil if a server says that it is ready.
+func Ready(url string) error {
+	if err := Call("GET", url+"/readyz", 5*time.Second, nil, nil); err != nil {
+		return fmt.Errorf("%s is not ready: %w", url, err)
+	}
+	return nil
+}
+
 // Healthy returns nil if every server is ready, and every partition has a leader and three
 // replicas that serve.
 func Healthy(urls []string) error {
 	for _, url := range urls {
-		if err := Call("GET", url+"/readyz", 5*time.Second, nil, nil); err != nil {
-			return fmt.Errorf("%s is not ready: %w", url, err)
+		if err := Ready(url); err != nil {
+			return err
 		}
 	}
 	status, err := GetStatus(urls[0])
@@ -128,11 +156,23 @@ func Healthy(urls []string) error {
 		return err
 	}
 	for _, p := range status.Partitions {
-		if p.Leader == nil || len(p.Replicas) != 3 || len(p.Serving) != 3 {
+		if p.Leader == nil || len(p.Replicas) != 3 || !includes(p.Serving, p.Replicas) {
 			return fmt.Errorf("partition %d has replicas %v, of which %v serve", p.ID, p.Replicas, p.Serving)
 		}
 	}
 	return nil
+}
+
+func includes(all, some []int) bool {
+	found := 0
+	for _, a := range all {
+		for _, b := range some {
+			if a == b {
+				found++
+			}
+		}
+	}
+	return found == len(some)
 }
 
 // Await repeats try until it succeeds, or returns its last error once patience has run out.

@@ -65,6 +65,10 @@ var promises = []struct {
 	{8, "A partition without a majority refuses writes, and service resumes", checkRefusals},
 	{9, "Searches that need such a partition are marked partial", checkMarking},
 	{13, "No dangling link", checkGraph},
+	{history.ExportPromise, "An export has each id once, as it was meanwhile", checkExports},
+	{history.CountPromise, "A count that is called current is so", checkCounts},
+	{history.AccessPromise, "A secured cluster denies what lacks the right", checkAccess},
+	{history.PlannedPromise, "Servers stop cleanly, and planned changes go unnoticed", checkPlanned},
 }
 
 // Report is a verdict for each promise.
@@ -104,8 +108,7 @@ func (r Report) Count() (breaches, misses int) {
 	return breaches, misses
 }
 
-// Print writes the report, with at most the given number of breaches for each promise, and a
-// fifth as many notes.
+// Print writes the report, with at most the given number of breaches for each promise.
 func (r Report) Print(out io.Writer, examples int) {
 	for _, v := range r {
 		state := "no breach"
@@ -132,7 +135,17 @@ func overlaps(op *history.Op, from, to history.Time) bool { return op.Done >= fr
 // inGrace reports whether op overlaps the grace period of a fault or of its repair.
 func (r *run) inGrace(op *history.Op) bool {
 	for _, f := range r.Faults {
-		if overlaps(op, f.Began, f.Struck+grace) || overlaps(op, f.Lifted, f.Ended+grace) {
+		if !f.Planned && (overlaps(op, f.Began, f.Struck+grace) || overlaps(op, f.Lifted, f.Ended+grace)) {
+			return true
+		}
+	}
+	return false
+}
+
+// inFault reports whether op overlaps a fault or the recovery from it.
+func (r *run) inFault(op *history.Op) bool {
+	for _, f := range r.Faults {
+		if overlaps(op, f.Began, f.Settled) {
 			return true
 		}
 	}

@@ -17,6 +17,8 @@ var honest = map[string]func(*story){
 		s.seek(2, 2)
 		s.upsert(3, Refused)
 		s.get(1, 2, 3)
+		s.export()
+		s.count()
 		times(50, func(int) { s.ask(0) })
 	},
 	"an unknown upsert that never happens": func(s *story) {
@@ -39,6 +41,11 @@ var honest = map[string]func(*story){
 		search := s.seek(1, 1)
 		s.delete(1, Saved)
 		search.Done = s.now
+	},
+	"a hit on a vector that has left a lost partition": func(s *story) {
+		key := s.upsert(1, Saved)
+		s.Ops[len(s.Ops)-1].Items[0].Partition = 3
+		s.without(3, func() { s.seek(1, key) })
 	},
 	"a partial reply that names what it lacks": func(s *story) {
 		s.without(oddPartition, func() {
@@ -92,15 +99,25 @@ var doctored = []struct {
 	{"a get that goes back in time", 3, "linearizable", func(s *story) {
 		s.as(1, s.upsert(1, Unknown), func() { s.get(1) })
 	}},
-	{"a search sees a write that never happens", 3, "yet the id ended", func(s *story) {
+	{"a search sees a write that never happens", 3, "linearizable", func(s *story) {
 		key := s.upsert(1, Unknown)
 		s.as(1, key, func() { s.seek(1, key) })
 	}},
-	{"a search that goes back to an overwritten vector", 3, "but then", func(s *story) {
+	{"a search that goes back to an overwritten vector", 3, "linearizable", func(s *story) {
 		key := s.upsert(1, Unknown)
 		s.as(1, key, func() { s.seek(1, key) })
 		s.seek(1, 1)
 		s.live[1] = key
+	}},
+	{"a get that lags behind a search", 3, "linearizable", func(s *story) {
+		key := s.upsert(1, Unknown)
+		s.as(1, key, func() { s.seek(1, key) })
+		s.get(1)
+		s.live[1] = key
+	}},
+	{"an id that vanishes while it is overwritten", 3, "vanished", func(s *story) {
+		s.step(Upsert, Item{ID: 1, Vector: Key(1).Nudged(1), Outcome: Unknown})
+		times(50, func(i int) { s.search(Own, 1, 1, i%2) })
 	}},
 	{"an unknown write that happens twice", 3, "linearizable", func(s *story) {
 		s.delete(1, Unknown)
@@ -144,6 +161,14 @@ var doctored = []struct {
 	}},
 	{"a refused write in a get", 8, "refused", func(s *story) { s.live[1] = s.upsert(1, Refused) }},
 	{"saved with no majority", 8, "no majority", func(s *story) { s.without(homePartition, func() { s.upsert(1, Saved) }) }},
+	{"a write refused just before the repair", 8, "MISSED: writes resumed within 3.00 s of kill", func(s *story) {
+		s.fault(Fault{Name: "kill", Servers: []int{1}}, func() { s.upsert(1, Refused); s.now += time.Millisecond })
+	}},
+	{"a write stalled by the repair", 8, "MISSED: writes resumed within 3.00 s of the repair", func(s *story) {
+		s.fault(Fault{Name: "kill", Servers: []int{1}}, func() { s.upsert(1, Saved) })
+		s.now += 3 * time.Second
+		s.Ops[len(s.Ops)-1].Done = s.now
+	}},
 	{"no recovery", 8, "stuck", func(s *story) { s.Mishaps = []Mishap{{Promise: 8, What: "stuck"}} }},
 
 	{"full despite a lost partition", 9, "was full, but sought", func(s *story) {
@@ -159,6 +184,33 @@ var doctored = []struct {
 	{"a dangling edge", 13, "Dangling:1", func(s *story) { s.end().Audits[0].Dangling = 1 }},
 	{"an unreachable vertex", 13, "Unreachable:1", func(s *story) { s.end().Audits[0].Unreachable = 1 }},
 	{"a vertex with no id", 13, "were read back", func(s *story) { s.end().Audits[0].Live++ }},
+
+	{"an export that leaves an id out", ExportPromise, "absent: true", func(s *story) {
+		delete(s.live, 1)
+		s.export()
+		s.live[1] = 1
+	}},
+	{"an export with a deleted id", ExportPromise, "absent: false", func(s *story) {
+		s.delete(1, Saved)
+		s.as(1, 1, func() { s.export() })
+	}},
+	{"an export with an id twice", ExportPromise, "rows", func(s *story) { s.export().Count++ }},
+
+	{"a current count that lacks a partition", CountPromise, "called 100 current", func(s *story) { s.count().Count /= 2 }},
+	{"a wrong count at rest", CountPromise, "read back", func(s *story) {
+		op := s.count()
+		op.ReadBack, op.Count = true, op.Count+1
+	}},
+	{"a current count of a lost partition", CountPromise, "MISSED: called current", func(s *story) {
+		s.without(homePartition, func() { s.count() })
+	}},
+
+	{"a stranger let in", AccessPromise, "not denied", func(s *story) { s.Intrusions = []Intrusion{{What: "get with no key"}} }},
+
+	{"an unclean stop", PlannedPromise, "SIGTERM", func(s *story) { s.Mishaps = []Mishap{{Promise: PlannedPromise, What: "SIGTERM"}} }},
+	{"a drain that clients notice", PlannedPromise, "MISSED: drain: searches", func(s *story) {
+		s.fault(Fault{Name: "drain", Planned: true}, func() { s.ask(0).Query.Partial = true })
+	}},
 }
 
 func judge(tell func(*story)) Report {

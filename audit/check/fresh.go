@@ -2,10 +2,12 @@ package check
 
 import (
 	"trellis/audit/history"
+	"trellis/audit/parallel"
 )
 
 // checkFresh is promise 3. No reply of any kind holds a vector whose delete or overwrite was saved,
-// or shown by a get, before the search was sent. And each id's writes and gets are linearizable.
+// or shown by a get, before the search was sent. Each id's writes, gets and hits are
+// linearizable, and it does not vanish while it is overwritten.
 func checkFresh(r *run, v *Verdict) {
 	hits, probes := 0, 0
 	for _, s := range r.searches {
@@ -16,7 +18,7 @@ func checkFresh(r *run, v *Verdict) {
 			hits++
 			if w != nil && w.replaced < s.Sent {
 				v.breach("%s returned id %d from %s, after %s", s.Op, w.id, w, w.by)
-			} else if w != nil && w.gone != nil && w.gone.Done < s.Sent {
+			} else if w != nil && w.shownGone(s.Op) {
 				v.breach("%s returned id %d from %s, after %s showed it gone", s.Op, w.id, w, w.gone)
 			}
 		}
@@ -24,49 +26,48 @@ func checkFresh(r *run, v *Verdict) {
 	v.figure("%d hits; %d searches for a vector that had been deleted or overwritten", hits, probes)
 
 	anomalies := make([]string, len(r.registers))
-	parallel(len(r.registers), func(i int) { anomalies[i] = r.registers[i].anomaly() })
+	parallel.OnEachCore(len(r.registers), func(i int) { anomalies[i] = r.registers[i].anomaly() })
 	for i, anomaly := range anomalies {
 		if anomaly != "" {
 			v.breach("id %d is not linearizable: %s", r.registers[i].id, anomaly)
 		}
 	}
-	for _, c := range r.collections {
-		c.checkSightings(v)
+	racing := 0
+	for _, reg := range r.registers {
+		racing += len(reg.hits)
 	}
-	v.figure("%d ids put to Porcupine", len(anomalies))
+	v.figure("%d ids put to Porcupine, with %d hits that raced a write", len(anomalies), racing)
+	checkContinuity(r, v)
 }
 
-// checkSightings compares searches with each other, and with gets. A vector that a search has
-// returned must have become the id's value, so neither a later search nor the read-back can show an
-// older one.
-func (c *collection) checkSightings(v *Verdict) {
-	firstSeen := map[*write]*history.Op{}
-	for _, s := range c.searches {
-		for _, w := range s.sources {
-			if w != nil && w.op != nil && w.maybeHeld(s.Op) && (firstSeen[w] == nil || s.Done < firstSeen[w].Done) {
-				firstSeen[w] = s.Op
-			}
-		}
-	}
-	for _, s := range c.searches {
-		for _, old := range s.sources {
-			if old == nil || old.surelyHeld(s.Op) || !old.maybeHeld(s.Op) {
+// checkContinuity looks at full searches for an id that is being overwritten with a vector right
+// beside its last. They come upon both places, so they hold it as often as a search with noise does.
+func checkContinuity(r *run, v *Verdict) {
+	var held mean
+	for _, c := range r.collections {
+		for _, s := range c.searches {
+			if s.target == nil || s.Query.Aim != history.Own || !s.Full() {
 				continue
 			}
-			for _, w := range c.registers[old.id].writes {
-				if seen := firstSeen[w]; seen != nil && old.applied < w.sent && seen.Done < s.Sent {
-					v.breach("id %d: %s saw %s, but then %s saw %s", w.id, seen, w, s.Op, old)
-					break
+			values, beside, found := 0, 0, 0.0
+			for _, w := range c.registers[s.target.id].writes {
+				if !w.maybeHeld(s.Op) {
+					continue
+				}
+				if values++; w.vector != nil && w.key.Origin() == s.target.key.Origin() {
+					beside++
+				}
+				if w.vector != nil && s.holds(w) {
+					found = 1
 				}
 			}
-		}
-	}
-	for w, seen := range firstSeen {
-		reg := c.registers[w.id]
-		if got := reg.lastRead(); got != nil && w.outcome == history.Unknown {
-			if last := reg.source(*got); last != nil && got.found != 0 && last.applied < w.sent {
-				v.breach("%s returned id %d from %s, yet the id ended as left by the earlier %s", seen, w.id, w, last)
+			if values > 1 && beside == values {
+				held.add(found)
 			}
 		}
 	}
+	if held.below(0.99) {
+		v.breach("an id vanished while it was overwritten in place, from %.0f of %.0f full replies", held.n-held.sum, held.n)
+	}
+	v.figure("full replies that held an id while it was overwritten in place: %.0f of %.0f", held.sum, held.n)
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"trellis/audit/history"
+	"trellis/audit/parallel"
 )
 
 // write is an upsert or a delete of one id, and what the history proves about when it was in force.
@@ -17,7 +18,9 @@ type write struct {
 	key       history.Key
 	vector    *history.Vector // nil for a delete
 	print     history.Print   // zero for a delete, like a get of an absent id
-	partition int
+	partition int             // where it was saved
+	moved     bool            // a get showed it elsewhere
+	stayed    bool            // it is known to have been in that partition for as long as it lived
 
 	sent     history.Time // it had no effect before this
 	applied  history.Time // it had taken effect by this time: when it was saved, or a get showed it
@@ -35,6 +38,12 @@ func (w *write) maybeHeld(op *history.Op) bool {
 	return w.outcome != history.Refused && w.sent <= op.Done && op.Sent <= w.replaced
 }
 
+// shownGone reports whether a get had shown something later than w before op was sent.
+func (w *write) shownGone(op *history.Op) bool { return w.gone != nil && w.gone.Done < op.Sent }
+
+// within reports whether w is known to have been in one of the partitions.
+func (w *write) within(partitions []int) bool { return w.stayed && contains(partitions, w.partition) }
+
 func (w *write) String() string {
 	if w.op == nil {
 		return "its first state"
@@ -42,7 +51,7 @@ func (w *write) String() string {
 	return fmt.Sprintf("%s (%s, vector %d, partition %d)", w.op, w.outcome, w.key, w.partition)
 }
 
-// read is what one get returned for one id.
+// read is what one get, or one hit of a search, showed for one id.
 type read struct {
 	op        *history.Op
 	found     history.Print
@@ -53,7 +62,8 @@ type read struct {
 type register struct {
 	id     uint64
 	writes []*write // in the order sent, after the first state
-	reads  []read
+	reads  []read   // by gets
+	hits   []read   // by searches, where a write was under way
 }
 
 // holding returns the upsert that stored a vector. No id is sent the same vector twice.
@@ -106,14 +116,17 @@ type search struct {
 
 // collection is the history of one collection, arranged by id.
 type collection struct {
-	name      string
-	registers map[uint64]*register
-	searches  []*search
+	name       string
+	registers  map[uint64]*register
+	searches   []*search
+	exports    []*history.Op
+	counts     []*history.Op
+	partitions map[int]bool // those that its writes have named
 }
 
 func index(h *history.History, setup history.Collection) *collection {
 	space := history.NewSpace(h.Setup.Seed)
-	c := &collection{name: setup.Name, registers: map[uint64]*register{}}
+	c := &collection{name: setup.Name, registers: map[uint64]*register{}, partitions: map[int]bool{}}
 	for id := uint64(0); id < uint64(setup.Rows); id++ {
 		c.register(id).writes[0].store(space, history.Key(id))
 	}
@@ -122,12 +135,62 @@ func index(h *history.History, setup history.Collection) *collection {
 			c.add(space, op)
 		}
 	}
+	for _, op := range c.exports {
+		for _, item := range op.Items {
+			c.register(item.ID)
+		}
+	}
 	for _, r := range c.registers {
 		r.deduce()
 	}
-	parallel(len(c.searches), func(i int) { c.trace(space, c.searches[i]) })
+	parallel.OnEachCore(len(c.searches), func(i int) { c.trace(space, c.searches[i]) })
+	c.noteHits()
+	c.noteStays()
 	c.findTruths()
 	return c
+}
+
+// noteHits makes reads of the hits that tell which value an id had when it could have had another.
+func (c *collection) noteHits() {
+	for _, s := range c.searches {
+		for i, w := range s.sources {
+			if w == nil || w.surelyHeld(s.Op) || !w.maybeHeld(s.Op) {
+				continue
+			}
+			r := c.registers[w.id]
+			rival := r.explain(s.Op, func(other *write) bool { return other != w && s.fits(i, other) })
+			if rival == nil || !rival.maybeHeld(s.Op) {
+				r.hits = append(r.hits, read{op: s.Op, found: w.print})
+			}
+		}
+	}
+}
+
+// noteStays finds the vectors whose partition is known. Once any has been seen to move, those are
+// only the ones that the read-back found where they were saved.
+func (c *collection) noteStays() {
+	reshaped := false
+	for _, r := range c.registers {
+		for _, w := range r.writes {
+			reshaped = reshaped || w.moved
+		}
+	}
+	for _, r := range c.registers {
+		last := r.lastRead()
+		for _, w := range r.writes {
+			w.stayed = !reshaped || !w.moved && last != nil && last.found == w.print
+		}
+	}
+}
+
+// readBack returns how many ids the read-back found.
+func (c *collection) readBack() (live int) {
+	for _, r := range c.registers {
+		if got := r.lastRead(); got != nil && got.found != 0 {
+			live++
+		}
+	}
+	return live
 }
 
 func (c *collection) register(id uint64) *register {
@@ -144,8 +207,14 @@ func (w *write) store(space *history.Space, key history.Key) {
 }
 
 func (c *collection) add(space *history.Space, op *history.Op) {
-	if op.Kind == history.Search {
+	switch op.Kind {
+	case history.Search:
 		c.searches = append(c.searches, &search{Op: op})
+	case history.Count:
+		c.counts = append(c.counts, op)
+	case history.Export:
+		c.exports = append(c.exports, op)
+		return
 	}
 	for _, item := range op.Items {
 		r := c.register(item.ID)
@@ -157,7 +226,7 @@ func (c *collection) add(space *history.Space, op *history.Op) {
 		}
 		w := &write{op: op, id: item.ID, outcome: item.Outcome, partition: item.Partition, sent: op.Sent, applied: history.Never}
 		if item.Outcome == history.Saved {
-			w.applied = op.Done
+			w.applied, c.partitions[item.Partition] = op.Done, true
 		}
 		if op.Kind == history.Upsert {
 			w.store(space, item.Vector)
@@ -177,9 +246,10 @@ func (r *register) deduce() {
 			if w.sent < got.op.Done && got.op.Done < w.applied {
 				w.applied = got.op.Done
 			}
-			if w.outcome == history.Unknown || w.op == nil {
+			if _, before := lastGot[w]; !before && (w.outcome == history.Unknown || w.op == nil) {
 				w.partition = got.partition
 			}
+			w.moved = w.moved || w.partition != got.partition
 			lastGot[w] = got.op.Sent // reads are in the order sent
 		}
 	}
@@ -211,17 +281,20 @@ func (r *register) deduce() {
 // trace ties a search's target and hits to the writes that stored them.
 func (c *collection) trace(space *history.Space, s *search) {
 	s.asked = space.Asked(s.Query)
-	if r := c.registers[s.Query.Target]; r != nil && !s.fresh() {
+	if r := c.registers[s.Query.Target]; r != nil && (s.Query.Aim == history.Own || s.Query.Aim == history.Noisy) {
 		s.target = r.holding(s.Query.Vector)
 	}
 	s.sources = make([]*write, len(s.Query.Hits))
 	for i, hit := range s.Query.Hits {
 		if r := c.registers[hit.ID]; r != nil {
-			s.sources[i] = r.explain(s.Op, func(w *write) bool {
-				return w.vector != nil && alike(hit.Distance, s.asked.Distance(w.vector))
-			})
+			s.sources[i] = r.explain(s.Op, func(w *write) bool { return s.fits(i, w) })
 		}
 	}
+}
+
+// fits reports whether a hit is at the distance of w's vector.
+func (s *search) fits(hit int, w *write) bool {
+	return w.vector != nil && alike(s.Query.Hits[hit].Distance, s.asked.Distance(w.vector))
 }
 
 // alike reports whether two distances differ by no more than rounding.

@@ -134,9 +134,9 @@ func (r *register) linearize(reads []read) porcupine.CheckResult {
 	return linearize(order(prune(fuse(r.accesses(reads)))))
 }
 
-// anomaly returns "" if the id's gets are linearizable, and else a few of them that are not.
+// anomaly returns "" if the id's gets and hits are linearizable, and else a few of them that are not.
 func (r *register) anomaly() string {
-	reads := r.reads
+	reads := append(append([]read{}, r.reads...), r.hits...)
 	switch r.linearize(reads) {
 	case porcupine.Ok:
 		return ""

@@ -129,7 +129,7 @@ func checkMarking(r *run, v *Verdict) {
 		if lost == nil || s.Error != "" {
 			continue
 		}
-		if w := s.target; w != nil && s.Query.Aim == history.Own && w.surelyHeld(s.Op) && contains(lost, w.partition) {
+		if w := s.target; w != nil && s.Query.Aim == history.Own && w.surelyHeld(s.Op) && w.within(lost) {
 			named := contains(s.Query.Missing, w.partition)
 			needing.add(s.Query.Partial && named)
 			if !s.Query.Partial {
@@ -139,7 +139,7 @@ func checkMarking(r *run, v *Verdict) {
 			}
 		}
 		for _, w := range s.sources {
-			if s.Full() && w != nil && contains(lost, w.partition) {
+			if s.Full() && w != nil && w.within(lost) {
 				v.breach("%s was full, with id %d from lost partition %d", s.Op, w.id, w.partition)
 			}
 		}
@@ -149,7 +149,7 @@ func checkMarking(r *run, v *Verdict) {
 		allFull.add(s.Full())
 		far := true
 		for _, w := range s.truth.nearest {
-			if contains(lost, w.partition) {
+			if w.within(lost) || !w.stayed {
 				far = false
 			} else if s.Query.Partial && s.holds(w) {
 				rest.add(1)

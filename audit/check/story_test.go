@@ -87,6 +87,18 @@ func (s *story) get(ids ...uint64) *history.Op {
 	return s.step(history.Get, items...)
 }
 
+func (s *story) export() *history.Op {
+	op := s.get(s.ids()...)
+	op.Kind, op.Count = history.Export, len(s.live)
+	return op
+}
+
+func (s *story) count() *history.Op {
+	op := s.step(history.Count)
+	op.Count, op.Current = len(s.live), true
+	return op
+}
+
 // search answers exactly, but for the nearest skip vectors.
 func (s *story) search(aim history.Aim, target uint64, key history.Key, skip int) *history.Op {
 	q := &history.Query{Aim: aim, Target: target, Vector: key, Deadline: history.DefaultDeadline}
@@ -123,7 +135,12 @@ func (s *story) as(id uint64, key history.Key, during func()) {
 
 // without has a partition lose its majority, and runs during once the grace period is over.
 func (s *story) without(partition int, during func()) {
-	f := history.Fault{Name: "outage", Servers: []int{1, 2}, Severe: true, Lost: []int{partition}, Began: s.now, Struck: s.now}
+	s.fault(history.Fault{Name: "outage", Servers: []int{1, 2}, Severe: true, Lost: []int{partition}}, during)
+}
+
+// fault runs during a second after the fault's grace period, and then repairs it.
+func (s *story) fault(f history.Fault, during func()) {
+	f.Began, f.Struck = s.now, s.now
 	s.now += grace + time.Second
 	during()
 	f.Lifted, f.Ended, f.Settled = s.now, s.now, s.now

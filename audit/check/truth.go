@@ -2,12 +2,11 @@ package check
 
 import (
 	"math"
-	"runtime"
 	"sort"
-	"sync"
 	"time"
 
 	"trellis/audit/history"
+	"trellis/audit/parallel"
 )
 
 // window is the span over which recall is averaged.
@@ -37,7 +36,7 @@ func (c *collection) findTruths() {
 	for start, searches := range byWindow {
 		live, vectors := c.liveIn(start, start+window)
 		searches := searches
-		parallel(len(searches), func(i int) { searches[i].truth = exactSearch(searches[i], live, vectors) })
+		parallel.OnEachCore(len(searches), func(i int) { searches[i].truth = exactSearch(searches[i], live, vectors) })
 	}
 }
 
@@ -131,19 +130,4 @@ func (w windows) summary() (all mean, lowest float64) {
 		}
 	}
 	return all, lowest
-}
-
-func parallel(n int, do func(i int)) {
-	var workers sync.WaitGroup
-	width := runtime.GOMAXPROCS(0)
-	for w := 0; w < width; w++ {
-		workers.Add(1)
-		go func(first int) {
-			defer workers.Done()
-			for i := first; i < n; i += width {
-				do(i)
-			}
-		}(w)
-	}
-	workers.Wait()
 }

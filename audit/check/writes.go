@@ -1,9 +1,6 @@
 package check
 
 import (
-	"sort"
-	"time"
-
 	"trellis/audit/history"
 )
 
@@ -49,6 +46,29 @@ func checkSaved(r *run, v *Verdict) {
 	v.figure("%d faults; %d requests; writes: %d saved, %d refused, %d unknown", len(r.Faults), len(r.Ops),
 		outcomes[history.Saved], outcomes[history.Refused], outcomes[history.Unknown])
 	v.figure("%d reads of an id; %d ids read back at the end", gets, readBack.some)
+	r.describeChanges(v)
+}
+
+// describeChanges says how much of the cluster's own reshaping the faults have met.
+func (r *run) describeChanges(v *Verdict) {
+	var moves, readers, partitions int
+	duringMoves := map[history.Time]bool{}
+	for _, layout := range r.Layouts {
+		for _, f := range r.Faults {
+			if layout.Moves > moves && f.Began-grace <= layout.At && layout.At <= f.Ended {
+				duringMoves[f.Began] = true
+			}
+		}
+		moves, readers, partitions = larger(moves, layout.Moves), larger(readers, layout.Readers), larger(partitions, len(layout.Replicas))
+	}
+	v.figure("up to %d partitions and %d readers; %d vectors moved to new cells, across %d faults", partitions, readers, moves, len(duringMoves))
+}
+
+func larger(a, b int) int {
+	if a > b {
+		return a
+	}
+	return b
 }
 
 // source returns the write that explains what a get returned.
@@ -107,56 +127,6 @@ func (r *run) lostWhenSent(op *history.Op) []int {
 	return r.lostDuring(&history.Op{Sent: op.Sent, Done: op.Sent}, grace)
 }
 
-// timeResumption reports for how long writes through unharmed servers were disturbed: from a
-// fault on one server, or else from the repair.
-func (r *run) timeResumption(v *Verdict) {
-	longest := map[string]time.Duration{}
-	for _, f := range r.Faults {
-		from := f.Struck
-		if f.Severe {
-			from = f.Ended
-		}
-		if d := r.disturbedUntil(f, from) - from; d >= longest[f.Name] {
-			longest[f.Name] = d
-		}
-	}
-	var names []string
-	for name := range longest {
-		names = append(names, name)
-	}
-	sort.Strings(names)
-	for _, name := range names {
-		v.target(longest[name] <= grace, "writes resumed within %.2f s of %s", longest[name].Seconds(), name)
-	}
-}
-
-// disturbedUntil returns when the last write was sent that the fault kept from being saved, or
-// when the last one that it stalled was saved.
-func (r *run) disturbedUntil(f history.Fault, from history.Time) history.Time {
-	const stall = 500 * time.Millisecond
-	until, end := from, f.Lifted-stall
-	if f.Severe {
-		end = f.Settled
-	}
-	first := sort.Search(len(r.Ops), func(i int) bool { return r.Ops[i].Sent >= f.Began })
-	for _, op := range r.Ops[first:] {
-		if op.Sent > end {
-			break
-		}
-		if op.Kind == history.Get || !f.Severe && contains(f.Servers, op.Server) {
-			continue
-		}
-		for _, item := range op.Items {
-			if item.Outcome != history.Saved && op.Sent > until {
-				until = op.Sent
-			} else if item.Outcome == history.Saved && op.Done-op.Sent > stall && op.Done > until {
-				until = op.Done
-			}
-		}
-	}
-	return until
-}
-
 // checkGraph is promise 13. The servers' own audit must be clean, and must count as many live
 // vectors as the clients read back.
 func checkGraph(r *run, v *Verdict) {
@@ -170,12 +140,7 @@ func checkGraph(r *run, v *Verdict) {
 		}
 	}
 	for _, c := range r.collections {
-		live := 0
-		for _, reg := range c.registers {
-			if got := reg.lastRead(); got != nil && got.found != 0 {
-				live++
-			}
-		}
+		live := c.readBack()
 		if audit, ok := audits[c.name]; !ok {
 			v.breach("%s was not audited", c.name)
 		} else if audit.Error == "" && audit.Live != live {

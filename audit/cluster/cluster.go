@@ -14,7 +14,6 @@ import (
 )
 
 const (
-	firstPort  = 28000
 	portBlocks = 12
 	blockSize  = 32 // one port to claim the block, and two for each server
 )
@@ -24,20 +23,24 @@ type Options struct {
 	Binary    api.Binary
 	Dir       string
 	Servers   int
+	FirstPort int
 	Memory    string
 	Threads   int
 	Zoned     bool // the servers are dealt into three zones
 	Proxied   bool // servers reach each other through a Network that can be cut
 	OwnDisks  bool // each server gets its own file system, which needs root
+	TLS       bool
+	Faketime  string // the path of libfaketime, which gives each server a date of its own
 	ServeArgs []string
 }
 
 // Cluster is a set of local servers.
 type Cluster struct {
 	Options
-	Nodes   []*Node
-	Network *Network
-	claim   net.Listener
+	Nodes       []*Node
+	Network     *Network
+	ReadOnlyKey string // set with TLS
+	claim       net.Listener
 }
 
 // Start returns once a new cluster is ready. The caller must Close it.
@@ -56,6 +59,9 @@ func Start(options Options) (*Cluster, error) {
 
 func (c *Cluster) start() error {
 	port, err := c.claimPorts()
+	if err == nil && c.TLS {
+		err = c.secure()
+	}
 	if err != nil {
 		return err
 	}
@@ -72,6 +78,9 @@ func (c *Cluster) start() error {
 		if err := node.Disk.create(c.OwnDisks); err != nil {
 			return err
 		}
+		if err := node.SetDate(0); err != nil {
+			return err
+		}
 		if err := node.start(node.Index == 0); err != nil {
 			return err
 		}
@@ -86,7 +95,7 @@ func (c *Cluster) start() error {
 // claimPorts finds a block of ports that no other audit on this host is using.
 func (c *Cluster) claimPorts() (port int, err error) {
 	for block := 0; block < portBlocks; block++ {
-		port = firstPort + block*blockSize
+		port = c.FirstPort + block*blockSize
 		if c.claim, err = net.Listen("tcp", address(port)); err == nil {
 			return port, nil
 		}
@@ -94,7 +103,7 @@ func (c *Cluster) claimPorts() (port int, err error) {
 	return 0, errors.New("no block of ports is free")
 }
 
-func address(port int) string { return fmt.Sprint("127.0.0.1:", port) }
+func address(port int) string { return fmt.Sprint(host, ":", port) }
 
 // URLs are the servers' own addresses. No cut comes between them and a client.
 func (c *Cluster) URLs() (urls []string) {
@@ -108,17 +117,21 @@ func (c *Cluster) URLs() (urls []string) {
 type Placement struct {
 	Partition int
 	Nodes     []*Node // the leader first
+	Readers   []*Node
 }
 
-// Placements asks the cluster where its partitions are.
-func (c *Cluster) Placements() (placements []Placement, err error) {
-	status, err := api.GetStatus(c.Nodes[0].URL())
+// Placements asks the first server where the partitions are.
+func (c *Cluster) Placements() ([]Placement, error) { return c.PlacementsVia(c.Nodes[0]) }
+
+// PlacementsVia asks one server where the partitions are.
+func (c *Cluster) PlacementsVia(via *Node) (placements []Placement, err error) {
+	status, err := api.GetStatus(via.URL())
 	if err != nil {
 		return nil, err
 	}
 	byURL := map[string]*Node{}
 	for _, node := range c.Nodes {
-		byURL["http://"+node.advertise] = node
+		byURL[c.scheme()+node.advertise] = node
 	}
 	for _, p := range status.Partitions {
 		placement := Placement{Partition: p.ID}
@@ -131,6 +144,11 @@ func (c *Cluster) Placements() (placements []Placement, err error) {
 				placement.Nodes = append([]*Node{node}, placement.Nodes...)
 			} else {
 				placement.Nodes = append(placement.Nodes, node)
+			}
+		}
+		for _, id := range p.Readers {
+			if node := byURL[status.URL(id)]; node != nil {
+				placement.Readers = append(placement.Readers, node)
 			}
 		}
 		placements = append(placements, placement)

@@ -25,6 +25,7 @@ type Disk struct {
 }
 
 func (d *Disk) data() string    { return filepath.Join(d.root, "data") }
+func (d *Disk) staged() string  { return filepath.Join(d.root, "staged") }
 func (d *Disk) ballast() string { return filepath.Join(d.root, "ballast") }
 func (d *Disk) image() string   { return d.root + ".img" }
 func (d *Disk) backup() string  { return d.root + ".old" }
@@ -97,13 +98,45 @@ func (d *Disk) HasBackup() bool {
 
 // Restore puts the copy in place of the data.
 func (d *Disk) Restore() error {
+	if err := d.Stage(); err != nil {
+		return err
+	}
+	return d.Swap()
+}
+
+// Stage does the slow half of Restore, and may be done while the server runs.
+func (d *Disk) Stage() error {
+	if err := run("cp", "-a", d.backup(), d.staged()); err != nil {
+		return err
+	}
+	return run("sync", "-f", d.staged())
+}
+
+// Swap does the rest.
+func (d *Disk) Swap() error {
 	if err := d.Wipe(); err != nil {
 		return err
 	}
-	if err := run("cp", "-a", d.backup(), d.data()); err != nil {
+	if err := os.Rename(d.staged(), d.data()); err != nil {
 		return err
 	}
-	return run("sync", "-f", d.data())
+	return run("sync", d.root)
+}
+
+// AwaitNewFile reports whether the server made a file in time, and returns as soon as it has.
+func (d *Disk) AwaitNewFile(patience time.Duration) bool {
+	known := map[string]bool{}
+	for end, first := time.Now().Add(patience), true; time.Now().Before(end); first = false {
+		entries, _ := os.ReadDir(d.data()) // an error shows as no new file
+		for _, entry := range entries {
+			if !first && !known[entry.Name()] {
+				return true
+			}
+			known[entry.Name()] = true
+		}
+		time.Sleep(time.Millisecond)
+	}
+	return false
 }
 
 // Damage flips a few bytes in each of about a third of the files.

@@ -18,6 +18,7 @@ import (
 type Node struct {
 	Index     int
 	Disk      *Disk
+	Leaving   bool // it is being drained, and so may exit
 	cluster   *Cluster
 	listen    string
 	advertise string
@@ -31,7 +32,18 @@ type process struct {
 }
 
 // URL is where clients reach the server.
-func (n *Node) URL() string { return "http://" + n.listen }
+func (n *Node) URL() string { return n.cluster.scheme() + n.listen }
+
+// ID asks another server by what number the cluster now knows this one.
+func (n *Node) ID(via string) (int, error) {
+	status, err := api.GetStatus(via)
+	for _, server := range status.Servers {
+		if server.URL == n.cluster.scheme()+n.advertise {
+			return server.ID, nil
+		}
+	}
+	return 0, fmt.Errorf("server %d is not listed: %v", n.Index, err)
+}
 
 // Start runs the server, unless it is running.
 func (n *Node) Start() error { return n.start(false) }
@@ -49,6 +61,7 @@ func (n *Node) start(founder bool) error {
 
 	p := &process{Cmd: exec.Command(string(n.cluster.Binary), n.arguments(founder)...), exited: make(chan struct{})}
 	p.Stdout, p.Stderr = log, log
+	p.Env = append(os.Environ(), n.clockEnvironment()...)
 	p.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := p.Start(); err != nil {
 		return err
@@ -67,7 +80,12 @@ func (n *Node) start(founder bool) error {
 func (n *Node) arguments(founder bool) []string {
 	c := n.cluster
 	args := []string{"serve", "--data", n.Disk.data(), "--listen", n.listen, "--advertise", n.advertise,
-		"--memory", c.Memory, "--threads", fmt.Sprint(c.Threads), "--insecure"}
+		"--memory", c.Memory, "--threads", fmt.Sprint(c.Threads)}
+	if c.TLS {
+		args = append(args, "--tls", filepath.Join(c.certs(), host), "--keys", c.keys())
+	} else {
+		args = append(args, "--insecure")
+	}
 	if c.Zoned {
 		args = append(args, "--zone", fmt.Sprint("zone-", n.Index%3))
 	}
@@ -87,11 +105,8 @@ func (n *Node) Signal(signal syscall.Signal) {
 }
 
 // Kill is kill -9. It returns when the process is gone.
-func (n *Node) Kill() { n.Stop(syscall.SIGKILL) }
-
-// Stop sends a signal that ends the server, and waits for it to exit.
-func (n *Node) Stop(signal syscall.Signal) {
-	n.Signal(signal)
+func (n *Node) Kill() {
+	n.Signal(syscall.SIGKILL)
 	if p := n.process.Swap(nil); p != nil {
 		<-p.exited
 		if p.proxy != nil {
@@ -100,9 +115,24 @@ func (n *Node) Stop(signal syscall.Signal) {
 	}
 }
 
+// Terminate asks a running server to stop. It returns an error unless that ends it cleanly, in time.
+func (n *Node) Terminate() error {
+	const patience = 30 * time.Second
+	p := n.process.Load()
+	n.Signal(syscall.SIGTERM)
+	select {
+	case <-p.exited:
+	case <-time.After(patience):
+	}
+	if n.Kill(); !p.ProcessState.Success() {
+		return fmt.Errorf("server %d did not stop cleanly within %v of SIGTERM: %s", n.Index, patience, p.ProcessState)
+	}
+	return nil
+}
+
 // Died returns an error if the server has exited without being stopped.
 func (n *Node) Died() error {
-	if p := n.process.Load(); p != nil {
+	if p := n.process.Load(); p != nil && !n.Leaving {
 		select {
 		case <-p.exited:
 			return fmt.Errorf("server %d ended by itself: %s", n.Index, p.ProcessState)

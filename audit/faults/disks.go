@@ -2,6 +2,7 @@ package faults
 
 import (
 	"syscall"
+	"time"
 
 	"trellis/audit/api"
 	"trellis/audit/cluster"
@@ -14,17 +15,60 @@ func emptyDisk(s *strike) {
 	s.try(node.Disk.Wipe())
 }
 
-// oldDisk brings a server back with a copy from seconds ago, or from an earlier fault.
+// oldDisk brings a server back at once, while the others still count on it, with an earlier copy.
 func oldDisk(s *strike) {
-	node := s.anyServer()
-	if recent := s.random.Intn(2) == 0; recent || !node.Disk.HasBackup() {
-		s.backUp(node)
-	}
-	s.wait()
+	node := s.withOldCopy()
+	s.try(node.Disk.Stage())
+	s.record.Began = s.log.Now()
+	s.kill(node)
+	s.try(node.Disk.Swap())
+	s.try(node.Start())
+	s.hold()
+}
+
+// oldDiskLate does so after the others have gone on without it.
+func oldDiskLate(s *strike) {
+	node := s.withOldCopy()
+	s.record.Began = s.log.Now()
 	s.kill(node)
 	s.hold()
 	s.try(node.Disk.Restore())
 }
+
+// withOldCopy returns a server of whose disk there is a copy from seconds ago, or from an earlier
+// fault. The pause for the copy is recorded as a fault of its own.
+func (s *strike) withOldCopy() *cluster.Node {
+	node := s.anyServer()
+	if recent := s.random.Intn(2) == 0; recent || !node.Disk.HasBackup() {
+		name := s.record.Name
+		s.record.Name = "pause for a copy"
+		s.during(func() { s.backUp(node) })
+		s.nextRecord()
+		s.record.Name = name
+		s.victims(node)
+	}
+	s.wait()
+	return node
+}
+
+// whileWritingFile returns a server that has just begun a new file, as it does for a checkpoint
+// or a compaction.
+func (s *strike) whileWritingFile() *cluster.Node {
+	node := s.anyServer()
+	if !node.Disk.AwaitNewFile(20 * time.Second) {
+		s.record.Name += " (no file came)"
+	}
+	s.record.Began = s.log.Now()
+	s.pause(10)
+	return node
+}
+
+func killCompacting(s *strike) {
+	s.kill(s.whileWritingFile())
+	s.hold()
+}
+
+func powerCutCompacting(s *strike) { cutPower(s, s.whileWritingFile()) }
 
 // emptyInTurn loses every disk of a partition, each as soon as the one before is repaired.
 func emptyInTurn(s *strike) {

@@ -5,67 +5,85 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"trellis/audit/cluster"
 )
 
 // Kind is a way to harm a cluster. None loses more than one disk, so all the promises apply.
 type Kind struct {
 	Name     string
-	OwnDisks bool // whether it needs each server to have its own file system
+	possible func(cluster.Options) bool
 	apply    func(*strike)
 }
 
+// What a fault may need of the cluster.
+func nothing(cluster.Options) bool       { return true }
+func ownDisks(o cluster.Options) bool    { return o.OwnDisks }
+func ownClocks(o cluster.Options) bool   { return o.Faketime != "" }
+func spareServer(o cluster.Options) bool { return o.Servers > 3 }
+
 // Kinds lists every fault.
 var Kinds = []Kind{
-	{"kill", false, kill},
-	{"restart", false, restart},
-	{"freeze", false, freeze},
-	{"stutter", false, stutter},
-	{"kill-leaders", false, killLeaders},
-	{"kill-majority", false, killMajority},
-	{"freeze-majority", false, freezeMajority},
-	{"kill-all", false, killAll},
-	{"isolate", false, isolate},
-	{"split", false, split},
-	{"mute", false, mute},
-	{"deafen", false, deafen},
-	{"cut-link", false, cutLink},
-	{"slow", false, slow},
-	{"storm", false, storm},
-	{"empty-disk", false, emptyDisk},
-	{"old-disk", false, oldDisk},
-	{"empty-witness", false, emptyWitness},
-	{"old-witness", false, oldWitness},
-	{"empty-in-turn", false, emptyInTurn},
-	{"broken-rebuild", false, brokenRebuild},
-	{"old-disk-all-down", false, oldDiskAllDown},
-	{"damaged-witness", false, damagedWitness},
-	{"damage", false, damage},
-	{"damage-live", false, damageLive},
-	{"full-disk", true, fullDisk},
-	{"failed-disk", true, failedDisk},
-	{"power-cut", true, powerCut},
-	{"power-cut-all", true, powerCutAll},
+	{"kill", nothing, kill},
+	{"restart", nothing, restart},
+	{"freeze", nothing, freeze},
+	{"stutter", nothing, stutter},
+	{"kill-leaders", nothing, killLeaders},
+	{"kill-majority", nothing, killMajority},
+	{"freeze-majority", nothing, freezeMajority},
+	{"kill-all", nothing, killAll},
+	{"isolate", nothing, isolate},
+	{"split", nothing, split},
+	{"mute", nothing, mute},
+	{"deafen", nothing, deafen},
+	{"cut-link", nothing, cutLink},
+	{"slow", nothing, slow},
+	{"storm", nothing, storm},
+	{"empty-disk", nothing, emptyDisk},
+	{"old-disk", nothing, oldDisk},
+	{"empty-witness", nothing, emptyWitness},
+	{"old-witness", nothing, oldWitness},
+	{"empty-in-turn", nothing, emptyInTurn},
+	{"broken-rebuild", nothing, brokenRebuild},
+	{"old-disk-all-down", nothing, oldDiskAllDown},
+	{"damaged-witness", nothing, damagedWitness},
+	{"damage", nothing, damage},
+	{"damage-live", nothing, damageLive},
+	{"full-disk", ownDisks, fullDisk},
+	{"failed-disk", ownDisks, failedDisk},
+	{"power-cut", ownDisks, powerCut},
+	{"power-cut-all", ownDisks, powerCutAll},
+	{"old-disk-late", nothing, oldDiskLate},
+	{"kill-compacting", nothing, killCompacting},
+	{"power-cut-compacting", ownDisks, powerCutCompacting},
+	{"rolling-restart", nothing, rollingRestart},
+	{"drain", spareServer, drain},
+	{"replace", spareServer, replace},
+	{"drain-in-storm", spareServer, drainInStorm},
+	{"hot-spot", spareServer, hotSpot},
+	{"clock-jump", ownClocks, clockJump},
+	{"clock-back", ownClocks, clockBack},
 }
 
 // Unwitnessed is survived only because a server can tell a copy of its files from the originals. It
 // runs only when asked for by name.
-var Unwitnessed = Kind{"old-unwitnessed", false, oldAndUnwitnessed}
+var Unwitnessed = Kind{"old-unwitnessed", nothing, oldAndUnwitnessed}
 
-// Select looks up names with commas between. "all" is every fault that the disks allow, and
+// Select looks up names with commas between. "all" is every fault that the cluster allows, and
 // "none" is none.
-func Select(names string, ownDisks bool) (kinds []Kind, err error) {
+func Select(names string, options cluster.Options) (kinds []Kind, err error) {
 	for _, name := range strings.Split(names, ",") {
 		before := len(kinds)
 		if name == Unwitnessed.Name {
 			kinds = append(kinds, Unwitnessed)
 		}
 		for _, kind := range Kinds {
-			if (name == kind.Name || name == "all") && (ownDisks || !kind.OwnDisks) {
+			if (name == kind.Name || name == "all") && kind.possible(options) {
 				kinds = append(kinds, kind)
 			}
 		}
 		if len(kinds) == before && name != "none" {
-			return nil, fmt.Errorf("the fault %q does not exist, or needs -own-disks", name)
+			return nil, fmt.Errorf("the fault %q does not exist, or needs -own-disks, -faketime or a fourth server", name)
 		}
 	}
 	return kinds, nil
@@ -93,7 +111,7 @@ func kill(s *strike) {
 }
 
 func restart(s *strike) {
-	s.anyServer().Stop(syscall.SIGTERM)
+	s.terminate(s.anyServer())
 	s.hold()
 }
 
@@ -188,10 +206,14 @@ func slow(s *strike) {
 	s.hold()
 }
 
-// storm piles up quick faults of processes and links, on any number of servers.
 func storm(s *strike) {
 	s.victims(s.Nodes...)
-	for i := 0; i < 24; i++ {
+	s.rage(24)
+}
+
+// rage piles up quick faults of processes and links, on any number of servers.
+func (s *strike) rage(blows int) {
+	for i := 0; i < blows; i++ {
 		node := s.Nodes[s.random.Intn(len(s.Nodes))]
 		switch s.random.Intn(8) {
 		case 0:

@@ -21,8 +21,9 @@ type Injector struct {
 	Cluster *cluster.Cluster
 	Log     *history.Log
 	Seed    int64
-	Hold    time.Duration // the longest that a fault stays in force
-	Calm    time.Duration // the pause between a recovery and the next fault
+	Hold    time.Duration         // the longest that a fault stays in force
+	Calm    time.Duration         // the pause between a recovery and the next fault
+	Heat    func(context.Context) // makes a hot spot, until the context is done
 	count   int64
 }
 
@@ -54,14 +55,11 @@ func (in *Injector) Inject(kind Kind, hold func()) (history.Fault, error) {
 		log:     in.Log,
 		random:  rand.New(rand.NewSource(in.Seed<<20 + in.count)),
 		wait:    hold,
+		heat:    in.Heat,
 		record:  history.Fault{Name: kind.Name},
 	}
-	err := api.Await(recoveryLimit, func() (err error) {
-		s.placements, err = in.Cluster.Placements()
-		return err
-	})
-	if err != nil {
-		return s.record, err
+	if s.awaitPlacements(func([]cluster.Placement) error { return nil }); s.err != nil {
+		return s.record, s.err
 	}
 
 	s.record.Began = in.Log.Now()

@@ -1,11 +1,13 @@
 package faults
 
 import (
+	"context"
 	"fmt"
 	"math/rand"
 	"syscall"
 	"time"
 
+	"trellis/audit/api"
 	"trellis/audit/cluster"
 	"trellis/audit/history"
 )
@@ -19,6 +21,7 @@ type strike struct {
 	random     *rand.Rand
 	placements []cluster.Placement
 	wait       func()
+	heat       func(context.Context)
 	record     history.Fault
 	err        error
 }
@@ -81,6 +84,13 @@ func (s *strike) kill(group ...*cluster.Node) {
 	}
 }
 
+// terminate stops a server as an operator would. An unclean end is a finding.
+func (s *strike) terminate(node *cluster.Node) {
+	if err := node.Terminate(); err != nil {
+		s.log.Mishap(history.PlannedPromise, err.Error())
+	}
+}
+
 func signal(signal syscall.Signal, group ...*cluster.Node) {
 	for _, node := range group {
 		node.Signal(signal)
@@ -104,17 +114,58 @@ func (s *strike) backUp(node *cluster.Node) {
 // pause waits for a random time of up to so many milliseconds.
 func (s *strike) pause(limit int) { time.Sleep(time.Duration(s.random.Intn(limit)) * time.Millisecond) }
 
+// during records the fault as wholly in force while something runs.
+func (s *strike) during(something func()) {
+	s.record.Struck = s.log.Now()
+	something()
+	s.record.Lifted = s.log.Now()
+}
+
+// nextRecord ends the record of one step of a fault, and begins that of the next.
+func (s *strike) nextRecord() {
+	done := s.record
+	done.Ended, done.Settled = s.log.Now(), s.log.Now()
+	s.log.Add(history.Entry{Fault: &done})
+	s.record = history.Fault{Name: done.Name, Began: s.log.Now()}
+}
+
 // hold keeps the fault in force for a while. The given servers do nothing all that time, so the
-// partitions with two replicas among them have no majority.
+// partitions with two replicas among them have no majority, unless those were just being moved.
 func (s *strike) hold(down ...*cluster.Node) {
+	s.during(s.wait)
+	if len(down) == 0 {
+		return
+	}
+	after, err := s.PlacementsVia(s.others(down...)[0])
+	before, now := holders(s.placements), holders(after)
 	for _, p := range s.placements {
-		if len(p.Nodes) == 3 && count(p.Nodes, down...) >= 2 {
+		stayed := err != nil || before[p.Partition] == now[p.Partition]
+		if stayed && len(p.Nodes) == 3 && count(p.Nodes, down...) >= 2 {
 			s.record.Lost = append(s.record.Lost, p.Partition)
 		}
 	}
-	s.record.Struck = s.log.Now()
-	s.wait()
 	s.record.Lifted = s.log.Now()
+}
+
+// holders returns each partition's servers, as a bit for each.
+func holders(placements []cluster.Placement) map[int]int {
+	bits := map[int]int{}
+	for _, p := range placements {
+		for _, node := range p.Nodes {
+			bits[p.Partition] |= 1 << node.Index
+		}
+	}
+	return bits
+}
+
+// awaitPlacements learns where the partitions are, until wanted has no objection.
+func (s *strike) awaitPlacements(wanted func([]cluster.Placement) error) {
+	s.try(api.Await(recoveryLimit, func() (err error) {
+		if s.placements, err = s.Placements(); err != nil {
+			return err
+		}
+		return wanted(s.placements)
+	}))
 }
 
 // repair heals the network, and wakes or starts every server.

@@ -12,12 +12,13 @@ import (
 
 // Entry is one line of a history file, which is gzipped JSON. Exactly one field is set.
 type Entry struct {
-	Setup  *Setup  `json:",omitempty"`
-	Op     *Op     `json:",omitempty"`
-	Fault  *Fault  `json:",omitempty"`
-	Layout *Layout `json:",omitempty"`
-	Audit  *Audit  `json:",omitempty"`
-	Mishap *Mishap `json:",omitempty"`
+	Setup     *Setup     `json:",omitempty"`
+	Op        *Op        `json:",omitempty"`
+	Fault     *Fault     `json:",omitempty"`
+	Layout    *Layout    `json:",omitempty"`
+	Audit     *Audit     `json:",omitempty"`
+	Mishap    *Mishap    `json:",omitempty"`
+	Intrusion *Intrusion `json:",omitempty"`
 }
 
 // Log writes a history to a file as it happens, and owns the run's clock.
@@ -110,6 +111,8 @@ func (h *History) add(entry Entry) {
 		h.Layouts = append(h.Layouts, *entry.Layout)
 	case entry.Audit != nil:
 		h.Audits = append(h.Audits, *entry.Audit)
+	case entry.Intrusion != nil:
+		h.Intrusions = append(h.Intrusions, *entry.Intrusion)
 	case entry.Mishap != nil:
 		h.Mishaps = append(h.Mishaps, *entry.Mishap)
 	}

@@ -16,13 +16,22 @@ const Never = Time(math.MaxInt64 / 2)
 
 // History is a whole run.
 type History struct {
-	Setup   Setup
-	Ops     []*Op
-	Faults  []Fault
-	Layouts []Layout
-	Audits  []Audit
-	Mishaps []Mishap
+	Setup      Setup
+	Ops        []*Op
+	Faults     []Fault
+	Layouts    []Layout
+	Audits     []Audit
+	Mishaps    []Mishap
+	Intrusions []Intrusion
 }
+
+// Numbers for what the documents promise beyond the thirteen of docs/guarantees.md.
+const (
+	ExportPromise = 14 + iota
+	CountPromise
+	AccessPromise
+	PlannedPromise
+)
 
 // Setup says what the run began with.
 type Setup struct {
@@ -46,6 +55,8 @@ const (
 	Delete Kind = "delete"
 	Get    Kind = "get"
 	Search Kind = "search"
+	Export Kind = "export" // its items are every id, as the file had it
+	Count  Kind = "count"
 )
 
 // Outcome is how one item of a write ended.
@@ -68,7 +79,12 @@ type Op struct {
 	ReadBack   bool   `json:",omitempty"` // part of the sweep that ends a run
 	Items      []Item `json:",omitempty"`
 	Query      *Query `json:",omitempty"`
+	Count      int    `json:",omitempty"` // a collection's count, or the rows of an export
+	Current    bool   `json:",omitempty"` // the count was called current
 }
+
+// Writes reports whether the call was an upsert or a delete.
+func (op *Op) Writes() bool { return op.Kind == Upsert || op.Kind == Delete }
 
 // Item is one id of an upsert, a delete or a get.
 type Item struct {
@@ -90,6 +106,7 @@ const (
 	Own   Aim = "own"   // for the very vector that Target holds or once held
 	Noisy Aim = "noisy" // for that vector plus a little noise
 	Fresh Aim = "fresh" // for a vector that was never stored
+	Hot   Aim = "hot"   // the same, but only to make a hot spot: its hits are checked, and not its recall
 )
 
 // K is how many neighbours every search asks for.
@@ -138,6 +155,7 @@ type Fault struct {
 	Settled Time  // every replica served again
 	Lost    []int `json:",omitempty"` // partitions known to have had no majority
 	Severe  bool  `json:",omitempty"` // more than one server was affected
+	Planned bool  `json:",omitempty"` // it is no failure, and has no grace period
 }
 
 func (f Fault) String() string {
@@ -148,6 +166,8 @@ func (f Fault) String() string {
 type Layout struct {
 	At       Time
 	Replicas map[int][]string // the servers' URLs, by partition
+	Readers  int              `json:",omitempty"`
+	Moves    int              `json:",omitempty"` // vectors moved to new cells so far
 }
 
 // Audit is what `trellis check` said after the run.
@@ -165,4 +185,11 @@ type Mishap struct {
 	At      Time
 	Promise int
 	What    string
+}
+
+// Intrusion is a request that lacked the right, and was answered.
+type Intrusion struct {
+	At     Time
+	What   string
+	Denied bool
 }

@@ -10,10 +10,13 @@ const Dim = 32
 const (
 	latentDim  = 8
 	clusters   = 64
-	spread     = 0.6  // of a cluster, where centres have spread 1: so clusters overlap
-	roughness  = 0.05 // how far points lie off the latent plane
-	noise      = 0.05 // about a quarter of the way to the nearest neighbour
+	spread     = 0.6   // of a cluster, where centres have spread 1: so clusters overlap
+	roughness  = 0.05  // how far points lie off the latent plane
+	noise      = 0.05  // about a quarter of the way to the nearest neighbour
+	nudge      = 0.002 // far less than that
 	outlierBit = Key(1) << 62
+	nudgeShift = 40
+	nudgeBits  = Key(1<<20-1) << nudgeShift
 )
 
 // Key names a vector. With the run's seed it determines the vector, so that a history holds
@@ -22,6 +25,12 @@ type Key uint64
 
 // Outlier turns a key into that of a vector far from all the clusters.
 func (k Key) Outlier() Key { return k | outlierBit }
+
+// Nudged turns a key into that of a vector right beside it. Each n gives another.
+func (k Key) Nudged(n Key) Key { return k.Origin() | (n<<1|1)<<nudgeShift&nudgeBits }
+
+// Origin undoes Nudged.
+func (k Key) Origin() Key { return k &^ nudgeBits }
 
 // Vector is a point.
 type Vector [Dim]float32
@@ -54,10 +63,27 @@ func NewSpace(seed int64) *Space {
 	return s
 }
 
+func (s *Space) streamOf(key Key) stream {
+	r := stream(s.seed ^ uint64(key))
+	return stream(r.next())
+}
+
+// InRegion reports whether an ordinary key's vector is in a cluster. The numbers wrap around.
+func (s *Space) InRegion(key Key, region int) bool {
+	r := s.streamOf(key)
+	return r.next()%clusters == uint64(region)%clusters
+}
+
 // Vector returns the vector that a key names.
 func (s *Space) Vector(key Key) (v Vector) {
-	r := stream(s.seed ^ uint64(key))
-	r = stream(r.next())
+	r := s.streamOf(key)
+	if key != key.Origin() {
+		v = s.Vector(key.Origin())
+		for j := range v {
+			v[j] += float32(nudge * r.bell())
+		}
+		return v
+	}
 	if key&outlierBit != 0 {
 		scale := float64(2 + r.next()%30)
 		for j := range v {

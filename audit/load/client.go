@@ -118,7 +118,9 @@ func answers(results []writeResult, items []history.Item) bool {
 }
 
 // Get reads ids, which must be distinct.
-func (c *Client) Get(ids []uint64) *history.Op {
+func (c *Client) Get(ids []uint64) *history.Op { return c.record(c.get(ids)) }
+
+func (c *Client) get(ids []uint64) (*history.Op, error) {
 	op := &history.Op{Kind: history.Get, Items: itemsOf(ids)}
 	var reply struct{ Points []point }
 	err := c.call(op, map[string]any{"ids": ids}, &reply)
@@ -129,12 +131,25 @@ func (c *Client) Get(ids []uint64) *history.Op {
 	for _, p := range reply.Points {
 		item := unanswered[p.ID]
 		if item == nil {
-			return c.record(op, fmt.Errorf("%w: id %d is repeated or was not asked for", api.ErrMalformed, p.ID))
+			return op, fmt.Errorf("%w: id %d is repeated or was not asked for", api.ErrMalformed, p.ID)
 		}
 		item.Found, item.Partition = history.PrintOf(p.Vector), p.Partition
 		delete(unanswered, p.ID)
 	}
-	return c.record(op, err)
+	return op, err
+}
+
+// Count asks some server for the collection's count. A call that fails is not recorded.
+func (c *Client) Count() {
+	op := &history.Op{Kind: history.Count, Collection: c.Collection, ReadBack: c.readBack, Server: rand.Intn(len(c.Servers)), Sent: c.Log.Now()}
+	var reply struct {
+		Count   int
+		Current bool `json:"count_is_current"`
+	}
+	if api.Call("GET", c.Servers[op.Server]+"/v1/collections/"+c.Collection, patience, nil, &reply) == nil {
+		op.Done, op.Count, op.Current = c.Log.Now(), reply.Count, reply.Current
+		c.record(op, nil)
+	}
 }
 
 // Search asks for the K nearest.

@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"trellis/audit/history"
+	"trellis/audit/parallel"
 )
 
 const (
 	maxInFlight = 2000
+	maxLooks    = 16 // at one write that is under way
 
 	// Half of the searches get a long deadline, so that even a starved host gives full replies
 	// to check.
@@ -26,23 +28,26 @@ type Load struct {
 // New prepares clients for a collection that begins with the given number of rows.
 func New(client Client, rows int) *Load {
 	// Two writes in three are upserts, so a pool half as large again keeps the count steady.
-	return &Load{client, newPool(rows, 1000+rows*3/2)}
+	return &Load{client, newPool(client.Space, rows, 1000+rows*3/2)}
 }
 
-// Run starts errands at random times, however slowly earlier ones end, until ctx is done. It
-// returns when the last has ended.
-func (l *Load) Run(ctx context.Context, perSecond float64) {
+// Run keeps the clients at their errands until ctx is done.
+func (l *Load) Run(ctx context.Context, perSecond float64) { atRandomTimes(ctx, perSecond, l.errand) }
+
+// atRandomTimes starts errands, however slowly earlier ones end, until ctx is done. It returns when
+// the last has ended.
+func atRandomTimes(ctx context.Context, perSecond float64, errand func()) {
 	var errands sync.WaitGroup
 	defer errands.Wait()
 	inFlight := make(chan struct{}, maxInFlight)
-	for next := time.Now(); ctx.Err() == nil; time.Sleep(time.Until(next)) {
+	for next := time.Now(); perSecond > 0 && ctx.Err() == nil; time.Sleep(time.Until(next)) {
 		next = next.Add(time.Duration(rand.ExpFloat64() / perSecond * float64(time.Second)))
 		select {
 		case inFlight <- struct{}{}:
 			errands.Add(1)
 			go func() {
 				defer errands.Done()
-				l.errand()
+				errand()
 				<-inFlight
 			}()
 		default:
@@ -58,6 +63,8 @@ func (l *Load) errand() {
 		l.write(history.Delete)
 	case n < 25:
 		l.Get(idsOf(l.pool.pick(1 + rand.Intn(3))))
+	case n == 25:
+		l.Count()
 	case n < 40:
 		l.revisit()
 	default:
@@ -76,21 +83,21 @@ func (l *Load) write(kind history.Kind) {
 	ids := idsOf(before)
 	var op *history.Op
 	if kind == history.Upsert {
-		op = l.Upsert(l.newVectors(ids))
+		op = l.upsertWatched(before)
 	} else {
 		op = l.Delete(ids)
 	}
+	l.note(before, op)
 
 	looks := []func(){func() { l.Get(ids) }}
 	seek := func(aim history.Aim, id uint64, vector history.Key) {
 		looks = append(looks, func() { l.seek(aim, id, vector) })
 	}
-	for at, old := range before {
+	for _, old := range before {
 		for _, item := range op.Items {
 			if item.ID != old.id {
 				continue
 			}
-			l.pool.wrote(at, kind, item)
 			if old.stored {
 				seek(history.Own, old.id, old.vector)
 			}
@@ -100,24 +107,60 @@ func (l *Load) write(kind history.Kind) {
 			}
 		}
 	}
-	Together(len(looks), len(looks), func(i int) { looks[i]() })
+	parallel.AtMost(len(looks), len(looks), func(i int) { looks[i]() })
 }
 
-// newVectors gives each id a vector unrelated to its last, and so mostly in another partition.
-// Some are outliers, and some are the twin of the one before.
-func (l *Load) newVectors(ids []uint64) []history.Item {
-	items := itemsOf(ids)
+// note tells the pool what became of a write to some of its slots.
+func (l *Load) note(slots map[int]slot, op *history.Op) {
+	for at, s := range slots {
+		for _, item := range op.Items {
+			if item.ID == s.id {
+				l.pool.wrote(at, op.Kind, item)
+			}
+		}
+	}
+}
+
+// upsertWatched writes new vectors. While that is under way it keeps reading one of the ids, by its
+// new vector, its old one and a get, since that is when replicas may disagree.
+func (l *Load) upsertWatched(slots map[int]slot) *history.Op {
+	olds, items := l.newVectors(slots)
+	old, vector := olds[0], items[0].Vector
+	written := make(chan *history.Op, 1)
+	go func() { written <- l.Upsert(items) }()
+	for look := 0; look < maxLooks && len(written) == 0; look++ {
+		switch n := rand.Intn(5); {
+		case n == 0:
+			l.Get([]uint64{old.id})
+		case n <= 2 && old.stored:
+			l.seek(history.Own, old.id, old.vector)
+		default:
+			l.seek(history.Own, old.id, vector)
+		}
+		time.Sleep(time.Duration(look*look) * time.Millisecond / 4) // so that the looks span a stalled write
+	}
+	return <-written
+}
+
+// newVectors gives most ids a vector unrelated to the last, and so mostly in another partition.
+// Some are outliers, some are the twin of the one before, and some are right beside the id's last.
+func (l *Load) newVectors(slots map[int]slot) (olds []slot, items []history.Item) {
+	for _, s := range slots {
+		olds, items = append(olds, s), append(items, history.Item{ID: s.id})
+	}
 	for i := range items {
 		switch n := rand.Intn(20); {
 		case n == 0:
 			items[i].Vector = l.pool.newKey().Outlier()
 		case n <= 2 && i > 0:
 			items[i].Vector = items[i-1].Vector
+		case n >= 17 && olds[i].stored:
+			items[i].Vector = olds[i].vector.Nudged(l.pool.newKey())
 		default:
 			items[i].Vector = l.pool.newKey()
 		}
 	}
-	return items
+	return olds, items
 }
 
 // revisit searches for a vector that was written, and perhaps deleted, some time ago.
@@ -149,19 +192,4 @@ func idsOf(slots map[int]slot) (ids []uint64) {
 		ids = append(ids, s.id)
 	}
 	return ids
-}
-
-// Together calls do(0) to do(n-1), at most width at a time.
-func Together(n, width int, do func(i int)) {
-	var workers sync.WaitGroup
-	for w := 0; w < width; w++ {
-		workers.Add(1)
-		go func(first int) {
-			defer workers.Done()
-			for i := first; i < n; i += width {
-				do(i)
-			}
-		}(w)
-	}
-	workers.Wait()
 }

@@ -14,6 +14,8 @@ const (
 	// search for a linearization, which is exponential in the unknown writes to one id.
 	maxWrites   = 40
 	maxUnknowns = 3
+
+	noFocus = -1
 )
 
 // slot is an id that clients are working on.
@@ -31,10 +33,12 @@ type pool struct {
 	slots   []slot
 	ids     []uint64 // every id ever used
 	lastKey history.Key
+	space   *history.Space
+	focus   int // the region that draws extra traffic, or noFocus
 }
 
-func newPool(rows, size int) *pool {
-	p := &pool{lastKey: 1 << 32}
+func newPool(space *history.Space, rows, size int) *pool {
+	p := &pool{lastKey: 1 << 32, space: space, focus: noFocus}
 	for row := 0; row < rows; row++ {
 		p.slots = append(p.slots, slot{id: uint64(row), vector: history.Key(row), stored: true})
 		p.ids = append(p.ids, uint64(row))
@@ -51,11 +55,36 @@ func (p *pool) newSlot() slot {
 	return slot{id: id}
 }
 
-// newKey names a vector that nobody has used.
-func (p *pool) newKey() history.Key {
+// add makes n more slots, and returns them by their place.
+func (p *pool) add(n int) map[int]slot {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	added := map[int]slot{}
+	for ; n > 0; n-- {
+		s := p.newSlot()
+		added[len(p.slots)], p.slots = s, append(p.slots, s)
+	}
+	return added
+}
+
+func (p *pool) focusOn(region int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.focus = region
+}
+
+// newKey names a vector that nobody has used. Half are in the region in focus, if there is one.
+func (p *pool) newKey() history.Key { return p.nextKey(rand.Intn(2) == 0) }
+
+func (p *pool) keyInFocus() history.Key { return p.nextKey(true) }
+
+func (p *pool) nextKey(focused bool) history.Key {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.lastKey++
+	for focused && p.focus != noFocus && !p.space.InRegion(p.lastKey, p.focus) {
+		p.lastKey++
+	}
 	return p.lastKey
 }
 

@@ -3,12 +3,12 @@ package load
 import (
 	"bufio"
 	"encoding/binary"
-	"errors"
 	"os"
 	"time"
 
 	"trellis/audit/api"
 	"trellis/audit/history"
+	"trellis/audit/parallel"
 )
 
 const sweepBatch = 500
@@ -32,19 +32,35 @@ func WriteRows(path string, space *history.Space, rows int) error {
 // Survey gets every id that the clients have used or may use, which also shows each one's
 // partition. No errand may be running.
 func (l *Load) Survey() error {
+	return l.sweep(func(ids []uint64) error {
+		op, err := l.get(ids)
+		l.record(op, err)
+		return err
+	})
+}
+
+// ReadCopy gets the same ids from another collection, and records nothing.
+func (l *Load) ReadCopy(collection string) (items []history.Item, err error) {
+	other := l.Client
+	other.Collection = collection
+	err = l.sweep(func(ids []uint64) error {
+		op, err := other.get(ids)
+		if err == nil {
+			items = append(items, op.Items...)
+		}
+		return err
+	})
+	return items, err
+}
+
+func (l *Load) sweep(get func(ids []uint64) error) error {
 	for ids := l.pool.ids; len(ids) > 0; {
 		batch := ids
 		if len(batch) > sweepBatch {
 			batch = batch[:sweepBatch]
 		}
 		ids = ids[len(batch):]
-		err := api.Await(time.Minute, func() error {
-			if op := l.Get(batch); op.Error != "" {
-				return errors.New(op.Error)
-			}
-			return nil
-		})
-		if err != nil {
+		if err := api.Await(time.Minute, func() error { return get(batch) }); err != nil {
 			return err
 		}
 	}
@@ -52,13 +68,14 @@ func (l *Load) Survey() error {
 }
 
 // ReadBack ends a run. It searches for the last vector sent to each id in use, and then gets
-// every id.
+// every id, and the count.
 func (l *Load) ReadBack() error {
 	l.readBack = true
-	Together(len(l.pool.slots), 16, func(i int) {
+	parallel.AtMost(16, len(l.pool.slots), func(i int) {
 		if s := l.pool.slots[i]; s.stored && s.writes > 0 {
 			l.Search(history.Query{Aim: history.Own, Target: s.id, Vector: s.vector, Deadline: longDeadline})
 		}
 	})
+	defer l.Count()
 	return l.Survey()
 }

@@ -1,0 +1,113 @@
+package check
+
+// The promises here are made by the documents, beyond the numbered ones of docs/guarantees.md.
+
+import (
+	"time"
+
+	"trellis/audit/history"
+	"trellis/audit/parallel"
+)
+
+// checkExports holds that an export has each id once, as it was at some time while the export ran.
+func checkExports(r *run, v *Verdict) {
+	var whole, inFault share
+	for _, c := range r.collections {
+		for _, op := range c.exports {
+			if whole.add(op.Error == ""); op.Error != "" {
+				v.target(!r.majoritiesLive(op), "%s failed: %s", op, op.Error)
+				continue
+			}
+			inFault.add(r.inFault(op))
+			rows := 0
+			for _, item := range op.Items {
+				reg := c.registers[item.ID]
+				if item.Found != 0 {
+					rows++
+				}
+				if w := reg.source(read{op: op, found: item.Found}); w == nil || !w.maybeHeld(op) || w.shownGone(op) {
+					v.breach("%s has id %d as it never was meanwhile (absent: %t):%s", op, item.ID, item.Found == 0, reg.around(op))
+				}
+			}
+			if rows != op.Count {
+				v.breach("%s wrote %d rows for %d ids", op, op.Count, rows)
+			}
+		}
+	}
+	v.figure("exports that ended with a file: %s; of those, during a fault: %s", whole, inFault)
+}
+
+// countAge is how old a count may be. The documents set no bound: this is well beyond an election.
+const countAge = 5 * time.Second
+
+// checkCounts holds that a count which is called current leaves no vector out, that it is not
+// called so while a partition is lost, and that it is exact once all is still.
+func checkCounts(r *run, v *Verdict) {
+	var current, despiteLoss share
+	for _, c := range r.collections {
+		live, _ := c.liveIn(0, history.Never)
+		least := make([]int, len(c.counts))
+		parallel.OnEachCore(len(c.counts), func(i int) {
+			lately := &history.Op{Sent: c.counts[i].Sent - countAge, Done: c.counts[i].Done}
+			for _, w := range live {
+				if w.surelyHeld(lately) || w.op == nil && lately.Done < w.held {
+					least[i]++
+				}
+			}
+		})
+		for i, op := range c.counts {
+			if current.add(op.Current); op.Current && op.Count < least[i] {
+				v.breach("%s called %d current, but %d vectors had been there for %v", op, op.Count, least[i], countAge)
+			}
+			if op.ReadBack && (!op.Current || op.Count != c.readBack()) {
+				v.breach("%s gave %d (current: %t), but %d ids were read back", op, op.Count, op.Current, c.readBack())
+			}
+			for _, partition := range r.lostDuring(op, grace) {
+				if c.partitions[partition] {
+					despiteLoss.add(op.Current)
+					break
+				}
+			}
+		}
+	}
+	v.figure("counts that were called current: %s", current)
+	v.target(despiteLoss.some == 0, "called current though a partition was lost: %s", despiteLoss)
+}
+
+// checkAccess holds that a secured cluster denies every request that lacks the right.
+func checkAccess(r *run, v *Verdict) {
+	for _, intrusion := range r.Intrusions {
+		if !intrusion.Denied {
+			v.breach("at %.3f a %s was not denied", intrusion.At.Seconds(), intrusion.What)
+		}
+	}
+	v.figure("%d requests without the right", len(r.Intrusions))
+}
+
+// checkPlanned holds that a server which is asked to stop does so cleanly, which the recorder
+// reports as it happens, and that clients of the other servers do not notice planned changes.
+func checkPlanned(r *run, v *Verdict) {
+	searches, writes := map[string]share{}, map[string]share{}
+	for _, f := range r.Faults {
+		if !f.Planned {
+			continue
+		}
+		degraded, unsaved := searches[f.Name], writes[f.Name]
+		for _, op := range r.Ops {
+			if !overlaps(op, f.Began, f.Settled) || r.viaVictim(op) || r.inGrace(op) || !r.majoritiesLive(op) {
+				continue
+			}
+			if op.Kind == history.Search {
+				degraded.add(!op.Full() || op.Late())
+			}
+			for i := 0; op.Writes() && i < len(op.Items); i++ {
+				unsaved.add(op.Items[i].Outcome != history.Saved)
+			}
+		}
+		searches[f.Name], writes[f.Name] = degraded, unsaved
+	}
+	for _, name := range sortedKeys(searches) {
+		v.target(searches[name].atMost(0.001), "%s: searches partial, late or errors: %s", name, searches[name])
+		v.target(writes[name].atMost(0.001), "%s: writes not saved: %s", name, writes[name])
+	}
+}

@@ -4,7 +4,6 @@ package load
 
 import (
 	"context"
-	"math/rand"
 	"time"
 
 	"trellis/audit/history"
@@ -16,8 +15,9 @@ const (
 	driftPeriod = 15 * time.Second
 
 	// A hot spot must bring its servers near to saturation, with few enough searches to record.
-	hotClients = 12
-	hotBeam    = 256
+	hotClients = 24
+	hotBeam    = 2048
+	hotRegion  = 0 // always the same, so that a reader which is left over is still the hot one
 )
 
 // Grow inserts new ids at about the given rate, all in one region at a time, until ctx is done.
@@ -36,7 +36,7 @@ func (l *Load) Grow(ctx context.Context, perSecond float64) {
 
 // Heat crowds one region with costly searches, and with half of the other traffic, until ctx is done.
 func (l *Load) Heat(ctx context.Context) {
-	l.pool.focusOn(rand.Int())
+	l.pool.focusOn(hotRegion)
 	defer l.pool.focusOn(noFocus)
 	parallel.AtMost(hotClients, hotClients, func(int) {
 		for ctx.Err() == nil {

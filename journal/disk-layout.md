@@ -13,15 +13,29 @@ exact distance of 14 to 15 (`examples/handoffs.rs` in `crates/search` counts bot
 | Layout | Records a search needs | Rounds of reads | RAM for a vector |
 |---|---|---|---|
 | Edges beside the vector, codes in RAM | one for each expansion: 54 to 58 | one for each few expansions | 64 B |
-| **Codes and edges in RAM, vectors alone on disk** | 14 to 15 | two on each server | 150 B |
+| **Codes and edges in RAM, vectors alone on disk** | 14 to 15 | two on each server | 130 B |
 
 The first was not built: its count follows from the walk's. The question was whether the second fits.
-A replica takes 588 B a vector on disk as f32, so a quarter is 147 B, and the
+A replica takes 566 B a vector on disk as f32, so a quarter is 141 B, and the
 [ssd profile](../docs/benchmarks.md) adds 256 MiB.
-Edges as plain addresses would take 224 B. But the vertices of a shelf lie close together, and point
+Edges as plain addresses would take 8 B each. But the vertices of a shelf lie close together, and point
 into only a few hundred other shelves, so an edge is 12 bits into the shelf's list of those and 12
-bits of index. A vertex is then one 64-byte row (code, state, where its record is), 28 edges of 3
-bytes, and a 2-byte fingerprint.
+bits of index. A vertex is then one 64-byte row (code, state, where its record is), a second cache line of 21
+edges and their number, and a 2-byte fingerprint.
+
+## The degree
+`baseline` has 28 edges, and 150 B a vector against an allowance of 147. That eats into the fixed
+256 MiB, and on 20 VMs holding 100M, servers refused 42% of writes for lack of memory. With 21 (from f8340c1):
+
+| Degree | RAM | Left of the quarter | Recall, steps at 10M | Recall, steps at 100M |
+|---|---|---|---|---|
+| 28 | 150 B | -3 B | 0.9705, 65 | 0.972, 103 |
+| **21** | 130 B | 11 B | 0.9693, 82 | 0.961, 112 |
+
+A quarter more steps, each a quarter smaller, score about as many codes. An insert has fewer back-edges
+to place. And what is saved goes to the cache, where 10 MB of a server with 3M vectors is about 3% of its
+reads ([record-cache.md](record-cache.md)). The price is paid on data with no structure, where the
+beam has to be far wider ([other-data.md](other-data.md)).
 
 ## What else it buys
 - Wiring, back-edges, repair and sweeps work on codes and edges, so the write path reads nothing but
@@ -44,11 +58,24 @@ We take 1.2. A hand-off adds a little, since a holder reads results that the nex
 records on one server, 14.9 on 10 and 16.4 on 40. Records that share a block, or are cached, bring
 the reads below that (docs/benchmarks.md).
 
+## Where to spend the misses
+A target of 0.95 allows some misses, and they can be spent on a narrower beam, or on fewer hand-offs and
+reads, which one threshold governs. At degree 21, on 10 servers:
+
+| Slack of the beam, threshold | Recall | Steps | Records | Hand-offs |
+|---|---|---|---|---|
+| 0.19, 0.05 | 0.9588 | 53 | 17.1 | 0.97 |
+| 0.21, 0.15 | 0.9623 | 61 | 15.5 | 0.66 |
+| 0.23, 0.3 | 0.9630 | 70 | 14.4 | 0.49 |
+| 0.25, 0.45 | 0.9620 | 81 | 13.7 | 0.41 |
+| 0.28, 0.6 | 0.9615 | 101 | 13.1 | 0.36 |
+
+Reads are what the ssd profile runs out of, and hand-offs what a real network charges for, so calibration
+aims at about the middle row. Further down, a record saved costs 15 steps and then 35.
+
 ## What it costs
-- **There is a floor under memory.** A server needs about 150 B for each 96-dimensional vector that
+- **There is a floor under memory.** A server needs about 130 B for each 96-dimensional vector that
   it stores, and refuses upserts when its replicas fill 90% of `--memory`. It cannot trade speed for
   less.
-- **The fit is tight, and tightens with size.** 150 B against an allowance of 147 B means that the
-  graph eats into the fixed 256 MiB: by arithmetic, it is gone at a few tens of millions of vectors a
-  server. As f16 a quarter of the index is only 95 B, so f16 fits the profile up to about 3M vectors
-  a server. Beyond that the degree has to fall, or cold shelves have to leave RAM. Neither is built.
+- **f16 does not fit the ssd profile at size.** A quarter of its index is only 93 B, so it fits up to about
+  5M vectors a server. Beyond that cold shelves would have to leave RAM, which is not built.

@@ -4,32 +4,79 @@
 The first walk took about 650 µs of CPU on an 8-core VM, for some 900 codes scored through edges and
 2,000 scanned. The arithmetic for those is under 20 µs.
 
-A loop of random loads over 1 GiB explained it. On these virtual machines a load that depends on the
-last takes 470 to 680 ns, and one that does not takes 33 to 43. A walk is a count of pages touched,
-and of how many of them can be waited for at once.
+A loop of random loads over 2 GiB explained it. On our 32-core host, in nanoseconds for a cache line:
 
-## What helped
-10M vectors, 10 servers in one process, user CPU for a search, on that VM. Runs vary by a tenth.
+| | Small pages | Huge pages |
+|---|---|---|
+| A load that depends on the last | 469 | 262 |
+| A hundred at once, prefetched into the first cache | 45 | 23 |
+| ... into the second | 37 | 17 |
+| In sequence | 5.7 | 4.3 |
+
+So a walk is first of all a count of the misses that it waits for one at a time.
+
+## First, the misses
+10M vectors, 10 servers in one process, user CPU for a search, on 8-core VMs whose speed varies by a
+third from one minute to the next.
 
     cargo run --release -p trellis-search --example handoffs -- data work 10 64/0.15/0.2
 
-| | µs |
+| Records read from the disk, degree 28 | µs |
 |---|---|
 | one vertex at a time, each new shelf prepared when first met (one run, by the wall clock, so with reads) | 651 |
-| loads in passes: all edges, then all shelves, then all anchors and rows, then the scores | 436 to 473 |
-| ... with huge pages under glibc | 394 to 510 |
-| ... with mimalloc, and no huge pages | 341 to 405 |
-| ... with mimalloc and huge pages | 307 to 375 |
+| loads in passes: all edges, then all anchors and rows, then the scores | 436 to 473 |
+| ... with mimalloc | 341 to 405 |
 
-A search meets about 140 shelves, and needs a header and an anchor from each. glibc leaves each of
-those between two large columns, on a page of its own. mimalloc keeps objects of one size together.
-It also rounded the columns up, from 1.61 GB to between 1.74 and 2.07, which the ssd profile cannot
-spare. So objects of up to 1 KiB go to mimalloc, and the rest to glibc.
+A profile of real servers then showed two chains that the passes had left. Each of the 140 shelves that
+a search meets was found through three tables, one after another, before the next was begun. And the
+gain rule fetched a centroid for each remote cell in turn. Now a stride's addresses are only *mentioned*,
+which numbers their shelves, and are looked up together.
+
+| Records in memory, degree 21 | µs |
+|---|---|
+| shelves and centroids in passes too | 160, 182 |
+| ... on huge pages | 145 to 182 |
+
+The two tables cannot be compared: with its records on the disk the first of these rows took 349 to 394,
+because each read lets the caches go cold. [baseline.md](baseline.md) compares whole servers.
+
+Shelves get their huge pages from a heap of their own (`crates/allocator`). mimalloc would do it, but
+rounds the columns up, from 1.61 GB to between 1.74 and 2.07, which the ssd profile cannot spare. Headers
+and anchors have a second heap, so that they lie together. With that, and with edges sifted without
+branches, nine runs of each side by side averaged 219 µs against 234, which is within their spread.
+
+## Then, the instructions
+After that a profile was flat, and timing too noisy to steer by. On a host with two threads to a core,
+and all of them busy, instructions are what runs out, and `valgrind --tool=callgrind` counts them exactly.
+1M vectors, 71 steps, 0.7 hand-offs, the client's routing included:
+
+| Thousands of instructions a search | Before | After |
+|---|---|---|
+| Scoring codes, in scans and through edges, and the loops around it | 597 | about 400 |
+| Decoding edges and numbering their shelves | 121 | 130 |
+| The gain rule, and prefetching | 174 | under 55 |
+| All | 1,420 | 1,114 |
+
+Most of a 96-dimensional dot product was its call, its loop and the sum across its register. Now eight
+share those. That kernel needs only AVX2, and replaced a wider one for AVX-512.
+
+## What failed
+**Scoring only the promising neighbours.** The gain rule's estimate can be applied to local edges too: add
+up what each edge to a vertex promises, and load its code only above a threshold. 10M vectors:
+
+| Threshold | Recall | Codes scored | Steps |
+|---|---|---|---|
+| none | 0.9554 | 766 | 60.7 |
+| none, a wider beam | 0.9693 | 1,023 | 81.6 |
+| 0.03, that beam | 0.9587 | 697 | 78.8 |
+| 0.07 | 0.9327 | 462 | 73.9 |
+
+At equal recall it trades a sixth of the codes for a quarter more steps, and has to keep the sums.
 
 ## Wrong guesses
-- Huge pages would be the cure. Alone they did nothing that we could measure.
+- That huge pages did nothing, as a first trial had shown. They hardly matter while a walk waits for one miss at a
+  time. And servers never had any: told to keep off them, mimalloc forbids them to the whole process.
+- That a walk was bound by memory alone. It was, until the misses overlapped.
 - Expanding eight vertices at a time would overlap far more misses than one. With the loads already
   in passes it made little difference (457 µs against 471 on the VM, 311 against 277 on the host), for
   one or two steps more. It is kept for the host's sake.
-- On a small collection mimalloc had made no difference (client-protocol.md), because there the
-  headers stay in the processor's cache wherever they lie.

@@ -13,6 +13,8 @@ use super::neighbourhood::{Neighbourhoods, WHOLE};
 pub const REPLICAS: usize = 3;
 const QUERIES_PER_PARTITION: usize = 150;
 const SWAPS_PER_REPLICA: usize = 400;
+/// Bounds the swaps times the shares of a partition, and so the time. Forty servers need fewer.
+const MAX_EFFORT: usize = 250_000_000;
 const BONUS_ADJUSTMENTS: usize = 50;
 /// Temperatures are in units of a partition's share of all neighbourhoods.
 const FIRST_TEMPERATURE: f32 = 0.02;
@@ -65,7 +67,8 @@ pub fn anneal(
     }
 
     let unit = WHOLE * queries as f32 / partitions as f32;
-    let swaps = SWAPS_PER_REPLICA * replicas * partitions;
+    let mean_shares = shares.iter().map(Vec::len).sum::<usize>().div_ceil(partitions).max(1);
+    let swaps = (SWAPS_PER_REPLICA * replicas * partitions).min(MAX_EFFORT / mean_shares);
     for swap in 0..swaps {
         if swap % (swaps / BONUS_ADJUSTMENTS) == 0 {
             coverage.favour_the_idle();

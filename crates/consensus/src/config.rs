@@ -11,8 +11,17 @@ use trellis_types::ServerId;
 pub(crate) const TICK: Duration = Duration::from_millis(100);
 pub(crate) const TICKS_PER_SECOND: u64 = 10;
 
-/// The heartbeat period between servers that share no group.
-pub(crate) const DISTANT_BEAT_TICKS: u8 = 5;
+/// The heartbeat period between servers that share no group. It grows with a large cluster, so that
+/// what an idle server sends does not.
+pub(crate) fn distant_beat_ticks(peers: usize) -> u8 {
+    const BEATS_PER_TICK: usize = 10;
+    (peers / BEATS_PER_TICK).clamp(5, 100) as u8
+}
+
+/// The longest time between heartbeats, for a server with this many peers.
+pub fn longest_beat_period(peers: usize) -> Duration {
+    TICK * distant_beat_ticks(peers).into()
+}
 
 /// A follower gives up on a leader that has been silent for this long.
 pub(crate) const LEADER_SILENCE_TICKS: u32 = 8;

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use trellis_types::{Moment, ServerId};
 
 use crate::GroupId;
-use crate::config::{DISTANT_BEAT_TICKS, TICK};
+use crate::config::{TICK, distant_beat_ticks};
 use crate::lease::Stamp;
 use crate::membership::{MemberId, Membership};
 use crate::pace::{self, Pace};
@@ -91,7 +91,7 @@ impl Peers {
     /// `neighbours` share a group with this server, and get a heartbeat at every tick.
     pub fn tick(&mut self, tick: u64, neighbours: &BTreeSet<ServerId>) {
         neighbours.iter().for_each(|&server| self.add(server));
-        let mut changed = false;
+        let (mut changed, period) = (false, distant_beat_ticks(self.peers.len()));
         for (&server, peer) in &mut self.peers {
             let was_heard = peer.recent_beat().is_some();
             peer.silent_ticks = peer.silent_ticks.saturating_add(1);
@@ -99,7 +99,7 @@ impl Peers {
             changed |= fell_silent;
             let was_neighbour =
                 std::mem::replace(&mut peer.shares_group, neighbours.contains(&server));
-            let its_turn = (tick + u64::from(server.0)).is_multiple_of(DISTANT_BEAT_TICKS.into());
+            let its_turn = (tick + u64::from(server.0)).is_multiple_of(period.into());
             if peer.shares_group || was_neighbour || fell_silent || its_turn {
                 self.beats_due.insert(server);
             }
@@ -187,7 +187,11 @@ impl Peers {
             let held = sent.at - peer.heard_at;
             let beat = ServerBeat {
                 sent,
-                period_ticks: if peer.shares_group { 1 } else { DISTANT_BEAT_TICKS },
+                period_ticks: if peer.shares_group {
+                    1
+                } else {
+                    distant_beat_ticks(self.peers.len())
+                },
                 echo: peer.recent_beat().map(|last| Echo { sent: last.sent, held }),
                 disk_wait,
                 verdict: peer.verdict,

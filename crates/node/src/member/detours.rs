@@ -7,10 +7,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use trellis_consensus::longest_beat_period;
 use trellis_types::{Moment, ServerId};
 
-/// Twice the longest time between heartbeats.
-const SILENCE: Duration = Duration::from_secs(1);
+/// How long a peer may be silent and still count as heard.
+fn silence(peers: usize) -> Duration {
+    2 * longest_beat_period(peers)
+}
 
 pub struct Detours {
     me: ServerId,
@@ -49,20 +52,22 @@ impl Detours {
     }
 
     pub fn hear(&mut self, from: ServerId, unheard: &[ServerId], is_direct: bool, now: Moment) {
+        let until = now + silence(self.peers.len());
         let Some(peer) = self.peers.get_mut(&from) else { return };
-        peer.known_until = now + SILENCE;
+        peer.known_until = until;
         unheard.clone_into(&mut peer.unheard);
         if is_direct {
-            peer.direct_until = now + SILENCE;
+            peer.direct_until = until;
         }
     }
 
     /// Chooses the relays again, and says whether they have changed.
     pub fn revise(&mut self, servers: impl Iterator<Item = ServerId>, now: Moment) -> bool {
+        let direct_until = now + silence(self.peers.len());
         let mut earlier = std::mem::take(&mut self.peers);
         for server in servers.filter(|&server| server != self.me) {
             // A server that is new here is given time to be heard.
-            let new = || Peer { direct_until: now + SILENCE, ..Peer::default() };
+            let new = || Peer { direct_until, ..Peer::default() };
             self.peers.insert(server, earlier.remove(&server).unwrap_or_else(new));
         }
         let silent = self.peers.iter().filter(|(_, peer)| now >= peer.direct_until);

@@ -33,6 +33,7 @@ and [ARCHITECTURE.md](../ARCHITECTURE.md) says how the parts fit.
 
 ## Storage
 - [log.md](log.md): a cheap sync, and telling a tear from damage.
+- [checkpoints.md](checkpoints.md): saving only what has changed in a graph whose every shelf changes.
 - [segments.md](segments.md): records on disk, and reading them.
 - [record-cache.md](record-cache.md): halving the reads of searches that never repeat.
 

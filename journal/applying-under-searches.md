@@ -94,6 +94,7 @@ any stall, second batons kept the disk saturated for 150 ms more. One run each, 
 At 4,500 a second the three together took failures from 0.44% to none. The runs differ in how many
 checkpoints they met, so the rows are weak evidence for each step. The last has a price: the cache is
 left with about 1% of hits where it had 12%, until [it was rebuilt](record-cache.md). Two bursts remained at 6,000, and are not explained.
+Checkpoints have since been made small: see [checkpoints.md](checkpoints.md).
 
 ## Wrong guesses
 - That holding the lock briefly was what mattered. It is the *waiting* for it that costs, and short

@@ -20,7 +20,7 @@ the run in which each was first seen.
 | A full reply had 9 hits of 10 (1 in 300) | Vertices that gave no hit made the beam look full enough, so even the second try went to no other partition. | The second try goes on until it has as many vertices as it may read. |
 | A write was refused for want of a majority that was there (1 in 420) | A server that had just been sent a replica went by the voters in its snapshot, of which one was down and one long removed. | It goes by the placement until it is a voter itself. |
 | A hot id's write was refused as overload (1 in about 400) | Overwrites had become two commits longer, and queued. | The last write that waits stands for those ahead of it. |
-| Writes failed just after the grace when a disk filled at once (2 in 6,250) | The server notices up to a second late. | **Not fixed.** docs/guarantees.md states the limit. |
+| Writes failed just after the grace when a disk filled at once (2 in 6,250) | The server noticed up to a second late, and its replicas lost their leases only when its log stopped. | Groups do without a full server at once. That still left 1 seed in 1,500, so free space is now measured at every tick: none in 1,200. |
 | A search was partial, and a write took 100 ms, in a calm cluster (1 in 300 with readers) | Two requests to settle reached a follower out of order. The older cancelled the report that the newer had asked for, so the entry settled only at the next heartbeat. | The follower keeps the higher index. |
 
 No run showed a saved write lost, a refused one applied, or a deleted vector returned. The first row could have led there.

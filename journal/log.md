@@ -16,8 +16,8 @@ using too, three runs each: `fio --name=x --size=16m --rw=write --bs=4k` and the
 | The same with `O_DSYNC` | `--direct=1 --overwrite=1 --sync=dsync` | 7,250 / 9,309 / 10,449 |
 
 `fallocate` gets only half of the gain, because the first write to a reserved extent still changes
-metadata. So the log writes zeroes 256 KiB ahead of itself, and keeps one obsolete file to write
-over. Direct I/O is no faster than buffered, but leaves nothing in the page cache.
+metadata. So the log writes zeroes 256 KiB ahead of itself, and keeps up to eight obsolete files to
+write over. Direct I/O is no faster than buffered, but leaves nothing in the page cache.
 
 The log itself (`cargo run -p trellis-store --example disk_costs DIR`, 2 KB batches, three runs):
 
@@ -26,6 +26,31 @@ The log itself (`cargo run -p trellis-store --example disk_costs DIR`, 2 KB batc
 | A file that is still growing | 110 / 112 / 111 | 578 / 566 / 541 |
 | A reused file | 103 / 109 / 120 | 196 / 192 / 206 |
 | Beside a checkpoint that writes flat out | 219 / 255 / 280 | 418 / 478 / 452 |
+
+## Padding
+A sync writes at least a page, and an insert makes several entries on three servers each. So at low
+rates the bytes written follow the number of syncs, and not the size of entries. While the log is
+first growing, the zeroes double them. `trellis bench run`, batches of 10, 3M vectors a server or fewer:
+
+| Inserts a second, for each server | KB written for an insert, by the log alone | |
+|---|---|---|
+| 44 | 62 | a growing log: half is zeroes |
+| 60 | 47 | likewise |
+| 100 | 34 | likewise |
+| 160 | 14 | a log that reuses its files |
+| 500 | 4.4 | likewise, and short of processor time |
+
+- Batches that would not fill a page are now at least 2 ms apart, with 16 ms of credit after a lull.
+  That caps the padding at 2 MB/s a server. It is a bound more than a gain: at 44 inserts a second
+  it changed nothing (61 KB without it).
+- The log's length counts batches as well as bytes. A log of tiny batches could otherwise take forty
+  times its nominal size, and go on writing zeroes for as long.
+- Batches of 512 bytes were not built. This disk says that its sectors are 4 KiB, so such a write could
+  tear one that holds acknowledged data.
+
+With `fio` reading flat out on a shared host (117,000 to 132,000 a second), 2,000 syncs a second left
+85,000 to 123,000, and about 4,000 left 98,000 to 116,000. Syncs cost reads a tenth or so, but fewer
+of them were not measurably cheaper.
 
 ## A tear or damage?
 - A batch starts on a page of its own. That wastes 2 KiB a sync on average, and means that no write

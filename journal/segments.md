@@ -21,13 +21,12 @@ dimensions that makes 410 B a vector as f32, and under 600 B with the graph (a t
 
 ## Immutable segments
 New records wait in RAM, with the log as their durable copy. A checkpoint writes one segment: those
-records, merged with any segment that is at most twice the size of the rest or over 20% garbage. It
-is written in address order, so merges read front to back. The graph alone says what is live, so a
+records, now and then merged with several small segments, or with one that is 20% garbage. It is
+written in address order, so merges read front to back. The graph alone says what is live, so a
 delete costs the store nothing. Replacing a fortieth of the rows 200 times over keeps the files
-within 1.25 times their first size, in at most 8 segments (`tests/checkpoints.rs`).
+within 1.25 times their first size, in at most 16 segments (`tests/checkpoints.rs`).
 
-A checkpoint rewrites the whole graph. Back-edges dirty nearly every shelf within a few thousand
-inserts, so saving only changed shelves was not built.
+[checkpoints.md](checkpoints.md) says when segments are merged, and how the graph is saved.
 
 ## Reading
 `cargo run -p trellis-store --example disk_costs DIR`: twelve random records out of a million, one
@@ -44,9 +43,10 @@ The fallback costs ten times the CPU. Give a container io_uring if the data does
 
 ## Background writes
 Blobs are written 256 KiB at a time, one write in flight. That still makes about 900 MB/s, and beside
-it twelve reads take 0.25 ms at p50 and under 0.5 ms at p99, so there is no rate limiter.
+it twelve reads take 0.25 ms at p50 and under 0.5 ms at p99. That did not hold with ten servers
+on one disk, so a checkpoint now rests after each write for twelve times as long as it took.
 
 A wrong guess: the worst read took about 20 ms, and we blamed one big sync at the end of a blob.
 Syncing every 4 MiB changed nothing. The stall went away in five runs of six when the benchmark
-stopped *deleting* its 410 MB file, on a file system mounted with `discard`. Deleting a large
-segment can still stall the device that long.
+stopped *deleting* its 410 MB file, on a file system mounted with `discard`. So a removed file
+is now shrunk a megabyte at a time.

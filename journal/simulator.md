@@ -24,7 +24,8 @@ meet again. `crates/sim` runs the production `Node` and `Engine` of a whole clus
 Seeds 0 to 6,249, on e049c67 with the simulator of 37245b4: 53 simulated hours, 73,775 faults, 5.3 million saved writes
 and 8.0 million searches, with no breach of safety. The full 10,000 have not been run on one commit.
 
-**Two seeds fail on availability, and that is not fixed.** In both a disk filled at once, and a write sent 2.0 or 2.3 s
+**Two seeds failed on availability,** which has since been fixed ([bugs-found.md](bugs-found.md)).
+In both a disk filled at once, and a write sent 2.0 or 2.3 s
 later was not saved. In the one that was traced, the server gave up its leads only after 0.9 s.
 
 Each planted bug is a patch in `crates/sim/planted`. This is the first seed that failed, and the check that failed it.

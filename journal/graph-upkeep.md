@@ -84,6 +84,10 @@ then inserts of the other half.
 - Offering edges to candidates with room saves most rewiring, but only when deletes keep up with inserts, and each wiring baton
   would have to carry degrees. It was left out.
 
+On three real servers, `trellis bench load --rows 300k --seed 92` and then `trellis bench replace --times 1 --count 3k` ended at 48.2 vertices
+expanded for a recall of 0.965, against 48.3 for 0.974 on a fresh import. So the work is the same, for a point less recall. One pass cannot show
+that disk and memory level off, and the run of three passes at 1M has not been repeated at this degree.
+
 ## Dot product
 Edges are chosen by Euclidean distance. When lengths vary, a search ends among the longest vectors, whose
 neighbours are all shorter and cover each other, so pruning left them few edges. Recall@10 of the real search (the

@@ -1,25 +1,52 @@
-# Holding recall after calibration
+# Holding recall as data and queries change
 
 ## The problem
-Calibration sees the graph as it was imported, and stored rows as queries. Neither lasts. A 50,000
-vector collection that was replaced once over fell from recall 0.982 to 0.962 at the same beam, and a
-collection created empty is never calibrated at all.
+An import's calibration sees the graph as it was built, and stored rows as queries. Neither lasts. A 50,000 vector
+collection that was replaced once over fell from recall 0.982 to 0.962 at the same beam. And a collection created empty
+was never calibrated at all: at 300,000 vectors it did 4.5 times the work of an import, and 2.5 times the hand-offs.
 
 ## Options
-- **Calibrate again, centrally.** One server would sample queries and commit new settings to the
-  metadata. But a smart client sends each server only the queries of its own region, so no one server
-  has a fair sample, and exact truth means reading every vector. Not built.
 - **Always leave room for the worst.** A quarter more steps on every search of every collection.
-- **Each server watches what it coordinates.** Chosen. It repeats up to five searches a second, and no
-  more than one in fifty, with four times the beam, and compares the answers. After 200 such trials it
-  raises or lowers its *effort*, a multiple of the calibrated settings. Nothing is agreed or saved.
+- **Only watch live searches**, and scale one set of defaults by what they miss. This was the first design. It does
+  nothing until there have been some 10,000 searches at each server, forgets all at a restart, and has one dial where
+  calibration has three. It needed a guess at wear on top, and never came near an import's cost.
+- **Calibrate again with live queries, centrally.** A smart client sends each server only the queries of its own region,
+  so no one server has a fair sample, and a collection that has only been written to has none. Not built.
+- **Calibrate again with stored rows, and watch live searches for the rest.** Chosen.
 
-Wear is also allowed for outright: effort rises by up to 15% with the share of vertices that
-were wired one at a time (graph-upkeep.md). Otherwise a collection that was churned while nobody
-searched would start below its target.
+## Calibrating a live collection
+The leader of the metadata asks each partition for its share of 1,500 rows, and its server runs the import's own
+calibration on them (`server/src/calibrate.rs`). Two things differ. The truth comes from searches with a beam of 512 or
+more, where an import has exact neighbours. And the searches are paced: about one core's worth in an idle cluster, and a
+twentieth of that if any server is busy. The result goes into the metadata with its *basis*, the state that it was
+fitted to (`cluster/src/tuning.rs`).
+
+| Since the basis | What happens |
+|---|---|
+| A write for every fourth row | It is calibrated again. This replaced the allowance for wear. |
+| Cells or replicas have moved | Likewise. Until then searches try 15% harder, and pass the baton much more readily. |
+| It has doubled or halved | The generous defaults return at once, until it is calibrated again. |
+
+The truth ages while calibration runs, and a vector saved meanwhile would count as a hit and hide a miss. So each true
+distance is looked for in the answer, and hits are not just counted. A row that has moved finds itself, and is left out.
+If half have, the calibration is given up, as it is for most of a small collection's bulk load.
+
+[growth.md](growth.md) has what this gains.
+
+## The watch
+Each server repeats up to ten of the searches that it coordinates each second, and no more than one in fifty, with four
+times the beam. Every such trial nudges its *effort*, a multiple of the calibrated settings from 0.7 to 8, towards 72% of
+the misses that the target allows. Nothing is agreed or saved. `trellis status` and `trellis_measured_recall` show what
+it measures.
+
+The first watch gave a verdict every 200 trials, raised effort above 75% of the allowed misses, and lowered it below 45%
+but never under 1. So few trials measure that share only to about a tenth, and calibration aims at 80%. Chance therefore
+raised the effort, and nothing brought it back.
 
 ## Limits
-- A verdict takes at least 40 s and 10,000 searches at that server, and a restart forgets it.
-- The thorough search misses a little too, so `trellis_measured_recall` reads high. The watch aims at
-  45% to 75% of the allowed misses to make up for that.
-- Only searches for ten results are tried. The effort applies to all.
+- A server's effort takes a few hundred trials to settle, which is 30 s and 15,000 searches at least. A restart forgets it.
+- The thorough search misses a little too, so the measured recall reads high. Where no beam finds the true neighbours,
+  only an import's calibration would notice.
+- Only searches for ten results are tried. The settings apply to all.
+- A collection of fewer than 10,000 vectors is not calibrated, unless it was imported.
+- One collection is calibrated at a time.

@@ -25,6 +25,9 @@ const UNFAMILIAR_BEAM: usize = 2048;
 /// Edges wired one vertex at a time follow Euclidean distance, and lead badly to the long vectors
 /// that win by dot product. Nothing in a walk's scores shows that.
 const UNCALIBRATED_DOT_FACTOR: usize = 4;
+/// Wiring does not go to another server for just one of its hundred candidates, however
+/// cautious the searches of a changing collection have to be.
+const LEAST_WIRING_GAIN: f32 = 0.15;
 const WIRING_TIME: Duration = Duration::from_secs(1);
 
 /// One search thread of one server.
@@ -261,7 +264,7 @@ impl Baton {
             time_left: WIRING_TIME,
             k: count,
             width: Width::fixed(count.max(collection.tuning.beam as usize)),
-            min_gain: collection.tuning.min_gain * count as f32 / 10.0,
+            min_gain: collection.tuning.min_gain.max(LEAST_WIRING_GAIN) * count as f32 / 10.0,
             ignore: Some(vertex),
             ..Self::default()
         };

@@ -11,7 +11,7 @@ and [ARCHITECTURE.md](../ARCHITECTURE.md) says how the parts fit.
 - [hand-off-rule.md](hand-off-rule.md): when to pass the baton, and why there is no entry point.
 - [remote-scoring.md](remote-scoring.md): judging a neighbour that is on another server.
 - [walk-speed.md](walk-speed.md): where a walk's time goes.
-- [recall-watch.md](recall-watch.md): holding recall after calibration.
+- [recall-watch.md](recall-watch.md): holding recall as data and queries change.
 - [other-data.md](other-data.md): what failed on data that Trellis was not tuned on.
 - [client-protocol.md](client-protocol.md): streams, and failing over without making overload worse.
 

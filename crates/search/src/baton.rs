@@ -19,7 +19,7 @@ use crate::view::Collection;
 pub const MAX_BEAM: u32 = 10_000;
 /// How an unfamiliar query's beam widens. Random directions, the hardest data, need about this much
 /// slack (journal/other-data.md). Dot products vary more, for their size, than distances do.
-const UNFAMILIAR_SLACK: f32 = 0.19;
+const UNFAMILIAR_SLACK: f32 = 0.27;
 const UNFAMILIAR_DOT_SLACK: f32 = 0.5;
 const UNFAMILIAR_BEAM: usize = 2048;
 /// Edges wired one vertex at a time follow Euclidean distance, and lead badly to the long vectors

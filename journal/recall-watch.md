@@ -24,7 +24,7 @@ fitted to (`cluster/src/tuning.rs`).
 | Since the basis | What happens |
 |---|---|
 | A write for every fourth row | It is calibrated again. This replaced the allowance for wear. |
-| Cells or replicas have moved | Likewise. Until then searches try 15% harder, and pass the baton much more readily. |
+| Cells or replicas have moved | Likewise. Until then searches try 15% harder, and pass the baton more readily. |
 | It has doubled or halved | The generous defaults return at once, until it is calibrated again. |
 
 The truth ages while calibration runs, and a vector saved meanwhile would count as a hit and hide a miss. So each true

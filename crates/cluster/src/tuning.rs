@@ -11,9 +11,11 @@ const ROWS_PER_WRITE: u64 = 4;
 const OUTGROWN_BY: u64 = 2;
 
 /// What searches add while cells or replicas are not where calibration found them. More of a
-/// query's neighbours may be on other servers now, so the baton is passed much more readily.
+/// query's neighbours may be on other servers now, so the baton is passed more readily, and much
+/// more while vectors are between cells.
 const RESHAPED_EFFORT: f32 = 1.15;
-const RESHAPED_MIN_GAIN: f32 = 0.08;
+const RESHAPED_MIN_GAIN: f32 = 0.2;
+const UNSETTLED_MIN_GAIN: f32 = 0.08;
 
 /// The state of a collection when a calibration began.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,7 +49,8 @@ impl Collection {
             return self.tuning;
         }
         let tuning = self.tuning.scaled(RESHAPED_EFFORT);
-        Tuning { min_gain: tuning.min_gain.min(RESHAPED_MIN_GAIN), ..tuning }
+        let most = if self.is_settled() { RESHAPED_MIN_GAIN } else { UNSETTLED_MIN_GAIN };
+        Tuning { min_gain: tuning.min_gain.min(most), ..tuning }
     }
 
     /// Whether it has changed enough since its calibration, if it had one, to be worth another.

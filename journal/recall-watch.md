@@ -31,6 +31,10 @@ The truth ages while calibration runs, and a vector saved meanwhile would count 
 distance is looked for in the answer, and hits are not just counted. A row that has moved finds itself, and is left out.
 If half have, the calibration is given up, as it is for most of a small collection's bulk load.
 
+At first a neighbour that had been deleted counted as a miss, which was thought harmless. It is not: 3% of them put the
+target out of reach, and `trellis bench replace` ended with the widest beam there is, at 20 times the work. Now each
+neighbour that an answer lacks is looked up, and forgotten if it has gone.
+
 [growth.md](growth.md) has what this gains.
 
 ## The watch

@@ -4,6 +4,7 @@
 //! An import knows their exact neighbours, and has the cluster to itself. A live collection gets
 //! its truth from very thorough searches, and is calibrated at a pace that clients will not feel.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -30,6 +31,10 @@ const LEAST_SHARE_OF_PACE: f32 = 0.05;
 /// A timer cannot keep a shorter pause, so such debts are saved up.
 const LEAST_PAUSE: Duration = Duration::from_millis(4);
 
+const GETS_AT_ONCE: usize = 32;
+/// With fewer of a probe's ten neighbours left, on average, the truth is too old to go by.
+const LEAST_TRUTHS_LEFT: usize = 8;
+
 #[derive(Clone, Copy, PartialEq)]
 pub enum Pace {
     Urgent,
@@ -43,6 +48,8 @@ pub struct Trials<'a> {
     pub probes: Vec<Probe>,
     /// For each probe, the distances of the nearest other rows.
     pub truths: Vec<Vec<f32>>,
+    /// Their ids, if the collection is in use and they may be deleted.
+    pub neighbours: Vec<Vec<u64>>,
 }
 
 /// Calibrates a collection that is in use.
@@ -56,17 +63,22 @@ pub async fn recalibrate(
         settings.ok_or_else(|| failed(SearchError::UnknownCollection))?;
     // They come partition by partition, and would all be searched for on the same few servers.
     probes.sort_by_key(|probe| probe.id.wrapping_mul(0x9e37_79b9_7f4a_7c15));
-    let mut trials = Trials { handle, collection, pace: Pace::Gentle, probes, truths: Vec::new() };
+    let (truths, neighbours) = Default::default();
+    let mut trials = Trials { handle, collection, pace: Pace::Gentle, probes, truths, neighbours };
     let beam = present.beam.max(Tuning::default().beam);
     let answers = trials.search_all(thorough(Tuning { beam, ..present })).await?;
-    let distances = |answer: Answer| answer.hits.iter().map(|hit| hit.distance).collect();
-    trials.truths = answers.into_iter().map(distances).collect();
+    let unzip = |answer: Answer| answer.hits.iter().map(|hit| (hit.distance, hit.id)).unzip();
+    (trials.truths, trials.neighbours) = answers.into_iter().map(unzip).unzip();
     trials.calibrate(target_recall, |_| {}).await
 }
 
 impl Trials<'_> {
     /// `show` is told how many trials have been made.
-    pub async fn calibrate(&self, target_recall: f32, show: impl Fn(u64)) -> Result<Tuning, Error> {
+    pub async fn calibrate(
+        &mut self,
+        target_recall: f32,
+        show: impl Fn(u64),
+    ) -> Result<Tuning, Error> {
         // Fewer rows say too little, and a generous search of so few costs nothing.
         if self.probes.len() < PROBES * 9 / 10 {
             return Ok(Tuning::default());
@@ -81,12 +93,15 @@ impl Trials<'_> {
         Ok(calibration.best())
     }
 
-    pub async fn measure(&self, tuning: Tuning) -> Result<Measured, Error> {
+    pub async fn measure(&mut self, tuning: Tuning) -> Result<Measured, Error> {
         let answers = self.search_all(tuning).await?;
+        self.forget_the_deleted(&answers).await?;
         // A row that has moved is no longer left out of its own search.
         let is_fair = |&at: &usize| answers[at].hits.iter().all(|hit| hit.id != self.probes[at].id);
         let fair: Vec<usize> = (0..answers.len()).filter(is_fair).collect();
-        if fair.len() < answers.len() / 2 {
+        let left: usize = self.truths.iter().map(Vec::len).sum();
+        let has_aged = !self.neighbours.is_empty() && left < answers.len() * LEAST_TRUTHS_LEFT;
+        if fair.len() < answers.len() / 2 || has_aged {
             return Err(failed("it is changing too fast"));
         }
         let mean = |of: &dyn Fn(usize) -> f32| {
@@ -97,6 +112,38 @@ impl Trials<'_> {
             steps: mean(&|at| answers[at].trace.steps as f32),
             handoffs: mean(&|at| answers[at].trace.handoffs() as f32),
         })
+    }
+
+    /// Looks up the neighbours that these answers lack. One that has since been deleted or
+    /// overwritten would count as a miss that no settings could mend.
+    async fn forget_the_deleted(&mut self, answers: &[Answer]) -> Result<(), Error> {
+        let lacked =
+            self.neighbours.iter().zip(answers).enumerate().flat_map(|(at, (ids, answer))| {
+                let is_lacked = |id: &&u64| answer.hits.iter().all(|hit| hit.id != **id);
+                ids.iter().filter(is_lacked).map(move |&id| (at, id))
+            });
+        let lacked: Vec<(usize, u64)> = lacked.collect();
+        for lacked in lacked.chunks(GETS_AT_ONCE) {
+            let ids = BTreeSet::from_iter(lacked.iter().map(|&(_, id)| id)).into_iter().collect();
+            let found = self.handle.get(self.collection, ids, RETRY_FOR).await.map_err(failed)?;
+            let view = self.handle.view();
+            let collection = view.collections.get(&self.collection);
+            let space = &collection.ok_or(failed(SearchError::UnknownCollection))?.layout.space;
+            for &(at, id) in lacked {
+                let rank = self.neighbours[at].iter().position(|&other| other == id);
+                let rank = rank.expect("each is lacked once");
+                let found = found.iter().find(|found| found.id == id);
+                let stored = found.and_then(|found| space.store(&found.vector).ok());
+                let distance =
+                    stored.map(|stored| space.distance(&self.probes[at].vector, &stored));
+                let was = self.truths[at][rank];
+                if distance.is_none_or(|is| (is - was).abs() > 1e-4 * was.abs()) {
+                    self.truths[at].remove(rank);
+                    self.neighbours[at].remove(rank);
+                }
+            }
+        }
+        Ok(())
     }
 
     async fn search_all(&self, tuning: Tuning) -> Result<Vec<Answer>, Error> {

@@ -114,7 +114,7 @@ impl Conductor {
             })
             .await?;
 
-        let trials = trials(&self.handle, collection, probes, sealed.truths);
+        let mut trials = trials(&self.handle, collection, probes, sealed.truths);
         let show = |done| self.importer.show(ImportStage::Calibrating, done, TRIALS);
         let tuning = trials.calibrate(settings.target_recall, show).await?;
         let measured = trials.measure(tuning).await?;

@@ -39,5 +39,5 @@ pub fn trials(
         Some((trellis_node::Probe { id, address: address?, vector }, distances))
     };
     let (probes, truths) = probes.into_iter().zip(truths).filter_map(place).unzip();
-    Trials { handle, collection, pace: Pace::Urgent, probes, truths }
+    Trials { handle, collection, pace: Pace::Urgent, probes, truths, neighbours: Vec::new() }
 }

@@ -112,3 +112,26 @@ fn cells_merge_as_a_collection_empties_though_a_server_dies_and_is_replaced_mean
         assert_eq!(found, kept.contains(&id), "id {id}");
     }
 }
+
+#[test]
+fn rows_that_are_deleted_while_a_collection_is_calibrated_are_not_taken_for_misses() {
+    const ROWS: u64 = 16_000;
+    let cluster = Cluster::up(3);
+    let (http, vectors) = (cluster.http(0), Vectors::base(ROWS, 16));
+    http.create("photos", json!({"dim": 16})).ok();
+    let generous = http.describe("photos").ok()["beam"].as_u64().unwrap();
+    let rows: Vec<_> = vectors.rows().collect();
+    rows.chunks(250).for_each(|batch| http.save("photos", batch.iter().copied()));
+
+    // A seventh of the rows come and go, so half of those are absent at any time.
+    let (leaving, mut turn) = (Vec::from_iter(rows[..2400].chunks(300)), 0);
+    eventually("it is calibrated", || {
+        let ids: Vec<u64> = leaving[turn % 8].iter().map(|&(id, _)| id).collect();
+        http.post("photos", "delete", json!({"ids": ids})).ok();
+        http.save("photos", leaving[(turn + 4) % 8].iter().copied());
+        turn += 1;
+        http.describe("photos").ok()["beam"] != generous
+    });
+    let beam = http.describe("photos").ok()["beam"].as_u64().unwrap();
+    assert!(beam < generous / 2, "it was given a beam of {beam}");
+}

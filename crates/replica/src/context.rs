@@ -43,8 +43,8 @@ pub(crate) struct Context {
     pub gate: Arc<Gate>,
     /// Notes from this server to itself, which are handled within the turn.
     pub loopback: VecDeque<Note>,
-    /// How many of this server's leaders have vertices to wire.
-    pub wiring_leaders: usize,
+    /// How many vertices this server's leaders have to wire.
+    pub wiring_backlog: usize,
     /// What leaders have for the gateway to move.
     pub shipments: Vec<Shipment>,
     /// The pace of all of this server's movers together, and when it next allows a move.
@@ -64,7 +64,7 @@ impl Context {
             atlas: Atlas::default(),
             gate: Arc::default(),
             loopback: VecDeque::new(),
-            wiring_leaders: 0,
+            wiring_backlog: 0,
             shipments: Vec::new(),
             move_interval: Duration::ZERO,
             next_move: Moment::ZERO,

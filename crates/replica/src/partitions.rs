@@ -325,7 +325,7 @@ impl Partitions {
             leaders.for_each(|leader| leader.handle_shipped(&self.cx, request, &unsaved));
         }
         let leaders = self.replicas.values().filter_map(|replica| replica.leader.as_ref());
-        self.cx.wiring_leaders = leaders.filter(|leader| leader.is_wiring()).count();
+        self.cx.wiring_backlog = leaders.map(|leader| leader.wiring_backlog()).sum();
         for replica in self.replicas.values_mut() {
             replica.poll(&mut self.cx, groups);
         }

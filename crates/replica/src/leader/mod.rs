@@ -209,8 +209,8 @@ impl Leader {
         self.wiring.handle_neighbours(cx, state, &mut self.proposals, ticket, found);
     }
 
-    pub fn is_wiring(&self) -> bool {
-        self.wiring.has_work()
+    pub fn wiring_backlog(&self) -> usize {
+        self.wiring.backlog()
     }
 
     /// Hurries all background work, and says whether none is left.

@@ -13,9 +13,10 @@ use crate::context::Context;
 use crate::message::{Backlog, Note};
 use crate::state::{Command, Sighting, State};
 
-/// Wiring shares its threads with clients' searches, which must not queue behind many. So a
-/// server has this many out at once, shared among those of its leaders that have work.
-const MAX_SEARCHES: usize = 32;
+/// A server has about this many searches out at once. Its leaders share them by their backlogs,
+/// because writers wait for the partition that is furthest behind.
+const MAX_SEARCHES: usize = 64;
+const MIN_SEARCHES: usize = 4;
 /// How many vertices may be between the start of their search and their `Wire` command's effect.
 const MAX_UNDER_WAY: usize = 256;
 /// Wiring must not outrun its back-edges, or it would search a graph that lacks them.
@@ -107,12 +108,13 @@ impl Wiring {
         }
     }
 
-    pub fn has_work(&self) -> bool {
-        self.fresh.len() + self.frayed.len() + self.searches.len() > 0
+    pub fn backlog(&self) -> usize {
+        (self.fresh.len() + self.frayed.len() + self.searches.len()).min(CONGESTED_FRESH)
     }
 
     pub fn poll(&mut self, cx: &mut Context, state: &State) {
-        while self.searches.len() < MAX_SEARCHES.div_ceil(cx.wiring_leaders.max(1))
+        let share = MAX_SEARCHES * self.backlog() / cx.wiring_backlog.max(1);
+        while self.searches.len() < share.clamp(MIN_SEARCHES, MAX_SEARCHES)
             && self.searches.len() + self.proposed.len() < MAX_UNDER_WAY
             && state.ledger.offers.len() < MAX_WAITING_OFFERS
             && cx.due(self.paused_until)

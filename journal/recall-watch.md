@@ -33,7 +33,8 @@ If half have, the calibration is given up, as it is for most of a small collecti
 
 At first a neighbour that had been deleted counted as a miss, which was thought harmless. It is not: 3% of them put the
 target out of reach, and `trellis bench replace` ended with the widest beam there is, at 20 times the work. Now each
-neighbour that an answer lacks is looked up, and forgotten if it has gone.
+neighbour that an answer lacks is looked up, and forgotten if it has gone. And a result with a beam as wide as the
+truth's is never installed.
 
 [growth.md](growth.md) has what this gains.
 

@@ -56,7 +56,7 @@ impl Collection {
     /// Whether it has changed enough since its calibration, if it had one, to be worth another.
     pub fn needs_calibration(&self, now: Basis, min_writes: u64) -> bool {
         let writes = now.writes.saturating_sub(self.basis.writes);
-        !self.tuning.is_calibrated()
+        self.basis == Basis::default()
             || now.reshapings != self.basis.reshapings
             || writes >= min_writes.max(now.rows / ROWS_PER_WRITE)
     }

@@ -58,7 +58,8 @@ pub async fn recalibrate(
     collection: CollectionId,
     mut probes: Vec<Probe>,
 ) -> Result<Tuning, Error> {
-    let settings = handle.view().collections.get(&collection).map(|c| (c.tuning, c.target_recall));
+    let metadata = handle.metadata().map_err(failed)?;
+    let settings = metadata.collections.get(&collection).map(|c| (c.tuning, c.target_recall));
     let (present, target_recall) =
         settings.ok_or_else(|| failed(SearchError::UnknownCollection))?;
     // They come partition by partition, and would all be searched for on the same few servers.
@@ -66,10 +67,13 @@ pub async fn recalibrate(
     let (truths, neighbours) = Default::default();
     let mut trials = Trials { handle, collection, pace: Pace::Gentle, probes, truths, neighbours };
     let beam = present.beam.max(Tuning::default().beam);
-    let answers = trials.search_all(thorough(Tuning { beam, ..present })).await?;
+    let thorough = thorough(Tuning { beam, ..present });
+    let answers = trials.search_all(thorough).await?;
     let unzip = |answer: Answer| answer.hits.iter().map(|hit| (hit.distance, hit.id)).unzip();
     (trials.truths, trials.neighbours) = answers.into_iter().map(unzip).unzip();
-    trials.calibrate(target_recall, |_| {}).await
+    let tuning = trials.calibrate(target_recall, |_| {}).await?;
+    // Only a flaw in the truth could call for more than it took to find that.
+    Ok(if tuning.beam < thorough.beam { tuning } else { present })
 }
 
 impl Trials<'_> {

@@ -1,0 +1,62 @@
+"""Checking arrays before any of them is sent, and working through them a few parts at a time."""
+
+import asyncio
+import operator
+from collections.abc import Awaitable, Callable, Iterable
+from typing import Any, TypeVar
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from .results import Floats, Ids
+
+Item = TypeVar("Item")
+
+MAX_BATCH_POINTS = 1000
+# About 3 MB of JSON.
+MAX_BATCH_COMPONENTS = 250_000
+
+
+def batch_points(dim: int) -> int:
+    return max(1, min(MAX_BATCH_POINTS, MAX_BATCH_COMPONENTS // max(dim, 1)))
+
+
+def as_ids(ids: Iterable[int] | NDArray[np.integer[Any]]) -> Ids:
+    # Left to itself, NumPy makes floats of a list that has both small and 64-bit integers.
+    if not isinstance(ids, np.ndarray):
+        ids = np.array([operator.index(id) for id in ids], dtype=object)
+    elif ids.ndim != 1 or (ids.dtype.kind not in "iu" and len(ids)):
+        raise ValueError(f"ids must be a row of integers, not {ids.dtype} of shape {ids.shape}")
+    if len(ids) and not 0 <= int(ids.min()) <= int(ids.max()) < 2**64:
+        raise ValueError("ids must be from 0 to 2**64 - 1")
+    return ids.astype(np.uint64)
+
+
+def as_floats(vectors: ArrayLike, axes: int) -> Floats:
+    array = np.ascontiguousarray(vectors, dtype=np.float32)
+    if array.ndim != axes:
+        wanted = "one vector" if axes == 1 else "a matrix with a vector in each row"
+        raise ValueError(f"expected {wanted}, not an array of shape {array.shape}")
+    if not np.isfinite(array).all():
+        raise ValueError("a vector has a NaN or an infinity")
+    return array
+
+
+async def each(
+    items: Iterable[Item], work: Callable[[Item], Awaitable[None]], at_once: int
+) -> None:
+    """The first failure ends all the work, and is raised."""
+    if at_once < 1:
+        raise ValueError("at least one must run at once")
+    queue = iter(items)
+
+    async def worker() -> None:
+        for item in queue:
+            await work(item)
+
+    workers = [asyncio.create_task(worker()) for _ in range(at_once)]
+    try:
+        await asyncio.gather(*workers)
+    finally:
+        for task in workers:
+            task.cancel()

@@ -1,0 +1,226 @@
+"""The client, for asyncio. `blocking` offers the same calls to code that has no event loop."""
+
+import math
+import os
+from collections.abc import Iterable, Sequence
+from typing import Any
+from urllib.parse import quote
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from .batches import MAX_BATCH_POINTS, as_floats, as_ids, batch_points, each
+from .errors import PartialResult
+from .results import (
+    NO_ID,
+    BatchHits,
+    CollectionInfo,
+    Datatype,
+    Hits,
+    Metric,
+    Points,
+    Trace,
+    from_json,
+)
+from .servers import Servers
+from .writes import Progress, Rows, Write
+
+AnyIds = Iterable[int] | NDArray[np.integer[Any]]
+
+
+class AsyncClient:
+    """A connection to a whole cluster, for use in `async with`.
+
+    `url` names any of its servers, or several. The others are learnt from the first that answers.
+    `url`, `api_key` and `ca` default to `$TRELLIS_URL`, `$TRELLIS_API_KEY` and `$TRELLIS_CA`, and
+    the key is sent only over `https`. `timeout` is the seconds that a call other than a search may
+    go on without getting anywhere.
+    """
+
+    def __init__(
+        self,
+        url: str | Sequence[str] | None = None,
+        *,
+        api_key: str | None = None,
+        ca: str | os.PathLike[str] | None = None,
+        timeout: float = 30.0,
+    ) -> None:
+        url = url or os.environ.get("TRELLIS_URL") or "http://127.0.0.1:7700"
+        self._seeds = [u.strip("/ ") for u in (url.split(",") if isinstance(url, str) else url)]
+        if not all(seed.startswith(("http://", "https://")) for seed in self._seeds):
+            raise ValueError(f"{url} must begin with http:// or https://")
+        self._api_key = api_key or os.environ.get("TRELLIS_API_KEY")
+        self._ca = os.fspath(ca) if ca else os.environ.get("TRELLIS_CA")
+        self._connected: Servers | None = None
+        self.timeout = timeout
+
+    async def __aenter__(self) -> "AsyncClient":
+        self._connected = Servers(self._seeds, self._api_key, self._ca)
+        try:
+            await self._connected.discover(self.timeout)
+        except BaseException:
+            await self.__aexit__()
+            raise
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        servers, self._connected = self._servers, None
+        await servers.close()
+
+    @property
+    def _servers(self) -> Servers:
+        if self._connected is None:
+            raise RuntimeError("the client is not connected; use it inside `async with`")
+        return self._connected
+
+    def collection(self, name: str) -> "AsyncCollection":
+        """A collection that exists already. No server is asked."""
+        return AsyncCollection(self, name)
+
+    async def create(
+        self,
+        name: str,
+        dim: int,
+        *,
+        metric: Metric = "l2",
+        datatype: Datatype = "f32",
+        target_recall: float = 0.95,
+    ) -> "AsyncCollection":
+        """Creates a collection, unless it exists with these very settings."""
+        collection = self.collection(name)
+        body = {"dim": dim, "metric": metric, "datatype": datatype, "target_recall": target_recall}
+        await self._servers.change("PUT", collection._path, self.timeout, body)
+        return collection
+
+    async def collections(self) -> list[CollectionInfo]:
+        reply = await self._servers.read("/v1/collections", self.timeout, None)
+        return [from_json(CollectionInfo, collection) for collection in reply["collections"]]
+
+    async def status(self) -> dict[str, Any]:
+        """The servers, partitions and warnings of `GET /v1/cluster`."""
+        return dict(await self._servers.read("/v1/cluster", self.timeout, None))
+
+
+class AsyncCollection:
+    def __init__(self, client: AsyncClient, name: str) -> None:
+        self.name = name
+        self._client = client
+        self._path = f"/v1/collections/{quote(name, safe='')}"
+
+    async def info(self) -> CollectionInfo:
+        reply = await self._client._servers.read(self._path, self._client.timeout, None)
+        return from_json(CollectionInfo, reply)
+
+    async def drop(self) -> None:
+        """Deletes the collection with all its points."""
+        await self._client._servers.change("DELETE", self._path, self._client.timeout, None)
+
+    async def upsert(self, ids: AnyIds, vectors: ArrayLike, *, progress: Progress = True) -> None:
+        """Inserts or overwrites any number of points. An id that repeats ends with its last vector.
+
+        If this returns, all are saved and every later search sees them. Otherwise a `WriteError`
+        says what became of each; any other `TrellisError` means that nothing was written.
+        `progress` shows a bar once the write has taken two seconds, or is a function that is told
+        how many are saved, and of how many.
+        """
+        row_ids, matrix = as_ids(ids), as_floats(vectors, axes=2)
+        if len(row_ids) != len(matrix):
+            raise ValueError(f"there are {len(row_ids)} ids and {len(matrix)} vectors")
+
+        def body(rows: Rows) -> Any:
+            return {"points": [{"id": row_ids[row], "vector": matrix[row]} for row in rows]}
+
+        client = self._client
+        write = Write(client._servers, f"{self._path}/upsert", row_ids, body, client.timeout)
+        await write.run(batch_points(matrix.shape[1]), progress)
+
+    async def delete(self, ids: AnyIds, *, progress: Progress = True) -> None:
+        """Deletes any number of points, and ends as `upsert` does. Absent ids are no error."""
+        row_ids = as_ids(ids)
+
+        def body(rows: Rows) -> Any:
+            return {"ids": row_ids[rows]}
+
+        client = self._client
+        write = Write(client._servers, f"{self._path}/delete", row_ids, body, client.timeout)
+        await write.run(MAX_BATCH_POINTS, progress)
+
+    async def get(self, ids: AnyIds) -> Points:
+        """The stored vectors. Absent ids are left out."""
+        wanted, client = as_ids(ids), self._client
+
+        async def fetch(batch: AnyIds) -> Points:
+            path = f"{self._path}/get"
+            reply = await client._servers.read(path, client.timeout, lambda _: {"ids": batch})
+            vectors = np.array([point["vector"] for point in reply["points"]], np.float32)
+            return Points(as_ids(point["id"] for point in reply["points"]), vectors)
+
+        starts = range(0, len(wanted), MAX_BATCH_POINTS)
+        parts = [await fetch(wanted[at : at + MAX_BATCH_POINTS]) for at in starts]
+        if not (parts := [part for part in parts if len(part.ids)]):
+            return Points(wanted[:0], np.empty((0, (await self.info()).dim), np.float32))
+        return Points(np.hstack([p.ids for p in parts]), np.vstack([p.vectors for p in parts]))
+
+    async def search(
+        self,
+        vector: ArrayLike,
+        k: int = 10,
+        *,
+        deadline: float = 1.0,
+        beam: int | None = None,
+        allow_partial: bool = False,
+        trace: bool = False,
+    ) -> Hits:
+        """The `k` nearest points.
+
+        It ends within `deadline` seconds, whatever the servers do. If it had to stop early it
+        raises `PartialResult`, unless that is allowed. `beam` replaces the calibrated effort.
+        """
+        request = {"vector": as_floats(vector, axes=1), "k": k, "beam": beam, "trace": trace}
+        reply = await self._client._servers.read(
+            f"{self._path}/search",
+            deadline,
+            lambda left_s: request | {"deadline_ms": math.ceil(1000 * left_s)},
+        )
+        hits = Hits(
+            ids=np.array([hit["id"] for hit in reply["hits"]], np.uint64),
+            distances=np.array([hit["distance"] for hit in reply["hits"]], np.float32),
+            partial=reply["partial"],
+            missing_partitions=reply["missing_partitions"],
+            trace=from_json(Trace, reply["trace"]) if trace else None,
+        )
+        if hits.partial and not allow_partial:
+            missing = hits.missing_partitions
+            why = f"could not reach partitions {missing}" if missing else "stopped early"
+            raise PartialResult(hits, f"the search {why}")
+        return hits
+
+    async def search_many(
+        self,
+        vectors: ArrayLike,
+        k: int = 10,
+        *,
+        deadline: float = 1.0,
+        beam: int | None = None,
+        allow_partial: bool = False,
+        at_once: int = 16,
+    ) -> BatchHits:
+        """A `search` for each row, `at_once` at a time. Each has a `deadline` of its own."""
+        queries = as_floats(vectors, axes=2)
+        found = BatchHits(
+            ids=np.full((len(queries), k), NO_ID),
+            distances=np.full((len(queries), k), np.inf, np.float32),
+            partial=np.zeros(len(queries), np.bool_),
+        )
+
+        async def search(row: int) -> None:
+            query = queries[row]
+            hits = await self.search(query, k, deadline=deadline, beam=beam, allow_partial=True)
+            found.ids[row, : len(hits.ids)] = hits.ids
+            found.distances[row, : len(hits.ids)] = hits.distances
+            found.partial[row] = hits.partial
+
+        await each(range(len(queries)), search, at_once)
+        if found.partial.any() and not allow_partial:
+            raise PartialResult(found, f"{found.partial.sum()} of the searches stopped early")
+        return found

@@ -1,0 +1,75 @@
+"""What calls return."""
+
+from dataclasses import dataclass, fields
+from typing import Any, Literal, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+Ids = NDArray[np.uint64]
+Floats = NDArray[np.float32]
+Metric = Literal["l2", "cosine", "dot"]
+Datatype = Literal["f32", "f16"]
+
+NO_ID = np.uint64(2**64 - 1)
+"""Fills a row of `BatchHits.ids` that has fewer than `k` hits. Its distance is infinite."""
+
+
+@dataclass(frozen=True)
+class CollectionInfo:
+    name: str
+    dim: int
+    metric: Metric
+    datatype: Datatype
+    target_recall: float
+    count: int
+    count_is_current: bool
+    partitions: int
+    calibrated: bool
+
+
+@dataclass(frozen=True)
+class Trace:
+    """The path that a search took: `servers` held its baton, in this order."""
+
+    servers: list[int]
+    handoffs: int
+    steps: int
+    reads: int
+    cache_hits: int
+
+
+@dataclass(frozen=True, eq=False)
+class Hits:
+    """What one search found, nearest first. If it is `partial`, nearer points may be missing."""
+
+    ids: Ids
+    distances: Floats
+    partial: bool
+    missing_partitions: list[int]
+    trace: Trace | None
+
+
+@dataclass(frozen=True, eq=False)
+class BatchHits:
+    """A row of `k` for each query, and for each query whether its search was partial."""
+
+    ids: Ids
+    distances: Floats
+    partial: NDArray[np.bool_]
+
+
+@dataclass(frozen=True, eq=False)
+class Points:
+    """The points that exist, in the order in which they were asked for."""
+
+    ids: Ids
+    vectors: Floats
+
+
+Record = TypeVar("Record", CollectionInfo, Trace)
+
+
+def from_json(kind: type[Record], reply: dict[str, Any]) -> Record:
+    """Ignores the fields that a newer server may add."""
+    return kind(**{field.name: reply[field.name] for field in fields(kind)})

@@ -1,0 +1,155 @@
+"""The cluster's servers, which of them to ask, and when another may be asked instead."""
+
+import asyncio
+import contextlib
+import itertools
+import random
+import ssl
+from collections.abc import Callable
+from time import monotonic
+from typing import Any
+
+import aiohttp
+import orjson
+
+from .errors import TrellisError
+
+# A partition has three replicas, so a fourth try would rarely find what three did not.
+MAX_TRIES = 3
+# A read that has had no answer for this share of its time, or this long, is also sent elsewhere.
+PATIENCE_SHARE = 0.4
+MAX_PATIENCE_S = 2.0
+CONNECT_TIMEOUT_S = 2.0
+PROBE_INTERVAL_S = 0.5
+PROBES_PER_DISCOVERY = 120
+
+# Any other code means that the request itself is at fault, so that no server would take it.
+NOT_TAKEN = {"unavailable", "overloaded"}
+IN_DOUBT = {"deadline_exceeded", "internal", "connection_lost"}
+
+
+class Servers:
+    def __init__(self, seeds: list[str], api_key: str | None, ca: str | None) -> None:
+        self._seeds = seeds
+        self._members: list[str] = []
+        self._suspects: set[str] = set()
+        self._key = {"Authorization": f"Bearer {api_key}"} if api_key else {}
+        connector = aiohttp.TCPConnector(limit=0, ssl=ssl.create_default_context(cafile=ca))
+        self._session = aiohttp.ClientSession(connector=connector)
+        self._watcher = asyncio.create_task(self._watch())
+
+    async def close(self) -> None:
+        self._watcher.cancel()
+        await asyncio.wait([self._watcher])
+        await self._session.close()
+
+    async def read(self, path: str, timeout_s: float, body: Callable[[float], Any] | None) -> Any:
+        """Makes a call that changes nothing, and returns the first answer of any server.
+
+        `body` is given the seconds that are left.
+        """
+        deadline = monotonic() + timeout_s
+        patience_s = min(PATIENCE_SHARE * timeout_s, MAX_PATIENCE_S)
+        untried = self._choose()
+        asked: dict[asyncio.Task[Any], str] = {}
+        failure = None
+        try:
+            while (left_s := deadline - monotonic()) > 0 and (untried or asked):
+                if untried:
+                    url, request = untried.pop(0), body(left_s) if body else None
+                    call = self._call(url, "POST" if body else "GET", path, request, None)
+                    asked[asyncio.create_task(call)] = url
+                wait_s = min(patience_s, left_s) if untried else left_s
+                ended, _ = await asyncio.wait(asked, timeout=wait_s, return_when="FIRST_COMPLETED")
+                for task in ended:
+                    overtaken = list(asked.values())[: list(asked).index(task)]
+                    del asked[task]
+                    try:
+                        reply = task.result()
+                    except TrellisError as error:
+                        if error.code not in NOT_TAKEN | IN_DOUBT:
+                            raise
+                        failure = error
+                    else:
+                        self._suspects.update(overtaken)
+                        return reply
+        finally:
+            for task in asked:
+                if not task.cancel():
+                    task.exception()
+        if failure and not asked:
+            raise failure
+        raise TrellisError("deadline_exceeded", f"no server answered within {timeout_s:g} s")
+
+    async def change(self, method: str, path: str, timeout_s: float, body: Any) -> Any:
+        """Turns to another server only if the last certainly did not take the change.
+
+        A repeat of one that is in doubt could land after somebody's later change, and undo it.
+        """
+        *others, last = self._choose()
+        for url in others:
+            try:
+                return await self._call(url, method, path, body, timeout_s)
+            except TrellisError as error:
+                if error.code not in NOT_TAKEN:
+                    raise
+        return await self._call(last, method, path, body, timeout_s)
+
+    async def discover(self, timeout_s: float) -> None:
+        """Learns the cluster's servers. Behind a proxy they stay suspects, and the seeds serve."""
+        cluster = await self.read("/v1/cluster", timeout_s, None)
+        members = [server["url"] for server in cluster["servers"]]
+        self._suspects |= set(members) - set(self._members)
+        self._suspects &= {*members, *self._seeds}
+        self._members = members
+        await self._probe()
+
+    def _choose(self) -> list[str]:
+        members = random.sample(self._members, len(self._members))
+        ranked = sorted(dict.fromkeys(members + self._seeds), key=self._suspects.__contains__)
+        # Until the members are known, any seed may be the only one that is alive.
+        return ranked[:MAX_TRIES] if members else ranked
+
+    async def _watch(self) -> None:
+        for turn in itertools.count(1):
+            await asyncio.sleep(PROBE_INTERVAL_S)
+            await self._probe()
+            if turn % PROBES_PER_DISCOVERY == 0:
+                with contextlib.suppress(TrellisError):
+                    await self.discover(MAX_TRIES * MAX_PATIENCE_S)
+
+    async def _probe(self) -> None:
+        async def probe(url: str) -> None:
+            with contextlib.suppress(TrellisError):
+                await self._call(url, "GET", "/readyz", None, CONNECT_TIMEOUT_S)
+                self._suspects.discard(url)
+
+        await asyncio.gather(*map(probe, self._suspects))
+
+    async def _call(
+        self, url: str, method: str, path: str, body: Any, timeout_s: float | None
+    ) -> Any:
+        data = None if body is None else orjson.dumps(body, option=orjson.OPT_SERIALIZE_NUMPY)
+        try:
+            async with self._session.request(
+                method,
+                url + path,
+                data=data,
+                headers=self._key if url.startswith("https://") else None,
+                timeout=aiohttp.ClientTimeout(total=timeout_s, sock_connect=CONNECT_TIMEOUT_S),
+                allow_redirects=False,
+            ) as response:
+                reply = orjson.loads(await response.read())
+            if response.status == 200:
+                return reply
+            error = TrellisError(reply["error"]["code"], reply["error"]["message"])
+        except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as cause:
+            error = TrellisError("unavailable", str(cause))
+        except asyncio.TimeoutError:
+            error = TrellisError("connection_lost", f"{url} did not answer in {timeout_s} s")
+        # A reply that is not in Trellis's words is a proxy's, which cannot know what became of it.
+        except (aiohttp.ClientError, orjson.JSONDecodeError, KeyError, TypeError) as cause:
+            error = TrellisError("connection_lost", f"no reply came from {url}: {cause}")
+        if error.code in ("unavailable", "connection_lost"):
+            self._suspects.add(url)
+        raise error

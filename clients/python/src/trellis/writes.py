@@ -1,0 +1,99 @@
+"""A write of any size: cut into batches, of which every item ends saved, refused or unknown."""
+
+import asyncio
+import random
+from collections.abc import Callable
+from time import monotonic
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+from tqdm import tqdm
+
+from .batches import each
+from .errors import TrellisError, UnknownOutcome, WriteRefused
+from .results import Ids
+from .servers import IN_DOUBT, NOT_TAKEN, Servers
+
+Rows = NDArray[np.intp]
+Progress = bool | Callable[[int, int], object]
+
+BATCHES_AT_ONCE = 4
+FIRST_PAUSE_S, MAX_PAUSE_S = 0.05, 1.0
+SECONDS_BEFORE_BAR = 2
+REFUSED, UNKNOWN, SAVED = range(3)
+OUTCOMES = {"refused": REFUSED, "unknown": UNKNOWN, "saved": SAVED}
+
+
+class Write:
+    """Sends refused items again, until nothing at all has been saved for `patience_s`."""
+
+    def __init__(
+        self, servers: Servers, path: str, ids: Ids, body: Callable[[Rows], Any], patience_s: float
+    ) -> None:
+        self._servers, self._path, self._ids, self._body = servers, path, ids, body
+        self._patience_s = patience_s
+        self._give_up_at = monotonic() + patience_s
+        # What is never sent will never take effect, which is what a refusal says.
+        self._outcomes = np.full(len(ids), REFUSED, np.uint8)
+        self._reasons: dict[int, str] = {}
+        self._rejection: TrellisError | None = None
+
+    async def run(self, batch_size: int, progress: Progress) -> None:
+        # Batches overtake each other, so only the last row of an id may be sent.
+        _, from_end = np.unique(self._ids[::-1], return_index=True)
+        rows = np.sort(len(self._ids) - 1 - from_end)
+        saved = 0
+
+        def count(newly_saved: int) -> None:
+            nonlocal saved
+            saved += newly_saved
+            bar.update(newly_saved)
+            if callable(progress):
+                progress(saved, len(rows))
+
+        hidden = progress is not True
+        with tqdm(total=len(rows), unit=" points", delay=SECONDS_BEFORE_BAR, disable=hidden) as bar:
+            batches = (rows[at : at + batch_size] for at in range(0, len(rows), batch_size))
+            await each(batches, lambda batch: self._save(batch, count), BATCHES_AT_ONCE)
+        if saved < len(rows):
+            raise self._failure(rows)
+
+    async def _save(self, rows: Rows, count: Callable[[int], None]) -> None:
+        pause_s = FIRST_PAUSE_S
+        while not self._rejection and monotonic() < self._give_up_at:
+            await self._send(rows)
+            outcomes = self._outcomes[rows]
+            if saved := int(np.sum(outcomes == SAVED)):
+                self._give_up_at = monotonic() + self._patience_s
+                count(saved)
+            rows = rows[outcomes == REFUSED]
+            if len(rows) == 0:
+                return
+            await asyncio.sleep(pause_s * random.uniform(0.5, 1))
+            pause_s = min(2 * pause_s, MAX_PAUSE_S)
+
+    async def _send(self, rows: Rows) -> None:
+        # A second more than the server takes at most, so that its word on each item comes first.
+        timeout_s = 6 + 0.002 * len(rows)
+        try:
+            reply = await self._servers.change("POST", self._path, timeout_s, self._body(rows))
+        except TrellisError as error:
+            outcome = UNKNOWN if error.code in IN_DOUBT else REFUSED
+            self._outcomes[rows], self._reasons[outcome] = outcome, str(error)
+            if error.code not in IN_DOUBT | NOT_TAKEN:
+                self._rejection = error
+            return
+        results = reply["results"]
+        self._outcomes[rows] = [OUTCOMES[result["outcome"]] for result in results]
+        self._reasons |= {OUTCOMES[r["outcome"]]: r["reason"] for r in results if "reason" in r}
+
+    def _failure(self, rows: Rows) -> TrellisError:
+        ids, outcomes = self._ids[rows], self._outcomes[rows]
+        saved, refused, unknown = (ids[outcomes == kind] for kind in (SAVED, REFUSED, UNKNOWN))
+        if len(unknown):
+            return UnknownOutcome(saved, refused, unknown, self._reasons[UNKNOWN])
+        if self._rejection and not len(saved):
+            return self._rejection
+        reason = self._rejection or self._reasons.get(REFUSED, "the time ran out")
+        return WriteRefused(saved, refused, unknown, str(reason))

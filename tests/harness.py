@@ -1,0 +1,70 @@
+"""Real clusters, started by `trellis cluster up`, and ways to harm them."""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import numpy as np
+
+import trellis
+
+ROOT = Path(__file__).parent.parent
+TRELLIS = Path(os.environ.get("TRELLIS", ROOT / "target/release/trellis")).resolve()
+# Long enough for a slow machine. No test waits this long unless it fails.
+PATIENCE_S = 60
+
+
+def eventually(condition):
+    deadline = time.monotonic() + PATIENCE_S
+    while not (result := condition()):
+        assert time.monotonic() < deadline, "it never came true"
+        time.sleep(0.05)
+    return result
+
+
+def random_vectors(count, dim=8, seed=0):
+    return np.random.default_rng(seed).standard_normal((count, dim), np.float32)
+
+
+class Cluster(contextlib.AbstractContextManager):
+    def __init__(self, directory, servers, *flags):
+        self.directory = directory / "cluster"
+        sizes = ["--servers", str(servers), "--memory", "512MiB", "--threads", "1"]
+        self.command("up", *sizes, *flags)
+        self.urls = [server["url"] for server in self.roster["servers"]]
+        credentials = self.roster.get("credentials", {})
+        self.ca, self.api_key = credentials.get("ca"), credentials.get("api_key")
+
+    def __exit__(self, *_):
+        for server in range(len(self.urls)):
+            with contextlib.suppress(ProcessLookupError):
+                self.signal(server, signal.SIGKILL)
+
+    @property
+    def roster(self):
+        return json.loads((self.directory / "cluster.json").read_text())
+
+    def command(self, *arguments):
+        subprocess.run([TRELLIS, "cluster", *arguments, "--dir", self.directory], check=True)
+
+    def signal(self, server, number):
+        os.kill(self.roster["servers"][server]["pid"], number)
+
+    def client(self, **options):
+        return trellis.Client(self.urls[0], ca=self.ca, api_key=self.api_key, **options)
+
+    def load(self, name, vectors):
+        file = self.directory / f"{name}.npy"
+        np.save(file, vectors)
+        access = ["--ca", self.ca, "--api-key", self.api_key] if self.ca else []
+        command = [TRELLIS, "import", "--url", self.urls[0], *access, "--collection", name, file]
+        subprocess.run(command, check=True)
+
+    def panics(self):
+        logs = [log.read_text() for log in self.directory.glob("*.log")]
+        assert logs
+        return [line for log in logs for line in log.splitlines() if "panicked" in line]

@@ -1,0 +1,111 @@
+"""The Python client against a healthy cluster."""
+
+import asyncio
+import pickle
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+from numpy.testing import assert_allclose, assert_array_equal
+from PIL import Image
+
+import trellis
+from harness import PATIENCE_S, ROOT, random_vectors
+
+
+@pytest.fixture
+def client(cluster):
+    with cluster.client() as client:
+        yield client
+
+
+def test_an_upload_of_many_batches_is_read_back_exactly_and_reports_its_progress(client):
+    points, vectors, told = client.create("upload", dim=8), random_vectors(3500), []
+    points.upsert(range(3500), vectors, progress=lambda *figures: told.append(figures))
+    assert len(told) >= 4 and told == sorted(told) and told[-1] == (3500, 3500)
+    assert points.info().count == 3500
+
+    points.delete(range(1000, 2000))
+    stored, kept = points.get(range(3500)), np.r_[:1000, 2000:3500]
+    assert_array_equal(stored.ids, kept)
+    assert_array_equal(stored.vectors, vectors[kept])
+    assert points.get([1000]).vectors.shape == (0, 8)
+
+
+def test_each_query_gets_its_own_row_with_exact_distances(client):
+    points, vectors = client.create("rows", dim=8), random_vectors(200)
+    points.upsert(range(200), vectors)
+    hits = points.search_many(vectors[:50], k=3, deadline=PATIENCE_S)
+    assert_array_equal(hits.ids[:, 0], range(50))
+    exact = ((vectors[hits.ids] - vectors[:50, None]) ** 2).sum(axis=2)
+    assert_allclose(hits.distances, exact, atol=1e-4)
+
+
+def test_ids_keep_all_64_bits_and_short_rows_are_padded(client):
+    points, large = client.create("ids", dim=1), 2**64 - 2
+    points.upsert([1, large], [[1], [2]])
+    hits = points.search_many([[2]], k=3, deadline=PATIENCE_S)
+    assert hits.ids.tolist() == [[large, 1, trellis.NO_ID]]
+    assert hits.distances.tolist() == [[0, 1, np.inf]]
+
+
+def test_an_id_that_repeats_across_batches_ends_with_its_last_vector(client):
+    points = client.create("repeats", dim=1)
+    points.upsert([*range(1000), 0], np.arange(1001)[:, None])
+    assert points.get([0]).vectors.tolist() == [[1000]]
+
+
+@pytest.mark.parametrize(
+    ("ids", "vectors"),
+    [([-1], [[0]]), (np.array([0.5]), [[0]]), ([1, 2], [[0]]), ([1], [0]), ([1], [[np.nan]])],
+)
+def test_arrays_that_make_no_sense_are_rejected_before_anything_is_sent(client, ids, vectors):
+    with pytest.raises(ValueError):
+        client.collection("absent").upsert(ids, vectors)
+
+
+def test_a_bad_row_late_in_an_upload_says_which_rows_were_saved(client):
+    points, vectors = client.create("zero", dim=8, metric="cosine"), random_vectors(1500)
+    vectors[-1] = 0
+    with pytest.raises(trellis.WriteRefused, match="id 1499") as raised:
+        points.upsert(range(1500), vectors)
+    error = pickle.loads(pickle.dumps(raised.value))
+    assert_array_equal(error.refused, range(1000, 1500))
+    assert_array_equal(points.get(range(1500)).ids, error.saved)
+
+
+def test_an_error_has_the_servers_code_and_advice(client):
+    client.create("dropped", dim=1).drop()
+    assert "dropped" not in [collection.name for collection in client.collections()]
+    with pytest.raises(trellis.TrellisError, match="create it") as raised:
+        client.collection("dropped").upsert([1], [[1]])
+    assert raised.value.code == "not_found"
+
+
+def test_the_asyncio_client_runs_calls_side_by_side(cluster):
+    async def run():
+        async with trellis.AsyncClient(cluster.urls[1]) as client:
+            points = await client.create("async", dim=1)
+            await asyncio.gather(*(points.upsert([id], [[id]]) for id in range(20)))
+            return await points.search([7.1], k=2, deadline=PATIENCE_S, trace=True)
+
+    hits = asyncio.run(run())
+    assert hits.ids.tolist() == [7, 8] and hits.trace.servers
+
+
+def test_a_secured_cluster_needs_both_its_authority_and_a_key(secured):
+    with secured.client() as client:
+        client.create("secret", dim=1).upsert([1], [[1]])
+    with pytest.raises(trellis.TrellisError, match="CERTIFICATE_VERIFY_FAILED"):
+        trellis.Client(secured.urls, api_key=secured.api_key)
+    with pytest.raises(trellis.TrellisError) as raised:
+        trellis.Client(secured.urls, ca=secured.ca, api_key="wrong")
+    assert raised.value.code == "unauthenticated"
+
+
+def test_the_example_draws_similar_images(cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("TRELLIS_URL", cluster.urls[0])
+    example = ROOT / "clients/python/examples/similar_images.py"
+    subprocess.run([sys.executable, example, "--images", "1000"], cwd=tmp_path, check=True)
+    assert len(Image.open(tmp_path / "similar.png").getcolors(1 << 16)) > 100

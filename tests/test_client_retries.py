@@ -1,0 +1,95 @@
+"""When the Python client may ask again. A real server cannot be made to fail at just the right
+moment, so these ones follow a script."""
+
+import asyncio
+import contextlib
+
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+
+import trellis
+
+
+def error(status, code):
+    return web.json_response({"error": {"code": code, "message": code}}, status=status)
+
+
+def outcomes(by_id):
+    results = [{"id": id, "outcome": outcome, "reason": "why"} for id, outcome in by_id.items()]
+    return web.json_response({"results": results})
+
+
+def found(id):
+    hits = [{"id": id, "distance": 0}]
+    return web.json_response({"hits": hits, "partial": False, "missing_partitions": []})
+
+
+def play(replies, call, received, timeout=30):
+    """Three servers give `replies` in turn, and note in `received` who was sent what."""
+
+    async def handle(request):
+        assert "Authorization" not in request.headers, "a key was sent in the clear"
+        if request.method == "GET":
+            return web.json_response({"servers": []})
+        received.append((request.host, await request.json()))
+        reply = replies.pop(0)
+        if reply == "hang up":
+            request.transport.abort()
+        return await asyncio.Future() if isinstance(reply, str) else reply
+
+    async def run():
+        async with contextlib.AsyncExitStack() as stack:
+            servers = [await stack.enter_async_context(RawTestServer(handle)) for _ in range(3)]
+            urls = [str(server.make_url("")) for server in servers]
+            async with trellis.AsyncClient(urls, api_key="secret", timeout=timeout) as client:
+                return await call(client.collection("c"))
+
+    return asyncio.run(run())
+
+
+@pytest.mark.parametrize(
+    "reply",
+    ["hang up", error(504, "deadline_exceeded"), error(500, "internal"), web.Response(status=503)],
+)
+def test_a_write_that_may_have_been_taken_is_never_sent_again(reply):
+    received = []
+    with pytest.raises(trellis.UnknownOutcome) as raised:
+        play([reply], lambda points: points.delete([1, 2]), received)
+    assert raised.value.unknown.tolist() == [1, 2] and len(received) == 1
+
+
+def test_a_write_that_was_not_taken_goes_to_another_server():
+    received = []
+    replies = [error(503, "unavailable"), error(429, "overloaded"), outcomes({1: "saved"})]
+    play(replies, lambda points: points.delete([1]), received)
+    assert len({host for host, _ in received}) == 3
+
+
+def test_of_a_batch_only_the_refused_items_are_sent_again():
+    received = []
+    replies = [outcomes({1: "saved", 2: "refused", 3: "unknown"}), outcomes({2: "saved"})]
+    with pytest.raises(trellis.UnknownOutcome) as raised:
+        play(replies, lambda points: points.delete([1, 2, 3]), received)
+    assert [body["ids"] for _, body in received] == [[1, 2, 3], [2]]
+    assert (raised.value.saved.tolist(), raised.value.unknown.tolist()) == ([1, 2], [3])
+
+
+def test_a_write_that_keeps_being_refused_ends_as_refused():
+    replies = [outcomes({1: "refused"}) for _ in range(20)]
+    with pytest.raises(trellis.WriteRefused, match="1 refused, 0 unknown: why"):
+        play(replies, lambda points: points.delete([1]), [], timeout=1)
+
+
+def test_a_silent_server_is_overtaken_by_one_that_is_given_the_time_that_is_left():
+    received = []
+    hits = play(["silence", found(7)], lambda points: points.search([0], deadline=3), received)
+    (first_host, first), (second_host, second) = received
+    assert hits.ids.tolist() == [7] and first_host != second_host
+    assert second["deadline_ms"] < first["deadline_ms"] <= 3000
+
+
+def test_a_search_ends_though_every_server_is_silent():
+    with pytest.raises(trellis.TrellisError) as raised:
+        play(["silence"] * 3, lambda points: points.search([0], deadline=0.2), [])
+    assert raised.value.code == "deadline_exceeded"

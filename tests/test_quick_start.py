@@ -1,0 +1,64 @@
+"""Runs the guides' `sh` and `python` blocks as they are written, in order, in one shell."""
+
+import contextlib
+import os
+import random
+import re
+import socket
+import subprocess
+
+import pytest
+
+from harness import ROOT, TRELLIS
+
+# The binary is built already. And ports are changed, since the reader may be using the guides' own.
+PREAMBLE = "set -euo pipefail; cargo() { :; }; export TRELLIS_URL=http://127.0.0.1:7700"
+
+
+def free_base_port():
+    """Below the range of outgoing connections, and above that of `trellis cluster up`."""
+    while True:
+        base = random.randrange(20_000, 30_000, 10)
+        with contextlib.suppress(OSError):
+            for port in range(base, base + 10):
+                socket.create_server(("127.0.0.1", port)).close()
+            return base
+
+
+def blocks(guide):
+    found = re.findall(r"^```(sh|python)\n(.*?)^```", (ROOT / guide).read_text(), re.M | re.S)
+    return [text if kind == "sh" else f"python <<'END'\n{text}END" for kind, text in found]
+
+
+@pytest.fixture
+def follow(tmp_path):
+    """Runs blocks in what looks like a clone, and returns what they print."""
+    (tmp_path / "clients").symlink_to(ROOT / "clients")
+    binaries = tmp_path / "target/release"
+    binaries.mkdir(parents=True)
+    (binaries / "trellis").symlink_to(TRELLIS)
+
+    def follow(blocks):
+        base = free_base_port()
+        script = "\n".join([PREAMBLE, *blocks])
+        script = re.sub(r"\b770(\d)\b", lambda port: str(base + int(port[1])), script)
+        environment = os.environ | {"PATH": f"{binaries}:{os.environ['PATH']}"}
+        command = ["bash", "-c", script]
+        return subprocess.check_output(command, cwd=tmp_path, env=environment, text=True)
+
+    yield follow
+    subprocess.run([TRELLIS, "cluster", "down", "--dir", tmp_path / "my-cluster"])
+
+
+def test_the_readme_and_the_python_guide_do_what_they_say(follow):
+    *start, finish = blocks("README.md")
+    printed = follow([*start, *blocks("clients/python/README.md"), finish])
+    assert re.search(r"^\[ *42 .*\n\[1000000 ", printed, re.M | re.S), printed
+    assert "CollectionInfo(name='words', dim=16" in printed
+    assert '{"hits":[{"id":7,"distance":1.0}],"partial":false' in printed
+
+
+def test_the_api_guide_gets_the_reply_that_it_shows(follow):
+    [block] = blocks("docs/api.md")
+    [shown] = re.findall(r"^# (\{.*)", block, re.M)
+    assert shown in follow([block])

@@ -86,3 +86,7 @@ from the block cache. So the system's allocator stayed, until 10M vectors told a
 5xx and no reply that differs from the document. It has two complaints, both left as they are:
 `178.0` is refused as an integer, because an id that has been through a float may have lost digits;
 and a list that is too long *and* over 32 MiB gets 413, where it expects 400.
+
+It now runs in every `scripts/test`, with those two allowed in `tests/schemathesis.toml`, and with the calls on points
+aimed at a collection that exists. `EXAMPLES=300 scripts/end-to-end -k openapi` made 5,052 cases for 15 operations, and
+found nothing more.

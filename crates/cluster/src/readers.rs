@@ -21,8 +21,9 @@ const BUSY_OVER_MEAN: f32 = 1.25;
 /// one. With even traffic it is at most one part in the dozen replicas that a server has.
 const HOT_SHARE: f32 = 0.2;
 const COLD_SHARE: f32 = 0.125;
-/// A copy pays only if the heat outlasts it, so a larger partition must have been hot for longer.
-const MIN_HOT_SECONDS: f32 = 3.0;
+/// A reader costs a copy, and then minutes of upkeep. That pays only if the heat lasts, so a larger
+/// partition must have been hot for longer.
+const MIN_HOT_SECONDS: f32 = 20.0;
 const BYTES_PER_HOT_SECOND: f32 = 3e6;
 const COLD_SECONDS: f32 = 300.0;
 /// A server's replicas may fill this share of its memory with readers. It refuses upserts at 90%.

@@ -362,12 +362,11 @@ impl Engine {
         now: Moment,
     ) -> Shortlist {
         let (progress, steps) = (baton.progress(), baton.findings.trace.steps);
-        if let Some(drawn_by) = baton.gains.iter().find_map(|(id, _)| collection.local.get(id)) {
-            drawn_by.count_turn();
-        }
+        let drawn_by = baton.gains.iter().find_map(|(id, _)| collection.local.get(id));
         let shortlist = walk(baton, point, collection, &mut self.scratch, now);
         let steps = u64::from(baton.findings.trace.steps - steps);
         if baton.ignore.is_none() {
+            drawn_by.inspect(|replica| replica.count_turn());
             self.work.turns += 1;
             self.work.steps += steps;
         } else {

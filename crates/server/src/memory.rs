@@ -13,7 +13,7 @@ use trellis_store::BlockCache;
 
 const MEASURE_EVERY: Duration = Duration::from_millis(50);
 /// How much of each period may go to preloading, which keeps one long read in flight.
-const PRELOAD_FOR: Duration = Duration::from_millis(20);
+const PRELOAD_FOR: Duration = Duration::from_millis(40);
 /// Releasing the allocator's free pages locks its arenas in turn, so it is done seldom, and only
 /// while memory is short.
 const RELEASE_EVERY: Duration = Duration::from_secs(5);

@@ -69,10 +69,10 @@ fn a_hot_partition_gets_readers_until_its_servers_are_not_busy_and_loses_them_wh
 fn heat_that_passes_sooner_than_a_copy_would_pay_gets_no_reader() {
     let mut scene = Scene { replica_bytes: 60 << 20, ..Scene::new() };
     for _ in 0..3 {
-        assert_eq!(scene.run(15, 2.0), []);
-        assert_eq!(scene.run(15, 0.0), []);
+        assert_eq!(scene.run(30, 2.0), []);
+        assert_eq!(scene.run(30, 0.0), []);
     }
-    assert_ne!(scene.run(30, 2.0), []);
+    assert_ne!(scene.run(60, 2.0), []);
 }
 
 #[test]
@@ -81,7 +81,7 @@ fn no_reader_goes_where_memory_is_short_nor_while_the_last_is_on_its_way() {
     assert_eq!(Scene { replica_bytes: memory_bytes / 14, ..Scene::new() }.run(200, 2.0), []);
 
     let mut scene = Scene::new();
-    let first = scene.run(4, 2.0);
+    let first = scene.run(21, 2.0);
     assert_eq!(first.len(), 1);
     scene.cluster.catching_up.insert(first[0]);
     assert_eq!(scene.run(60, 2.0), first);

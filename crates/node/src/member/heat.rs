@@ -18,7 +18,7 @@ impl Member {
             ))
         };
         let replicas = self.replicas.all.keys().filter_map(replica).collect();
-        Usage { load_percent: self.pulse.load_percent, replicas }
+        Usage { load_percent: (100.0 * self.search_load) as u8, replicas }
     }
 
     pub(super) fn report_usage(&mut self, usage: Usage) {

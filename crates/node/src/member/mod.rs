@@ -83,6 +83,8 @@ pub struct Member {
     surveys: Surveys,
     grower: Grower,
     heat: Heat,
+    /// The share of the search threads that clients take. Readers would not help with the rest.
+    search_load: f32,
     published: Published,
 
     pulse: Pulse,
@@ -125,6 +127,7 @@ impl Member {
             surveys: Surveys::new(seed),
             grower: Grower::default(),
             heat: Heat::default(),
+            search_load: 0.0,
             published: Published::default(),
             pulse: Pulse::default(),
             is_stale: true,
@@ -166,7 +169,10 @@ impl Member {
             Input::Load(load) => {
                 self.pulse.load_percent = 5 * (load.clamp(0.0, 1.0) * 20.0).round() as u8
             }
-            Input::SearchLoad(load) => self.pace_moves(load),
+            Input::SearchLoad(load) => {
+                self.search_load = load;
+                self.pace_moves(load);
+            }
             Input::Shutdown => {
                 self.leaving_since.get_or_insert(now);
                 self.is_stale = true;

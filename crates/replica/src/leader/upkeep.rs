@@ -6,7 +6,7 @@
 use std::f64::consts::GOLDEN_RATIO;
 use std::time::Duration;
 
-use trellis_types::{Moment, Phase};
+use trellis_types::Moment;
 
 use super::Proposals;
 use crate::context::Context;
@@ -22,9 +22,6 @@ const IDLE_SHELVES_PER_SECOND: f64 = 5.0;
 const MAX_SHELVES_PER_ENTRY: f64 = 12.0;
 /// What is too little to be worth a pass is done anyway after this long.
 const MOP_UP_AFTER: Duration = Duration::from_secs(120);
-/// Moves empty whole neighbourhoods. Swept a little at a time, the vertices around them would be
-/// wired again and again, to others that are about to leave.
-const ROUNDS_APART_WHILE_MOVING: Duration = Duration::from_secs(30);
 const INTERVAL: Duration = Duration::from_millis(100);
 /// How long one request to hurry lasts.
 const HURRY: Duration = Duration::from_secs(1);
@@ -94,12 +91,9 @@ impl Upkeep {
         let stagger = 0.75 + (f64::from(state.partition.0) * GOLDEN_RATIO).fract() / 2.0;
         let mop_up_at = self.last_round + MOP_UP_AFTER.mul_f64(stagger);
         let overdue = counts.tombstones > 0 && cx.now >= mop_up_at;
-        let can_wait = state.stage().phase == Phase::Moving
-            && cx.now < self.last_round + ROUNDS_APART_WHILE_MOVING.mul_f64(stagger)
-            && counts.tombstones < counts.live();
         if reclaim.is_in_round() {
             self.last_round = cx.now;
-        } else if counts.tombstones as f64 >= stagger * round_slots && !can_wait || overdue {
+        } else if counts.tombstones as f64 >= stagger * round_slots || overdue {
             proposals.push_lazily(Command::Condemn, cx.now);
         }
 

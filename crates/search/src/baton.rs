@@ -235,8 +235,7 @@ impl Baton {
             collection: request.collection,
             purpose: Purpose::Hits,
             query: vector,
-            // Timers fire a little late. The reply's journey is for the caller to allow for.
-            time_left: deadline - deadline / 40,
+            time_left: deadline,
             k,
             width,
             min_gain: min_gain * k.max(10) as f32 / 10.0,

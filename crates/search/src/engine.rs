@@ -139,11 +139,16 @@ impl Engine {
         }
     }
 
-    pub fn search(&mut self, view: &View, request: Request, now: Moment) -> Ticket {
+    pub fn search(&mut self, view: &View, mut request: Request, now: Moment) -> Ticket {
         let ticket = self.issue_ticket();
+        // Timers fire a little late. The reply's journey is for the caller to allow for.
+        request.deadline -= request.deadline / 40;
+        // Asked before the router is, so that turning a search away costs next to nothing.
+        let has_room = self.coordinator.len() < MAX_SEARCHES
+            && self.admission.admits(self.wait(now), request.deadline, now);
         let result = match view.collections.get(&request.collection) {
             None => Err(SearchError::UnknownCollection),
-            Some(_) if self.coordinator.len() >= MAX_SEARCHES => Err(SearchError::Overloaded),
+            Some(_) if !has_room => Err(SearchError::Overloaded),
             Some(collection) => Ok(Baton::for_hits(ticket, self.me, request, collection)),
         };
         match result {

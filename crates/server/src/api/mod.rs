@@ -9,6 +9,7 @@ mod reports;
 mod search;
 mod service;
 mod stream;
+mod triage;
 mod usage;
 
 use std::sync::Arc;

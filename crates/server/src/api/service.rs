@@ -14,6 +14,7 @@ use trellis_types::CollectionId;
 use trellis_vector::Space;
 
 use super::metrics::Metrics;
+use super::triage::Triage;
 use super::usage::Peers;
 use crate::Handle;
 
@@ -23,11 +24,17 @@ pub struct Service {
     pub handle: Handle,
     pub metrics: Metrics,
     pub peers: Peers,
+    pub triage: Triage,
 }
 
 impl Service {
     pub fn new(handle: Handle) -> Self {
-        Self { handle, metrics: Metrics::default(), peers: Peers::default() }
+        Self {
+            handle,
+            metrics: Metrics::default(),
+            peers: Peers::default(),
+            triage: Triage::default(),
+        }
     }
 
     pub async fn create_collection(
@@ -150,13 +157,23 @@ impl Service {
         id: CollectionId,
         writes: Vec<Write>,
     ) -> Result<WriteReply, Error> {
-        let (timeout, began) = (limits::write_timeout(writes.len()), Instant::now());
-        let written = self.handle.write(id, writes, timeout).await;
-        self.metrics.time_write(began.elapsed());
-        let results: Vec<_> = written.map_err(about(name))?.into_iter().map(result).collect();
+        let results: Vec<_> = if self.triage.admits_write(trellis_store::now()) {
+            let (timeout, began) = (limits::write_timeout(writes.len()), Instant::now());
+            let written = self.handle.write(id, writes, timeout).await;
+            self.metrics.time_write(began.elapsed());
+            written.map_err(about(name))?.into_iter().map(result).collect()
+        } else {
+            // Not an error, which a client would take to the next server.
+            writes.iter().map(turned_away).collect()
+        };
         results.iter().for_each(|result| self.metrics.count_write(result.outcome));
         Ok(WriteReply { results })
     }
+}
+
+fn turned_away(write: &Write) -> WriteResult {
+    let reason = Some("the server is overloaded; send fewer requests, or add servers".into());
+    WriteResult { id: write.id(), outcome: Outcome::Refused, partition: None, reason }
 }
 
 fn result(Written { id, outcome, partition }: Written) -> WriteResult {

@@ -25,8 +25,8 @@ const FOUNDER_WAIT_TICKS: u32 = 30;
 /// not hear would otherwise hold up writes with grants that never reach it.
 const ASKING_TICKS: u32 = 3;
 
-/// A voter takes no entries from a slow leader for this long after a candidate has come forward.
-/// One more entry would put it ahead of the candidate, and spoil the election.
+/// A slow leader is ignored for this long after a candidate has come forward. A word from it would
+/// make the candidate a follower again, and an entry would put a voter ahead of the candidate.
 const REVOLT_TICKS: u32 = 2;
 
 #[derive(Default)]
@@ -108,17 +108,23 @@ impl Group {
         leader != raft::INVALID_ID && self.slow.contains(&MemberId::from_raft(leader).server)
     }
 
-    /// Raft turns candidates away while it has a leader, which a slow one does not deserve.
-    pub(super) fn hear_candidate(&mut self) {
+    /// An election is beginning. Raft would turn candidates away for the sake of its leader.
+    pub(super) fn revolt_if_leader_is_slow(&mut self) {
         if self.has_slow_leader() {
             self.node.raft.leader_id = raft::INVALID_ID;
             self.timers.revolt_ticks = REVOLT_TICKS;
         }
     }
 
+    /// A candidate that another voter has turned down goes back to following at once.
+    pub(super) fn hear_rejection(&mut self, voter: MemberId) {
+        if !self.slow.contains(&voter.server) {
+            self.timers.revolt_ticks = 0;
+        }
+    }
+
     pub(super) fn is_in_revolt_against(&self, member: MemberId) -> bool {
-        let is_candidate = self.node.raft.state == StateRole::PreCandidate;
-        (is_candidate || self.timers.revolt_ticks > 0) && self.slow.contains(&member.server)
+        self.timers.revolt_ticks > 0 && self.slow.contains(&member.server)
     }
 
     /// A slow leader is followed, but puts off no election. That is won only if a majority finds it
@@ -180,6 +186,7 @@ impl Group {
             && self.timers.turn_ticks >= TURN_TICKS * self.turn();
         if due && self.may_campaign() {
             self.campaign_in(if self.is_first_founder() { 1 } else { 3 });
+            self.revolt_if_leader_is_slow();
             self.node.campaign().expect("standing for election cannot fail");
         }
     }
@@ -246,6 +253,7 @@ impl Group {
         };
         let raft = &self.node.raft;
         match beat.stance {
+            Stance::Leader(_) if self.is_in_revolt_against(from) => {}
             Stance::Leader(commit) => {
                 self.step(message(MessageType::MsgHeartbeat));
                 self.learn_commit(commit);

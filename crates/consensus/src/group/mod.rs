@@ -236,15 +236,17 @@ impl Group {
             MessageType::MsgAppend => {
                 effects.log.is_backlogged() || self.is_in_revolt_against(from)
             }
+            MessageType::MsgHeartbeat => self.is_in_revolt_against(from),
             MessageType::MsgTimeoutNow => !self.may_campaign(),
             _ => false,
         };
-        if message.msg_type == MessageType::MsgAppendResponse {
-            self.heard_follower(from, message.term);
-        }
-        let seeks_vote = [MessageType::MsgRequestPreVote, MessageType::MsgRequestVote];
-        if seeks_vote.contains(&message.msg_type) {
-            self.hear_candidate();
+        match message.msg_type {
+            MessageType::MsgAppendResponse => self.heard_follower(from, message.term),
+            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
+                self.revolt_if_leader_is_slow();
+            }
+            MessageType::MsgRequestPreVoteResponse if message.reject => self.hear_rejection(from),
+            _ => {}
         }
         if !refused {
             self.step(message);

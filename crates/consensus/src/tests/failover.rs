@@ -58,6 +58,16 @@ fn a_slow_server_is_done_without_until_it_is_quick_again() {
 }
 
 #[test]
+fn a_slow_leader_is_voted_out_even_if_its_heartbeat_arrives_in_the_middle_of_every_election() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    // They wake together, and from then on tick together.
+    (0..3).for_each(|server| cluster.freeze(server, ms(200)));
+    cluster.run_for(ms(3000));
+    cluster.servers[0].sync_time = ms(60_000);
+    assert!(cluster.write() < GRACE);
+}
+
+#[test]
 fn a_slow_server_that_the_majority_needs_is_waited_for() {
     let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
     cluster.servers[0].link_delay = ms(100);

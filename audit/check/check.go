@@ -48,6 +48,8 @@ type run struct {
 	collections []*collection
 	searches    []*search
 	registers   []*register
+	moves       []history.Time
+	reshaped    map[string]bool // by collection
 }
 
 var promises = []struct {
@@ -77,10 +79,11 @@ type Report []Verdict
 // Check judges a history.
 func Check(h *history.History) (report Report) {
 	sort.SliceStable(h.Ops, func(i, j int) bool { return h.Ops[i].Sent < h.Ops[j].Sent })
-	r := &run{History: h}
+	r := &run{History: h, moves: moveTimes(h.Layouts), reshaped: map[string]bool{}}
 	for _, setup := range h.Setup.Collections {
 		c := index(h, setup)
 		r.collections = append(r.collections, c)
+		r.reshaped[c.name] = c.reshaped()
 		r.searches = append(r.searches, c.searches...)
 		for _, register := range c.registers {
 			r.registers = append(r.registers, register)

@@ -45,7 +45,22 @@ var honest = map[string]func(*story){
 	"a hit on a vector that has left a lost partition": func(s *story) {
 		key := s.upsert(1, Saved)
 		s.Ops[len(s.Ops)-1].Items[0].Partition = 3
+		s.Layouts = []Layout{{At: s.now, Moves: 1}}
 		s.without(3, func() { s.seek(1, key) })
+	},
+	"a hit at the distance of both the old vector and the new": func(s *story) {
+		s.step(Upsert, Item{ID: 1, Vector: Key(1).Nudged(1), Outcome: Unknown})
+		s.live[1] = Key(1).Nudged(1)
+		s.get(1)
+		before, after := s.space.Vector(1), s.space.Vector(s.live[1])
+		key := s.keys + 1
+		for ; ; key++ {
+			asked := s.space.Vector(key)
+			if d := asked.Distance(&after); d < 5 && alike(d, asked.Distance(&before)) {
+				break
+			}
+		}
+		s.search(Fresh, 0, key, 0)
 	},
 	"a partial reply that names what it lacks": func(s *story) {
 		s.without(oddPartition, func() {
@@ -176,6 +191,13 @@ var doctored = []struct {
 	}},
 	{"served by a minority", 9, "was full, with id", func(s *story) {
 		s.without(oddPartition, func() { s.ask(0) })
+	}},
+	{"served by a minority, after moves have ended", 9, "was full, with id 1 ", func(s *story) {
+		s.get(3).Items[0].Partition = 3
+		s.Layouts = []Layout{{At: s.now, Moves: 1}}
+		s.now += time.Minute
+		s.get(1)
+		s.without(oddPartition, func() { s.seek(1, 1) })
 	}},
 	{"partial but unnamed", 9, "named []", func(s *story) {
 		s.without(oddPartition, func() { s.search(Own, 1, 1, 1).Query.Partial = true })

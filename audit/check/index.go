@@ -19,8 +19,7 @@ type write struct {
 	vector    *history.Vector // nil for a delete
 	print     history.Print   // zero for a delete, like a get of an absent id
 	partition int             // where it was saved
-	moved     bool            // a get showed it elsewhere
-	stayed    bool            // it is known to have been in that partition for as long as it lived
+	sightings []read          // the gets that showed it, in the order sent
 
 	sent     history.Time // it had no effect before this
 	applied  history.Time // it had taken effect by this time: when it was saved, or a get showed it
@@ -40,9 +39,6 @@ func (w *write) maybeHeld(op *history.Op) bool {
 
 // shownGone reports whether a get had shown something later than w before op was sent.
 func (w *write) shownGone(op *history.Op) bool { return w.gone != nil && w.gone.Done < op.Sent }
-
-// within reports whether w is known to have been in one of the partitions.
-func (w *write) within(partitions []int) bool { return w.stayed && contains(partitions, w.partition) }
 
 func (w *write) String() string {
 	if w.op == nil {
@@ -83,10 +79,10 @@ func (r *register) explain(op *history.Op, fits func(*write) bool) (best *write)
 		if !fits(w) {
 			continue
 		}
-		if w.maybeHeld(op) {
+		if w.maybeHeld(op) && !w.shownGone(op) {
 			return w
 		}
-		if best == nil || w.sent <= op.Done {
+		if best == nil || w.sent <= op.Done && !best.maybeHeld(op) {
 			best = w
 		}
 	}
@@ -145,7 +141,6 @@ func index(h *history.History, setup history.Collection) *collection {
 	}
 	parallel.OnEachCore(len(c.searches), func(i int) { c.trace(space, c.searches[i]) })
 	c.noteHits()
-	c.noteStays()
 	c.findTruths()
 	return c
 }
@@ -162,23 +157,6 @@ func (c *collection) noteHits() {
 			if rival == nil || !rival.maybeHeld(s.Op) {
 				r.hits = append(r.hits, read{op: s.Op, found: w.print})
 			}
-		}
-	}
-}
-
-// noteStays finds the vectors whose partition is known. Once any has been seen to move, those are
-// only the ones that the read-back found where they were saved.
-func (c *collection) noteStays() {
-	reshaped := false
-	for _, r := range c.registers {
-		for _, w := range r.writes {
-			reshaped = reshaped || w.moved
-		}
-	}
-	for _, r := range c.registers {
-		last := r.lastRead()
-		for _, w := range r.writes {
-			w.stayed = !reshaped || !w.moved && last != nil && last.found == w.print
 		}
 	}
 }
@@ -246,10 +224,10 @@ func (r *register) deduce() {
 			if w.sent < got.op.Done && got.op.Done < w.applied {
 				w.applied = got.op.Done
 			}
-			if _, before := lastGot[w]; !before && (w.outcome == history.Unknown || w.op == nil) {
+			if len(w.sightings) == 0 && (w.outcome == history.Unknown || w.op == nil) {
 				w.partition = got.partition
 			}
-			w.moved = w.moved || w.partition != got.partition
+			w.sightings = append(w.sightings, got)
 			lastGot[w] = got.op.Sent // reads are in the order sent
 		}
 	}

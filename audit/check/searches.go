@@ -129,18 +129,18 @@ func checkMarking(r *run, v *Verdict) {
 		if lost == nil || s.Error != "" {
 			continue
 		}
-		if w := s.target; w != nil && s.Query.Aim == history.Own && w.surelyHeld(s.Op) && w.within(lost) {
-			named := contains(s.Query.Missing, w.partition)
+		if w := s.target; w != nil && s.Query.Aim == history.Own && w.surelyHeld(s.Op) && contains(lost, r.locate(w, s.Op)) {
+			named := contains(s.Query.Missing, r.locate(w, s.Op))
 			needing.add(s.Query.Partial && named)
 			if !s.Query.Partial {
-				v.breach("%s was full, but sought id %d in lost partition %d", s.Op, w.id, w.partition)
+				v.breach("%s was full, but sought id %d in lost partition %d", s.Op, w.id, r.locate(w, s.Op))
 			} else if !named && s.Done-s.Sent < s.Query.Deadline/2 {
-				v.breach("%s named %v, but sought id %d in lost partition %d", s.Op, s.Query.Missing, w.id, w.partition)
+				v.breach("%s named %v, but sought id %d in lost partition %d", s.Op, s.Query.Missing, w.id, r.locate(w, s.Op))
 			}
 		}
 		for _, w := range s.sources {
-			if s.Full() && w != nil && w.within(lost) {
-				v.breach("%s was full, with id %d from lost partition %d", s.Op, w.id, w.partition)
+			if s.Full() && w != nil && contains(lost, r.locate(w, s.Op)) {
+				v.breach("%s was full, with id %d from lost partition %d", s.Op, w.id, r.locate(w, s.Op))
 			}
 		}
 		if !s.fresh() {
@@ -149,7 +149,7 @@ func checkMarking(r *run, v *Verdict) {
 		allFull.add(s.Full())
 		far := true
 		for _, w := range s.truth.nearest {
-			if w.within(lost) || !w.stayed {
+			if p := r.locate(w, s.Op); p == history.NoPartition || contains(lost, p) {
 				far = false
 			} else if s.Query.Partial && s.holds(w) {
 				rest.add(1)

@@ -49,28 +49,6 @@ func checkSaved(r *run, v *Verdict) {
 	r.describeChanges(v)
 }
 
-// describeChanges says how much of the cluster's own reshaping the faults have met.
-func (r *run) describeChanges(v *Verdict) {
-	var moves, readers, partitions int
-	duringMoves := map[history.Time]bool{}
-	for _, layout := range r.Layouts {
-		for _, f := range r.Faults {
-			if layout.Moves > moves && f.Began-grace <= layout.At && layout.At <= f.Ended {
-				duringMoves[f.Began] = true
-			}
-		}
-		moves, readers, partitions = larger(moves, layout.Moves), larger(readers, layout.Readers), larger(partitions, len(layout.Replicas))
-	}
-	v.figure("up to %d partitions and %d readers; %d vectors moved to new cells, across %d faults", partitions, readers, moves, len(duringMoves))
-}
-
-func larger(a, b int) int {
-	if a > b {
-		return a
-	}
-	return b
-}
-
 // source returns the write that explains what a get returned.
 func (r *register) source(got read) *write {
 	return r.explain(got.op, func(w *write) bool {

@@ -19,7 +19,7 @@ const (
 	movesLull = 5 * time.Second
 
 	// Readers come only to servers that are near saturation, which a large host may never be.
-	readerPatience = 40 * time.Second
+	readerPatience = time.Minute
 )
 
 // rollingRestart stops and starts each server in turn, as docs/operations.md says to.

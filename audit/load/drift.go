@@ -15,7 +15,7 @@ const (
 	driftPeriod = 15 * time.Second
 
 	// A hot spot must bring its servers near to saturation, with few enough searches to record.
-	hotClients = 24
+	hotClients = 32
 	hotBeam    = 2048
 	hotRegion  = 0 // always the same, so that a reader which is left over is still the hot one
 )

@@ -16,7 +16,7 @@ const BUCKETS: usize = 28;
 /// Each bucket's upper bound, from 125 µs to a second. `ServerStatus` promises these.
 static BOUNDS_SECONDS: LazyLock<[f64; BUCKETS]> = LazyLock::new(|| {
     let bound = |bucket: usize| 125e-6 * f64::from(1 << (bucket / 2)) * [1.0, SQRT_2][bucket % 2];
-    std::array::from_fn(|bucket| if bucket + 1 < BUCKETS { bound(bucket) } else { f64::MAX })
+    std::array::from_fn(|bucket| if bucket + 1 < BUCKETS { bound(bucket) } else { f64::INFINITY })
 });
 
 #[derive(Clone, Debug, Default)]

@@ -112,6 +112,7 @@ fn a_server_reports_its_health_its_metrics_and_its_routes() {
         r#"trellis_writes_total{outcome="saved"} 2"#,
         "trellis_stored_vectors 2",
         "trellis_write_seconds_count 1",
+        r#"trellis_search_seconds_bucket{le="+Inf"} 1"#,
     ] {
         assert!(metrics.lines().any(|found| found == line), "no {line} in {metrics}");
     }

@@ -15,6 +15,9 @@ and blocking sockets cannot race two servers or keep one deadline over a whole c
 **Only the last row of an id is sent.** Batches go out four at a time, and refused items are sent again later, so an
 earlier row could have landed last.
 
+**The HTTP library retried behind our back.** aiohttp sends a `PUT` or `DELETE` again if a kept connection breaks, so a
+collection's deletion could have been made twice. A test showed that it did, and a middleware now prevents it.
+
 Unlike the Rust client, it does not ration second tries. It has few searches in flight, and each is sent at most three times.
 
 ## The page is only a client
@@ -27,4 +30,5 @@ Rates are differences between two polls of `/v1/cluster`, so servers keep no his
 The one change to a search is that its time goes into an array of atomic counters, in place of the metrics library's
 histogram, which took a lock and would not show its counts.
 
-A poll makes one server ask all the others, so the page waits 20 ms longer for each server.
+A poll makes one server ask all the others, so the page waits 20 ms longer for each server. With 48 real servers on
+one crowded host, a poll took 20 to 57 ms and returned 60 KB. The layout for 200 is tested with made-up replies only.

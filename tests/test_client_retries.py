@@ -32,7 +32,7 @@ def play(replies, call, received, timeout=30):
         assert "Authorization" not in request.headers, "a key was sent in the clear"
         if request.method == "GET":
             return web.json_response({"servers": []})
-        received.append((request.host, await request.json()))
+        received.append((request.host, await request.json() if request.body_exists else None))
         reply = replies.pop(0)
         if reply == "hang up":
             request.transport.abort()
@@ -57,6 +57,12 @@ def test_a_write_that_may_have_been_taken_is_never_sent_again(reply):
     with pytest.raises(trellis.UnknownOutcome) as raised:
         play([reply], lambda points: points.delete([1, 2]), received)
     assert raised.value.unknown.tolist() == [1, 2] and len(received) == 1
+
+
+def test_nor_is_the_deletion_of_a_collection_though_http_calls_that_idempotent():
+    with pytest.raises(trellis.TrellisError) as raised:
+        play(["hang up", web.json_response({})], lambda points: points.drop(), [])
+    assert raised.value.code == "connection_lost"
 
 
 def test_a_write_that_was_not_taken_goes_to_another_server():

@@ -39,10 +39,12 @@ def figure(page, title):
 def test_it_shows_a_live_cluster_a_real_baton_and_a_death(page, tmp_path):
     with Cluster(tmp_path, 4) as cluster:
         cluster.load("photos", random_vectors(5000))
-        with page.expect_response("**/search") as search:
-            page.goto(cluster.urls[0])
-        holders = search.value.json()["trace"]["servers"]
-        expect(page.locator("#route")).to_have_text(" → ".join(f"server {id}" for id in holders))
+        replies = []
+        page.on("response", lambda reply: replies.append(reply))
+        page.goto(cluster.urls[0])
+        drawn = page.locator("#route", has_text=re.compile(r"^server \d")).text_content()
+        traces = [r.json()["trace"] for r in replies if r.ok and r.url.endswith("/search")]
+        assert [int(id) for id in re.findall(r"\d+", drawn)] in [t["servers"] for t in traces]
         expect(page.locator("#health")).to_have_text("Healthy")
         expect(page.locator("#servers tbody tr")).to_have_count(4)
         expect(page.locator("#collections h3")).to_contain_text("5,000 vectors")

@@ -28,6 +28,18 @@ NOT_TAKEN = {"unavailable", "overloaded"}
 IN_DOUBT = {"deadline_exceeded", "internal", "connection_lost"}
 
 
+async def send_once(
+    request: aiohttp.ClientRequest, send: aiohttp.ClientHandlerType
+) -> aiohttp.ClientResponse:
+    """aiohttp would repeat a PUT or DELETE after these errors, and so hide that it is in doubt."""
+    try:
+        return await send(request)
+    except aiohttp.ClientConnectorError:
+        raise
+    except (aiohttp.ClientOSError, aiohttp.ServerDisconnectedError) as cause:
+        raise aiohttp.ClientConnectionError(str(cause)) from cause
+
+
 class Servers:
     def __init__(self, seeds: list[str], api_key: str | None, ca: str | None) -> None:
         self._seeds = seeds
@@ -35,7 +47,7 @@ class Servers:
         self._suspects: set[str] = set()
         self._key = {"Authorization": f"Bearer {api_key}"} if api_key else {}
         connector = aiohttp.TCPConnector(limit=0, ssl=ssl.create_default_context(cafile=ca))
-        self._session = aiohttp.ClientSession(connector=connector)
+        self._session = aiohttp.ClientSession(connector=connector, middlewares=[send_once])
         self._watcher = asyncio.create_task(self._watch())
 
     async def close(self) -> None:

@@ -88,5 +88,5 @@ from the block cache. So the system's allocator stayed, until 10M vectors told a
 and a list that is too long *and* over 32 MiB gets 413, where it expects 400.
 
 It now runs in every `scripts/test`, with those two allowed in `tests/schemathesis.toml`, and with the calls on points
-aimed at a collection that exists. `EXAMPLES=300 scripts/end-to-end -k openapi` made 5,052 cases for 15 operations, and
+aimed at a collection that exists. `EXAMPLES=300 scripts/end-to-end -k openapi` made 5,105 cases for 15 operations, and
 found nothing more.

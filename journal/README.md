@@ -13,6 +13,7 @@ and [ARCHITECTURE.md](../ARCHITECTURE.md) says how the parts fit.
 - [walk-speed.md](walk-speed.md): where a walk's time goes.
 - [recall-watch.md](recall-watch.md): holding recall as data and queries change.
 - [other-data.md](other-data.md): what failed on data that Trellis was not tuned on.
+- [second-baton.md](second-baton.md): when to start a search again, and who gives way in overload.
 - [client-protocol.md](client-protocol.md): streams, and failing over without making overload worse.
 
 ## Building and placing the graph
@@ -40,6 +41,7 @@ and [ARCHITECTURE.md](../ARCHITECTURE.md) says how the parts fit.
 ## Replication and faults
 - [read-leases.md](read-leases.md): how every replica answers searches and none is stale.
 - [old-disks.md](old-disks.md): noticing a disk that has come back empty or old.
+- [slow-servers.md](slow-servers.md): doing without a server that is slow, half cut off, or starting.
 - [recovery.md](recovery.md): repairing damage, and surviving full disks, with no operator.
 - [metadata.md](metadata.md): what the cluster agrees on, and why nothing waits for it.
 

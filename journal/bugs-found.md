@@ -22,6 +22,10 @@ the run in which each was first seen.
 | A hot id's write was refused as overload (1 in about 400) | Overwrites had become two commits longer, and queued. | The last write that waits stands for those ahead of it. |
 | Writes failed just after the grace when a disk filled at once (2 in 6,250) | The server noticed up to a second late, and its replicas lost their leases only when its log stopped. | Groups do without a full server at once. That still left 1 seed in 1,500, so free space is now measured at every tick: none in 1,200. |
 | A search was partial, and a write took 100 ms, in a calm cluster (1 in 300 with readers) | Two requests to settle reached a follower out of order. The older cancelled the report that the newer had asked for, so the entry settled only at the next heartbeat. | The follower keeps the higher index. |
+| A write ended unknown 2.1 s after a leader's disk stalled (1 in 10,000) | Its group was idle, and learnt of the stall only at its next write. | Heartbeats tell all of a server's groups: [slow-servers.md](slow-servers.md). |
+| A leader whose disk had stalled was never replaced (1 in some 3,000, after that fix) | With ticks in step, its heartbeat arrived in the middle of every pre-vote. | It is ignored during the election. |
+| Writes stalled for 0.7 s during a drain (1 in 3,000) | A demoted replica looked for its leader at the instant of a hand-over, found none, and left with its grants running. | It leaves only after 1.6 s with no leader. |
+| A new partition was stranded by one lost disk (1 in some 3,000) | One founder was away as it began, and the placement moved on. That server was still a voter, but would no longer found its replica. | It does so if the group has no leader. |
 
 No run showed a saved write lost, a refused one applied, or a deleted vector returned. The first row could have led there.
 
@@ -46,6 +50,10 @@ a vertex that does not exist. Servers do not lie, so the state machine stops at 
 A target that needs a live cluster runs only some ten inputs a second, so each has seen a few thousand at most.
 The JSON target has seen 150,000.
 
+At acc6416 each of the 14 targets had 7 minutes under libFuzzer on a busy host, and nothing new was found. That was 1,000 to
+2,000 inputs for those that need a cluster, and 20,000 to 4 million for the rest. `parquet` ended after a minute, at the
+panic of the last row above: libFuzzer stops at any panic, even one that is caught.
+
 ## The audit
 [docs/audit.md](../docs/audit.md) lists its findings, open and fixed. The causes of those that were fixed:
 
@@ -55,6 +63,9 @@ The JSON target has seen 150,000.
 | **Saved writes were lost** after one disk was restored from a copy | No server that could recognise it was up, and after 0.8 s it took part anyway. | A copied directory is recognised by its inode, and waits for all its partners. |
 | Replies came seconds late behind slow searches | One queue, first come first served. | Walks are served by how long each can wait. |
 | Searches were turned away, or never restarted, after their holder died or froze | A restart counted as a new search, and patience grew with a backlog. | A replacement is always admitted, and a holder that is down is noticed within 0.4 s. |
+| Healthy partitions refused writes as overload | They queued behind an overwrite whose *old* vector was in a lost partition, behind a gateway's window of such writes, or behind a slow server. | They name the lost partition, the window is freed, and a slow server is done without. |
+| Writes took 5 s after a disk failed | The gateway forgot what it had sent to a leader that was replaced before it was seen to be down. | Each write remembers its server. |
+| Writes failed for as long as one link was cut | Mail between the leaders at its ends had no other way. | It goes through a third server. |
 
 By accident, an upgrade showed one more: a log in a changed format passed its checksums, failed to decode, and was erased
 as damaged, on every server at once. A server now refuses to start on such a log.

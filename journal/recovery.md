@@ -12,7 +12,7 @@ time and nothing else. [old-disks.md](old-disks.md) says how a lost memory is no
 | Little free space | Writes are refused, and it passes its leads to servers with room. |
 | Replicas that need 90% of `--memory` | New vectors are refused. Deletes and searches go on. |
 | Silence for `--rebuild-after-s` | Its replicas are rebuilt elsewhere, one at a time for each receiver. If it returns, it deletes its own once all the others serve, and is given a share again. |
-| SIGTERM | It passes its leads on, lets searches drain, and gives its leases back. |
+| SIGTERM | It passes its leads on, finishes the writes that it has taken, and waits 0.8 s for clients to turn away. Then it gives its leases back. |
 
 ## Copying
 The receiver asks for each chunk of 1 MiB, so it alone sets the pace, 64 MiB/s by default. A blob's name is its hash,

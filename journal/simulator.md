@@ -29,19 +29,26 @@ In both a disk filled at once, and a write sent 2.0 or 2.3 s
 later was not saved. In the one that was traced, the server gave up its leads only after 0.9 s.
 
 Each planted bug is a patch in `crates/sim/planted`. This is the first seed that failed, and the check that failed it.
-A star marks a result from an earlier commit, because the last run was cut short. [growth.md](growth.md) has four more.
+All are from 3a413b8.
 
 | Bug | Seed | Check | Bug | Seed | Check |
 |---|---|---|---|---|---|
-| `ack-before-sync` | 0 | Recovers | `repeated-message`* | 0 | DeletedStaysOut |
-| `duplicate-hits` | 0 | HitsAreOrdered | `short-grant`* | 1 | SavedIsFound |
-| `early-slot-reuse` | 0 | GraphIsSound | `stale-sighting`* | 9 | GraphIsSound |
-| `follower-acks-early` | 71 | Runs | `timeout-as-refusal`* | 0 | RefusedStaysOut |
-| `grant-without-floor` | 49 | DeletedStaysOut | `unchecked-block`* | 0 | Runs |
-| `ignored-lease` | 32 | SavedIsFound | `unconfirmed-read`* | 21 | DeletedStaysOut |
-| `late-reply` | 6 | OneReplyInTime | `unmarked-partial`* | 1 | SavedIsFound |
-| `old-disk-unnoticed` | 16 | Runs | `unsynced-blob`* | 1 | Recovers |
-| `receipt-before-settled` | 0 | DeletedStaysOut | | | |
+| `ack-before-sync` | 1 | Recovers | `stale-homes` | 159 | SavedIsFound |
+| `duplicate-hits` | 0 | HitsAreOrdered | `stale-sighting` | 24 | GraphIsSound |
+| `early-overwrite` | 0 | Linearizable | `timeout-as-refusal` | 0 | RefusedStaysOut |
+| `early-slot-reuse` | 0 | Runs | `two-registrars` | 0 | DeletedStaysOut |
+| `follower-acks-early` | 25 | DeletedStaysOut | `unchecked-block` | 87 | RefusedStaysOut |
+| `grant-without-floor` | 10 | DeletedStaysOut | `unconditional-move` | 0 | DeletedStaysOut |
+| `ignored-lease` | 0 | DeletedStaysOut | `unconfirmed-read` | 315 | Linearizable |
+| `late-reply` | 0 | OneReplyInTime | `unfinished-moves` | 3 | SavedIsFound |
+| `old-disk-unnoticed` | 30 | Recovers | `unheld-stretch` | 0 | Runs |
+| `one-home` | 3 | SavedIsFound | `unmarked-partial` | 0 | FullHasAllHits |
+| `receipt-before-settled` | 0 | SavedIsFound | `unsettled-drop` | 10 | Linearizable |
+| `repeated-message` | 17 | RefusedStaysOut | `unsynced-blob` | 1 | Recovers |
+| `short-grant` | 2 | SavedIsFound | | | |
+
+`duplicate-hits` used to return both vectors of an overwrite. No search meets both any more, so that got through 500 seeds,
+and it now returns both copies of a move.
 
 Two others were **missed**, and are not kept. A restarted replica that forgets its grants got through 500 seeds; the
 model check of [leases](read-leases.md) covers that rule. A lease given while a replica replays its log got through 600,

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use trellis_cluster::Origin;
+use trellis_cluster::{Origin, REPLICAS};
 use trellis_consensus::Snapshot;
 use trellis_replica::Stored;
 use trellis_types::{PartitionId, ServerId};
@@ -43,8 +43,13 @@ impl Member {
     /// Does nothing if it cannot begin now. Every kind of arrival is offered again.
     pub(super) fn receive(&mut self, id: PartitionId, from: ServerId, arrival: Arrival) {
         let placement = self.metadata.placement(id);
-        let purpose =
-            if matches!(arrival, Arrival::First(_)) { Purpose::Start } else { Purpose::Repair };
+        let purpose = match arrival {
+            Arrival::First(_) => Purpose::Start,
+            _ if self.servers_serving(id).count() >= REPLICAS && placement.len() > REPLICAS => {
+                Purpose::Move
+            }
+            _ => Purpose::Repair,
+        };
         // A voter that the placement has given up may still be needed for a majority. So may a
         // founder that was away when an empty partition began.
         let is_needed = match &arrival {

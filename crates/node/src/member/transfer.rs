@@ -24,6 +24,8 @@ const TRIES_PER_SOURCE: usize = 2;
 const MAX_CHUNKS_BEING_READ: usize = 16;
 /// How long after sending a chunk a source keeps that partition's old blobs for the receiver.
 const KEEP_FOR_RECEIVER: Duration = Duration::from_secs(3);
+/// At the pace of a rebuild, moves raised the p99 of searches several times over.
+const MOVE_SLOWNESS: u32 = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {
@@ -31,6 +33,8 @@ pub enum Purpose {
     Start,
     /// A rebuild or a repair. It is paced, and trusts no local copy that it has not read through.
     Repair,
+    /// Likewise, but the partition has all its replicas already, so there is no hurry.
+    Move,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -110,13 +114,13 @@ impl Transfers {
             let mut any_damaged = false;
             wanted.retain(|id| {
                 let Ok(blob) = blobs.open(id) else { return true };
-                let is_damaged = purpose == Purpose::Repair && blob.verify().is_err();
+                let is_damaged = purpose != Purpose::Start && blob.verify().is_err();
                 any_damaged |= is_damaged;
                 is_damaged
             });
             (wanted, any_damaged)
         };
-        let lane = if purpose == Purpose::Repair { Lane::Slow } else { Lane::Transfer };
+        let lane = if purpose != Purpose::Start { Lane::Slow } else { Lane::Transfer };
         cx.spawn(lane, inspect, move |member, (missing, any_damaged)| {
             let fetch = member.transfers.fetch_mut(owner);
             // A link would not replace the damaged file, and may well be that very file.
@@ -164,7 +168,7 @@ impl Transfers {
             if matches!(fetch.step, Step::Asked { until } if cx.now >= until) {
                 fetch.turn_to_next_source();
             }
-            let is_paced = fetch.purpose == Purpose::Repair;
+            let is_paced = fetch.purpose != Purpose::Start;
             match fetch.missing.last().copied() {
                 _ if fetch.step != Step::ToAsk => {}
                 None => ended.push((owner, Ok(()))),
@@ -177,7 +181,9 @@ impl Transfers {
                     if is_paced {
                         let bytes = blob.len.saturating_sub(offset).min(CHUNK_BYTES as u64);
                         let nanos = bytes * 1_000_000_000 / cx.config.rebuild_bytes_per_s.max(1);
-                        self.next_repair_at = cx.now + Duration::from_nanos(nanos);
+                        let slowness =
+                            if fetch.purpose == Purpose::Move { MOVE_SLOWNESS } else { 1 };
+                        self.next_repair_at = cx.now + slowness * Duration::from_nanos(nanos);
                     }
                     let want = TransferMessage::Want { blob, offset, may_link };
                     cx.send(fetch.sources[0], Message::Transfer(want));

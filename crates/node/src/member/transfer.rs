@@ -24,7 +24,7 @@ const TRIES_PER_SOURCE: usize = 2;
 const MAX_CHUNKS_BEING_READ: usize = 16;
 /// How long after sending a chunk a source keeps that partition's old blobs for the receiver.
 const KEEP_FOR_RECEIVER: Duration = Duration::from_secs(3);
-/// At the pace of a rebuild, moves raised the p99 of searches several times over.
+/// A move can wait, so it leaves more of the disk and the network to searches than a rebuild does.
 const MOVE_SLOWNESS: u32 = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -87,6 +87,7 @@ from the block cache. So the system's allocator stayed, until 10M vectors told a
 `178.0` is refused as an integer, because an id that has been through a float may have lost digits;
 and a list that is too long *and* over 32 MiB gets 413, where it expects 400.
 
-It now runs in every `scripts/test`, with those two allowed in `tests/schemathesis.toml`, and with the calls on points
-aimed at a collection that exists. `EXAMPLES=300 scripts/end-to-end -k openapi` made 5,105 cases for 15 operations, and
-found nothing more.
+It now runs in every `scripts/test`, with those two allowed in `tests/schemathesis.toml`. The first runs there proved less
+than they seemed to: it learnt the name of the collection that it was aimed at, deleted it, and got a 404 for the rest.
+Kept from that, it found that the document called lists of ids `int64`, so that a generated client would have had only
+half of them. With that mended, `EXAMPLES=200 scripts/end-to-end -k openapi` passed 3,524 cases for 15 operations.

@@ -21,4 +21,7 @@ def test_no_request_gets_a_5xx_or_a_reply_that_the_document_does_not_describe(cl
 
     assert not cluster.panics()
     with cluster.client() as client:
-        assert all(server["up"] for server in client.status()["servers"])
+        servers = client.status()["servers"]
+        assert all(server["up"] for server in servers)
+        assert client.collection("fuzzed").info().dim == 1
+    assert servers[0]["searches"] and servers[0]["saved_writes"], "no request got past the checks"

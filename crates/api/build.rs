@@ -25,5 +25,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             "#[derive(serde::Serialize, serde::Deserialize, utoipa::ToSchema)]",
         );
     }
+    let builder = builder
+        .field_attribute("IdPage.ids", "#[schema(schema_with = crate::point::list_of_ids)]")
+        .field_attribute("IdPage.next", r#"#[schema(format = "uint64")]"#);
     Ok(builder.compile_fds(protox::compile(PROTO_FILES, ["proto"])?)?)
 }

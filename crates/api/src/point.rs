@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
+use utoipa::openapi::{ArrayBuilder, ObjectBuilder, SchemaFormat, Type};
 
+use crate::limits::MAX_BATCH;
 use crate::{convert_all, proto};
 
 /// A vector and its id.
@@ -27,8 +29,18 @@ pub struct UpsertRequest {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct IdsRequest {
-    #[schema(max_items = 10_000)]
+    #[schema(schema_with = batch_of_ids)]
     pub ids: Vec<u64>,
+}
+
+fn batch_of_ids() -> ArrayBuilder {
+    list_of_ids().max_items(Some(MAX_BATCH))
+}
+
+/// The derived schema would say `int64`, and clients made from it would lose half of the ids.
+pub(crate) fn list_of_ids() -> ArrayBuilder {
+    let id = ObjectBuilder::new().schema_type(Type::Integer).minimum(Some(0));
+    ArrayBuilder::new().items(id.format(Some(SchemaFormat::Custom("uint64".into()))))
 }
 
 /// Where a page of ids begins.

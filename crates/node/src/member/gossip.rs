@@ -16,6 +16,12 @@ use crate::wire::{Message, MetadataMessage};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
+/// How long a server makes do with a new copy. In a large cluster, changes can come faster than
+/// the keepers could send each of them to everyone.
+fn pause_after_copy(servers: usize) -> Duration {
+    Duration::from_millis(10) * servers.saturating_sub(50) as u32
+}
+
 pub struct Gossip {
     /// The newest version that has arrived. It is in use once it has been saved.
     newest: Arc<Metadata>,
@@ -61,7 +67,8 @@ impl Member {
         if metadata.version > self.gossip.newest.version
             && metadata.cluster == self.metadata.cluster
         {
-            (self.gossip.newest, self.gossip.ask_at) = (metadata, Moment::ZERO);
+            self.gossip.ask_at = self.cx.now + pause_after_copy(metadata.servers.len());
+            self.gossip.newest = metadata;
             self.save_metadata();
         }
     }

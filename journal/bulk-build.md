@@ -11,7 +11,7 @@ codes from their builders in waves, and forgets them. The stages share nothing b
 does not depend on the order in which rows arrive. Plain Vamana was not built for comparison.
 
 At 10M that is 76 cells for each vertex, and the kernel is 47% of the servers' CPU. Carrying codes and rows
-between servers is about 9%, so fetching a cell again for each partition that needs it was left alone.
+between servers is about 9%, so fetching a cell again for each partition that needs it was left alone at that size.
 
 ## Which edges
 `cargo run --release -p trellis-build --example quality -- DIR` builds in one process, then walks with
@@ -51,6 +51,23 @@ from the nearest 48.
 | **75**, the square root of the number of cells | 43.3 | 84.2 | 2,291 s |
 
 An import happens once and searches go on, so 6% fewer steps is worth 57% more CPU.
+
+## At 100M, fetching cost more than comparing
+With 57,142 cells, the 128 that each vertex visits are spread over thousands, and most of those are wanted by only a
+few vertices of a batch. On 20 VMs each builder sent 73 GB in all, for the 2 GB of rows that it held. The waves were
+500 MB, so every visit read its cell from memory, and a builder fetched and compared by turns.
+
+Now a cell's vertices visit another only if that is worth a fixed cost of fetching it (`link/itinerary.rs`). Waves are
+16 MB, and the next is fetched during the comparing. A vertex is rounded to the kernel's form once for a visit, not twice.
+
+| 100M on 20 VMs of 4 cores, one run each | Linking | Sent by one server, all stages |
+|---|---|---|
+| Before (a955399) | 592 s | 73 GB |
+| After (7e7f7ea) | 464 s | 33 GB |
+
+The degree fell from 28 to 21 between the two, and other tenants took some of the cores. The kernel is now half of
+the CPU. The edges are as good: at 7M, `quality` gives 55.6 expansions for recall 0.95 and 108.6 for 0.98, against
+55.1 and 108.7 when no visit is left out. That comparison was not repeated at 100M.
 
 ## A failure: clumps with no way out
 Searches start in the query's own cell, so long edges seemed needless, and the stand-in agreed. But with

@@ -23,6 +23,15 @@ Instead a uniform sample is kept, and one brute-force pass serves all of it, eac
 live during its own search. The top 100 of 10,000 queries over 10M rows took 20 s on 32 cores, including making the
 rows. On 100 queries over 1M rows the neighbours were the same as faiss's.
 
+At 100M that pass was the larger part of a measurement, so it now gives up on 128 pairs at a time as soon as their
+first 16 or 32 components put them all beyond the tenth neighbour (`standin/src/exact/sieve.rs`). That is still exact.
+Scoring 4,000 searches against 100M rows takes 54 s on 8 cores, and making the rows is about half of it. The first
+version of the sieve was 30 times slower, because the compiler had not vectorised it.
+
+**Several generators.** One VM's network gave out near 25,000 searches/s, long before its cores. With `--assistants`,
+other machines send equal shares of the searches, and their histograms are merged. Only the principal writes, so only
+its share is checked against the ledger and sampled for recall. The others' replies are checked for order and duplicates.
+
 **A kernel timer for pacing.** Tokio's timers round up to a millisecond. Latency runs from the scheduled send, so that
 rounding would be added to searches whose median is about half a millisecond. With a timerfd, the median send was
 0.13 ms late at 10,000 searches/s, on a host that was busy with other work.

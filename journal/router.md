@@ -10,7 +10,8 @@ a sixth of the size of the centroids. Home is chosen from those 6 however many c
 longer list always begins with it.
 
 Training clusters the sample coarsely, clusters each part by itself, and refines all cells together for six
-rounds, with the router doing the assignment. No round compares every point with every centroid, so it
+rounds. The router is asked once for each point's 16 nearest cells, and the point then chooses among those,
+and among the new halves of any that split. No round compares every point with every centroid, so it
 needs no matrix library. In the early rounds the smallest cells are given up to halve any that is three
 times larger.
 
@@ -27,3 +28,16 @@ alone would spread them from about 26 to 55.
 The aim was 10 µs at 50,000 cells, and this misses it; it has not been timed on a quiet host. The largest
 cell is about 2.6 times the mean, so a few cells of an import need a second shelf. No other design, and no
 other number of groups, was measured.
+
+## At 100M, training was a third of the import
+The first import of 100M spent 412 of its 1,178 s planning, on one server's four cores while 19 others waited. Training
+asked the router about every point in every round, and a quarter of the time went on folding one distance at a time
+out of a register. `speed -- 12000`, on an 8-core VM, one run each:
+
+| | Training | Home | 16 nearest | Mean squared distance to home | Size at 1%, 50%, 99%, most |
+|---|---|---|---|---|---|
+| A lookup in every round | 10.7 s | 16.9 µs | 17.9 µs | 0.3628 | 16, 39, 73, 92 |
+| One lookup, then 16 choices | 4.5 s | 17.7 µs | 20.2 µs | 0.3631 | 16, 39, 74, 93 |
+| **And centroids scored 64 at a time** (603b0e0) | 2.6 s | 10.6 µs | 12.9 µs | 0.3631 | 16, 39, 74, 93 |
+
+Planning 100M then took 163 s.

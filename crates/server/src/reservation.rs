@@ -5,6 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::time::sleep;
 use trellis_cluster::{Basis, Command, Metadata, Settings};
 use trellis_graph::Router;
 use trellis_node::{Error, Request, Standing};
@@ -18,6 +19,10 @@ use crate::{Handle, MemoryLoan};
 const SERVED_TIMEOUT: Duration = Duration::from_secs(1800);
 /// A collection that this server has not heard of by then was never reserved.
 const GOSSIP_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// The metadata is at its busiest when every builder attaches at once, with the whole build at stake.
+const ATTACH_TRIES: usize = 8;
+const ATTACH_PAUSE: Duration = Duration::from_secs(1);
 
 /// A name that is held for an import. Dropping it before [`publish`](Self::publish) aborts the
 /// import, as does the death of this server.
@@ -63,7 +68,24 @@ impl Handle {
     /// Gives a partition its first state, whose blobs are on this server. Its replicas fetch them
     /// and start.
     pub async fn attach(&self, partition: PartitionId, manifest: Manifest) -> Result<(), Error> {
-        self.change(Request::Attach(partition, manifest)).await.map(drop)
+        let is_attached = |standing: &Standing| {
+            standing.metadata.partitions.get(&partition)?.origin.is_some().then_some(())
+        };
+        let insist = async {
+            for _ in 1..ATTACH_TRIES {
+                match self.change(Request::Attach(partition, manifest.clone())).await {
+                    Err(Error::TimedOut(_) | Error::Unavailable(_)) => sleep(ATTACH_PAUSE).await,
+                    outcome => return outcome.map(drop),
+                }
+            }
+            self.change(Request::Attach(partition, manifest)).await.map(drop)
+        };
+        // An earlier try may take effect late, and a later one is then rejected.
+        tokio::select! {
+            biased;
+            () = self.standing_with(is_attached) => Ok(()),
+            outcome = insist => outcome,
+        }
     }
 
     /// Resolves when the collection has been published or aborted.

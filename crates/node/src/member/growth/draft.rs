@@ -133,6 +133,13 @@ impl Member {
                     report.is_some_and(|report| report.latest_router == Some(generation.router))
                 };
                 if self.can_store_router() && self.live_servers().iter().all(has_it) {
+                    // A founder that has lost its disk since the plan was made is in another life,
+                    // and its partitions would begin with only two members.
+                    for (servers, origin) in &mut generation.partitions {
+                        if let Ok(current) = self.origin(servers, Bytes::new()) {
+                            *origin = current;
+                        }
+                    }
                     self.propose_unasked(Command::Post(
                         draft.collection,
                         draft.from,

@@ -21,12 +21,9 @@ meet again. `crates/sim` runs the production `Node` and `Engine` of a whole clus
   needs a partition that has lost its majority. This check found five of the bugs in [bugs-found.md](bugs-found.md).
 
 ## Results
-Seeds 0 to 6,249, on e049c67 with the simulator of 37245b4: 53 simulated hours, 73,775 faults, 5.3 million saved writes
-and 8.0 million searches, with no breach of safety. The full 10,000 have not been run on one commit.
-
-**Two seeds failed on availability,** which has since been fixed ([bugs-found.md](bugs-found.md)).
-In both a disk filled at once, and a write sent 2.0 or 2.3 s
-later was not saved. In the one that was traced, the server gave up its leads only after 0.9 s.
+Seeds 0 to 9,999, on e6e0806 with 8b7cd32 and 4532d52 applied: none broke a promise of safety, and 9,999 passed every check.
+In the other a new partition was stranded. It passed once that was fixed ([bugs-found.md](bugs-found.md)), but the rest were
+not run again. A thousand seeds take 82 s on eight cores.
 
 Each planted bug is a patch in `crates/sim/planted`. This is the first seed that failed, and the check that failed it.
 All are from 3a413b8.

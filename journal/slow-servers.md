@@ -64,6 +64,9 @@ bytes of RAM for each delete meanwhile, and searches walk through them. It is bo
 of `--memory` refuses new vectors.
 
 ## Not done
+- Writes that a slow leader already holds still go at its pace. In 11 `slow` faults of the audit, no write sent later than
+  1.2 s was disturbed, but in six the last of the earlier ones was saved only after 2.0 to 3.5 s. They could be reported
+  as unknown at once, as a dead server's are. We think that a late `saved` is the better answer.
 - A server whose searches are slow but whose control thread is quick is avoided only by each coordinator's own count of
   overdue batons ([second-baton.md](second-baton.md)).
 - One slow link between two otherwise quick servers is not gone round.

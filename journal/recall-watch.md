@@ -40,7 +40,7 @@ truth's is never installed.
 
 ## The watch
 Each server repeats up to ten of the searches that it coordinates each second, and no more than one in fifty, with four
-times the beam. Every such trial nudges its *effort*, a multiple of the calibrated settings from 0.7 to 8, towards 72% of
+times the beam. Every such trial nudges its *effort*, a multiple of the calibrated settings from 0.7 to 8, towards 68% of
 the misses that the target allows. Nothing is agreed or saved. `trellis status` and `trellis_measured_recall` show what
 it measures.
 
@@ -55,3 +55,10 @@ raised the effort, and nothing brought it back.
 - Only searches for ten results are tried. The settings apply to all.
 - A collection of fewer than 10,000 vectors is not calibrated, unless it was imported.
 - One collection is calibrated at a time.
+
+## A mean hides its regions
+The audit's data is easy, and calibrated to a beam of 13. Full replies scored 0.963 in all, but 0.93 to 0.95 in one
+region, and with half of 150 searches a second aimed there the watch took three minutes to bring windows of 0.940 back
+above the target. So settings now have floors, a beam of 32 and a threshold of 0.4, below which next to nothing is saved.
+And an idle server tries one search in five, where it tried one in fifty. The same data has 1% of far outliers, which
+made every query familiar, so that limit now has a fence.

@@ -17,6 +17,8 @@ use crate::view::Collection;
 
 /// The widest beam. One that is asked to be wider gets this.
 pub const MAX_BEAM: u32 = 10_000;
+/// However much a query's neighbours stand out, its beam narrows only to this.
+const NARROWEST_SLACK_BEAM: usize = 24;
 /// How an unfamiliar query's beam widens. Random directions, the hardest data, need about this much
 /// slack (journal/other-data.md). Dot products vary more, for their size, than distances do.
 const UNFAMILIAR_SLACK: f32 = 0.27;
@@ -209,7 +211,10 @@ impl Baton {
             (Some(beam), _) => Width::fixed(within_limits(beam as usize)),
             // Slack is calibrated for ten results, and means something else for any other number.
             (None, Some(slack)) if k == 10 => {
-                let (least, most) = (within_limits(usual / 4), within_limits(3 * usual));
+                let (least, most) = (
+                    within_limits((usual / 4).max(NARROWEST_SLACK_BEAM).min(usual)),
+                    within_limits(3 * usual),
+                );
                 Width { least, most, slack, unfamiliar: None }
             }
             (None, _) => Width::fixed(within_limits(usual)),

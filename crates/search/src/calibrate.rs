@@ -14,11 +14,18 @@ const MISSES_USED: f32 = 0.8;
 const MISSES_OF_BEAM: f32 = 0.45;
 /// The threshold at which the baton is passed freely.
 const LEAST_GAIN: f32 = 0.002;
+/// Cheaper settings than these save next to nothing, and put the misses all in a few regions, whose
+/// own searches then fall short of the target.
+const NARROWEST_BEAM: f32 = 32.0;
+const MOST_GAIN: f32 = 0.4;
 
 /// A query is familiar if its neighbours are no more than a little farther than this share of the
 /// trials' were. The others cost several times as much, so they must be rare.
 const FAMILIAR_SHARE: f32 = 0.995;
 const FAMILIAR_MARGIN: f32 = 0.1;
+/// Outliers among the trials must not make every query familiar. So the limit lies no farther above
+/// their 95th percentile than this many times the rise to that from their median.
+const FAMILIAR_FENCE: f32 = 3.0;
 
 /// The means over one trial's searches.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -40,9 +47,9 @@ impl Setting {
     /// The cheapest value to try, the most thorough, and how many trials to bisect between them.
     fn range(self) -> (f32, f32, u32) {
         match self {
-            Self::Beam => (12.0, 1024.0, 6),
+            Self::Beam => (NARROWEST_BEAM, 1024.0, 6),
             Self::Slack => (0.004, 4.0, 8),
-            Self::MinGain => (1.0, LEAST_GAIN, 6),
+            Self::MinGain => (MOST_GAIN, LEAST_GAIN, 6),
         }
     }
 
@@ -68,7 +75,9 @@ impl Calibration {
     /// `tenths` holds the distance of each trial query's tenth neighbour.
     pub fn new(target_recall: f32, mut tenths: Vec<f32>) -> Self {
         tenths.sort_by(f32::total_cmp);
-        let far = tenths[(FAMILIAR_SHARE * (tenths.len() - 1) as f32) as usize];
+        let [median, high, far] = [0.5, 0.95, FAMILIAR_SHARE]
+            .map(|share| tenths[(share * (tenths.len() - 1) as f32) as usize]);
+        let far = far.min(high + FAMILIAR_FENCE * (high - median));
         let familiar_distance = far + FAMILIAR_MARGIN * far.abs();
         let range = Setting::Beam.range();
         let best =
@@ -137,6 +146,13 @@ mod tests {
             let misses = (1.0 - data(1.3)(calibrate(target, data(1.3))).recall) / (1.0 - target);
             assert!((0.7..0.81).contains(&misses), "{misses} of those allowed at {target}");
         }
+    }
+
+    #[test]
+    fn a_few_outliers_among_the_trials_do_not_make_far_queries_familiar() {
+        let tenths = (0..1000).map(|i| if i % 50 == 0 { 1e4 } else { 1.0 + i as f32 / 1000.0 });
+        let limit = Calibration::new(0.95, tenths.collect()).best().familiar_distance;
+        assert!((2.0..5.0).contains(&limit), "{limit}");
     }
 
     #[test]

@@ -14,14 +14,15 @@ use crate::request::{Answer, Hit, Request};
 use crate::view::Collection;
 
 /// A trial costs about five searches, so at most one search in this many has one, and few a second.
-const SEARCHES_PER_TRIAL: u32 = 50;
+/// On a busy server only the second limit matters. An idle one can afford to learn as quickly.
+const SEARCHES_PER_TRIAL: u32 = 5;
 const TRIAL_INTERVAL: Duration = Duration::from_millis(100);
 const THOROUGH_EFFORT: f32 = 4.0;
 const THOROUGH_DEADLINE: Duration = Duration::from_secs(1);
 
 /// The share of the allowed misses to aim at. Even a thorough search misses a little, so the truth
-/// is nearer to four fifths.
-const MISSES_AIMED_AT: f32 = 0.72;
+/// is nearer to three quarters.
+const MISSES_AIMED_AT: f32 = 0.68;
 /// Missing one whole allowance too many for this many trials multiplies the effort by e. The first
 /// trials count for more, as in any mean. With fewer, chance would carry recall below its target.
 const TRIALS_PER_FOLD: RangeInclusive<u32> = 150..=600;

@@ -266,15 +266,9 @@ fn only_searches_that_need_a_lost_partition_are_partial_and_they_name_it() {
     let full_without = |lost: PartitionId| {
         let mut rig = rig_of(&BUILT);
         replicas(&rig, lost).for_each(|shared| shared.set_lease_until(Moment::ZERO));
-        // A server that lets a search down is ruled out for all of its partitions.
-        let servers = |id: PartitionId| {
-            let placement = &BUILT.plan.placement[id.0 as usize - 1];
-            placement.iter().collect::<BTreeSet<_>>()
-        };
         let mut full = 0;
         for query in queries() {
-            let mut answer = rig.search(request(query, 10)).unwrap();
-            answer.missing_partitions.retain(|&id| id == lost || servers(id) != servers(lost));
+            let answer = rig.search(request(query, 10)).unwrap();
             assert_eq!(answer.hits.len(), 10);
             assert_eq!(answer.missing_partitions, if answer.partial { vec![lost] } else { vec![] });
             assert!(answer.partial || home_partition(&rig, query) != lost);
@@ -286,7 +280,7 @@ fn only_searches_that_need_a_lost_partition_are_partial_and_they_name_it() {
     let partitions = rig_of(&BUILT).layout.partitions;
     let full: Vec<usize> = partitions.iter().map(|placement| full_without(placement.id)).collect();
     assert!(full.iter().any(|&full| full > 100), "{full:?} of 200 were full");
-    assert!(full.iter().sum::<usize>() > 80 * full.len(), "{full:?} of 200 were full");
+    assert!(full.iter().sum::<usize>() > 90 * full.len(), "{full:?} of 200 were full");
 }
 
 #[test]

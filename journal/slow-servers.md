@@ -63,6 +63,13 @@ No partition frees a tombstone while any lacks a majority, since each must first
 bytes of RAM for each delete meanwhile, and searches walk through them. It is bounded: a server whose replicas need 90%
 of `--memory` refuses new vectors.
 
+## Afterwards
+The first command again for 5 minutes, at 4532d52's changes and with a stricter audit, made 28 faults. Nothing was breached,
+and 0.06% of searches were partial, late or errors outside the grace. No refusal blamed a healthy partition. Writes resumed
+within 1.7 s of every fault but `slow`, which took 2.65 s. The VM lost 19% of its CPU time to other tenants, and 49 replies
+of 118,000 were late. A run of only `slow`, `cut-link` and `rolling-restart` took 3.59 s at worst, again for `slow`.
+During its rolling restarts none of 16,730 searches and 3,115 writes failed.
+
 ## Not done
 - Writes that a slow leader already holds still go at its pace. In 11 `slow` faults of the audit, no write sent later than
   1.2 s was disturbed, but in six the last of the earlier ones was saved only after 2.0 to 3.5 s. They could be reported

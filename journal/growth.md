@@ -44,35 +44,54 @@ behind the gate that keeps entries from being applied (applying-under-searches.m
 ## The planner
 It splits cells above 1.6 times the size that an import would choose, and retires those below 0.3. It then
 anneals cells among the partitions on the import's own measure, with a cost for each cell that has to move.
-It runs when a sixteenth of the rows have been written (10,000 at least), and either a tenth of them are in
-cells that fit badly or a server holds 1.2 times the mean.
+It runs when a thirty-second of the rows have been written (10,000 at least), and either a tenth of them are in
+cells that fit badly or a server holds 1.2 times the mean. When writes pause it is fussier, and moves cells more readily.
 
-`cargo run -p trellis-build --example drift -- --rows 1000000 --servers 10` plays the planner alone, with
-the stand-in's 64 regions arriving one after another. It made 15 generations and moved 1.50 vectors for
-each one inserted. The constants were first guesses, and have not been tuned.
+`cargo run -p trellis-build --example drift -- --rows 10000000` plays the planner alone, with the stand-in's 64 regions
+arriving one after another, or all at once with `--even`.
 
-| | grown | imported |
-|---|---|---|
-| Of the 10 nearest, not on the best server | 0.76 | 0.65 |
-| Fullest server over the mean | 1.09 | 1.02 |
-| Rows in a row's cell, mean | 2,346 | 1,855 |
-| Cells in use (in the router) | 491 (1,497) | 571 (571) |
+| On 10 servers | 10M, drifting | imported | 4M, even | imported |
+|---|---|---|---|---|
+| Generations | 28 | | 8 | |
+| Moves for each row | 1.46 | | 1.25 | |
+| Most rows moved by one generation, above 1M | 43% | | 46% | |
+| Of the 10 nearest, not on the best server | 0.58 | 0.42 | 0.58 | 0.50 |
+| Fullest server over the mean | 1.06 | 1.01 | 1.02 | 1.01 |
+| Rows in a row's cell, mean | 2,374 | 1,879 | 2,705 | 1,861 |
+| Cells in use (in the router) | 4,762 (6,174) | 5,714 | 1,510 (1,826) | 2,285 |
+
+The 10M plan had its last generation at 9.3M, and is 1.38 times worse than the import's by that measure. So a real run
+of that size may miss the aim for hand-offs.
+
+A working copy of that example tried other constants, for 3M rows on 10 servers, one run each. *Further* is as in
+[partitioning.md](partitioning.md), and is 0.328 for an import.
+
+| | Moves for each row | Further | After one closing generation |
+|---|---|---|---|
+| A moving cost of 0.12 | 1.66 | 0.391 | 1.87 moves, 0.362 |
+| ... and 0.03 for the closing one | 1.66 | 0.391 | 2.09, 0.338 |
+| 0.05 | 2.29 | 0.396 | 2.62, 0.352 |
+| 0.12, and replicas move too | 1.67 | 0.374 | 1.85, 0.346 |
+| 0.25, and 0.06 for the closing one, and replicas move too | 1.37 | 0.438 | 1.85, 0.337 |
+| Splitting above 1.4 | 1.71 | 0.409 | 1.96, 0.368 |
+
+So the closing generation matters more than any constant, and fine placement is wasted while rows keep coming: the cost
+is now 0.2, and 0.1 once they pause. Of the first row's 1.87 moves, 1.11 left a cell that was split, 0.48 were drawn
+from its neighbours, and only 0.22 were for placement. **About one move for each row cannot be avoided** while a vector
+must lie in its nearest cell. It was feared that regrouping the router would move many for nothing, but that was 0.01.
 
 ## On real servers
-`trellis bench grow --rows 300k --count 3k --deadline-ms 1000` on ten local servers made four generations. None of
-971 searches for a recently saved vector missed it, and `check` was clean. The host was crowded, so times say nothing.
-The rows with a beam are from `trellis bench recall --count 2k --beam N`, after the fourth generation had settled.
+[docs/benchmarks.md](../docs/benchmarks.md#growth) has the figures. Getting there took four changes.
 
-| Recall, vertices expanded, hand-offs | grown | imported |
+| What `trellis bench grow` showed | Cause | Change |
 |---|---|---|
-| Default settings | 0.997, 179, 2.46 | 0.973, 40, 0.92 |
-| Beam 24 | 0.957, 30.4, 2.16 | 0.954, 29.5, 0.86 |
-| Beam 32 | 0.968, 39.5, 2.24 | 0.965, 37.9, 0.90 |
+| 4.5 times an import's work at 300,000 rows | It was never calibrated. | [recall-watch.md](recall-watch.md) |
+| Recall 0.86 in the middle of a generation | Vectors that have just moved have no edges, and their cells were no search's seeds. | Seeds come from both routers, and the nearest new cells are always visited. |
+| Searches took 96 ms at the median during a bulk load, and many were turned away | They queued behind wiring. | Wiring has its own queue. On the same overloaded machine: about 26 ms, and none turned away. |
+| Ten machines took 2,300 upserts a second to reach 1.5M | Writers wait for the partition that is furthest behind, and it had a quarter of its server's 32 searches. | Leaders share 64 by their backlogs. Then it was 3,300, in one run each. |
 
-The fullest server ended with 1.18 times the mean, and the grown graph is as good as the imported one. But **the aim of
-1.3 times the import's work and hand-offs is missed** at default settings, and for hand-offs at any beam. A grown
-collection is never calibrated, so it keeps a wide beam and passes the baton for a gain of 0.02. How much of the excess
-of hand-offs is that threshold, and how much the layout, was not separated. Nothing larger has been grown to the end.
+One more was tried and removed (75af698): letting tombstones gather during a generation, so that their neighbours
+would be wired again once and not many times. Growing to 250,000 took 2.6 ms of CPU for each upsert or move, against 2.5 without.
 
 Four bugs in `crates/sim/planted` concern generations: `unconditional-move`, `one-home`, `unfinished-moves` and
 `stale-homes`. The simulator caught each within 16 seeds.
@@ -87,12 +106,22 @@ about a thousand vectors a second.
 No window suits both. Now a partition says when 128 vertices wait to be wired, long before it holds clients back, and
 until it has caught up directories let one move through to it for each upsert (`leader/ration.rs`).
 
+Moves also give way to searches. An idle server may make 8,000 a second for each thread, which wiring cannot keep up
+with. That falls to about 500 when clients' searches take a twentieth of its time, and to 27 when they take it all.
+
+## Towards two billion
+Nothing here was run above 3M on real servers, or 10M as plans.
+- No step gathers the collection. The planner's sample takes an eighth of one server's memory at most, but four rows
+  for each cell at least, which at 2B is 4.6M rows. With 16 for a cell the plan at 4M was as good as with 64 (further
+  0.462 and 0.459). Four has not been tried.
+- Under even growth all cells swell together, so a generation splits only the largest quarter of those that still fit.
+  It still moves some two fifths of the rows, at the pace that searches allow.
+- A generation reads every record once, on all leaders at once. That is at most 32 reads for each write.
+- Every server hears the whole new router, and the leader hears every cell's size each second. At 2B those are 440 MB
+  and a few MB. Both should become differences.
+
 ## Limits
+- Growing by upserts is far slower than importing, and under drift a few partitions' wiring sets the pace, not the cores.
 - Partitions are never removed, and a retired cell keeps its centroid in the router for ever.
-- A collection created empty is not calibrated. Its searches start from generous settings, which only the
-  recall watch lowers.
-- `bench grow` waits only 5 s for a last generation to begin. On a crowded host planning took 20 s and more, so the
-  first row above was measured before the fourth generation, with the fullest server at 1.29.
-- The planner's sample is at most 96 MiB, so above some 7M rows of 96 floats it has fewer than 64 for a cell.
 - A generation waits for any partition without a majority, and for moves to a server whose memory is full.
   `trellis check` waits for the generation.

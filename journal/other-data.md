@@ -3,7 +3,7 @@
 The gain rule's constants, the codes and the default settings were all chosen on the stand-in.
 `scripts/other-data` tries other shapes of data as an outsider would: five real servers, HTTP, default
 settings, 300 queries, exact truth from numpy. Each set is imported, and also upserted into an empty
-collection, which is never calibrated. Then 95% of it is deleted.
+collection, which at first was never calibrated. Then 95% of it is deleted.
 
 ## What failed, and why
 20,000 rows, before collections could [grow](growth.md), with `--deadline-ms 5000`.
@@ -28,7 +28,7 @@ tenth neighbour of its queries was: the 99.5th percentile, and a tenth more. Whi
 near, its beam holds every vertex within about a fifth of the k-th score, or within five deviations of the codes' error,
 up to some 2,500. A collection that was never calibrated has no familiar queries. Easy data pays nothing,
 since few vertices are that near. The share was reckoned for Gaussian data, and not searched for.
-It was 0.17 for the figures above, and is now 0.19.
+It was 0.17 for the figures above, then 0.19, and is now 0.27: see [below](#calibrated-after-upserts).
 
 **A cell whose typical vector would be a result is visited**, whether or not an edge leads there.
 
@@ -79,6 +79,32 @@ over 100 and at the default 50 ms; a failure scores 0. `check` was always clean.
 The upserted `duplicates-32`, `gaussian-128` and `varied-norms-64-dot` are second runs, with `--deadline-ms 5000` and, for
 the last, the wider beam. Their first gave 0.926 with 60 late, 0.977, and 0.914 at k = 10. The script then counted a late
 self-search as lost: 15 for `heavy-tails-16`, which was not run again, and 4 in first runs, of which the second had none.
+
+## Calibrated after upserts
+`scripts/other-data --ways upserts --deadline-ms 5000`, with 30,000 rows and a degree of 21, on a crowded host. Recall at
+k = 1, 10 and 100, and in brackets the steps at k = 10. No reply was partial, every vector found itself, those of
+`heavy-tails-16` included, and `check` was always clean.
+
+| Data | Straight after the upserts | Once calibrated | Then 5% left |
+|---|---|---|---|
+| duplicates-32 | 1.000, 1.000, 0.998 (145) | 0.990, 0.971, 0.972 (23) | 1.000, 0.997, 0.995 (147) |
+| gaussian-128 | 0.963, 0.922, 0.909 (570) | not within 180 s | 1.000, 0.997, 0.998 (228) |
+| gaussian-32-dot | 0.980, 0.981, 0.967 (1265) | not within 180 s | 1.000, 0.999, 0.998 (553) |
+| gaussian-64-cosine | 0.927, 0.850, 0.933 (196) | 0.993, 0.977, 0.962 (488) | 1.000, 0.999, 1.000 (145) |
+| grid-6 | 1.000, 1.000, 0.999 (130) | 1.000, 1.000, 0.998 (14) | 1.000, 0.997, 0.996 (145) |
+| heavy-tails-16 | 1.000, 0.998, 0.996 (132) | 0.987, 0.971, 0.986 (26) | 1.000, 0.998, 0.985 (142) |
+| near-duplicates-32 | 1.000, 0.998, 0.997 (152) | 0.980, 0.970, 0.973 (39) | 1.000, 0.993, 0.994 (140) |
+| offset-32 | 1.000, 0.999, 0.996 (136) | 0.980, 0.967, 0.952 (42) | 1.000, 1.000, 0.997 (140) |
+| sparse-256 | 0.997, 0.991, 0.981 (157) | 0.973, 0.963, 0.937 (53) | 0.997, 0.989, 0.992 (165) |
+| strange-queries-64 | 0.993, 0.993, 0.991 (380) | 0.990, 0.993, 0.991 (375) | 0.997, 0.999, 0.999 (167) |
+| tight-blobs-64 | 0.987, 0.982, 0.997 (165) | 0.993, 0.978, 0.997 (275) | 1.000, 1.000, 0.982 (133) |
+| uniform-2 | 1.000, 1.000, 1.000 (128) | 1.000, 0.976, 1.000 (12) | 1.000, 1.000, 0.996 (128) |
+| varied-norms-64-dot | 0.997, 0.996, 0.995 (552) | 0.977, 0.967, 0.954 (232) | 0.993, 0.998, 1.000 (631) |
+
+**Gaussian data missed the target before calibration.** The share of 0.19 had been reckoned for a degree of 28. At 0.27,
+`gaussian-64-cosine` gets 0.997, 0.983 and 0.983 (584), and `gaussian-128` 0.993, 0.994 and 0.977 (2,093). `uniform-32`
+gets 0.983, 0.969 and 0.987 (148). The others were not run again. `sparse-256` is under 0.95 at k = 100, which calibration
+does not aim at.
 
 ## What is left
 - A query inside a clump reads the whole clump (411 blocks on average for the near duplicates), and a clump larger

@@ -63,6 +63,34 @@ That overloaded run also had 50 writes refused and 35 searches unavailable while
 newcomer looking for the router before it had heard any peer, and then waiting a second to try again, which is the
 likely cause. It now tries again whenever a peer turns up.
 
+## Cutting the partitions again, or not
+A cluster that has doubled has half the partitions of a fresh one, fitted to other servers. A [generation](growth.md)
+could mend that. These are plans for 4M vectors going from 10 servers to 20, from a working copy of the example:
+
+| | Vectors moved | Further | Busiest |
+|---|---|---|---|
+| Imported on 20 | | 0.598 | 1.14 |
+| **Replicas move** | none | 0.775 | 1.29 |
+| ... judged by a real sample, not centroids; two seeds | none | 0.787, 0.765 | 1.19, 1.24 |
+| ... of an import with 8 partitions a server; two seeds | none | 0.698, 0.713 | 1.17, 1.34 |
+| Then a generation, with 40 more partitions | 33% | 0.669 | 1.08 |
+
+A third of the vectors would go through the write path and end with poorer edges, for a seventh fewer hand-offs. Without
+it the grown cluster has 0.92 of a fresh one's throughput ([docs/benchmarks.md](../docs/benchmarks.md#growth)), so it is
+not done. Calibration is repeated after replicas move, which keeps recall where it was.
+
+## The pace of a move
+Three servers grew to six on one 8-core machine, with 1.5M vectors and `trellis bench run --rate 2500`.
+
+| Copying at | p99 before | p99 in the first 30 s of moving | Failed | Moves took |
+|---|---|---|---|---|
+| 64 MiB/s | 4.7 ms | 14.3 ms | 0.18% | 19 s |
+| 64 MiB/s, again | 7.2 ms | 5.4 ms | none | 19 s |
+| 16 MiB/s | 3.0 ms | 3.5 ms | none | 48 s |
+
+The machine's other tenants cause as much noise as that, so this proves little. A move can wait, so it now goes at a
+quarter of a rebuild's pace.
+
 ## What the simulator found
 Its servers now join and are drained amid other faults, and a removed server's disk is thrown away at once. A cluster
 counts as whole only when nothing is left to move. Three seeds in 600 were not whole within the 30 s allowed, though

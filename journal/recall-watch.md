@@ -54,6 +54,8 @@ raised the effort, and nothing brought it back.
   only an import's calibration would notice.
 - Only searches for ten results are tried. The settings apply to all.
 - A collection of fewer than 10,000 vectors is not calibrated, unless it was imported.
+- Calibration waits for 10,000 writes. So when one half of the space was deleted from an import of 10,000 Gaussian
+  vectors of 8 dimensions, recall fell from 0.963 to 0.945, and only the watch would raise it. Nine like trials kept 0.955 or more.
 - One collection is calibrated at a time.
 
 ## A mean hides its regions

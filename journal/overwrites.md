@@ -44,6 +44,8 @@ any of the eight, and none went back.** An overwrite took 34 ms at the median th
 ## Wrong guesses
 - Waiting seemed cheap, since a write takes a few milliseconds. But it ties a search to the tail of four syncs.
 - An inquiry at first skipped servers that the search had shunned or ruled out. Those are the likeliest to have the answer.
+- It took whatever lived in the old vertex's slot for the old vector. A review found that a slot could be reclaimed and
+  reused before the confirmation came, and the id then vanished from a full reply. Now the record's id decides.
 - It at first waited for the latest drop that any replica had seen. The earliest is the one that matters.
 
 ## Limits

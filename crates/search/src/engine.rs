@@ -406,6 +406,7 @@ impl Engine {
     /// Asks for a visit's next round of records, or passes its baton on if it needs no more.
     fn rerank(&mut self, view: &View, number: u64, now: Moment) {
         let visit = self.visits.get_mut(&number).expect("the visit is under way");
+        provisional::note_old_vectors(&mut visit.baton);
         if let Some(screen) = &visit.screen {
             screen.sift(&mut visit.baton);
         }

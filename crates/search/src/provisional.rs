@@ -28,6 +28,8 @@ pub(crate) struct Doubt {
     is_query: bool,
     /// If the old vertex has been dropped, that was no later in its partition's log than this.
     dropped_by: u64,
+    /// What is in the old vertex's slot has been read. If the doubt outlives that, it was another id.
+    has_read_slot: bool,
 }
 
 /// A search's round of the replicas that can resolve its doubts.
@@ -67,7 +69,13 @@ impl Screen {
                 |replica: &Arc<SharedIndex>| replica.provisional(found.hit.id, found.version);
             let Some(mark) = self.replicas.iter().find_map(mark) else { return true };
             let (replaces, is_query) = (mark.replaces, mark.fingerprint == self.query_fingerprint);
-            baton.doubts.push(Doubt { found, replaces, is_query, dropped_by: u64::MAX });
+            baton.doubts.push(Doubt {
+                found,
+                replaces,
+                is_query,
+                dropped_by: u64::MAX,
+                has_read_slot: false,
+            });
             false
         });
     }
@@ -92,8 +100,7 @@ pub(crate) fn next_step(
             return false;
         };
         let Found { hit, .. } = doubt.found;
-        let is_result =
-            findings.hits.get(*k - 1).is_none_or(|kth| hit.distance <= kth.hit.distance);
+        let is_result = findings.hits.get(*k - 1).is_none_or(|kth| hit.distance < kth.hit.distance);
         let has_other_version = findings.hits.iter().any(|other| other.hit.id == hit.id);
         // Otherwise the reply is what it would be if the overwrite had not begun.
         if !is_result || has_other_version || !(doubt.is_query || drained.contains(&old_home)) {
@@ -128,7 +135,7 @@ pub(crate) fn next_step(
     Some(step)
 }
 
-/// Resolves the doubts that this server's replicas can. Returns the old vectors that still stand.
+/// Resolves the doubts that this server's replicas can. Returns what is in the old vertices' slots.
 pub(crate) fn inquire(baton: &mut Baton, collection: &Collection, now: Moment) -> Shortlist {
     let (layout, mut shortlist) = (&collection.layout, Shortlist::default());
     for mut doubt in std::mem::take(&mut baton.doubts) {
@@ -139,8 +146,9 @@ pub(crate) fn inquire(baton: &mut Baton, collection: &Collection, now: Moment) -
             continue;
         };
         let index = replica.read();
-        if let Some(old) = index.locate(doubt.replaces) {
+        if let Some(old) = index.locate(doubt.replaces).filter(|_| !doubt.has_read_slot) {
             shortlist.add(baton, &layout.space, f32::NEG_INFINITY, 0.0, (partition, old));
+            baton.doubts.push(Doubt { has_read_slot: true, ..doubt });
             continue;
         }
         doubt.dropped_by = doubt.dropped_by.min(index.last_drop);
@@ -151,4 +159,11 @@ pub(crate) fn inquire(baton: &mut Baton, collection: &Collection, now: Moment) -
         }
     }
     shortlist
+}
+
+/// Ends the doubts whose old vectors have just been read, and so still stand.
+pub(crate) fn note_old_vectors(baton: &mut Baton) {
+    let Baton { doubts, findings, .. } = baton;
+    let was_read = |id| findings.ranked.iter().any(|found| found.hit.id == id);
+    doubts.retain(|doubt| !(doubt.has_read_slot && was_read(doubt.found.hit.id)));
 }

@@ -164,6 +164,32 @@ fn a_provisional_vector_is_returned_only_once_the_old_one_has_left_every_replica
 }
 
 #[test]
+fn an_overwritten_id_does_not_vanish_when_its_old_slot_is_reused_before_the_confirmation() {
+    let mut rig = rig_of(&BUILT);
+    let new = &QUERIES[..DIM];
+    let (home, fingerprint) =
+        (home_partition(&rig, new), fingerprint(&rig.layout.space.point(new)));
+    let old = queries().find(|old| home_partition(&rig, old) != home).unwrap();
+    let (replaces, old_home) = (insert(&rig, ROWS, 1, old), home_partition(&rig, old));
+    let mark = Provisional { version: 2, fingerprint, replaces };
+    replicas(&rig, home).for_each(|shared| shared.set_provisional(ROWS, Some(mark)));
+    insert(&rig, ROWS, 2, new);
+    for shared in replicas(&rig, old_home) {
+        let mut index = shared.write();
+        index.graph.tombstone(replaces);
+        index.graph.free(replaces);
+        index.last_drop = 7;
+    }
+    assert_eq!(insert(&rig, ROWS + 1, 1, old), replaces);
+
+    let unsettled = rig.search(request(new, 10));
+    assert!(unsettled.is_err() || unsettled.is_ok_and(|answer| answer.partial));
+    replicas(&rig, old_home).next().unwrap().raise_settled(7);
+    let answer = rig.search(request(new, 10)).unwrap();
+    assert_eq!((answer.partial, answer.hits[0].id), (false, ROWS));
+}
+
+#[test]
 fn a_reply_that_overwrites_have_left_short_of_hits_is_partial() {
     let mut rig = rig_of(&BUILT);
     let outlier: Vec<f32> = BASE[..DIM].iter().map(|x| x * 3.0).collect();

@@ -7,8 +7,10 @@ use crate::Collection;
 
 /// Calibration is repeated when there has been a write for one in this many rows.
 const ROWS_PER_WRITE: u64 = 4;
-/// A tuning says nothing about a collection that has grown or shrunk by this factor.
+/// A tuning says nothing about a collection that has grown by this factor, or lost one row in this
+/// many. Deletes may have emptied whole regions, where searches then become much harder.
 const OUTGROWN_BY: u64 = 2;
+const ROWS_PER_LOSS: u64 = 3;
 
 /// What searches add while cells or replicas are not where calibration found them. More of a
 /// query's neighbours may be on other servers now, so the baton is passed more readily, and much
@@ -29,7 +31,7 @@ pub struct Basis {
 
 impl Basis {
     pub fn is_outgrown_at(&self, rows: u64) -> bool {
-        rows > self.rows.saturating_mul(OUTGROWN_BY) || rows < self.rows / OUTGROWN_BY
+        rows > self.rows.saturating_mul(OUTGROWN_BY) || rows < self.rows - self.rows / ROWS_PER_LOSS
     }
 }
 

@@ -161,11 +161,14 @@ impl Target {
     /// Catches up, and waits for the cluster to finish the work that earlier writes left behind.
     pub fn settle(&mut self) -> Result<()> {
         const PATIENCE: Duration = Duration::from_secs(300);
+        const LIVE_PER_TRICKLING_ITEM: u64 = 500_000;
         self.catch_up()?;
         let started = Instant::now();
         loop {
             let backlog = Backlog::of(&self.control.cluster()?, &self.name);
-            if backlog.unwired == 0 && backlog.letters == 0 {
+            // A sweep wires a vertex again now and then, and in a large partition it takes minutes.
+            let trickle = backlog.live / LIVE_PER_TRICKLING_ITEM;
+            if backlog.unwired + backlog.letters <= trickle {
                 return Ok(());
             }
             ensure!(started.elapsed() < PATIENCE, "the cluster does not drain: {backlog:?}");

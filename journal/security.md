@@ -44,6 +44,6 @@ RustSec database of 21 August 2026, it found one, which `deny.toml` explains.
 ## Not done
 - Keys and certificates are read only at the start. Nothing warns that a certificate is ending, and none can be revoked.
 - A stranger can hold all of the API's connections, which also stops imports. Connections for batons have no limit of their own.
-- The fault audit and the fuzzers run without TLS.
+- The fuzzers run without TLS, and so does the fault audit unless it is given `-tls`.
 - The commands of `docs/operations.md` were run in network namespaces, with stand-ins for `ssh` and `systemctl`. The unit's
   command ran as its user, but never under systemd's sandbox.

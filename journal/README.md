@@ -56,4 +56,5 @@ and [ARCHITECTURE.md](../ARCHITECTURE.md) says how the parts fit.
 - [load-generator.md](load-generator.md): measuring a collection that changes under the measurement.
 
 ## Where it stands
-- [baseline.md](baseline.md): the rated load of the first whole version, what limits it, and what to try next.
+- [baseline.md](baseline.md): the rated load of the first whole version, and what limited it.
+- [where-it-stands.md](where-it-stands.md): what limits the main job now, and what to try next.

@@ -39,7 +39,7 @@ truth's is never installed.
 [growth.md](growth.md) has what this gains.
 
 ## The watch
-Each server repeats up to ten of the searches that it coordinates each second, and no more than one in fifty, with four
+Each server repeats up to ten of the searches that it coordinates each second, and no more than one in five, with four
 times the beam. Every such trial nudges its *effort*, a multiple of the calibrated settings from 0.7 to 8, towards 68% of
 the misses that the target allows. Nothing is agreed or saved. `trellis status` and `trellis_measured_recall` show what
 it measures.
@@ -64,3 +64,7 @@ region, and with half of 150 searches a second aimed there the watch took three 
 above the target. So settings now have floors, a beam of 32 and a threshold of 0.4, below which next to nothing is saved.
 And an idle server tries one search in five, where it tried one in fifty. The same data has 1% of far outliers, which
 made every query familiar, so that limit now has a fence.
+
+Deleting half of a collection of 10,000, all on one side, took recall from 0.963 to 0.945, where it stayed: that was too
+few writes for a new calibration, and not quite enough loss to distrust the old. Now a third is enough. That case has not
+been run again.

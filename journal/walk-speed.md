@@ -38,7 +38,7 @@ which numbers their shelves, and are looked up together.
 | ... on huge pages | 145 to 182 |
 
 The two tables cannot be compared: with its records on the disk the first of these rows took 349 to 394,
-because each read lets the caches go cold. [baseline.md](baseline.md) compares whole servers.
+because each read lets the caches go cold. [docs/benchmarks.md](../docs/benchmarks.md) compares whole servers.
 
 Shelves get their huge pages from a heap of their own (`crates/allocator`). mimalloc would do it, but
 rounds the columns up, from 1.61 GB to between 1.74 and 2.07, which the ssd profile cannot spare. Headers

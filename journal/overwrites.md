@@ -46,6 +46,9 @@ any of the eight, and none went back.** An overwrite took 34 ms at the median th
 - An inquiry at first skipped servers that the search had shunned or ruled out. Those are the likeliest to have the answer.
 - It took whatever lived in the old vertex's slot for the old vector. A review found that a slot could be reclaimed and
   reused before the confirmation came, and the id then vanished from a full reply. Now the record's id decides.
+- The first fix for that (in 34c4c71) was worse. Having found the slot reused on one replica, it took every other to have made the
+  drop, and trusted the last drop of one that was behind. A search then went back to the old vector, in seeds 747, 850 and 1560.
+  An hour's audit of real processes had not seen it.
 - It at first waited for the latest drop that any replica had seen. The earliest is the one that matters.
 
 ## Limits

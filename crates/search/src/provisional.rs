@@ -28,8 +28,9 @@ pub(crate) struct Doubt {
     is_query: bool,
     /// If the old vertex has been dropped, that was no later in its partition's log than this.
     dropped_by: u64,
-    /// What is in the old vertex's slot has been read. If the doubt outlives that, it was another id.
-    has_read_slot: bool,
+    /// Set when a replica's record in the old vertex's slot is read, to that replica's last drop.
+    /// If the doubt outlives the read, the slot had been reused, so that replica had made the drop.
+    read_after_drop: Option<u64>,
 }
 
 /// A search's round of the replicas that can resolve its doubts.
@@ -74,7 +75,7 @@ impl Screen {
                 replaces,
                 is_query,
                 dropped_by: u64::MAX,
-                has_read_slot: false,
+                read_after_drop: None,
             });
             false
         });
@@ -100,7 +101,8 @@ pub(crate) fn next_step(
             return false;
         };
         let Found { hit, .. } = doubt.found;
-        let is_result = findings.hits.get(*k - 1).is_none_or(|kth| hit.distance < kth.hit.distance);
+        let is_result =
+            findings.hits.get(*k - 1).is_none_or(|kth| hit.distance <= kth.hit.distance);
         let has_other_version = findings.hits.iter().any(|other| other.hit.id == hit.id);
         // Otherwise the reply is what it would be if the overwrite had not begun.
         if !is_result || has_other_version || !(doubt.is_query || drained.contains(&old_home)) {
@@ -146,17 +148,20 @@ pub(crate) fn inquire(baton: &mut Baton, collection: &Collection, now: Moment) -
             continue;
         };
         let index = replica.read();
-        if let Some(old) = index.locate(doubt.replaces).filter(|_| !doubt.has_read_slot) {
-            shortlist.add(baton, &layout.space, f32::NEG_INFINITY, 0.0, (partition, old));
-            baton.doubts.push(Doubt { has_read_slot: true, ..doubt });
-            continue;
-        }
-        doubt.dropped_by = doubt.dropped_by.min(index.last_drop);
+        let occupant = index.locate(doubt.replaces);
+        // A replica whose slot is occupied may be behind, so its last drop says nothing yet.
+        let dropped_here = occupant.is_none().then_some(index.last_drop);
+        let proofs = doubt.read_after_drop.take().into_iter().chain(dropped_here);
+        doubt.dropped_by = proofs.fold(doubt.dropped_by, u64::min);
         if replica.settled() >= doubt.dropped_by {
             baton.findings.add_hit(doubt.found, baton.k);
-        } else {
-            baton.doubts.push(doubt);
+            continue;
         }
+        if let Some(record) = occupant {
+            shortlist.add(baton, &layout.space, f32::NEG_INFINITY, 0.0, (partition, record));
+            doubt.read_after_drop = Some(index.last_drop);
+        }
+        baton.doubts.push(doubt);
     }
     shortlist
 }
@@ -165,5 +170,5 @@ pub(crate) fn inquire(baton: &mut Baton, collection: &Collection, now: Moment) -
 pub(crate) fn note_old_vectors(baton: &mut Baton) {
     let Baton { doubts, findings, .. } = baton;
     let was_read = |id| findings.ranked.iter().any(|found| found.hit.id == id);
-    doubts.retain(|doubt| !(doubt.has_read_slot && was_read(doubt.found.hit.id)));
+    doubts.retain(|doubt| !(doubt.read_after_drop.is_some() && was_read(doubt.found.hit.id)));
 }

@@ -64,7 +64,8 @@ impl Shortlist {
         let hits = &baton.findings.hits;
         let exact = |rank: usize| hits.get(rank).map(|found| space.to_score(found.hit.distance));
         let to_beat = exact(baton.k - 1).unwrap_or(f32::INFINITY);
-        if to_beat == 0.0 && space.scoring() == Scoring::L2 {
+        // An inquiry draws conclusions from what it does not find, so it reads all that it asked for.
+        if to_beat == 0.0 && space.scoring() == Scoring::L2 && baton.inquiry.is_none() {
             return Vec::new();
         }
         let read = |contender: Contender| (contender.partition, contender.record);

@@ -174,13 +174,24 @@ fn an_overwritten_id_does_not_vanish_when_its_old_slot_is_reused_before_the_conf
     let mark = Provisional { version: 2, fingerprint, replaces };
     replicas(&rig, home).for_each(|shared| shared.set_provisional(ROWS, Some(mark)));
     insert(&rig, ROWS, 2, new);
-    for shared in replicas(&rig, old_home) {
-        let mut index = shared.write();
+    // Earlier drops have settled, which must not be taken for this one.
+    replicas(&rig, old_home).for_each(|shared| shared.raise_settled(3));
+    let stored = rig.layout.space.store(old).unwrap();
+    let point = rig.layout.space.point(old);
+
+    for nth in 0..3 {
+        let servers = rig.views.keys().copied().collect::<Vec<_>>();
+        for via in servers {
+            let answer = rig.search_via(via, request(new, 10)).unwrap();
+            assert!(!answer.partial && answer.hits[0].id != ROWS, "{nth} replicas have dropped it");
+        }
+        let mut index = replicas(&rig, old_home).nth(nth).unwrap().write();
         index.graph.tombstone(replaces);
         index.graph.free(replaces);
         index.last_drop = 7;
+        let place = index.records.append(ROWS + 1, 1, &stored);
+        assert_eq!(index.graph.insert(replaces.cell, &point, place), replaces);
     }
-    assert_eq!(insert(&rig, ROWS + 1, 1, old), replaces);
 
     let unsettled = rig.search(request(new, 10));
     assert!(unsettled.is_err() || unsettled.is_ok_and(|answer| answer.partial));

@@ -56,5 +56,6 @@ and [ARCHITECTURE.md](../ARCHITECTURE.md) says how the parts fit.
 - [load-generator.md](load-generator.md): measuring a collection that changes under the measurement.
 
 ## Where it stands
+- [scaling.md](scaling.md): 100M vectors, 40 machines and 200 servers, and why a search costs more on more.
 - [baseline.md](baseline.md): the rated load of the first whole version, and what limited it.
 - [where-it-stands.md](where-it-stands.md): what limits the main job now, and what to try next.

@@ -27,6 +27,7 @@ the run in which each was first seen.
 | Writes stalled for 0.7 s during a drain (1 in 3,000) | A demoted replica looked for its leader at the instant of a hand-over, found none, and left with its grants running. | It leaves only after 1.6 s with no leader. |
 | A new partition was stranded by one lost disk (1 in some 3,000) | One founder was away as it began, and the placement moved on. That server was still a voter, but would no longer found its replica. | It does so if the group has no leader. |
 | Another was, too (1 in 10,000) | Its founders were named when it was planned, and one lost its disk before it began. | They are named again as it begins. |
+| **A search went back to an id's old vector** (3 in some 1,600, at 34c4c71 only) | A fix for a reused slot trusted the last drop of a replica that was behind. | A replica's last drop counts only once its own slot is known to be empty or reused: [overwrites.md](overwrites.md). |
 
 No run showed a saved write lost, a refused one applied, or a deleted vector returned. The first row could have led there.
 

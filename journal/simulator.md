@@ -21,9 +21,8 @@ meet again. `crates/sim` runs the production `Node` and `Engine` of a whole clus
   needs a partition that has lost its majority. This check found five of the bugs in [bugs-found.md](bugs-found.md).
 
 ## Results
-Seeds 0 to 9,999, on e6e0806 with 8b7cd32 and 4532d52 applied: none broke a promise of safety, and 9,999 passed every check.
-In the other a new partition was stranded. It passed once that was fixed ([bugs-found.md](bugs-found.md)), but the rest were
-not run again. A thousand seeds take 82 s on eight cores.
+At 4b7245b seeds 0 to 9,999 all pass, with 115,560 faults, 9.3 million saved writes and 14 million searches
+among them. A thousand seeds take 82 s on eight cores.
 
 Each planted bug is a patch in `crates/sim/planted`. This is the first seed that failed, and the check that failed it.
 All are from 3a413b8.

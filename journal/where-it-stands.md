@@ -46,7 +46,12 @@ After that, a table by cell that leads straight to a shelf, in place of two hash
 On virtual machines whose network is a tunnel, a search with its share of the writes takes 4.7 packets on 10 servers, 7.3 on
 20 and 10.1 on 40, and the CPU that it costs follows. More servers mean more hand-offs, but also smaller batches on every
 connection, for batons, answers and Raft alike. Next: let a busy thread hold its messages back for a moment, and measure that
-against the latency.
+against the latency. [scaling.md](scaling.md) has the figures.
+
+## Memory
+With 30M vectors a server the ssd profile serves searches but refuses upserts, because those stop at 90% of `--memory`. And
+after half an hour of writes on 40 servers the cache had shrunk to nothing, and most servers were up to 96 MiB over their
+budget. The cause of that is not known. Holes in the shelves' heap, which were about 6% of it in one shorter run, are a suspect.
 
 ## Not yet compared
 Searching every shard, or the nearest few, on the same engine. DiskANN on the same disk. Read leases against a quorum barrier.

@@ -68,3 +68,7 @@ made every query familiar, so that limit now has a fence.
 Deleting half of a collection of 10,000, all on one side, took recall from 0.963 to 0.945, where it stayed: that was too
 few writes for a new calibration, and not quite enough loss to distrust the old. Now a third is enough. That case has not
 been run again.
+
+A test of rows that come and go once ended with a beam of 192, where it expects under 64. A trial looked up what its searches had
+lacked only when all were over, so rows that were back by then counted as misses. We take that for the cause, and
+it now looks after every 32 searches.

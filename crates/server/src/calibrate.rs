@@ -5,6 +5,7 @@
 //! its truth from very thorough searches, and is calibrated at a pace that clients will not feel.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -31,6 +32,8 @@ const LEAST_SHARE_OF_PACE: f32 = 0.05;
 /// A timer cannot keep a shorter pause, so such debts are saved up.
 const LEAST_PAUSE: Duration = Duration::from_millis(4);
 
+/// What a search lacked is looked up soon after it, before a deleted row is likely to be back.
+const SEARCHES_PER_LOOK_UP: usize = 32;
 const GETS_AT_ONCE: usize = 32;
 /// With fewer of a probe's ten neighbours left, on average, the truth is too old to go by.
 const LEAST_TRUTHS_LEFT: usize = 8;
@@ -68,7 +71,7 @@ pub async fn recalibrate(
     let mut trials = Trials { handle, collection, pace: Pace::Gentle, probes, truths, neighbours };
     let beam = present.beam.max(Tuning::default().beam);
     let thorough = thorough(Tuning { beam, ..present });
-    let answers = trials.search_all(thorough).await?;
+    let answers = trials.search_all(0..trials.probes.len(), thorough).await?;
     let unzip = |answer: Answer| answer.hits.iter().map(|hit| (hit.distance, hit.id)).unzip();
     (trials.truths, trials.neighbours) = answers.into_iter().map(unzip).unzip();
     let tuning = trials.calibrate(target_recall, |_| {}).await?;
@@ -98,8 +101,13 @@ impl Trials<'_> {
     }
 
     pub async fn measure(&mut self, tuning: Tuning) -> Result<Measured, Error> {
-        let answers = self.search_all(tuning).await?;
-        self.forget_the_deleted(&answers).await?;
+        let count = self.probes.len();
+        let batch = if self.neighbours.is_empty() { count.max(1) } else { SEARCHES_PER_LOOK_UP };
+        let mut answers = Vec::with_capacity(count);
+        for first in (0..count).step_by(batch) {
+            answers.extend(self.search_all(first..count.min(first + batch), tuning).await?);
+            self.forget_the_deleted(first, &answers[first..]).await?;
+        }
         // A row that has moved is no longer left out of its own search.
         let is_fair = |&at: &usize| answers[at].hits.iter().all(|hit| hit.id != self.probes[at].id);
         let fair: Vec<usize> = (0..answers.len()).filter(is_fair).collect();
@@ -118,14 +126,15 @@ impl Trials<'_> {
         })
     }
 
-    /// Looks up the neighbours that these answers lack. One that has since been deleted or
-    /// overwritten would count as a miss that no settings could mend.
-    async fn forget_the_deleted(&mut self, answers: &[Answer]) -> Result<(), Error> {
-        let lacked =
-            self.neighbours.iter().zip(answers).enumerate().flat_map(|(at, (ids, answer))| {
+    /// Looks up the neighbours that these answers, from probe `first` on, lack. One that has been
+    /// deleted or overwritten would count as a miss that no settings could mend.
+    async fn forget_the_deleted(&mut self, first: usize, answers: &[Answer]) -> Result<(), Error> {
+        let lacked = self.neighbours.iter().enumerate().skip(first).zip(answers).flat_map(
+            |((at, ids), answer)| {
                 let is_lacked = |id: &&u64| answer.hits.iter().all(|hit| hit.id != **id);
                 ids.iter().filter(is_lacked).map(move |&id| (at, id))
-            });
+            },
+        );
         let lacked: Vec<(usize, u64)> = lacked.collect();
         for lacked in lacked.chunks(GETS_AT_ONCE) {
             let ids = BTreeSet::from_iter(lacked.iter().map(|&(_, id)| id)).into_iter().collect();
@@ -150,8 +159,8 @@ impl Trials<'_> {
         Ok(())
     }
 
-    async fn search_all(&self, tuning: Tuning) -> Result<Vec<Answer>, Error> {
-        let searches = stream::iter(0..self.probes.len()).map(|at| self.search(at, tuning));
+    async fn search_all(&self, probes: Range<usize>, tuning: Tuning) -> Result<Vec<Answer>, Error> {
+        let searches = stream::iter(probes).map(|at| self.search(at, tuning));
         if self.pace == Pace::Urgent {
             return searches.buffered(URGENT_SEARCHES_AT_ONCE).try_collect().await;
         }

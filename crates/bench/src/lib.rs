@@ -5,7 +5,7 @@
 //! - `answers` checks every reply and scores a sample against exact search.
 //! - `load` sends searches and writes on a schedule; one such run is a trial.
 //! - `measure` turns what clients and servers saw into a report, and holds it to the conditions.
-//! - `workload` puts trials together: recall, the rated load, freshness and replacement.
+//! - `workload` puts trials together: recall, the rated load, freshness, replacement and growth.
 
 mod answers;
 mod args;

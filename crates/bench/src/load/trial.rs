@@ -129,6 +129,10 @@ impl Trial {
 
         assistants.iter_mut().try_for_each(Assistant::start)?;
         let (clock, unanswered_writes) = (Clock::start(), AtomicU64::new(0));
+        if let Pace::Open { .. } = self.pace {
+            // `scripts/outage` times its fault from this line.
+            eprintln!("sending {}", self.pace);
+        }
         let run = &Run { trial: self, target, ledger: &ledger, clock, unanswered_writes, stop };
         let searches = Searches {
             trial: self,

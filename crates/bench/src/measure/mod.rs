@@ -2,6 +2,7 @@
 
 mod backlog;
 mod conditions;
+mod distribution;
 mod monitor;
 mod report;
 mod servers;
@@ -10,8 +11,9 @@ mod tally;
 
 pub use backlog::Backlog;
 pub use conditions::{MIN_RECALL, P99_UNDER_MS};
+pub use distribution::{Latencies, Latency};
 pub use monitor::Monitor;
 pub use report::{Observed, Report};
-pub use table::mebibytes;
 pub(crate) use table::row;
-pub use tally::{Ending, Latencies, Latency, SearchTally, WriteTally};
+pub use table::{mebibytes, verdict};
+pub use tally::{Ending, SearchTally, WriteTally};

@@ -7,8 +7,9 @@ use serde::Serialize;
 
 use super::backlog::Trend;
 use super::conditions;
+use super::distribution::Spread;
 use super::servers::{Costs, ratio};
-use super::tally::{Spread, Stretch, WINDOW};
+use super::tally::{MOMENT, Stretch, WINDOW};
 use super::{Latency, Monitor, SearchTally, WriteTally};
 use crate::answers::{Breaches, Grade, Ledger, Scorer};
 use crate::data::Queries;
@@ -41,6 +42,8 @@ pub struct Report {
     pub generator: Generator,
     pub network_round_trip_ms: Latency,
     pub windows: Vec<Window>,
+    /// Only in JSON.
+    pub timeline: Vec<Moment>,
     /// The conditions of the rated load that the trial did not meet.
     pub unmet: Vec<String>,
 }
@@ -105,6 +108,26 @@ pub struct Window {
     pub errors: u64,
     pub p99_ms: f64,
     pub recall: Option<Recall>,
+}
+
+/// The searches that were due in half a second.
+#[derive(Clone, Debug, Serialize)]
+pub struct Moment {
+    pub from_second: f64,
+    pub sent: u64,
+    pub partial: u64,
+    pub errors: u64,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+}
+
+impl Moment {
+    fn of((index, stretch): (usize, &Stretch)) -> Self {
+        let Stretch { sent, partial, errors, .. } = *stretch;
+        let Latency { p50: p50_ms, p99: p99_ms, .. } = stretch.latencies.in_ms();
+        let from_second = index as f64 * MOMENT.as_secs_f64();
+        Self { from_second, sent, partial, errors, p50_ms, p99_ms }
+    }
 }
 
 impl Recall {
@@ -180,6 +203,7 @@ impl Observed {
             },
             network_round_trip_ms: round_trips.in_ms(),
             windows: self.windows(&grades),
+            timeline: self.searches.moments.iter().enumerate().map(Moment::of).collect(),
             unmet: conditions::unmet(&figures, self.trial.p99_under_ms),
             figures,
         }

@@ -2,9 +2,9 @@
 
 use std::fmt::{self, Display, Formatter};
 
+use super::distribution::{Latency, Spread};
 use super::report::{Figures, Recall, Report, Window};
 use super::servers::Costs;
-use super::tally::{Latency, Spread};
 use crate::answers::Breaches;
 use crate::load::Pace;
 
@@ -18,6 +18,10 @@ pub(crate) use row;
 
 pub fn mebibytes(bytes: u64) -> u64 {
     bytes >> 20
+}
+
+pub fn verdict(unmet: &[String]) -> String {
+    if unmet.is_empty() { "met".into() } else { format!("NOT met: {}", unmet.join(", ")) }
 }
 
 impl Display for Report {
@@ -64,7 +68,7 @@ impl Display for Report {
         row!(f, "generator lateness", "{}", generator.lateness_ms)?;
         row!(f, "network round trip", "{}", self.network_round_trip_ms)?;
         if let Pace::Open { .. } = pace {
-            row!(f, "conditions", "{}", self.verdict())?;
+            row!(f, "conditions", "{}", verdict(&self.unmet))?;
         }
         if self.windows.len() > 1 {
             writeln!(f, "\nsecond  searches  partial   errors  p99 ms  recall")?;
@@ -75,14 +79,6 @@ impl Display for Report {
 }
 
 impl Report {
-    fn verdict(&self) -> String {
-        if self.unmet.is_empty() {
-            "met".into()
-        } else {
-            format!("NOT met: {}", self.unmet.join(", "))
-        }
-    }
-
     /// The trial on one line.
     pub fn summary(&self) -> String {
         let Figures { recall, searches, writes, .. } = &self.figures;
@@ -97,7 +93,7 @@ impl Report {
             self.generator.lateness_ms.p99,
             self.servers.cores,
             recall.map(|recall| format!("recall {:.4}, ", recall.mean)).unwrap_or_default(),
-            self.verdict(),
+            verdict(&self.unmet),
         )
     }
 }

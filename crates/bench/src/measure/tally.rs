@@ -3,15 +3,18 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hdrhistogram::Histogram;
 use rand::rngs::Xoshiro256PlusPlus as Random;
 use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
 use trellis_api::{Outcome, Trace};
 
+use super::distribution::{Counts, Latencies};
 use crate::answers::{Breach, Breaches, Sample};
 
+/// Long enough to measure recall in.
 pub const WINDOW: Duration = Duration::from_secs(10);
+/// Short enough to show how a stall or a fault begins and ends.
+pub const MOMENT: Duration = Duration::from_millis(500);
 
 /// How a search ended.
 pub enum Ending {
@@ -26,84 +29,6 @@ pub enum Ending {
     Wrong(Breach),
 }
 
-/// A distribution of small counts.
-#[derive(Clone, Serialize, Deserialize)]
-#[serde(from = "Bars", into = "Bars")]
-pub struct Counts(Histogram<u64>);
-
-/// Each value that has occurred, and how often.
-type Bars = Vec<(u64, u64)>;
-
-impl From<Counts> for Bars {
-    fn from(counts: Counts) -> Self {
-        counts
-            .0
-            .iter_recorded()
-            .map(|bar| (bar.value_iterated_to(), bar.count_at_value()))
-            .collect()
-    }
-}
-
-impl From<Bars> for Counts {
-    fn from(bars: Bars) -> Self {
-        let mut counts = Self::default();
-        for (value, count) in bars {
-            counts.0.record_n(value, count).expect("the histogram grows to fit");
-        }
-        counts
-    }
-}
-
-#[derive(Clone, Copy, Debug, Default, Serialize)]
-pub struct Spread {
-    pub mean: f64,
-    pub p99: u64,
-}
-
-impl Default for Counts {
-    fn default() -> Self {
-        Self(Histogram::new(3).expect("three significant figures are supported"))
-    }
-}
-
-impl Counts {
-    fn record(&mut self, value: impl Into<u64>) {
-        self.0 += value.into();
-    }
-
-    pub fn spread(&self) -> Spread {
-        Spread { mean: self.0.mean(), p99: self.0.value_at_quantile(0.99) }
-    }
-}
-
-/// A distribution of times, kept in microseconds.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Latencies(Counts);
-
-#[derive(Clone, Copy, Debug, Default, Serialize)]
-pub struct Latency {
-    pub p50: f64,
-    pub p99: f64,
-    pub p999: f64,
-    pub max: f64,
-}
-
-impl Latencies {
-    pub fn record(&mut self, time: Duration) {
-        self.0.record(time.as_micros() as u64);
-    }
-
-    pub fn merge(&mut self, other: &Self) {
-        self.0.0 += &other.0.0;
-    }
-
-    pub fn in_ms(&self) -> Latency {
-        let [p50, p99, p999, max] =
-            [0.5, 0.99, 0.999, 1.0].map(|share| self.0.0.value_at_quantile(share) as f64 / 1e3);
-        Latency { p50, p99, p999, max }
-    }
-}
-
 /// The searches that were due in some stretch of time.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Stretch {
@@ -114,6 +39,19 @@ pub struct Stretch {
 }
 
 impl Stretch {
+    fn coarse() -> Self {
+        Self { sent: 0, partial: 0, errors: 0, latencies: Latencies::coarse() }
+    }
+
+    fn record(&mut self, latency: Duration, ending: &Ending) {
+        self.sent += 1;
+        match ending {
+            Ending::Replied { partial, .. } => self.partial += u64::from(*partial),
+            Ending::Failed { .. } | Ending::Wrong(_) => self.errors += 1,
+        }
+        self.latencies.record(latency);
+    }
+
     pub fn merge(&mut self, other: &Self) {
         self.sent += other.sent;
         self.partial += other.partial;
@@ -128,6 +66,8 @@ pub struct SearchTally {
     deadline: Duration,
     /// One for each [`WINDOW`] after the warm-up.
     pub windows: Vec<Stretch>,
+    /// The same searches, with one for each [`MOMENT`].
+    pub moments: Vec<Stretch>,
     pub error_reasons: BTreeMap<String, u64>,
     /// From a search's scheduled send to its real one.
     pub lateness: Latencies,
@@ -156,6 +96,7 @@ impl SearchTally {
             warm_up,
             deadline,
             windows: Vec::new(),
+            moments: Vec::new(),
             error_reasons: BTreeMap::new(),
             lateness: Latencies::default(),
             handoffs: Counts::default(),
@@ -171,36 +112,32 @@ impl SearchTally {
 
     /// The window in which a search that was due at this time counts, if it counts at all.
     pub fn window_of(&self, due: Duration) -> Option<usize> {
-        Some((due.checked_sub(self.warm_up)?.as_secs() / WINDOW.as_secs()) as usize)
+        Some(periods_in(due.checked_sub(self.warm_up)?, WINDOW))
     }
 
     pub fn record(&mut self, sample: Sample, ending: Ending) {
         if let Ending::Wrong(breach) = ending {
             self.breaches.record(breach);
         }
-        let Some(window) = self.window_of(sample.due) else { return };
-        self.reach_windows(window + 1);
-        let window = &mut self.windows[window];
+        let Some(measured) = sample.due.checked_sub(self.warm_up) else { return };
         let mut latency = sample.span.answered.saturating_sub(sample.due);
-        let failure = match ending {
-            Ending::Replied { partial, trace } => {
-                window.partial += u64::from(partial);
+        let failure = match &ending {
+            Ending::Replied { trace, .. } => {
                 self.handoffs.record(trace.handoffs);
                 self.steps.record(trace.steps);
                 self.reads.record(trace.reads);
                 None
             }
-            Ending::Failed { reason } => Some(reason),
+            Ending::Failed { reason } => Some(*reason),
             Ending::Wrong(_) => Some("wrong"),
         };
         if let Some(reason) = failure {
-            window.errors += 1;
             *self.error_reasons.entry(reason.into()).or_default() += 1;
             // A quick refusal must not pass for a quick answer.
             latency = latency.max(self.deadline);
         }
-        window.sent += 1;
-        window.latencies.record(latency);
+        self.window(periods_in(measured, WINDOW)).record(latency, &ending);
+        self.moment(periods_in(measured, MOMENT)).record(latency, &ending);
         self.lateness.record(sample.span.sent.saturating_sub(sample.due));
         self.keep_or_drop(sample);
     }
@@ -215,24 +152,38 @@ impl SearchTally {
         }
     }
 
-    fn reach_windows(&mut self, count: usize) {
-        self.windows.resize_with(self.windows.len().max(count), Stretch::default);
+    fn window(&mut self, index: usize) -> &mut Stretch {
+        self.windows.resize_with(self.windows.len().max(index + 1), Stretch::default);
+        &mut self.windows[index]
+    }
+
+    fn moment(&mut self, index: usize) -> &mut Stretch {
+        self.moments.resize_with(self.moments.len().max(index + 1), Stretch::coarse);
+        &mut self.moments[index]
     }
 
     pub fn merge(mut self, other: Self) -> Self {
-        self.reach_windows(other.windows.len());
-        self.windows.iter_mut().zip(&other.windows).for_each(|(ours, theirs)| ours.merge(theirs));
+        for (index, theirs) in other.windows.iter().enumerate() {
+            self.window(index).merge(theirs);
+        }
+        for (index, theirs) in other.moments.iter().enumerate() {
+            self.moment(index).merge(theirs);
+        }
         for (reason, count) in other.error_reasons {
             *self.error_reasons.entry(reason).or_default() += count;
         }
         self.lateness.merge(&other.lateness);
-        self.handoffs.0 += other.handoffs.0;
-        self.steps.0 += other.steps.0;
-        self.reads.0 += other.reads.0;
+        self.handoffs.merge(&other.handoffs);
+        self.steps.merge(&other.steps);
+        self.reads.merge(&other.reads);
         self.breaches.merge(other.breaches);
         self.samples.extend(other.samples);
         self
     }
+}
+
+fn periods_in(time: Duration, period: Duration) -> usize {
+    (time.as_millis() / period.as_millis()) as usize
 }
 
 /// The writes of one kind that were due after the warm-up.
@@ -306,6 +257,17 @@ mod tests {
         tally.record(search([100, 100, 900]), Ending::Failed { reason: "late" });
         tally.record(search([200, 200, 201]), Ending::Wrong(Breach::Deleted { id: 1 }));
         assert_eq!((tally.windows.len(), tally.samples.len(), tally.breaches.count), (0, 0, 1));
+    }
+
+    #[test]
+    fn a_failure_shows_in_the_half_second_in_which_its_search_was_due() {
+        let (mut one, mut other) = (tally(0), tally(0));
+        one.record(search([2100, 2100, 2101]), full());
+        other.record(search([2200, 2200, 2202]), full());
+        other.record(search([3490, 3490, 3560]), Ending::Failed { reason: "late" });
+        let moments = one.merge(other).moments;
+        let seen = moments.iter().map(|m| (m.sent, m.errors, m.latencies.in_ms().p99.round()));
+        assert_eq!(seen.collect::<Vec<_>>(), [(2, 0, 2.0), (0, 0, 0.0), (1, 1, 70.0)]);
     }
 
     #[test]

@@ -1,5 +1,5 @@
-//! Grows a collection from nothing by upserts alone, one region of the stand-in after another. The
-//! measure is a bulk import of the very same vectors, asked the very same queries.
+//! Grows a collection from nothing by upserts alone, one region of the stand-in after another, so that
+//! what it was divided by is always out of date.
 
 use std::fmt::{self, Display, Formatter};
 use std::time::{Duration, Instant};
@@ -12,18 +12,18 @@ use trellis_standin::{DIM, ExactSearch, Standin, Stream, distance};
 use trellis_types::Metric;
 
 use super::Finding;
-use super::replace::{Stage, examine, examine_fresh_import};
+use super::examine::{Examination, examine, examine_fresh_import};
 use crate::args::{Asking, Grow};
 use crate::data::{Population, Queries, Write};
 use crate::load::Writer;
-use crate::measure::{Backlog, MIN_RECALL, row};
+use crate::measure::{Backlog, MIN_RECALL, row, verdict};
 use crate::target::{Connection, Target};
 
 const BATCH: usize = 100;
 const K: usize = 10;
 /// A smaller collection is never divided or calibrated.
 const MIN_ROWS: u64 = 10_000;
-/// The collection is examined this many times on the way, whatever it is in the middle of.
+/// The collection is quizzed this many times on the way, whatever it is in the middle of.
 const LAPS: usize = 20;
 const MAX_OVER_MEAN: f64 = 1.3;
 const MAX_OVER_FRESH: f64 = 1.3;
@@ -39,12 +39,12 @@ pub struct Grown {
     missed: u64,
     upserts_per_s: f64,
     moves_per_row: f64,
-    /// The lowest recall of any examination on the way.
+    /// The lowest recall of any quiz on the way.
     least_recall: f64,
     /// The vectors on the fullest server, over the mean.
     largest_server: f64,
-    grown: Stage,
-    fresh: Stage,
+    grown: Examination,
+    fresh: Examination,
     unmet: Vec<String>,
 }
 
@@ -61,11 +61,11 @@ pub fn run(options: &Grow) -> Result<Grown> {
         Target::to_fill(place, control, &collection, Population::new(place.seed, *rows));
 
     let ids = by_region(&target.standin(), *rows);
-    let mut exam = Exam::new(&mut target, options.count)?;
+    let mut quiz = Quiz::new(&mut target, options.count)?;
     let (mut probes, mut missed, mut saved) = (0, 0, 0);
     let (mut writing, mut least_recall) = (Duration::ZERO, 1.0_f64);
     for lap in ids.chunks(ids.len().div_ceil(LAPS)) {
-        exam.add_rows(&target, lap);
+        quiz.add_rows(&target, lap);
         let began = Instant::now();
         let inserts = insert(&target, lap, &ids[..saved], options.calls);
         let found = target.control.runtime.block_on(inserts)?;
@@ -76,7 +76,7 @@ pub fn run(options: &Grow) -> Result<Grown> {
         saved += lap.len();
         let unwired = Backlog::of(&target.control.cluster()?, &target.name).unwired;
         let [recall, newest] =
-            target.control.runtime.block_on(exam.recalls(&target, lap, options.asking))?;
+            target.control.runtime.block_on(quiz.recalls(&target, lap, options.asking))?;
         least_recall = least_recall.min(recall);
         eprintln!(
             "{:>6.1} s  {saved} vectors at {rate:.0}/s, {} moved, {} unwired; recall {recall:.3}, and \
@@ -89,7 +89,7 @@ pub fn run(options: &Grow) -> Result<Grown> {
     }
     wait_for_rest(&target)?;
 
-    let queries = Queries::Listed { dim: DIM, vectors: exam.queries };
+    let queries = Queries::Listed { dim: DIM, vectors: quiz.queries };
     let grown = examine(&mut target, options.asking, &queries, started)?;
     let largest_server = largest_server(&target)?;
     let moves_per_row = moves(&target)? as f64 / *rows as f64;
@@ -141,14 +141,14 @@ async fn insert(target: &Target, ids: &[u64], earlier: &[u64], calls: u64) -> Re
 }
 
 /// Queries whose exact answers keep up with the rows as they arrive.
-struct Exam {
+struct Quiz {
     queries: Vec<f32>,
     regions: Vec<usize>,
     /// For each query, the distances of its nearest rows so far.
     nearest: Vec<Vec<f32>>,
 }
 
-impl Exam {
+impl Quiz {
     fn new(target: &mut Target, count: u64) -> Result<Self> {
         let (stream, standin) = (Stream::queries(target.take_query_set()?), target.standin());
         Ok(Self {
@@ -246,9 +246,6 @@ impl Display for Grown {
         row!(f, "fullest server", "{:.2} times the mean", self.largest_server)?;
         row!(f, "grown", "{}", self.grown)?;
         row!(f, "fresh import", "{}", self.fresh)?;
-        match self.unmet.as_slice() {
-            [] => row!(f, "conditions", "met"),
-            unmet => row!(f, "conditions", "NOT met: {}", unmet.join(", ")),
-        }
+        row!(f, "conditions", "{}", verdict(&self.unmet))
     }
 }

@@ -1,5 +1,6 @@
 //! One file for each thing that `trellis bench` can be asked to do.
 
+mod examine;
 pub mod freshness;
 pub mod generate;
 pub mod grow;

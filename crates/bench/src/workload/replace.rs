@@ -1,25 +1,21 @@
-//! Replaces a whole collection several times over, to see whether the graph wears out. The measure
-//! is a fresh import of the very same vectors, asked the very same queries.
+//! Replaces a whole collection several times over, to see whether the graph wears out.
 
 use std::fmt::{self, Display, Formatter};
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
-use trellis_client::{CheckReport, ImportOptions};
 
 use super::Finding;
-use super::import::import_live_rows;
+use super::examine::{Examination, examine, examine_fresh_import};
 use super::recall::new_queries;
-use crate::args::{Asking, Replace};
-use crate::data::{Queries, Write};
-use crate::load::Trial;
-use crate::measure::{MIN_RECALL, Report, mebibytes, row};
+use crate::args::Replace;
+use crate::data::Write;
+use crate::measure::{MIN_RECALL, row, verdict};
 use crate::target::Target;
 
 /// Inserts and deletes take turns, this many times in a pass, so that the size hardly changes.
 const TURNS: u64 = 100;
-const IN_FLIGHT: u64 = 16;
 const MAX_WORK_OVER_FRESH: f64 = 1.2;
 /// Disk and memory have levelled off if the last pass adds no more than this.
 const MAX_GROWTH: f64 = 1.1;
@@ -27,21 +23,11 @@ const MAX_GROWTH: f64 = 1.1;
 #[derive(Serialize)]
 pub struct Wear {
     /// Before any pass, and after each.
-    stages: Vec<Stage>,
+    stages: Vec<Examination>,
     /// Its disk and memory are what the import added to the cluster.
-    fresh: Stage,
+    fresh: Examination,
     work_over_fresh: f64,
     unmet: Vec<String>,
-}
-
-#[derive(Serialize)]
-pub struct Stage {
-    /// What it took to get here.
-    seconds: f64,
-    disk_bytes: u64,
-    rss_bytes: u64,
-    check: CheckReport,
-    report: Report,
 }
 
 pub fn run(options: &Replace) -> Result<Wear> {
@@ -76,40 +62,7 @@ fn replace_all(target: &mut Target) -> Result<()> {
     Ok(())
 }
 
-pub fn examine(
-    target: &mut Target,
-    asking: Asking,
-    queries: &Queries,
-    since: Instant,
-) -> Result<Stage> {
-    let check = target.control.runtime.block_on(target.control.client.check(&target.name))?;
-    let seconds = since.elapsed().as_secs_f64();
-    let live = target.population.live();
-    ensure!(check.live == live, "{} vectors are live, but {live} should be", check.live);
-    let observed = Trial::of_list(asking, queries, IN_FLIGHT).run(target, queries)?;
-    let report = observed.score(target, queries);
-    let disk_bytes = report.servers.each.iter().map(|server| server.index_bytes).sum();
-    let rss_bytes = report.servers.each.iter().map(|server| server.rss_bytes).sum();
-    Ok(Stage { seconds, disk_bytes, rss_bytes, check, report })
-}
-
-pub fn examine_fresh_import(
-    mut target: Target,
-    asking: Asking,
-    queries: &Queries,
-) -> Result<Stage> {
-    let control = &target.control;
-    let worn = control.runtime.block_on(control.client.collection(&target.name))?;
-    let (metric, datatype, target_recall) = (worn.metric, worn.datatype, Some(worn.target_recall));
-    (target.name, target.state_file) = (format!("{}-fresh", worn.name), None);
-    let (settings, started) = (ImportOptions { metric, datatype, target_recall }, Instant::now());
-    import_live_rows(control, &target.name, settings, &target.population)?;
-    let stage = examine(&mut target, asking, queries, started);
-    target.control.runtime.block_on(target.control.client.delete_collection(&target.name))?;
-    stage
-}
-
-fn unmet(stages: &[Stage], work_over_fresh: f64) -> Vec<String> {
+fn unmet(stages: &[Examination], work_over_fresh: f64) -> Vec<String> {
     let [.., before, last] = stages else { unreachable!("there is at least one pass") };
     let mut unmet = Vec::new();
     if last.recall() < MIN_RECALL {
@@ -129,46 +82,9 @@ fn unmet(stages: &[Stage], work_over_fresh: f64) -> Vec<String> {
     unmet
 }
 
-impl Stage {
-    pub fn recall(&self) -> f64 {
-        self.report.figures.recall.unwrap_or_default().mean
-    }
-
-    pub fn handoffs(&self) -> f64 {
-        self.report.figures.searches.handoffs.mean
-    }
-
-    pub fn failure(&self) -> Option<String> {
-        let Self { check, report, .. } = self;
-        report.failure().or((!check.is_clean()).then(|| format!("damage: {check:?}")))
-    }
-
-    pub fn steps(&self) -> f64 {
-        self.report.figures.searches.steps.mean
-    }
-}
-
 impl Finding for Wear {
     fn failure(&self) -> Option<String> {
-        self.stages.iter().chain([&self.fresh]).find_map(Stage::failure)
-    }
-}
-
-impl Display for Stage {
-    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
-        write!(
-            f,
-            "recall {:.4}, {:.1} expanded, {:.2} hand-offs, {:.0} µs CPU, {:.1} edges a vertex, \
-             {} MiB disk, {} MiB RAM, after {:.0} s",
-            self.recall(),
-            self.steps(),
-            self.handoffs(),
-            self.report.servers.cpu_us_per_search,
-            self.check.edges as f64 / self.check.live as f64,
-            mebibytes(self.disk_bytes),
-            mebibytes(self.rss_bytes),
-            self.seconds,
-        )
+        self.stages.iter().chain([&self.fresh]).find_map(Examination::failure)
     }
 }
 
@@ -179,9 +95,6 @@ impl Display for Wear {
         }
         row!(f, "fresh import", "{}", self.fresh)?;
         row!(f, "work over fresh", "{:.2} times the vertices expanded", self.work_over_fresh)?;
-        match self.unmet.as_slice() {
-            [] => row!(f, "conditions", "met"),
-            unmet => row!(f, "conditions", "NOT met: {}", unmet.join(", ")),
-        }
+        row!(f, "conditions", "{}", verdict(&self.unmet))
     }
 }

@@ -6,69 +6,17 @@ use serde::{Deserialize, Serialize};
 use trellis_types::{Address, CellId, CollectionId, MAX_K, PartitionId, ServerId, Tuning};
 use trellis_vector::Scoring;
 
-use crate::admission::affordable_wait;
-use crate::beam::{Unfamiliar, Width};
+use crate::beam::Width;
+use crate::effort::{Effort, MAX_BEAM, gain_for};
+use crate::findings::Findings;
 use crate::layout::{Layout, Nearest};
-use crate::nearby::Nearby;
+use crate::message::{Endpoint, Ticket};
 use crate::provisional::{Doubt, Inquiry};
-use crate::request::{Answer, Hit, Request, SearchError, Trace, WiringRequest};
+use crate::request::{Request, WiringRequest};
 use crate::rerank::doubt_sigmas;
 use crate::view::Collection;
 
-/// The widest beam. One that is asked to be wider gets this.
-pub const MAX_BEAM: u32 = 10_000;
-/// However much a query's neighbours stand out, its beam narrows only to this.
-const NARROWEST_SLACK_BEAM: usize = 24;
-/// How an unfamiliar query's beam widens. Random directions, the hardest data, need about this much
-/// slack (journal/other-data.md). Dot products vary more, for their size, than distances do.
-const UNFAMILIAR_SLACK: f32 = 0.27;
-const UNFAMILIAR_DOT_SLACK: f32 = 0.5;
-const UNFAMILIAR_BEAM: usize = 2048;
-/// Edges wired one vertex at a time follow Euclidean distance, and lead badly to the long vectors
-/// that win by dot product. Nothing in a walk's scores shows that.
-const UNCALIBRATED_DOT_FACTOR: usize = 4;
-/// Wiring does not go to another server for just one of its hundred candidates, however
-/// cautious the searches of a changing collection have to be.
-const LEAST_WIRING_GAIN: f32 = 0.15;
 const WIRING_TIME: Duration = Duration::from_secs(1);
-
-/// One search thread of one server.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Endpoint {
-    pub server: ServerId,
-    pub thread: u16,
-}
-
-/// Names a search at its coordinator.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-pub struct Ticket(pub(crate) u64);
-
-/// What search threads send each other. Any of it may be lost, delayed or repeated.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Message {
-    pub(crate) body: Body,
-    pub(crate) sender: ServerId,
-    /// The searches that the sending thread had in hand.
-    pub(crate) backlog: u32,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Body {
-    Baton(Box<Baton>),
-    News { ticket: Ticket, news: News },
-}
-
-/// What a holder tells a baton's coordinator.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum News {
-    /// The baton has gone on to this server. Only a wary coordinator is told.
-    Moved(ServerId),
-    /// This server could not read a record, or is a generation behind, and has given the baton up.
-    Dropped(ServerId),
-    Finished(Result<Findings, SearchError>),
-}
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Baton {
@@ -78,6 +26,7 @@ pub(crate) struct Baton {
     pub report_moves: bool,
     /// An earlier baton was lost with its holder. Its search was admitted, and is not turned away.
     pub replaces_lost: bool,
+    /// It ended short of hits, and has [begun again](Self::begin_again).
     pub is_second_try: bool,
     /// A span and not a clock reading, so that skew between servers cannot stretch it.
     pub time_left: Duration,
@@ -89,9 +38,11 @@ pub(crate) struct Baton {
     /// How many results are wanted.
     pub k: usize,
     pub width: Width,
+    /// How many results another server must be expected to improve, to be worth a hand-off.
     pub min_gain: f32,
     /// A vertex is read if its estimate is within this many deviations of the k-th distance.
     pub doubt_sigmas: f32,
+    /// The vertex that is being wired, or that stands in for a query. Clients set none.
     pub ignore: Option<Address>,
 
     /// The best live vertices so far, nearest first, all of them expanded. No visited set travels:
@@ -117,6 +68,7 @@ pub(crate) struct Baton {
     /// Servers to use only when no other will do.
     pub avoid: Vec<ServerId>,
 
+    /// Hits that are set aside, because they are the new vectors of overwrites under way.
     pub doubts: Vec<Doubt>,
     /// Present while the walk is over, and the baton travels only to resolve its doubts.
     pub inquiry: Option<Inquiry>,
@@ -152,47 +104,6 @@ pub(crate) struct Lead {
     pub parent_score: f32,
 }
 
-/// What a search has to show so far.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Findings {
-    /// Nearest first, each put here by a replica of its own partition.
-    pub hits: Vec<Found>,
-    /// What the present holder has measured, and has yet to add to the hits.
-    #[serde(skip)]
-    pub ranked: Vec<Found>,
-    pub neighbours: Nearby,
-    pub partial: bool,
-    pub missing_partitions: Vec<PartitionId>,
-    pub trace: Trace,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Found {
-    pub hit: Hit,
-    pub version: u64,
-}
-
-impl Message {
-    /// How long this can afford to wait for a busy thread. `None` for news, which takes no time to
-    /// handle. A search that is under way is more pressing than one that may yet be turned away.
-    pub fn affordable_wait(&self) -> Option<Duration> {
-        let Body::Baton(baton) = &self.body else { return None };
-        let wait = affordable_wait(baton.time_left);
-        Some(if baton.is_new_search() { wait } else { wait / 8 })
-    }
-
-    pub fn is_for_wiring(&self) -> bool {
-        matches!(&self.body, Body::Baton(baton) if baton.purpose == Purpose::Wiring)
-    }
-
-    /// Charges a wait to the search's deadline.
-    pub fn spend(&mut self, waited: Duration) {
-        if let Body::Baton(baton) = &mut self.body {
-            baton.time_left = baton.time_left.saturating_sub(waited);
-        }
-    }
-}
-
 impl Baton {
     pub fn for_hits(
         ticket: Ticket,
@@ -200,40 +111,8 @@ impl Baton {
         request: Request,
         collection: &Collection,
     ) -> Self {
-        let Request { vector, k, deadline, beam, ignore, .. } = request;
-        let tuning = request.tuning.unwrap_or(collection.tuning);
-        let within_limits = |width: usize| width.clamp(k, MAX_BEAM as usize);
-        let space = &collection.layout.space;
-        let is_dot = space.scoring() == Scoring::Dot;
-        let factor = if is_dot && !tuning.is_calibrated() { UNCALIBRATED_DOT_FACTOR } else { 1 };
-        let usual = factor * (tuning.beam as usize + 3 * k.saturating_sub(10) / 2);
-        let mut width = match (beam, tuning.slack) {
-            (Some(beam), _) => Width::fixed(within_limits(beam as usize)),
-            // Slack is calibrated for ten results, and means something else for any other number.
-            (None, Some(slack)) if k == 10 => {
-                let (least, most) = (
-                    within_limits((usual / 4).max(NARROWEST_SLACK_BEAM).min(usual)),
-                    within_limits(3 * usual),
-                );
-                Width { least, most, slack, unfamiliar: None }
-            }
-            (None, _) => Width::fixed(within_limits(usual)),
-        };
-        width.unfamiliar = beam.is_none().then(|| {
-            let slack = if is_dot { UNFAMILIAR_DOT_SLACK } else { UNFAMILIAR_SLACK };
-            // When the recall watch asks for more than the collection's beam, this must grow too.
-            let effort = (tuning.beam as f32 / collection.tuning.beam as f32).max(1.0);
-            Unfamiliar {
-                beyond: space.to_score(tuning.familiar_distance),
-                most: within_limits(UNFAMILIAR_BEAM + 4 * usual),
-                // Scores lie closer together at higher ranks.
-                slack: slack * effort.cbrt() * (10.0 / k.max(10) as f32).sqrt().sqrt(),
-                sigma: 0.0,
-            }
-        });
-        // Whoever asks for a wider beam wants recall, and should not lose it to the gain rule.
-        let widened = beam.map_or(1.0, |beam| (beam as f32 / usual as f32).max(1.0));
-        let min_gain = tuning.min_gain / (widened * widened);
+        let Effort { width, min_gain, doubt_sigmas } = Effort::for_hits(&request, collection);
+        let Request { vector, k, deadline, ignore, .. } = request;
         let mut baton = Self {
             ticket,
             coordinator,
@@ -243,8 +122,8 @@ impl Baton {
             time_left: deadline,
             k,
             width,
-            min_gain: min_gain * k.max(10) as f32 / 10.0,
-            doubt_sigmas: doubt_sigmas(min_gain),
+            min_gain,
+            doubt_sigmas,
             ignore,
             ..Self::default()
         };
@@ -259,6 +138,7 @@ impl Baton {
         collection: &Collection,
     ) -> Self {
         let WiringRequest { vertex, point, count, .. } = request;
+        let Effort { width, min_gain, .. } = Effort::for_wiring(count, collection.tuning);
         let mut baton = Self {
             ticket,
             coordinator,
@@ -267,8 +147,8 @@ impl Baton {
             query: point,
             time_left: WIRING_TIME,
             k: count,
-            width: Width::fixed(count.max(collection.tuning.beam as usize)),
-            min_gain: collection.tuning.min_gain.max(LEAST_WIRING_GAIN) * count as f32 / 10.0,
+            width,
+            min_gain,
             ignore: Some(vertex),
             ..Self::default()
         };
@@ -276,6 +156,7 @@ impl Baton {
         baton
     }
 
+    /// Asks the router where to begin.
     fn survey(&mut self, layout: &Layout) {
         let point = self.point(layout);
         let survey = layout.survey(self.scoring(layout), &point);
@@ -337,7 +218,7 @@ impl Baton {
     /// of a collection that was never calibrated.
     pub fn distrust_calibration(&mut self) {
         let Tuning { min_gain, .. } = Tuning::default();
-        self.min_gain = self.min_gain.min(min_gain * self.k.max(10) as f32 / 10.0);
+        self.min_gain = self.min_gain.min(gain_for(self.k, min_gain));
         self.doubt_sigmas = self.doubt_sigmas.max(doubt_sigmas(min_gain));
     }
 
@@ -389,43 +270,3 @@ impl Baton {
             && self.findings.trace.steps < u32::MAX / 2
     }
 }
-
-impl Findings {
-    /// Records that the search needed `partition` and did not get all that it holds.
-    pub fn miss(&mut self, partition: PartitionId) {
-        self.partial = true;
-        if !self.missing_partitions.contains(&partition) {
-            self.missing_partitions.push(partition);
-        }
-    }
-
-    pub fn into_answer(self, k: usize) -> Answer {
-        let Self { hits, partial, missing_partitions, trace, .. } = self;
-        let hits = hits.iter().take(k).map(|found| found.hit).collect();
-        Answer { hits, partial, missing_partitions, trace }
-    }
-
-    pub fn add_ranked(&mut self, k: usize) {
-        while let Some(found) = self.ranked.pop() {
-            self.add_hit(found, k);
-        }
-    }
-
-    /// Keeps `found` if it is among the `k` nearest.
-    pub fn add_hit(&mut self, found: Found, k: usize) {
-        // While an overwrite is under way, both of an id's vectors are stored.
-        if let Some(twin) = self.hits.iter().position(|other| other.hit.id == found.hit.id) {
-            if self.hits[twin].version >= found.version {
-                return;
-            }
-            self.hits.remove(twin);
-        }
-        let key = |found: &Found| (found.hit.distance, found.hit.id);
-        let rank = self.hits.partition_point(|other| key(other) < key(&found));
-        self.hits.insert(rank, found);
-        self.hits.truncate(k + SPARE_HITS);
-    }
-}
-
-/// Hits kept beyond `k`, to stand in for one that turns out to have been overwritten.
-const SPARE_HITS: usize = 2;

@@ -7,8 +7,10 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use trellis_types::{Moment, ServerId};
 
-use crate::baton::{Baton, Findings, Purpose, Ticket};
+use crate::baton::{Baton, Purpose};
+use crate::findings::Findings;
 use crate::health::Health;
+use crate::message::Ticket;
 use crate::request::SearchError;
 use crate::view::View;
 

@@ -5,16 +5,18 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_store::{Record, RecordHandle};
-use trellis_types::{Moment, PartitionId, ServerId};
+use trellis_types::{Moment, ServerId};
 use trellis_vector::Space;
 
 use crate::admission::Admission;
 use crate::backlog::Backlogs;
-use crate::baton::{Baton, Body, Endpoint, Findings, Message, News, Purpose, Ticket};
+use crate::baton::{Baton, Purpose};
 use crate::coordinator::{Coordinator, Overdue};
+use crate::findings::Findings;
+use crate::io::{Output, Read, ReadId, Work};
+use crate::message::{Body, Endpoint, Message, News, Ticket};
 use crate::provisional::{self, Screen, Step};
-use crate::request::{Answer, Neighbour, Request, SearchError, WiringRequest};
+use crate::request::{Request, SearchError, WiringRequest};
 use crate::rerank::{self, Shortlist};
 use crate::route::next_stop;
 use crate::terrain::Scratch;
@@ -25,62 +27,6 @@ use crate::walk::walk;
 const MAX_SEARCHES: usize = 8192;
 /// The pause between an inquiry's rounds.
 const PAUSE: Duration = Duration::from_millis(1);
-
-/// What the engine wants done.
-pub enum Output {
-    Send {
-        to: Endpoint,
-        message: Message,
-    },
-    /// Answer with [`Engine::handle_record`], exactly once.
-    Read {
-        id: ReadId,
-        record: RecordHandle,
-    },
-    /// The one answer to [`Engine::search`].
-    Answer {
-        ticket: Ticket,
-        result: Result<Answer, SearchError>,
-    },
-    /// The one answer to [`Engine::wire`]: nearest first, and as many as could be found.
-    Neighbours {
-        ticket: Ticket,
-        neighbours: Vec<Neighbour>,
-    },
-}
-
-#[derive(Clone, Copy, Debug)]
-pub struct ReadId {
-    visit: u64,
-    partition: PartitionId,
-}
-
-impl ReadId {
-    pub fn partition(self) -> PartitionId {
-        self.partition
-    }
-}
-
-/// How a read ended.
-pub enum Read<'a> {
-    Cached(Record<'a>),
-    Fetched(Record<'a>),
-    /// Its block was being read anyway.
-    Shared(Record<'a>),
-    Failed,
-}
-
-/// What a thread has done as a holder of batons, since it started.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Work {
-    /// Turns with the baton of a client's search, and the vertices that those expanded.
-    pub turns: u64,
-    pub steps: u64,
-    /// Those expanded for wiring and for calibration.
-    pub upkeep_steps: u64,
-    pub reads: u64,
-    pub cache_hits: u64,
-}
 
 pub struct Engine {
     me: Endpoint,
@@ -109,6 +55,7 @@ enum Turn {
     Queued,
 }
 
+/// A baton that has been walked here, and waits for its records.
 struct Visit {
     baton: Box<Baton>,
     space: Arc<Space>,
@@ -408,7 +355,7 @@ impl Engine {
         let visit = self.visits.get_mut(&number).expect("the visit is under way");
         provisional::note_old_vectors(&mut visit.baton);
         if let Some(screen) = &visit.screen {
-            screen.sift(&mut visit.baton);
+            screen.set_aside(&mut visit.baton);
         }
         visit.baton.findings.add_ranked(visit.baton.k);
         let round = visit.shortlist.next_round(&visit.baton, &visit.space);

@@ -14,7 +14,8 @@ use trellis_store::SharedIndex;
 use trellis_types::{Address, Moment, ServerId};
 use trellis_vector::fingerprint;
 
-use crate::baton::{Baton, Found};
+use crate::baton::Baton;
+use crate::findings::Found;
 use crate::layout::Layout;
 use crate::rerank::Shortlist;
 use crate::view::{Collection, View};
@@ -64,7 +65,7 @@ impl Screen {
     }
 
     /// Turns the newly ranked records that are provisional into doubts.
-    pub fn sift(&self, baton: &mut Baton) {
+    pub fn set_aside(&self, baton: &mut Baton) {
         baton.findings.ranked.retain(|&found| {
             let mark =
                 |replica: &Arc<SharedIndex>| replica.provisional(found.hit.id, found.version);

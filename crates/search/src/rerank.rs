@@ -5,7 +5,8 @@ use trellis_store::{Located, Record, RecordHandle};
 use trellis_types::PartitionId;
 use trellis_vector::{Scoring, Space};
 
-use crate::baton::{Baton, Found};
+use crate::baton::Baton;
+use crate::findings::Found;
 use crate::request::Hit;
 
 /// The k-th exact distance is not known when the shortlist is drawn up, so that casts wider.

@@ -65,6 +65,19 @@ fn insert(rig: &Rig, id: u64, version: u64, vector: &[f32]) -> Address {
     replicas(rig, home_partition(rig, vector)).map(save).last().unwrap()
 }
 
+/// Gives the id `ROWS` a vector in another partition than `new`, and then `new` as a provisional
+/// one. Returns the old vector, its address and its partition.
+fn begin_overwrite(rig: &Rig, new: &[f32]) -> (&'static [f32], Address, PartitionId) {
+    let home = home_partition(rig, new);
+    let old = queries().find(|old| home_partition(rig, old) != home).unwrap();
+    let replaces = insert(rig, ROWS, 1, old);
+    let fingerprint = fingerprint(&rig.layout.space.point(new));
+    let mark = Provisional { version: 2, fingerprint, replaces };
+    replicas(rig, home).for_each(|shared| shared.set_provisional(ROWS, Some(mark)));
+    insert(rig, ROWS, 2, new);
+    (old, replaces, home_partition(rig, old))
+}
+
 fn recall(answers: &[Answer], k: usize) -> f64 {
     let truths = exact_neighbours(Metric::L2, DIM, &BASE, &QUERIES, k);
     let found = answers.iter().zip(&truths).map(|(answer, truth)| {
@@ -139,13 +152,7 @@ fn an_id_that_is_being_overwritten_appears_once_with_its_new_vector() {
 fn a_provisional_vector_is_returned_only_once_the_old_one_has_left_every_replica() {
     let mut rig = rig_of(&BUILT);
     let new = &QUERIES[..DIM];
-    let (home, fingerprint) =
-        (home_partition(&rig, new), fingerprint(&rig.layout.space.point(new)));
-    let old = queries().find(|old| home_partition(&rig, old) != home).unwrap();
-    let (replaces, old_home) = (insert(&rig, ROWS, 1, old), home_partition(&rig, old));
-    let mark = Provisional { version: 2, fingerprint, replaces };
-    replicas(&rig, home).for_each(|shared| shared.set_provisional(ROWS, Some(mark)));
-    insert(&rig, ROWS, 2, new);
+    let (_, replaces, old_home) = begin_overwrite(&rig, new);
     let shows_new = |rig: &mut Rig| {
         let answer = rig.search(request(new, 10)).ok().filter(|answer| !answer.partial)?;
         assert_eq!(answer.hits.len(), 10);
@@ -167,13 +174,7 @@ fn a_provisional_vector_is_returned_only_once_the_old_one_has_left_every_replica
 fn an_overwritten_id_does_not_vanish_when_its_old_slot_is_reused_before_the_confirmation() {
     let mut rig = rig_of(&BUILT);
     let new = &QUERIES[..DIM];
-    let (home, fingerprint) =
-        (home_partition(&rig, new), fingerprint(&rig.layout.space.point(new)));
-    let old = queries().find(|old| home_partition(&rig, old) != home).unwrap();
-    let (replaces, old_home) = (insert(&rig, ROWS, 1, old), home_partition(&rig, old));
-    let mark = Provisional { version: 2, fingerprint, replaces };
-    replicas(&rig, home).for_each(|shared| shared.set_provisional(ROWS, Some(mark)));
-    insert(&rig, ROWS, 2, new);
+    let (old, replaces, old_home) = begin_overwrite(&rig, new);
     // Earlier drops have settled, which must not be taken for this one.
     replicas(&rig, old_home).for_each(|shared| shared.raise_settled(3));
     let stored = rig.layout.space.store(old).unwrap();

@@ -1,0 +1,68 @@
+//! What a search has to show so far. It travels in the baton, and goes home when the search ends.
+
+use serde::{Deserialize, Serialize};
+use trellis_types::PartitionId;
+
+use crate::nearby::Nearby;
+use crate::request::{Answer, Hit, Trace};
+
+/// Hits kept beyond `k`, to stand in for one that turns out to have been overwritten.
+const SPARE_HITS: usize = 2;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Findings {
+    /// Nearest first, each put here by a replica of its own partition.
+    pub hits: Vec<Found>,
+    /// What the present holder has measured, and has yet to add to the hits.
+    #[serde(skip)]
+    pub ranked: Vec<Found>,
+    /// What a wiring search brings back instead of hits.
+    pub neighbours: Nearby,
+    pub partial: bool,
+    pub missing_partitions: Vec<PartitionId>,
+    pub trace: Trace,
+}
+
+/// A hit, and which write of its id it comes from.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Found {
+    pub hit: Hit,
+    pub version: u64,
+}
+
+impl Findings {
+    /// Records that the search needed `partition` and did not get all that it holds.
+    pub fn miss(&mut self, partition: PartitionId) {
+        self.partial = true;
+        if !self.missing_partitions.contains(&partition) {
+            self.missing_partitions.push(partition);
+        }
+    }
+
+    pub fn into_answer(self, k: usize) -> Answer {
+        let Self { hits, partial, missing_partitions, trace, .. } = self;
+        let hits = hits.iter().take(k).map(|found| found.hit).collect();
+        Answer { hits, partial, missing_partitions, trace }
+    }
+
+    pub fn add_ranked(&mut self, k: usize) {
+        while let Some(found) = self.ranked.pop() {
+            self.add_hit(found, k);
+        }
+    }
+
+    /// Keeps `found` if it is among the `k` nearest.
+    pub fn add_hit(&mut self, found: Found, k: usize) {
+        // While an overwrite is under way, both of an id's vectors are stored.
+        if let Some(twin) = self.hits.iter().position(|other| other.hit.id == found.hit.id) {
+            if self.hits[twin].version >= found.version {
+                return;
+            }
+            self.hits.remove(twin);
+        }
+        let key = |found: &Found| (found.hit.distance, found.hit.id);
+        let rank = self.hits.partition_point(|other| key(other) < key(&found));
+        self.hits.insert(rank, found);
+        self.hits.truncate(k + SPARE_HITS);
+    }
+}

@@ -1,0 +1,63 @@
+//! What passes between an [`Engine`](crate::Engine) and the thread that runs it.
+
+use trellis_store::{Record, RecordHandle};
+use trellis_types::PartitionId;
+
+use crate::message::{Endpoint, Message, Ticket};
+use crate::request::{Answer, Neighbour, SearchError};
+
+/// What the engine wants done.
+pub enum Output {
+    Send {
+        to: Endpoint,
+        message: Message,
+    },
+    /// Answer with [`Engine::handle_record`](crate::Engine::handle_record), exactly once.
+    Read {
+        id: ReadId,
+        record: RecordHandle,
+    },
+    /// The one answer to [`Engine::search`](crate::Engine::search).
+    Answer {
+        ticket: Ticket,
+        result: Result<Answer, SearchError>,
+    },
+    /// The one answer to [`Engine::wire`](crate::Engine::wire): nearest first, and as many as could be found.
+    Neighbours {
+        ticket: Ticket,
+        neighbours: Vec<Neighbour>,
+    },
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct ReadId {
+    pub(crate) visit: u64,
+    pub(crate) partition: PartitionId,
+}
+
+impl ReadId {
+    pub fn partition(self) -> PartitionId {
+        self.partition
+    }
+}
+
+/// How a read ended.
+pub enum Read<'a> {
+    Cached(Record<'a>),
+    Fetched(Record<'a>),
+    /// Its block was being read anyway.
+    Shared(Record<'a>),
+    Failed,
+}
+
+/// What a thread has done as a holder of batons, since it started.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Work {
+    /// Turns with the baton of a client's search, and the vertices that those expanded.
+    pub turns: u64,
+    pub steps: u64,
+    /// Those expanded for wiring and for calibration.
+    pub upkeep_steps: u64,
+    pub reads: u64,
+    pub cache_hits: u64,
+}

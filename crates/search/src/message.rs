@@ -1,0 +1,70 @@
+//! What search threads send each other: batons, and news of them for their coordinators.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use trellis_types::ServerId;
+
+use crate::admission::affordable_wait;
+use crate::baton::{Baton, Purpose};
+use crate::findings::Findings;
+use crate::request::SearchError;
+
+/// One search thread of one server.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Endpoint {
+    pub server: ServerId,
+    pub thread: u16,
+}
+
+/// Names a search at its coordinator.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Ticket(pub(crate) u64);
+
+/// It may be lost, delayed or repeated.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Message {
+    pub(crate) body: Body,
+    pub(crate) sender: ServerId,
+    /// The searches that the sending thread had in hand.
+    pub(crate) backlog: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    Baton(Box<Baton>),
+    News { ticket: Ticket, news: News },
+}
+
+/// What a holder tells a baton's coordinator.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum News {
+    /// The baton has gone on to this server. Only a wary coordinator is told.
+    Moved(ServerId),
+    /// This server could not read a record, or is a generation behind, and has given the baton up.
+    Dropped(ServerId),
+    Finished(Result<Findings, SearchError>),
+}
+
+impl Message {
+    /// How long this can afford to wait for a busy thread. `None` for news, which takes no time to
+    /// handle. A search that is under way is more pressing than one that may yet be turned away.
+    pub fn affordable_wait(&self) -> Option<Duration> {
+        let Body::Baton(baton) = &self.body else { return None };
+        let wait = affordable_wait(baton.time_left);
+        Some(if baton.is_new_search() { wait } else { wait / 8 })
+    }
+
+    pub fn is_for_wiring(&self) -> bool {
+        matches!(&self.body, Body::Baton(baton) if baton.purpose == Purpose::Wiring)
+    }
+
+    /// Charges a wait to the search's deadline.
+    pub fn spend(&mut self, waited: Duration) {
+        if let Body::Baton(baton) = &mut self.body {
+            baton.time_left = baton.time_left.saturating_sub(waited);
+        }
+    }
+}

@@ -54,15 +54,16 @@ impl Errand {
         matches!(self.task, Task::Upsert { from: Some(_), .. })
     }
 
-    /// Whether it only reads.
-    pub fn is_get(&self) -> bool {
+    pub fn is_read(&self) -> bool {
         matches!(self.task, Task::Get | Task::List { .. })
     }
 
     /// What it adds to the gateway's memory.
     pub fn bytes(&self) -> usize {
-        size_of::<Self>()
-            + if let Task::Upsert { vector, .. } = &self.task { vector.len() } else { 0 }
+        match &self.task {
+            Task::Upsert { vector, .. } => size_of::<Self>() + vector.len(),
+            _ => size_of::<Self>(),
+        }
     }
 
     pub fn action(&mut self) -> Action {

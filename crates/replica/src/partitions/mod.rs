@@ -1,5 +1,8 @@
 //! The whole write path of one server: its replicas, its gateway, and the checks that it runs.
 
+mod notes;
+mod requests;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,19 +15,16 @@ use trellis_types::{CollectionId, Moment, PartitionId, ServerId};
 use crate::check::Check;
 use crate::context::Context;
 use crate::gateway::Gateway;
-use crate::job::Asker;
 use crate::leader::Leader;
-use crate::message::{Note, Ticket, Verdict};
 use crate::replica::Replica;
 use crate::state::State;
 use crate::{
-    Capture, Checkpoint, Done, Error, Figures, Layout, Message, Output, Progress, Reply, RequestId,
-    Stored, Topology, WiringTicket, Write,
+    Capture, Checkpoint, Done, Error, Figures, Layout, Message, Output, Progress, Reply, Stored,
+    Topology, WiringTicket,
 };
 
 /// However slow the pace is meant to be, a generation must end.
 const MIN_MOVES_PER_S: u32 = 20;
-const MAX_CHECKS: usize = 16;
 
 /// A state machine with no I/O of its own. Give it a turn's events, and then [`poll`](Self::poll).
 pub struct Partitions {
@@ -159,87 +159,6 @@ impl Partitions {
     }
 }
 
-/// Requests. Each gets exactly one [`Output::Reply`], by the end of its time-out.
-impl Partitions {
-    pub fn write(
-        &mut self,
-        request: RequestId,
-        collection: CollectionId,
-        writes: Vec<Write>,
-        timeout: Duration,
-        now: Moment,
-    ) {
-        self.take(request, collection, now, |this, layout| {
-            this.gateway.write(&mut this.cx, request, &layout, writes, now + timeout)
-        });
-    }
-
-    /// Each id is read linearizably.
-    pub fn get(
-        &mut self,
-        request: RequestId,
-        collection: CollectionId,
-        ids: Vec<u64>,
-        timeout: Duration,
-        now: Moment,
-    ) {
-        self.take(request, collection, now, |this, layout| {
-            this.gateway.get(&mut this.cx, request, &layout, ids, now + timeout)
-        });
-    }
-
-    /// The page has every id in its range that lives from the request until the reply.
-    pub fn list(
-        &mut self,
-        request: RequestId,
-        collection: CollectionId,
-        from: u64,
-        timeout: Duration,
-        now: Moment,
-    ) {
-        self.take(request, collection, now, |this, layout| {
-            this.gateway.list(&mut this.cx, request, &layout, from, now + timeout);
-            Ok(())
-        });
-    }
-
-    /// Waits for the collection's backlogs to drain, and audits its graph.
-    pub fn check(
-        &mut self,
-        request: RequestId,
-        collection: CollectionId,
-        timeout: Duration,
-        now: Moment,
-    ) {
-        self.take(request, collection, now, |this, layout| {
-            if this.checks.len() >= MAX_CHECKS {
-                return Err(Error::Overloaded);
-            }
-            this.checks.push(Check::new(&mut this.cx, request, layout, now + timeout));
-            Ok(())
-        });
-    }
-
-    /// Whether a client's write or get has yet to be answered.
-    pub fn has_requests(&self) -> bool {
-        self.gateway.has_requests()
-    }
-
-    fn take(
-        &mut self,
-        request: RequestId,
-        collection: CollectionId,
-        now: Moment,
-        begin: impl FnOnce(&mut Self, Arc<Layout>) -> Result<(), Error>,
-    ) {
-        self.cx.note_event(now);
-        let layout = self.layouts.get(&collection).cloned().ok_or(Error::NoSuchCollection);
-        if let Err(error) = layout.and_then(|layout| begin(self, layout)) {
-            self.cx.reply(request, Reply::Failed(error));
-        }
-    }
-}
-
 /// What the partitions' Raft groups report, in their order.
 impl Partitions {
     /// Applies a committed entry. Searches see it on return.
@@ -338,80 +257,8 @@ impl Partitions {
         self.cx.wake()
     }
 
-    fn handle_loopback(&mut self) {
-        while let Some(note) = self.cx.loopback.pop_front() {
-            self.cx.resume_soon();
-            self.handle_note(self.cx.me, note);
-        }
-    }
-
-    fn handle_note(&mut self, sender: ServerId, note: Note) {
-        match note {
-            Note::Order { partition, order, patience } => match self.leading(partition) {
-                Some((leader, state, cx)) => leader.handle_order(cx, state, order, patience),
-                None => {
-                    self.redirect(sender, partition);
-                    self.cx.verdict(order.ticket, Verdict::NotTaken);
-                }
-            },
-            Note::Fetch { partition, number, id, listing } => {
-                let ticket = Ticket { gateway: sender, number };
-                match self.replicas.get_mut(&partition) {
-                    Some(replica) => replica.handle_fetch(&mut self.cx, ticket, id, listing),
-                    None => {
-                        self.redirect(sender, partition);
-                        self.cx.verdict(ticket, Verdict::Fetched(None));
-                    }
-                }
-            }
-            Note::Verdict { number, verdict } => {
-                self.gateway.handle_verdict(&mut self.cx, number, verdict)
-            }
-            Note::Parcel { from, to, parcel } => {
-                self.cx.atlas.hear_from_leader(from, sender);
-                match self.leading(to) {
-                    Some((leader, state, cx)) => leader.handle_parcel(cx, state, from, parcel),
-                    None => self.redirect(sender, to),
-                }
-            }
-            Note::Receipt { from, to, receipt } => {
-                if let Some((leader, state, cx)) = self.leading(to) {
-                    leader.handle_receipt(cx, state, from, receipt);
-                }
-            }
-            Note::Redirect { partition, leader } => {
-                self.cx.atlas.redirect(partition, sender, leader);
-            }
-            Note::Congestion { partition, backlog } => {
-                self.gateway.handle_congestion(&mut self.cx, partition, backlog);
-            }
-            Note::Question { partition, attempt, question } => {
-                if question.is_for_leader() && self.leading(partition).is_none() {
-                    self.redirect(sender, partition);
-                }
-                if let Some(replica) = self.replicas.get_mut(&partition) {
-                    replica.handle_question(
-                        &mut self.cx,
-                        Asker { server: sender, attempt },
-                        question,
-                    );
-                }
-            }
-            Note::Finding { partition, attempt, finding } => {
-                if let Some(check) = self.checks.iter_mut().find(|check| check.attempt == attempt) {
-                    check.handle_finding(&mut self.cx, sender, partition, finding);
-                }
-            }
-        }
-    }
-
     fn leading(&mut self, partition: PartitionId) -> Option<(&mut Leader, &State, &mut Context)> {
         let replica = self.replicas.get_mut(&partition)?;
         Some((replica.leader.as_mut()?, &replica.state, &mut self.cx))
-    }
-
-    fn redirect(&mut self, sender: ServerId, partition: PartitionId) {
-        let leader = self.cx.atlas.reported_leader(partition);
-        self.cx.send(sender, Note::Redirect { partition, leader });
     }
 }

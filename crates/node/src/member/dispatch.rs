@@ -1,0 +1,99 @@
+//! Which part of a member each client's request, and each message from a peer, is passed to.
+
+use trellis_types::ServerId;
+
+use super::Member;
+use crate::wire::{self, Envelope, Header, Message};
+use crate::{Error, Reply, Request, RequestId};
+
+impl Member {
+    pub(super) fn handle_request(&mut self, id: RequestId, request: Request) {
+        let now = self.cx.now;
+        if self.leaving_since.is_some() {
+            return self.cx.reply(id, Reply::Failed(Error::not_a_member()));
+        }
+        if let Request::Write { collection, .. }
+        | Request::Get { collection, .. }
+        | Request::List { collection, .. }
+        | Request::Check { collection, .. } = request
+            && self.metadata.collections.contains_key(&collection)
+            && !self.collections.open.contains_key(&collection)
+        {
+            let reason = "this server is still loading the collection; try again, or try another";
+            return self.cx.reply(id, Reply::Failed(Error::Unavailable(reason.into())));
+        }
+        match request {
+            Request::Write { collection, writes, timeout } => {
+                self.partitions.write(id, collection, writes, timeout, now)
+            }
+            Request::Get { collection, ids, timeout } => {
+                self.partitions.get(id, collection, ids, timeout, now)
+            }
+            Request::List { collection, from, timeout } => {
+                self.partitions.list(id, collection, from, timeout, now)
+            }
+            Request::Check { collection, timeout } => {
+                self.partitions.check(id, collection, timeout, now)
+            }
+            Request::Status => self.surveys.request(id),
+            Request::Create(settings) => self.create_collection(id, settings),
+            Request::Reserve { settings, importer } => self.reserve(id, settings, importer),
+            Request::Attach(partition, manifest) => self.attach(id, partition, &manifest),
+            Request::Change(command) => self.propose(Some(id), command),
+        }
+    }
+
+    pub(super) fn handle_envelope(&mut self, mut bytes: &[u8]) {
+        match wire::take(&mut bytes) {
+            Some(Envelope::Knock { server, pass }) => self.handle_knock(server, pass),
+            Some(Envelope::Welcome(metadata)) => self.handle_welcome(&metadata),
+            Some(Envelope::Mail(header)) => self.handle_mail(&header, bytes, true),
+            Some(Envelope::Relay(to, channel)) => self.cx.post.relay(to, channel, bytes),
+            Some(Envelope::Relayed) => {
+                if let Some(Envelope::Mail(header)) = wire::take(&mut bytes) {
+                    self.handle_mail(&header, bytes, false);
+                }
+            }
+            Some(Envelope::Pass(_)) | None => {}
+        }
+    }
+
+    fn handle_mail(&mut self, header: &Header, mut messages: &[u8], is_direct: bool) {
+        if header.cluster != self.metadata.cluster {
+            return self.handle_stranger(header);
+        }
+        if header.to == self.cx.me && header.from != self.cx.me {
+            let is_new = self.cx.post.receive(header);
+            self.cx.post.detours.hear(header.from, &header.unheard, is_direct, self.cx.now);
+            self.hear_of_version(header.from, header.metadata_version);
+            while let Some(message) = wire::take(&mut messages) {
+                self.handle_message(header.from, message, is_new);
+            }
+        }
+    }
+
+    /// `is_new` unless the mail that it came in may have been received before.
+    fn handle_message(&mut self, from: ServerId, message: Message, is_new: bool) {
+        match message {
+            Message::Consensus(packet) => self.groups.handle_packet(from, packet, self.cx.now),
+            // A write that arrived twice could undo a later one. All else may safely be repeated.
+            Message::Replica(message) if is_new => {
+                self.partitions.handle_message(from, message, self.cx.now)
+            }
+            Message::Replica(_) => {}
+            Message::Metadata(message) => self.handle_metadata_message(from, message),
+            Message::Transfer(message) => {
+                self.transfers.handle_message(&mut self.cx, from, message)
+            }
+            Message::Loan(message) => self.handle_loan_message(from, message),
+            Message::Growth(message) => self.handle_growth_message(from, message),
+            Message::Usage(usage) => self.handle_usage(from, usage),
+            Message::Survey { round } => {
+                self.cx.send(from, Message::Summary { round, summary: self.summary() })
+            }
+            Message::Summary { round, summary } => {
+                self.surveys.handle_summary(from, round, summary)
+            }
+        }
+    }
+}

@@ -75,7 +75,7 @@ aims at about the middle row. Further down, a record saved costs 15 steps and th
 
 ## What it costs
 - **There is a floor under memory.** A server needs about 130 B for each 96-dimensional vector that
-  it stores, and refuses upserts when its replicas fill 90% of `--memory`. It cannot trade speed for
-  less.
+  it stores, and refuses upserts when its replicas leave under a tenth of `--memory`, or 256 MiB if that is
+  less. It cannot trade speed for memory. (With the tenth alone, 30M vectors a server took no upserts in the profile.)
 - **f16 does not fit the ssd profile at size.** A quarter of its index is only 93 B, so it fits up to about
   5M vectors a server. Beyond that cold shelves would have to leave RAM, which is not built.

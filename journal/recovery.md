@@ -10,7 +10,7 @@ time and nothing else. [old-disks.md](old-disks.md) says how a lost memory is no
 | A bad block or a missing blob | It mends the blob from a peer that has the same one. If none has, it starts the replica again from a peer's checkpoint. It never stops voting. |
 | A failed write or sync of the log | It gives up its leases, ends open writes as unknown, and reads its disk again as after a crash, each second until that works. A second sync could succeed without having written anything. |
 | Little free space | Writes are refused, and it passes its leads to servers with room. |
-| Replicas that need 90% of `--memory` | New vectors are refused. Deletes and searches go on. |
+| Replicas that leave under a tenth of `--memory`, and under 256 MiB | New vectors are refused. Deletes and searches go on. |
 | Silence for `--rebuild-after-s` | Its replicas are rebuilt elsewhere, one at a time for each receiver. If it returns, it deletes its own once all the others serve, and is given a share again. |
 | SIGTERM | It passes its leads on, finishes the writes that it has taken, and waits 0.8 s for clients to turn away. Then it gives its leases back. |
 

@@ -60,8 +60,8 @@ to healthy partitions queued behind them for 5 s. Now their clients are told `un
 Wiring was suspected too, wrongly: its searches go round a lost partition, and back-edges to it are dropped beyond a bound.
 
 No partition frees a tombstone while any lacks a majority, since each must first sweep away its edges. That costs 130
-bytes of RAM for each delete meanwhile, and searches walk through them. It is bounded: a server whose replicas need 90%
-of `--memory` refuses new vectors.
+bytes of RAM for each delete meanwhile, and searches walk through them. It is bounded: a server whose replicas need nearly
+all of `--memory` refuses new vectors.
 
 ## Afterwards
 The first command again for 5 minutes, at 4532d52's changes and with a stricter audit, made 28 faults. Nothing was breached,

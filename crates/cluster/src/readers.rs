@@ -26,7 +26,7 @@ const COLD_SHARE: f32 = 0.125;
 const MIN_HOT_SECONDS: f32 = 20.0;
 const BYTES_PER_HOT_SECOND: f32 = 3e6;
 const COLD_SECONDS: f32 = 300.0;
-/// A server's replicas may fill this share of its memory with readers. It refuses upserts at 90%.
+/// A server's replicas may fill this share of its memory with readers. It refuses upserts from 90%.
 const MEMORY_SHARE: f64 = 0.87;
 const DROP_DEAD_AFTER: Duration = Duration::from_secs(10);
 

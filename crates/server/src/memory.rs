@@ -18,9 +18,10 @@ const PRELOAD_FOR: Duration = Duration::from_millis(40);
 /// while memory is short.
 const RELEASE_EVERY: Duration = Duration::from_secs(5);
 /// The cache shrinks at once, so the slack need only cover what is allocated between two
-/// measurements. It is this share of the budget, or [`MIN_SLACK_BYTES`].
+/// measurements. It is this share of the budget, within limits.
 const SLACK_DIVISOR: u64 = 40;
 const MIN_SLACK_BYTES: u64 = 16 << 20;
+const MAX_SLACK_BYTES: u64 = 64 << 20;
 
 pub struct Memory {
     /// The cache grows until the process is this large.
@@ -37,7 +38,8 @@ pub struct MemoryLoan {
 
 impl Memory {
     pub fn new(budget_bytes: u64) -> Self {
-        let target_bytes = budget_bytes - (budget_bytes / SLACK_DIVISOR).max(MIN_SLACK_BYTES);
+        let slack_bytes = (budget_bytes / SLACK_DIVISOR).clamp(MIN_SLACK_BYTES, MAX_SLACK_BYTES);
+        let target_bytes = budget_bytes - slack_bytes;
         let cache = Arc::new(BlockCache::new(target_bytes as usize));
         Self { target_bytes, cache, lent_bytes: AtomicU64::new(0) }
     }

@@ -16,6 +16,10 @@ const RETRY_CHECKPOINT_AFTER: Duration = Duration::from_secs(3);
 /// The replicas together may leave this share of the log's size unsaved. The oldest unsaved entry is
 /// then about half a log back, so only an idle replica has a checkpoint forced on it by the log.
 const UNSAVED_DIVISOR: u64 = 4;
+/// Replicas leave this share of the memory to the rest of the process. That hardly grows with them,
+/// so on a large server it is a fixed amount.
+const HEADROOM_DIVISOR: u64 = 10;
+const MAX_HEADROOM_BYTES: u64 = 256 << 20;
 
 #[derive(Default)]
 pub struct Upkeep {
@@ -153,8 +157,9 @@ impl Member {
     /// The block cache gives way to the replicas. Once they need nearly the whole budget, only
     /// refusing new vectors keeps the server within it.
     pub(super) fn inspect_memory(&mut self, usage: &Usage) {
-        let used_bytes = usage.memory_bytes();
-        self.upkeep.is_short_of_memory = used_bytes > self.cx.config.server.memory_bytes / 10 * 9;
+        let budget_bytes = self.cx.config.server.memory_bytes;
+        let headroom_bytes = (budget_bytes / HEADROOM_DIVISOR).min(MAX_HEADROOM_BYTES);
+        self.upkeep.is_short_of_memory = usage.memory_bytes() > budget_bytes - headroom_bytes;
     }
 
     /// What is left of a replica may be the last copy, until all the others are known to be well.

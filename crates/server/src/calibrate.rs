@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use trellis_api::Error;
 use trellis_build::TRUTH_K;
 use trellis_node::{PROBES, Probe};
-use trellis_search::{Answer, Calibration, Measured, Request, SearchError, recall, thorough};
+use trellis_search::{Answer, Calibration, Hit, Measured, Request, SearchError, recall, thorough};
 use trellis_types::{CollectionId, Tuning};
 
 use crate::Handle;
@@ -40,19 +40,32 @@ const LEAST_TRUTHS_LEFT: usize = 8;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Pace {
+    /// For an import.
     Urgent,
+    /// For a collection that is in use.
     Gentle,
 }
 
+/// Searches for the same probes at one tuning after another.
 pub struct Trials<'a> {
     pub handle: &'a Handle,
     pub collection: CollectionId,
     pub pace: Pace,
-    pub probes: Vec<Probe>,
-    /// For each probe, the distances of the nearest other rows.
-    pub truths: Vec<Vec<f32>>,
-    /// Their ids, if the collection is in use and they may be deleted.
-    pub neighbours: Vec<Vec<u64>>,
+    pub cases: Vec<Case>,
+}
+
+/// A probe, and the right answer to it.
+pub struct Case {
+    pub probe: Probe,
+    /// The nearest other rows, nearest first.
+    pub truth: Vec<Near>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Near {
+    pub distance: f32,
+    /// Known if the collection is in use, and so the row may be deleted.
+    pub id: Option<u64>,
 }
 
 /// Calibrates a collection that is in use.
@@ -67,13 +80,15 @@ pub async fn recalibrate(
         settings.ok_or_else(|| failed(SearchError::UnknownCollection))?;
     // They come partition by partition, and would all be searched for on the same few servers.
     probes.sort_by_key(|probe| probe.id.wrapping_mul(0x9e37_79b9_7f4a_7c15));
-    let (truths, neighbours) = Default::default();
-    let mut trials = Trials { handle, collection, pace: Pace::Gentle, probes, truths, neighbours };
+    let cases = probes.into_iter().map(|probe| Case { probe, truth: Vec::new() }).collect();
+    let mut trials = Trials { handle, collection, pace: Pace::Gentle, cases };
     let beam = present.beam.max(Tuning::default().beam);
     let thorough = thorough(Tuning { beam, ..present });
-    let answers = trials.search_all(0..trials.probes.len(), thorough).await?;
-    let unzip = |answer: Answer| answer.hits.iter().map(|hit| (hit.distance, hit.id)).unzip();
-    (trials.truths, trials.neighbours) = answers.into_iter().map(unzip).unzip();
+    let answers = trials.search_all(0..trials.cases.len(), thorough).await?;
+    for (case, answer) in trials.cases.iter_mut().zip(answers) {
+        let near = |hit: &Hit| Near { distance: hit.distance, id: Some(hit.id) };
+        case.truth = answer.hits.iter().map(near).collect();
+    }
     let tuning = trials.calibrate(target_recall, |_| {}).await?;
     // Only a flaw in the truth could call for more than it took to find that.
     Ok(if tuning.beam < thorough.beam { tuning } else { present })
@@ -87,11 +102,13 @@ impl Trials<'_> {
         show: impl Fn(u64),
     ) -> Result<Tuning, Error> {
         // Fewer rows say too little, and a generous search of so few costs nothing.
-        if self.probes.len() < PROBES * 9 / 10 {
+        if self.cases.len() < PROBES * 9 / 10 {
             return Ok(Tuning::default());
         }
-        let tenths = self.truths.iter().map(|truth| truth.last().copied().unwrap_or(0.0));
-        let (mut calibration, mut done) = (Calibration::new(target_recall, tenths.collect()), 0);
+        let tenths =
+            self.cases.iter().map(|case| case.truth.last().map_or(0.0, |near| near.distance));
+        let mut calibration = Calibration::new(target_recall, tenths.collect());
+        let mut done = 0;
         while let Some(trial) = calibration.next_trial() {
             show(done);
             calibration.record(self.measure(trial).await?);
@@ -101,41 +118,40 @@ impl Trials<'_> {
     }
 
     pub async fn measure(&mut self, tuning: Tuning) -> Result<Measured, Error> {
-        let count = self.probes.len();
-        let batch = if self.neighbours.is_empty() { count.max(1) } else { SEARCHES_PER_LOOK_UP };
+        let count = self.cases.len();
+        let is_in_use = self.pace == Pace::Gentle;
+        let batch = if is_in_use { SEARCHES_PER_LOOK_UP } else { count.max(1) };
         let mut answers = Vec::with_capacity(count);
         for first in (0..count).step_by(batch) {
             answers.extend(self.search_all(first..count.min(first + batch), tuning).await?);
             self.forget_the_deleted(first, &answers[first..]).await?;
         }
         // A row that has moved is no longer left out of its own search.
-        let is_fair = |&at: &usize| answers[at].hits.iter().all(|hit| hit.id != self.probes[at].id);
-        let fair: Vec<usize> = (0..answers.len()).filter(is_fair).collect();
-        let left: usize = self.truths.iter().map(Vec::len).sum();
-        let has_aged = !self.neighbours.is_empty() && left < answers.len() * LEAST_TRUTHS_LEFT;
-        if fair.len() < answers.len() / 2 || has_aged {
+        let is_fair = |&(case, answer): &(&Case, &Answer)| lacks(answer, case.probe.id);
+        let fair: Vec<_> = self.cases.iter().zip(&answers).filter(is_fair).collect();
+        let truths_left: usize = self.cases.iter().map(|case| case.truth.len()).sum();
+        let has_aged = is_in_use && truths_left < count * LEAST_TRUTHS_LEFT;
+        if fair.len() < count / 2 || has_aged {
             return Err(failed("it is changing too fast"));
         }
-        let mean = |of: &dyn Fn(usize) -> f32| {
-            fair.iter().map(|&at| of(at)).sum::<f32>() / fair.len() as f32
+        let mean = |of: fn(&Case, &Answer) -> f32| {
+            fair.iter().map(|(case, answer)| of(case, answer)).sum::<f32>() / fair.len() as f32
         };
         Ok(Measured {
-            recall: mean(&|at| recall(&answers[at].hits, &self.truths[at])),
-            steps: mean(&|at| answers[at].trace.steps as f32),
-            handoffs: mean(&|at| answers[at].trace.handoffs() as f32),
+            recall: mean(Case::recall),
+            steps: mean(|_, answer| answer.trace.steps as f32),
+            handoffs: mean(|_, answer| answer.trace.handoffs() as f32),
         })
     }
 
-    /// Looks up the neighbours that these answers, from probe `first` on, lack. One that has been
+    /// Looks up the neighbours that these answers, from case `first` on, lack. One that has been
     /// deleted or overwritten would count as a miss that no settings could mend.
     async fn forget_the_deleted(&mut self, first: usize, answers: &[Answer]) -> Result<(), Error> {
-        let lacked = self.neighbours.iter().enumerate().skip(first).zip(answers).flat_map(
-            |((at, ids), answer)| {
-                let is_lacked = |id: &&u64| answer.hits.iter().all(|hit| hit.id != **id);
-                ids.iter().filter(is_lacked).map(move |&id| (at, id))
-            },
-        );
-        let lacked: Vec<(usize, u64)> = lacked.collect();
+        let mut lacked = Vec::new();
+        for (at, answer) in (first..).zip(answers) {
+            let ids = self.cases[at].truth.iter().filter_map(|near| near.id);
+            lacked.extend(ids.filter(|&id| lacks(answer, id)).map(|id| (at, id)));
+        }
         for lacked in lacked.chunks(GETS_AT_ONCE) {
             let ids = BTreeSet::from_iter(lacked.iter().map(|&(_, id)| id)).into_iter().collect();
             let found = self.handle.get(self.collection, ids, RETRY_FOR).await.map_err(failed)?;
@@ -143,29 +159,26 @@ impl Trials<'_> {
             let collection = view.collections.get(&self.collection);
             let space = &collection.ok_or(failed(SearchError::UnknownCollection))?.layout.space;
             for &(at, id) in lacked {
-                let rank = self.neighbours[at].iter().position(|&other| other == id);
-                let rank = rank.expect("each is lacked once");
+                let Case { probe, truth } = &mut self.cases[at];
                 let found = found.iter().find(|found| found.id == id);
                 let stored = found.and_then(|found| space.store(&found.vector).ok());
-                let distance =
-                    stored.map(|stored| space.distance(&self.probes[at].vector, &stored));
-                let was = self.truths[at][rank];
-                if distance.is_none_or(|is| (is - was).abs() > 1e-4 * was.abs()) {
-                    self.truths[at].remove(rank);
-                    self.neighbours[at].remove(rank);
-                }
+                let distance = stored.map(|stored| space.distance(&probe.vector, &stored));
+                let has_changed =
+                    |was: f32| distance.is_none_or(|is| (is - was).abs() > 1e-4 * was.abs());
+                truth.retain(|near| near.id != Some(id) || !has_changed(near.distance));
             }
         }
         Ok(())
     }
 
-    async fn search_all(&self, probes: Range<usize>, tuning: Tuning) -> Result<Vec<Answer>, Error> {
-        let searches = stream::iter(probes).map(|at| self.search(at, tuning));
+    async fn search_all(&self, cases: Range<usize>, tuning: Tuning) -> Result<Vec<Answer>, Error> {
+        let searches = stream::iter(cases).map(|at| self.search(&self.cases[at].probe, tuning));
         if self.pace == Pace::Urgent {
             return searches.buffered(URGENT_SEARCHES_AT_ONCE).try_collect().await;
         }
         let mut searches = searches.buffered(GENTLE_SEARCHES_AT_ONCE);
-        let (mut answers, mut paced_until) = (Vec::new(), Instant::now());
+        let mut answers = Vec::new();
+        let mut paced_until = Instant::now();
         while let Some(answer) = searches.try_next().await? {
             let now = Instant::now();
             paced_until = paced_until.max(now) + self.time_allowed_for(&answer);
@@ -180,19 +193,19 @@ impl Trials<'_> {
     fn time_allowed_for(&self, answer: &Answer) -> Duration {
         let load = self.handle.view().loads.values().copied().fold(0.0, f32::max);
         let share = (1.0 - load).powi(2).max(LEAST_SHARE_OF_PACE);
-        let work = answer.trace.steps as f32 * self.probes[0].vector.len() as f32;
+        let work = answer.trace.steps as f32 * self.cases[0].probe.vector.len() as f32;
         Duration::from_secs_f32(work / (share * GENTLE_WORK_PER_S))
     }
 
-    async fn search(&self, probe: usize, tuning: Tuning) -> Result<Answer, Error> {
+    async fn search(&self, probe: &Probe, tuning: Tuning) -> Result<Answer, Error> {
         let request = Request {
             collection: self.collection,
-            vector: self.probes[probe].vector.clone(),
+            vector: probe.vector.clone(),
             k: TRUTH_K,
             deadline: SEARCH_DEADLINE,
             beam: None,
             tuning: Some(tuning),
-            ignore: Some(self.probes[probe].address),
+            ignore: Some(probe.address),
         };
         let give_up = Instant::now() + RETRY_FOR;
         loop {
@@ -210,6 +223,17 @@ impl Trials<'_> {
             sleep(RETRY_INTERVAL).await;
         }
     }
+}
+
+impl Case {
+    fn recall(&self, answer: &Answer) -> f32 {
+        let distances: Vec<f32> = self.truth.iter().map(|near| near.distance).collect();
+        recall(&answer.hits, &distances)
+    }
+}
+
+fn lacks(answer: &Answer, id: u64) -> bool {
+    answer.hits.iter().all(|hit| hit.id != id)
 }
 
 fn failed(obstacle: impl std::fmt::Display) -> Error {

@@ -6,12 +6,13 @@ use trellis_types::CollectionId;
 
 use super::importer::Sample;
 use crate::Handle;
-use crate::calibrate::{Pace, Trials};
+use crate::calibrate::{Case, Near, Pace, Trials};
 
 /// Chooses rows to serve as queries. A large sample gives them up, because rows that helped to
 /// place the centroids are a little easier to find than others.
 pub fn take_probes(sample: &mut Sample, dim: usize) -> Vec<Probe> {
-    let (rows, count) = (sample.ids.len(), sample.ids.len().min(PROBES));
+    let rows = sample.ids.len();
+    let count = sample.ids.len().min(PROBES);
     let mut probes = Vec::with_capacity(count);
     for row in (0..count).rev().map(|nth| nth * rows / count) {
         probes.push(Probe {
@@ -35,9 +36,11 @@ pub fn trials(
     probes: Vec<Probe>,
     truths: Vec<Truth>,
 ) -> Trials<'_> {
-    let place = |(Probe { id, vector }, Truth { address, distances })| {
-        Some((trellis_node::Probe { id, address: address?, vector }, distances))
+    let case = |(Probe { id, vector }, Truth { address, distances })| {
+        let probe = trellis_node::Probe { id, address: address?, vector };
+        let truth = distances.into_iter().map(|distance| Near { distance, id: None }).collect();
+        Some(Case { probe, truth })
     };
-    let (probes, truths) = probes.into_iter().zip(truths).filter_map(place).unzip();
-    Trials { handle, collection, pace: Pace::Urgent, probes, truths, neighbours: Vec::new() }
+    let cases = probes.into_iter().zip(truths).filter_map(case).collect();
+    Trials { handle, collection, pace: Pace::Urgent, cases }
 }

@@ -1,8 +1,7 @@
 //! `trellis serve`: one server. A flag beats the environment, which beats the TOML file.
 
 use std::io::{self, IsTerminal};
-use std::num::NonZeroU8;
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU8, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, process, thread};
@@ -78,7 +77,9 @@ struct Settings {
     /// How much this server may fetch each second to rebuild a replica [default: 64MiB]
     #[arg(long, env = "TRELLIS_REBUILD_RATE", value_name = "SIZE")]
     rebuild_rate: Option<ByteSize>,
-    /// How many vectors an idle server may move each second, for each search thread, when a collection's cells change; with 0 on every server they never change, and nothing is calibrated again [default: 8000]
+    /// How many vectors an idle server may move each second, for each search thread, when a
+    /// collection's cells change; with 0 on every server they never change, and nothing is
+    /// calibrated again [default: 8000]
     #[arg(long, env = "TRELLIS_MOVE_RATE", value_name = "VECTORS")]
     move_rate: Option<u32>,
     /// Refuse writes once less than this is free [default: 2% of the disk, from 16MiB to 512MiB]
@@ -119,10 +120,8 @@ impl Settings {
         let join = if self.join.is_empty() { file.join } else { self.join };
         // A server's URL is the address that its users have at hand, so take that too.
         let address = |peer: &String| {
-            peer.split_once("://")
-                .map_or(&**peer, |(_, rest)| rest)
-                .trim_end_matches('/')
-                .to_owned()
+            let without_scheme = peer.split_once("://").map_or(&**peer, |(_, rest)| rest);
+            without_scheme.trim_end_matches('/').to_owned()
         };
         let rebuild_after = self.rebuild_after_s.or(file.rebuild_after_s).map(Duration::from_secs);
         let rebuild_rate = self.rebuild_rate.or(file.rebuild_rate).map(|size| size.as_u64());
@@ -160,6 +159,19 @@ mod tests {
         let config = flags.over(toml::from_str(file).unwrap()).unwrap();
         assert_eq!((config.zone.as_deref(), config.memory_bytes), (Some("b"), Some(2 << 30)));
         assert_eq!((config.join, &*config.listen), (vec!["peer:1".to_owned()], DEFAULT_LISTEN));
+    }
+
+    #[test]
+    fn the_files_that_the_guides_show_are_accepted() {
+        let guides = [
+            (include_str!("../../../docs/api.md"), "```toml\n", "```"),
+            (include_str!("../../../docs/operations.md"), "<<END\n", "END\n"),
+        ];
+        for (guide, opening, closing) in guides {
+            let (file, _) = guide.split_once(opening).unwrap().1.split_once(closing).unwrap();
+            let config = Settings::default().over(toml::from_str(file).unwrap()).unwrap();
+            assert!(config.tls_dir.is_some() && config.keys_file.is_some(), "{file}");
+        }
     }
 
     #[test]

@@ -141,7 +141,8 @@ fn a_second_server_on_the_same_data_directory_is_refused_and_the_first_is_unharm
 
 #[test]
 fn a_port_in_use_is_named() {
-    let (dir, taken) = (scratch_dir(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let dir = scratch_dir();
+    let taken = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = taken.local_addr().unwrap();
     let port = address.port().to_string();
     fail(trellis(["serve", "--listen", &address.to_string(), "--data"]).arg(dir.path()), &port);

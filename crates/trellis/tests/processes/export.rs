@@ -23,7 +23,8 @@ fn bits(vector: &[f32]) -> Vec<u32> {
 
 #[test]
 fn an_export_restores_the_same_ids_vectors_and_settings() {
-    let (cluster, vectors) = (Cluster::up(3), Vectors::base(6000, 8));
+    let cluster = Cluster::up(3);
+    let vectors = Vectors::base(6000, 8);
     let http = cluster.http(0);
     for (name, metric) in [("f32", "cosine"), ("f16", "dot")] {
         let flags = ["--datatype", name, "--metric", metric, "--target-recall", "0.9"];
@@ -37,7 +38,8 @@ fn an_export_restores_the_same_ids_vectors_and_settings() {
         let expected: BTreeMap<_, _> =
             live.map(|(id, v)| (id, bits(&v.iter().map(stored).collect::<Vec<_>>()))).collect();
 
-        let (file, copy) = (cluster.path("export.parquet"), format!("{name}-copy"));
+        let file = cluster.path("export.parquet");
+        let copy = format!("{name}-copy");
         succeed(cluster.command("export", name).arg(&file));
         assert!(contents(&file) == expected, "{name} differs");
         succeed(cluster.command("import", &copy).arg(&file));
@@ -52,10 +54,13 @@ fn an_export_restores_the_same_ids_vectors_and_settings() {
 
 #[test]
 fn ids_that_move_between_partitions_meanwhile_are_each_exported_once() {
-    let (cluster, vectors) = (Cluster::up(3), Vectors::base(12_000, 8));
+    let cluster = Cluster::up(3);
+    let vectors = Vectors::base(12_000, 8);
     cluster.import("c", &vectors, &[]);
     let other = |id: u64| vectors.row((id + 6000) % 12_000);
-    let (http, file, done) = (cluster.http(1), cluster.path("c.parquet"), AtomicBool::new(false));
+    let http = cluster.http(1);
+    let file = cluster.path("c.parquet");
+    let done = AtomicBool::new(false);
     let exported = std::thread::scope(|scope| {
         scope.spawn(|| {
             for round in (0..).take_while(|_| !done.load(Ordering::Relaxed)) {
@@ -78,8 +83,10 @@ fn ids_that_move_between_partitions_meanwhile_are_each_exported_once() {
 #[test]
 fn every_export_is_whole_while_a_collection_spreads_to_new_partitions() {
     // Just enough writes to begin its first generation.
-    let (cluster, vectors) = (Cluster::up(3), Vectors::base(10_000, 8));
-    let (http, file) = (cluster.http(0), cluster.path("c.parquet"));
+    let cluster = Cluster::up(3);
+    let vectors = Vectors::base(10_000, 8);
+    let http = cluster.http(0);
+    let file = cluster.path("c.parquet");
     http.create("c", json!({"dim": 8})).ok();
     let rows: Vec<_> = vectors.rows().collect();
     rows.chunks(500).for_each(|batch| http.save("c", batch.iter().copied()));
@@ -96,7 +103,8 @@ fn every_export_is_whole_while_a_collection_spreads_to_new_partitions() {
 fn an_export_survives_one_lost_server_and_writes_nothing_without_a_majority() {
     let mut cluster = Cluster::up(3);
     cluster.import("c", &Vectors::base(2000, 8), &[]);
-    let (whole, broken) = (cluster.path("whole.parquet"), cluster.path("broken.parquet"));
+    let whole = cluster.path("whole.parquet");
+    let broken = cluster.path("broken.parquet");
     cluster.kill(2).unwrap();
     succeed(cluster.command("export", "c").arg(&whole));
     assert_eq!(contents(&whole).len(), 2000);

@@ -12,7 +12,8 @@ const ROWS: u64 = 12_000;
 #[test]
 fn an_empty_collection_spreads_over_all_servers_and_loses_nothing_while_its_vectors_move() {
     let mut cluster = Cluster::up_with(SERVERS, &["--move-rate", "2000"]);
-    let (http, vectors) = (cluster.http(0), Vectors::base(ROWS, 16));
+    let http = cluster.http(0);
+    let vectors = Vectors::base(ROWS, 16);
     http.create("photos", json!({"dim": 16})).ok();
     let rows: Vec<_> = vectors.rows().collect();
     rows.chunks(250).for_each(|batch| http.save("photos", batch.iter().copied()));
@@ -56,7 +57,8 @@ fn an_empty_collection_spreads_over_all_servers_and_loses_nothing_while_its_vect
 fn a_collection_that_began_empty_is_calibrated_and_then_meets_its_target_for_less_work() {
     const QUERIES: u64 = 200;
     let cluster = Cluster::up(3);
-    let (http, vectors) = (cluster.http(0), Vectors::base(ROWS, 16));
+    let http = cluster.http(0);
+    let vectors = Vectors::base(ROWS, 16);
     http.create("photos", json!({"dim": 16})).ok();
     let describe = || http.describe("photos").ok();
     let generous = describe();
@@ -81,7 +83,8 @@ fn a_collection_that_began_empty_is_calibrated_and_then_meets_its_target_for_les
 #[test]
 fn cells_merge_as_a_collection_empties_though_a_server_dies_and_is_replaced_meanwhile() {
     let mut cluster = Cluster::up_with(4, &["--move-rate", "100"]);
-    let (http, vectors) = (cluster.http(0), Vectors::base(ROWS, 16));
+    let http = cluster.http(0);
+    let vectors = Vectors::base(ROWS, 16);
     cluster.import("photos", &vectors, &[]);
     let cells = || http.describe("photos").ok()["cells"].as_u64().unwrap();
     let imported_cells = cells();
@@ -117,14 +120,16 @@ fn cells_merge_as_a_collection_empties_though_a_server_dies_and_is_replaced_mean
 fn rows_that_are_deleted_while_a_collection_is_calibrated_are_not_taken_for_misses() {
     const ROWS: u64 = 16_000;
     let cluster = Cluster::up(3);
-    let (http, vectors) = (cluster.http(0), Vectors::base(ROWS, 16));
+    let http = cluster.http(0);
+    let vectors = Vectors::base(ROWS, 16);
     http.create("photos", json!({"dim": 16})).ok();
     let generous = http.describe("photos").ok()["beam"].as_u64().unwrap();
     let rows: Vec<_> = vectors.rows().collect();
     rows.chunks(250).for_each(|batch| http.save("photos", batch.iter().copied()));
 
     // A seventh of the rows come and go, so half of those are absent at any time.
-    let (leaving, mut turn) = (Vec::from_iter(rows[..2400].chunks(300)), 0);
+    let leaving = Vec::from_iter(rows[..2400].chunks(300));
+    let mut turn = 0;
     eventually("it is calibrated", || {
         let ids: Vec<u64> = leaving[turn % 8].iter().map(|&(id, _)| id).collect();
         http.post("photos", "delete", json!({"ids": ids})).ok();

@@ -97,7 +97,8 @@ async fn a_stream_answers_each_tag_once_and_a_bad_search_spoils_no_other() {
         let outcome = answer.into_result().map(|reply| reply.hits[0].id).map_err(|e| e.code);
         assert_eq!(outcomes.insert(tag, outcome), None, "tag {tag} was answered twice");
     }
-    let (invalid, not_found) = (Err(ErrorCode::InvalidArgument), Err(ErrorCode::NotFound));
+    let invalid = Err(ErrorCode::InvalidArgument);
+    let not_found = Err(ErrorCode::NotFound);
     assert_eq!(
         outcomes,
         [(1, Ok(1)), (2, invalid), (3, invalid), (4, not_found), (5, Ok(2))].into()
@@ -106,7 +107,8 @@ async fn a_stream_answers_each_tag_once_and_a_bad_search_spoils_no_other() {
 
 #[tokio::test]
 async fn the_client_sends_each_search_to_a_server_that_holds_its_neighbourhood() {
-    let (cluster, vectors) = (Cluster::up(6), Vectors::base(24_000, 16));
+    let cluster = Cluster::up(6);
+    let vectors = Vectors::base(24_000, 16);
     cluster.import("c", &vectors, &[]);
     let client = Client::connect(cluster.url(0)).await.unwrap();
     client.prepare("c").await.unwrap();

@@ -40,7 +40,8 @@ fn each_format_gives_a_collection_with_its_own_vectors_and_ids() {
 
 #[test]
 fn one_graph_over_six_servers_finds_what_it_holds_and_hands_searches_off() {
-    let (cluster, vectors) = (Cluster::up(6), Vectors::base(30_000, 96));
+    let cluster = Cluster::up(6);
+    let vectors = Vectors::base(30_000, 96);
     cluster.import("c", &vectors, &[]);
     let report = cluster.check("c");
     assert_eq!(report["live"], 30_000);
@@ -62,7 +63,8 @@ fn one_graph_over_six_servers_finds_what_it_holds_and_hands_searches_off() {
 #[test]
 fn every_metric_and_datatype_reaches_the_target_recall_with_true_distances() {
     let cluster = Cluster::up(4);
-    let (vectors, queries) = (Vectors::base(12_000, 32), Vectors::queries(300, 32));
+    let vectors = Vectors::base(12_000, 32);
+    let queries = Vectors::queries(300, 32);
     for (name, metric, datatype, tolerance) in [
         ("l2", Metric::L2, "f32", 1e-5),
         ("l2", Metric::L2, "f16", 1e-2),
@@ -95,7 +97,8 @@ fn every_metric_and_datatype_reaches_the_target_recall_with_true_distances() {
 
 #[test]
 fn thousands_of_duplicates_are_all_reachable_and_hide_nothing_else() {
-    let (cluster, mut vectors) = (Cluster::up(4), Vectors::base(6000, 16));
+    let cluster = Cluster::up(4);
+    let mut vectors = Vectors::base(6000, 16);
     let copied = vectors.row(0).to_vec();
     vectors.values.extend(copied.repeat(5000));
     cluster.import("c", &vectors, &[]);

@@ -51,7 +51,8 @@ fn import(
     reached: impl Fn(&str) + Send + Sync,
 ) -> Result<ImportSummary, Error> {
     tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let (client, source) = (Client::pinned(url).await?, Arc::new(Source(rows)));
+        let client = Client::pinned(url).await?;
+        let source = Arc::new(Source(rows));
         client.import("c", ImportOptions::default(), source, |at| reached(at.stage)).await
     })
 }
@@ -72,7 +73,8 @@ fn wait_until_nothing_is_left(cluster: &Cluster) {
 #[test]
 fn a_bad_row_or_a_repeated_id_is_named_and_the_name_is_free_again_at_once() {
     let cluster = Cluster::up(3);
-    let (mut not_a_number, mut repeated) = (rows(4000), rows(4000));
+    let mut not_a_number = rows(4000);
+    let mut repeated = rows(4000);
     not_a_number.vectors[3900 * DIM + 5] = f32::NAN;
     repeated.ids[3900] = 12;
     for (rows, reason) in [

@@ -7,6 +7,7 @@ mod bench;
 mod export;
 mod growth;
 mod grpc;
+mod guide;
 mod harness;
 mod http;
 mod import;

@@ -76,7 +76,8 @@ fn a_detached_cluster_is_repaired_grown_stopped_and_started_with_its_data() {
 
 #[test]
 fn an_imported_collection_and_later_writes_survive_killing_every_server() {
-    let (mut cluster, vectors) = (Cluster::up(4), Vectors::base(10_000, 16));
+    let mut cluster = Cluster::up(4);
+    let vectors = Vectors::base(10_000, 16);
     let added = Vectors::queries(100, 16);
     cluster.import("c", &vectors, &[]);
     cluster.http(1).save("c", added.rows().map(|(row, vector)| (10_000 + row, vector)));
@@ -94,7 +95,8 @@ fn an_imported_collection_and_later_writes_survive_killing_every_server() {
 
 #[test]
 fn a_cluster_of_one_server_works_and_says_that_it_has_no_redundancy() {
-    let (cluster, vectors) = (Cluster::up(1), Vectors::base(5000, 16));
+    let cluster = Cluster::up(1);
+    let vectors = Vectors::base(5000, 16);
     cluster.import("c", &vectors, &[]);
     assert_eq!(hit_ids(&cluster.http(0).search("c", vectors.row(9), 1)), [9]);
     assert_eq!(cluster.check("c")["live"], 5000);
@@ -143,7 +145,8 @@ fn a_data_directory_of_another_format_is_refused_and_left_as_it_is() {
     let dir = cluster.servers()[0].data_dir.clone();
     let mut files = std::fs::read_dir(&dir).unwrap().map(|entry| entry.unwrap());
     let mark = files.find(|file| file.file_name().to_str().unwrap().starts_with("format-"));
-    let (ours, theirs) = (mark.unwrap().path(), dir.join("format-999"));
+    let ours = mark.unwrap().path();
+    let theirs = dir.join("format-999");
 
     std::fs::rename(&ours, &theirs).unwrap();
     let refusal = cluster.start().unwrap_err().to_string();

@@ -151,7 +151,8 @@ fn a_founder_that_founded_a_second_cluster_goes_back_when_its_own_returns() {
 fn a_server_restored_from_an_old_copy_never_answers_from_it() {
     let mut cluster = Cluster::up(3);
     let data = Data::import(&cluster);
-    let (dir, copy) = (data_dir(&cluster, 1), cluster.path("copy"));
+    let dir = data_dir(&cluster, 1);
+    let copy = cluster.path("copy");
     cluster.kill(1).unwrap();
     succeed(Command::new("cp").arg("-r").arg(&dir).arg(&copy));
     cluster.start().unwrap();
@@ -249,7 +250,8 @@ fn searches_and_writes_go_on_without_the_metadatas_majority_even_after_a_restart
     let address = cluster.servers()[5].address();
     eventually("it listens", || std::net::TcpStream::connect(address).is_ok());
 
-    let (http, point) = (cluster.http(5), json!({"points": [{"id": 7, "vector": [1.0]}]}));
+    let http = cluster.http(5);
+    let point = json!({"points": [{"id": 7, "vector": [1.0]}]});
     eventually("a write is saved", || {
         http.post("second", "upsert", point.clone()).text.contains("saved")
     });

@@ -35,7 +35,8 @@ fn shares_at_rest(http: &Http, servers: usize) -> Vec<usize> {
 fn write_and_search(http: &Http, vectors: &Vectors, stop: &AtomicBool) -> u64 {
     let mut moves = 0;
     while !stop.load(Relaxed) {
-        let (vector, new_id) = (vectors.row(moves % ROWS), moves + ROWS);
+        let vector = vectors.row(moves % ROWS);
+        let new_id = moves + ROWS;
         let deleted = http.post("c", "delete", json!({"ids": [moves]})).ok();
         assert_eq!(deleted["results"][0]["outcome"], "saved", "{deleted}");
         http.save("c", [(new_id, vector)]);
@@ -57,7 +58,8 @@ impl Drop for Stop<'_> {
 
 #[test]
 fn a_cluster_grows_from_three_servers_to_six_and_drains_one_with_no_request_failing() {
-    let (mut cluster, vectors) = (Cluster::up(3), Vectors::base(ROWS, 16));
+    let mut cluster = Cluster::up(3);
+    let vectors = Vectors::base(ROWS, 16);
     cluster.import("c", &vectors, &[]);
     let (http, stop) = (cluster.http(1), AtomicBool::new(false));
 
@@ -94,7 +96,8 @@ fn a_cluster_grows_from_three_servers_to_six_and_drains_one_with_no_request_fail
 
 #[test]
 fn a_dead_server_can_be_drained_but_never_one_of_the_last_three() {
-    let (mut cluster, vectors) = (Cluster::up(4), Vectors::base(ROWS, 16));
+    let mut cluster = Cluster::up(4);
+    let vectors = Vectors::base(ROWS, 16);
     cluster.import("c", &vectors, &[]);
     let http = cluster.http(0);
     http.send("POST", "/v1/servers/9/drain", "").fails(400, "no server with that id");

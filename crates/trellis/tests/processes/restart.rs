@@ -26,7 +26,8 @@ fn a_rolling_restart_under_load_fails_no_search_and_no_write() {
     cluster.import("c", &vectors, &[]);
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let client = runtime.block_on(Client::connect(cluster.url(0))).unwrap();
-    let (is_over, rounds) = (AtomicBool::new(false), AtomicU64::new(0));
+    let is_over = AtomicBool::new(false);
+    let rounds = AtomicU64::new(0);
 
     let work = || async {
         while !is_over.load(Relaxed) {

@@ -72,7 +72,8 @@ fn status(connection: impl Read + Write, call: &str, key: &str) -> u16 {
 
 #[tokio::test]
 async fn a_secured_cluster_imports_writes_searches_and_rebuilds() {
-    let (mut cluster, vectors) = (Cluster::up_secured(4), Vectors::base(12_000, 16));
+    let mut cluster = Cluster::up_secured(4);
+    let vectors = Vectors::base(12_000, 16);
     cluster.import("c", &vectors, &[]);
     cluster.kill(3).unwrap();
     fs::remove_dir_all(&cluster.servers()[3].data_dir).unwrap();
@@ -147,7 +148,8 @@ fn client_certificate(cluster: &Cluster) -> PathBuf {
     let issuer = Issuer::new(authority, KeyPair::from_pem(&authority_key).unwrap());
     let mut params = CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
     params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
-    let (dir, key) = (cluster.path("certs"), KeyPair::generate().unwrap());
+    let dir = cluster.path("certs");
+    let key = KeyPair::generate().unwrap();
     fs::write(dir.join("cert.pem"), params.signed_by(&key, &issuer).unwrap().pem()).unwrap();
     fs::write(dir.join("key.pem"), key.serialize_pem()).unwrap();
     dir
@@ -157,7 +159,8 @@ fn client_certificate(cluster: &Cluster) -> PathBuf {
 fn only_a_server_of_the_cluster_may_speak_as_one() {
     let cluster = Cluster::up_secured(1);
     succeed(trellis(["certs", "127.0.0.1", "--dir"]).arg(cluster.path("foreign")));
-    let (foreign, client) = (cluster.path("foreign/127.0.0.1"), client_certificate(&cluster));
+    let foreign = cluster.path("foreign/127.0.0.1");
+    let client = client_certificate(&cluster);
     assert_eq!(status(tls(&cluster, Some(&client)), "GET /v1/cluster", ""), 401);
 
     for prefix in PEER_PREFIXES {

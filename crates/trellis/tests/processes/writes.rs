@@ -96,13 +96,16 @@ fn with_client<T>(url: &str, work: impl AsyncFnOnce(Client) -> T) -> T {
 #[test]
 fn killing_every_server_under_write_load_loses_nothing_saved_and_damages_nothing() {
     let mut cluster = Cluster::up(SERVERS);
-    let (imported, fresh) = (Vectors::base(IMPORTED, DIM), Vectors::queries(IMPORTED, DIM));
+    let imported = Vectors::base(IMPORTED, DIM);
+    let fresh = Vectors::queries(IMPORTED, DIM);
     cluster.import("c", &imported, &[]);
     let urls: Vec<_> = (0..SERVERS).map(|server| cluster.url(server).to_owned()).collect();
     let mut writers: Vec<_> = (0..WRITERS).map(|number| Writer::new(number, &imported)).collect();
 
     for _ in 0..KILLS {
-        let (saved, killed, fresh) = (&AtomicUsize::new(0), &AtomicBool::new(false), &fresh);
+        let saved = &AtomicUsize::new(0);
+        let killed = &AtomicBool::new(false);
+        let fresh = &fresh;
         std::thread::scope(|scope| {
             for (writer, url) in writers.iter_mut().zip(urls.iter().cycle()) {
                 scope.spawn(move || {

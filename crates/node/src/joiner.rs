@@ -36,13 +36,9 @@ pub struct Joiner {
 
 impl Joiner {
     pub fn new(config: Arc<Config>, may_found: bool, now: Moment) -> Self {
+        let others = config.join.iter().filter(|&door| *door != config.server.endpoint);
         Self {
-            doors: config
-                .join
-                .iter()
-                .filter(|&door| *door != config.server.endpoint)
-                .cloned()
-                .collect(),
+            doors: others.cloned().collect(),
             knockers: BTreeSet::new(),
             knock_at: now,
             found_at: if may_found { now + LISTEN_BEFORE_FOUNDING } else { Moment::NEVER },
@@ -82,9 +78,11 @@ impl Joiner {
             tracing::info!(cluster = %enrolment.metadata.cluster, id = %enrolment.server, "joined");
             return Some(enrolment);
         }
-        if now >= self.found_at && 2 * (self.knockers.len() + 1) > self.config.join.len() {
+        let most_have_no_cluster = 2 * (self.knockers.len() + 1) > self.config.join.len();
+        if now >= self.found_at && most_have_no_cluster {
             let (metadata, server) = Metadata::found(ClusterId(seed), self.config.server.clone());
-            tracing::info!(cluster = %metadata.cluster, "no cluster claims this server; founding one");
+            let cluster = metadata.cluster;
+            tracing::info!(%cluster, "no cluster claims this server; founding one");
             return Some(Enrolment { server, metadata: Arc::new(metadata) });
         }
         if now >= self.knock_at {
@@ -94,7 +92,11 @@ impl Joiner {
         }
         if now >= self.complain_at {
             self.complain_at = now + COMPLAIN_EVERY;
-            tracing::warn!(asking = ?self.doors, "no cluster has taken this server in yet; check --join, and that others can reach {}", self.config.server.endpoint);
+            tracing::warn!(
+                asking = ?self.doors,
+                "no cluster has taken this server in yet; check --join, and that others can reach {}",
+                self.config.server.endpoint,
+            );
         }
         None
     }

@@ -20,7 +20,7 @@ pub struct Node {
     config: Arc<Config>,
     disk: Arc<dyn Disk>,
     seed: u64,
-    stage: Stage,
+    state: State,
     outputs: Vec<Output>,
     running_jobs: usize,
     /// Never once the disk has been seen to hold anything.
@@ -28,7 +28,7 @@ pub struct Node {
     shutting_down: bool,
 }
 
-enum Stage {
+enum State {
     Joining(Joiner),
     Member(Box<Member>),
     /// The disk will be read again at this time, or once the last job has stopped touching it.
@@ -53,7 +53,7 @@ impl Node {
             config: Arc::new(config),
             disk,
             seed,
-            stage: Stage::Recovering,
+            state: State::Recovering,
             outputs: Vec::new(),
             running_jobs: 0,
             may_found: false,
@@ -71,14 +71,14 @@ impl Node {
             self.running_jobs -= 1;
         }
         self.shutting_down |= matches!(input, Input::Shutdown);
-        match (&mut self.stage, input) {
-            (Stage::Member(member), input) => member.handle(input, now),
-            (Stage::Joining(joiner), Input::Message(bytes)) => joiner.handle_message(&bytes),
-            (Stage::Recovering, Input::Done(Done(Sequel::Recovered(result)))) => match *result {
+        match (&mut self.state, input) {
+            (State::Member(member), input) => member.handle(input, now),
+            (State::Joining(joiner), Input::Message(bytes)) => joiner.handle_message(&bytes),
+            (State::Recovering, Input::Done(Done(Sequel::Recovered(result)))) => match *result {
                 Ok(recovered) => self.start(recovered, now),
                 Err(error) => {
                     tracing::error!("cannot use the data directory: {error}");
-                    self.stage = Stage::Resting { until: now + RETRY_DISK_AFTER };
+                    self.state = State::Resting { until: now + RETRY_DISK_AFTER };
                 }
             },
             (_, Input::Request(id, _)) => {
@@ -90,34 +90,34 @@ impl Node {
 
     /// Ends a turn: runs the timers that are due, and returns all that the inputs so far call for.
     pub fn poll(&mut self, now: Moment) -> Vec<Output> {
-        if self.shutting_down && !matches!(self.stage, Stage::Member(_) | Stage::Stopped) {
-            self.stage = Stage::Stopping;
+        if self.shutting_down && !matches!(self.state, State::Member(_) | State::Stopped) {
+            self.state = State::Stopping;
         }
         let is_idle = self.running_jobs == 0;
-        match &mut self.stage {
-            Stage::Joining(joiner) => {
+        match &mut self.state {
+            State::Joining(joiner) => {
                 if let Some(enrolment) = joiner.poll(self.seed, now, &mut self.outputs) {
                     self.recover(Some(enrolment), now);
                 }
             }
-            Stage::Member(member) => {
+            State::Member(member) => {
                 if let Some(ending) = member.poll(now, &mut self.outputs) {
                     self.outputs.extend([Output::Standing(None), Output::View(Arc::default())]);
-                    self.stage = match ending {
-                        Ending::Left => Stage::Stopping,
-                        Ending::LogFailed => Stage::Resting { until: now + RETRY_DISK_AFTER },
+                    self.state = match ending {
+                        Ending::Left => State::Stopping,
+                        Ending::LogFailed => State::Resting { until: now + RETRY_DISK_AFTER },
                         Ending::Claimed => {
-                            Stage::Joining(Joiner::new(self.config.clone(), false, now))
+                            State::Joining(Joiner::new(self.config.clone(), false, now))
                         }
                     };
                 }
             }
-            Stage::Resting { until } if is_idle && now >= *until => self.recover(None, now),
-            Stage::Stopping if is_idle => {
-                self.stage = Stage::Stopped;
+            State::Resting { until } if is_idle && now >= *until => self.recover(None, now),
+            State::Stopping if is_idle => {
+                self.state = State::Stopped;
                 self.outputs.push(Output::Stopped);
             }
-            Stage::Resting { .. } | Stage::Recovering | Stage::Stopping | Stage::Stopped => {}
+            State::Resting { .. } | State::Recovering | State::Stopping | State::Stopped => {}
         }
         self.running_jobs += self.outputs.iter().filter(|o| matches!(o, Output::Job(_))).count();
         std::mem::take(&mut self.outputs)
@@ -125,12 +125,12 @@ impl Node {
 
     /// When to poll again if no input comes.
     pub fn next_timeout(&self) -> Moment {
-        match &self.stage {
-            Stage::Joining(joiner) => joiner.next_timeout(),
-            Stage::Member(member) => member.next_timeout(),
-            Stage::Resting { until } if self.running_jobs == 0 => *until,
-            Stage::Stopping if self.running_jobs == 0 => Moment::ZERO,
-            Stage::Resting { .. } | Stage::Recovering | Stage::Stopping | Stage::Stopped => {
+        match &self.state {
+            State::Joining(joiner) => joiner.next_timeout(),
+            State::Member(member) => member.next_timeout(),
+            State::Resting { until } if self.running_jobs == 0 => *until,
+            State::Stopping if self.running_jobs == 0 => Moment::ZERO,
+            State::Resting { .. } | State::Recovering | State::Stopping | State::Stopped => {
                 Moment::NEVER
             }
         }
@@ -139,11 +139,11 @@ impl Node {
     fn start(&mut self, recovered: Option<Recovered>, now: Moment) {
         self.may_found &= recovered.is_none();
         let config = self.config.clone();
-        self.stage = match recovered {
+        self.state = match recovered {
             Some(recovered) => {
-                Stage::Member(Box::new(Member::new(config, self.disk.clone(), recovered, now)))
+                State::Member(Box::new(Member::new(config, self.disk.clone(), recovered, now)))
             }
-            None => Stage::Joining(Joiner::new(config, self.may_found, now)),
+            None => State::Joining(Joiner::new(config, self.may_found, now)),
         };
     }
 
@@ -153,8 +153,10 @@ impl Node {
             // The jobs of a member that has just ended. The cluster will welcome this server again.
             return;
         }
-        let (config, disk, seed) = (self.config.clone(), self.disk.clone(), self.next_seed());
-        self.stage = Stage::Recovering;
+        let config = self.config.clone();
+        let disk = self.disk.clone();
+        let seed = self.next_seed();
+        self.state = State::Recovering;
         self.outputs.push(Output::Job(Job::new(Lane::Log, move || {
             let begun = enrolment.map_or(Ok(()), |enrolment| enrolment.begin(&disk));
             let recover = |()| enrolment::recover(&config, &disk, seed, now);

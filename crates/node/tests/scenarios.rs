@@ -319,7 +319,8 @@ fn a_lone_server_with_a_damaged_log_refuses_to_start_rather_than_start_empty() {
 
 #[test]
 fn a_server_whose_memory_is_full_refuses_new_vectors_but_still_deletes() {
-    let (mut cluster, mut small) = (Cluster::default(), config("a"));
+    let mut cluster = Cluster::default();
+    let mut small = config("a");
     small.server.memory_bytes = 100_000;
     cluster.start("a", small, Arc::default());
     cluster.until_ready("a");
@@ -364,7 +365,8 @@ fn a_message_that_is_cut_short_or_from_another_cluster_changes_nothing() {
 
     let mut cluster = Cluster::of(&["a", "b"]);
     let collection = cluster.create();
-    let (before, own) = (cluster.metadata("b").clone(), cluster.sent.clone());
+    let before = cluster.metadata("b").clone();
+    let own = cluster.sent.clone();
     let cut_short =
         own.iter().flat_map(|message| (0..message.len()).map(|len| message.slice(..len)));
     for message in cut_short.chain(other.sent) {

@@ -53,7 +53,8 @@ impl Member {
     pub(super) fn handle_welcome(&mut self, metadata: &Metadata) {
         let is_listed = metadata.server_at(&self.cx.config.server.endpoint).is_some();
         if is_listed && metadata.cluster != self.metadata.cluster && self.is_unused_cluster() {
-            tracing::warn!(cluster = %metadata.cluster, "a cluster claims this server; going back to it");
+            let cluster = metadata.cluster;
+            tracing::warn!(%cluster, "a cluster claims this server; going back to it");
             self.ending = Some(Ending::Claimed);
         }
     }

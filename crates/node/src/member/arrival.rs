@@ -66,8 +66,8 @@ impl Member {
             return;
         }
         let others = placement.iter().copied().filter(|&server| self.roster.is_up(server));
-        let (sources, mut wanted) =
-            (std::iter::once(from).chain(others), blobs_of(&arrival.checkpoint().1));
+        let sources = std::iter::once(from).chain(others);
+        let mut wanted = blobs_of(&arrival.checkpoint().1);
         // A replica that has only fallen behind shares its largest blobs with its peers. They need
         // no more reading through than at any restart.
         if let Some(replica) = self.replicas.all.get(&id).filter(|r| !r.damage.is_known()) {
@@ -103,7 +103,8 @@ impl Member {
         let kept_until = self.groups.status(id).map_or(index, |status| status.applied.max(index));
         let replica = self.replicas.all.entry(id).or_default();
         replica.checkpoints.push((kept_until, manifest));
-        (replica.damage, replica.is_checkpoint_wanted) = (Damage::default(), is_loan);
+        replica.damage = Damage::default();
+        replica.is_checkpoint_wanted = is_loan;
         self.start_replica(id, index, stored);
     }
 
@@ -114,7 +115,8 @@ impl Member {
                 self.groups.create(id, &origin.founders, origin.manifest.clone())
             }
             Arrival::Snapshot(snapshot) => {
-                tracing::info!(partition = %id, index = snapshot.checkpoint.index, "installing a snapshot");
+                let index = snapshot.checkpoint.index;
+                tracing::info!(partition = %id, index, "installing a snapshot");
                 self.groups.install(snapshot)
             }
             Arrival::Loan { index, .. } => {

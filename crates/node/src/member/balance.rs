@@ -59,7 +59,8 @@ impl Member {
             let partitions = open.layout.partitions.clone();
             let placement =
                 partitions.iter().map(|&id| self.metadata.placement(id).to_vec()).collect();
-            let (router, owners) = (open.layout.router.clone(), open.cells.to_vec());
+            let router = open.layout.router.clone();
+            let owners = open.cells.to_vec();
             Some((partitions, Plan { router, owners, placement }))
         };
         self.metadata.visible_collections().map(plan).collect()

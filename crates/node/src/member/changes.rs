@@ -1,14 +1,12 @@
-//! Changes to the metadata: how any server proposes one, and how the keepers commit it.
+//! Changes to the metadata: how any server proposes one, and learns what became of it.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+use std::sync::Weak;
 use std::time::Duration;
 
 use bytes::Bytes;
-use trellis_cluster::{
-    Command, METADATA_GROUP, Origin, Outcome, Registry, Settings, Ticket, planner,
-};
-use trellis_consensus::{Output as Event, Urgency};
+use trellis_cluster::{Command, METADATA_GROUP, Origin, Outcome, Settings, Ticket, planner};
+use trellis_consensus::Urgency;
 use trellis_store::Manifest;
 use trellis_types::{Moment, PartitionId, ServerId};
 
@@ -22,9 +20,6 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(8);
 const MAX_PROPOSALS: usize = 256;
 
 pub struct Changes {
-    /// Present on a keeper.
-    registry: Option<Registry>,
-    is_checkpoint_wanted: bool,
     next_ticket: Ticket,
     proposals: BTreeMap<Ticket, Proposal>,
     /// The imports that this run of the server began, and whether each is still being driven.
@@ -44,8 +39,6 @@ struct Proposal {
 impl Changes {
     pub fn new(server: ServerId, seed: u64) -> Self {
         Self {
-            registry: None,
-            is_checkpoint_wanted: false,
             next_ticket: Ticket { server, number: seed },
             proposals: BTreeMap::new(),
             imports: BTreeMap::new(),
@@ -53,7 +46,6 @@ impl Changes {
     }
 }
 
-/// Any server's side.
 impl Member {
     pub(super) fn create_collection(&mut self, request: RequestId, settings: Settings) {
         let placement = planner::place_new(&self.metadata, self);
@@ -163,7 +155,7 @@ impl Member {
         due.into_iter().for_each(|message| self.tell(leader, message));
     }
 
-    fn tell(&mut self, to: ServerId, message: MetadataMessage) {
+    pub(super) fn tell(&mut self, to: ServerId, message: MetadataMessage) {
         if to == self.cx.me {
             self.handle_metadata_message(to, message);
         } else {
@@ -192,13 +184,10 @@ impl Member {
     /// A proposer is answered once its own metadata shows the change, so that it can build on it.
     pub(super) fn answer_decided_proposals(&mut self) {
         let version = self.metadata.version;
-        let shown =
-            |proposal: &Proposal| proposal.decided.filter(|&(_, shown_by)| shown_by <= version);
-        let done: Vec<_> = self
-            .changes
-            .proposals
-            .extract_if(.., |_, proposal| shown(proposal).is_some())
-            .collect();
+        let is_shown = |_: &Ticket, proposal: &mut Proposal| {
+            proposal.decided.is_some_and(|(_, shown_by)| shown_by <= version)
+        };
+        let done: Vec<_> = self.changes.proposals.extract_if(.., is_shown).collect();
         for (_, proposal) in done {
             let reply = match proposal.decided.expect("it was shown").0 {
                 Ok(collection) => Reply::Changed { collection, version },
@@ -218,9 +207,8 @@ impl Member {
     pub(super) fn abort_abandoned_imports(&mut self) {
         self.changes.imports.retain(|_, importer| importer.strong_count() > 0);
         for (&id, collection) in &self.metadata.clone().collections {
-            if collection.importer.is_some_and(|by| {
-                by.server == self.cx.me && !self.changes.imports.contains_key(&by)
-            }) {
+            let own = collection.importer.filter(|ticket| ticket.server == self.cx.me);
+            if own.is_some_and(|ticket| !self.changes.imports.contains_key(&ticket)) {
                 self.propose_unasked(Command::Abort(id));
             }
         }
@@ -249,69 +237,6 @@ impl Member {
                 tracing::info!(?command, "planned");
                 self.propose(None, command);
             }
-        }
-    }
-}
-
-/// A keeper's side. The registry is small, so a checkpoint's manifest is the registry itself.
-impl Member {
-    /// Starts the registry from the log, or else founds it if this server has founded the cluster.
-    pub(super) fn open_registry(&mut self) {
-        if self.metadata.version == 0 {
-            let manifest = wire::encode(&Registry::new(self.metadata.clone()));
-            self.groups.create(METADATA_GROUP, &[(self.cx.me, self.groups.life())], manifest);
-        }
-        let checkpoint = self.groups.checkpoints().find(|&(group, _)| group == METADATA_GROUP);
-        match checkpoint.map(|(_, checkpoint)| wire::decode(&checkpoint.manifest)) {
-            Some(Some(registry)) => self.set_registry(registry),
-            Some(None) => self.groups.retire(METADATA_GROUP),
-            None => {}
-        }
-    }
-
-    pub(super) fn handle_registry_event(&mut self, event: Event) {
-        match event {
-            Event::Apply { data, .. } => self.apply_change(&data),
-            Event::CheckpointWanted { .. } => self.changes.is_checkpoint_wanted = true,
-            Event::Fetch { snapshot, .. } => {
-                if let Some(registry) = wire::decode(&snapshot.checkpoint.manifest)
-                    && self.groups.install(snapshot)
-                {
-                    self.set_registry(registry);
-                }
-            }
-            Event::Removed { .. } => self.changes.registry = None,
-            _ => {}
-        }
-    }
-
-    pub(super) fn checkpoint_registry(&mut self) {
-        if std::mem::take(&mut self.changes.is_checkpoint_wanted)
-            && let (Some(registry), Some(mark)) =
-                (&self.changes.registry, self.groups.mark(METADATA_GROUP))
-        {
-            self.groups.checkpointed(mark, wire::encode(registry));
-        }
-    }
-
-    fn set_registry(&mut self, registry: Registry) {
-        self.offer_metadata(Arc::clone(registry.metadata()));
-        self.groups.set_replicas(METADATA_GROUP, &self.metadata.keepers, &[]);
-        self.changes.registry = Some(registry);
-    }
-
-    fn apply_change(&mut self, entry: &[u8]) {
-        let (Some(registry), Some((ticket, command))) =
-            (&mut self.changes.registry, wire::decode(entry))
-        else {
-            return;
-        };
-        let outcome = registry.apply(ticket, command);
-        let metadata = registry.metadata().clone();
-        let decided = MetadataMessage::Decided { ticket, outcome, version: metadata.version };
-        self.offer_metadata(metadata);
-        if self.groups.leader(METADATA_GROUP) == Some(self.cx.me) {
-            self.tell(ticket.server, decided);
         }
     }
 }

@@ -52,8 +52,8 @@ impl Member {
     pub(super) fn open_collections(&mut self) {
         for (&id, collection) in &self.metadata.clone().collections {
             let Some(layout) = &collection.layout else { continue };
-            if self.collections.open.get(&id).is_some_and(|open| open.layout.stage == layout.stage)
-            {
+            let open = self.collections.open.get(&id);
+            if open.is_some_and(|open| open.layout.stage == layout.stage) {
                 continue;
             }
             let importer = collection.importer.map(|ticket| ticket.server);
@@ -96,21 +96,17 @@ impl Member {
         let sources = source.into_iter().chain(self.roster.pulses().map(|(server, _)| server));
         let purpose = if suspect.contains(&id) { Purpose::Repair } else { Purpose::Start };
         let owner = Metadata::router_owner(id);
-        self.transfers.fetch(
-            &mut self.cx,
-            owner,
-            vec![blob],
-            sources,
-            purpose,
-            move |member, _| {
-                let blobs = member.cx.blobs(owner);
-                let read = move || wire::decode::<Router>(&blobs.read(&blob).ok()?);
-                member.cx.spawn(Lane::Transfer, read, move |member, router| {
-                    member.handle_router(id, blob, router)
-                });
-            },
-        );
+        // A fetch that fails shows when the blob cannot be read.
+        let then = move |member: &mut Self, _| member.read_router(id, blob);
+        self.transfers.fetch(&mut self.cx, owner, vec![blob], sources, purpose, then);
         None
+    }
+
+    fn read_router(&mut self, id: CollectionId, blob: BlobId) {
+        let blobs = self.cx.blobs(Metadata::router_owner(id));
+        let read = move || wire::decode::<Router>(&blobs.read(&blob).ok()?);
+        let then = move |member: &mut Self, router| member.handle_router(id, blob, router);
+        self.cx.spawn(Lane::Transfer, read, then);
     }
 
     fn handle_router(&mut self, id: CollectionId, blob: BlobId, router: Option<Router>) {
@@ -160,9 +156,8 @@ impl Member {
         });
         tracing::info!(collection = %id, stage = ?layout.stage, "using a layout");
         self.partitions.add_collection(layout.clone());
-        self.collections
-            .open
-            .insert(id, Open { layout, space: Arc::new(Space::new(schema)), cells });
+        let space = Arc::new(Space::new(schema));
+        self.collections.open.insert(id, Open { layout, space, cells });
         self.is_stale = true;
 
         let in_use = self.routers_in_use(id);

@@ -89,7 +89,8 @@ impl Member {
         let save = move || (enrolment.save(&disk), enrolment.metadata);
         self.cx.spawn(Lane::Quick, save, |member, (result, metadata)| {
             // A server with a full disk must still learn of the deletion that will make room.
-            (member.gossip.is_saving, member.gossip.is_unsaved) = (false, result.is_err());
+            member.gossip.is_saving = false;
+            member.gossip.is_unsaved = result.is_err();
             if metadata.version > member.metadata.version {
                 member.adopt(metadata);
             }

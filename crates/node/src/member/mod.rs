@@ -1,5 +1,18 @@
 //! A server that belongs to a cluster. This file holds its turn: what each input is passed to, and
 //! the order in which the work is then done.
+//!
+//! A member stands between the Raft [`Groups`] and the write path's [`Partitions`], and does all
+//! that those two leave to their host. Each other file adds one duty to [`Member`]:
+//!
+//! | For | Read |
+//! |---|---|
+//! | talking to peers | `dispatch`, `post`, `detours`, `roster` |
+//! | coming and going | `admission`, `departure` |
+//! | the metadata | `changes`, `keeper`, `gossip`, `collections` |
+//! | a replica's life | `replicas`, `arrival`, `transfer`, `leadership` |
+//! | the disk | `log_writer`, `upkeep`, `scrub`, `repair` |
+//! | what the metadata's leader decides | `balance`, `heat`, `growth` |
+//! | what others see | `publish`, `survey`, `status` |
 
 mod admission;
 mod arrival;
@@ -13,6 +26,7 @@ mod dispatch;
 mod gossip;
 mod growth;
 mod heat;
+mod keeper;
 mod leadership;
 mod log_writer;
 mod post;
@@ -21,6 +35,7 @@ mod repair;
 mod replicas;
 mod roster;
 mod scrub;
+mod status;
 mod survey;
 mod transfer;
 mod upkeep;
@@ -40,6 +55,7 @@ use self::collections::Collections;
 use self::context::Context;
 use self::gossip::Gossip;
 use self::growth::Grower;
+use self::keeper::Keeper;
 use self::log_writer::LogWriter;
 use self::post::Post;
 use self::publish::Published;
@@ -75,6 +91,7 @@ pub struct Member {
     log: LogWriter,
     gossip: Gossip,
     changes: Changes,
+    keeper: Keeper,
     roster: Roster,
     collections: Collections,
     replicas: Replicas,
@@ -119,6 +136,7 @@ impl Member {
             log: LogWriter::new(log),
             gossip: Gossip::new(metadata.clone()),
             changes: Changes::new(me, seed),
+            keeper: Keeper::default(),
             roster: Roster::new(now),
             collections: Collections::default(),
             replicas: Replicas::recover(&groups),

@@ -216,7 +216,8 @@ mod tests {
         receiver.receive(&header(&mut sender, 0));
         sender.receive(&header(&mut receiver, 1));
 
-        let (first, second) = (header(&mut sender, 0), header(&mut sender, 0));
+        let first = header(&mut sender, 0);
+        let second = header(&mut sender, 0);
         assert!(receiver.receive(&second) && receiver.receive(&first));
         assert!(!receiver.receive(&second) && !receiver.receive(&first));
         assert!(!post(0, 11).receive(&second));

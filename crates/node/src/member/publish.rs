@@ -72,7 +72,8 @@ impl Member {
         let local =
             partitions.iter().filter_map(|&id| Some((id, self.partitions.index(id)?.clone())));
         let settings = &self.metadata.collections[&id];
-        let (tuning, target_recall) = (settings.tuning_in_force(), settings.target_recall);
+        let tuning = settings.tuning_in_force();
+        let target_recall = settings.target_recall;
         Collection { layout, tuning, target_recall, local: local.collect() }
     }
 

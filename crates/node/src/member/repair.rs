@@ -43,7 +43,8 @@ impl Replica {
     /// Stops keeping entries for a loan. Those of a replica that is not loaded are needed anyway.
     fn forget_loan(&mut self) {
         if self.stage == Stage::Current {
-            (self.backlog, self.backlog_after) = (VecDeque::new(), None);
+            self.backlog = VecDeque::new();
+            self.backlog_after = None;
         }
     }
 }
@@ -78,7 +79,8 @@ impl Member {
 
     pub(super) fn repair_replicas(&mut self) {
         for id in self.replicas.those(|replica| replica.damage.is_known()) {
-            let (damage, now) = (&self.replicas.all[&id].damage, self.cx.now);
+            let damage = &self.replicas.all[&id].damage;
+            let now = self.cx.now;
             if self.replicas.chores.contains_key(&id) {
                 continue;
             }
@@ -118,7 +120,8 @@ impl Member {
                 let Some(replica) = self.replicas.all.get_mut(&partition) else { return };
                 match self.groups.checkpoints().find(|&(group, _)| group == partition) {
                     Some((_, checkpoint)) if checkpoint.index >= at_least => {
-                        let (index, manifest) = (checkpoint.index, checkpoint.manifest.clone());
+                        let index = checkpoint.index;
+                        let manifest = checkpoint.manifest.clone();
                         self.cx.send(
                             from,
                             Message::Loan(LoanMessage::Offer { partition, index, manifest }),
@@ -149,8 +152,9 @@ impl Member {
 
     fn mend(&mut self, id: PartitionId) {
         self.replicas.begin(id, Chore::Mend);
-        let (disk, blobs, all) =
-            (self.cx.disk.clone(), self.cx.blobs(id), self.replicas.all[&id].blobs());
+        let disk = self.cx.disk.clone();
+        let blobs = self.cx.blobs(id);
+        let all = self.replicas.all[&id].blobs();
         let find_wounds = move || -> Vec<Wound> {
             let damaged = all.into_iter().filter(|blob| !is_sound(&blobs, blob));
             damaged.map(|blob| (blob, disk.open(&blob.file_name()).ok())).collect()
@@ -175,7 +179,8 @@ impl Member {
             member.replicas.chores.remove(&id);
             let Some(replica) = member.replicas.all.get_mut(&id) else { return };
             let pause = (2 * replica.damage.mend_pause).clamp(FIRST_MEND_PAUSE, LONGEST_MEND_PAUSE);
-            (replica.damage.mend_at, replica.damage.mend_pause) = (member.cx.now + pause, pause);
+            replica.damage.mend_at = member.cx.now + pause;
+            replica.damage.mend_pause = pause;
             if unhealed == 0 {
                 tracing::info!(partition = %id, "the replica's files are sound again");
                 replica.damage.is_known = false;

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use trellis_cluster::METADATA_GROUP;
 use trellis_consensus::{Groups, Output as Event};
 use trellis_replica::{Layout, Stored};
 use trellis_store::{BlobId, Error, Manifest};
@@ -26,9 +27,12 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 pub enum Chore {
     /// Fetching and reading a checkpoint from another server.
     Arrive,
+    /// Reading its own checkpoint into memory.
     Load,
     Checkpoint,
+    /// Removing the blobs that no checkpoint needs.
     Collect,
+    /// Replacing damaged blobs.
     Mend,
 }
 
@@ -72,19 +76,14 @@ pub enum Stage {
 impl Replicas {
     pub fn recover(groups: &Groups) -> Self {
         let mut replicas = Self::default();
-        for (id, checkpoint) in
-            groups.checkpoints().filter(|&(id, _)| id != trellis_cluster::METADATA_GROUP)
-        {
-            let checkpoints = vec![(checkpoint.index, checkpoint.manifest.clone())];
-            replicas.all.insert(
-                id,
-                Replica {
-                    checkpoints,
-                    backlog_after: Some(checkpoint.index),
-                    has_garbage: true,
-                    ..Replica::default()
-                },
-            );
+        for (id, checkpoint) in groups.checkpoints().filter(|&(id, _)| id != METADATA_GROUP) {
+            let replica = Replica {
+                checkpoints: vec![(checkpoint.index, checkpoint.manifest.clone())],
+                backlog_after: Some(checkpoint.index),
+                has_garbage: true,
+                ..Replica::default()
+            };
+            replicas.all.insert(id, replica);
             replicas.founded.insert(id);
         }
         replicas
@@ -131,7 +130,8 @@ impl Member {
             return self.receive(id, from, Arrival::Snapshot(snapshot));
         }
         let Some(replica) = self.replicas.all.get_mut(&id) else { return };
-        let (is_current, now) = (replica.stage == Stage::Current, self.cx.now);
+        let is_current = replica.stage == Stage::Current;
+        let now = self.cx.now;
         match event {
             Event::Apply { index, data, .. } => {
                 if is_current {
@@ -148,7 +148,8 @@ impl Member {
                 }
             }
             Event::Deposed { .. } => {
-                (replica.leads, replica.settled) = (false, 0);
+                replica.leads = false;
+                replica.settled = 0;
                 self.partitions.handle_deposed(id);
             }
             Event::Settled { index, .. } => {
@@ -269,7 +270,8 @@ impl Member {
             return;
         };
         replica.backlog.retain(|&(entry, _)| entry > index);
-        (replica.stage, replica.backlog_after) = (Stage::Replaying, None);
+        replica.stage = Stage::Replaying;
+        replica.backlog_after = None;
         self.partitions.start(layout.collection, id, index, stored);
         self.groups.set_replicas(id, self.metadata.placement(id), self.metadata.readers(id));
         self.replicas.founded.insert(id);
@@ -289,7 +291,8 @@ impl Member {
             if !replica.backlog.is_empty() {
                 continue;
             }
-            (replica.stage, replica.backlog) = (Stage::Current, VecDeque::new());
+            replica.stage = Stage::Current;
+            replica.backlog = VecDeque::new();
             self.is_stale = true;
             if let Some(index) = self.partitions.index(id) {
                 index.set_lease_until(replica.lease_until);

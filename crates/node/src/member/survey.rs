@@ -1,15 +1,14 @@
-//! Status: one server asks all the others how they are, so that heartbeats need not carry that.
+//! For a status, one server asks all the others how they are, so that heartbeats need not say.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use trellis_cluster::planner::Health;
-use trellis_cluster::{METADATA_GROUP, REPLICAS};
 use trellis_types::{Moment, PartitionId, ServerId};
 
 use super::Member;
 use crate::wire::{Message, ReplicaSummary, Summary};
-use crate::{PartitionStatus, Reply, RequestId, ServerStatus, Status};
+use crate::{Reply, RequestId};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -45,44 +44,51 @@ impl Surveys {
         }
     }
 
+    pub fn last_count(&self, partition: PartitionId) -> u64 {
+        self.counts.get(&partition).copied().unwrap_or(0)
+    }
+
     pub fn take_requests(&mut self) -> impl Iterator<Item = RequestId> {
-        self.current
-            .take()
-            .into_iter()
-            .flat_map(|survey| survey.requests)
-            .chain(self.queued.drain(..))
+        let current = self.current.take().map(|survey| survey.requests);
+        current.into_iter().flatten().chain(self.queued.drain(..))
     }
 }
 
 impl Member {
     pub(super) fn poll_surveys(&mut self) {
-        loop {
-            let now = self.cx.now;
-            if let Some(mut survey) =
-                self.surveys.current.take_if(|s| s.awaited.is_empty() || now >= s.deadline)
-            {
-                survey.summaries.insert(self.cx.me, self.summary());
-                let status = self.status(&survey.summaries);
-                self.surveys.counts = status.partitions.iter().map(|p| (p.id, p.count)).collect();
-                for request in survey.requests {
-                    self.cx.reply(request, Reply::Status(status.clone()));
-                }
-            }
-            if self.surveys.current.is_some() || self.surveys.queued.is_empty() {
-                return;
-            }
-            let round = self.surveys.round.wrapping_add(1);
-            let up = self.roster.pulses().map(|(server, _)| server);
-            let awaited: BTreeSet<_> = up.filter(|&server| server != self.cx.me).collect();
-            awaited.iter().for_each(|&server| self.cx.send(server, Message::Survey { round }));
-            let requests = std::mem::take(&mut self.surveys.queued);
-            let survey = Survey {
-                requests,
-                deadline: now + ANSWER_TIMEOUT,
-                awaited,
-                summaries: BTreeMap::new(),
-            };
-            (self.surveys.round, self.surveys.current) = (round, Some(survey));
+        self.end_survey_if_over();
+        if self.surveys.current.is_none() && !self.surveys.queued.is_empty() {
+            self.begin_survey();
+            // There may be nobody to wait for.
+            self.end_survey_if_over();
+        }
+    }
+
+    fn begin_survey(&mut self) {
+        let round = self.surveys.round.wrapping_add(1);
+        let up = self.roster.pulses().map(|(server, _)| server);
+        let awaited: BTreeSet<_> = up.filter(|&server| server != self.cx.me).collect();
+        for &server in &awaited {
+            self.cx.send(server, Message::Survey { round });
+        }
+        self.surveys.round = round;
+        self.surveys.current = Some(Survey {
+            requests: std::mem::take(&mut self.surveys.queued),
+            deadline: self.cx.now + ANSWER_TIMEOUT,
+            awaited,
+            summaries: BTreeMap::new(),
+        });
+    }
+
+    fn end_survey_if_over(&mut self) {
+        let now = self.cx.now;
+        let is_over = |survey: &mut Survey| survey.awaited.is_empty() || now >= survey.deadline;
+        let Some(mut survey) = self.surveys.current.take_if(is_over) else { return };
+        survey.summaries.insert(self.cx.me, self.summary());
+        let status = self.status(&survey.summaries);
+        self.surveys.counts = status.partitions.iter().map(|p| (p.id, p.count)).collect();
+        for request in survey.requests {
+            self.cx.reply(request, Reply::Status(status.clone()));
         }
     }
 
@@ -115,130 +121,4 @@ impl Member {
             replicas: self.metadata.partitions.keys().copied().filter_map(replica).collect(),
         }
     }
-
-    fn status(&self, summaries: &BTreeMap<ServerId, Summary>) -> Status {
-        let silent = Summary::default();
-        let servers: Vec<_> = (self.metadata.servers.keys())
-            .map(|&id| self.server_status(id, summaries.get(&id).unwrap_or(&silent)))
-            .collect();
-
-        // Of each partition's replicas, the one that knows the most speaks for it.
-        let mut replicas: Vec<_> =
-            summaries.values().flat_map(|summary| &summary.replicas).collect();
-        replicas.sort_by_key(|replica| (replica.applied, replica.leads));
-        let speakers: BTreeMap<_, _> =
-            replicas.into_iter().map(|replica| (replica.partition, replica)).collect();
-        let partitions: Vec<_> = (self.metadata.partitions.keys())
-            .filter_map(|&id| self.partition_status(id, speakers.get(&id).copied(), summaries))
-            .collect();
-
-        let metadata_leader = self.groups.leader(METADATA_GROUP);
-        let mut status = Status { metadata_leader, servers, partitions, warnings: Vec::new() };
-        status.warnings = warnings(&status);
-        status.warnings.extend(self.balance_warnings());
-        let indirect = self.cx.post.detours.indirect().filter(|&server| self.roster.is_up(server));
-        status.warnings.extend(indirect.map(|server| {
-            format!("server {} reaches server {server} only by way of another", self.cx.me)
-        }));
-        for (server, pulse) in self.roster.pulses() {
-            status.warnings.extend(pulse.condition.damaged.iter().map(|partition| {
-                format!("server {server} is repairing a damaged replica of partition {partition}")
-            }));
-        }
-        status
-    }
-
-    fn server_status(&self, id: ServerId, summary: &Summary) -> ServerStatus {
-        let server = &self.metadata.servers[&id];
-        let sum = |of: fn(&ReplicaSummary) -> u64| {
-            summary.replicas.iter().map(of).fold(0, u64::saturating_add)
-        };
-        ServerStatus {
-            id,
-            endpoint: server.endpoint.to_string(),
-            zone: server.zone.clone(),
-            threads: server.threads,
-            up: self.roster.is_up(id),
-            ready: summary.ready,
-            disk_full: self.roster.condition(id).is_some_and(|condition| condition.disk_full),
-            memory_full: self.roster.condition(id).is_some_and(|condition| condition.memory_full),
-            memory_budget_bytes: server.memory_bytes,
-            index_bytes: sum(|replica| replica.disk_bytes),
-            stored_vectors: sum(|replica| replica.figures.live),
-            metadata_version: summary.metadata_version,
-            served: summary.served.clone(),
-        }
-    }
-
-    fn partition_status(
-        &self,
-        id: PartitionId,
-        speaker: Option<&ReplicaSummary>,
-        summaries: &BTreeMap<ServerId, Summary>,
-    ) -> Option<PartitionStatus> {
-        let partition = &self.metadata.partitions[&id];
-        let collection = self
-            .metadata
-            .collections
-            .get(&partition.collection)
-            .filter(|c| c.importer.is_none())?;
-        let figures = speaker.map(|replica| replica.figures).unwrap_or_default();
-        let last_count = self.surveys.counts.get(&id).copied().unwrap_or(0);
-        // A replica without a lease may be any way behind.
-        let count_is_current = speaker.is_some()
-            && self.servers_serving(id).any(|server| summaries.contains_key(&server));
-        Some(PartitionStatus {
-            id,
-            collection: partition.collection,
-            collection_name: collection.name.clone(),
-            replicas: partition.placement.clone(),
-            readers: partition.readers.clone(),
-            serving: self.servers_serving(id).collect(),
-            leader: self.groups.leader(id),
-            count: speaker.map_or(last_count, |replica| replica.figures.live),
-            count_is_current,
-            lag: speaker.map_or(0, |replica| replica.lag),
-            unwired: figures.unwired,
-            letters: figures.letters,
-            tombstones: figures.tombstones,
-            moves: figures.moves,
-        })
-    }
-}
-
-fn warnings(status: &Status) -> Vec<String> {
-    let mut warnings = Vec::new();
-    match status.servers.len() {
-        1 => warnings.push("no redundancy: the cluster has one server, and its disk holds the only copy; add two more".into()),
-        2 => warnings.push("no redundancy: the cluster has two servers, and stops if either fails; add one more".into()),
-        _ => {}
-    }
-    if status.metadata_leader.is_none() {
-        warnings.push("the metadata has no leader: collections cannot be created or deleted, nor servers added".into());
-    }
-    for server in &status.servers {
-        let ServerStatus { id, endpoint, .. } = server;
-        if !server.up {
-            warnings.push(format!("server {id} ({endpoint}) is down"));
-        } else if server.disk_full {
-            warnings.push(format!("server {id} ({endpoint}) has a full disk"));
-        } else if server.memory_full {
-            warnings.push(format!(
-                "server {id} ({endpoint}) has no memory for more vectors; raise its --memory"
-            ));
-        }
-    }
-    let mut warn_of = |what: &str, is_so: &dyn Fn(&PartitionStatus) -> bool| {
-        let ids: Vec<_> =
-            status.partitions.iter().filter(|p| is_so(p)).map(|p| p.id.to_string()).collect();
-        if !ids.is_empty() {
-            warnings.push(format!("partitions {what}: {}", ids.join(", ")));
-        }
-    };
-    let wanted = REPLICAS.min(status.servers.len());
-    warn_of("with no leader, which refuse writes", &|partition| partition.leader.is_none());
-    warn_of(&format!("with fewer than {wanted} replicas serving"), &|partition| {
-        partition.serving.len() < wanted
-    });
-    warnings
 }

@@ -125,7 +125,8 @@ impl Transfers {
             let fetch = member.transfers.fetch_mut(owner);
             // A link would not replace the damaged file, and may well be that very file.
             fetch.may_link &= !any_damaged;
-            (fetch.missing, fetch.step) = (missing, Step::ToAsk);
+            fetch.missing = missing;
+            fetch.step = Step::ToAsk;
         });
     }
 
@@ -141,10 +142,8 @@ impl Transfers {
                 self.serve(cx, from, blob, offset, may_link)
             }
             TransferMessage::Chunk { blob, offset, bytes } => {
-                if let Some(fetch) = self
-                    .awaiting(&blob)
-                    .filter(|f| f.offset() == offset && !bytes.is_empty() || blob.len == 0)
-                {
+                let is_next = |fetch: &Fetch| fetch.offset() == offset && !bytes.is_empty();
+                if let Some(fetch) = self.awaiting(&blob).filter(|f| is_next(f) || blob.len == 0) {
                     fetch.write(cx, blob, bytes);
                 }
             }
@@ -264,11 +263,14 @@ impl Fetch {
         if writer.is_none() {
             self.missing.pop();
         }
-        (self.writer, self.failures, self.step) = (writer, 0, Step::ToAsk);
+        self.writer = writer;
+        self.failures = 0;
+        self.step = Step::ToAsk;
     }
 
     fn write(&mut self, cx: &mut Context, blob: BlobId, bytes: Bytes) {
-        let (blobs, writer) = (cx.blobs(blob.owner), self.writer.take());
+        let blobs = cx.blobs(blob.owner);
+        let writer = self.writer.take();
         self.step = Step::OnDisk;
         let write = move || {
             let mut writer = writer.map_or_else(|| blobs.receiver(&blob), Ok)?;
@@ -295,7 +297,8 @@ impl Fetch {
                 fetch.advance(None);
             } else {
                 // The peer is on another host or file system after all.
-                (fetch.may_link, fetch.step) = (false, Step::ToAsk);
+                fetch.may_link = false;
+                fetch.step = Step::ToAsk;
             }
         });
     }

@@ -107,7 +107,8 @@ impl Capture {
     pub fn write(self, blobs: &Blobs) -> Result<Checkpoint> {
         let Self { generation, patience, index, directory: captured, ledger } = self;
         let mut index = index.write(blobs)?;
-        let (written, totals) = (captured.write(blobs, patience)?, ledger.totals);
+        let written = captured.write(blobs, patience)?;
+        let totals = ledger.totals;
         index.manifest.attachments = attach(blobs, &written, ledger)?;
         Ok(Checkpoint { generation, index, captured, written, totals })
     }
@@ -185,7 +186,7 @@ impl Saver {
                 self.step = Step::Idle;
             } else {
                 *at = cx.now + INSTALL_PAUSE;
-                cx.due(*at);
+                cx.wake_at(*at);
             }
             cx.gate.open();
         }

@@ -9,6 +9,7 @@ use trellis_search::WiringRequest;
 use trellis_store::Gate;
 use trellis_types::{Moment, PartitionId, ServerId};
 
+use crate::job::Work;
 use crate::leader::Shipment;
 use crate::message::{Note, Ticket, Verdict};
 use crate::topology::Atlas;
@@ -85,6 +86,10 @@ impl Context {
         self.outputs.push(output);
     }
 
+    pub fn spawn(&mut self, partition: PartitionId, work: Work) {
+        self.output(Output::Job(Job::new(partition, work)));
+    }
+
     pub fn reply(&mut self, request: RequestId, reply: Reply) {
         self.output(Output::Reply(request, reply));
     }
@@ -101,11 +106,16 @@ impl Context {
         self.send(ticket.gateway, Note::Verdict { number: ticket.number, verdict });
     }
 
-    /// Whether `moment` has come. If not, there will be a turn when it does.
-    pub fn due(&mut self, moment: Moment) -> bool {
+    /// Makes sure of a turn at `moment`, if that is still to come.
+    pub fn wake_at(&mut self, moment: Moment) {
         if moment > self.now {
             self.wake = self.wake.min(moment);
         }
+    }
+
+    /// Whether `moment` has come. If not, there will be a turn when it does.
+    pub fn due(&mut self, moment: Moment) -> bool {
+        self.wake_at(moment);
         moment <= self.now
     }
 
@@ -139,14 +149,15 @@ impl Context {
         self.wake
     }
 
+    /// Packs the turn's notes into messages, and returns all that is to be done.
     pub fn end_poll(&mut self) -> Vec<Output> {
         for (to, notes) in std::mem::take(&mut self.notes) {
             let (mut packed, mut bytes) = (Vec::new(), 0);
-            let last = notes.len() - 1;
-            for (position, note) in notes.into_iter().enumerate() {
+            let mut notes = notes.into_iter().peekable();
+            while let Some(note) = notes.next() {
                 bytes += note.bytes();
                 packed.push(note);
-                if bytes >= MESSAGE_BYTES || position == last {
+                if bytes >= MESSAGE_BYTES || notes.peek().is_none() {
                     let message = Message(std::mem::take(&mut packed));
                     self.outputs.push(Output::Send { to, message });
                     bytes = 0;

@@ -11,7 +11,7 @@ use trellis_types::PartitionId;
 use crate::check::{Answer, Finding, Question};
 use crate::checkpoint::{Saver, Stored};
 use crate::context::Context;
-use crate::job::{Asker, Audit, Job, Product, Wanted, Work};
+use crate::job::{Asker, Audit, Product, Wanted, Work};
 use crate::leader::Leader;
 use crate::message::{Note, Ticket, Verdict};
 use crate::state::{Event, Listing, State};
@@ -85,18 +85,16 @@ impl Replica {
     pub fn handle_fetch(&mut self, cx: &mut Context, ticket: Ticket, id: u64, listing: Listing) {
         let wanted = Wanted { ticket, id, version: listing.version };
         match self.state.index.read().locate(listing.address) {
-            Some(Located::Memory(record)) => hand_over(cx, &wanted, Some(record)),
+            Some(Located::Memory(record)) => answer_fetch(cx, &wanted, Some(record)),
             Some(Located::Disk(record)) if self.fetches < MAX_FETCHES => {
                 self.fetches += 1;
-                cx.output(Output::Job(Job::new(
-                    self.state.partition,
-                    Work::Fetch { wanted, record },
-                )));
+                cx.spawn(self.state.partition, Work::Fetch { wanted, record });
             }
-            _ => hand_over(cx, &wanted, None),
+            _ => answer_fetch(cx, &wanted, None),
         }
     }
 
+    /// Does this replica's part in a `check`.
     pub fn handle_question(&mut self, cx: &mut Context, asker: Asker, question: Question) {
         let State { partition, ledger, directory, .. } = &self.state;
         let entries = ledger.totals.entries;
@@ -121,13 +119,13 @@ impl Replica {
         self.auditing = true;
         let work =
             Work::Audit { asker, entries, graph: self.state.index.read().graph.clone(), audit };
-        cx.output(Output::Job(Job::new(*partition, work)));
+        cx.spawn(*partition, work);
     }
 
     pub fn handle_done(&mut self, cx: &mut Context, product: Product) {
         match product {
             Product::Listings { reign, listings } => {
-                if let Some(leader) = self.leader.as_mut().filter(|leader| leader.reign == reign) {
+                if let Some(leader) = in_reign(&mut self.leader, reign) {
                     leader.handle_looked_up(cx, &self.state, listings);
                 }
             }
@@ -135,23 +133,23 @@ impl Replica {
                 cx.output(Output::Damaged { partition: self.state.partition, error });
             }
             Product::Page { reign, ticket, page: Ok(page) } => {
-                if let Some(leader) = self.leader.as_mut().filter(|leader| leader.reign == reign) {
+                if let Some(leader) = in_reign(&mut self.leader, reign) {
                     leader.handle_page(ticket, page);
                 }
             }
             Product::Excerpt { reign, listings } => {
-                if let Some(leader) = self.leader.as_mut().filter(|leader| leader.reign == reign) {
+                if let Some(leader) = in_reign(&mut self.leader, reign) {
                     leader.handle_excerpt(cx, &self.state, listings);
                 }
             }
             Product::Misplaced { reign, found } => {
-                if let Some(leader) = self.leader.as_mut().filter(|leader| leader.reign == reign) {
+                if let Some(leader) = in_reign(&mut self.leader, reign) {
                     leader.handle_inspected(cx, &self.state, found);
                 }
             }
             Product::Record { wanted, record } => {
                 self.fetches = self.fetches.saturating_sub(1);
-                hand_over(cx, &wanted, record.as_ref().ok().map(|record| record.as_record()));
+                answer_fetch(cx, &wanted, record.as_ref().ok().map(|record| record.as_record()));
                 if let Err(error) = record {
                     cx.output(Output::Damaged { partition: self.state.partition, error });
                 }
@@ -201,8 +199,13 @@ impl Replica {
     }
 }
 
-/// Answers a fetch. The slot may by now hold another version, or another id.
-fn hand_over(cx: &mut Context, wanted: &Wanted, record: Option<Record<'_>>) {
+/// The leader that began a job, unless it has been deposed since.
+fn in_reign(leader: &mut Option<Leader>, reign: u64) -> Option<&mut Leader> {
+    leader.as_mut().filter(|leader| leader.reign == reign)
+}
+
+/// The slot may by now hold another version, or another id.
+fn answer_fetch(cx: &mut Context, wanted: &Wanted, record: Option<Record<'_>>) {
     let record = record.filter(|record| (record.id, record.version) == (wanted.id, wanted.version));
     cx.verdict(wanted.ticket, Verdict::Fetched(record.map(|record| record.vector.to_vec().into())));
 }

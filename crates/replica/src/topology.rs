@@ -48,8 +48,8 @@ impl Atlas {
     pub fn set_topology(&mut self, topology: Topology, now: Moment) {
         // What was learned from messages stands until the topology has news of that partition.
         self.leaders.retain(|partition, _| {
-            let now = topology.partitions.get(partition);
-            now.is_some() && now == self.topology.partitions.get(partition)
+            let placement = topology.partitions.get(partition);
+            placement.is_some() && placement == self.topology.partitions.get(partition)
         });
         self.busy_until.retain(|partition, _| topology.partitions.contains_key(partition));
         self.topology = topology;
@@ -152,10 +152,8 @@ impl Atlas {
 
     /// Whether every replica of `partition` has the memory for another vector.
     pub fn growable(&self, partition: PartitionId) -> Result<(), Refusal> {
-        match self
-            .live_replicas(partition)
-            .find(|server| self.topology.memory_full.contains(server))
-        {
+        let is_full = |server: &ServerId| self.topology.memory_full.contains(server);
+        match self.live_replicas(partition).find(is_full) {
             Some(server) => Err(Refusal::MemoryFull(server)),
             None => Ok(()),
         }

@@ -84,7 +84,8 @@ mod tests {
 
     #[test]
     fn an_edge_dangles_once_its_target_in_another_partition_is_freed() {
-        let (mut here, mut there) = (Graph::new(2, 4), Graph::new(2, 4));
+        let mut here = Graph::new(2, 4);
+        let mut there = Graph::new(2, 4);
         let source = here.insert(CellId(0), &[0.0, 0.0], 0);
         let target = there.insert(CellId(1), &[1.0, 1.0], 0);
         here.wire(source, &[Neighbour { address: target, distance: 2.0 }]);

@@ -138,7 +138,7 @@ impl Check {
             return None;
         }
         self.next_poll = cx.now + REPEAT;
-        cx.due(self.next_poll);
+        cx.wake_at(self.next_poll);
         if self.subjects.values().any(|subject| !cx.atlas.is_up(subject.leader)) {
             self.start_again(cx);
         }

@@ -87,8 +87,8 @@ impl Gateway {
     pub(super) fn end_get(&mut self, cx: &mut Context, number: u64, stored: Option<&[u8]>) {
         self.end(cx, number, |Errand { id, layout, .. }, results| {
             if let (Some(stored), Results::Found(found)) = (stored, results) {
-                let (vector, partition) =
-                    (layout.space.load(stored), layout.owner(layout.home(stored)));
+                let vector = layout.space.load(stored);
+                let partition = layout.owner(layout.home(stored));
                 found.insert(*id, Found { id: *id, vector, partition });
             }
         });

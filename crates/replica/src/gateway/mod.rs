@@ -103,7 +103,8 @@ impl Gateway {
         from: u64,
         deadline: Moment,
     ) {
-        let (directories, shares) = (layout.registrars().iter(), layout.registrars().len());
+        let directories = layout.registrars().iter();
+        let shares = layout.registrars().len();
         let tasks = (0..).zip(directories.map(|&directory| Task::List { directory, from, shares }));
         let batch = Batch::new(Vec::new(), Results::Listed(IdPage::default()), deadline);
         self.start(cx, request, layout, batch, tasks.collect());

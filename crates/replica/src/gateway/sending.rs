@@ -127,7 +127,7 @@ impl Gateway {
         errand.awaited = partition;
         if errand.is_read() {
             self.repeats.push_back((cx.now + GET_PATIENCE, number));
-            cx.due(cx.now + GET_PATIENCE);
+            cx.wake_at(cx.now + GET_PATIENCE);
         }
         let Some(leader) = lane.leader else { return };
         lane.window.insert(number);

@@ -145,11 +145,12 @@ impl Courier {
         let is_round = cx.due(self.next_round);
         if is_round {
             self.next_round = cx.now + ROUND_INTERVAL;
-            cx.due(self.next_round);
+            cx.wake_at(self.next_round);
             self.stirred.extend(outboxes.keys());
         }
         for to in self.stirred.drain(..) {
-            let (outbox, route) = (&outboxes[&to], self.routes.entry(to).or_default());
+            let outbox = &outboxes[&to];
+            let route = self.routes.entry(to).or_default();
             route.receipted = route.receipted.max(outbox.first());
             route.sent = route.sent.max(route.receipted);
             if is_round && !cx.atlas.has_majority(to) {

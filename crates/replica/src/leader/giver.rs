@@ -13,7 +13,7 @@ use trellis_types::{Moment, Phase};
 use super::{Proposals, Registrar};
 use crate::Output;
 use crate::context::Context;
-use crate::job::{Job, Work};
+use crate::job::Work;
 use crate::state::{Command, Listing, State, Stretch};
 
 /// The pause after a stretch could not be read.
@@ -59,7 +59,8 @@ impl Giver {
             }
             Err(error) => {
                 cx.output(Output::Damaged { partition: state.partition, error });
-                (self.step, self.paused_until) = (Step::Idle, cx.now + REREAD_PAUSE);
+                self.step = Step::Idle;
+                self.paused_until = cx.now + REREAD_PAUSE;
             }
         }
     }
@@ -94,7 +95,7 @@ impl Giver {
             Step::Draining(ids) if registrar.is_writing(state, ids) => proposals.hurry(),
             Step::Draining(ids) => {
                 let work = Work::Excerpt { reign, excerpt: state.directory.excerpt(ids.clone()) };
-                cx.output(Output::Job(Job::new(state.partition, work)));
+                cx.spawn(state.partition, work);
                 self.step = Step::Reading { last: *ids.end() };
             }
             Step::Proposed { last } if next().is_none_or(|first| first > *last) => {

@@ -2,6 +2,15 @@
 //!
 //! Nothing here is replicated or durable. A new leader finds all unfinished work in the state:
 //! letters in the outboxes, fresh and frayed vertices, open sweeps.
+//!
+//! - **Writes.** The `registrar` takes the orders for its ids, and the `courier` carries the mail.
+//! - **Edges.** `wiring` finds a new vertex's, `linking` places those that lead back to it, and
+//!   `strays` looks for vertices that nothing leads to.
+//! - **Deletes.** `upkeep` paces the rounds that free their slots.
+//! - **Growth.** The `giver` hands ids to new partitions, the `mover` sends vectors to new homes,
+//!   and `ration` keeps moves and clients from starving each other.
+//!
+//! All of them put their commands in `proposals`, which ends each turn with at most one entry.
 
 mod courier;
 mod giver;
@@ -34,10 +43,10 @@ use self::upkeep::Upkeep;
 use self::wiring::Wiring;
 pub use self::wiring::WiringTicket;
 use crate::context::Context;
-use crate::job::{Job, Work};
+use crate::job::Work;
 use crate::message::{Action, Order, Ticket, Verdict};
 use crate::state::{Event, Listing, Parcel, Receipt, State};
-use crate::{IdPage, Output, Refusal, RequestId};
+use crate::{IdPage, Refusal, RequestId};
 
 pub(crate) struct Leader {
     /// Tells this leader's jobs from those of an earlier one on the same server.
@@ -156,7 +165,7 @@ impl Leader {
             }
             let page = state.directory.page(from, state.ledger.intents.keys().copied());
             let work = Work::List { reign: self.reign, ticket: order.ticket, page };
-            return cx.output(Output::Job(Job::new(state.partition, work)));
+            return cx.spawn(state.partition, work);
         }
         if !self.ration.admits(cx, state, &order.action) {
             return cx.verdict(order.ticket, Verdict::Refused(Refusal::Overloaded));

@@ -16,7 +16,7 @@ use trellis_types::{Address, CellId, Moment, Phase, Stage};
 
 use super::Proposals;
 use crate::context::Context;
-use crate::job::{Job, Work};
+use crate::job::Work;
 use crate::state::{Advance, Command, Listing, State};
 use crate::{Layout, Output, RequestId};
 
@@ -110,7 +110,8 @@ impl Mover {
             Ok(rest) => self.step = Step::Shipping { rest: rest.into(), awaited: BTreeMap::new() },
             Err(error) => {
                 cx.output(Output::Damaged { partition: state.partition, error });
-                (self.step, self.paused_until) = (Step::ToInspect, cx.now + REREAD_PAUSE);
+                self.step = Step::ToInspect;
+                self.paused_until = cx.now + REREAD_PAUSE;
             }
         }
     }
@@ -170,11 +171,12 @@ impl Mover {
         else {
             return self.step = Step::Done;
         };
-        (self.cursor, self.step) = (shelf.id(), Step::Inspecting);
+        self.cursor = shelf.id();
+        self.step = Step::Inspecting;
         cx.spend_moves(shelf.counts().live() / INSPECTIONS_PER_MOVE);
         let addresses = (0..shelf.slots()).map(|index| shelf.id().address(index));
         let inspection = Inspection::of(&index, state.layout.clone(), addresses);
-        cx.output(Output::Job(Job::new(state.partition, Work::Inspect { reign, inspection })));
+        cx.spawn(state.partition, Work::Inspect { reign, inspection });
     }
 }
 
@@ -204,7 +206,8 @@ impl Inspection {
         let mut inspect = |&address: &Address, Record { id, version, vector }: Record<'_>| {
             let home = self.layout.home(vector);
             if home != address.cell {
-                let (listing, vector) = (Listing { address, version }, vector.to_vec().into());
+                let listing = Listing { address, version };
+                let vector = vector.to_vec().into();
                 misplaced.push(Misplaced { id, listing, vector, home });
             }
         };

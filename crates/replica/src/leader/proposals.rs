@@ -88,7 +88,7 @@ impl Proposals {
         }
         let Ok(index) = groups.propose(partition, entry.into(), urgency) else {
             self.paused_until = cx.now + BUSY_PAUSE;
-            cx.due(self.paused_until);
+            cx.wake_at(self.paused_until);
             return None;
         };
         self.unapplied.push_back(index);

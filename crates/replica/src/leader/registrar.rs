@@ -16,7 +16,7 @@ use trellis_types::{Moment, PartitionId};
 
 use super::Proposals;
 use crate::context::Context;
-use crate::job::{Job, Work};
+use crate::job::Work;
 use crate::message::{Action, Order, Ticket, Verdict};
 use crate::state::{Command, Custody, Listing, Lookup, State, Table};
 use crate::{Output, Refusal};
@@ -40,7 +40,7 @@ struct Waiting {
 #[derive(Default)]
 struct Line {
     waiting: VecDeque<Waiting>,
-    stage: Stage,
+    step: Step,
     /// The partition of the write that overtook others, once that has been proposed.
     overtaken_to: Option<PartitionId>,
 }
@@ -67,8 +67,9 @@ impl Line {
     }
 }
 
+/// How far the first order in a line has got.
 #[derive(Default, PartialEq)]
-enum Stage {
+enum Step {
     #[default]
     Free,
     /// The disk is being read for the first order in the line.
@@ -107,6 +108,7 @@ impl Registrar {
         self.lines.get(&id).is_some_and(|line| !line.waiting.is_empty())
     }
 
+    /// Begins no write of those of these ids that are leaving, while they are handed over.
     pub fn hold(&mut self, ids: RangeInclusive<u64>) {
         self.held = Some(ids);
     }
@@ -119,7 +121,7 @@ impl Registrar {
 
     /// Whether any of these ids that is leaving has a write under way, or may be about to.
     pub fn is_writing(&self, state: &State, ids: &RangeInclusive<u64>) -> bool {
-        let busy = self.lines.range(ids.clone()).filter(|(_, line)| line.stage != Stage::Free);
+        let busy = self.lines.range(ids.clone()).filter(|(_, line)| line.step != Step::Free);
         let begun = state.ledger.intents.range(ids.clone()).map(|(&id, _)| id);
         busy.map(|(&id, _)| id).chain(begun).any(|id| state.is_leaving(id))
     }
@@ -127,7 +129,7 @@ impl Registrar {
     /// The state now has the intent that was proposed for `id`.
     pub fn handle_intended(&mut self, id: u64) {
         if let Some(line) = self.lines.get_mut(&id) {
-            line.stage = Stage::Free;
+            line.step = Step::Free;
             self.ready.push(id);
         }
     }
@@ -182,7 +184,7 @@ impl Registrar {
         }
         for lookups in lookups.chunks(LOOKUPS_PER_JOB) {
             let work = Work::LookUp { reign, lookups: lookups.to_vec() };
-            cx.output(Output::Job(Job::new(state.partition, work)));
+            cx.spawn(state.partition, work);
         }
         self.confirm(cx, groups, state.partition);
     }
@@ -203,7 +205,7 @@ impl Registrar {
         id: u64,
     ) -> Option<Arc<Table>> {
         loop {
-            let line = self.lines.get_mut(&id).filter(|line| line.stage == Stage::Free)?;
+            let line = self.lines.get_mut(&id).filter(|line| line.step == Step::Free)?;
             if line.waiting.is_empty() {
                 self.lines.remove(&id);
                 return None;
@@ -213,6 +215,7 @@ impl Registrar {
                 proposals.hurry();
                 return None;
             }
+            // The write that overtook others has finished, and so have they.
             if let Some(owner) = line.overtaken_to.take() {
                 for ticket in line.take_overtaken() {
                     self.waiting_orders -= 1;
@@ -241,7 +244,7 @@ impl Registrar {
                     self.decide(cx, state, proposals, order, listing);
                 }
                 Lookup::OnDisk(table) => {
-                    line.stage = Stage::LookingUp;
+                    line.step = Step::LookingUp;
                     return Some(table);
                 }
             }
@@ -250,11 +253,12 @@ impl Registrar {
 
     fn take_first(&mut self, id: u64) -> Order {
         let line = self.lines.get_mut(&id).expect("a line stays while it has orders");
-        line.stage = Stage::Free;
+        line.step = Step::Free;
         self.waiting_orders -= 1;
         line.waiting.pop_front().expect("an order stays while it is looked up").order
     }
 
+    /// Answers an order, refuses it, or proposes its intent. `old` is the id's present listing.
     fn decide(
         &mut self,
         cx: &mut Context,
@@ -274,6 +278,7 @@ impl Registrar {
                 return self.unconfirmed.extend(overtaken.into_iter().chain([ticket]).map(saved));
             }
             (Action::Delete, Some(_)) => None,
+            // A client has got there first, so there is nothing left to move.
             (Action::Move(from, _), _) if old != Some(from) => {
                 return self.unconfirmed.push((ticket, Verdict::Saved(state.partition)));
             }
@@ -285,7 +290,8 @@ impl Registrar {
             return cx.verdict(ticket, Verdict::NotTaken);
         }
         if let Some(upsert) = new.as_mut().filter(|upsert| upsert.generation != generation) {
-            (upsert.cell, upsert.generation) = (state.layout.home(&upsert.vector), generation);
+            upsert.cell = state.layout.home(&upsert.vector);
+            upsert.generation = generation;
         }
         let cells = new.iter().map(|new| new.cell).chain(old.map(|old| old.address.cell));
         let mut needed = cells.map(|cell| state.owner(cell)).chain([state.partition]);
@@ -301,7 +307,7 @@ impl Registrar {
             return cx.verdict(ticket, Verdict::Refused(Refusal::Overloaded));
         }
         let line = self.lines.entry(id).or_default();
-        line.stage = Stage::Proposed;
+        line.step = Step::Proposed;
         let cell = new.as_ref().map(|new| new.cell).or(old.map(|old| old.address.cell));
         line.overtaken_to = cell.filter(|_| !is_move).map(|cell| state.owner(cell));
         proposals.push(Command::Intend { ticket, id, old, new, is_move });
@@ -324,8 +330,8 @@ impl Registrar {
     /// Refuses the orders that have waited too long, or behind a write that cannot finish.
     fn expire(&mut self, cx: &mut Context, state: &State) {
         self.next_expiry = cx.now + EXPIRY_INTERVAL;
-        cx.due(self.next_expiry);
-        for (&id, line) in self.lines.iter_mut().filter(|(_, l)| l.stage != Stage::LookingUp) {
+        cx.wake_at(self.next_expiry);
+        for (&id, line) in self.lines.iter_mut().filter(|(_, l)| l.step != Step::LookingUp) {
             let ahead = state.ledger.intents.get(&id).into_iter();
             let mut needed = ahead.flat_map(|intent| intent.needs(state));
             let obstacle = needed.find_map(|partition| cx.atlas.writable(partition).err());

@@ -1,5 +1,7 @@
-//! When a leader looks for strays. It searches the live graph a slice at a time: a clone would be
-//! copied shelf by shelf as writes went on, while searches waited.
+//! When a leader looks for *strays*: live vertices that no walk within the partition leads to.
+//!
+//! It searches the live graph a slice at a time: a clone would be copied shelf by shelf as writes
+//! went on, while searches waited.
 
 use std::time::Duration;
 
@@ -61,7 +63,9 @@ impl Strays {
             && (is_awaited || self.is_due(cx.now, edits, graph.counts().live()))
         {
             self.search = Some(StraySearch::new(graph));
-            (self.began, self.edits, self.found_none) = (cx.now, edits, true);
+            self.began = cx.now;
+            self.edits = edits;
+            self.found_none = true;
         }
         if let Some(search) = self.search.as_mut().filter(|_| !proposals.is_backed_up()) {
             let plan =
@@ -74,7 +78,7 @@ impl Strays {
         }
         self.next_visit =
             cx.now + if self.search.is_some() { SLICE_INTERVAL } else { IDLE_INTERVAL };
-        cx.due(self.next_visit);
+        cx.wake_at(self.next_visit);
         if is_awaited {
             cx.resume_soon();
         }

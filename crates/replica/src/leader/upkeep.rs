@@ -64,7 +64,7 @@ impl Upkeep {
             return;
         }
         self.next_visit = cx.now + INTERVAL;
-        cx.due(self.next_visit);
+        cx.wake_at(self.next_visit);
         if !hurried && !proposals.is_backed_up() {
             self.reclaim_in_time(cx, state, proposals);
         }
@@ -84,7 +84,8 @@ impl Upkeep {
     }
 
     fn reclaim_in_time(&mut self, cx: &Context, state: &State, proposals: &mut Proposals) {
-        let (graph, reclaim) = (&state.index.read().graph, &state.ledger.reclaim);
+        let graph = &state.index.read().graph;
+        let reclaim = &state.ledger.reclaim;
         let counts = graph.counts();
         let round_slots = (RECLAIM_SHARE * counts.live() as f64).max(MIN_ROUND_SLOTS);
         // Every replica looks through its palettes for each round, so they must not all begin at once.

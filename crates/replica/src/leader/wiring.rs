@@ -156,7 +156,8 @@ impl Wiring {
             Backlog::Small
         };
         if backlog != self.reported || backlog > Backlog::Small && cx.due(self.reminder) {
-            (self.reported, self.reminder) = (backlog, cx.now + CONGESTION_REMINDER);
+            self.reported = backlog;
+            self.reminder = cx.now + CONGESTION_REMINDER;
             for server in cx.atlas.live_servers() {
                 cx.send(server, Note::Congestion { partition: state.partition, backlog });
             }

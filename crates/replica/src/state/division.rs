@@ -37,7 +37,8 @@ impl Advance {
             new.filter(|&cell| stage.phase == Phase::Announced && layout.owner(cell) == partition);
         let new_partitions =
             former.as_ref().map_or(0, |former| partitions.len() - former.partitions);
-        let (owners, partitions) = (owners.as_slice().into(), partitions.as_slice().into());
+        let owners = owners.as_slice().into();
+        let partitions = partitions.as_slice().into();
         Self {
             division: Division { stage: *stage, owners, partitions, new_partitions },
             opened: own.map(|cell| (cell, router.centroid(cell).to_vec())).collect(),

@@ -24,6 +24,7 @@ pub(crate) struct Offer {
 }
 
 impl State {
+    /// Gives a vertex its edges, and offers each of their targets one back.
     pub(super) fn wire(&mut self, vertex: Address, edges: Vec<Sighting>) {
         self.events.push(Event::Wired(vertex));
         self.ledger.frayed.remove(&vertex);

@@ -100,7 +100,8 @@ impl State {
         self.ledger.handover.handed = Some(last);
         self.ledger.handover.unreceipted += shares.len();
         for (taker, listings) in shares {
-            let (stretch, last_version) = (Stretch { last, listings }, self.ledger.last_version);
+            let stretch = Stretch { last, listings };
+            let last_version = self.ledger.last_version;
             self.post(taker, Letter::TakeOver { stretch, last_version });
         }
     }

@@ -61,7 +61,7 @@ pub(crate) struct Ledger {
     pub provisional: BTreeMap<u64, Provisional>,
     pub mail: Mail,
     pub reclaim: Reclaim,
-    /// Vertices that sweeps have left with too few edges.
+    /// Vertices that sweeps have left with too few edges, and that are to be wired again.
     pub frayed: BTreeSet<Address>,
     /// Back-edges for the leader to plan, oldest first. One that is void keeps its place.
     pub offers: VecDeque<Option<Offer>>,
@@ -107,6 +107,7 @@ pub(crate) enum Event {
     Frayed(Address),
     /// A `Wire` command was applied, whether or not the vertex was still there.
     Wired(Address),
+    /// A `Link` command was applied, so the next may be planned.
     Linked,
 }
 
@@ -125,7 +126,8 @@ impl State {
 
     /// Whether it holds no unfinished work.
     pub fn is_at_rest(&self) -> bool {
-        let (counts, ledger) = (self.index.read().graph.counts(), &self.ledger);
+        let counts = self.index.read().graph.counts();
+        let ledger = &self.ledger;
         counts.fresh + counts.tombstones + ledger.frayed.len() + ledger.mail.backlog() == 0
             && ledger.offers.is_empty()
             && !ledger.reclaim.is_in_round()

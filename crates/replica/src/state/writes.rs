@@ -58,6 +58,7 @@ impl Intent {
 }
 
 impl State {
+    /// At the directory: begins a write, by posting its first letter.
     pub(super) fn intend(
         &mut self,
         ticket: Ticket,
@@ -87,6 +88,7 @@ impl State {
         self.events.push(Event::Intended { ticket, id });
     }
 
+    /// At the directory: takes each write whose letter was receipted a step further, or ends it.
     pub(super) fn record(&mut self, from: PartitionId, receipt: &Receipt) {
         while let Some((letter, answer)) = self.ledger.mail.outbox(from).take_receipted(receipt) {
             self.ledger.handover.unreceipted -=
@@ -112,6 +114,7 @@ impl State {
         }
     }
 
+    /// At the home cell's partition: stores the vector, as a fresh vertex.
     pub(super) fn put(&mut self, put: Put) -> Address {
         let Put { id, version, cell, vector, replaces, is_provisional } = put;
         assert_eq!(self.owner(cell), self.partition);

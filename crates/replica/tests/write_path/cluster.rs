@@ -58,7 +58,8 @@ impl Cluster {
         let placement = partitions.iter().map(|&p| (p, replicas(p))).collect();
         let owners = partitions.iter().copied().cycle().take(CELLS).collect();
         let router = Arc::new(Router::train(DIM, &sample, CELLS));
-        let (first_partitions, stage) = (partitions.len(), Default::default());
+        let first_partitions = partitions.len();
+        let stage = Default::default();
         let layout = Arc::new(Layout {
             collection: COLLECTION,
             space,

@@ -50,7 +50,8 @@ impl Register {
 }
 
 fn disturb(cluster: &mut Cluster) {
-    let (server, other) = (cluster.any_server(), cluster.any_server());
+    let server = cluster.any_server();
+    let other = cluster.any_server();
     let partition = PartitionId(cluster.rng.random_range(1..=SERVERS));
     match cluster.rng.random_range(0..400) {
         0 if cluster.crashed.len() < 2 => cluster.crash(server),
@@ -65,7 +66,8 @@ fn disturb(cluster: &mut Cluster) {
 
 fn run(seed: u64) {
     let mut cluster = Cluster::new(seed);
-    (cluster.loss, cluster.search_time) = (0.02, Duration::from_millis(100));
+    cluster.loss = 0.02;
+    cluster.search_time = Duration::from_millis(100);
     let mut registers: BTreeMap<_, _> = (0..IDS).map(|id| (id, Register::default())).collect();
     let mut saved = 0;
     for _ in 0..3000 {

@@ -169,7 +169,8 @@ fn writers_are_held_back_and_then_refused_when_wiring_stalls() {
     let written =
         cluster.write((0..5000).map(|id| Write::Upsert { id, vector: vector.clone() }).collect());
     let count = |outcome| written.iter().filter(|written| written.outcome == outcome).count();
-    let (saved, refused) = (count(Outcome::Saved), count(Outcome::Refused(Refusal::Overloaded)));
+    let saved = count(Outcome::Saved);
+    let refused = count(Outcome::Refused(Refusal::Overloaded));
     assert!((1000..2500).contains(&saved) && saved + refused == 5000, "{saved} and {refused}");
     let a_saved_id = written.iter().find(|written| written.outcome == Outcome::Saved).unwrap().id;
     save(&mut cluster, deletes([a_saved_id]));

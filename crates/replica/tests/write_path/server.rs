@@ -69,7 +69,8 @@ impl Server {
     }
 
     pub fn install(&mut self, snapshot: Snapshot, source: &Blobs) {
-        let (partition, checkpoint) = (snapshot.group, snapshot.checkpoint.clone());
+        let partition = snapshot.group;
+        let checkpoint = snapshot.checkpoint.clone();
         for blob in manifest_of(&checkpoint).iter().flat_map(Manifest::blobs) {
             let mut copy = self.blobs(partition).receiver(&blob).unwrap();
             copy.write(&source.read(&blob).unwrap()).unwrap();
@@ -103,8 +104,8 @@ impl Server {
                 Placement { replicas: replicas.clone(), leader: self.groups.leader(partition) },
             )
         };
-        let (partitions, up) =
-            (placement.iter().map(place).collect(), servers.filter(is_up).collect());
+        let partitions = placement.iter().map(place).collect();
+        let up = servers.filter(is_up).collect();
         self.partitions.set_topology(Topology {
             partitions,
             up,

@@ -182,7 +182,8 @@ impl Directory {
     /// Describes a directory that has not changed since [`Self::new`] or [`Self::write`] made it.
     pub fn saved_form(&self) -> (BlobId, Supplement) {
         let table = self.table.as_ref().filter(|_| self.recent.is_empty()).expect("it was written");
-        let (fences, patch) = (table.fences.clone(), self.patch.clone());
+        let fences = table.fences.clone();
+        let patch = self.patch.clone();
         (*table.blob.id(), Supplement { fences, patch, summary: self.summary })
     }
 
@@ -239,7 +240,8 @@ impl Directory {
     pub fn install(&mut self, captured: &Directory, written: Directory) {
         self.recent.retain(|id, listing| captured.recent.get(id) != Some(listing));
         self.recent.shrink_to_fit();
-        (self.table, self.patch) = (written.table, written.patch);
+        self.table = written.table;
+        self.patch = written.patch;
     }
 }
 
@@ -248,7 +250,8 @@ fn overlay(
     older: impl IntoIterator<Item = Change>,
     newer: impl IntoIterator<Item = Change>,
 ) -> impl Iterator<Item = Change> {
-    let (mut older, mut newer) = (older.into_iter().peekable(), newer.into_iter().peekable());
+    let mut older = older.into_iter().peekable();
+    let mut newer = newer.into_iter().peekable();
     std::iter::from_fn(move || {
         let Some(&(next_id, _)) = newer.peek() else { return older.next() };
         older.next_if(|&(id, _)| id == next_id);
@@ -317,7 +320,8 @@ mod tests {
         let blobs = Blobs::new(Arc::new(MemoryDisk::new()), PartitionId(1));
         let mut rng = SmallRng::seed_from_u64(1);
         let (mut directory, mut model) = (Directory::default(), BTreeMap::new());
-        let (mut captured, mut tables) = (directory.clone(), BTreeSet::new());
+        let mut captured = directory.clone();
+        let mut tables = BTreeSet::new();
         for version in 0..60_000 {
             let id = rng.random_range(0..20_000);
             let old = match directory.lookup(id) {

@@ -110,7 +110,8 @@ impl Target {
         vectors: Vectors,
         population: Population,
     ) -> Self {
-        let (access, name) = (place.access.clone(), place.collection.clone());
+        let access = place.access.clone();
+        let name = place.collection.clone();
         let schema = collection.settings().schema();
         Self {
             access,
@@ -180,7 +181,8 @@ impl Target {
     fn verify(&self) -> Result<()> {
         let population = &self.population;
         let [inserts, deletes] = Write::BOTH.map(|write| population.progress(write));
-        let (mut expected, in_doubt) = (Vec::new(), inserts.owed.len() + deletes.owed.len() > 0);
+        let mut expected = Vec::new();
+        let in_doubt = inserts.owed.len() + deletes.owed.len() > 0;
         expected.push((population.id_of(Write::Insert, inserts.next), false));
         if let Some(last) = deletes.next.checked_sub(1).filter(|_| !in_doubt) {
             expected.push((population.id_of(Write::Delete, last), false));

@@ -45,7 +45,8 @@ fn main() {
     while cells.len() < rows {
         let stored = rows.min(cells.len() + (cells.len() / 31).max(10_000));
         cells.extend(homes(&plan, &points[cells.len() * DIM..stored * DIM]));
-        let (shape, sizes) = (Shape::new(stored as u64, servers.len()), sizes(&plan, &cells));
+        let shape = Shape::new(stored as u64, servers.len());
+        let sizes = sizes(&plan, &cells);
         let tolerance = if stored < rows { Tolerance::BUSY } else { Tolerance::IDLE };
         if plan.has_drifted(shape, &sizes, tolerance) {
             plan = plan.revise(

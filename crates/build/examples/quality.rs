@@ -157,7 +157,8 @@ impl Subject {
             let Some((_, address, done)) = beam.iter_mut().find(|(_, _, done)| !done) else {
                 break;
             };
-            (*done, expanded) = (true, expanded + 1);
+            *done = true;
+            expanded += 1;
             let neighbours = self.graph(address.cell).neighbours(*address);
             beam.extend(
                 neighbours.filter(|&next| next.cell != cell && seen.insert(next)).map(score),

@@ -79,7 +79,8 @@ fn even_out(schema: Schema, plan: &Plan, from: u32, to: u32) -> Placement {
     let settings = Settings { name: "c".into(), schema, target_recall: 0.95 };
     let collection = apply(Command::Reserve(settings)).0.unwrap();
     let router = Blobs::new(Arc::new(MemoryDisk::new()), PartitionId(1)).write(b"unread").unwrap();
-    let (owners, placements) = (plan.owners.clone(), plan.placement.clone());
+    let owners = plan.owners.clone();
+    let placements = plan.placement.clone();
     let (_, metadata) = apply(Command::LayOut { collection, router, owners, placements });
     let origin =
         Origin { founders: Vec::new(), manifest: Default::default(), builder: ServerId(0) };

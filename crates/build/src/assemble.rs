@@ -129,7 +129,8 @@ impl Builder {
         // Twins form a chain from their original, and each has the original's ways out as well.
         let mut first = edges.len();
         for twins in slots[first..].chunk_by(|a, b| a.original == b.original) {
-            let (original, end) = (twins[0].original.get() as usize, first + twins.len());
+            let original = twins[0].original.get() as usize;
+            let end = first + twins.len();
             let outside = neighbours[original].clone();
             let chained = |next: usize| {
                 let chain =

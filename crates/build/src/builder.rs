@@ -127,7 +127,10 @@ impl Builder {
         for (partition, cells) in (0..).zip(cells).filter(|&(number, _)| plan.builder(number) == me)
         {
             let spool = || Spool::new(disk, cells.len());
-            let (rows, slots, edges, offers) = (spool()?, spool()?, spool()?, spool()?);
+            let rows = spool()?;
+            let slots = spool()?;
+            let edges = spool()?;
+            let offers = spool()?;
             let directory = Spool::new(disk, 1)?;
             let workpiece = Workpiece { cells, rows, slots, edges, offers, directory };
             workpieces.insert(partition, Arc::new(workpiece));

@@ -16,6 +16,9 @@ use crate::error::{Error, Result};
 use crate::pack::pack;
 use crate::truth::{Finder, Probe, Row, Truth};
 
+/// How many cells are sealed before their ids are sent to the directories.
+const CELLS_PER_POST: usize = 128;
+
 /// What a builder, or several merged, learned by sealing.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sealed {
@@ -46,6 +49,15 @@ pub(crate) struct Slot {
     pub original: U32<LE>,
 }
 
+/// A cell whose rows have all arrived.
+struct Unsealed<'a> {
+    workpiece: &'a Workpiece,
+    /// Among the workpiece's cells.
+    position: usize,
+    /// Where its records will begin, among the partition's.
+    first_row: usize,
+}
+
 impl Builder {
     /// Call once every [`Self::route`], on every builder, has returned.
     pub fn seal(&self, probes: &[Probe], peers: &dyn Peers) -> Result<Sealed> {
@@ -56,7 +68,7 @@ impl Builder {
         for workpiece in &workpieces {
             let mut first_row = 0;
             for position in 0..workpiece.cells.len() {
-                cells.push((&**workpiece, position, first_row));
+                cells.push(Unsealed { workpiece, position, first_row });
                 first_row += workpiece.rows.len(position) / self.record_bytes(Parcel::Rows);
             }
             rows += first_row;
@@ -66,19 +78,14 @@ impl Builder {
         let size = code_bytes(self.space.schema().dim);
         let cells_in_memory = cells.len() * (self.memory_bytes / 3 / size) / rows.max(1);
         let (spool, mut sizes) = (self.code_spool()?, vec![0; self.positions.len()]);
-        let seal =
-            |(number, &(workpiece, position, first_row)): (usize, &(&Workpiece, usize, usize))| {
-                let (codes, listings) = self.seal_cell(workpiece, position, first_row, &finder)?;
-                let cell = workpiece.cells[position].0 as usize;
-                spool.append(
-                    cell,
-                    &codes,
-                    if number < cells_in_memory { codes.len() } else { 0 },
-                )?;
-                self.advance(listings.len())?;
-                Ok((cell, codes.len() / size, listings))
-            };
-        const CELLS_PER_POST: usize = 128;
+        let seal = |(number, unsealed): (usize, &Unsealed)| {
+            let (codes, listings) = self.seal_cell(unsealed, &finder)?;
+            let cell = unsealed.workpiece.cells[unsealed.position].0 as usize;
+            let buffer_bytes = if number < cells_in_memory { codes.len() } else { 0 };
+            spool.append(cell, &codes, buffer_bytes)?;
+            self.advance(listings.len())?;
+            Ok((cell, codes.len() / size, listings))
+        };
         for (first, cells) in (0..).step_by(CELLS_PER_POST).zip(cells.chunks(CELLS_PER_POST)) {
             let numbered = (first..first + cells.len()).into_par_iter().zip(cells);
             let mut listings = Vec::new();
@@ -107,13 +114,8 @@ impl Builder {
     }
 
     /// Returns the codes of the cell's distinct vertices, and the addresses of all its rows.
-    fn seal_cell(
-        &self,
-        workpiece: &Workpiece,
-        position: usize,
-        first_row: usize,
-        finder: &Finder,
-    ) -> Result<(Vec<u8>, Vec<Listing>)> {
+    fn seal_cell(&self, unsealed: &Unsealed, finder: &Finder) -> Result<(Vec<u8>, Vec<Listing>)> {
+        let Unsealed { workpiece, position, first_row } = *unsealed;
         let cell = workpiece.cells[position];
         let centroid = self.plan.router.centroid(cell);
         let (dim, size) = (centroid.len(), code_bytes(centroid.len()));

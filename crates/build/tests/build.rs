@@ -89,7 +89,8 @@ impl Subject {
         let start = self.stored.range(..=Address { cell, slot: 0 }).last();
         let start = start.map_or(self.addresses[0], |(&address, _)| address);
         let score = |address| (self.space.distance(query, &self.stored[&address]), address, false);
-        let (mut beam, mut seen) = (vec![score(start)], BTreeSet::from([start]));
+        let mut beam = vec![score(start)];
+        let mut seen = BTreeSet::from([start]);
         while let Some((_, address, expanded)) = beam.iter_mut().find(|entry| !entry.2) {
             *expanded = true;
             let neighbours = self.neighbours(*address);
@@ -170,7 +171,8 @@ fn every_metric_datatype_and_awkward_dimension_gives_a_searchable_graph() {
 #[test]
 fn a_walk_can_leave_a_clump_that_holds_all_of_its_members_candidates() {
     const CLUMP_DIM: usize = 24;
-    let (centres, noise) = (uniform(100 * CLUMP_DIM), uniform(15_000 * CLUMP_DIM));
+    let centres = uniform(100 * CLUMP_DIM);
+    let noise = uniform(15_000 * CLUMP_DIM);
     let vectors: Vec<f32> = centres.iter().cycle().zip(noise).map(|(x, dx)| x + 0.3 * dx).collect();
     for metric in [Metric::L2, Metric::Dot] {
         let shape = Some(Shape { cells: 9, partitions: 3 });

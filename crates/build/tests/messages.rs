@@ -43,8 +43,8 @@ fn random_messages_and_stages_out_of_order_give_errors_and_no_panic() {
                 2 => builder.seal(&[], &alone).map(|sealed| sizes = sealed.sizes),
                 4 => builder.link(&sizes, &alone),
                 6 => {
-                    let (cell, slots) =
-                        (CellId(rng.random_range(0..6)), vec![rng.random_range(0..60)]);
+                    let cell = CellId(rng.random_range(0..6));
+                    let slots = vec![rng.random_range(0..60)];
                     builder.codes(&[Wanted { cell, slots: Some(slots) }]).map(drop)
                 }
                 7 => builder.assemble(rng.random_range(0..3), &blobs).map(|_| assembled += 1),

@@ -233,10 +233,17 @@ impl Metadata {
             return Err(Rejection::NameTaken);
         }
         let Settings { name, schema, target_recall } = settings;
-        let (tuning, basis, reshapings, layout) = Default::default();
         let id = CollectionId(self.take_id());
-        let collection =
-            Collection { name, schema, target_recall, tuning, basis, reshapings, importer, layout };
+        let collection = Collection {
+            name,
+            schema,
+            target_recall,
+            tuning: Tuning::default(),
+            basis: Basis::default(),
+            reshapings: 0,
+            importer,
+            layout: None,
+        };
         self.collections.insert(id, collection);
         Ok(id)
     }

@@ -17,7 +17,8 @@ pub struct Credentials {
 impl Credentials {
     /// Makes them in `dir`, and returns with them the flags that make a server require them.
     pub(crate) fn make(dir: &Path) -> Result<(Self, [String; 2])> {
-        let (authority, keys) = (Authority::open(&dir.join("certs"))?, dir.join("keys"));
+        let authority = Authority::open(&dir.join("certs"))?;
+        let keys = dir.join("keys");
         let tls = authority.issue(&["127.0.0.1", "localhost"], Authority::DEFAULT_DAYS)?;
         let api_key = Keys::add(&keys, Right::ReadWrite)?;
         let flags = [format!("--tls={}", tls.display()), format!("--keys={}", keys.display())];

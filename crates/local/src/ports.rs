@@ -62,7 +62,8 @@ mod tests {
 
     #[test]
     fn two_clusters_of_one_process_get_different_ports_before_either_binds_them() {
-        let (first, second) = (consecutive(None, 12).unwrap(), consecutive(None, 12).unwrap());
+        let first = consecutive(None, 12).unwrap();
+        let second = consecutive(None, 12).unwrap();
         assert!(first.iter().all(|port| !second.contains(port)));
     }
 }

@@ -12,7 +12,7 @@ use crate::view::Collection;
 /// A [`Tuning`] is for searches that want this many results.
 const TUNED_K: usize = 10;
 /// The widest beam. One that is asked to be wider gets this.
-pub const MAX_BEAM: u32 = 10_000;
+pub(crate) const MAX_BEAM: u32 = 10_000;
 /// However much a query's neighbours stand out, its beam narrows only to this.
 const NARROWEST_SLACK_BEAM: usize = 24;
 /// How an unfamiliar query's beam widens. Random directions, the hardest data, need about this much

@@ -5,7 +5,18 @@
 //! *walks* all of the graph that it holds, *reranks* its best vertices from disk, and passes the
 //! baton on only if another server is expected to *gain* enough.
 //!
-//! [`Engine`] ties these together, and `walk.rs` is the search itself.
+//! [`Engine`] ties these together, and `walk` is the search itself. In the order of a search:
+//!
+//! | Step | Read |
+//! |---|---|
+//! | It is taken, or turned away. | `admission`, `coordinator` |
+//! | The router says where to begin. | `baton`, `effort`, `layout` |
+//! | A holder walks its part of the graph. | `walk`, `beam`, `terrain` |
+//! | It reads the best vertices' records. | `rerank`, `findings` |
+//! | The baton moves on, or goes home. | `gain`, `route`, `backlog`, `health` |
+//! | Seldom, a hit is in the middle of an overwrite. | `provisional` |
+//!
+//! `calibrate` and `watch` choose how hard searches try.
 
 mod admission;
 mod backlog;
@@ -34,7 +45,6 @@ mod watch;
 pub use admission::affordable_wait;
 pub use backlog::strain;
 pub use calibrate::{Calibration, Measured};
-pub use effort::MAX_BEAM;
 pub use engine::Engine;
 pub use io::{Output, Read, ReadId, Work};
 pub use layout::{Former, Layout, Placement};

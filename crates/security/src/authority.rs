@@ -82,9 +82,11 @@ impl Authority {
 
 fn params(subject: &str, names: &[&str], days: u16) -> Result<CertificateParams> {
     let names: Vec<String> = names.iter().map(|&name| name.to_owned()).collect();
-    let (mut params, now) = (CertificateParams::new(names)?, OffsetDateTime::now_utc());
+    let mut params = CertificateParams::new(names)?;
+    let now = OffsetDateTime::now_utc();
     params.distinguished_name = DistinguishedName::new();
     params.distinguished_name.push(DnType::CommonName, subject);
-    (params.not_before, params.not_after) = (now - CLOCK_SLACK, now + Duration::days(days.into()));
+    params.not_before = now - CLOCK_SLACK;
+    params.not_after = now + Duration::days(days.into());
     Ok(params)
 }

@@ -29,8 +29,9 @@ impl Identity {
     /// so would clients that know it as `host`.
     pub fn load(dir: &Path, host: &str) -> Result<Self> {
         let read = |name| fs::read(dir.join(name)).with_context(|| format!("cannot read {name}"));
-        let (ca_pem, chain_pem, key_pem) =
-            (read(CA_FILE)?, read(CERTIFICATE_FILE)?, read(KEY_FILE)?);
+        let ca_pem = read(CA_FILE)?;
+        let chain_pem = read(CERTIFICATE_FILE)?;
+        let key_pem = read(KEY_FILE)?;
         let mut roots = RootCertStore::empty();
         roots.add_parsable_certificates(CertificateDer::pem_slice_iter(&ca_pem).flatten());
         let roots = Arc::new(roots);
@@ -100,7 +101,8 @@ mod tests {
     #[test]
     fn a_server_that_is_added_later_is_trusted_by_the_first() {
         let dir = tempfile::tempdir().unwrap();
-        let (first, later) = (issue(dir.path(), "10.0.0.1"), issue(dir.path(), "later.example"));
+        let first = issue(dir.path(), "10.0.0.1");
+        let later = issue(dir.path(), "later.example");
         fs::copy(first.join(CA_FILE), later.join(CA_FILE)).unwrap();
         Identity::load(&later, "later.example").unwrap();
         assert!(complaint(&later).contains("clients would not accept"));

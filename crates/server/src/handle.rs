@@ -26,6 +26,8 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(600);
 /// as made all the same.
 pub(crate) const SPREAD_TIMEOUT: Duration = Duration::from_secs(5);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1);
+const SHORTEST_POLL: Duration = Duration::from_millis(10);
+const LONGEST_POLL: Duration = Duration::from_millis(200);
 
 #[derive(Clone)]
 pub struct Handle(Arc<Shared>);
@@ -202,7 +204,8 @@ impl Handle {
         writes: Vec<Write>,
         timeout: Duration,
     ) -> Result<Vec<Written>, Error> {
-        ask!(self, Request::Write { collection, writes, timeout }, Reply::Written(written) => written)
+        let request = Request::Write { collection, writes, timeout };
+        ask!(self, request, Reply::Written(written) => written)
     }
 
     /// Absent ids are left out.
@@ -236,7 +239,8 @@ impl Handle {
     }
 
     pub async fn check(&self, collection: CollectionId) -> Result<Report, Error> {
-        ask!(self, Request::Check { collection, timeout: CHECK_TIMEOUT }, Reply::Report(report) => report)
+        let request = Request::Check { collection, timeout: CHECK_TIMEOUT };
+        ask!(self, request, Reply::Report(report) => report)
     }
 
     /// Changes a collection's metadata, and returns its id and a version that shows the change.
@@ -258,18 +262,11 @@ impl Handle {
     ) -> bool {
         let started = Instant::now();
         while started.elapsed() < patience {
-            if self
-                .status()
-                .await
-                .is_ok_and(|status| status.servers.iter().filter(|server| server.up).all(&is_so))
-            {
+            let status = self.status().await;
+            if status.is_ok_and(|status| status.servers.iter().filter(|s| s.up).all(&is_so)) {
                 return true;
             }
-            sleep(
-                (started.elapsed() / 4)
-                    .clamp(Duration::from_millis(10), Duration::from_millis(200)),
-            )
-            .await;
+            sleep((started.elapsed() / 4).clamp(SHORTEST_POLL, LONGEST_POLL)).await;
         }
         false
     }

@@ -62,7 +62,8 @@ async fn run(config: Config) -> anyhow::Result<()> {
     let listener = listener::bind(&config.listen).await?;
     let max_clients = config.max_connections;
     let (handle, mut stopped) = start(config, &listener)?;
-    tracing::info!(endpoint = %handle.endpoint(), memory_mib = handle.memory_bytes() >> 20, "listening");
+    let memory_mib = handle.memory_bytes() >> 20;
+    tracing::info!(endpoint = %handle.endpoint(), memory_mib, "listening");
 
     tokio::spawn(listener::accept_all(listener, handle.clone(), max_clients));
     let memory = handle.memory().clone();

@@ -18,13 +18,15 @@ const DEADLINE_MS: u32 = 1000;
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
     let url = std::env::args().nth(1).context("give a server's URL")?;
-    let (client, standin) = (Client::connect(&url).await?, Standin::new(1));
+    let client = Client::connect(&url).await?;
+    let standin = Standin::new(1);
     let collection = match std::env::args().nth(2) {
         Some(collection) => collection,
         None => ten_points(&client, &standin).await?,
     };
     client.prepare(&collection).await?;
-    let (queries, sent) = (standin.rows(Stream::queries(0), 0..10_000), Cell::new(0));
+    let queries = standin.rows(Stream::queries(0), 0..10_000);
+    let sent = Cell::new(0);
     let next_query = || queries[sent.replace((sent.get() + 1) % 10_000) * DIM..][..DIM].to_vec();
     let request = || SearchRequest { deadline_ms: DEADLINE_MS, ..SearchRequest::new(next_query()) };
 
@@ -39,8 +41,9 @@ async fn main() -> Result<()> {
     };
     let stub = TrellisClient::connect(url.clone()).await?;
     let unary = async || {
-        let (collection, vector, deadline_ms) =
-            (collection.clone(), next_query(), Some(DEADLINE_MS));
+        let collection = collection.clone();
+        let vector = next_query();
+        let deadline_ms = Some(DEADLINE_MS);
         stub.clone()
             .search(proto::SearchRequest { collection, vector, deadline_ms, ..Default::default() })
             .await?;
@@ -70,7 +73,9 @@ async fn measure(
     client: &Client,
     search: impl AsyncFn() -> Result<()>,
 ) -> Result<()> {
-    let (before, began, done) = (cpu_seconds(client).await?, Instant::now(), Cell::new(0.0));
+    let before = cpu_seconds(client).await?;
+    let began = Instant::now();
+    let done = Cell::new(0.0);
     let repeat = async |_| {
         while began.elapsed() < RUN {
             search().await?;
@@ -79,7 +84,8 @@ async fn measure(
         anyhow::Ok(())
     };
     try_join_all((0..in_flight).map(repeat)).await?;
-    let (rate, after) = (done.get() / began.elapsed().as_secs_f64(), cpu_seconds(client).await?);
+    let rate = done.get() / began.elapsed().as_secs_f64();
+    let after = cpu_seconds(client).await?;
     let [server_us, client_us] = [0, 1].map(|side| (after[side] - before[side]) * 1e6 / done.get());
     println!("{protocol:<8}  {in_flight:>9}  {rate:>10.0}  {server_us:>9.1}  {client_us:>9.1}");
     Ok(())

@@ -44,8 +44,8 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
-    let (dir, began) =
-        (tempfile::Builder::new().prefix("trellis-demo-").tempdir()?, Instant::now());
+    let dir = tempfile::Builder::new().prefix("trellis-demo-").tempdir()?;
+    let began = Instant::now();
     // Dropping the tour stops its servers, and only then is their directory removed.
     tokio::select! {
         toured = tour(dir.path(), args.vectors) => toured?,

@@ -38,7 +38,8 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let (client, began) = (args.remote.connect_to_all().await?, Instant::now());
+    let client = args.remote.connect_to_all().await?;
+    let began = Instant::now();
     let dir = std::path::absolute(&args.file)?.parent().map(Path::to_owned).unwrap_or_default();
     let unwritable = || format!("cannot write {}", args.file.display());
     let draft = NamedTempFile::new_in(&dir).with_context(unwritable)?;
@@ -48,7 +49,8 @@ pub async fn run(args: Args) -> Result<()> {
     };
     draft.persist(&args.file).with_context(unwritable)?;
     std::fs::File::open(dir)?.sync_all()?;
-    let (rows, seconds) = (HumanCount(rows), began.elapsed().as_secs_f64());
+    let rows = HumanCount(rows);
+    let seconds = began.elapsed().as_secs_f64();
     print(&format!("Wrote {rows} vectors to {} in {seconds:.1} s.", args.file.display()))
 }
 

@@ -9,10 +9,10 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
+use trellis::files::{self, Columns};
 use trellis_client::{Client, Datatype, ImportOptions, ImportSummary, Metric, Progress, RowSource};
 
 use crate::remote::{Remote, print};
-use trellis::files::{self, Columns};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -49,7 +49,8 @@ pub async fn run(args: Args) -> Result<()> {
     let unusable = || format!("cannot import {}", file.display());
     let source = files::open(&file, &columns).with_context(unusable)?;
     let exported = files::exported_settings(&file).with_context(unusable)?;
-    let (client, began) = (remote.connect().await?, Instant::now());
+    let client = remote.connect().await?;
+    let began = Instant::now();
     let options = ImportOptions {
         metric: metric.or(exported.map(|settings| settings.metric)).unwrap_or_default(),
         datatype: datatype.or(exported.map(|settings| settings.datatype)).unwrap_or_default(),

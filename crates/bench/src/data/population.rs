@@ -147,7 +147,8 @@ impl Shuffle {
 
 /// The extended Euclidean algorithm.
 fn modular_inverse(value: u64, modulus: u64) -> Option<u64> {
-    let (mut old, mut new) = ((i128::from(modulus), 0), (i128::from(value), 1));
+    let mut old = (i128::from(modulus), 0);
+    let mut new = (i128::from(value), 1);
     while new.0 != 0 {
         let quotient = old.0 / new.0;
         (old, new) = (new, (old.0 - quotient * new.0, old.1 - quotient * new.1));

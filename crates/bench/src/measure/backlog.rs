@@ -50,7 +50,8 @@ pub struct Trend {
 impl Trend {
     pub fn of(series: &[Backlog], writes_per_s: f64) -> Self {
         let third = series.len().div_ceil(3);
-        let (early, late) = (median(&series[..third]), median(&series[series.len() - third..]));
+        let early = median(&series[..third]);
+        let late = median(&series[series.len() - third..]);
         let slack = (SLACK_S * writes_per_s).max(MIN_SLACK);
         let grew = |from: u64, to: u64| to as f64 - from as f64 > slack.max(WOBBLE * from as f64);
         let ceiling = (MAX_TOMBSTONE_SHARE * late.live as f64).max(MIN_TOMBSTONE_CEILING);

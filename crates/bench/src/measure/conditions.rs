@@ -45,9 +45,12 @@ mod tests {
         let mut figures = Figures::default();
         let Figures { recall, searches, writes, .. } = &mut figures;
         *recall = Some(Recall { mean: 0.95, ..Recall::default() });
-        (searches.sent, searches.partial, searches.errors) = (10_000, 5, 5);
+        searches.sent = 10_000;
+        searches.partial = 5;
+        searches.errors = 5;
         searches.latency_ms.p99 = 14.99;
-        (writes.saved, writes.refused) = (999, 1);
+        writes.saved = 999;
+        writes.refused = 1;
         change(&mut figures);
         unmet(&figures, P99_UNDER_MS)
     }

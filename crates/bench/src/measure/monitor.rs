@@ -42,8 +42,13 @@ impl Monitor {
     pub fn start(target: &Target) -> Result<Self> {
         let round_trips = round_trips(&target.control.cluster()?);
         let first = Reading::take(target)?;
-        let (backlogs, peak_rss_bytes) = Default::default();
-        Ok(Self { last: first.clone(), first, backlogs, peak_rss_bytes, round_trips })
+        Ok(Self {
+            last: first.clone(),
+            first,
+            backlogs: Vec::new(),
+            peak_rss_bytes: BTreeMap::new(),
+            round_trips,
+        })
     }
 
     /// Takes readings until the trial is over, and returns the time at which it was.

@@ -186,8 +186,8 @@ impl Observed {
             .for_each(|b| figures.wrong_answers.record(b));
 
         let Monitor { first, last, round_trips, .. } = &self.monitor;
-        let (sent, own_cpu_s) =
-            (figures.searches.sent, (last.own_cpu - first.own_cpu).as_secs_f64());
+        let sent = figures.searches.sent;
+        let own_cpu_s = (last.own_cpu - first.own_cpu).as_secs_f64();
         Report {
             pace: self.trial.pace,
             seconds,

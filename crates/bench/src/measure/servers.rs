@@ -81,7 +81,8 @@ impl Costs {
             ratio(busiest * each.len() as f64, each.iter().map(work).sum())
         };
         let cpu_seconds: f64 = each.iter().map(|server| server.cpu_seconds).sum();
-        let (reads, hits) = (total(|s| s.reads), total(|s| s.cache_hits));
+        let reads = total(|s| s.reads);
+        let hits = total(|s| s.cache_hits);
         let stored = total(|s| s.stored_vectors);
         Self {
             cpu_us_per_search: ratio(cpu_seconds * 1e6, searches),

@@ -107,7 +107,8 @@ impl Display for Costs {
             self.cpu_us_per_search,
             self.cores
         )?;
-        let (reads, hit_rate) = (self.reads_per_search, 100.0 * self.cache_hit_rate);
+        let reads = self.reads_per_search;
+        let hit_rate = 100.0 * self.cache_hit_rate;
         row!(f, "server reads", "{reads:.1} a search, {hit_rate:.1}% of blocks cached")?;
         let (expansions, cpu) = (self.busiest_over_mean_expansions, self.busiest_over_mean_cpu);
         row!(f, "busiest / mean server", "{expansions:.2} by expansions, {cpu:.2} by CPU")?;

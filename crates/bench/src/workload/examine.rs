@@ -55,10 +55,13 @@ pub fn examine_fresh_import(
 ) -> Result<Examination> {
     let control = &target.control;
     let original = control.runtime.block_on(control.client.collection(&target.name))?;
-    let (metric, datatype, target_recall) =
-        (original.metric, original.datatype, Some(original.target_recall));
-    (target.name, target.state_file) = (format!("{}-fresh", original.name), None);
-    let (settings, started) = (ImportOptions { metric, datatype, target_recall }, Instant::now());
+    let metric = original.metric;
+    let datatype = original.datatype;
+    let target_recall = Some(original.target_recall);
+    target.name = format!("{}-fresh", original.name);
+    target.state_file = None;
+    let settings = ImportOptions { metric, datatype, target_recall };
+    let started = Instant::now();
     import_live_rows(control, &target.name, settings, &target.population)?;
     let found = examine(&mut target, asking, queries, started);
     target.control.runtime.block_on(target.control.client.delete_collection(&target.name))?;

@@ -51,7 +51,8 @@ pub struct Grown {
 pub fn run(options: &Grow) -> Result<Grown> {
     let Grow { place, rows, datatype, .. } = options;
     ensure!(*rows >= MIN_ROWS, "--rows must be at least {MIN_ROWS}");
-    let (control, started) = (Connection::shared(&place.access)?, Instant::now());
+    let control = Connection::shared(&place.access)?;
+    let started = Instant::now();
     let settings =
         CollectionSettings { datatype: *datatype, ..CollectionSettings::new(DIM as u32) };
     let create = control.client.create_collection(&place.collection, settings);
@@ -150,7 +151,8 @@ struct Quiz {
 
 impl Quiz {
     fn new(target: &mut Target, count: u64) -> Result<Self> {
-        let (stream, standin) = (Stream::queries(target.take_query_set()?), target.standin());
+        let stream = Stream::queries(target.take_query_set()?);
+        let standin = target.standin();
         Ok(Self {
             queries: standin.rows(stream, 0..count),
             regions: (0..count).map(|query| standin.region_of(stream, query)).collect(),
@@ -175,10 +177,12 @@ impl Quiz {
     /// The recall in all of the regions that have begun to arrive, and in those of the last lap.
     async fn recalls(&self, target: &Target, lap: &[u64], asking: Asking) -> Result<[f64; 2]> {
         let region_of = |id: u64| target.standin().region_of(Stream::BASE, id);
-        let (first, last) = (region_of(lap[0]), region_of(lap[lap.len() - 1]));
+        let first = region_of(lap[0]);
+        let last = region_of(lap[lap.len() - 1]);
         let asked = (0..self.regions.len()).filter(|&number| self.regions[number] <= last);
         let searches = futures::stream::iter(asked).map(async |number| {
-            let (query, nearest) = (&self.queries[number * DIM..][..DIM], &self.nearest[number]);
+            let query = &self.queries[number * DIM..][..DIM];
+            let nearest = &self.nearest[number];
             let deadline_ms = asking.deadline_ms;
             let request = SearchRequest { deadline_ms, ..SearchRequest::new(query.to_vec()) };
             let answer = target.control.client.search(&target.name, request).await;
@@ -206,7 +210,8 @@ impl Quiz {
 }
 
 fn wait_for_rest(target: &Target) -> Result<()> {
-    let (control, mut quiet_since) = (&target.control, Instant::now());
+    let control = &target.control;
+    let mut quiet_since = Instant::now();
     while quiet_since.elapsed() < QUIET {
         if !control.runtime.block_on(control.client.collection(&target.name))?.calibrated {
             quiet_since = Instant::now();

@@ -90,7 +90,8 @@ fn read_radii(path: &Path, target: &Target, queries: &Queries, k: usize) -> Resu
 
 impl Finding for Recalled {
     fn failure(&self) -> Option<String> {
-        let (recall, least) = (self.report.figures.recall.unwrap_or_default().mean, self.at_least);
+        let recall = self.report.figures.recall.unwrap_or_default().mean;
+        let least = self.at_least;
         let low =
             (recall < least).then(|| format!("recall is {recall:.4}, which is under {least}"));
         self.report.failure().or(low)

@@ -56,7 +56,8 @@ struct Args {
 
 fn main() -> Result<(), Box<dyn Error>> {
     let Args { file, live, turnovers, dot } = Args::parse();
-    let (file, metric) = (Fbin::open(file)?, if dot { Metric::Dot } else { Metric::L2 });
+    let file = Fbin::open(file)?;
+    let metric = if dot { Metric::Dot } else { Metric::L2 };
     let mut vectors = vec![0.0; file.dim * (file.rows as usize).min(QUERIES + 2 * live)];
     file.fill(0, &mut vectors)?;
     let space = Space::new(Schema { dim: file.dim, metric, datatype: Datatype::F32 });

@@ -20,7 +20,8 @@ impl Members {
     }
 
     pub fn insert(&mut self, number: u32) {
-        let (word, bit) = (&mut self.words[number as usize / 64], 1 << (number % 64));
+        let word = &mut self.words[number as usize / 64];
+        let bit = 1 << (number % 64);
         self.count += usize::from(*word & bit == 0);
         *word |= bit;
     }
@@ -51,7 +52,8 @@ pub struct Halo<'a> {
 impl<'a> Halo<'a> {
     pub fn fetch(linker: &'a Linker<'a>, members: Members) -> Result<Self> {
         let mut wanted: Vec<Wanted> = Vec::new();
-        let (mut homes, mut firsts) = (Vec::with_capacity(members.count), Vec::new());
+        let mut homes = Vec::with_capacity(members.count);
+        let mut firsts = Vec::new();
         let mut numbers = 0..0;
         for number in members.iter() {
             if !numbers.contains(&number) {

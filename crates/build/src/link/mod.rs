@@ -142,7 +142,8 @@ impl Linker<'_> {
         const CELLS_PER_POST: usize = 64;
         let room = self.builder.memory_bytes / 5 / self.code_bytes();
         while !sources.is_empty() {
-            let (mut members, mut group) = (Members::new(self.numbering.total()), Vec::new());
+            let mut members = Members::new(self.numbering.total());
+            let mut group = Vec::new();
             while members.count() <= room
                 && let Some(source) = sources.pop()
             {
@@ -173,7 +174,8 @@ impl Linker<'_> {
         source: &Source,
         halo: &Halo,
     ) -> Result<Vec<(CellId, Offer)>> {
-        let (mut all_edges, mut offers) = (Vec::<Edges>::new(), Vec::new());
+        let mut all_edges = Vec::<Edges>::new();
+        let mut offers = Vec::new();
         let mut columns = Columns::new(self.builder.plan.router.dim());
         let (mut point, mut points) = (Vec::new(), Vec::new());
         for (slot, own) in self.numbering.of(source.cell).enumerate() {

@@ -57,8 +57,10 @@ mod tests {
 
     #[test]
     fn a_new_direction_comes_before_a_near_repeat_and_what_lies_behind_is_left_out() {
-        let (east, nearly_east, behind_east, west) =
-            ([1.0, 0.0], [0.7, 1.0], [2.0, 0.0], [-3.0, 0.0]);
+        let east = [1.0, 0.0];
+        let nearly_east = [0.7, 1.0];
+        let behind_east = [2.0, 0.0];
+        let west = [-3.0, 0.0];
         let candidates = [east, nearly_east, behind_east, west];
         let chosen = |max_degree| {
             prune(

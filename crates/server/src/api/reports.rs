@@ -21,7 +21,8 @@ impl Service {
     }
 
     pub async fn cluster(&self) -> Result<ClusterStatus, Error> {
-        let (mut cluster, me) = (self.cluster_without_usage().await?, self.health().server);
+        let mut cluster = self.cluster_without_usage().await?;
+        let me = self.health().server;
         let completed = cluster.servers.into_iter().map(|server| async move {
             let usage = match server.up {
                 _ if Some(server.id) == me => Some(self.usage()),
@@ -90,7 +91,8 @@ impl Service {
             tombstones: partition.tombstones,
             moves: partition.moves,
         });
-        let (servers, partitions) = (servers.collect(), partitions.collect());
+        let servers = servers.collect();
+        let partitions = partitions.collect();
         Ok(ClusterStatus { servers, partitions, warnings: status.warnings })
     }
 
@@ -98,12 +100,14 @@ impl Service {
         let id = ServerId(server);
         self.handle.drain(id).await.map_err(from_node)?;
         let metadata = self.handle.metadata().map_err(from_node)?;
-        let (replicas, removed) = (metadata.replicas_on(id) as u32, metadata.has_removed(id));
+        let replicas = metadata.replicas_on(id) as u32;
+        let removed = metadata.has_removed(id);
         Ok(DrainReport { server, replicas, removed })
     }
 
     pub async fn routes(&self, request: proto::RoutesRequest) -> Result<proto::Routes, Error> {
-        let (standing, view) = (self.handle.standing().map_err(from_node)?, self.handle.view());
+        let standing = self.handle.standing().map_err(from_node)?;
+        let view = self.handle.view();
         let servers = standing.metadata.servers.iter().map(|(id, server)| proto::ServerRoute {
             id: id.0,
             url: self.handle.transport().url(&server.endpoint),
@@ -128,6 +132,7 @@ impl Service {
         });
         routes.partitions = partitions.collect();
         let generation = layout.stage.generation - u32::from(layout.former.is_some());
+        // Changes with the router, and when a collection is made again under the same name.
         let version = u64::from(generation) << 32 | u64::from(id.0);
         if request.map_version != Some(version) {
             let trellis_types::Schema { dim, metric, datatype } = collection.schema;

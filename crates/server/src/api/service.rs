@@ -158,7 +158,8 @@ impl Service {
         writes: Vec<Write>,
     ) -> Result<WriteReply, Error> {
         let results: Vec<_> = if self.triage.admits_write(trellis_store::now()) {
-            let (timeout, began) = (limits::write_timeout(writes.len()), Instant::now());
+            let timeout = limits::write_timeout(writes.len());
+            let began = Instant::now();
             let written = self.handle.write(id, writes, timeout).await;
             self.metrics.time_write(began.elapsed());
             written.map_err(about(name))?.into_iter().map(result).collect()

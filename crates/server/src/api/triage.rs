@@ -52,7 +52,8 @@ impl Triage {
             let searches = take(&self.searches) + IMAGINED_SEARCHES_PER_S * span.as_secs_f32();
             // Nothing has been written for a while, so what was known is out of date.
             let earlier = if span < 2 * PERIOD { policy.shares[0] } else { 0.0 };
-            (policy.revised, policy.shares) = (now, [take(&self.turned_away) / searches, earlier]);
+            policy.revised = now;
+            policy.shares = [take(&self.turned_away) / searches, earlier];
         }
         policy.owed += (policy.shares[0].min(policy.shares[1]) - TOLERATED_SHARE).max(0.0);
         let admits = policy.owed < 1.0;

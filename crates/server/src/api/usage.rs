@@ -20,7 +20,8 @@ const PEER_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Service {
     pub fn usage(&self) -> Usage {
-        let (cpu, work) = (clock_gettime(ClockId::ProcessCPUTime), self.handle.searchers().work());
+        let cpu = clock_gettime(ClockId::ProcessCPUTime);
+        let work = self.handle.searchers().work();
         let metadata = self.handle.metadata().ok();
         let collections = metadata.iter().flat_map(|metadata| metadata.visible_collections());
         let recalls = collections.filter_map(|(id, collection)| {

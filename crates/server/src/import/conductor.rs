@@ -11,8 +11,9 @@ use trellis_api::proto::import_event::Event;
 use trellis_api::proto::import_step::Step;
 use trellis_api::proto::{ImportIntake, ImportStage, ImportStep, Imported};
 use trellis_api::{CollectionSettings, Error, validate_name};
-use trellis_build::{Plan, Sealed, Shape};
-use trellis_types::{CollectionId, Schema, ServerId};
+use trellis_build::{Plan, Probe, Sealed, Shape, Truth};
+use trellis_search::Measured;
+use trellis_types::{CollectionId, Schema, ServerId, Tuning};
 
 use super::importer::{Events, Importer, Sample, out_of_turn};
 use super::orders::{Brief, Line, Order, Task, decode};
@@ -71,11 +72,8 @@ impl Conductor {
         if rows > u32::MAX.into() {
             return Err(build_failed(trellis_build::Error::TooManyRows));
         }
-        let reservation = self
-            .handle
-            .reserve(&start.collection, schema, settings.target_recall)
-            .await
-            .map_err(from_node)?;
+        let reserved = self.handle.reserve(&start.collection, schema, settings.target_recall);
+        let reservation = reserved.await.map_err(from_node)?;
         let collection = reservation.collection();
         self.reserved = Some(collection);
 
@@ -96,25 +94,11 @@ impl Conductor {
         let Step::Finished(_) = self.importer.next().await? else { return Err(out_of_turn()) };
 
         let stages = Stages { importer: &self.importer, members: &members, rows };
-        let mut sealed = Sealed::default();
-        for answer in stages.run(ImportStage::Sealing, Task::Seal(probes.clone())).await? {
-            sealed.merge(decode(&answer)?);
-        }
-        if sealed.rows != rows {
-            return Err(Error::invalid(format!(
-                "{rows} rows were announced, but {} came",
-                sealed.rows
-            )));
-        }
-        stages.run(ImportStage::Linking, Task::Link { sizes: sealed.sizes }).await?;
-        stages.run(ImportStage::Writing, Task::Write).await?;
-        stages
-            .watch(ImportStage::Replicating, async {
-                reservation.served().await.map_err(from_node)
-            })
-            .await?;
+        let truths = stages.build(&probes).await?;
+        let served = async { reservation.served().await.map_err(from_node) };
+        stages.watch(ImportStage::Replicating, served).await?;
 
-        let mut trials = trials(&self.handle, collection, probes, sealed.truths);
+        let mut trials = trials(&self.handle, collection, probes, truths);
         let show = |done| self.importer.show(ImportStage::Calibrating, done, TRIALS);
         let tuning = trials.calibrate(settings.target_recall, show).await?;
         let measured = trials.measure(tuning).await?;
@@ -122,15 +106,9 @@ impl Conductor {
         reservation.set_tuning(tuning, rows).await.map_err(from_node)?;
         reservation.publish().await.map_err(from_node)?;
         tracing::info!(start.collection, rows, ?tuning, ?measured, "imported");
-        let (recall, handoffs) = (measured.recall, measured.handoffs);
-        Ok(Imported {
-            rows,
-            partitions,
-            beam: tuning.beam,
-            min_gain: tuning.min_gain,
-            recall,
-            handoffs,
-        })
+        let Tuning { beam, min_gain, .. } = tuning;
+        let Measured { recall, handoffs, .. } = measured;
+        Ok(Imported { rows, partitions, beam, min_gain, recall, handoffs })
     }
 
     /// The servers that are up. They must be enough to keep each partition as often as is promised.
@@ -196,6 +174,21 @@ struct Stages<'a> {
 }
 
 impl Stages<'_> {
+    /// Makes a graph of the rows that the workers have taken in. Returns the probes' true neighbours.
+    async fn build(&self, probes: &[Probe]) -> Result<Vec<Truth>, Error> {
+        let mut sealed = Sealed::default();
+        for answer in self.run(ImportStage::Sealing, Task::Seal(probes.to_vec())).await? {
+            sealed.merge(decode(&answer)?);
+        }
+        if sealed.rows != self.rows {
+            let message = format!("{} rows were announced, but {} came", self.rows, sealed.rows);
+            return Err(Error::invalid(message));
+        }
+        self.run(ImportStage::Linking, Task::Link { sizes: sealed.sizes }).await?;
+        self.run(ImportStage::Writing, Task::Write).await?;
+        Ok(sealed.truths)
+    }
+
     /// Has every worker do one stage, and returns their answers.
     async fn run(&self, stage: ImportStage, task: Task) -> Result<Vec<Bytes>, Error> {
         self.watch(stage, order_all(self.members, &Order::Work(task))).await
@@ -220,7 +213,8 @@ impl Stages<'_> {
                 outcome = &mut work => {
                     let outcome = outcome?;
                     self.importer.show(stage, self.rows, self.rows);
-                    tracing::info!(?stage, took = ?started.elapsed(), "finished a stage of an import");
+                    let took = started.elapsed();
+                    tracing::info!(?stage, ?took, "finished a stage of an import");
                     return Ok(outcome);
                 }
             }

@@ -87,7 +87,8 @@ impl Imports {
     /// Keeps a worker until its import is published or aborted.
     fn keep(&self, collection: CollectionId, worker: Arc<Worker>) {
         self.workers.lock().insert(collection, worker.clone());
-        let (handle, workers) = (self.handle.clone(), self.workers.clone());
+        let handle = self.handle.clone();
+        let workers = self.workers.clone();
         tokio::spawn(async move {
             handle.import_ended(collection).await;
             workers.lock().remove(&collection);

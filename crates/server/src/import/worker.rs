@@ -83,8 +83,8 @@ impl Worker {
         collection: CollectionId,
         brief: Brief,
     ) -> Result<Arc<Self>, Error> {
-        let (me, layout) =
-            (handle.id().map_err(from_node)?, handle.layout(collection).await.map_err(from_node)?);
+        let me = handle.id().map_err(from_node)?;
+        let layout = handle.layout(collection).await.map_err(from_node)?;
         if brief.placement.len() != layout.partitions.len() {
             return Err(Error::invalid("the plan is not that of this collection"));
         }

@@ -132,7 +132,8 @@ mod tests {
         let shifted = |stream, rows| -> Vec<f32> {
             standin.rows(stream, 0..rows).iter().map(|x| x + 20.0).collect()
         };
-        let (base, queries) = (shifted(Stream::BASE, 2500), shifted(Stream::queries(0), 260));
+        let base = shifted(Stream::BASE, 2500);
+        let queries = shifted(Stream::queries(0), 260);
         for metric in [Metric::L2, Metric::Cosine, Metric::Dot] {
             let found = exact_neighbours(metric, DIM, &base, &queries, 10);
             for (query, found) in queries.chunks(DIM).zip(found) {

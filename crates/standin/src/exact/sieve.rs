@@ -37,7 +37,8 @@ pub type Found<'a> = &'a mut dyn FnMut(usize, usize) -> f32;
 
 impl<const N: usize> Tiles<N> {
     pub fn new(metric: Metric, dim: usize, vectors: &[f32]) -> Self {
-        let (count, stages_per_tile) = (vectors.len() / dim, dim.div_ceil(STAGE_COMPONENTS));
+        let count = vectors.len() / dim;
+        let stages_per_tile = dim.div_ceil(STAGE_COMPONENTS);
         let vacant = Stage { components: [[0.0; N]; STAGE_COMPONENTS], bases: [f32::INFINITY; N] };
         let mut stages = vec![vacant; count.div_ceil(N) * stages_per_tile];
         let square = |part: &[f32]| part.iter().map(|x| x * x).sum::<f32>();

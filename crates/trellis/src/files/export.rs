@@ -33,7 +33,8 @@ impl Export {
         let properties = WriterProperties::builder()
             .set_dictionary_enabled(false)
             .set_key_value_metadata(Some(vec![kept]));
-        let (schema, properties) = (parse_message_type(SCHEMA)?, properties.build());
+        let schema = parse_message_type(SCHEMA)?;
+        let properties = properties.build();
         let writer = SerializedFileWriter::new(file, Arc::new(schema), Arc::new(properties))?;
         Ok(Self { writer, dim: settings.dim as usize, group: Rows::default() })
     }

@@ -54,7 +54,8 @@ impl Parquet {
     fn read_footer(file: File, columns: &Columns) -> Result<Self> {
         let file = SerializedFileReader::new(file).context("it is truncated, or is not Parquet")?;
         let schema = file.metadata().file_metadata().schema_descr();
-        let (vector_column, id_column) = (columns.find_vectors(schema)?, columns.find_ids(schema)?);
+        let vector_column = columns.find_vectors(schema)?;
+        let id_column = columns.find_ids(schema)?;
         let mut groups: Vec<Range<u64>> = Vec::new();
         for group in file.metadata().row_groups() {
             let start = groups.last().map_or(0, |last| last.end);
@@ -218,7 +219,8 @@ mod tests {
             "message m {{ required int64 id {id_annotation}; required group embedding (LIST) {{
                 repeated group list {{ required float element; }} }} }}"
         );
-        let (schema, file) = (parse_message_type(&schema).unwrap(), tempfile::tempfile().unwrap());
+        let schema = parse_message_type(&schema).unwrap();
+        let file = tempfile::tempfile().unwrap();
         let mut writer =
             SerializedFileWriter::new(&file, Arc::new(schema), Arc::default()).unwrap();
         for rows in groups {

@@ -2,146 +2,130 @@
 //!
 //! A walk touches some 1,500 cache lines that lie all over the graph. On small pages each also
 //! misses the TLB, which doubles its cost. See journal/walk-speed.md.
+//!
+//! Shelves that grow or are copied leave holes, which can come to a seventh of the heap. To release
+//! one breaks up the huge pages around it, so the owner of the memory says how much may lie idle.
 
 use std::alloc::Layout;
-use std::ptr::null_mut;
+use std::ops::Range;
+use std::ptr::{null_mut, with_exposed_provenance_mut};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use dlmalloc::Dlmalloc;
+use crate::CACHE_LINE_BYTES;
+use crate::holes::Holes;
 
 pub(super) const HUGE_PAGE_BYTES: usize = 2 << 20;
 const SEGMENT_BYTES: usize = 32 << 20;
-/// Freed bytes stay resident, ready for the next shelf that grows, up to this share of the heap.
+/// However much memory there is to spare, no more than this share of a heap lies idle.
 const IDLE_DIVISOR: usize = 8;
+/// Shelves' headers, anchors and palettes have a heap to themselves. Every search reads a hundred
+/// of them, and packed together they take few pages. Between the columns, they would also keep
+/// those holes from joining.
+const MAX_HEADER_BYTES: usize = 8 << 10;
 
-/// Shelves' headers and anchors have a heap to themselves. Every search reads a hundred of them, and
-/// packed together they take few pages, where between the columns each would have its own.
-// The standard mutex, because `parking_lot`'s allocates when it has to wait.
-static HEAPS: [Mutex<Heap>; 2] = [const {
-    Mutex::new(Heap {
-        blocks: Dlmalloc::new_with_allocator(Segments),
-        live_bytes: 0,
-        idle_bytes: 0,
-    })
-}; 2];
+// The standard mutex, because `parking_lot`'s allocates lines of its own when it has to wait.
+static HEAPS: [Mutex<Heap>; 2] =
+    [const { Mutex::new(Heap { holes: Holes::new(), live_bytes: 0 }) }; 2];
 
 struct Heap {
-    blocks: Dlmalloc<Segments>,
+    /// What this allocates is not aligned to a cache line, and so comes from elsewhere.
+    holes: Holes,
     live_bytes: usize,
-    /// About how much is free but still resident.
-    idle_bytes: usize,
 }
 
-fn heap_for(layout: Layout) -> MutexGuard<'static, Heap> {
-    HEAPS[usize::from(layout.size() > super::MAX_SMALL_BYTES)]
-        .lock()
-        .unwrap_or_else(PoisonError::into_inner)
+fn lock(heap: &'static Mutex<Heap>) -> MutexGuard<'static, Heap> {
+    heap.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// An object's heap, and how much of it the object takes.
+fn heap_for(layout: Layout) -> (MutexGuard<'static, Heap>, usize) {
+    let bytes = layout.size().next_multiple_of(CACHE_LINE_BYTES);
+    (lock(&HEAPS[usize::from(bytes > MAX_HEADER_BYTES)]), bytes)
 }
 
 pub(super) fn alloc(layout: Layout) -> *mut u8 {
-    let mut heap = heap_for(layout);
-    heap.live_bytes += layout.size();
-    heap.idle_bytes = heap.idle_bytes.saturating_sub(layout.size());
-    // SAFETY: a layout's alignment is a power of two.
-    unsafe { heap.blocks.malloc(layout.size(), layout.align()) }
+    let (mut heap, bytes) = heap_for(layout);
+    let taken = heap.holes.take(bytes).or_else(|| {
+        let segment = map_segment(bytes)?;
+        heap.holes.add(segment.start, segment.len(), 0);
+        heap.holes.take(bytes)
+    });
+    let Some((start, was_released)) = taken else { return null_mut() };
+    heap.live_bytes += bytes;
+    if was_released {
+        // The kernel makes them whole again, in its own time.
+        for page in huge_pages_at_ends(start..start + bytes) {
+            if !heap.holes.has_released_within(page.clone()) {
+                advise(page, libc::MADV_HUGEPAGE);
+            }
+        }
+    }
+    with_exposed_provenance_mut(start)
 }
 
 /// # Safety
 /// `object` must have come from [`alloc`] with this `layout`, and not be used again.
 pub(super) unsafe fn dealloc(object: *mut u8, layout: Layout) {
-    let mut heap = heap_for(layout);
-    heap.live_bytes -= layout.size();
-    if heap.idle_bytes < heap.live_bytes / IDLE_DIVISOR + HUGE_PAGE_BYTES {
-        heap.idle_bytes += layout.size();
-    } else {
-        // SAFETY: the object's contents are no longer wanted.
-        unsafe { give_back(object, layout.size()) };
-    }
-    // SAFETY: the caller's promise.
-    unsafe { heap.blocks.free(object, layout.size(), layout.align()) };
+    let (mut heap, bytes) = heap_for(layout);
+    heap.live_bytes -= bytes;
+    heap.holes.add(object.addr(), bytes, bytes);
 }
 
-/// Returns an object's whole pages to the system, as when replicas leave the server. That breaks up
-/// the huge pages around it, which the kernel is told not to fill in again.
-///
-/// # Safety
-/// The object's contents are lost.
-unsafe fn give_back(object: *mut u8, bytes: usize) {
-    let page = page_bytes();
-    let (start, end) =
-        (object.addr().next_multiple_of(page), (object.addr() + bytes) / page * page);
-    if start < end {
-        advise_around(object, bytes, libc::MADV_NOHUGEPAGE);
-        // SAFETY: these pages lie within the object.
-        unsafe { libc::madvise(object.with_addr(start).cast(), end - start, libc::MADV_DONTNEED) };
+/// Returns the largest holes to the system, until about `kept_bytes` of them are resident.
+pub fn release_holes(kept_bytes: usize) {
+    // The lock is taken anew for each hole, so that a shelf that grows waits for only one.
+    HEAPS.iter().for_each(|heap| while release_hole(&mut lock(heap), kept_bytes).is_some() {});
+}
+
+fn release_hole(heap: &mut Heap, kept_bytes: usize) -> Option<()> {
+    let kept_bytes = kept_bytes.min(heap.live_bytes / IDLE_DIVISOR) + HUGE_PAGE_BYTES;
+    let hole = heap.holes.release_beyond(kept_bytes)?;
+    for page in huge_pages_at_ends(hole.clone()) {
+        // Or else the kernel would fill the hole in again.
+        if page.start < hole.start || hole.end < page.end {
+            advise(page, libc::MADV_NOHUGEPAGE);
+        }
     }
+    let start = hole.start.next_multiple_of(page_bytes());
+    let bytes = (hole.end / page_bytes() * page_bytes()).saturating_sub(start);
+    // SAFETY: these pages lie within a hole, which nobody can take while the heap is locked.
+    unsafe { libc::madvise(with_exposed_provenance_mut(start), bytes, libc::MADV_DONTNEED) };
+    Some(())
+}
+
+fn huge_pages_at_ends(range: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+    let [first, last] = [range.start, range.end - 1].map(|at| at - at % HUGE_PAGE_BYTES);
+    let starts = std::iter::once(first).chain((last != first).then_some(last));
+    starts.map(|start| start..start + HUGE_PAGE_BYTES)
+}
+
+/// Whole huge pages, with room for `bytes`. They are never unmapped.
+fn map_segment(bytes: usize) -> Option<Range<usize>> {
+    let bytes = bytes.next_multiple_of(SEGMENT_BYTES);
+    let (access, kind) =
+        (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS);
+    // SAFETY: a new anonymous mapping overlaps nothing.
+    let mapped = unsafe { libc::mmap(null_mut(), bytes + HUGE_PAGE_BYTES, access, kind, -1, 0) };
+    (mapped != libc::MAP_FAILED).then(|| {
+        let start = mapped.expose_provenance().next_multiple_of(HUGE_PAGE_BYTES);
+        advise(start..start + bytes, libc::MADV_HUGEPAGE);
+        start..start + bytes
+    })
 }
 
 /// Asks for huge pages under an object of any allocator.
 pub(super) fn prefer_huge_pages(object: *mut u8, bytes: usize) {
-    let page = page_bytes();
-    let start = object.addr() / page * page;
-    advise(object.with_addr(start), object.addr() + bytes - start, libc::MADV_HUGEPAGE);
+    let start = object.addr() - object.addr() % page_bytes();
+    advise(start..object.addr() + bytes, libc::MADV_HUGEPAGE);
 }
 
-/// Whole huge pages, so that the process's map is not cut into thousands of pieces.
-fn advise_around(object: *mut u8, bytes: usize, advice: i32) {
-    let start = object.addr() / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
-    let end = (object.addr() + bytes).next_multiple_of(HUGE_PAGE_BYTES);
-    advise(object.with_addr(start), end - start, advice);
-}
-
-fn advise(start: *mut u8, bytes: usize, advice: i32) {
+fn advise(pages: Range<usize>, advice: i32) {
     assert!(advice == libc::MADV_HUGEPAGE || advice == libc::MADV_NOHUGEPAGE);
     // SAFETY: advice about the size of pages changes no contents, and may fail with no harm.
-    unsafe { libc::madvise(start.cast(), bytes, advice) };
+    unsafe { libc::madvise(with_exposed_provenance_mut(pages.start), pages.len(), advice) };
 }
 
 fn page_bytes() -> usize {
     // SAFETY: `sysconf` takes no pointer, and does not allocate.
     unsafe { libc::sysconf(libc::_SC_PAGESIZE) as usize }
-}
-
-/// Where the heap gets its memory.
-struct Segments;
-
-// SAFETY: `alloc` returns fresh zeroed mappings, and only those that the heap gives up are unmapped.
-unsafe impl dlmalloc::Allocator for Segments {
-    fn alloc(&self, bytes: usize) -> (*mut u8, usize, u32) {
-        let bytes = bytes.next_multiple_of(SEGMENT_BYTES);
-        let (access, kind) =
-            (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS);
-        // SAFETY: a new anonymous mapping overlaps nothing.
-        let segment = unsafe { libc::mmap(null_mut(), bytes, access, kind, -1, 0) };
-        if segment == libc::MAP_FAILED {
-            return (null_mut(), 0, 0);
-        }
-        prefer_huge_pages(segment.cast(), bytes);
-        (segment.cast(), bytes, 0)
-    }
-
-    fn free(&self, segment: *mut u8, bytes: usize) -> bool {
-        // SAFETY: the heap passes only segments that it has finished with.
-        unsafe { libc::munmap(segment.cast(), bytes) == 0 }
-    }
-
-    fn remap(&self, _: *mut u8, _: usize, _: usize, _: bool) -> *mut u8 {
-        null_mut()
-    }
-
-    fn free_part(&self, _: *mut u8, _: usize, _: usize) -> bool {
-        false
-    }
-
-    fn can_release_part(&self, _: u32) -> bool {
-        false
-    }
-
-    fn allocates_zeros(&self) -> bool {
-        true
-    }
-
-    fn page_size(&self) -> usize {
-        page_bytes()
-    }
 }

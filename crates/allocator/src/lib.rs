@@ -6,11 +6,14 @@
 
 #![allow(unsafe_code)]
 
+mod holes;
 mod huge;
 
 use std::alloc::{GlobalAlloc, Layout, System};
 
 use mimalloc::MiMalloc;
+
+pub use crate::huge::release_holes;
 
 const MAX_SMALL_BYTES: usize = 1024;
 const CACHE_LINE_BYTES: usize = 64;
@@ -108,12 +111,13 @@ pub fn tune() {
     // mimalloc keeps its own memory off huge pages by forbidding them to the whole process.
     // SAFETY: this `prctl` takes no pointer.
     unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, 0, 0, 0, 0) };
-    // Left alone, glibc learns to keep freed buffers of up to 32 MiB in each thread's arena.
+    // Left alone, glibc learns to keep freed buffers of up to 32 MiB in each thread's arena. Nor can
+    // `malloc_trim` take back what is free at an arena's end, and a server has some twenty arenas.
     // SAFETY: `mallopt` takes no pointer, and locks what it changes.
     #[cfg(target_env = "gnu")]
     unsafe {
-        libc::mallopt(libc::M_MMAP_THRESHOLD, 2 << 20);
-        libc::mallopt(libc::M_TRIM_THRESHOLD, 4 << 20);
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 1 << 20);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 1 << 20);
     }
 }
 
@@ -149,6 +153,7 @@ mod tests {
         let column = |number: usize| vec![Line([number as u8; 64]); 1000 + number];
         let mut columns: Vec<_> = (0..600).map(|number| (number, column(number))).collect();
         columns.retain(|(number, _)| number % 3 == 0);
+        super::release_holes(0);
         columns.extend((600..700).map(|number| (number, column(number))));
         assert!(columns.iter().all(|(number, lines)| *lines == column(*number)));
     }

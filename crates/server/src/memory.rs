@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use trellis_allocator::release_free_pages;
+use trellis_allocator::{release_free_pages, release_holes};
 use trellis_store::BlockCache;
 
 const MEASURE_EVERY: Duration = Duration::from_millis(50);
@@ -22,6 +22,8 @@ const RELEASE_EVERY: Duration = Duration::from_secs(5);
 const SLACK_DIVISOR: u64 = 40;
 const MIN_SLACK_BYTES: u64 = 16 << 20;
 const MAX_SLACK_BYTES: u64 = 64 << 20;
+/// Holes between the shelves keep their huge pages whole, which is worth this share of the cache.
+const HOLES_DIVISOR: u64 = 16;
 
 pub struct Memory {
     /// The cache grows until the process is this large.
@@ -56,6 +58,7 @@ impl Memory {
 
     pub fn lend(self: &Arc<Self>, bytes: u64) -> MemoryLoan {
         self.lent_bytes.fetch_add(bytes, Ordering::Relaxed);
+        release_holes(0);
         release_free_pages();
         self.cache.set_budget(self.spare_bytes() as usize);
         MemoryLoan { memory: self.clone(), bytes }
@@ -67,6 +70,7 @@ impl Memory {
         loop {
             let (began, spare_bytes) = (Instant::now(), self.spare_bytes());
             self.cache.set_budget(spare_bytes as usize);
+            release_holes((spare_bytes / HOLES_DIVISOR) as usize);
             let is_short = self.cache.tend() || spare_bytes == 0;
             if is_short && released.elapsed() >= RELEASE_EVERY {
                 release_free_pages();

@@ -124,8 +124,8 @@ impl Builder {
             cells[owner as usize].push(CellId(cell));
         }
         let mut workpieces = BTreeMap::new();
-        for (partition, cells) in (0..).zip(cells).filter(|&(number, _)| plan.builder(number) == me)
-        {
+        let own = (0..).zip(cells).filter(|&(partition, _)| plan.builder(partition) == me);
+        for (partition, cells) in own {
             let spool = || Spool::new(disk, cells.len());
             let rows = spool()?;
             let slots = spool()?;
@@ -286,6 +286,11 @@ impl Builder {
     /// Counts work, and says whether to go on.
     pub(crate) fn advance(&self, rows: usize) -> Result<()> {
         self.work_done.fetch_add(rows as u64, Ordering::Relaxed);
+        self.carry_on()
+    }
+
+    /// Fails if the build has been cancelled.
+    pub(crate) fn carry_on(&self) -> Result<()> {
         if self.cancelled.load(Ordering::Relaxed) { Err(Error::Cancelled) } else { Ok(()) }
     }
 }

@@ -100,7 +100,7 @@ fn list(cluster: &LocalCluster) -> Result<()> {
         let log = server.log_path().display().to_string();
         vec![server.id.to_string(), server.url.clone(), server.pid.to_string(), log]
     });
-    print(&table(&["SERVER", "URL", "PID", "LOG"], 4, rows))?;
+    print(&table("SERVER URL PID LOG", 4, rows))?;
     if cluster.servers().len() < 3 {
         print(
             "\nWith fewer than 3 servers there is no redundancy: use this for development only.",

@@ -37,7 +37,8 @@ macro_rules! say {
 #[derive(clap::Args)]
 pub struct Args {
     /// How many vectors to load
-    #[arg(long, value_name = "N", default_value_t = 100_000, value_parser = clap::value_parser!(u64).range(1000..=2_000_000))]
+    #[arg(long, value_name = "N", default_value_t = 100_000)]
+    #[arg(value_parser = clap::value_parser!(u64).range(1000..=2_000_000))]
     vectors: u64,
 }
 
@@ -156,7 +157,8 @@ impl Demo {
         for (result, truth) in results.iter().zip(&self.truth) {
             let Ok(reply) = result else { continue };
             found += reply.hits.iter().filter(|hit| truth.iter().any(|t| t.id == hit.id)).count();
-            *if reply.partial { &mut partial } else { &mut full } += 1;
+            full += usize::from(!reply.partial);
+            partial += usize::from(reply.partial);
             handoffs += reply.trace.as_ref().map_or(0, |trace| trace.handoffs);
         }
         latencies.sort_unstable();

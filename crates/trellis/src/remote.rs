@@ -24,14 +24,15 @@ impl Remote {
     }
 }
 
-/// A table whose first `text_columns` are aligned left, and whose numbers are aligned right.
+/// A table with a column for each word of `header`. The first `text_columns` are aligned left, and
+/// the numbers after them right.
 pub fn table(
-    header: &[&str],
+    header: &str,
     text_columns: usize,
     rows: impl IntoIterator<Item = Vec<String>>,
 ) -> String {
     let mut table = Table::new();
-    table.load_preset(presets::NOTHING).set_header(header).add_rows(rows);
+    table.load_preset(presets::NOTHING).set_header(header.split(' ')).add_rows(rows);
     for (index, column) in table.column_iter_mut().enumerate() {
         column.set_padding((0, 2));
         if index >= text_columns {

@@ -9,6 +9,11 @@ use trellis_client::{ClusterStatus, PartitionStatus, ServerStatus};
 
 use crate::remote::{Remote, print, table};
 
+const SERVER_HEADER: &str = "SERVER URL ZONE STATE REPLICAS LEADS VECTORS DISK MEMORY SEARCHES";
+const PARTITION_HEADER: &str =
+    "PARTITION COLLECTION REPLICAS LEADER VECTORS LAG UNWIRED MAIL TOMBSTONES";
+const TEXT_COLUMNS: usize = 4;
+
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -24,27 +29,12 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 fn describe(status: &ClusterStatus) -> String {
-    let header = [
-        "SERVER", "URL", "ZONE", "STATE", "REPLICAS", "LEADS", "VECTORS", "DISK", "MEMORY",
-        "SEARCHES",
-    ];
-    let mut sections =
-        vec![table(&header, 4, status.servers.iter().map(|s| server_row(s, status)))];
+    let servers = status.servers.iter().map(|server| server_row(server, status));
+    let mut sections = vec![table(SERVER_HEADER, TEXT_COLUMNS, servers)];
     sections.push(if status.partitions.is_empty() {
         "There are no collections yet.".to_owned()
     } else {
-        let header = [
-            "PARTITION",
-            "COLLECTION",
-            "REPLICAS",
-            "LEADER",
-            "VECTORS",
-            "LAG",
-            "UNWIRED",
-            "MAIL",
-            "TOMBSTONES",
-        ];
-        table(&header, 4, status.partitions.iter().map(partition_row))
+        table(PARTITION_HEADER, TEXT_COLUMNS, status.partitions.iter().map(partition_row))
     });
     if status.partitions.iter().any(|p| p.replicas.iter().any(|id| !p.serving.contains(id))) {
         sections.push("A replica in parentheses is not answering searches.".to_owned());

@@ -38,6 +38,8 @@ const EDGES_OFFERED: u8 = 16;
 /// A vertex in a clump has this many edges out of it, ranked high enough to be kept.
 const BRIDGES: usize = 6;
 const EDGES_BEFORE_BRIDGES: usize = 8;
+/// How many cells are pruned before their offers are sent.
+const CELLS_PER_POST: usize = 64;
 
 /// A vertex's edges, as numbers, most useful first. Unused ones are [`NO_EDGE`].
 pub(crate) type Edges = [U32<LE>; DEFAULT_MAX_DEGREE];
@@ -115,7 +117,7 @@ impl Linker<'_> {
 
     /// Compares a cell's vertices with each other, and finds which other cells each must visit.
     fn start(&self, cell: CellId) -> Result<Source> {
-        self.builder.advance(0)?;
+        self.builder.carry_on()?;
         let codes = self.builder.code_spool()?.read(cell.0 as usize)?;
         let slots: Vec<u32> = (0..self.numbering.of(cell).len() as u32).collect();
         expect(codes.len() == slots.len() * self.code_bytes(), "a cell's size")?;
@@ -139,7 +141,6 @@ impl Linker<'_> {
 
     /// Prunes as many cells at a time as there is room for the candidates of.
     fn choose_edges(&self, workpiece: &Workpiece, mut sources: Vec<Source>) -> Result<()> {
-        const CELLS_PER_POST: usize = 64;
         let room = self.builder.memory_bytes / 5 / self.code_bytes();
         while !sources.is_empty() {
             let mut members = Members::new(self.numbering.total());
@@ -199,7 +200,7 @@ impl Linker<'_> {
         }
         let position = self.builder.positions[source.cell.0 as usize] as usize;
         workpiece.edges.append(position, all_edges.as_bytes(), 0)?;
-        self.builder.advance(0)?;
+        self.builder.carry_on()?;
         Ok(offers)
     }
 
@@ -218,10 +219,8 @@ impl Linker<'_> {
             wanted.iter().map(|wanted| wanted.cell).zip(0..).collect();
         let mut by_server = BTreeMap::<ServerId, Vec<Wanted>>::new();
         for wanted in wanted {
-            by_server
-                .entry(self.builder.plan.builder_of_cell(wanted.cell))
-                .or_default()
-                .push(wanted);
+            let server = self.builder.plan.builder_of_cell(wanted.cell);
+            by_server.entry(server).or_default().push(wanted);
         }
         let requests = by_server.iter().flat_map(|(&server, wanted)| {
             split_by_size(wanted, MESSAGE_BYTES, bytes).map(move |wanted| (server, wanted))
@@ -261,6 +260,10 @@ fn split_by_size<T>(
     let mut total = 0;
     items.split_inclusive(move |item| {
         total += size(item);
-        total > limit && std::mem::take(&mut total) > 0
+        let is_full = total > limit;
+        if is_full {
+            total = 0;
+        }
+        is_full
     })
 }

@@ -65,6 +65,7 @@ pub(crate) enum Answer {
 }
 
 /// What is known of one drained partition.
+#[derive(Default)]
 struct Subject {
     leader: ServerId,
     entries: u64,
@@ -113,10 +114,11 @@ impl Check {
         let Finding { entries, answer } = finding;
         let draining = self.is_draining();
         match (answer, self.subjects.get_mut(&partition)) {
-            (Answer::Busy, _) if draining => drop(self.subjects.remove(&partition)),
+            (Answer::Busy, _) if draining => {
+                self.subjects.remove(&partition);
+            }
             (Answer::Drained, _) if draining => {
-                let (digests, census, tally, asked) = (BTreeMap::new(), None, None, None);
-                let subject = Subject { leader: from, entries, digests, census, tally, asked };
+                let subject = Subject { leader: from, entries, ..Subject::default() };
                 self.subjects.insert(partition, subject);
             }
             (_, Some(subject)) if subject.entries < entries => self.start_again(cx),
@@ -155,10 +157,10 @@ impl Check {
     fn long_leaderless(&mut self, cx: &Context) -> Option<PartitionId> {
         let is_leaderless =
             |&partition: &PartitionId| cx.atlas.reported_leader(partition).is_none();
-        self.leaderless =
-            self.leaderless.filter(|(partition, _)| is_leaderless(partition)).or_else(|| {
-                Some((self.layout.partitions.iter().copied().find(is_leaderless)?, cx.now))
-            });
+        if !self.leaderless.is_some_and(|(partition, _)| is_leaderless(&partition)) {
+            let found = self.layout.partitions.iter().copied().find(is_leaderless);
+            self.leaderless = found.map(|partition| (partition, cx.now));
+        }
         let (partition, since) = self.leaderless?;
         (cx.now >= self.deadline.min(since + LEADER_PATIENCE)).then_some(partition)
     }
@@ -188,8 +190,8 @@ impl Check {
         for (&partition, subject) in &self.subjects {
             let followers = cx.atlas.live_replicas(partition).filter(|&s| s != subject.leader);
             let replicas = followers.chain([subject.leader]);
-            for server in replicas.filter(|s| !subject.digests.contains_key(s)).collect::<Vec<_>>()
-            {
+            let silent: Vec<_> = replicas.filter(|s| !subject.digests.contains_key(s)).collect();
+            for server in silent {
                 let with_census = server == subject.leader;
                 let question = Question::Survey { entries: subject.entries, with_census };
                 ask(cx, self.attempt, server, partition, question);

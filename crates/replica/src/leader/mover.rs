@@ -165,11 +165,12 @@ impl Mover {
     /// The new cells need no inspection: only writes under the new router have reached them.
     fn inspect_next_shelf(&mut self, cx: &mut Context, state: &State, reign: u64) {
         let index = state.index.read();
-        let next =
-            index.graph.all_shelves().find(|s| s.id() >= self.cursor && s.counts().live() > 0);
-        let Some(shelf) = next.filter(|shelf| shelf.id().cell < state.layout.first_new_cell())
-        else {
-            return self.step = Step::Done;
+        let first_new_cell = state.layout.first_new_cell();
+        let mut shelves = index.graph.all_shelves();
+        let next = shelves.find(|shelf| shelf.id() >= self.cursor && shelf.counts().live() > 0);
+        let Some(shelf) = next.filter(|shelf| shelf.id().cell < first_new_cell) else {
+            self.step = Step::Done;
+            return;
         };
         self.cursor = shelf.id();
         self.step = Step::Inspecting;

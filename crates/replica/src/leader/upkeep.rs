@@ -105,7 +105,8 @@ impl Upkeep {
         let deletes = state.ledger.totals.deletes;
         let deleted = deletes - std::mem::replace(&mut self.credited_deletes, deletes);
         if !reclaim.is_sweeping() {
-            return self.sweep_credit = 0.0;
+            self.sweep_credit = 0.0;
+            return;
         }
         let for_deletes = graph.all_shelves().count() as f64 * deleted as f64 / round_slots;
         self.sweep_credit += for_deletes.max(IDLE_SHELVES_PER_SECOND * INTERVAL.as_secs_f64());

@@ -42,6 +42,7 @@ impl State {
     pub fn custody(&self, id: u64) -> Custody {
         let (giver, taker) = (self.giver(id), self.taker(id));
         let Handover { handed, received, .. } = &self.ledger.handover;
+        // `None` is less than any id, so before the first stretch nothing has left or come.
         if self.partition == giver {
             let has_left = taker != giver && Some(id) <= *handed;
             if has_left { Custody::Elsewhere(taker) } else { Custody::Here }
@@ -92,10 +93,8 @@ impl State {
         for (id, listing) in listings {
             assert!(!self.ledger.intents.contains_key(&id), "an id leaves between two writes");
             self.directory.replace(id, Some(listing), None);
-            shares
-                .get_mut(&self.taker(id))
-                .expect("it leaves for a new partition")
-                .push((id, listing));
+            let share = shares.get_mut(&self.taker(id)).expect("it leaves for a new partition");
+            share.push((id, listing));
         }
         self.ledger.handover.handed = Some(last);
         self.ledger.handover.unreceipted += shares.len();

@@ -61,10 +61,10 @@ impl Service {
             return Ok(target);
         }
         match tokio::time::timeout(patience, self.resolve(name)).await {
-            Ok(resolved) => drop(resolved?),
+            Ok(Err(error)) => return Err(error),
             // A collection is not announced until every ready server knows it.
             Err(_) if self.handle.is_ready() => return Err(Error::no_such_collection(name)),
-            Err(_) => {}
+            Ok(Ok(_)) | Err(_) => {}
         }
         self.known_target(name).ok_or_else(not_serving)
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use trellis_consensus::Groups;
 use trellis_graph::DEFAULT_MAX_DEGREE;
 use trellis_store::{Located, Record, SharedIndex};
-use trellis_types::PartitionId;
+use trellis_types::{Moment, PartitionId};
 
 use crate::check::{Answer, Finding, Question};
 use crate::checkpoint::{Saver, Stored};
@@ -29,6 +29,8 @@ pub(crate) struct Replica {
     in_doubt: BTreeMap<Ticket, u64>,
     fetches: usize,
     auditing: bool,
+    /// When the latest turn began.
+    turn_at: Moment,
 }
 
 impl Replica {
@@ -49,10 +51,19 @@ impl Replica {
             State { partition, layout, index, directory, ledger, applied, events: Vec::new() };
         state.index.write().generation = state.stage().generation;
         let saver = Saver::new(cx.number(), &state);
-        Self { state, leader: None, saver, in_doubt: BTreeMap::new(), fetches: 0, auditing: false }
+        Self {
+            state,
+            leader: None,
+            saver,
+            in_doubt: BTreeMap::new(),
+            fetches: 0,
+            auditing: false,
+            turn_at: cx.now,
+        }
     }
 
     pub fn apply(&mut self, cx: &mut Context, index: u64, entry: &[u8]) {
+        self.note_turn(cx.now);
         self.state.apply(index, entry);
         let events = std::mem::take(&mut self.state.events);
         if let Some(leader) = &mut self.leader {
@@ -75,6 +86,7 @@ impl Replica {
     }
 
     pub fn poll(&mut self, cx: &mut Context, groups: &mut Groups) {
+        self.note_turn(cx.now);
         self.saver.poll(cx, &self.state);
         let Some(leader) = &mut self.leader else { return };
         if let Some((index, tickets)) = leader.poll(cx, groups, &self.state) {
@@ -190,6 +202,13 @@ impl Replica {
             tombstones: counts.tombstones as u64,
             moves: ledger.totals.moves,
             memory_bytes: (index.memory_bytes() + directory.memory_bytes()) as u64,
+        }
+    }
+
+    /// A turn may be held up for long after its clock was read, so its forwards are dated by the next.
+    fn note_turn(&mut self, now: Moment) {
+        if std::mem::replace(&mut self.turn_at, now) < now {
+            self.state.index.forwards.date(now);
         }
     }
 

@@ -14,6 +14,7 @@ use crate::message::{Endpoint, Ticket};
 use crate::provisional::{Doubt, Inquiry};
 use crate::request::{Request, WiringRequest};
 use crate::rerank::doubt_sigmas;
+use crate::trail::Trail;
 use crate::view::Collection;
 
 const WIRING_TIME: Duration = Duration::from_secs(1);
@@ -30,6 +31,8 @@ pub(crate) struct Baton {
     pub is_second_try: bool,
     /// A span and not a clock reading, so that skew between servers cannot stretch it.
     pub time_left: Duration,
+    /// The longest that the search can run, by any server's clock.
+    pub lifetime: Duration,
 
     pub collection: CollectionId,
     pub purpose: Purpose,
@@ -63,14 +66,18 @@ pub(crate) struct Baton {
     pub gains: Vec<(PartitionId, f32)>,
     /// The partitions that have been searched.
     pub drained: Vec<PartitionId>,
-    /// Servers that were sent the baton and could do nothing for it.
+    /// Servers that have lost a baton of this search, or given one up.
     pub ruled_out: Vec<ServerId>,
+    /// Servers that were sent the baton, each with a partition that it could do nothing about.
+    pub fruitless: Vec<(ServerId, PartitionId)>,
     /// Servers to use only when no other will do.
     pub avoid: Vec<ServerId>,
 
     /// Hits that are set aside, because they are the new vectors of overwrites under way.
     pub doubts: Vec<Doubt>,
-    /// Present while the walk is over, and the baton travels only to resolve its doubts.
+    /// Nearest first.
+    pub trails: Vec<Trail>,
+    /// Present while the walk is over, and the baton travels only for its doubts and trails.
     pub inquiry: Option<Inquiry>,
 
     pub findings: Findings,
@@ -120,6 +127,7 @@ impl Baton {
             purpose: Purpose::Hits,
             query: vector,
             time_left: deadline,
+            lifetime: deadline + deadline / 8,
             k,
             width,
             min_gain,
@@ -248,8 +256,8 @@ impl Baton {
     }
 
     /// What changes when a turn has done some good. It can change only so many times.
-    pub fn progress(&self) -> (usize, u32, usize) {
-        (self.drained.len(), self.generation, self.homes.len())
+    pub fn progress(&self) -> (usize, u32, usize, usize) {
+        (self.drained.len(), self.generation, self.homes.len(), self.seeds.len())
     }
 
     pub fn is_new_search(&self) -> bool {

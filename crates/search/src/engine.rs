@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use trellis_store::SharedIndex;
 use trellis_types::{Moment, ServerId};
 use trellis_vector::Space;
 
@@ -20,6 +21,7 @@ use crate::request::{Request, SearchError, WiringRequest};
 use crate::rerank::{self, Shortlist};
 use crate::route::next_stop;
 use crate::terrain::Scratch;
+use crate::trail;
 use crate::view::{Collection, View};
 use crate::walk::walk;
 
@@ -61,6 +63,7 @@ struct Visit {
     space: Arc<Space>,
     shortlist: Shortlist,
     screen: Option<Screen>,
+    with_forwards: Vec<Arc<SharedIndex>>,
     reads_out: usize,
     unreadable: bool,
     arrived: Moment,
@@ -292,11 +295,13 @@ impl Engine {
 
         let space = collection.layout.space.clone();
         let screen = Screen::after_turn(collection, &point);
+        let with_forwards = trail::with_forwards(&baton, collection);
         let visit = Visit {
             baton,
             space,
             shortlist,
             screen,
+            with_forwards,
             reads_out: 0,
             unreadable: false,
             arrived: now,
@@ -315,6 +320,7 @@ impl Engine {
     ) -> Shortlist {
         let (progress, steps) = (baton.progress(), baton.findings.trace.steps);
         let drawn_by = baton.gains.iter().find_map(|(id, _)| collection.local.get(id));
+        let sought = std::mem::take(&mut baton.gains);
         let shortlist = walk(baton, point, collection, &mut self.scratch, now);
         let steps = u64::from(baton.findings.trace.steps - steps);
         if baton.ignore.is_none() {
@@ -324,9 +330,10 @@ impl Engine {
         } else {
             self.work.upkeep_steps += steps;
         }
-        // Every walk makes progress or rules out a server, so every search ends.
+        // Every walk makes progress or rules out what it came for, so every search ends. The
+        // server may still be the only way to some other partition.
         if baton.progress() == progress {
-            baton.ruled_out.push(self.me.server);
+            baton.fruitless.extend(sought.iter().map(|&(id, _)| (self.me.server, id)));
         }
         shortlist
     }
@@ -368,9 +375,13 @@ impl Engine {
             }));
             return;
         }
-        let Visit { mut baton, unreadable, .. } = self.visits.remove(&number).expect("just seen");
+        let Visit { mut baton, space, with_forwards, unreadable, arrived, .. } =
+            self.visits.remove(&number).expect("just seen");
         if unreadable {
             return self.tell_coordinator(&baton, News::Dropped(self.me.server), now);
+        }
+        for replica in &with_forwards {
+            trail::take_up(&mut baton, &space, replica, arrived);
         }
         baton.time_left = time_left;
         baton.findings.partial |= !round.is_empty();

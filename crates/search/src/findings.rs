@@ -1,10 +1,12 @@
 //! What a search has to show so far. It travels in the baton, and goes home when the search ends.
 
 use serde::{Deserialize, Serialize};
-use trellis_types::PartitionId;
+use trellis_types::{CellId, PartitionId, ServerId};
 
+use crate::layout::Layout;
 use crate::nearby::Nearby;
 use crate::request::{Answer, Hit, Trace};
+use crate::view::View;
 
 /// Hits kept beyond `k`, to stand in for one that turns out to have been overwritten.
 const SPARE_HITS: usize = 2;
@@ -37,6 +39,32 @@ impl Findings {
         if !self.missing_partitions.contains(&partition) {
             self.missing_partitions.push(partition);
         }
+    }
+
+    /// Whether a vector at this distance would add its id to the `k` results.
+    pub fn would_gain(&self, id: u64, distance: f32, k: usize) -> bool {
+        self.hits.get(k - 1).is_none_or(|kth| distance <= kth.hit.distance)
+            && self.hits.iter().all(|found| found.hit.id != id)
+    }
+
+    /// The servers of a cell that the search cannot do without. If none is up, it is partial.
+    pub fn servers_to_ask<'a>(
+        &mut self,
+        cell: CellId,
+        layout: &'a Layout,
+        view: &View,
+    ) -> Option<&'a [ServerId]> {
+        // A server that is a generation behind may not know the cell.
+        let Some(partition) = layout.partition_of(cell) else {
+            self.partial = true;
+            return None;
+        };
+        let servers = layout.servers_of(partition);
+        if servers.iter().any(|server| view.loads.contains_key(server)) {
+            return Some(servers);
+        }
+        self.miss(partition);
+        None
     }
 
     pub fn into_answer(self, k: usize) -> Answer {

@@ -38,6 +38,7 @@ mod request;
 mod rerank;
 mod route;
 mod terrain;
+mod trail;
 mod view;
 mod walk;
 mod watch;

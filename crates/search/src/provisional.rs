@@ -18,6 +18,7 @@ use crate::baton::Baton;
 use crate::findings::Found;
 use crate::layout::Layout;
 use crate::rerank::Shortlist;
+use crate::trail;
 use crate::view::{Collection, View};
 
 /// A provisional vector that would otherwise be a hit.
@@ -34,7 +35,7 @@ pub(crate) struct Doubt {
     read_after_drop: Option<u64>,
 }
 
-/// A search's round of the replicas that can resolve its doubts.
+/// A search's round of the replicas that can resolve its doubts, or where its trails end.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Inquiry {
     asked: Vec<ServerId>,
@@ -83,40 +84,19 @@ impl Screen {
     }
 }
 
-/// What a search whose walk is over must do about its doubts. If nothing, it has none left, and has
-/// been marked partial if it had to give any up.
+/// What a search whose walk is over must do about its doubts and trails. If nothing, it has none
+/// left, and has been marked partial if it had to give any up.
 pub(crate) fn next_step(
     baton: &mut Baton,
     layout: &Layout,
     view: &View,
     me: ServerId,
 ) -> Option<Step> {
-    let Baton { doubts, findings, drained, avoid, ruled_out, k, time_left, .. } = baton;
-    let is_usable = |s: &ServerId| view.loads.contains_key(s);
+    let next =
+        next_servers(baton, layout, view).or_else(|| trail::next_servers(baton, layout, view));
+    let Baton { doubts, trails, findings, avoid, ruled_out, time_left, .. } = baton;
+    let is_usable = |server: &ServerId| view.loads.contains_key(server);
     let is_shunned = |server: &ServerId| avoid.contains(server) || ruled_out.contains(server);
-    let mut next = None;
-    doubts.retain(|doubt| {
-        // A server that is a generation behind may not know the cell.
-        let Some(old_home) = layout.partition_of(doubt.replaces.cell) else {
-            findings.partial = true;
-            return false;
-        };
-        let Found { hit, .. } = doubt.found;
-        let is_result =
-            findings.hits.get(*k - 1).is_none_or(|kth| hit.distance <= kth.hit.distance);
-        let has_other_version = findings.hits.iter().any(|other| other.hit.id == hit.id);
-        // Otherwise the reply is what it would be if the overwrite had not begun.
-        if !is_result || has_other_version || !(doubt.is_query || drained.contains(&old_home)) {
-            return false;
-        }
-        let servers = layout.servers_of(old_home);
-        if !servers.iter().any(is_usable) {
-            findings.miss(old_home);
-            return false;
-        }
-        next.get_or_insert(servers);
-        true
-    });
     let inquiry =
         baton.inquiry.take().unwrap_or(Inquiry { asked: Vec::new(), reserve: *time_left / 4 });
     let Inquiry { mut asked, reserve } = inquiry;
@@ -124,6 +104,7 @@ pub(crate) fn next_step(
     if *time_left <= reserve {
         findings.partial = true;
         doubts.clear();
+        trails.clear();
         return None;
     }
     // Even a shunned server is asked in the end: a slow one is likeliest to have the old vector.
@@ -138,13 +119,33 @@ pub(crate) fn next_step(
     Some(step)
 }
 
-/// Resolves the doubts that this server's replicas can. Returns what is in the old vertices' slots.
+/// Gives up the doubts that no longer matter. Returns the servers that can resolve the first of the rest.
+fn next_servers<'a>(baton: &mut Baton, layout: &'a Layout, view: &View) -> Option<&'a [ServerId]> {
+    let Baton { doubts, trails, findings, drained, k, .. } = baton;
+    let mut next = None;
+    doubts.retain(|doubt| {
+        let (Found { hit, .. }, cell) = (doubt.found, doubt.replaces.cell);
+        let could_have_found_old = layout.partition_of(cell).is_none_or(|p| drained.contains(&p))
+            || trails.iter().any(|trail| trail.id == hit.id);
+        // Otherwise the reply is what it would be if the overwrite had not begun.
+        if !findings.would_gain(hit.id, hit.distance, *k)
+            || !(doubt.is_query || could_have_found_old)
+        {
+            return false;
+        }
+        let servers = findings.servers_to_ask(cell, layout, view);
+        next = next.or(servers);
+        servers.is_some()
+    });
+    next
+}
+
+/// Resolves the doubts that this server's replicas can. Returns what is in the old vertices' slots,
+/// and at the ends of trails.
 pub(crate) fn inquire(baton: &mut Baton, collection: &Collection, now: Moment) -> Shortlist {
     let (layout, mut shortlist) = (&collection.layout, Shortlist::default());
     for mut doubt in std::mem::take(&mut baton.doubts) {
-        let old_home = layout.partition_of(doubt.replaces.cell);
-        let replica = old_home.and_then(|partition| collection.local.get_key_value(&partition));
-        let Some((&partition, replica)) = replica.filter(|(_, r)| now < r.lease_until()) else {
+        let Some((partition, replica)) = collection.leased(doubt.replaces.cell, now) else {
             baton.doubts.push(doubt);
             continue;
         };
@@ -163,6 +164,10 @@ pub(crate) fn inquire(baton: &mut Baton, collection: &Collection, now: Moment) -
             doubt.read_after_drop = Some(index.last_drop);
         }
         baton.doubts.push(doubt);
+    }
+    // A trail's record must not be taken for the old vector of a doubt.
+    if baton.doubts.is_empty() {
+        trail::follow(baton, collection, &mut shortlist, now);
     }
     shortlist
 }

@@ -35,6 +35,8 @@ pub(crate) fn next_stop(
     let mut missing = Vec::new();
     for &(partition, gain) in &baton.gains {
         let holders = layout.servers_of(partition);
+        let appeal =
+            |server| appeal(server).filter(|_| !baton.fruitless.contains(&(server, partition)));
         let mut usable = holders.iter().filter(|&&server| appeal(server).is_some()).peekable();
         if usable.peek().is_none() && gain > MISSED_SHARE * min_gain {
             missing.push(partition);
@@ -46,7 +48,8 @@ pub(crate) fn next_stop(
         // Nothing near the query is left, but farther partitions still have something to offer.
         let mut servers =
             layout.partitions_in_use().iter().flat_map(|placement| &placement.servers);
-        if let Some(&server) = servers.find(|&&server| appeal(server).is_some()) {
+        let is_untried = |server| baton.fruitless.iter().all(|&(tried, _)| tried != server);
+        if let Some(&server) = servers.find(|&&s| appeal(s).is_some() && is_untried(s)) {
             return Some(server);
         }
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use trellis_store::{Gate, SharedIndex};
-use trellis_types::{CollectionId, PartitionId, ServerId, Tuning};
+use trellis_types::{CellId, CollectionId, Moment, PartitionId, ServerId, Tuning};
 
 use crate::Layout;
 
@@ -33,4 +33,13 @@ pub struct Collection {
     pub target_recall: f32,
     /// The replicas on this server.
     pub local: BTreeMap<PartitionId, Arc<SharedIndex>>,
+}
+
+impl Collection {
+    /// This server's replica of a cell's partition, if it may answer.
+    pub(crate) fn leased(&self, cell: CellId, now: Moment) -> Option<(PartitionId, &SharedIndex)> {
+        let partition = self.layout.partition_of(cell)?;
+        let replica = self.local.get(&partition).filter(|replica| now < replica.lease_until())?;
+        Some((partition, replica))
+    }
 }

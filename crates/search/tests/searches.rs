@@ -10,7 +10,7 @@ use trellis_build::{BuiltCollection, Options, Plan, build_in_process};
 use trellis_graph::{Graph, Router, State};
 use trellis_search::{Answer, Former, RecallWatch, Request, SearchError, WiringRequest};
 use trellis_standin::{DIM, Standin, Stream, exact_neighbours};
-use trellis_store::{Index, Provisional, SharedIndex};
+use trellis_store::{Forward, Index, Provisional, SharedIndex};
 use trellis_types::{
     Address, CellId, Datatype, Metric, Moment, PartitionId, Phase, Schema, ServerId, Stage, Tuning,
 };
@@ -50,8 +50,11 @@ fn replicas(rig: &Rig, partition: PartitionId) -> impl Iterator<Item = &SharedIn
 }
 
 fn home_partition(rig: &Rig, vector: &[f32]) -> PartitionId {
-    let home = rig.layout.router.home(&rig.layout.space.point(vector));
-    rig.layout.partitions[rig.layout.cells[home.0 as usize] as usize].id
+    partition_of(rig, rig.layout.router.home(&rig.layout.space.point(vector)))
+}
+
+fn partition_of(rig: &Rig, cell: CellId) -> PartitionId {
+    rig.layout.partitions[rig.layout.cells[cell.0 as usize] as usize].id
 }
 
 /// Saves a vector on every replica, with no edge to or from it.
@@ -201,6 +204,64 @@ fn an_overwritten_id_does_not_vanish_when_its_old_slot_is_reused_before_the_conf
     assert_eq!((answer.partial, answer.hits[0].id), (false, ROWS));
 }
 
+/// All steps of an overwrite but the confirmation. Returns the new vertex.
+fn overwrite(rig: &Rig, id: u64, version: u64, replaces: Address, new: &[f32]) -> Address {
+    let space = &rig.layout.space;
+    let mark = Provisional { version, fingerprint: fingerprint(&space.point(new)), replaces };
+    replicas(rig, home_partition(rig, new))
+        .for_each(|shared| shared.set_provisional(id, Some(mark)));
+    let (to, vector) = (insert(rig, id, version, new), space.store(new).unwrap().into());
+    let forward = Forward { id, version, vector, to, there_by: 0 };
+    for shared in replicas(rig, partition_of(rig, replaces.cell)) {
+        shared.forwards.leave(forward.clone());
+        assert!(shared.write().graph.tombstone(replaces));
+    }
+    to
+}
+
+/// Queries, each with its first holder, and a near row that only a later holder has.
+fn searches_of_two_places() -> Vec<(&'static [f32], ServerId, &'static [f32])> {
+    let mut rig = rig_of(&BUILT);
+    let of_two_places = |query| {
+        let answer = rig.search(request(query, 10)).unwrap();
+        let first = answer.trace.servers[0];
+        let local = &rig.views[&first].collections[&COLLECTION].local;
+        let mut rows = answer.hits[..5].iter().map(|hit| &BASE[hit.id as usize * DIM..][..DIM]);
+        Some((query, first, rows.find(|row| !local.contains_key(&home_partition(&rig, row)))?))
+    };
+    let searches: Vec<_> = queries().filter_map(of_two_places).take(20).collect();
+    assert_eq!(searches.len(), 20);
+    searches
+}
+
+#[test]
+fn a_search_keeps_an_id_that_goes_from_where_it_has_yet_to_look_to_where_it_has_looked() {
+    for (query, first, old) in searches_of_two_places() {
+        for overwrites in 1..=2 {
+            let mut rig = rig_of(&BUILT);
+            let mut address = insert(&rig, ROWS, 1, old);
+            let answer = rig.search_around(first, request(query, 10), |rig| {
+                (2..2 + overwrites).for_each(|v| address = overwrite(rig, ROWS, v, address, query));
+            });
+            let answer = answer.unwrap();
+            assert_eq!((answer.partial, answer.hits[0].id), (false, ROWS), "{overwrites}");
+        }
+    }
+}
+
+#[test]
+fn a_forward_does_not_bring_back_an_id_that_has_since_been_deleted() {
+    for (query, first, old) in searches_of_two_places() {
+        let mut rig = rig_of(&BUILT);
+        let new = overwrite(&rig, ROWS, 2, insert(&rig, ROWS, 1, old), query);
+        for shared in replicas(&rig, home_partition(&rig, query)) {
+            assert!(shared.write().graph.tombstone(new));
+        }
+        let answer = rig.search_via(first, request(query, 10)).unwrap();
+        assert!(!answer.partial && !ids(&answer).contains(&ROWS));
+    }
+}
+
 #[test]
 fn a_reply_that_overwrites_have_left_short_of_hits_is_partial() {
     let mut rig = rig_of(&BUILT);
@@ -319,6 +380,23 @@ fn only_searches_that_need_a_lost_partition_are_partial_and_they_name_it() {
     let full: Vec<usize> = partitions.iter().map(|placement| full_without(placement.id)).collect();
     assert!(full.iter().any(|&full| full > 100), "{full:?} of 200 were full");
     assert!(full.iter().sum::<usize>() > 90 * full.len(), "{full:?} of 200 were full");
+}
+
+#[test]
+fn a_server_that_has_lost_one_partition_is_still_asked_for_another() {
+    let partitions = rig_of(&BUILT).layout.partitions;
+    for lost in partitions.iter().map(|placement| placement.id) {
+        // Its replicas have no leases, which no server has heard yet.
+        let mut rig = rig_of(&BUILT);
+        replicas(&rig, lost).for_each(|shared| shared.set_lease_until(Moment::ZERO));
+        let dead = ServerId(lost.0 % 8 + 1);
+        rig.frozen.insert(dead);
+        rig.views.values_mut().for_each(|view| _ = view.loads.remove(&dead));
+        for query in queries() {
+            let missing = rig.search(request(query, 100)).unwrap().missing_partitions;
+            assert!(missing.iter().all(|&named| named == lost), "{missing:?} with {lost} lost");
+        }
+    }
 }
 
 #[test]

@@ -42,8 +42,8 @@ pub struct Operation {
     pub responses: Vec<(Time, Response)>,
     /// Its server was stalled meanwhile, so only the client library could keep the deadline.
     pub stalled: bool,
-    /// The partitions that list a write's or a get's ids, or have ever been sent a vector for one.
-    pub involves: Vec<PartitionId>,
+    /// For each id of a write or a get, the partitions that it may need. For a search, its homes.
+    pub involves: Vec<Vec<PartitionId>>,
 }
 
 impl Operation {
@@ -85,6 +85,14 @@ pub struct Calm {
     pub lost: Vec<PartitionId>,
 }
 
+impl Calm {
+    /// The lost partitions that an operation's item involves.
+    pub fn obstacles(&self, operation: &Operation, item: usize) -> Vec<PartitionId> {
+        let involved = operation.involves.get(item).into_iter().flatten();
+        involved.copied().filter(|partition| self.lost.contains(partition)).collect()
+    }
+}
+
 #[derive(Default)]
 pub struct History {
     pub operations: Vec<Operation>,
@@ -92,6 +100,33 @@ pub struct History {
 }
 
 impl History {
+    /// The calm time that holds an operation to account, if one does.
+    pub fn calm_of(&self, operation: &Operation) -> Option<&Calm> {
+        let (answered, _) = operation.response().filter(|_| !operation.stalled)?;
+        self.calm.iter().find(|calm| {
+            calm.from <= operation.sent
+                && answered < calm.to
+                && !calm.troubled.contains(&operation.server)
+        })
+    }
+
+    /// The vectors that an id may have now: all but those refused, or replaced by a saved write.
+    pub fn possible_vectors(&self, id: u64) -> Vec<&[f32]> {
+        let (mut vectors, mut replaced_before) = (Vec::new(), Time::ZERO);
+        for operation in self.operations.iter().rev() {
+            let Call::Write(writes) = &operation.call else { continue };
+            let Some(item) = writes.iter().position(|write| write.id() == id) else { continue };
+            let change = Change::of(&writes[item], item, operation.sent, operation.response());
+            if !change.refused && change.saved >= replaced_before {
+                vectors.extend(change.vector);
+            }
+            if change.is_saved() {
+                replaced_before = replaced_before.max(change.sent);
+            }
+        }
+        vectors
+    }
+
     pub fn stories(&self) -> BTreeMap<u64, Story<'_>> {
         let mut stories = BTreeMap::<u64, Story>::new();
         for operation in &self.operations {

@@ -65,13 +65,21 @@ impl Workload {
         self.latest_vectors(id).take(2).map(|v| search(v.clone(), dice)).chain(get).collect()
     }
 
+    /// Now and then, a search for the vector that an upsert is about to replace.
+    pub fn rival_of(&self, call: &Call, dice: &mut Dice) -> Option<Call> {
+        let Call::Write(writes) = call else { return None };
+        let Write::Upsert { id, .. } = writes[0] else { return None };
+        let old = self.latest_vectors(id).nth(1).filter(|_| dice.chance(0.5))?;
+        Some(search(old.clone(), dice))
+    }
+
     pub fn vector_for(&mut self, id: u64, dice: &mut Dice) -> Vec<f32> {
         let vector = self.new_vector(dice);
         self.sent.entry(id).or_default().push(vector.clone());
         vector
     }
 
-    pub fn latest_vectors(&self, id: u64) -> impl Iterator<Item = &Vec<f32>> {
+    fn latest_vectors(&self, id: u64) -> impl Iterator<Item = &Vec<f32>> {
         self.sent.get(&id).into_iter().flatten().rev()
     }
 

@@ -10,7 +10,7 @@ use trellis_graph::Graph;
 use trellis_types::{Address, Moment, Schema};
 
 use crate::checkpoint::Saved;
-use crate::{Gate, Located, Records};
+use crate::{Forwards, Gate, Located, Records};
 
 /// A clone is cheap, and is not affected by later changes.
 #[derive(Clone)]
@@ -69,6 +69,7 @@ pub struct SharedIndex {
     /// By id. It is mostly empty, and searches can tell so without taking a lock.
     provisional: RwLock<BTreeMap<u64, Provisional>>,
     has_provisional: AtomicBool,
+    pub forwards: Forwards,
 }
 
 impl SharedIndex {
@@ -82,6 +83,7 @@ impl SharedIndex {
             turns: AtomicU32::new(0),
             provisional: RwLock::default(),
             has_provisional: AtomicBool::new(false),
+            forwards: Forwards::default(),
         }
     }
 

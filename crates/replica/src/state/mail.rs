@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use trellis_graph::Neighbour;
 use trellis_types::{Address, CellId, PartitionId};
 
-use super::Stretch;
+use super::{Listing, Stretch};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Letter {
@@ -30,6 +30,8 @@ pub(crate) enum Letter {
     Condemn { epoch: u64, slots: Arc<[Address]> },
     /// I have no edge to the slots that you condemned in this epoch.
     Swept { epoch: u64 },
+    /// As `Drop`, for an overwrite. Searches that are under way are told where the id has gone.
+    Supersede { id: u64, address: Address, new: Listing, vector: Bytes },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -48,7 +50,10 @@ impl Letter {
     /// The id whose write it is a step of.
     pub fn id(&self) -> Option<u64> {
         match *self {
-            Self::Put(Put { id, .. }) | Self::Drop { id, .. } | Self::Confirm { id } => Some(id),
+            Self::Put(Put { id, .. })
+            | Self::Drop { id, .. }
+            | Self::Supersede { id, .. }
+            | Self::Confirm { id } => Some(id),
             _ => None,
         }
     }
@@ -61,7 +66,7 @@ impl Letter {
     /// About how large it is once encoded.
     pub fn bytes(&self) -> usize {
         24 + match self {
-            Self::Put(put) => put.vector.len(),
+            Self::Put(Put { vector, .. }) | Self::Supersede { vector, .. } => vector.len(),
             Self::TakeOver { stretch, .. } => size_of_val(stretch.listings.as_slice()),
             Self::Link { from, .. } => size_of_val(from.as_slice()),
             Self::Condemn { slots, .. } => size_of_val::<[Address]>(slots),

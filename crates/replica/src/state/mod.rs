@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trellis_store::{Provisional, SharedIndex};
+use trellis_store::{Forward, Provisional, SharedIndex};
 use trellis_types::{Address, PartitionId};
 
 pub(crate) use self::command::{Command, Sighting};
@@ -163,6 +163,11 @@ impl State {
                     self.ledger.mail.inbox(sender).keep_answer(number, address);
                 }
                 Letter::Drop { address, .. } => self.drop_vertex(address),
+                Letter::Supersede { id, address, new, vector } => {
+                    // The new vertex has settled, so every replica that answers has it.
+                    let (version, to, there_by) = (new.version, new.address, 0);
+                    self.supersede(address, Forward { id, version, vector, to, there_by });
+                }
                 Letter::Confirm { id } => self.confirm(id),
                 Letter::TakeOver { stretch, last_version } => {
                     self.take_over(sender, stretch, last_version);

@@ -6,7 +6,7 @@
 //! posted by applying the receipt for the one before, so a write finishes under any leader.
 
 use serde::{Deserialize, Serialize};
-use trellis_store::Provisional;
+use trellis_store::{Forward, Provisional};
 use trellis_types::{Address, PartitionId, Stage};
 use trellis_vector::fingerprint;
 
@@ -40,20 +40,26 @@ impl Intent {
 
     /// Whether the write is saved once this letter of it has been receipted.
     pub fn is_last_step(&self, letter: &Letter) -> bool {
-        self.step_after(letter).is_none()
+        match letter {
+            Letter::Put(_) => !self.drops_apart && !self.confirms,
+            Letter::Confirm { .. } => true,
+            _ => !self.confirms,
+        }
     }
 
-    fn step_after(&self, letter: &Letter) -> Option<Letter> {
-        let id = letter.id()?;
-        match (letter, self.old) {
-            (Letter::Put(_), Some(Listing { address, .. })) if self.drops_apart => {
-                Some(Letter::Drop { id, address })
-            }
-            (Letter::Put(_) | Letter::Drop { .. }, _) if self.confirms => {
-                Some(Letter::Confirm { id })
-            }
-            _ => None,
+    fn step_after(&self, id: u64, letter: Letter) -> Option<Letter> {
+        if self.is_last_step(&letter) {
+            return None;
         }
+        Some(match (letter, self.old.map(|old| old.address).zip(self.new)) {
+            (Letter::Put(Put { vector, .. }), Some((address, new))) if self.drops_apart => {
+                match self.confirms {
+                    true => Letter::Supersede { id, address, new, vector },
+                    false => Letter::Drop { id, address },
+                }
+            }
+            _ => Letter::Confirm { id },
+        })
     }
 }
 
@@ -100,8 +106,8 @@ impl State {
                 intent.new = Some(Listing { address, version });
             }
             let owner = intent.owner;
-            match intent.step_after(&letter) {
-                Some(next @ Letter::Drop { address, .. }) => {
+            match intent.step_after(id, letter) {
+                Some(next @ (Letter::Drop { address, .. } | Letter::Supersede { address, .. })) => {
                     self.post(self.owner(address.cell), next);
                 }
                 Some(next) => self.post(owner, next),
@@ -131,10 +137,21 @@ impl State {
         };
         self.ledger.totals.inserts += 1;
         self.events.push(Event::Inserted(address));
-        if let Some(old) = replaces.filter(|old| self.owner(old.cell) == self.partition) {
-            self.drop_vertex(old);
+        match replaces.filter(|old| self.owner(old.cell) == self.partition) {
+            Some(old) if is_provisional => {
+                let there_by = self.applied;
+                self.supersede(old, Forward { id, version, vector, to: address, there_by });
+            }
+            Some(old) => self.drop_vertex(old),
+            None => {}
         }
         address
+    }
+
+    /// The forward comes first, so that a search which meets the tombstone is sure to find it.
+    pub(super) fn supersede(&mut self, old: Address, forward: Forward) {
+        self.index.forwards.leave(forward);
+        self.drop_vertex(old);
     }
 
     pub(super) fn confirm(&mut self, id: u64) {

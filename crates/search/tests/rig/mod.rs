@@ -95,8 +95,20 @@ impl Rig {
     }
 
     pub fn search_via(&mut self, via: ServerId, request: Request) -> Result<Answer, SearchError> {
+        self.search_around(via, request, |_| {})
+    }
+
+    /// `meanwhile` happens after the turn of `via`, if it takes the first, and before any other.
+    pub fn search_around(
+        &mut self,
+        via: ServerId,
+        request: Request,
+        meanwhile: impl FnOnce(&Self),
+    ) -> Result<Answer, SearchError> {
         let engine = self.engines.get_mut(&via).expect("a server");
         let ticket = engine.search(&self.views[&via], request, self.now);
+        self.carry_out(via);
+        meanwhile(self);
         self.run(via);
         self.answers.remove(&(via, ticket)).expect("every search is answered")
     }

@@ -24,14 +24,16 @@ pub enum Rule {
     RefusedStaysOut,
     /// No search returns a vector after its delete or overwrite was saved.
     DeletedStaysOut,
-    /// A full search for a saved vector returns it.
+    /// A search for a saved vector returns it, if it is full or lacks only other partitions.
+    /// So it does if the id is overwritten meanwhile, with vectors near enough to be results.
     SavedIsFound,
     /// A full search has as many hits as were asked for, if there are that many vectors.
     FullHasAllHits,
     /// Hits are distinct, in order, and no more than were asked for.
     HitsAreOrdered,
     OneReplyInTime,
-    /// Outside the grace period, all that needs no partition without a majority succeeds.
+    /// Outside the grace period, all that needs no partition without a majority succeeds. Writes
+    /// that need one are refused, searches whose home is one are partial, and both name it.
     Available,
     /// When the faults end, the cluster becomes whole again with no operator.
     Recovers,

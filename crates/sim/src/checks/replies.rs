@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use trellis_node::Outcome;
+use trellis_node::{Outcome, Refusal};
 use trellis_search::Answer;
 
 use super::{Breach, Rule};
-use crate::history::{Calm, History, Operation, Response};
+use crate::history::{Call, History, Operation, Response};
 
 /// A server's clock may run 4% slow, and its timers fire a little late.
 fn allowed(deadline: Duration) -> Duration {
@@ -25,25 +25,31 @@ pub(super) fn one_in_time(history: &History) -> Result<(), Breach> {
 }
 
 pub(super) fn available(history: &History) -> Result<(), Breach> {
-    for operation in history.operations.iter().filter(|operation| !operation.stalled) {
-        let Some((at, response)) = operation.response() else { continue };
-        let applies = |calm: &&Calm| {
-            calm.from <= operation.sent
-                && at < calm.to
-                && !calm.troubled.contains(&operation.server)
+    for operation in &history.operations {
+        let (Some(calm), Some((_, response))) = (history.calm_of(operation), operation.response())
+        else {
+            continue;
         };
-        let Some(Calm { lost, .. }) = history.calm.iter().find(applies) else { continue };
+        let obstacles = |item| calm.obstacles(operation, item);
+        let is_right = |(item, outcome): (usize, &Outcome)| match outcome {
+            Outcome::Saved => true,
+            Outcome::Refused(Refusal::NoMajority(blamed)) => obstacles(item).contains(blamed),
+            Outcome::Refused(_) | Outcome::Unknown => false,
+        };
         let served = match response {
             Response::Hits(Answer { partial, missing_partitions: missing, .. }) => {
-                !partial || !missing.is_empty() && missing.iter().all(|p| lost.contains(p))
+                *partial != missing.is_empty()
+                    && missing.iter().all(|named| calm.lost.contains(named))
+                    && obstacles(0).iter().all(|home| missing.contains(home))
             }
-            _ if operation.involves.iter().any(|partition| lost.contains(partition)) => true,
-            Response::Written(outcomes) => outcomes.iter().all(|&item| item == Outcome::Saved),
+            Response::Written(outcomes) => outcomes.iter().enumerate().all(is_right),
             Response::Got(_) => true,
-            Response::Failed(_) | Response::Lost => false,
+            Response::Failed(_) | Response::Lost => {
+                matches!(operation.call, Call::Get(_)) && !obstacles(0).is_empty()
+            }
         };
         if !served {
-            return Rule::Available.broken(format!("with {lost:?} lost, {operation:?}"));
+            return Rule::Available.broken(format!("with {:?} lost, {operation:?}", calm.lost));
         }
     }
     Ok(())

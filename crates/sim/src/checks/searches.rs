@@ -1,12 +1,13 @@
 //! What searches may and must return. A hit's distance tells which of its id's vectors it stands for.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use trellis_search::{Answer, Hit};
 use trellis_types::Metric;
 
 use super::{Breach, Rule};
-use crate::history::{Call, Change, History, Operation, Reading, Story, Time};
+use crate::history::{Call, Calm, Change, History, Operation, Reading, Story, Time};
 
 type Stories<'a> = BTreeMap<u64, Story<'a>>;
 
@@ -36,15 +37,31 @@ pub(super) fn check(history: &History, stories: &Stories, metric: Metric) -> Res
             }
         }
         let is_there = |&&(id, number): &&(u64, usize)| {
-            proofs.is_current(id, &stories[&id], number, search.sent, answered)
+            proofs.is_current(id, &stories[&id], number, search.sent..answered, |_| false)
         };
         if matches!(search.call, Call::Search { k, .. } if !answer.partial && answer.hits.len() < k && upserts.values().filter(is_there).count() >= k)
         {
             return Rule::FullHasAllHits.broken(format!("{search:?}"));
         }
+        let has_its_homes = |calm: &Calm| calm.obstacles(search, 0).is_empty();
+        // A stalled coordinator may answer long after the deadline, which is as far as forwards go.
+        let keeps_it_a_result = |change: &Change| {
+            let is_near = |vector| {
+                let last = answer.hits.last().map_or(f64::MAX, |hit| hit.distance.into());
+                distance(metric, query, vector) < last - tolerance(last)
+            };
+            let is_watched = !answer.partial && !search.stalled && change.sent >= search.sent;
+            is_watched && change.vector.is_some_and(is_near)
+        };
         if let Some(&(id, number)) = upserts.get(&bits(query))
-            && !answer.partial
-            && proofs.is_current(id, &stories[&id], number, search.sent, answered)
+            && (!answer.partial || history.calm_of(search).is_some_and(has_its_homes))
+            && proofs.is_current(
+                id,
+                &stories[&id],
+                number,
+                search.sent..answered,
+                keeps_it_a_result,
+            )
         {
             obligations += 1;
             if !answer.hits.iter().any(|hit| hit.id == id) {
@@ -119,16 +136,25 @@ impl Proofs {
                 .any(|get| effective < get.sent && get.answered < time && get.vector != vector)
     }
 
-    /// Whether a write was saved before `from`, and no other can have followed it by `to`.
-    fn is_current(&self, id: u64, story: &Story, number: usize, from: Time, to: Time) -> bool {
+    /// Whether a write was saved before `span`, and no other can have followed it by the end of
+    /// that, except those that are `allowed`.
+    fn is_current(
+        &self,
+        id: u64,
+        story: &Story,
+        number: usize,
+        span: Range<Time>,
+        allowed: impl Fn(&Change) -> bool,
+    ) -> bool {
         let write = &story.changes[number];
         let harmless = |(other, change): (usize, &Change)| {
             other == number
                 || change.refused
-                || change.sent > to
+                || change.sent > span.end
                 || self.0[&(id, other)] < write.sent
+                || allowed(change)
         };
-        write.saved < from && story.changes.iter().enumerate().all(harmless)
+        write.saved < span.start && story.changes.iter().enumerate().all(harmless)
     }
 }
 
@@ -143,12 +169,16 @@ fn meanings(
     let changes = stories.get(&hit.id).into_iter().flat_map(|story| &story.changes);
     let explains = move |vector| {
         let truth = distance(metric, query, vector);
-        (truth - f64::from(hit.distance)).abs() <= 1e-5 * (1.0 + truth.abs())
+        (truth - f64::from(hit.distance)).abs() <= tolerance(truth)
     };
     changes.enumerate().filter_map(move |(number, change)| {
         let possible = !change.refused && change.sent <= answered;
         (possible && explains(change.vector?)).then_some(number)
     })
+}
+
+fn tolerance(distance: f64) -> f64 {
+    1e-5 * (1.0 + distance.abs())
 }
 
 /// Written out again, so that the check does not rest on the code that it checks.

@@ -2,11 +2,12 @@
 
 use trellis_node::{Outcome, Refusal, Write};
 use trellis_search::{Answer, Hit, Trace};
-use trellis_types::Metric;
+use trellis_types::{Metric, PartitionId};
 
 use super::Rule;
 use crate::history::{Call, Calm, History, Operation, Response, Time};
 
+const LOST: PartitionId = PartitionId(1);
 const SAVED: Outcome = Outcome::Saved;
 const UNKNOWN: Outcome = Outcome::Unknown;
 const REFUSED: Outcome = Outcome::Refused(Refusal::Overloaded);
@@ -37,10 +38,14 @@ fn search(sent_s: f32, query: f32, found: &[f32], partial: bool) -> Operation {
     operation(sent_s, Call::Search { vector: vec![query], k: 10 }, Response::Hits(answer))
 }
 
-/// The history is calm from 100 s on.
+/// The history is calm from 100 s on, but for the loss of one partition.
 fn broken(operations: impl Into<Vec<Operation>>) -> Option<Rule> {
-    let calm =
-        vec![Calm { from: Time::from_secs(100), to: Time::MAX, troubled: vec![], lost: vec![] }];
+    let calm = vec![Calm {
+        from: Time::from_secs(100),
+        to: Time::MAX,
+        troubled: vec![],
+        lost: vec![LOST],
+    }];
     let history = History { operations: operations.into(), calm };
     let verdict = super::safety(&history, Metric::L2).and_then(|_| super::timeliness(&history));
     verdict.err().map(|breach| breach.rule)
@@ -99,6 +104,13 @@ fn a_full_search_must_find_a_saved_vector() {
 }
 
 #[test]
+fn an_overwrite_that_begins_during_a_search_does_not_excuse_the_loss_of_its_id() {
+    let history = |at| [put(0., 1., SAVED), put(at, 2., SAVED), search(2., 1., &[], false)];
+    assert_eq!(broken(history(1.5)), None);
+    assert_eq!(broken(history(2.5)), Some(Rule::SavedIsFound));
+}
+
+#[test]
 fn a_full_search_must_not_be_short_of_hits() {
     let history = |partial| {
         let call = Call::Search { vector: vec![0.], k: 1 };
@@ -133,4 +145,31 @@ fn a_calm_time_excuses_no_failure() {
     assert_eq!(broken([put(99.5, 1., UNKNOWN)]), None);
     assert_eq!(broken([put(101., 1., UNKNOWN)]), Some(Rule::Available));
     assert_eq!(broken([search(101., 1., &[], true)]), Some(Rule::Available));
+}
+
+#[test]
+fn a_lost_partition_excuses_only_a_refusal_that_names_it_of_a_write_that_needs_it() {
+    let write =
+        |needs, outcome| Operation { involves: vec![vec![needs]], ..put(101., 1., outcome) };
+    let blames = |partition| Outcome::Refused(Refusal::NoMajority(partition));
+    assert_eq!(broken([write(LOST, blames(LOST))]), None);
+    let healthy = PartitionId(2);
+    for wrong in [write(healthy, blames(LOST)), write(LOST, blames(healthy)), write(LOST, UNKNOWN)]
+    {
+        assert_eq!(broken([wrong]), Some(Rule::Available));
+    }
+}
+
+#[test]
+fn a_search_must_name_a_lost_home_and_find_what_is_in_a_healthy_one() {
+    let search_of = |home, missing_partitions: Vec<_>| {
+        let partial = !missing_partitions.is_empty();
+        let answer = Answer { hits: vec![], partial, missing_partitions, trace: Trace::default() };
+        let call = Call::Search { vector: vec![1.], k: 10 };
+        Operation { involves: vec![vec![home]], ..operation(101., call, Response::Hits(answer)) }
+    };
+    assert_eq!(broken([search_of(LOST, vec![])]), Some(Rule::Available));
+    assert_eq!(broken([put(0., 1., SAVED), search_of(LOST, vec![LOST])]), None);
+    let short = search_of(PartitionId(2), vec![LOST]);
+    assert_eq!(broken([put(0., 1., SAVED), short]), Some(Rule::SavedIsFound));
 }

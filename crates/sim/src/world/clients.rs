@@ -3,7 +3,6 @@
 //! A client is never cut off from its server, so a server that is cut off from its peers keeps
 //! being asked. Clients do not retry.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use trellis_node::{Input, Outcome, Reply, Request, RequestId, Write};
@@ -31,6 +30,9 @@ impl World {
     pub(super) fn act_as_client(&mut self) {
         if self.workload.is_running {
             let call = self.workload.next_call(&mut self.dice);
+            if let Some(rival) = self.workload.rival_of(&call, &mut self.dice) {
+                self.call_any_server(rival);
+            }
             self.call_any_server(call);
             self.agenda.add(self.dice.up_to(2 * self.scenario.request_gap), Event::Client);
         }
@@ -95,29 +97,32 @@ impl World {
     }
 
     /// While vectors are being moved, they are in either of two homes. So are ids' listings.
-    fn partitions_involved(&self, call: &Call) -> Vec<PartitionId> {
+    fn partitions_involved(&self, call: &Call) -> Vec<Vec<PartitionId>> {
         let layout = self.layout.as_ref().expect("clients start after the import");
         let former = layout.former.as_ref().map(|former| &former.router);
         let latest = (layout.stage.phase >= Phase::Switched).then_some(&layout.router);
-        let ids = match call {
-            Call::Write(writes) => writes.iter().map(Write::id).collect(),
-            Call::Get(id) => vec![*id],
-            Call::Search { .. } => Vec::new(),
-        };
-        let owners = |vector: &Vec<f32>| {
+        // The last is the one that writes go to.
+        let homes = |vector: &[f32]| {
             let point = layout.space.point(vector);
             former.into_iter().chain(latest).map(move |router| layout.owner(router.home(&point)))
         };
         let of_id = |id| {
             let taker = layout.partitions[directory_share(id, layout.partitions.len())];
             let taker = (layout.stage.phase == Phase::Switched).then_some(taker);
-            self.workload
-                .latest_vectors(id)
-                .flat_map(owners)
-                .chain([layout.registrar(id)])
-                .chain(taker)
+            let stored_in = self.history.possible_vectors(id).into_iter().flat_map(homes);
+            stored_in.chain([layout.registrar(id)]).chain(taker)
         };
-        Vec::from_iter(ids.into_iter().flat_map(of_id).collect::<BTreeSet<_>>())
+        let of_write = |write: &Write| match write {
+            Write::Upsert { id, vector } => of_id(*id).chain(homes(vector).last()).collect(),
+            Write::Delete { id } => of_id(*id).collect(),
+        };
+        match call {
+            // No other run has a calm time with a partition lost.
+            _ if !self.scenario.gentle => Vec::new(),
+            Call::Write(writes) => writes.iter().map(of_write).collect(),
+            Call::Get(id) => vec![of_id(*id).collect()],
+            Call::Search { vector, .. } => vec![homes(vector).collect()],
+        }
     }
 
     pub(super) fn respond(&mut self, operation: usize, response: Response) {

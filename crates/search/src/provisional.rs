@@ -108,8 +108,9 @@ pub(crate) fn next_step(
         return None;
     }
     // Even a shunned server is asked in the end: a slow one is likeliest to have the old vector.
+    // Of equals the first is asked, which usually leads, and so can resolve a doubt either way.
     let unasked = servers.filter(|server| !asked.contains(server));
-    let best = unasked.max_by_key(|server| (*server == me, !is_shunned(server)));
+    let best = unasked.min_by_key(|server| (*server != me, is_shunned(server)));
     let step = best.map_or(Step::Pause, Step::Ask);
     match step {
         Step::Ask(server) => asked.push(server),

@@ -32,6 +32,10 @@ pub(crate) const QUORUM_SILENCE_TICKS: u32 = 7;
 /// How long a restarted server waits for its remaining witnesses once the first has spoken.
 pub(crate) const WITNESS_WAIT_TICKS: u32 = 8;
 
+/// How long it waits while most of the cluster is silent. Most partitions are down then in any case,
+/// and after a power cut the servers that could tell an old disk may be slower to boot.
+pub(crate) const OUTAGE_WAIT_TICKS: u32 = 300;
+
 /// How long a grant lasts for its holder, from the moment that it asked. A dead replica stalls
 /// its groups' writes for about this long, and a stall of up to 0.8 s costs nobody a lease.
 pub(crate) const LEASE: Duration = Duration::from_millis(1000);

@@ -7,17 +7,20 @@ use trellis_types::ServerId;
 use crate::log::LogWriter;
 use crate::output::Output;
 use crate::wire::Envelope;
+use crate::witness::Witness;
 
 pub(crate) struct Effects {
     pub outputs: VecDeque<Output>,
     pub log: LogWriter,
+    /// What this server knows of its peers' logs. Every batch saves it.
+    pub witness: Witness,
     /// These leave after everything in `outputs`.
     pub outbox: BTreeMap<ServerId, Vec<Envelope>>,
 }
 
 impl Effects {
-    pub fn new(log: LogWriter) -> Self {
-        Self { outputs: VecDeque::new(), log, outbox: BTreeMap::new() }
+    pub fn new(log: LogWriter, witness: Witness) -> Self {
+        Self { outputs: VecDeque::new(), log, witness, outbox: BTreeMap::new() }
     }
 
     pub fn emit(&mut self, output: Output) {

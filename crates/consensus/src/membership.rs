@@ -17,6 +17,11 @@ pub(crate) struct MemberId {
 }
 
 impl MemberId {
+    /// Stands for a server that has no seat in the group. No member has its serial.
+    pub fn bystander(server: ServerId) -> Self {
+        Self { serial: 0, server }
+    }
+
     pub fn to_raft(self) -> u64 {
         u64::from(self.serial) << 32 | u64::from(self.server.0)
     }

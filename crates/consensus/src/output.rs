@@ -26,6 +26,8 @@ pub enum Output {
     /// This replica no longer leads. Its reads have failed, and the fate of its unapplied
     /// proposals is unknown: another entry may be applied at the same index.
     Deposed { group: GroupId },
+    /// Nothing that this replica has proposed at index `from` or later will ever be applied.
+    Overruled { group: GroupId, from: u64 },
     /// At the leader: no replica will ever again answer without the entries up to `index`.
     Settled { group: GroupId, index: u64 },
     /// At the leader: this read and all earlier ones may be answered from the present state.

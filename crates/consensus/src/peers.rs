@@ -19,6 +19,8 @@ use crate::witness::{Life, Verdict};
 
 /// A peer is down after two of its heartbeat periods and this much more.
 const SLACK_TICKS: u32 = 6;
+/// One is enough, and a second saves waiting for one that has just failed.
+const BYSTANDERS: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PeerStatus<'a> {
@@ -233,6 +235,16 @@ impl Peers {
             |&server: &_| pace_of(server).is_some_and(|p| p.is_slow_beside(of_majority, now));
         let holders = membership.ids().filter(|&id| membership.may_hold_lease(id));
         holders.map(|holder| holder.server).filter(is_slow).collect()
+    }
+
+    /// Servers outside a group that can be witnesses for its members. They differ by group.
+    pub fn bystanders(&self, group: GroupId, membership: &Membership) -> Vec<ServerId> {
+        let first = ServerId(group.0 % (self.peers.len() as u32 + 1));
+        let peers = self.peers.range(first..).chain(self.peers.range(..first));
+        let is_fit =
+            |peer: &Peer| peer.live_beat().is_some_and(|b| pace::undue(b.disk_wait).is_zero());
+        let outside = peers.filter(|&(&id, peer)| is_fit(peer) && membership.on(id).is_none());
+        outside.map(|(&server, _)| server).take(BYSTANDERS).collect()
     }
 
     pub fn leader(&self, group: GroupId) -> Option<ServerId> {

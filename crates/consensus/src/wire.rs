@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use raft::eraftpb::{self, EntryType, Message, MessageType};
 use serde::{Deserialize, Serialize};
+use trellis_types::ServerId;
 
 use crate::GroupId;
 use crate::lease::{Grant, Report, Stamp};
@@ -74,6 +75,8 @@ pub(crate) enum Note {
     Release(Run),
     /// The sender's log is synced up to this index. Make a durable note of its claim, and say so.
     Witness(u64),
+    /// The same request to a bystander, with the claims of the sender's followers.
+    Summons(u64, Vec<(ServerId, Claim)>),
     Witnessed(u64),
     Offer(Box<Snapshot>),
     /// The addressee has not been created yet.
@@ -107,7 +110,8 @@ pub(crate) struct GroupBeat {
 /// How the sender of a beat stands to its addressee.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Stance {
-    Leader(Commit),
+    /// With the index of the first entry of its term.
+    Leader(Commit, u64),
     Follower,
     Neither,
 }
@@ -152,6 +156,8 @@ pub(crate) struct RaftMessage {
     term: u64,
     index: u64,
     log_term: u64,
+    /// Of the entry at `index`, if the sender still has that.
+    pub checksum: Option<u32>,
     commit: u64,
     commit_term: u64,
     rejected_with_hint: Option<u64>,
@@ -173,13 +179,14 @@ const KINDS: [MessageType; 9] = [
 ];
 
 impl RaftMessage {
-    pub fn from_raft(message: Message) -> Self {
+    pub fn from_raft(message: Message, checksum: Option<u32>) -> Self {
         let kind = KINDS.iter().position(|&kind| kind == message.msg_type);
         Self {
             kind: kind.expect("no other kind of message is ever sent") as u8,
             term: message.term,
             index: message.index,
             log_term: message.log_term,
+            checksum,
             commit: message.commit,
             commit_term: message.commit_term,
             rejected_with_hint: message.reject.then_some(message.reject_hint),

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use trellis_types::ServerId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::config::WITNESS_WAIT_TICKS;
+use crate::config::{OUTAGE_WAIT_TICKS, WITNESS_WAIT_TICKS};
 
 /// Disks from earlier lives than these belong to members that were replaced long ago.
 const LIVES_REMEMBERED: usize = 8;
@@ -82,6 +82,10 @@ impl Witness {
         Verdict { run: claim.run, old_disk }
     }
 
+    pub fn claim_of(&self, server: ServerId, life: Life) -> Option<Claim> {
+        self.claims.get(&server)?.iter().copied().find(|claim| claim.life == life)
+    }
+
     pub fn restore(&mut self, server: ServerId, lives: Vec<Claim>) {
         self.claims.insert(server, lives);
     }
@@ -103,8 +107,9 @@ impl Witness {
 /// A restarted server's wait to hear that its disk is not old.
 ///
 /// It ends when every known peer has vouched for the disk. Waiting for ever would let one dead
-/// server keep a restarted majority down, so it also ends a while after the first has. But a
-/// directory that is known to be a copy is likely to be old, and must hear from all who could know.
+/// server keep a restarted majority down, so it also ends a while after the first has: a long
+/// while, if most of the cluster has not. But a directory that is known to be a copy is likely to
+/// be old, and must hear from all who could know.
 #[derive(Debug)]
 pub(crate) struct Probation {
     /// The witnesses that it cannot do without, and has yet to hear.
@@ -138,8 +143,11 @@ impl Probation {
         }
     }
 
-    pub fn is_over(&self, mut peers: impl Iterator<Item = ServerId>) -> bool {
-        let unanimous = !self.vouched.is_empty() && peers.all(|peer| self.vouched.contains(&peer));
-        self.required.is_empty() && (unanimous || self.waited_ticks > WITNESS_WAIT_TICKS)
+    pub fn is_over(&self, peers: impl Iterator<Item = ServerId>) -> bool {
+        let silent = peers.filter(|peer| !self.vouched.contains(peer)).count();
+        let unanimous = !self.vouched.is_empty() && silent == 0;
+        let is_outage = silent > self.vouched.len() + 1;
+        let wait_ticks = if is_outage { OUTAGE_WAIT_TICKS } else { WITNESS_WAIT_TICKS };
+        self.required.is_empty() && (unanimous || self.waited_ticks > wait_ticks)
     }
 }

@@ -17,6 +17,8 @@ pub struct Config {
     pub shared_dir: Option<PathBuf>,
     /// A server that is silent for this long has its replicas rebuilt elsewhere.
     pub rebuild_after: Duration,
+    /// A partition whose other voters have all lost their disks goes on from this server's replica.
+    pub revive: bool,
     /// How fast this server may fetch blobs to rebuild its replicas.
     pub rebuild_bytes_per_s: u64,
     /// Writes are refused once less than this is free, so that the log has room to go on.
@@ -59,6 +61,7 @@ impl Config {
             join: Vec::new(),
             shared_dir: None,
             rebuild_after: Duration::from_secs(300),
+            revive: false,
             rebuild_bytes_per_s: 64 << 20,
             reserved_disk_bytes: 32 << 20,
             log_file_bytes: Log::FILE_BYTES,

@@ -178,6 +178,8 @@ pub struct Condition {
     pub unloaded: Vec<PartitionId>,
     /// Replicas with a blob that cannot be read.
     pub damaged: Vec<PartitionId>,
+    /// Replicas that have another history than their leaders.
+    pub forked: Vec<PartitionId>,
 }
 
 /// What a server says of itself when it is asked.

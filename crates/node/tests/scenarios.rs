@@ -124,6 +124,19 @@ impl Cluster {
         collection.unwrap()
     }
 
+    fn warnings(&mut self, address: &str) -> Vec<String> {
+        let Reply::Status(status) = self.ask(address, Request::Status) else { panic!("no status") };
+        status.warnings
+    }
+
+    fn stored(&mut self, address: &str, collection: CollectionId) -> Vec<u64> {
+        let (ids, timeout) = ((0..10).collect(), Duration::from_secs(5));
+        match self.ask(address, Request::Get { collection, ids, timeout }) {
+            Reply::Found(found) => found.iter().map(|found| found.id).collect(),
+            other => panic!("{other:?}"),
+        }
+    }
+
     fn write(&mut self, address: &str, collection: CollectionId, write: Write) -> Outcome {
         let timeout = Duration::from_secs(5);
         match self.ask(address, Request::Write { collection, writes: vec![write], timeout }) {
@@ -374,4 +387,47 @@ fn a_message_that_is_cut_short_or_from_another_cluster_changes_nothing() {
     }
     assert_eq!(cluster.write("b", collection, upsert(1)), Outcome::Saved);
     assert_eq!(*cluster.metadata("b"), before);
+}
+
+#[test]
+fn two_histories_are_reported_and_kept_until_an_operator_revives_one() {
+    for (laggard, witness) in [("a", "c"), ("c", "a")] {
+        for (survivor, ids) in [(witness, [0, 1]), (laggard, [0, 2])] {
+            let mut cluster = Cluster::of(&["a", "b", "c"]);
+            let collection = cluster.create();
+            assert_eq!(cluster.write("b", collection, upsert(0)), Outcome::Saved);
+            cluster.run_for(1);
+            let (behind, old) = (cluster.kill(laggard), cluster.hosts["b"].disk.image());
+            cluster.run_for(2);
+            assert_eq!(cluster.write("b", collection, upsert(1)), Outcome::Saved);
+            cluster.run_for(1);
+
+            // These two cannot tell this from a restart after a power cut.
+            let (ahead, _) = (cluster.kill(witness), cluster.kill("b"));
+            cluster.start("b", config("b"), Arc::new(old));
+            cluster.start(laggard, config(laggard), behind);
+            cluster.run_for(3);
+            assert_eq!(cluster.write("b", collection, upsert(2)), Outcome::Saved);
+
+            cluster.start(witness, config(witness), ahead);
+            cluster.run_for(10);
+            let warnings = cluster.warnings("b");
+            assert!(warnings.iter().any(|text| text.contains("another history")), "{warnings:?}");
+            assert_ne!(cluster.write("b", collection, upsert(3)), Outcome::Saved);
+
+            let disk = cluster.kill(survivor);
+            cluster.hosts.clear();
+            for address in ["a", "b", "c"] {
+                let disk = if address == survivor { disk.clone() } else { Arc::default() };
+                let join = vec![survivor.into()];
+                cluster.start(address, Config { join, revive: true, ..config(address) }, disk);
+            }
+            ["a", "b", "c"].iter().for_each(|address| cluster.until_ready(address));
+            cluster.run_for(5);
+            assert_eq!(cluster.warnings("b"), [""; 0]);
+            cluster.kill(survivor);
+            cluster.run_for(2);
+            assert_eq!(cluster.stored("b", collection), ids);
+        }
+    }
 }

@@ -1,6 +1,7 @@
 //! One replica: a partition's state, the leader's duties while it leads, and what it does regardless.
 
 use std::collections::BTreeMap;
+use std::ops::RangeBounds;
 use std::sync::Arc;
 
 use trellis_consensus::Groups;
@@ -74,7 +75,12 @@ impl Replica {
                 self.in_doubt.remove(&ticket);
             }
         }
-        for (ticket, _) in self.in_doubt.extract_if(.., |_, &mut proposed| proposed <= index) {
+        self.hand_back(cx, ..=index);
+    }
+
+    /// Hands back the writes in doubt that were proposed at these indexes, which other entries have.
+    pub fn hand_back(&mut self, cx: &mut Context, taken: impl RangeBounds<u64>) {
+        for (ticket, _) in self.in_doubt.extract_if(.., |_, proposed| taken.contains(proposed)) {
             cx.verdict(ticket, Verdict::NotTaken);
         }
     }

@@ -46,6 +46,8 @@ pub struct Config {
     pub share_files: bool,
     /// A server that is silent for this long has its replicas rebuilt elsewhere.
     pub rebuild_after: Duration,
+    /// A partition whose other voters have all lost their disks goes on from this server's replica.
+    pub revive: bool,
     /// How many reads each search thread keeps in flight. Beyond the device's own queue they wait in
     /// the kernel, which reorders them, and a disk that is overloaded then finishes few searches.
     pub read_depth: NonZeroU8,
@@ -75,6 +77,7 @@ impl Config {
             share_files: false,
             read_depth: NonZeroU8::new(8).expect("not zero"),
             rebuild_after: Duration::from_secs(300),
+            revive: false,
             rebuild_bytes_per_s: 64 << 20,
             moves_per_s: Growth::default().moves_per_s,
             reserved_disk_bytes: None,
@@ -133,6 +136,7 @@ impl Config {
                 .collect::<Result<_, _>>()?,
             shared_dir: shared_dir.transpose().context("cannot resolve the data directory")?,
             rebuild_after: self.rebuild_after,
+            revive: self.revive,
             rebuild_bytes_per_s: self.rebuild_bytes_per_s,
             reserved_disk_bytes: self
                 .reserved_disk_bytes

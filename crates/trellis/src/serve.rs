@@ -21,6 +21,9 @@ pub struct Args {
     /// A TOML file whose keys are the flags above, with `_` for `-`
     #[arg(long, env = "TRELLIS_CONFIG", value_name = "FILE")]
     config: Option<PathBuf>,
+    /// Go on from this server's replica of any partition whose other replicas' disks have all been emptied; writes that only those had are lost
+    #[arg(long)]
+    revive: bool,
     /// Exit when standard input closes, so as never to outlive the program that started this one
     #[arg(long, hide = true)]
     exit_with_stdin: bool,
@@ -90,7 +93,7 @@ struct Settings {
 pub fn run(args: Args) -> Result<()> {
     let file = args.config.as_deref().map(Settings::read).transpose()?.unwrap_or_default();
     let log_json = args.settings.log_json || file.log_json;
-    let config = args.settings.over(file)?;
+    let config = Config { revive: args.revive, ..args.settings.over(file)? };
     let filter = EnvFilter::try_from_env("TRELLIS_LOG").unwrap_or_else(|_| "info".into());
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
     if log_json {

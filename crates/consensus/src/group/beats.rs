@@ -41,7 +41,7 @@ pub(super) struct Timers {
     revolt_ticks: u32,
     last_leader: u64,
     last_vote: (u64, u64),
-    beat_due: bool,
+    pub beat_due: bool,
     /// What this replica had applied at the leader's latest beats. With no leader it stands
     /// still, so nobody is found to lag for missing entries that nobody is sending.
     applied_at_beats: VecDeque<u64>,
@@ -209,8 +209,8 @@ impl Group {
         // A replica that is far behind may follow a leader that its membership has yet to include.
         let leader = (raft.leader_id != 0).then(|| MemberId::from_raft(raft.leader_id));
         for to in self.others().chain(leader.filter(|&id| self.membership.get(id).is_none())) {
-            let stance = match raft.state {
-                StateRole::Leader => Stance::Leader(self.commit()),
+            let stance = match &self.leadership {
+                Some(leadership) => Stance::Leader(self.commit(), leadership.began),
                 _ if leader == Some(to) => Stance::Follower,
                 _ => Stance::Neither,
             };
@@ -253,10 +253,11 @@ impl Group {
         };
         let raft = &self.node.raft;
         match beat.stance {
-            Stance::Leader(_) if self.is_in_revolt_against(from) => {}
-            Stance::Leader(commit) => {
+            Stance::Leader(..) if self.is_in_revolt_against(from) => {}
+            Stance::Leader(commit, began) => {
                 self.step(message(MessageType::MsgHeartbeat));
                 self.learn_commit(commit);
+                self.hear_of_succession(beat.term, commit, began, effects);
                 self.note_leader_beat();
             }
             Stance::Follower if beat.term == raft.term => {

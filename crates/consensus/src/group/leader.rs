@@ -13,7 +13,7 @@ use crate::config::QUORUM_SILENCE_TICKS;
 use crate::effects::Effects;
 use crate::membership::MemberId;
 use crate::output::{NotTaken, Output, ReadId, Urgency};
-use crate::wire::Entry;
+use crate::wire::{Commit, Entry};
 use crate::witness::Life;
 
 /// Proposals are refused during a transfer, so one that takes longer than this is abandoned.
@@ -26,6 +26,8 @@ const RESPONSIVE_TICKS: u32 = 3;
 #[derive(Default)]
 pub(super) struct Leadership {
     term: u64,
+    /// The index of the term's first entry.
+    pub began: u64,
     /// The host has been told.
     pub announced: bool,
     ticks: u32,
@@ -103,10 +105,12 @@ impl Group {
         if term == self.leadership.as_ref().map(|leadership| leadership.term) {
             return;
         }
-        let mut next = term.map(|term| Leadership { term, ..Leadership::default() });
+        let began = self.last_index();
+        let mut next = term.map(|term| Leadership { term, began, ..Leadership::default() });
         if let Some(next) = &mut next {
+            self.has_led = true;
             // What it inherits may have clients waiting.
-            next.settlement.prompt.push_back(self.last_index());
+            next.settlement.prompt.push_back(began);
         }
         if std::mem::replace(&mut self.leadership, next).is_some_and(|last| last.announced) {
             tracing::info!(group = %self.id, "no longer leading");
@@ -153,11 +157,29 @@ impl Group {
             leadership.announced = true;
             tracing::info!(%group, term = leadership.term, "leading");
             effects.emit(Output::Leading { group, term: leadership.term });
+            // Its predecessor's clients are waiting for the news.
+            self.timers.beat_due = true;
         }
         while let Some((_, read)) = leadership.reads.pop_front_if(|(index, _)| *index <= applied) {
             effects.emit(Output::Readable { group, read });
         }
         self.settle(effects);
+    }
+
+    /// Once a later leader's first entry is committed, nothing of an earlier term can follow it.
+    /// A slow server would need several trips to learn that from the entries themselves.
+    pub(super) fn hear_of_succession(
+        &mut self,
+        term: u64,
+        commit: Commit,
+        began: u64,
+        effects: &mut Effects,
+    ) {
+        let raft = &self.node.raft;
+        let follows = raft.state == StateRole::Follower && raft.term == term;
+        if follows && commit.term == term && std::mem::take(&mut self.has_led) {
+            effects.emit(Output::Overruled { group: self.id, from: began });
+        }
     }
 
     /// How much of this leader's log a member is known to have synced.
@@ -191,6 +213,7 @@ impl Group {
         self.ask_for_witnesses(effects);
         let Some(leadership) = &mut self.leadership else { return };
         let raft = &mut self.node.raft;
+        leadership.settlement.tick();
         leadership.ticks += 1;
         leadership.ticks_since_change += 1;
 

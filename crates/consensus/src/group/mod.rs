@@ -5,6 +5,7 @@
 
 mod beats;
 mod checkpoints;
+mod fork;
 mod leader;
 mod reconfigure;
 mod settle;
@@ -31,7 +32,7 @@ use crate::wire::{Commit, Entry, Envelope, Note, RaftMessage};
 use crate::witness::Run;
 
 /// Messages that wait for a stalled disk beyond this many are dropped, as the network might.
-const MAX_HELD_MESSAGES: usize = 4096;
+pub(crate) const MAX_HELD_MESSAGES: usize = 4096;
 
 pub(crate) struct Group {
     id: GroupId,
@@ -46,6 +47,8 @@ pub(crate) struct Group {
     desired_readers: BTreeSet<ServerId>,
     /// The voters and readers that were much slower than a majority at the last tick.
     slow: Vec<ServerId>,
+    /// Servers outside the group that were up at the last tick.
+    pub bystanders: Vec<ServerId>,
     leases: Leases,
     wants_lease: bool,
     published_lease: Moment,
@@ -65,6 +68,11 @@ pub(crate) struct Group {
     /// Messages that may leave once their batch is synced.
     held: VecDeque<(u64, Message)>,
     debts: Debts,
+    /// It has led, and has yet to hear how much of what it proposed still stands.
+    has_led: bool,
+    /// Members whose servers have begun new lives.
+    wiped: BTreeSet<MemberId>,
+    pub is_forked: bool,
     expelled: bool,
     /// Something has happened since the last `advance`.
     pub stirred: bool,
@@ -101,6 +109,7 @@ impl Group {
             membership: durable.checkpoint.membership.clone(),
             desired: None,
             slow: Vec::new(),
+            bystanders: Vec::new(),
             desired_readers: BTreeSet::new(),
             leases: Leases::new(durable.member, durable.checkpoint.index),
             wants_lease: true,
@@ -116,6 +125,9 @@ impl Group {
             vote_batch: None,
             held: VecDeque::new(),
             debts: Debts::default(),
+            has_led: false,
+            wiped: BTreeSet::new(),
+            is_forked: false,
             expelled: false,
             stirred: true,
             node: start_raft(durable),
@@ -208,7 +220,7 @@ impl Group {
     }
 
     pub fn handle_note(&mut self, from: MemberId, note: Note, now: Moment, effects: &mut Effects) {
-        if self.asleep_until.is_some() {
+        if self.asleep_until.is_some() || self.is_forked {
             return;
         }
         self.stirred = true;
@@ -222,6 +234,7 @@ impl Group {
             }
             Note::Report(report) => self.leases.handle_report(from, report),
             Note::Witness(index) => self.handle_witness(from, index, effects),
+            Note::Summons(..) => unreachable!("it is for a server, and not for a member"),
             Note::Witnessed(index) => self.handle_witnessed(from, index),
             Note::Offer(snapshot) => self.handle_offer(from, *snapshot, effects),
             Note::Absent => self.handle_absent(from),
@@ -230,8 +243,13 @@ impl Group {
         }
     }
 
-    fn handle_raft(&mut self, from: MemberId, message: RaftMessage, effects: &Effects) {
+    fn handle_raft(&mut self, from: MemberId, message: RaftMessage, effects: &mut Effects) {
+        let checksum = message.checksum;
         let Some(message) = message.into_raft(from, self.last_index()) else { return };
+        if message.msg_type == MessageType::MsgAppend && self.is_contradicted_by(&message, checksum)
+        {
+            return self.secede(from, effects);
+        }
         let refused = match message.msg_type {
             MessageType::MsgAppend => {
                 effects.log.is_backlogged() || self.is_in_revolt_against(from)
@@ -292,6 +310,7 @@ impl Group {
     /// to apply what its own log shows to be committed.
     pub fn advance(&mut self, admitted: bool, now: Moment, effects: &mut Effects) {
         self.stirred = false;
+        let admitted = admitted && !self.is_forked;
         let awake = admitted && self.asleep_until.is_none();
         if awake {
             self.campaign_if_due();
@@ -375,7 +394,8 @@ impl Group {
 
     fn send_raft(&self, message: Message, effects: &mut Effects) {
         let to = MemberId::from_raft(message.to);
-        self.send(to, Note::Raft(RaftMessage::from_raft(message)), effects);
+        let checksum = self.node.store().checksum_of(message.index, message.log_term);
+        self.send(to, Note::Raft(RaftMessage::from_raft(message, checksum)), effects);
     }
 
     fn apply(&mut self, entry: eraftpb::Entry, effects: &mut Effects) {

@@ -113,7 +113,12 @@ impl Group {
     pub(super) fn apply_membership(&mut self, data: &[u8], effects: &mut Effects) {
         // No sound leader proposes a change that fails here, and all replicas would skip it alike.
         let next = postcard::from_bytes(data).ok().filter(Membership::is_valid);
-        let Some(next) = next else { return };
+        if let Some(next) = next {
+            self.adopt_membership(next, effects);
+        }
+    }
+
+    pub(super) fn adopt_membership(&mut self, next: Membership, effects: &mut Effects) {
         let raft = &mut self.node.raft;
         if raft.state != StateRole::Follower && !next.is_voter(self.me) {
             raft.become_follower(raft.term, raft::INVALID_ID);
@@ -122,6 +127,7 @@ impl Group {
             self.node.apply_conf_change(&step).expect("every step leaves a voter");
         }
         self.leases.forget_removed(&next);
+        self.wiped.retain(|&id| !next.has_removed(id));
         self.membership = next;
         if let Some(leadership) = &mut self.leadership {
             leadership.ticks_since_change = 0;
@@ -147,6 +153,7 @@ impl Group {
     }
 
     pub(super) fn handle_lost(&mut self, member: MemberId, life: Life) {
+        self.note_lost(member, life);
         if let Some(leadership) = &mut self.leadership {
             leadership.lost.insert(member, life);
         } else if self.node.raft.leader_id == member.to_raft() {

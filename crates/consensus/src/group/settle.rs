@@ -3,13 +3,15 @@
 //!
 //! An entry that some voter lacks would be lost if another's disk were then rolled back unnoticed.
 //! So it also waits for **witnesses**: the leader saves how far its followers' logs have got, and
-//! enough followers save how far the leader's has.
+//! enough followers save how far the leader's has. So does a **bystander**, a server outside the
+//! group, since the disk may come back while the only other one that has the entry is away.
 
 use std::collections::{BTreeMap, VecDeque};
 
+use super::leader::Leadership;
 use super::{Group, MAX_HELD_MESSAGES};
 use crate::effects::Effects;
-use crate::membership::{MemberId, Membership};
+use crate::membership::{Member, MemberId, Membership};
 use crate::output::Output;
 use crate::wire::{Commit, Note};
 
@@ -25,6 +27,9 @@ pub(super) struct Settlement {
     saving: VecDeque<(u64, u64)>,
     /// How far each member, this one included, is a witness.
     witnessed: BTreeMap<MemberId, u64>,
+    /// How far a bystander is one, or has been waited for long enough. No write may depend on them.
+    attested: u64,
+    sought_at_last_tick: u64,
 }
 
 impl Settlement {
@@ -32,9 +37,14 @@ impl Settlement {
         !self.saving.is_empty()
     }
 
+    pub fn tick(&mut self) {
+        let overdue = std::mem::replace(&mut self.sought_at_last_tick, self.sought);
+        self.attested = self.attested.max(overdue);
+    }
+
     fn witnessed(&self, leader: MemberId, membership: &Membership) -> u64 {
         let by = |id| self.witnessed.get(&id).copied().unwrap_or(0);
-        membership.majority_value(by).min(by(leader))
+        membership.majority_value(by).min(by(leader)).min(self.attested)
     }
 }
 
@@ -66,6 +76,9 @@ impl Group {
         let seeks_witnesses = wanted > on_every_disk.max(settlement.sought);
         if seeks_witnesses {
             settlement.sought = wanted;
+            if self.bystanders.is_empty() {
+                settlement.attested = wanted;
+            }
             settlement.saving.push_back((wanted, effects.log.await_witness()));
         }
         let synced = |&mut (_, batch): &mut (u64, u64)| effects.log.is_synced(batch);
@@ -88,7 +101,7 @@ impl Group {
 
     /// Called at every tick too, in case a request or its answer was lost.
     pub(super) fn ask_for_witnesses(&self, effects: &mut Effects) {
-        let Some(Settlement { settled, sought, .. }) =
+        let Some(Settlement { settled, sought, attested, .. }) =
             self.leadership.as_ref().map(|leadership| &leadership.settlement)
         else {
             return;
@@ -96,14 +109,24 @@ impl Group {
         if sought > settled {
             self.others().for_each(|to| self.send(to, Note::Witness(*sought), effects));
         }
+        if sought > settled.max(attested) {
+            let followers = self.others().filter_map(|id| self.membership.get(id));
+            let claim =
+                |Member { id, life }| Some((id.server, effects.witness.claim_of(id.server, life)?));
+            let summons = Note::Summons(*sought, followers.filter_map(claim).collect());
+            for &server in &self.bystanders {
+                self.send(MemberId::bystander(server), summons.clone(), effects);
+            }
+        }
     }
 
     pub(super) fn handle_witnessed(&mut self, from: MemberId, index: u64) {
-        if let Some(leadership) = &mut self.leadership
-            && self.membership.is_voter(from)
-        {
-            let witnessed = leadership.settlement.witnessed.entry(from).or_default();
+        let Some(Leadership { settlement, .. }) = &mut self.leadership else { return };
+        if self.membership.is_voter(from) {
+            let witnessed = settlement.witnessed.entry(from).or_default();
             *witnessed = index.max(*witnessed);
+        } else if from == MemberId::bystander(from.server) {
+            settlement.attested = index.max(settlement.attested);
         }
     }
 

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use raft::eraftpb::{self, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::wire::Entry;
 
@@ -22,6 +23,12 @@ pub(super) fn entry_bytes(data: &[u8]) -> u64 {
     (data.len() + size_of::<(Entry, u64)>()) as u64
 }
 
+/// Tells an entry from another that was made for the same index and term.
+pub(super) fn checksum(data: &[u8]) -> u32 {
+    const SAMPLE_BYTES: usize = 128;
+    xxh3_64_with_seed(&data[..data.len().min(SAMPLE_BYTES)], data.len() as u64) as u32
+}
+
 impl Tail {
     pub fn new(initial: RaftState, before: (u64, u64), entries: VecDeque<(Entry, u64)>) -> Self {
         let bytes = entries.iter().map(|(entry, _)| entry_bytes(&entry.data)).sum();
@@ -38,6 +45,11 @@ impl Tail {
 
     pub fn batch_of(&self, index: u64) -> Option<u64> {
         self.get(index).map(|&(_, batch)| batch)
+    }
+
+    pub fn checksum_of(&self, index: u64, term: u64) -> Option<u32> {
+        let (entry, _) = self.get(index).filter(|(entry, _)| entry.term == term)?;
+        Some(checksum(&entry.data))
     }
 
     /// Replaces whatever is at or after `first_index`.

@@ -7,7 +7,7 @@ use trellis_types::{Moment, ServerId};
 
 use super::{Groups, Standing};
 use crate::config::{TICK, TICKS_PER_SECOND};
-use crate::group::Group;
+use crate::group::{Group, MAX_HELD_MESSAGES};
 use crate::lease::Stamp;
 use crate::log::Record;
 use crate::output::{Output, Removal};
@@ -19,7 +19,7 @@ impl Groups {
         if from == self.config.server {
             return;
         }
-        let verdict = self.witness.judge(from, packet.claim);
+        let verdict = self.effects.witness.judge(from, packet.claim);
         self.peers.set_verdict(from, verdict);
         // Even a server with an old disk remembers nothing that did not happen.
         if let Some(own) = packet.beat.as_ref().and_then(|beat| beat.verdict) {
@@ -45,6 +45,11 @@ impl Groups {
         }
         if verdict.old_disk {
             tracing::warn!(%witness, "this server's disk is old: its replicas will be rebuilt");
+            if self.is_admitted() {
+                tracing::error!(
+                    "it had already taken part, so saved writes may have been lost; run `trellis check`"
+                );
+            }
             self.begin_new_life();
         } else if let Standing::Restarted(probation) = &mut self.standing {
             probation.vouch(witness);
@@ -84,6 +89,13 @@ impl Groups {
 
     fn deliver(&mut self, envelope: Envelope, now: Moment) {
         let id = envelope.group;
+        if let Note::Summons(index, claims) = envelope.note {
+            let (from, to) = (envelope.to, envelope.from);
+            return self.bear_witness(
+                claims,
+                Envelope { group: id, from, to, note: Note::Witnessed(index) },
+            );
+        }
         if let Note::Offer(snapshot) = &envelope.note
             && !(snapshot.checkpoint.is_valid()
                 && (snapshot.group, snapshot.to.id) == (id, envelope.to))
@@ -115,6 +127,15 @@ impl Groups {
         });
     }
 
+    fn bear_witness(&mut self, claims: Vec<(ServerId, Claim)>, answer: Envelope) {
+        for (server, claim) in claims.into_iter().filter(|&(of, _)| of != self.config.server) {
+            self.effects.witness.judge(server, claim);
+        }
+        if self.testimony.len() < MAX_HELD_MESSAGES {
+            self.testimony.push_back((self.effects.log.await_witness(), answer));
+        }
+    }
+
     /// All batches up to this one are durable.
     pub fn handle_synced(&mut self, batch: u64) {
         if let Some(before_batch) = self.effects.log.handle_synced(batch) {
@@ -125,6 +146,11 @@ impl Groups {
         }
         for group in self.groups.values_mut() {
             group.handle_synced(&mut self.effects);
+        }
+        while let Some((_, answer)) =
+            self.testimony.pop_front_if(|(b, _)| self.effects.log.is_synced(*b))
+        {
+            self.effects.send(answer);
         }
     }
 
@@ -167,6 +193,10 @@ impl Groups {
         for group in self.groups.values_mut() {
             let slow = self.peers.slow_in(group.membership(), disk_wait, now);
             group.tick(slow, now, &mut self.effects);
+            group.bystanders = self.peers.bystanders(group.id(), group.membership());
+            if self.may_revive {
+                group.revive(&mut self.effects);
+            }
             group.reconfigure(life_of);
             let its_turn = (self.ticks + u64::from(group.id().0)).is_multiple_of(TICKS_PER_SECOND);
             if its_turn || group.has_fresh_learner() {
@@ -216,7 +246,7 @@ impl Groups {
     }
 
     fn save_witness(&mut self) {
-        for (server, lives) in self.witness.take_unsaved() {
+        for (server, lives) in self.effects.witness.take_unsaved() {
             self.effects.log.push(Record::Witnessed { server, lives });
         }
     }
@@ -245,7 +275,7 @@ impl Groups {
         if let Some(identity) = self.directory {
             self.effects.log.push(Record::Directory(identity));
         }
-        self.witness.mark_all_unsaved();
+        self.effects.witness.mark_all_unsaved();
         let batch = self.effects.log.await_witness();
         self.groups.values().filter_map(Group::needs_batch).fold(batch, u64::min)
     }

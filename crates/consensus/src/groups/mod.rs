@@ -2,7 +2,7 @@
 
 mod events;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use trellis_types::{Moment, ServerId};
@@ -17,7 +17,8 @@ use crate::output::{
     Checkpoint, Mark, NotTaken, Output, ReadId, Removal, Snapshot, Status, Urgency,
 };
 use crate::peers::{PeerStatus, Peers};
-use crate::witness::{Life, Probation, Run, Witness};
+use crate::wire::Envelope;
+use crate::witness::{Life, Probation, Run};
 
 /// All of one server's Raft groups.
 ///
@@ -35,9 +36,11 @@ pub struct Groups {
     /// For each group, the last member that this life has played and given up.
     retired: BTreeMap<GroupId, u32>,
     peers: Peers,
-    witness: Witness,
     effects: Effects,
+    /// Answers to other groups' summonses, each with the batch that must be synced first.
+    testimony: VecDeque<(u64, Envelope)>,
     is_disk_full: bool,
+    may_revive: bool,
     ticks: u64,
     next_tick: Moment,
     /// Leaders or leases may have changed since the peers were told.
@@ -81,9 +84,10 @@ impl Groups {
             groups,
             retired,
             peers,
-            witness,
-            effects: Effects::new(log),
+            effects: Effects::new(log, witness),
+            testimony: VecDeque::new(),
             is_disk_full: false,
+            may_revive: false,
             ticks: 0,
             next_tick: now,
             roles_stale: false,
@@ -219,6 +223,11 @@ impl Groups {
         self.groups.get(&group).map(Group::status)
     }
 
+    /// The replicas that take no part, because their leaders have other histories than they have.
+    pub fn forked(&self) -> impl Iterator<Item = GroupId> {
+        self.groups.values().filter(|group| group.is_forked).map(Group::id)
+    }
+
     /// Says which servers the cluster has. Any other that speaks or shares a group is a peer too.
     pub fn set_servers(&mut self, servers: &[ServerId]) {
         self.peers.set_listed(servers);
@@ -229,6 +238,12 @@ impl Groups {
         if let Standing::Restarted(probation) = &mut self.standing {
             probation.excuse(is_gone);
         }
+    }
+
+    /// From now on, a group whose other voters have all lost their disks goes on from this server's
+    /// replica. That gives up what they had committed without it, so only an operator may ask for it.
+    pub fn allow_revival(&mut self) {
+        self.may_revive = true;
     }
 
     /// Takes a server to be down until its next heartbeat, because its connection has closed.

@@ -162,3 +162,68 @@ fn a_witness_that_comes_late_is_still_believed() {
     cluster.start(0);
     cluster.wait_until("it is found out", |c| c.groups(1).life() != life);
 }
+
+#[test]
+fn a_bystander_is_a_witness_even_after_a_power_cut_straight_after_the_write() {
+    for (victim, partner) in [(0, 1), (1, 0)] {
+        let mut cluster = Cluster::with_group(4, &[0, 1, 2]);
+        cluster.isolate(2);
+        cluster.write();
+        cluster.run_for(ms(2000));
+        let (old, life) = (cluster.servers[victim].disk.clone(), cluster.groups(victim).life());
+        assert!(cluster.write() < ms(20));
+        (0..4).for_each(|server| cluster.kill(server));
+
+        cluster.cuts.clear();
+        cluster.restart_with(victim, old);
+        (2..4).for_each(|server| cluster.start(server));
+        cluster.keep("nobody serves", ms(5000), nobody_serves);
+        assert_ne!(cluster.groups(victim).life(), life);
+        cluster.start(partner);
+        cluster.wait_until("all answer", |c| (0..3).all(|server| c.answers(server)));
+    }
+}
+
+#[test]
+fn a_write_does_not_depend_on_a_bystander() {
+    let mut cluster = Cluster::with_group(4, &[0, 1, 2]);
+    cluster.kill(2);
+    cluster.write();
+    cluster.kill(3);
+    assert!(cluster.write() < ms(250));
+}
+
+#[test]
+fn while_most_of_the_cluster_is_silent_a_restarted_majority_waits_longer_but_not_for_ever() {
+    let mut cluster = Cluster::with_group(5, &[0, 1, 2]);
+    (0..5).for_each(|server| cluster.kill(server));
+    (1..3).for_each(|server| cluster.start(server));
+    cluster.keep("nobody serves", ms(25_000), nobody_serves);
+    cluster.write();
+
+    (1..3).for_each(|server| cluster.kill(server));
+    (1..4).for_each(|server| cluster.start(server));
+    assert!(cluster.write() < ms(2000));
+}
+
+#[test]
+fn a_group_is_revived_only_when_asked_and_only_once_every_other_voter_has_lost_its_disk() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    cluster.set_replicas(GROUP, &[0, 1, 2]);
+    cluster.act(2, |process| process.groups.allow_revival());
+    cluster.kill(1);
+    cluster.restart_with(0, Disk::new());
+    cluster.run_for(ms(1200));
+    cluster.keep("nobody serves", ms(5000), nobody_serves);
+
+    cluster.kill(2);
+    cluster.start(2);
+    cluster.restart_with(1, Disk::new());
+    cluster.set_replicas(GROUP, &[0, 1, 2]);
+    cluster.keep("nobody serves", ms(5000), nobody_serves);
+
+    cluster.act(2, |process| process.groups.allow_revival());
+    cluster.wait_until("all answer", |c| (0..3).all(|server| c.answers(server)));
+    cluster.kill(2);
+    cluster.write();
+}

@@ -286,3 +286,14 @@ fn the_lead_is_handed_over_with_hardly_a_pause() {
     assert!(cluster.write() < ms(50));
     assert_eq!(cluster.leaders(GROUP), [2]);
 }
+
+#[test]
+fn a_slow_leader_learns_that_its_proposal_is_void_one_trip_after_it_is_replaced() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    cluster.servers[0].link_delay = ms(300);
+    cluster.wait_until("it is replaced", |c| c.leaders(GROUP).len() == 2);
+    let index = cluster.propose(0, GROUP, Urgency::Prompt).unwrap();
+    cluster.run_for(ms(320));
+    let from = cluster.act(0, |process| process.replica(GROUP).overruled_from);
+    assert!(from.is_some_and(|from| from <= index), "{from:?}");
+}

@@ -39,6 +39,7 @@ pub struct Replica {
     pub state: State,
     pub lease_until: Moment,
     /// The term, if it leads.
+    pub overruled_from: Option<u64>,
     pub leading: Option<u64>,
     /// A checkpoint is being written, or a snapshot fetched.
     pub busy: bool,

@@ -158,6 +158,9 @@ impl Member {
             ending: None,
             groups,
         };
+        if member.cx.config.revive {
+            member.groups.allow_revival();
+        }
         member.pace_moves(0.0);
         member.open_registry();
         member.adopt(metadata);
@@ -257,6 +260,7 @@ impl Member {
                 Event::Apply { group, .. }
                 | Event::Leading { group, .. }
                 | Event::Deposed { group }
+                | Event::Overruled { group, .. }
                 | Event::Settled { group, .. }
                 | Event::Readable { group, .. }
                 | Event::Lease { group, .. }
@@ -304,6 +308,7 @@ impl Member {
             empty: self.replicas.all.is_empty(),
             unloaded: self.replicas.those(|replica| replica.stage != Stage::Current),
             damaged: self.replicas.those(|replica| replica.damage.is_known()),
+            forked: self.groups.forked().collect(),
         };
         self.groups.set_disk_full(self.pulse.condition.disk_full);
         self.groups.set_payload(wire::encode(&self.pulse));

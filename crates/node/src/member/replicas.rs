@@ -152,6 +152,7 @@ impl Member {
                 replica.settled = 0;
                 self.partitions.handle_deposed(id);
             }
+            Event::Overruled { from, .. } => self.partitions.handle_overruled(id, from),
             Event::Settled { index, .. } => {
                 replica.settled = index;
                 self.partitions.handle_settled(id, index);

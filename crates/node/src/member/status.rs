@@ -45,6 +45,12 @@ impl Member {
             status.warnings.extend(pulse.condition.damaged.iter().map(|partition| {
                 format!("server {server} is repairing a damaged replica of partition {partition}")
             }));
+            status.warnings.extend(pulse.condition.forked.iter().map(|partition| {
+                format!(
+                    "saved writes are at stake: server {server} has another history of partition \
+                     {partition} than its peers; see \"Two histories\" in docs/operations.md"
+                )
+            }));
         }
         status
     }

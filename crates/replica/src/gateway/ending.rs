@@ -58,11 +58,11 @@ impl Gateway {
 
     /// Refuses a write that no server holds, and that has run out of time.
     pub(super) fn refuse_late(&mut self, cx: &mut Context, number: u64) {
-        let partition = self.errands[&number].registrar;
+        let Errand { registrar: partition, setback, .. } = self.errands[&number];
         let between_leaders = self.lanes[&partition].is_between_leaders(cx.now);
         let why =
             if between_leaders { Refusal::NoMajority(partition) } else { Refusal::Overloaded };
-        self.end_write(cx, number, Outcome::Refused(why), None);
+        self.end_write(cx, number, Outcome::Refused(setback.unwrap_or(why)), None);
     }
 
     pub(super) fn end_write(

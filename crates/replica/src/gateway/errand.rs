@@ -7,7 +7,7 @@ use trellis_types::{CellId, Moment, PartitionId, ServerId};
 
 use crate::message::{Action, Upsert};
 use crate::state::Listing;
-use crate::{Layout, RequestId};
+use crate::{Layout, Refusal, RequestId};
 
 pub(super) struct Errand {
     pub request: RequestId,
@@ -22,6 +22,8 @@ pub(super) struct Errand {
     pub holder: Option<ServerId>,
     /// The partition that it is waiting for.
     pub awaited: PartitionId,
+    /// Why it was last turned back, if a new leader may not have that reason.
+    pub setback: Option<Refusal>,
 }
 
 pub(super) enum Task {

@@ -25,7 +25,7 @@ use self::sending::{Congestion, Lane, fetch};
 use crate::context::Context;
 use crate::leader::{Misplaced, Shipment};
 use crate::message::Verdict;
-use crate::{Error, IdPage, Layout, Outcome, RequestId, Write};
+use crate::{Error, IdPage, Layout, Outcome, Refusal, RequestId, Write};
 
 /// Once errands take this much memory, new requests are turned away.
 const MAX_WAITING_BYTES: usize = 32 << 20;
@@ -161,6 +161,7 @@ impl Gateway {
                 take_by,
                 holder: None,
                 awaited,
+                setback: None,
             };
             self.waiting_bytes += errand.bytes();
             self.lanes.entry(errand.registrar).or_default().waiting.push_back(number);
@@ -178,6 +179,11 @@ impl Gateway {
         match (verdict, errand.is_read()) {
             (Verdict::Saved(partition), false) => {
                 self.end_write(cx, number, Outcome::Saved, Some(partition));
+            }
+            // A leader whose files are damaged passes the lead on within a tick.
+            (Verdict::Refused(why @ Refusal::Unreadable(_)), false) => {
+                errand.setback = Some(why);
+                self.retry(cx, number);
             }
             (Verdict::Refused(why), false) => {
                 self.end_write(cx, number, Outcome::Refused(why), None)

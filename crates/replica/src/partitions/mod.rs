@@ -186,6 +186,14 @@ impl Partitions {
         }
     }
 
+    /// Nothing that the replica has proposed at index `from` or later will ever be applied.
+    pub fn handle_overruled(&mut self, partition: PartitionId, from: u64) {
+        self.cx.resume_soon();
+        if let Some(replica) = self.replicas.get_mut(&partition) {
+            replica.hand_back(&mut self.cx, from..);
+        }
+    }
+
     /// No replica will ever again answer a search without the entries up to `index`.
     pub fn handle_settled(&mut self, partition: PartitionId, index: u64) {
         self.cx.resume_soon();

@@ -145,6 +145,7 @@ impl Server {
                 Apply { group, index, data } => self.partitions.apply(group, index, &data, now),
                 Leading { group, .. } => self.partitions.handle_leading(group, now),
                 Deposed { group } => self.partitions.handle_deposed(group),
+                Overruled { group, from } => self.partitions.handle_overruled(group, from),
                 Settled { group, index } => self.partitions.handle_settled(group, index),
                 Readable { group, read } => self.partitions.handle_readable(group, read),
                 Lease { group, until } => {

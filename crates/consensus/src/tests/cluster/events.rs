@@ -149,6 +149,9 @@ impl Cluster {
                 self.process(server).replica(group).leading = None;
                 self.history(group).reads.retain(|read| read.0 != server);
             }
+            Output::Overruled { group, from } => {
+                self.process(server).replica(group).overruled_from = Some(from)
+            }
             Output::Settled { group, index } => {
                 let term =
                     self.process(server).replica(group).leading.expect("only leaders settle");

@@ -1,0 +1,80 @@
+//! What a replica does when more has been lost than its group can bear.
+//!
+//! An old disk that nobody recognised in time can make a majority that lacks committed entries, and
+//! that goes on to commit others. The group then has two histories, each of which may hold saved
+//! writes. A replica that finds this out falls silent and keeps its own, for an operator to choose.
+//! Once the other disks have been emptied, the one that is left can be told to **revive** the group.
+
+use raft::eraftpb::Message;
+
+use super::Group;
+use super::tail::checksum;
+use crate::effects::Effects;
+use crate::membership::{Change, MemberId, Membership};
+use crate::output::Output;
+use crate::witness::Life;
+
+impl Group {
+    /// Whether an append shows that its leader's log is not of this replica's history. `previous`
+    /// is the checksum of the entry that it follows.
+    pub(super) fn is_contradicted_by(&self, append: &Message, previous: Option<u32>) -> bool {
+        let (log, tail) = (&self.node.raft.raft_log, self.node.store());
+        let (committed, committed_term) = log.commit_info();
+        // A disk that has forgotten its vote can give one term two leaders, so terms do not tell all.
+        let differs = |index, term, checksum: &dyn Fn() -> Option<u32>| {
+            let has_other_term = log.term(index).is_ok_and(|own| own != 0 && own != term);
+            index <= committed && (has_other_term || term > committed_term)
+                || tail
+                    .checksum_of(index, term)
+                    .is_some_and(|own| checksum().is_some_and(|c| c != own))
+        };
+        append.term >= self.node.raft.term
+            && (differs(append.index, append.log_term, &|| previous)
+                || append
+                    .entries
+                    .iter()
+                    .any(|e| differs(e.index, e.term, &|| Some(checksum(&e.data)))))
+    }
+
+    /// Takes no more part in this run. Even its grants would vouch for the wrong history.
+    pub(super) fn secede(&mut self, leader: MemberId, effects: &mut Effects) {
+        tracing::error!(
+            group = %self.id,
+            leader = %leader.server,
+            "saved writes are at stake: an old disk has given this group two histories; \
+             see \"Two histories\" in docs/operations.md"
+        );
+        self.is_forked = true;
+        self.published_lease = Default::default();
+        effects.emit(Output::Lease { group: self.id, until: self.published_lease });
+        self.node.raft.become_follower(self.node.raft.term, raft::INVALID_ID);
+    }
+
+    /// Notes a member that will never run again, if that is because its server has a new life.
+    pub(super) fn note_lost(&mut self, member: MemberId, life: Life) {
+        if self.membership.get(member).is_some_and(|seated| seated.life != life) {
+            self.wiped.insert(member);
+        }
+    }
+
+    /// Becomes the only voter, if all the others have lost their disks. None of those can ever be
+    /// part of a majority again, so no other leader is possible. But whatever they had committed
+    /// without this replica is given up. The first change that it makes as leader saves the rest.
+    pub fn revive(&mut self, effects: &mut Effects) {
+        let others: Vec<_> = self.membership.voters().filter(|&id| id != self.me).collect();
+        // A replica that missed its own removal knows only the members of long ago.
+        let is_wanted =
+            |id: MemberId| self.desired.as_ref().is_some_and(|d| d.contains(&id.server));
+        if others.is_empty()
+            || !self.membership.is_voter(self.me)
+            || !self.membership.voters().all(is_wanted)
+            || !others.iter().all(|id| self.wiped.contains(id))
+        {
+            return;
+        }
+        tracing::warn!(group = %self.id, "reviving the group from this replica alone");
+        let demote = |membership: Membership, id| membership.after(Change::Demote(id));
+        self.adopt_membership(others.into_iter().fold(self.membership.clone(), demote), effects);
+        self.expect_leader_soon();
+    }
+}

@@ -9,6 +9,7 @@ use trellis_vector::Scoring;
 use crate::beam::Width;
 use crate::effort::{Effort, MAX_BEAM, gain_for};
 use crate::findings::Findings;
+use crate::gain;
 use crate::layout::{Layout, Nearest};
 use crate::message::{Endpoint, Ticket};
 use crate::provisional::{Doubt, Inquiry};
@@ -17,6 +18,8 @@ use crate::rerank::doubt_sigmas;
 use crate::trail::Trail;
 use crate::view::Collection;
 
+/// The survey knows nothing of a second home. This keeps it in mind, should no search begin.
+const SECOND_HOME_SHARE: f32 = 1e-3;
 const WIRING_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -170,6 +173,9 @@ impl Baton {
         let survey = layout.survey(self.scoring(layout), &point);
         (self.nearest, self.seeds, self.gains) = (survey.nearest, survey.seeds, survey.shares);
         self.set_homes(layout, self.seeds[0].cell, layout.stage.searched_generation(), &point);
+        for partition in self.homes[1..].iter().filter_map(|&home| layout.partition_of(home)) {
+            gain::add(&mut self.gains, partition, SECOND_HOME_SHARE);
+        }
     }
 
     /// Starts again on the homes, with the newest generation that this server knows.

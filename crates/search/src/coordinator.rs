@@ -194,6 +194,8 @@ impl Coordinator {
         }
         search.baton.shun(search.holder);
         search.baton.report_moves = true;
+        // An inquiry would give up at once, if its reserve were now all the time that is left.
+        search.baton.inquiry = None;
         search.baton.time_left = search.deadline - now;
         search.holder = self.me;
         search.started = now;

@@ -558,6 +558,14 @@ fn a_search_is_partial_if_no_holder_of_its_home_knows_where_vectors_have_gone() 
 }
 
 #[test]
+fn a_search_that_cannot_begin_names_both_of_its_homes() {
+    let mut rig = rig_between_generations(&[1, 2, 3]);
+    rig.views.values_mut().for_each(|view| view.loads.clear());
+    let answer = rig.search_via(ServerId(1), request(&QUERIES[..DIM], 1)).unwrap();
+    assert_eq!(answer.missing_partitions, [PartitionId(1), PartitionId(2)]);
+}
+
+#[test]
 fn batons_go_round_a_server_with_a_backlog_until_that_is_old_news() {
     let (mut rig, busy) = (rig_of(&BUILT), ServerId(3));
     let arrivals = |rig: &mut Rig| {

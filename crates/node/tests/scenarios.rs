@@ -10,7 +10,7 @@ use trellis_node::{
     Config, Error, Input, Node, Outcome, Output, Refusal, Reply, Request, RequestId, Standing,
     Write,
 };
-use trellis_store::{Disk, Faults, MemoryDisk};
+use trellis_store::{Disk, Faults, MemoryDisk, PAGE_BYTES};
 use trellis_types::{CollectionId, Moment, Schema, ServerId};
 
 const DIM: usize = 64;
@@ -387,6 +387,25 @@ fn a_message_that_is_cut_short_or_from_another_cluster_changes_nothing() {
     }
     assert_eq!(cluster.write("b", collection, upsert(1)), Outcome::Saved);
     assert_eq!(*cluster.metadata("b"), before);
+}
+
+#[test]
+fn a_write_that_meets_a_damaged_directory_waits_for_the_next_leader() {
+    for victim in ["a", "b", "c"] {
+        let mut cluster = Cluster::of(&["a", "b", "c"]);
+        let collection = cluster.create();
+        let (writes, timeout) = ((0..5000).map(upsert).collect(), Duration::from_secs(50));
+        cluster.ask("a", Request::Write { collection, writes, timeout });
+        cluster.run_for(5);
+        let disk = &cluster.hosts[victim].disk;
+        for blob in disk.list().unwrap().into_iter().filter(|name| name.starts_with("blob")) {
+            let pages = (0..disk.open(&blob).unwrap().size_bytes().unwrap()).step_by(PAGE_BYTES);
+            pages.for_each(|offset| disk.flip_bit(&blob, 8 * offset));
+        }
+        for id in (0..5000).step_by(500) {
+            assert_eq!(cluster.write("a", collection, Write::Delete { id }), Outcome::Saved);
+        }
+    }
 }
 
 #[test]

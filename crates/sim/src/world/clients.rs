@@ -113,7 +113,7 @@ impl World {
             stored_in.chain([layout.registrar(id)]).chain(taker)
         };
         let of_write = |write: &Write| match write {
-            Write::Upsert { id, vector } => of_id(*id).chain(homes(vector).last()).collect(),
+            Write::Upsert { id, vector } => of_id(*id).chain(homes(vector).next_back()).collect(),
             Write::Delete { id } => of_id(*id).collect(),
         };
         match call {

@@ -58,8 +58,10 @@ fn turn_spacing(load: f32) -> Duration {
 
 impl Control {
     pub fn new(node: Node, poll: Poll, handle: Handle, searchers: Searchers) -> io::Result<Self> {
+        let (inbox, transport) = (handle.inbox().clone(), handle.transport().clone());
+        let badge = getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?;
         Ok(Self {
-            peers: Peers::new(poll.registry().try_clone()?, &handle),
+            peers: Peers::new(poll.registry().try_clone()?, inbox, transport, badge),
             jobs: Jobs::spawn(handle.inbox(), handle.threads())?,
             runtime: tokio::runtime::Handle::current(),
             callers: HashMap::new(),

@@ -107,11 +107,15 @@ impl Transport {
 
 /// Moves a connection to this thread's runtime, so that no other thread wakes for it.
 pub fn adopt(mut stream: Stream) -> io::Result<Stream> {
-    let socket = match &mut stream {
-        Either::Left(socket) => socket,
-        Either::Right(tls) => tls.get_mut().0,
-    };
+    let socket = socket_of(&mut stream);
     // A socket cannot be taken out of its TLS session, but it can be replaced by its duplicate.
     *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
     Ok(stream)
+}
+
+pub fn socket_of(stream: &mut Stream) -> &mut TcpStream {
+    match stream {
+        Either::Left(socket) => socket,
+        Either::Right(tls) => tls.get_mut().0,
+    }
 }

@@ -1,14 +1,14 @@
 //! How messages are laid on a connection between two servers' control threads.
 //!
-//! A connection opens with [`GREETING`], and then carries frames in one direction: a length of
-//! four bytes, little-endian, and that many bytes, of which the last four are a checksum.
+//! Each direction opens with [`GREETING`], and then carries frames: a length of four bytes,
+//! little-endian, and that many bytes, of which the last four are a checksum.
 
 use bytes::{Buf, Bytes, BytesMut};
 
 /// No HTTP request begins with this byte.
 pub const PEER_PREFIX: u8 = 0xF7;
 /// The last byte is the protocol's version. Raise it with any change to a message.
-pub const GREETING: [u8; 4] = [PEER_PREFIX, b'T', b'R', 3];
+pub const GREETING: [u8; 4] = [PEER_PREFIX, b'T', b'R', 4];
 /// Far above any honest message. The largest is the metadata.
 const MAX_FRAME_BYTES: usize = 64 << 20;
 const CHECKSUM_BYTES: usize = 4;

@@ -1,13 +1,16 @@
-//! The sending end of one connection to a peer, and its bounded queue.
+//! One connection to a peer, whichever end dialled it, and its bounded queue.
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use bytes::{Buf, BytesMut};
-use socket2::SockRef;
+use bytes::{Buf, Bytes, BytesMut};
+use mio::event::Event as Readiness;
+use mio::{Interest, Registry, Token};
+use socket2::{SockRef, TcpKeepalive};
 
-use super::{Socket, frame};
+use super::Socket;
+use super::frame::{self, Decoder};
 use crate::refusals;
 use crate::transport::Transport;
 
@@ -15,82 +18,107 @@ use crate::transport::Transport;
 const MAX_QUEUED_BYTES: usize = 4 << 20;
 /// A buffer larger than this is given back once it is empty.
 const KEPT_BUFFER_BYTES: usize = 64 << 10;
-const REDIAL_AFTER: Duration = Duration::from_millis(100);
 /// Shorter than the kernel's second try, so that a healed network is noticed sooner than by it.
 const DIAL_TIMEOUT: Duration = Duration::from_millis(800);
 /// Left alone, TCP backs off for minutes across a cut, and stays silent long after it has healed.
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_millis(1500);
+/// How long a connection may be idle before the kernel asks whether its peer is there.
+const KEEPALIVE_AFTER: Duration = Duration::from_secs(30);
 
-enum State {
-    Closed { dial_at: Instant },
-    Dialing,
-    Open(Socket),
-}
+/// Names a process. Unlike an address, it cannot be claimed by two that were set up alike.
+pub type Badge = u64;
 
 pub struct Link {
-    state: State,
+    /// Absent while it is being dialled.
+    socket: Option<Socket>,
     queue: BytesMut,
+    decoder: Decoder,
+    /// The other end's first frame, once that has come.
+    introduction: Option<Option<Badge>>,
 }
 
 impl Link {
-    pub fn new() -> Self {
-        Self { state: State::Closed { dial_at: Instant::now() }, queue: BytesMut::new() }
+    /// Its first frame shows `badge`, or is empty.
+    pub fn new(badge: Option<Badge>) -> Self {
+        let mut queue = BytesMut::from(&frame::GREETING[..]);
+        frame::encode(badge.map(Badge::to_le_bytes).as_slice().as_flattened(), &mut queue);
+        Self { socket: None, queue, decoder: Decoder::default(), introduction: None }
     }
 
-    /// Queues a message or drops it. Returns whether the caller must now [`dial`].
-    pub fn push(&mut self, message: &[u8]) -> bool {
-        let must_dial = match self.state {
-            State::Closed { dial_at } if Instant::now() < dial_at => return false,
-            State::Closed { .. } => true,
-            State::Dialing | State::Open(_) => false,
-        };
-        if must_dial {
-            self.state = State::Dialing;
-            self.queue.extend_from_slice(&frame::GREETING);
-        }
+    /// The badge that the other end has shown.
+    pub fn peer(&self) -> Option<Badge> {
+        self.introduction?
+    }
+
+    /// Queues a message, or drops it.
+    pub fn push(&mut self, message: &[u8]) {
         if self.queue.len() < MAX_QUEUED_BYTES {
             frame::encode(message, &mut self.queue);
         }
-        must_dial
     }
 
-    pub fn open(&mut self, stream: Socket) {
-        self.state = State::Open(stream);
+    pub fn open(&mut self, mut socket: Socket, poll: &Registry, token: Token) -> io::Result<()> {
+        let options = SockRef::from(&socket.tcp);
+        options.set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
+        options.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_AFTER))?;
+        poll.register(&mut socket.tcp, token, Interest::READABLE | Interest::WRITABLE)?;
+        self.socket = Some(socket);
+        Ok(())
     }
 
-    pub fn close(&mut self) {
-        self.state = State::Closed { dial_at: Instant::now() + REDIAL_AFTER };
-        self.queue = BytesMut::new();
-    }
-
-    /// Writes as much as the socket takes.
-    pub fn flush(&mut self) {
-        let State::Open(stream) = &mut self.state else { return };
+    /// Writes as much as the socket takes. Returns whether the connection is still good.
+    pub fn flush(&mut self) -> bool {
+        let Some(socket) = &mut self.socket else { return true };
         let was_large = self.queue.capacity() > KEPT_BUFFER_BYTES;
         while !self.queue.is_empty() {
-            match stream.write(&self.queue) {
+            match socket.write(&self.queue) {
                 Ok(written) => self.queue.advance(written),
-                Err(error) if error.kind() == ErrorKind::WouldBlock => return,
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
-                Err(_) => return self.close(),
+                Err(error) => return error.kind() == ErrorKind::WouldBlock,
             }
         }
-        if stream.flush().is_err_and(|error| error.kind() != ErrorKind::WouldBlock) {
-            self.close();
-        } else if was_large {
+        if was_large {
             self.queue = BytesMut::new();
         }
+        !socket.flush().is_err_and(|error| error.kind() != ErrorKind::WouldBlock)
     }
 
-    /// A peer sends no data on a connection that it accepted, so a read finds only how it ended.
-    pub fn has_ended(&mut self) -> bool {
-        let State::Open(stream) = &mut self.state else { return true };
-        match stream.read(&mut [0]) {
-            Err(error) if error.kind() == ErrorKind::WouldBlock => return false,
-            Err(error) => report_if_refused(stream.tcp.peer_addr().ok(), &error),
-            Ok(_) => {}
+    /// Delivers what has arrived. Returns whether the connection is still good.
+    ///
+    /// It reads on any event, because TLS may hold the first messages before the socket is polled.
+    pub fn read(
+        &mut self,
+        ready: &Readiness,
+        buffer: &mut [u8],
+        mut deliver: impl FnMut(Bytes),
+    ) -> bool {
+        let Some(socket) = &mut self.socket else { return true };
+        let mut take = |frame: Bytes| match self.introduction {
+            Some(_) => deliver(frame),
+            None => self.introduction = Some(frame[..].try_into().ok().map(Badge::from_le_bytes)),
+        };
+        loop {
+            match socket.read(buffer) {
+                Ok(0) => return false,
+                Ok(len) => {
+                    if let Err(violation) = self.decoder.feed(&buffer[..len], &mut take) {
+                        refusals::report(socket.tcp.peer_addr().ok(), violation);
+                        return false;
+                    }
+                    // A short read has emptied the socket, and saves the call that would say so.
+                    if len < buffer.len() && socket.short_read_empties() && !ready.is_read_closed()
+                    {
+                        return true;
+                    }
+                }
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return true,
+                Err(error) => {
+                    report_if_refused(socket.tcp.peer_addr().ok(), &error);
+                    return false;
+                }
+            }
         }
-        true
     }
 }
 
@@ -111,7 +139,6 @@ pub fn dial(endpoint: &str, transport: &Transport) -> io::Result<Socket> {
     let tls = transport.protect_blocking(&mut stream);
     let tls = tls.inspect_err(|error| report_if_refused(peer, error))?;
     stream.set_nonblocking(true)?;
-    SockRef::from(&stream).set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
     Ok(Socket::new(stream, tls.map(Into::into)))
 }
 

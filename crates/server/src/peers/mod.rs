@@ -1,156 +1,153 @@
 //! The control thread's connections to other servers.
 //!
-//! Each carries messages one way. Blobs have a connection of their own, so that a heartbeat never
-//! queues behind one. All that a turn sends to a peer goes out in one write.
+//! A server dials every peer that it writes to, and so learns who is really at that address. Once
+//! two have dialled each other, both write to the connection of the one with the lower badge, so
+//! that TCP's acknowledgements ride on messages. Blobs have connections of their own, so that a
+//! heartbeat never queues behind one. All that a turn sends to a peer goes out in one write.
 
 pub mod frame;
 mod link;
 mod socket;
 
-use std::collections::HashMap;
-use std::io::{self, ErrorKind, Read};
-use std::time::Duration;
+use std::collections::BTreeSet;
+use std::io;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use mio::event::Event as Readiness;
-use mio::{Interest, Registry, Token};
-use socket2::{SockRef, TcpKeepalive};
+use mio::{Registry, Token};
+use rustc_hash::FxHashMap;
 use trellis_cluster::Endpoint;
 use trellis_node::{Channel, Input};
 
-use self::frame::Decoder;
 pub use self::frame::PEER_PREFIX;
-use self::link::Link;
+use self::link::{Badge, Link};
 pub use self::socket::Socket;
 use crate::inbox::{Event, Inbox, WAKE_TOKEN};
 use crate::transport::Transport;
-use crate::{Handle, refusals};
 
 const READ_BYTES: usize = 256 << 10;
-/// Two for each server of the largest cluster, and room for those that are dying.
+/// Each way, two for each server of the largest cluster, and room for those that are dying.
 const MAX_CONNECTIONS: usize = 4096;
-/// How long an incoming connection may be idle before the kernel asks whether its peer is there.
-const KEEPALIVE_AFTER: Duration = Duration::from_secs(30);
+const REDIAL_AFTER: Duration = Duration::from_millis(100);
+
+/// How things stand with an address that this server has dialled.
+enum Route {
+    Linked(Token),
+    Closed { dial_at: Instant },
+}
 
 pub struct Peers {
     registry: Registry,
     inbox: Inbox,
     transport: Transport,
+    badge: Badge,
     last_token: usize,
-    tokens: HashMap<(Endpoint, Channel), Token>,
-    outgoing: HashMap<Token, Link>,
-    unflushed: Vec<Token>,
-    incoming: HashMap<Token, (Socket, Decoder)>,
+    links: FxHashMap<Token, Link>,
+    routes: FxHashMap<(Endpoint, Channel), Route>,
+    accepted: BTreeSet<Token>,
+    /// The latest connection from each peer with a lower badge.
+    shared: FxHashMap<Badge, Token>,
+    unflushed: BTreeSet<Token>,
     buffer: Vec<u8>,
 }
 
 impl Peers {
-    pub fn new(registry: Registry, handle: &Handle) -> Self {
+    /// `badge` must be random.
+    pub fn new(registry: Registry, inbox: Inbox, transport: Transport, badge: Badge) -> Self {
+        let (links, routes, accepted, shared, unflushed) = Default::default();
         Self {
             registry,
-            inbox: handle.inbox().clone(),
-            transport: handle.transport().clone(),
+            inbox,
+            transport,
+            badge,
             last_token: WAKE_TOKEN.0,
-            tokens: HashMap::new(),
-            outgoing: HashMap::new(),
-            unflushed: Vec::new(),
-            incoming: HashMap::new(),
+            links,
+            routes,
+            accepted,
+            shared,
+            unflushed,
             buffer: vec![0; READ_BYTES],
         }
     }
 
     /// Queues a message for the next [`Self::flush`]. It may be lost.
     pub fn send(&mut self, to: Endpoint, channel: Channel, message: &[u8]) {
-        let token = match self.tokens.get(&(to.clone(), channel)) {
-            Some(&token) => token,
-            None if self.tokens.len() >= MAX_CONNECTIONS => return,
-            None => {
-                let token = self.new_token();
-                self.tokens.insert((to.clone(), channel), token);
-                token
-            }
-        };
-        let link = self.outgoing.entry(token).or_insert_with(Link::new);
-        if link.push(message) {
-            let (inbox, transport) = (self.inbox.clone(), self.transport.clone());
-            let dial = move || inbox.push(Event::Dialed(token, link::dial(&to, &transport)));
-            if std::thread::Builder::new().name("dial".into()).spawn(dial).is_err() {
-                link.close();
+        let Some(own) = self.route(to, channel) else { return };
+        let peer = self.links[&own].peer().filter(|_| channel == Channel::Control);
+        let token = *peer.and_then(|peer| self.shared.get(&peer)).unwrap_or(&own);
+        self.links.get_mut(&token).expect("a closed link is forgotten").push(message);
+        self.unflushed.insert(token);
+    }
+
+    /// Returns how many connections it wrote to.
+    pub fn flush(&mut self) -> usize {
+        let count = self.unflushed.len();
+        while let Some(token) = self.unflushed.pop_first() {
+            if self.links.get_mut(&token).is_some_and(|link| !link.flush()) {
+                self.close(token);
             }
         }
-        self.unflushed.push(token);
+        count
     }
 
-    pub fn flush(&mut self) {
-        for token in self.unflushed.drain(..) {
-            self.outgoing.entry(token).and_modify(Link::flush);
+    /// This server's own link to an address, which is dialled if it is time to.
+    fn route(&mut self, to: Endpoint, channel: Channel) -> Option<Token> {
+        match self.routes.get(&(to.clone(), channel)) {
+            Some(&Route::Linked(token)) => return Some(token),
+            Some(&Route::Closed { dial_at }) if Instant::now() < dial_at => return None,
+            None if self.routes.len() >= MAX_CONNECTIONS => return None,
+            Some(Route::Closed { .. }) | None => {}
+        }
+        let token = self.new_token();
+        let (inbox, transport, address) = (self.inbox.clone(), self.transport.clone(), to.clone());
+        let dial = move || inbox.push(Event::Dialed(token, link::dial(&address, &transport)));
+        std::thread::Builder::new().name("dial".into()).spawn(dial).ok()?;
+        self.links.insert(token, Link::new((channel == Channel::Control).then_some(self.badge)));
+        self.routes.insert((to, channel), Route::Linked(token));
+        Some(token)
+    }
+
+    pub fn handle_dialed(&mut self, token: Token, socket: io::Result<Socket>) {
+        let Some(link) = self.links.get_mut(&token) else { return };
+        if socket.and_then(|socket| link.open(socket, &self.registry, token)).is_err() {
+            self.close(token);
         }
     }
 
-    pub fn handle_dialed(&mut self, token: Token, stream: io::Result<Socket>) {
-        let Some(link) = self.outgoing.get_mut(&token) else { return };
-        let registered = stream.and_then(|mut stream| {
-            let interest = Interest::READABLE | Interest::WRITABLE;
-            self.registry.register(&mut stream.tcp, token, interest).map(|()| stream)
-        });
-        match registered {
-            Ok(stream) => link.open(stream),
-            Err(_) => self.close(token),
-        }
-    }
-
-    /// Closes a link that the peer has closed or refused, and tells the node.
-    fn close(&mut self, token: Token) {
-        self.outgoing.entry(token).and_modify(Link::close);
-        let link = self.tokens.iter().find(|(_, of)| **of == token);
-        if let Some(((endpoint, Channel::Control), _)) = link {
-            self.inbox.push(Event::Input(Input::Disconnected(endpoint.clone())));
-        }
-    }
-
-    pub fn accept(&mut self, mut stream: Socket) {
-        // TLS may already hold the first messages. Being writable gives the event that reads them.
-        let (token, interest) = (self.new_token(), Interest::READABLE | Interest::WRITABLE);
-        let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_AFTER);
-        if self.incoming.len() < MAX_CONNECTIONS
-            && SockRef::from(&stream.tcp).set_tcp_keepalive(&keepalive).is_ok()
-            && self.registry.register(&mut stream.tcp, token, interest).is_ok()
+    pub fn accept(&mut self, socket: Socket) {
+        let (token, mut link) = (self.new_token(), Link::new(Some(self.badge)));
+        if self.accepted.len() < MAX_CONNECTIONS && link.open(socket, &self.registry, token).is_ok()
         {
-            self.incoming.insert(token, (stream, Decoder::default()));
+            self.accepted.insert(token);
+            self.links.insert(token, link);
         }
     }
 
-    pub fn handle_ready(&mut self, ready: &Readiness, mut deliver: impl FnMut(Bytes)) {
+    pub fn handle_ready(&mut self, ready: &Readiness, deliver: impl FnMut(Bytes)) {
         let token = ready.token();
-        if let Some(link) = self.outgoing.get_mut(&token) {
-            let has_ended = ready.is_error() || ready.is_readable() && link.has_ended();
-            if has_ended { self.close(token) } else { link.flush() }
-        } else if let Some((stream, decoder)) = self.incoming.get_mut(&token) {
-            // Nothing flows back to carry acknowledgements, so the kernel would spend a packet on
-            // each message. This makes it wait for a second, but lapses whenever none comes.
-            let _ = SockRef::from(&stream.tcp).set_tcp_quickack(false);
-            let is_open = loop {
-                match stream.read(&mut self.buffer) {
-                    Ok(0) => break false,
-                    Ok(len) => {
-                        if let Err(violation) = decoder.feed(&self.buffer[..len], &mut deliver) {
-                            refusals::report(stream.tcp.peer_addr().ok(), violation);
-                            break false;
-                        }
-                        // A short read has emptied the socket, and saves the call that would say so.
-                        if len < READ_BYTES
-                            && stream.short_read_empties()
-                            && !ready.is_read_closed()
-                        {
-                            break true;
-                        }
-                    }
-                    Err(error) if error.kind() == ErrorKind::Interrupted => {}
-                    Err(error) => break error.kind() == ErrorKind::WouldBlock,
+        let Some(link) = self.links.get_mut(&token) else { return };
+        let was_known = link.peer().is_some();
+        if !link.read(ready, &mut self.buffer, deliver) || ready.is_error() || !link.flush() {
+            self.close(token);
+        } else if let Some(peer) = link.peer().filter(|&peer| !was_known && peer < self.badge)
+            && self.accepted.contains(&token)
+        {
+            self.shared.insert(peer, token);
+        }
+    }
+
+    /// Forgets a link that has ended or was refused. If it was this server's own, tells the node.
+    fn close(&mut self, token: Token) {
+        self.links.remove(&token);
+        self.accepted.remove(&token);
+        self.shared.retain(|_, shared| *shared != token);
+        for ((endpoint, channel), route) in &mut self.routes {
+            if matches!(route, Route::Linked(own) if *own == token) {
+                *route = Route::Closed { dial_at: Instant::now() + REDIAL_AFTER };
+                if *channel == Channel::Control {
+                    self.inbox.push(Event::Input(Input::Disconnected(endpoint.clone())));
                 }
-            };
-            if !is_open {
-                self.incoming.remove(&token);
             }
         }
     }
@@ -160,3 +157,6 @@ impl Peers {
         Token(self.last_token)
     }
 }
+
+#[cfg(test)]
+mod tests;

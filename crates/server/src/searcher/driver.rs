@@ -184,7 +184,8 @@ impl Driver {
             let first_ticket = std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), 0);
             let engine = Engine::new(Endpoint { server, thread: self.thread }, first_ticket);
             let searcher = self.searchers[usize::from(self.thread)].clone();
-            self.joined = Some((engine, Links::new(cluster, self.setup.clone(), searcher)));
+            let links = Links::new(cluster, engine.endpoint(), self.setup.clone(), searcher);
+            self.joined = Some((engine, links));
         }
     }
 
@@ -218,13 +219,12 @@ impl Driver {
             (Event::Wire { reply, .. }, None) => reply(Vec::new()),
             (Event::Message(_) | Event::PeerLost(_), None) => {}
             (Event::ApiConnection(client), _) => drop(tokio::spawn((self.serve_api)(client))),
-            (Event::BatonConnection { stream, greeted: true }, _) => {
-                tokio::spawn(links::receive(
-                    stream,
-                    self.searchers[usize::from(self.thread)].clone(),
-                ));
+            (Event::BatonConnection { stream, from: Some(from) }, _) => {
+                if let Some((_, links)) = &self.joined {
+                    links.accept(stream, from);
+                }
             }
-            (Event::BatonConnection { stream, greeted: false }, _) => {
+            (Event::BatonConnection { stream, from: None }, _) => {
                 tokio::spawn(links::greet(stream, (self.setup.identity)(), self.searchers.clone()));
             }
         }

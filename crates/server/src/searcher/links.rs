@@ -1,10 +1,11 @@
-//! The connections that carry batons, each from one search thread to one of another server.
+//! The connections that carry batons, each between a search thread and one of another server.
 //!
-//! After a greeting a connection carries messages one way, each between its length and its
-//! checksum. Nothing is sent twice: what a broken or clogged connection loses, the coordinator
+//! After a greeting a connection carries messages, each between its length and its checksum. A
+//! thread writes back on one that its counterpart has dialled, so that a baton is acknowledged by
+//! the news of it. Nothing is sent twice: what a broken or clogged connection loses, the coordinator
 //! starts again.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::io;
 use std::rc::Rc;
@@ -12,9 +13,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use socket2::SockRef;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
+use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 use tokio_util::codec::LengthDelimitedCodec;
 use trellis_search::{Endpoint, Message};
@@ -23,12 +26,12 @@ use trellis_types::ServerId;
 use super::{Event, Searcher, Setup};
 use crate::peers::frame;
 use crate::refusals;
-use crate::transport::{Stream, Transport, adopt};
+use crate::transport::{Stream, adopt, socket_of};
 
 /// No HTTP request begins with this byte.
 pub const BATON_PREFIX: u8 = 0xF8;
 /// The last byte is the protocol's version.
-const MAGIC: [u8; 4] = [BATON_PREFIX, b'T', b'R', 5];
+const MAGIC: [u8; 4] = [BATON_PREFIX, b'T', b'R', 6];
 
 const MAX_MESSAGE_BYTES: usize = 8 << 20;
 /// Messages to a peer that has this much waiting are dropped.
@@ -38,40 +41,112 @@ const KEPT_BUFFER_BYTES: usize = 64 << 10;
 const STALL: Duration = Duration::from_secs(1);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(5);
 
-/// The magic, the cluster and the server that the connection is meant for. Its thread follows.
+/// The magic, the cluster and the server that the connection is meant for. Its thread follows, and
+/// then the caller's server and thread.
 fn greeting(cluster: u64, server: ServerId) -> Vec<u8> {
     [&MAGIC[..], &cluster.to_le_bytes(), &server.0.to_le_bytes()].concat()
 }
 
-/// One thread's outgoing connections, made when they are first needed.
+/// One thread's connections, which are dialled when they are first needed.
+#[derive(Clone)]
 pub(super) struct Links {
     cluster: u64,
+    me: Endpoint,
     setup: Arc<Setup>,
     searcher: Searcher,
-    links: BTreeMap<Endpoint, Rc<Link>>,
+    /// The one to write to, for each peer.
+    current: Rc<RefCell<BTreeMap<Endpoint, Rc<Link>>>>,
 }
 
+/// What is to be written to one connection.
 #[derive(Default)]
 struct Link {
     unsent: RefCell<Vec<u8>>,
-    has_unsent: Notify,
+    /// Another has taken its place, so it ends when all is written.
+    is_replaced: Cell<bool>,
+    changed: Notify,
 }
 
 impl Links {
-    pub fn new(cluster: u64, setup: Arc<Setup>, searcher: Searcher) -> Self {
-        Self { cluster, setup, searcher, links: BTreeMap::new() }
+    pub fn new(cluster: u64, me: Endpoint, setup: Arc<Setup>, searcher: Searcher) -> Self {
+        Self { cluster, me, setup, searcher, current: Rc::default() }
     }
 
     /// Queues a message. All that one turn queues for a peer leaves in one write.
-    pub fn send(&mut self, to: Endpoint, message: &Message) {
-        if !self.links.contains_key(&to) && (self.setup.address_of)(to.server).is_some() {
-            let link = Rc::<Link>::default();
-            self.links.insert(to, link.clone());
-            let (setup, searcher) = (self.setup.clone(), self.searcher.clone());
-            tokio::task::spawn_local(link.run(to, self.cluster, setup, searcher));
+    pub fn send(&self, to: Endpoint, message: &Message) {
+        let mut current = self.current.borrow_mut();
+        if !current.contains_key(&to)
+            && let Some(address) = (self.setup.address_of)(to.server)
+        {
+            let (links, link) = (self.clone(), current.entry(to).or_default().clone());
+            spawn_local(async move {
+                let stream = links.dial(&address, to).await;
+                links.run(to, link, stream).await;
+            });
         }
-        let Some(link) = self.links.get(&to) else { return };
-        let mut unsent = link.unsent.borrow_mut();
+        current.get(&to).inspect(|link| link.push(message));
+    }
+
+    /// Takes a connection that has been greeted. If each end has dialled the other, the one from
+    /// the lower server is kept. Only threads of one number pair up, so that there is no third.
+    pub fn accept(&self, stream: Stream, from: Endpoint) {
+        let (mut current, link) = (self.current.borrow_mut(), Rc::<Link>::default());
+        if from.thread == self.me.thread
+            && (from < self.me || !current.contains_key(&from))
+            && let Some(replaced) = current.insert(from, link.clone())
+        {
+            replaced.is_replaced.set(true);
+            replaced.changed.notify_one();
+        }
+        spawn_local(self.clone().run(from, link, adopt(stream)));
+    }
+
+    async fn dial(&self, address: &str, to: Endpoint) -> io::Result<Stream> {
+        let stream = timeout(STALL, TcpStream::connect(address)).await??;
+        stream.set_nodelay(true)?;
+        let mut stream = timeout(STALL, self.setup.transport.protect(stream)).await??;
+        let mut hello = greeting(self.cluster, to.server);
+        hello.extend(to.thread.to_be_bytes());
+        hello.extend(self.me.server.0.to_be_bytes());
+        hello.extend(self.me.thread.to_be_bytes());
+        stream.write_all(&hello).await?;
+        Ok(stream)
+    }
+
+    /// Serves a connection to its end, and then says so if batons may have gone with it.
+    async fn run(self, peer: Endpoint, link: Rc<Link>, stream: io::Result<Stream>) {
+        let converse = async {
+            let mut stream = stream?;
+            // Without this, one that was cut off would back off for long after it had healed.
+            SockRef::from(&*socket_of(&mut stream)).set_tcp_user_timeout(Some(STALL))?;
+            let (reader, writer) = tokio::io::split(stream);
+            tokio::select! {
+                biased;
+                ended = link.transmit(writer) => ended,
+                ended = receive(reader, &self.searcher) => ended,
+            }
+        };
+        let error = converse.await.err();
+        let is_current = || self.current.borrow().get(&peer).is_some_and(|l| Rc::ptr_eq(l, &link));
+        if is_current() {
+            tracing::debug!(server = %peer.server, ?error, "lost a baton connection");
+            link.unsent.take();
+            self.searcher.send(Event::PeerLost(peer.server));
+            sleep(RECONNECT_PAUSE).await;
+        }
+        if is_current() {
+            self.current.borrow_mut().remove(&peer);
+            // What was queued in the pause is lost as well.
+            if !link.unsent.borrow().is_empty() {
+                self.searcher.send(Event::PeerLost(peer.server));
+            }
+        }
+    }
+}
+
+impl Link {
+    fn push(&self, message: &Message) {
+        let mut unsent = self.unsent.borrow_mut();
         let start = unsent.len();
         if start < MAX_UNSENT_BYTES {
             unsent.extend([0; 4]);
@@ -81,60 +156,24 @@ impl Links {
             unsent.extend(checksum);
             let length = (unsent.len() - start - 4) as u32;
             unsent[start..][..4].copy_from_slice(&length.to_be_bytes());
-            link.has_unsent.notify_one();
+            self.changed.notify_one();
         }
     }
-}
 
-impl Link {
-    async fn run(
-        self: Rc<Self>,
-        to: Endpoint,
-        cluster: u64,
-        setup: Arc<Setup>,
-        searcher: Searcher,
-    ) {
+    async fn transmit(&self, mut writer: impl AsyncWrite + Unpin) -> io::Result<()> {
+        let mut batch = Vec::new();
         loop {
             while self.unsent.borrow().is_empty() {
-                self.has_unsent.notified().await;
-            }
-            let address = (setup.address_of)(to.server).unwrap_or_default();
-            let Err(error) = self.transmit(&setup.transport, &address, to, cluster).await;
-            tracing::debug!(server = %to.server, %error, "lost a baton connection");
-            self.unsent.take();
-            searcher.send(Event::PeerLost(to.server));
-            sleep(RECONNECT_PAUSE).await;
-        }
-    }
-
-    async fn transmit(
-        &self,
-        transport: &Transport,
-        address: &str,
-        to: Endpoint,
-        cluster: u64,
-    ) -> io::Result<std::convert::Infallible> {
-        let stream = timeout(STALL, TcpStream::connect(address)).await??;
-        stream.set_nodelay(true)?;
-        // Without this, a connection that was cut off would back off for long after it had healed.
-        socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(STALL))?;
-        let mut stream = timeout(STALL, transport.protect(stream)).await??;
-        let mut batch = greeting(cluster, to.server);
-        batch.extend(to.thread.to_be_bytes());
-        loop {
-            stream.write_all(&batch).await?;
-            stream.flush().await?;
-            batch.clear();
-            batch.shrink_to(KEPT_BUFFER_BYTES);
-            if self.unsent.borrow().is_empty() {
-                tokio::select! {
-                    biased;
-                    () = self.has_unsent.notified() => {}
-                    // The peer never writes, so this ends only when the connection does.
-                    _ = stream.read_u8() => return Err(io::ErrorKind::ConnectionReset.into()),
+                if self.is_replaced.get() {
+                    return Ok(());
                 }
+                self.changed.notified().await;
             }
             std::mem::swap(&mut batch, &mut self.unsent.borrow_mut());
+            writer.write_all(&batch).await?;
+            writer.flush().await?;
+            batch.clear();
+            batch.shrink_to(KEPT_BUFFER_BYTES);
         }
     }
 }
@@ -153,17 +192,22 @@ pub(super) async fn greet(
     if let Err(violation) = frame::check_greeting(std::array::from_fn(|i| received[i]), MAGIC) {
         refusals::report(None, violation);
     } else if received == expected {
+        let rest = async {
+            let (thread, server) = (stream.read_u16().await?, ServerId(stream.read_u32().await?));
+            io::Result::Ok((thread, Endpoint { server, thread: stream.read_u16().await? }))
+        };
+        let (thread, from) = timeout(STALL, rest).await??;
         // Servers may differ in their numbers of threads.
-        let thread = usize::from(timeout(STALL, stream.read_u16()).await??) % searchers.len();
-        searchers[thread].send(Event::BatonConnection { stream, greeted: true });
+        let searcher = &searchers[usize::from(thread) % searchers.len()];
+        searcher.send(Event::BatonConnection { stream, from: Some(from) });
     }
     Ok(())
 }
 
 /// Delivers a connection's messages until it ends or sends nonsense.
-pub(super) async fn receive(stream: Stream, searcher: Searcher) -> io::Result<()> {
+async fn receive(reader: impl AsyncRead + Unpin, searcher: &Searcher) -> io::Result<()> {
     let mut codec = LengthDelimitedCodec::builder();
-    let mut frames = codec.max_frame_length(MAX_MESSAGE_BYTES).new_read(adopt(stream)?);
+    let mut frames = codec.max_frame_length(MAX_MESSAGE_BYTES).new_read(reader);
     while let Some(frame) = frames.next().await.transpose()? {
         let message = frame::verify(&frame).map_err(io::Error::other)?;
         searcher.send(Event::Message(postcard::from_bytes(message).map_err(io::Error::other)?));

@@ -16,7 +16,9 @@ use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::LocalSet;
-use trellis_search::{Answer, Message, Neighbour, Request, SearchError, View, WiringRequest, Work};
+use trellis_search::{
+    Answer, Endpoint, Message, Neighbour, Request, SearchError, View, WiringRequest, Work,
+};
 use trellis_store::{BlockCache, Reader, now};
 use trellis_types::{Moment, ServerId};
 
@@ -58,10 +60,10 @@ enum Event {
     Message(Message),
     PeerLost(ServerId),
     ApiConnection(Client),
-    /// `greeted` once its greeting has been read, and has named this thread.
+    /// `from` is known once its greeting has been read, and has named this thread.
     BatonConnection {
         stream: Stream,
-        greeted: bool,
+        from: Option<Endpoint>,
     },
 }
 
@@ -172,7 +174,7 @@ impl Searchers {
 
     /// Takes a connection whose first byte, still unread, is [`BATON_PREFIX`].
     pub fn accept_batons(&self, stream: Stream) {
-        self.any().send(Event::BatonConnection { stream, greeted: false });
+        self.any().send(Event::BatonConnection { stream, from: None });
     }
 
     pub fn wire(

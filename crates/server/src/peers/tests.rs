@@ -1,0 +1,76 @@
+//! Two ends of the control plane, over real sockets.
+
+use std::net::TcpListener;
+
+use mio::{Events, Poll};
+
+use super::*;
+
+struct End {
+    peers: Peers,
+    poll: Poll,
+    listener: TcpListener,
+    heard: Vec<(Token, Bytes)>,
+}
+
+impl End {
+    fn new(badge: Badge) -> Self {
+        let (poll, listener) = (Poll::new().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+        listener.set_nonblocking(true).unwrap();
+        let registry = poll.registry().try_clone().unwrap();
+        let inbox = Inbox::new(&registry).unwrap();
+        let peers = Peers::new(registry, inbox, Transport::new(None), badge);
+        Self { peers, poll, listener, heard: Vec::new() }
+    }
+
+    fn address(&self) -> Endpoint {
+        self.listener.local_addr().unwrap().to_string().into()
+    }
+
+    fn turn(&mut self) {
+        self.peers.flush();
+        while let Ok((stream, _)) = self.listener.accept() {
+            stream.set_nonblocking(true).unwrap();
+            self.peers.accept(Socket::new(stream, None));
+        }
+        for event in self.peers.inbox.take() {
+            if let Event::Dialed(token, socket) = event {
+                self.peers.handle_dialed(token, socket);
+            }
+        }
+        let mut events = Events::with_capacity(16);
+        self.poll.poll(&mut events, Some(Duration::from_millis(1))).unwrap();
+        for ready in &events {
+            self.peers.handle_ready(ready, |message| self.heard.push((ready.token(), message)));
+        }
+    }
+
+    /// Whether the last message came over a connection that this end dialled.
+    fn heard_on_own(&self) -> Option<bool> {
+        Some(!self.peers.accepted.contains(&self.heard.last()?.0))
+    }
+}
+
+/// Has each end write to the other until `low` hears on its own connection or on the other's.
+fn talk_until(low: &mut End, high: &mut End, channel: Channel, on_own: bool) {
+    let deadline = Instant::now() + Duration::from_secs(30);
+    low.heard.clear();
+    high.heard.clear();
+    while low.heard_on_own() != Some(on_own) || high.heard_on_own() != Some(false) {
+        assert!(Instant::now() < deadline, "the two did not settle on a connection");
+        low.peers.send(high.address(), channel, b"up");
+        high.peers.send(low.address(), channel, b"down");
+        low.turn();
+        high.turn();
+    }
+    assert!(low.heard.iter().all(|(_, message)| message == "down"));
+    assert!(high.heard.iter().all(|(_, message)| message == "up"));
+}
+
+#[test]
+fn two_servers_share_a_connection_and_share_another_when_it_breaks() {
+    let (mut low, mut high) = (End::new(1), End::new(2));
+    talk_until(&mut low, &mut high, Channel::Control, true);
+    low.peers.close(low.heard.last().unwrap().0);
+    talk_until(&mut low, &mut high, Channel::Control, true);
+}

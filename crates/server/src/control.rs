@@ -25,10 +25,13 @@ use crate::searcher::Searchers;
 
 /// The mean time between turns never falls below this. A write takes about a dozen in a row.
 const TURN_SPACING: Duration = Duration::from_micros(500);
-/// As the search threads' load rises through this range, writes are made to wait for longer, so
-/// that they share turns, packets and syncs, and leave the CPU to searches.
-const CROWDED_LOAD: Range<f32> = 0.4..0.8;
-const CROWDED_TURN_SPACING: Duration = Duration::from_micros(2500);
+/// As clients' share of the search threads rises through this range, writes are made to wait for
+/// longer, so that they share turns, packets and syncs, and leave the CPU to searches.
+const CROWDED_LOAD: Range<f32> = 0.3..0.65;
+/// A crowded server waits this much longer for each peer that it writes to in a turn, within the
+/// bounds. So it sends hardly more packets in a large cluster than in a small one.
+const CROWDED_WAIT_PER_PEER: Duration = Duration::from_micros(500);
+const CROWDED_WAIT: Range<Duration> = Duration::from_millis(2)..Duration::from_millis(10);
 /// After a lull, this much spacing is waived, so that a lone write is not slowed at all.
 const TURN_CREDIT: Duration = Duration::from_millis(16);
 const MEASURE_LOAD_EVERY: Duration = Duration::from_millis(90);
@@ -48,12 +51,14 @@ pub struct Control {
     work: Work,
     /// When the turns so far would have ended, had they all been evenly spaced.
     paced_until: Moment,
-    spacing: Duration,
+    search_load: f32,
 }
 
-fn turn_spacing(load: f32) -> Duration {
-    let crowding = (load - CROWDED_LOAD.start) / (CROWDED_LOAD.end - CROWDED_LOAD.start);
-    TURN_SPACING + (CROWDED_TURN_SPACING - TURN_SPACING).mul_f32(crowding.clamp(0.0, 1.0))
+fn turn_spacing(search_load: f32, peers_written: usize) -> Duration {
+    let crowding = (search_load - CROWDED_LOAD.start) / (CROWDED_LOAD.end - CROWDED_LOAD.start);
+    let wait = CROWDED_WAIT_PER_PEER * peers_written as u32;
+    let wait = wait.clamp(CROWDED_WAIT.start, CROWDED_WAIT.end);
+    TURN_SPACING + wait.mul_f32(crowding.clamp(0.0, 1.0))
 }
 
 impl Control {
@@ -69,7 +74,7 @@ impl Control {
             measure_load_at: Moment::ZERO,
             work: Work::default(),
             paced_until: Moment::ZERO,
-            spacing: TURN_SPACING,
+            search_load: 0.0,
             node,
             poll,
             handle,
@@ -80,8 +85,9 @@ impl Control {
     pub fn run(mut self) -> io::Result<()> {
         Priority::Prompt.assume();
         let mut ready = Events::with_capacity(1024);
+        let mut spacing = TURN_SPACING;
         loop {
-            self.wait(&mut ready)?;
+            self.wait(spacing, &mut ready)?;
             // The time is read after the bytes. Were the process paused between the two, the node
             // would otherwise date a lease that it grants from before the request for it.
             let mut messages = Vec::new();
@@ -96,12 +102,13 @@ impl Control {
             if turn >= self.measure_load_at {
                 self.measure_load_at = turn + MEASURE_LOAD_EVERY;
                 let load = self.searchers.load();
-                self.spacing = turn_spacing(load);
                 self.node.handle(Input::Load(load), turn);
-                let search_load = load * self.clients_share();
-                self.node.handle(Input::SearchLoad(search_load), turn);
+                self.search_load = load * self.clients_share();
+                self.node.handle(Input::SearchLoad(self.search_load), turn);
             }
-            if !self.finish_turn() {
+            let goes_on = self.finish_turn();
+            spacing = turn_spacing(self.search_load, self.peers.flush());
+            if !goes_on {
                 return Ok(());
             }
         }
@@ -115,9 +122,9 @@ impl Control {
         steps as f32 / (steps + upkeep).max(1) as f32
     }
 
-    fn wait(&mut self, ready: &mut Events) -> io::Result<()> {
+    fn wait(&mut self, spacing: Duration, ready: &mut Events) -> io::Result<()> {
         let start = now();
-        self.paced_until = self.paced_until.max(start) + self.spacing;
+        self.paced_until = self.paced_until.max(start) + spacing;
         let pause = self.paced_until - (start + TURN_CREDIT);
         if !pause.is_zero() {
             std::thread::sleep(pause);
@@ -151,7 +158,6 @@ impl Control {
             let turn = now();
             for output in self.node.poll(turn) {
                 if matches!(output, Output::Stopped) {
-                    self.peers.flush();
                     return false;
                 }
                 self.carry_out(output);
@@ -160,7 +166,6 @@ impl Control {
                 break;
             }
         }
-        self.peers.flush();
         true
     }
 

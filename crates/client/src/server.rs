@@ -43,8 +43,11 @@ impl Server {
         Ok(Arc::new(Self { id, url: url.to_owned(), health, streams, turn: 0.into() }))
     }
 
+    /// The less busy of the next two. A thread that is kept from running is then sent little more.
     pub fn next_stream(&self) -> &SearchStream {
-        &self.streams[self.turn.fetch_add(1, Relaxed) % self.streams.len()]
+        let turn = self.turn.fetch_add(1, Relaxed);
+        let [first, second] = [turn, turn + 1].map(|turn| &self.streams[turn % self.streams.len()]);
+        if second.unanswered() < first.unanswered() { second } else { first }
     }
 
     pub fn stub(&self) -> Stub {

@@ -80,6 +80,10 @@ impl SearchStream {
         self.stub.clone()
     }
 
+    pub fn unanswered(&self) -> usize {
+        self.current.lock().as_ref().map_or(0, |(session, _)| session.lock().waiting.len())
+    }
+
     pub fn ask(&self, query: Query) -> Asked {
         let session = self.open_session();
         let (reply, ending) = oneshot::channel();

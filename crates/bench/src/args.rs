@@ -112,7 +112,7 @@ pub struct Asking {
     /// Override the collection's calibrated beam.
     #[arg(long, value_parser = value_parser!(u32).range(1..=4096))]
     pub beam: Option<u32>,
-    /// Threads that send searches. [default: one for every 6,000 a second or 64 in flight]
+    /// Threads that send searches. [default: one for every 6,000 a second or 32 in flight]
     #[arg(long, value_parser = value_parser!(u32).range(1..=256))]
     pub threads: Option<u32>,
 }

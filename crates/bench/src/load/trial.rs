@@ -20,7 +20,7 @@ use crate::target::{Connection, Target};
 
 /// Keeps a thread about half idle, so that searches seldom queue in the generator.
 const SEARCHES_PER_THREAD_S: f64 = 6_000.0;
-const IN_FLIGHT_PER_THREAD: u64 = 64;
+const IN_FLIGHT_PER_THREAD: u64 = 32;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -123,6 +123,7 @@ enum Event {
 impl Search<'_> {
     async fn run(mut self, schedule: Schedule) -> Result<SearchReply, Error> {
         let mut timer = pin!(sleep_until(schedule.hedge_at));
+        // The timer is first set for the hedge, and once the search is overdue for giving up.
         let (mut overdue, mut excused) = (false, false);
         self.ask_another();
         while !self.open.is_empty() {
@@ -151,7 +152,8 @@ impl Search<'_> {
             }
         }
         self.fallback.unwrap_or_else(|| {
-            let message = "no server answered within the deadline; raise `deadline_ms`, or send fewer searches";
+            let message = "no server answered within the deadline; \
+                           raise `deadline_ms`, or send fewer searches";
             Err(Error::new(ErrorCode::DeadlineExceeded, message))
         })
     }
@@ -212,9 +214,8 @@ impl Search<'_> {
         if again && (self.tried.len() == MAX_TRIES || Instant::now() >= self.query.answer_by) {
             return;
         }
-        let routes = &self.client.routes;
-        if let Some(server) = routes.first_server(&self.query.collection, &self.vector, &self.tried)
-        {
+        let (routes, collection) = (&self.client.routes, &self.query.collection);
+        if let Some(server) = routes.first_server(collection, &self.vector, &self.tried) {
             let asked = server.next_stream().ask(self.query.clone());
             self.tried.push(server.id);
             self.open.push((server, asked));

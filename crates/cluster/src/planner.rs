@@ -71,10 +71,8 @@ fn repairs(metadata: &Metadata, health: &impl Health, rebuild_after: Duration) -
     // A group without a leader could not follow its placement, and needs its old servers back.
     for group in metadata.groups().filter(|&group| health.has_leader(group)) {
         let from = metadata.placement(group).to_vec();
-        let dead = from
-            .iter()
-            .copied()
-            .find(|&server| moves::is_gone(metadata, health, server, rebuild_after));
+        let is_gone = |&server: &ServerId| moves::is_gone(metadata, health, server, rebuild_after);
+        let dead = from.iter().copied().find(is_gone);
         let wanted = if group == METADATA_GROUP { MAX_KEEPERS } else { REPLICAS };
         let mut to = from.clone();
         if from.len() >= wanted {

@@ -124,14 +124,11 @@ impl Survey {
         let (dim, centre) = (graph.dim(), graph.point(from).expect("a live vertex"));
         let mut points = vec![0.0; dim * slots.len()];
         let mut shortest_first = Overfull::new();
-        for (row, (point, (target, shelf, index))) in points.chunks_mut(dim).zip(slots).enumerate()
-        {
+        for (row, (target, shelf, index)) in slots.into_iter().enumerate() {
+            let point = &mut points[row * dim..][..dim];
             decode(shelf.code(index), shelf.anchor(), point);
-            shortest_first.push(Measured {
-                target,
-                distance: squared_distance(&centre, point),
-                row,
-            });
+            let distance = squared_distance(&centre, point);
+            shortest_first.push(Measured { target, distance, row });
         }
         shortest_first.sort_by(|a, b| a.distance.total_cmp(&b.distance));
         Self { shortest_first, positions, points, dim }

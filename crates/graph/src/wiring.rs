@@ -52,12 +52,11 @@ pub fn prune<'a>(
             chosen.extend(rest.iter().take(max_degree - chosen.len()).map(|&(_, rank)| rank));
             break;
         }
-        for (rank, ((candidate, at), (compared, gap))) in
-            candidates.iter().zip(&mut gaps).enumerate()
-        {
+        for (rank, (candidate, at)) in candidates.iter().enumerate() {
             if chosen.len() == max_degree {
                 break;
             }
+            let (compared, gap) = &mut gaps[rank];
             let is_clear = |gap: f32| factor * gap > candidate.distance;
             while is_clear(*gap)
                 && let Some(&other) = chosen.get(*compared)
@@ -86,8 +85,8 @@ impl Graph {
         }
         let mut targets = Vec::with_capacity(self.max_degree());
         for target in chosen.iter().map(|chosen| chosen.address).chain(self.neighbours(address)) {
-            if targets.len() < self.max_degree() && target != address && !targets.contains(&target)
-            {
+            let has_room = targets.len() < self.max_degree();
+            if has_room && target != address && !targets.contains(&target) {
                 targets.push(target);
             }
         }

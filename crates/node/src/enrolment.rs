@@ -108,8 +108,7 @@ pub fn recover(
             // Without this vote, a group of fewer than three has no majority to rebuild it.
             let Enrolment { server, metadata } = &enrolment;
             let mut placements = metadata.groups().map(|group| metadata.placement(group));
-            if placements.any(|placement| placement.contains(server) && placement.len() < REPLICAS)
-            {
+            if placements.any(|servers| servers.contains(server) && servers.len() < REPLICAS) {
                 return Err(OpenError::Irreplaceable(damage.to_string()));
             }
             // With no log the server has a new life, and its groups rebuild it. The blobs stay,

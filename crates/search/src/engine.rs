@@ -30,6 +30,7 @@ const MAX_SEARCHES: usize = 8192;
 /// The pause between an inquiry's rounds.
 const PAUSE: Duration = Duration::from_millis(1);
 
+/// The host gives it events with `handle_*`, and then drains [`Self::poll_output`].
 pub struct Engine {
     me: Endpoint,
     next_ticket: u64,

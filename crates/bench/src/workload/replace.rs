@@ -71,9 +71,9 @@ fn unmet(stages: &[Examination], work_over_fresh: f64) -> Vec<String> {
     if work_over_fresh > MAX_WORK_OVER_FRESH {
         unmet.push(format!("{work_over_fresh:.2} times the work of a fresh import"));
     }
-    for (name, from, to) in
-        [("disk", before.disk_bytes, last.disk_bytes), ("memory", before.rss_bytes, last.rss_bytes)]
-    {
+    let disk = ("disk", before.disk_bytes, last.disk_bytes);
+    let memory = ("memory", before.rss_bytes, last.rss_bytes);
+    for (name, from, to) in [disk, memory] {
         let growth = to as f64 / from as f64;
         if growth > MAX_GROWTH {
             unmet.push(format!("{name} grew {growth:.2} times in the last pass"));

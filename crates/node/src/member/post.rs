@@ -1,5 +1,5 @@
-//! A member's mail. What one turn sends to a peer leaves in one envelope, and an envelope that the
-//! network repeats is recognised.
+//! What a member sends to its peers, and receives. All that one turn sends to a peer leaves in one
+//! envelope, and an envelope that the network repeats is recognised.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

@@ -63,8 +63,8 @@ impl Member {
 
     /// A blob that no checkpoint needs any more does not matter.
     pub(super) fn handle_bad_blob(&mut self, blob: &BlobId) {
-        if self.replicas.all.get(&blob.owner).is_some_and(|replica| replica.blobs().contains(blob))
-        {
+        let owner = self.replicas.all.get(&blob.owner);
+        if owner.is_some_and(|replica| replica.blobs().contains(blob)) {
             self.note_damage(blob.owner, blob);
         }
     }
@@ -122,10 +122,8 @@ impl Member {
                     Some((_, checkpoint)) if checkpoint.index >= at_least => {
                         let index = checkpoint.index;
                         let manifest = checkpoint.manifest.clone();
-                        self.cx.send(
-                            from,
-                            Message::Loan(LoanMessage::Offer { partition, index, manifest }),
-                        );
+                        let offer = LoanMessage::Offer { partition, index, manifest };
+                        self.cx.send(from, Message::Loan(offer));
                     }
                     _ => replica.is_checkpoint_wanted = true,
                 }

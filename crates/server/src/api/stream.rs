@@ -90,7 +90,10 @@ impl Starter {
     fn start_batch(&self, SearchBatch { collection, searches }: SearchBatch) {
         let began = Instant::now();
         if let Some(target) = self.service.known_target(&collection) {
-            return searches.into_iter().for_each(|search| self.start(&target, search, began));
+            for search in searches {
+                self.start(&target, search, began);
+            }
+            return;
         }
         // Asking other servers must not hold up the stream's other collections.
         let Some(patience) = searches.iter().map(time_left).min() else { return };

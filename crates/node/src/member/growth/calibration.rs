@@ -54,15 +54,15 @@ impl Member {
     pub(super) fn tend_calibration(&mut self, min_writes: u64) {
         let mut due = Vec::new();
         for (id, collection) in self.metadata.clone().visible_collections() {
-            let Some(now) = self.basis_of(id) else { continue };
-            if collection.tuning.is_calibrated() && collection.basis.is_outgrown_at(now.rows) {
+            let Some(present) = self.basis_of(id) else { continue };
+            if collection.tuning.is_calibrated() && collection.basis.is_outgrown_at(present.rows) {
                 self.propose_unasked(Command::Tune(id, Tuning::default(), Basis::default()));
                 continue;
             }
             let is_changing = self.grower.draft.is_some() || !collection.is_settled();
             let least = if is_changing { IN_FLUX_FROM * min_writes } else { min_writes };
-            if now.rows >= least && collection.needs_calibration(now, min_writes) {
-                due.push((id, now));
+            if present.rows >= least && collection.needs_calibration(present, min_writes) {
+                due.push((id, present));
             }
         }
         let calibrator = &mut self.grower.calibrator;
@@ -111,10 +111,8 @@ impl Member {
         let (collection, one_in) = (*collection, (basis.rows / PROBES as u64).max(1));
         for partition in gathering.awaited.clone() {
             if let Some(leader) = self.groups.leader(partition) {
-                self.send_growth(
-                    leader,
-                    GrowthMessage::WantProbes { collection, partition, one_in },
-                );
+                let question = GrowthMessage::WantProbes { collection, partition, one_in };
+                self.send_growth(leader, question);
             }
         }
     }
@@ -146,8 +144,8 @@ impl Member {
         let Some(Attempt { basis, .. }) = attempt else { return };
         (calibrator.last, calibrator.rest_until) = (Some(collection), self.cx.now + REST);
         // A server that has lost the lead meanwhile has no reports, and so leaves it to the next.
-        if let (Some(tuning), Some(now)) = (tuning, self.basis_of(collection))
-            && !basis.is_outgrown_at(now.rows)
+        if let (Some(tuning), Some(present)) = (tuning, self.basis_of(collection))
+            && !basis.is_outgrown_at(present.rows)
         {
             tracing::info!(%collection, basis.rows, ?tuning, "calibrated");
             self.propose(None, Command::Tune(collection, tuning, basis));

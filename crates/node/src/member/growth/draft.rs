@@ -35,7 +35,9 @@ pub(super) struct Draft {
 
 enum Step {
     Sampling(Sampling),
+    /// A job is making the new plan.
     Revising,
+    /// Servers are fetching the new router.
     Offering(Generation),
 }
 
@@ -49,6 +51,13 @@ struct Sampling {
     unsampled: Vec<PartitionId>,
     ask_at: Moment,
     points: Vec<f32>,
+}
+
+/// What a revised plan has that the present one lacks: new cells' owners, and new partitions.
+struct Additions {
+    router: BlobId,
+    owners: Vec<u32>,
+    placements: Vec<Vec<ServerId>>,
 }
 
 impl Member {
@@ -75,14 +84,11 @@ impl Member {
         for &(cell, rows) in progress.iter().flat_map(|progress| &progress.cells) {
             *sizes.get_mut(cell.0 as usize)? = rows;
         }
+        let placement = layout.partitions.iter().map(|&p| self.metadata.placement(p).to_vec());
         let plan = Plan {
             router: layout.router.clone(),
             owners: open.cells.to_vec(),
-            placement: layout
-                .partitions
-                .iter()
-                .map(|&p| self.metadata.placement(p).to_vec())
-                .collect(),
+            placement: placement.collect(),
         };
         let shape = Shape::new(rows * growth.magnification, self.live_servers().len());
         if !plan.has_drifted(shape, &sizes, tolerance) {
@@ -92,15 +98,14 @@ impl Member {
         let sample_bytes = self.cx.config.server.memory_bytes / MEMORY_PER_SAMPLE_BYTE;
         let one_in = rows.div_ceil(shape.sample_rows(dim, sample_bytes as usize));
         let one_in = one_in.max(largest_bytes.div_ceil(MAX_MESSAGE_BYTES)) as u32;
-        let (unsampled, ask_at) = (layout.partitions.clone(), self.cx.now);
         let sampling = Sampling {
             plan,
             shape,
             sizes,
             tolerance,
             one_in,
-            unsampled,
-            ask_at,
+            unsampled: layout.partitions.clone(),
+            ask_at: self.cx.now,
             points: Vec::new(),
         };
         let (from, deadline) = (layout.stage, self.cx.now + GIVE_UP_AFTER);
@@ -118,8 +123,8 @@ impl Member {
         match &mut draft.step {
             Step::Sampling(Sampling { unsampled, ask_at, one_in, .. }) if !unsampled.is_empty() => {
                 let (partition, one_in) = (unsampled[unsampled.len() - 1], *one_in);
-                if let Some(leader) =
-                    self.groups.leader(partition).filter(|_| self.cx.now >= *ask_at)
+                if let Some(leader) = self.groups.leader(partition)
+                    && self.cx.now >= *ask_at
                 {
                     *ask_at = self.cx.now + ASK_AGAIN_AFTER;
                     question = Some((leader, GrowthMessage::WantSample { partition, one_in }));
@@ -128,30 +133,32 @@ impl Member {
             Step::Sampling(_) => self.revise(&mut draft),
             Step::Revising => {}
             Step::Offering(generation) => {
-                let has_it = |&server: &ServerId| {
-                    let report = self.report_of(server, draft.collection);
-                    report.is_some_and(|report| report.latest_router == Some(generation.router))
-                };
-                if self.can_store_router() && self.live_servers().iter().all(has_it) {
-                    // A founder that has lost its disk since the plan was made is in another life,
-                    // and its partitions would begin with only two members.
-                    for (servers, origin) in &mut generation.partitions {
-                        if let Ok(current) = self.origin(servers, Bytes::new()) {
-                            *origin = current;
-                        }
-                    }
-                    self.propose_unasked(Command::Post(
-                        draft.collection,
-                        draft.from,
-                        generation.clone(),
-                    ));
-                }
+                self.post_once_fetched(draft.collection, draft.from, generation);
             }
         }
         self.grower.draft = Some(draft);
         if let Some((leader, question)) = question {
             self.send_growth(leader, question);
         }
+    }
+
+    /// Proposes the generation, if every live server has its router.
+    fn post_once_fetched(&mut self, id: CollectionId, from: Stage, generation: &mut Generation) {
+        let has_it = |&server: &ServerId| {
+            let report = self.report_of(server, id);
+            report.is_some_and(|report| report.latest_router == Some(generation.router))
+        };
+        if !self.can_store_router() || !self.live_servers().iter().all(has_it) {
+            return;
+        }
+        // A founder that has lost its disk since the plan was made is in another life, and its
+        // partitions would begin with only two members.
+        for (servers, origin) in &mut generation.partitions {
+            if let Ok(current) = self.origin(servers, Bytes::new()) {
+                *origin = current;
+            }
+        }
+        self.propose_unasked(Command::Post(id, from, generation.clone()));
     }
 
     /// Every live server needs a new router, and it must be as safe from loss as the vectors are.
@@ -204,41 +211,44 @@ impl Member {
             unreachable!("a draft is revised after it has been sampled")
         };
         let Sampling { plan, shape, sizes, tolerance, points, .. } = sampling;
-        let (collection, from, present) =
-            (draft.collection, draft.from, (plan.owners.len(), plan.placement.len()));
+        let Draft { collection, from, .. } = *draft;
         draft.deadline = Moment::NEVER;
 
         let mut able = self.live_servers();
         able.retain(|server| !self.metadata.draining.contains(server));
-        let (metadata, blobs) =
-            (self.metadata.clone(), self.cx.blobs(Metadata::router_owner(collection)));
+        let metadata = self.metadata.clone();
+        let blobs = self.cx.blobs(Metadata::router_owner(collection));
         let revise = move || {
             let zoned = |server: &ServerId| (*server, metadata.servers[server].zone.as_deref());
             let servers: Vec<_> = able.iter().map(zoned).collect();
-            let plan = (!points.is_empty())
-                .then(|| plan.revise(shape, &sizes, &points, &servers, tolerance))?;
-            Some((blobs.write(&wire::encode(&plan.router)).ok()?, plan))
+            if points.is_empty() {
+                return None;
+            }
+            let revised = plan.revise(shape, &sizes, &points, &servers, tolerance);
+            Some(Additions {
+                router: blobs.write(&wire::encode(&revised.router)).ok()?,
+                owners: revised.owners[plan.owners.len()..].to_vec(),
+                placements: revised.placement[plan.placement.len()..].to_vec(),
+            })
         };
-        self.cx.spawn(Lane::Plan, revise, move |member, revised| {
-            let is_awaited = |draft: &mut Draft| {
-                (draft.collection, draft.from) == (collection, from)
-                    && matches!(draft.step, Step::Revising)
-            };
-            let (Some(draft), Some((router, plan))) =
-                (member.grower.draft.take_if(is_awaited), revised)
-            else {
-                return;
-            };
-            let found = |servers: &Vec<ServerId>| {
-                Some((servers.clone(), member.origin(servers, Bytes::new()).ok()?))
-            };
-            let Some(partitions) = plan.placement[present.1..].iter().map(found).collect() else {
-                return;
-            };
-            let generation =
-                Generation { router, owners: plan.owners[present.0..].to_vec(), partitions };
-            let (step, deadline) = (Step::Offering(generation), member.cx.now + GIVE_UP_AFTER);
-            member.grower.draft = Some(Draft { step, deadline, ..draft });
+        self.cx.spawn(Lane::Plan, revise, move |member, additions| {
+            member.handle_revised(collection, from, additions);
         });
+    }
+
+    /// Goes on to offer the new generation, or else drops the draft.
+    fn handle_revised(&mut self, id: CollectionId, from: Stage, additions: Option<Additions>) {
+        let is_awaited = |draft: &mut Draft| {
+            draft.collection == id && draft.from == from && matches!(draft.step, Step::Revising)
+        };
+        let Some(draft) = self.grower.draft.take_if(is_awaited) else { return };
+        let Some(Additions { router, owners, placements }) = additions else { return };
+        let with_origin = |servers: Vec<ServerId>| {
+            let origin = self.origin(&servers, Bytes::new()).ok()?;
+            Some((servers, origin))
+        };
+        let Some(partitions) = placements.into_iter().map(with_origin).collect() else { return };
+        let step = Step::Offering(Generation { router, owners, partitions });
+        self.grower.draft = Some(Draft { step, deadline: self.cx.now + GIVE_UP_AFTER, ..draft });
     }
 }

@@ -50,7 +50,8 @@ impl Member {
         let is_leader = self.groups.leader(METADATA_GROUP) == Some(self.cx.me);
         let Some(growth) = self.cx.config.growth.filter(|_| is_leader) else {
             self.grower.reports.clear();
-            return self.grower.draft = None;
+            self.grower.draft = None;
+            return;
         };
         self.grower.writes.retain(|id, _| self.metadata.collections.contains_key(id));
         let mut is_busy = false;
@@ -82,11 +83,11 @@ impl Member {
 
     fn is_idle(&mut self, id: CollectionId) -> bool {
         let Some(writes) = self.basis_of(id).map(|basis| basis.writes) else { return false };
-        let last = self.grower.writes.entry(id).or_insert((writes, self.cx.now));
-        if last.0 != writes {
-            *last = (writes, self.cx.now);
+        let (last_writes, since) = self.grower.writes.entry(id).or_insert((writes, self.cx.now));
+        if std::mem::replace(last_writes, writes) != writes {
+            *since = self.cx.now;
         }
-        self.cx.now - last.1 >= IDLE_AFTER
+        self.cx.now - *since >= IDLE_AFTER
     }
 
     /// Every partition's progress, if all have finished the stage and all live servers are at it.
@@ -139,7 +140,9 @@ impl Member {
                 }
                 self.send_growth(from, GrowthMessage::Reports(self.growth_reports()));
             }
-            GrowthMessage::Reports(reports) => drop(self.grower.reports.insert(from, reports)),
+            GrowthMessage::Reports(reports) => {
+                self.grower.reports.insert(from, reports);
+            }
             GrowthMessage::WantSample { partition, one_in } => self.sample(from, partition, one_in),
             GrowthMessage::Sample { partition, one_in, points } => {
                 self.handle_sample(partition, one_in, points)

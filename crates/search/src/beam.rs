@@ -52,6 +52,13 @@ pub(crate) struct Candidate {
     pub expanded: bool,
 }
 
+impl Candidate {
+    fn here(&self) -> Option<(Vertex, f32)> {
+        let Origin::Here(vertex) = self.origin else { return None };
+        Some((vertex, self.score))
+    }
+}
+
 #[derive(Clone, Copy)]
 pub(crate) enum Origin {
     Here(Vertex),
@@ -63,6 +70,8 @@ pub(crate) struct Beam {
     k: usize,
     width: Width,
     live: Vec<Candidate>,
+    /// Live vertices that have yet to be merged into the others, as [`sort_key`] packs them.
+    arrivals: Vec<u64>,
     /// Every live vertex before this position has been expanded.
     cursor: usize,
     /// Those that have yet to be expanded, the best last.
@@ -71,10 +80,21 @@ pub(crate) struct Beam {
 }
 
 impl Beam {
-    pub fn new(k: usize, width: Width) -> Self {
+    /// `carried` holds the scores of the vertices that earlier holders expanded, in order.
+    pub fn new(k: usize, width: Width, carried: impl Iterator<Item = f32>) -> Self {
         assert!(1 <= k && k <= width.least && width.least <= width.most);
-        let live = Vec::with_capacity(width.most + 1);
-        Self { k, width, live, cursor: 0, tombstones: Vec::new(), bound: f32::INFINITY }
+        let candidate = |(position, score)| Candidate {
+            score,
+            origin: Origin::Carried(position),
+            expanded: true,
+        };
+        let mut live = Vec::with_capacity(2 * width.most);
+        live.extend((0..).zip(carried).map(candidate));
+        let (arrivals, tombstones) = (Vec::with_capacity(256), Vec::new());
+        let mut beam =
+            Self { k, width, live, arrivals, cursor: 0, tombstones, bound: f32::INFINITY };
+        beam.trim();
+        beam
     }
 
     /// The score that a vertex must beat to get in.
@@ -102,36 +122,63 @@ impl Beam {
         self.width.unfamiliar.filter(|unfamiliar| tenth > unfamiliar.beyond)
     }
 
-    /// Notes how precise a score is, if it is among the best and that matters.
-    pub fn note_precision(&mut self, score: f32, sigma: impl FnOnce() -> f32) {
-        if let Some(unfamiliar) = &mut self.width.unfamiliar
-            && self
-                .live
-                .get(9)
-                .is_some_and(|tenth| unfamiliar.beyond < tenth.score && score < tenth.score)
-        {
-            unfamiliar.sigma = sigma();
-        }
+    /// Adds a live vertex, from the next [`Self::settle`] on.
+    #[inline]
+    pub fn insert(&mut self, vertex: Vertex, score: f32) {
+        self.arrivals.push(sort_key(vertex, score));
     }
 
-    pub fn insert(&mut self, candidate: Candidate) {
-        let rank = self.live.partition_point(|other| other.score <= candidate.score);
-        self.live.insert(rank, candidate);
-        self.cursor = self.cursor.min(rank);
-        if self.is_full() {
-            let Width { least, mut most, slack, .. } = self.width;
-            let kth = self.live[self.k - 1].score;
-            self.bound = (kth + slack * kth.abs()).max(self.live[least - 1].score);
-            if let Some(Unfamiliar { slack, sigma, .. }) = self.unfamiliar() {
-                let kth = self.live.get(9).map_or(kth, |tenth| tenth.score.max(kth));
-                self.bound = self.bound.max(kth + (slack * kth.abs()).max(DOUBT_SIGMAS * sigma));
-                most = self.width.widest();
+    /// Takes in the vertices that have been inserted, which costs far less for all at once than for
+    /// each in turn. `sigma` gives the standard deviation of a vertex's score.
+    pub fn settle(&mut self, sigma: impl FnOnce(Vertex, f32) -> f32) {
+        self.arrivals.sort_unstable();
+        if self.arrivals.is_empty() {
+            return;
+        }
+        let arrival = |key| {
+            let (vertex, score) = from_sort_key(key);
+            Candidate { score, origin: Origin::Here(vertex), expanded: false }
+        };
+        // A merge from the back, where the room is.
+        let mut older = self.live.len();
+        self.live.resize(older + self.arrivals.len(), arrival(0));
+        let live = &mut self.live[..];
+        for (ahead, &key) in self.arrivals.iter().enumerate().rev() {
+            let arrival = arrival(key);
+            while older > 0 && live[older - 1].score > arrival.score {
+                older -= 1;
+                live[older + ahead + 1] = live[older];
             }
-            self.live.truncate(most);
-            while self.live.pop_if(|last| last.score > self.bound).is_some() {}
-            if self.live.len() == most {
-                self.bound = self.live[most - 1].score;
-            }
+            live[older + ahead] = arrival;
+        }
+        self.arrivals.clear();
+        self.cursor = self.cursor.min(older);
+
+        if let Some(rule) = self.unfamiliar()
+            && let Some((vertex, score)) = self.live.iter().take(10).rev().find_map(Candidate::here)
+        {
+            self.width.unfamiliar = Some(Unfamiliar { sigma: sigma(vertex, score), ..rule });
+        }
+        self.trim();
+    }
+
+    /// Works out the bound, and drops what is beyond it.
+    fn trim(&mut self) {
+        if !self.is_full() {
+            return;
+        }
+        let Width { least, mut most, slack, .. } = self.width;
+        let kth = self.live[self.k - 1].score;
+        self.bound = (kth + slack * kth.abs()).max(self.live[least - 1].score);
+        if let Some(Unfamiliar { slack, sigma, .. }) = self.unfamiliar() {
+            let kth = self.live.get(9).map_or(kth, |tenth| tenth.score.max(kth));
+            self.bound = self.bound.max(kth + (slack * kth.abs()).max(DOUBT_SIGMAS * sigma));
+            most = self.width.widest();
+        }
+        let within = self.live.partition_point(|candidate| candidate.score <= self.bound);
+        self.live.truncate(within.min(most));
+        if self.live.len() == most {
+            self.bound = self.live[most - 1].score;
         }
     }
 
@@ -150,8 +197,42 @@ impl Beam {
         self.tombstones.pop_if(|tombstone| tombstone.1 < to_beat).or_else(|| {
             let next = next?;
             next.expanded = true;
-            let Origin::Here(vertex) = next.origin else { unreachable!("carried, so expanded") };
-            Some((vertex, next.score))
+            next.here()
         })
+    }
+}
+
+/// An integer that sorts as the score does, since integers sort several times as fast.
+#[inline]
+fn sort_key(vertex: Vertex, score: f32) -> u64 {
+    let bits = score.to_bits();
+    let ordered = if score.is_sign_negative() { !bits } else { bits | SIGN };
+    u64::from(ordered) << 32 | u64::from(vertex.0)
+}
+
+#[inline]
+fn from_sort_key(key: u64) -> (Vertex, f32) {
+    let ordered = (key >> 32) as u32;
+    let bits = if ordered & SIGN == 0 { !ordered } else { ordered ^ SIGN };
+    (Vertex(key as u32), f32::from_bits(bits))
+}
+
+const SIGN: u32 = 1 << 31;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batches_are_merged_in_order_of_score_whatever_its_sign() {
+        let mut beam = Beam::new(2, Width::fixed(6), [-1.0, 4.0].into_iter());
+        for batch in [&[3.0, -2.5, 9.0][..], &[0.0, 7.0, -0.5, 8.0]] {
+            batch.iter().for_each(|&score| beam.insert(Vertex(0), score));
+            beam.settle(|_, _| 0.0);
+        }
+        let scores: Vec<f32> = beam.live().iter().map(|candidate| candidate.score).collect();
+        assert_eq!((&scores[..], beam.bound()), (&[-2.5, -1.0, -0.5, 0.0, 3.0, 4.0][..], 4.0));
+        let unexpanded = std::iter::from_fn(|| Some(beam.take_next()?.1));
+        assert_eq!(unexpanded.collect::<Vec<_>>(), [-2.5, -0.5, 0.0, 3.0]);
     }
 }

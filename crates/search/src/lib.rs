@@ -33,6 +33,7 @@ mod io;
 mod layout;
 mod message;
 mod nearby;
+mod numbering;
 mod provisional;
 mod request;
 mod rerank;

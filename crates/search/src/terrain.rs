@@ -3,19 +3,18 @@
 //! comes to it, and it remembers which vertices have been seen.
 
 use std::cell::OnceCell;
+use std::hint::select_unpredictable;
 use std::sync::Arc;
 
 use parking_lot::RwLockReadGuard;
-use rustc_hash::FxHashMap;
-use trellis_graph::{SHELF_SLOTS, Shelf, ShelfId};
+use trellis_graph::{Edge, SHELF_SLOTS, Shelf, ShelfId};
 use trellis_store::{Index, SharedIndex};
 use trellis_types::{Address, CellId, Moment, PartitionId};
 use trellis_vector::{Scorer, Scoring, prefetch};
 
 use crate::layout::{Layout, Nearest};
+use crate::numbering::Numbering;
 use crate::view::Collection;
-
-const WORDS_PER_SHELF: usize = SHELF_SLOTS / 64;
 
 /// The replicas that may be searched, each locked from its first use until this is dropped.
 pub(crate) struct Replicas<'a>(Vec<Replica<'a>>);
@@ -51,7 +50,7 @@ impl<'a> Replicas<'a> {
 
 /// One of the shelves that the walk has heard of, here or elsewhere, and an index on it.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct Vertex(u32);
+pub(crate) struct Vertex(pub u32);
 
 impl Vertex {
     #[inline]
@@ -78,15 +77,61 @@ pub(crate) struct Site<'a> {
     pub partition: PartitionId,
 }
 
-/// Buffers that a thread keeps from one walk to the next.
+/// A shelf's bits among those of the vertices that have been seen.
+#[derive(Clone, Copy)]
+struct Span {
+    first: u32,
+    slots: u32,
+}
+
+/// Bit 0 is always set. It stands for every vertex that is not here, so none of those is scored.
+const ELSEWHERE: Span = Span { first: 0, slots: 0 };
+
+impl Span {
+    #[inline]
+    fn is_here(self) -> bool {
+        self.first != ELSEWHERE.first
+    }
+
+    /// A replica that lags behind another may not have the slot that the other's newest edge leads to.
+    #[inline]
+    fn see(self, index: usize, seen: &mut [u64]) -> bool {
+        let index = index as u32;
+        let at = select_unpredictable(index < self.slots, self.first + index, ELSEWHERE.first);
+        let (word, bit) = (&mut seen[at as usize / 64], 1 << (at % 64));
+        std::mem::replace(word, *word | bit) & bit == 0
+    }
+}
+
+/// Buffers that a thread keeps from one walk to the next. All but `seen` are by a shelf's number.
 #[derive(Default)]
 pub(crate) struct Scratch {
-    /// The shelves that the walk has heard of, here or not, numbered in that order.
-    numbers: FxHashMap<u64, u32>,
-    heard_of: Vec<ShelfId>,
+    numbering: Numbering,
     scorers: Vec<Scorer>,
-    /// A bit for each vertex. All are set on a shelf that is elsewhere, so none of those is scored.
+    spans: Vec<Span>,
     seen: Vec<u64>,
+}
+
+#[inline(never)]
+fn number_targets(
+    numbering: &mut Numbering,
+    edges: &[Edge],
+    palette: &[ShelfId],
+    targets: &mut [(Vertex, f32)],
+) {
+    let mut pending = edges.iter().zip(targets);
+    loop {
+        let known = numbering.known();
+        let (edge, (target, _)) = loop {
+            let Some((edge, target)) = pending.next() else { return };
+            match known(palette[edge.entry()]) {
+                Some(number) => target.0 = Vertex::new(number, edge.index()),
+                None => break (edge, target),
+            }
+        };
+        drop(known);
+        *target = Vertex::new(numbering.number(palette[edge.entry()]), edge.index());
+    }
 }
 
 /// [`Replicas::get`], less the lifetime of the locks.
@@ -114,15 +159,16 @@ impl<'a> Terrain<'a> {
         point: &'a [f32],
         scratch: &'a mut Scratch,
     ) -> Self {
-        scratch.numbers.clear();
-        scratch.heard_of.clear();
+        scratch.numbering.clear();
+        scratch.spans.clear();
         scratch.seen.clear();
+        scratch.seen.push(1);
         Self {
             layout,
             index_of,
             scoring,
             point,
-            sites: Vec::with_capacity(256),
+            sites: Vec::with_capacity(512),
             unprepared: Vec::with_capacity(64),
             indexes: vec![None; layout.partitions.len()],
             scratch,
@@ -154,34 +200,44 @@ impl<'a> Terrain<'a> {
     #[inline]
     pub fn mention(&mut self, address: Address) -> Vertex {
         let (id, index) = ShelfId::of(address);
-        let key = u64::from(id.cell.0) | u64::from(id.number) << 32;
-        let number = self.scratch.numbers.get(&key).copied();
-        Vertex::new(number.unwrap_or_else(|| self.hear_of(id, key)) as usize, index)
+        Vertex::new(self.scratch.numbering.number(id), index)
     }
 
-    #[inline(never)]
-    fn hear_of(&mut self, id: ShelfId, key: u64) -> u32 {
-        let number = self.scratch.heard_of.len() as u32;
-        self.scratch.heard_of.push(id);
-        self.scratch.numbers.insert(key, number);
-        number
+    /// Mentions the far end of each of a vertex's edges, and adds it to `edges` with `score`.
+    #[inline]
+    pub fn mention_neighbours(
+        &mut self,
+        vertex: Vertex,
+        score: f32,
+        edges: &mut Vec<(Vertex, f32)>,
+    ) {
+        let shelf = self.site(vertex).shelf;
+        let (own, known) = (shelf.edges(vertex.index()), edges.len());
+        edges.resize(known + own.len(), (vertex, score));
+        number_targets(&mut self.scratch.numbering, own, shelf.palette(), &mut edges[known..]);
     }
 
     /// Finds all shelves that have been mentioned. Each takes a chain of cache misses, and in a
     /// loop that does nothing else the chains overlap.
     pub fn look_up(&mut self) {
         let first = self.sites.len();
-        for number in first..self.scratch.heard_of.len() {
-            let site = self.site_of(self.scratch.heard_of[number]);
-            if let Some(Site { shelf, .. }) = site {
-                prefetch(shelf);
-                self.unprepared.push((number, shelf));
-            }
+        for number in first..self.scratch.numbering.shelves().len() {
+            let site = self.site_of(self.scratch.numbering.shelves()[number]);
+            site.inspect(|site| site.shelf.prefetch_header());
             self.sites.push(site);
         }
-        for site in &self.sites[first..] {
-            self.scratch.seen.extend([if site.is_some() { 0 } else { u64::MAX }; WORDS_PER_SHELF]);
+        let Scratch { spans, seen, .. } = &mut *self.scratch;
+        let mut words = seen.len();
+        for (number, site) in self.sites.iter().enumerate().skip(first) {
+            spans.push(site.map_or(ELSEWHERE, |Site { shelf, .. }| {
+                prefetch(shelf.anchor());
+                self.unprepared.push((number, shelf));
+                let first = 64 * words as u32;
+                words += shelf.slots().div_ceil(64);
+                Span { first, slots: shelf.slots() as u32 }
+            }));
         }
+        seen.resize(words, 0);
     }
 
     #[inline]
@@ -195,7 +251,7 @@ impl<'a> Terrain<'a> {
     /// Whether a vertex's shelf is on this server. The slot need not exist.
     #[inline]
     pub fn is_here(&self, vertex: Vertex) -> bool {
-        self.sites[vertex.site()].is_some()
+        self.scratch.spans[vertex.site()].is_here()
     }
 
     /// The vertex at a lone address, if its shelf is here.
@@ -203,11 +259,6 @@ impl<'a> Terrain<'a> {
         let vertex = self.mention(address);
         self.look_up();
         self.is_here(vertex).then_some(vertex)
-    }
-
-    /// Starts to load the anchors that [`Self::prepare`] will need.
-    pub fn prefetch_anchors(&self) {
-        self.unprepared.iter().for_each(|(_, shelf)| prefetch(shelf.anchor()));
     }
 
     /// Gives a scorer to each site that has none yet.
@@ -238,20 +289,47 @@ impl<'a> Terrain<'a> {
     }
 
     pub fn address(&self, vertex: Vertex) -> Address {
-        self.scratch.heard_of[vertex.site()].address(vertex.index())
+        self.scratch.numbering.shelves()[vertex.site()].address(vertex.index())
     }
 
-    /// Marks a vertex as seen, and says whether that is new.
+    /// One standard deviation of the error in a vertex's score.
+    pub fn sigma(&self, vertex: Vertex, score: f32) -> f32 {
+        self.scorer(vertex.site()).sigma(self.site(vertex).shelf.code(vertex.index()), score)
+    }
+
+    pub fn scorers(&self) -> &[Scorer] {
+        debug_assert!(self.unprepared.is_empty());
+        &self.scratch.scorers
+    }
+
+    /// Marks a vertex as seen, and says whether it is here and new.
     #[inline]
     pub fn see(&mut self, vertex: Vertex) -> bool {
-        let (word, bit) = (&mut self.scratch.seen[vertex.0 as usize / 64], 1 << (vertex.0 % 64));
-        let new = *word & bit == 0;
-        *word |= bit;
-        new
+        self.scratch.spans[vertex.site()].see(vertex.index(), &mut self.scratch.seen)
+    }
+
+    /// Keeps the edges whose far ends [`Self::see`] finds new, and adds those that end elsewhere to
+    /// `leads`. It has no branch on either verdict, which are a coin's toss.
+    pub fn sort_out(&mut self, edges: &mut Vec<(Vertex, f32)>, leads: &mut Vec<(Vertex, f32)>) {
+        let (spans, seen) = (&self.scratch.spans[..], &mut self.scratch.seen[..]);
+        let known = leads.len();
+        leads.extend(&*edges);
+        let (all, elsewhere) = (&mut edges[..], &mut leads[known..]);
+        let (mut kept, mut led) = (0, 0);
+        for position in 0..all.len() {
+            let edge @ (vertex, _) = all[position];
+            let span = spans[vertex.site()];
+            (all[kept], elsewhere[led]) = (edge, edge);
+            kept += usize::from(span.see(vertex.index(), seen));
+            led += usize::from(!span.is_here());
+        }
+        edges.truncate(kept);
+        leads.truncate(known + led);
     }
 
     /// Marks the first `count` vertices of a site as seen, or nearly as many.
     pub fn see_first(&mut self, site: usize, count: usize) {
-        self.scratch.seen[site * WORDS_PER_SHELF..][..count / 64].fill(u64::MAX);
+        let first = self.scratch.spans[site].first as usize;
+        self.scratch.seen[first / 64..][..count / 64].fill(u64::MAX);
     }
 }

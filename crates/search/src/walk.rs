@@ -1,11 +1,9 @@
 //! One holder's turn with the baton: seed the beam, expand every local candidate, and note the edges
 //! that lead elsewhere. It works on codes in memory alone and never waits.
 
-use std::array::from_fn;
-
 use trellis_graph::State;
 use trellis_types::{Address, CellId, Moment, PartitionId};
-use trellis_vector::{Scorer, Scoring, TOGETHER, decode, fingerprint, prefetch};
+use trellis_vector::{Scorer, Scoring, decode, fingerprint, prefetch};
 
 use crate::baton::{Baton, Lead, Purpose, Scored};
 use crate::beam::{Beam, Candidate, Origin};
@@ -20,7 +18,7 @@ use crate::view::Collection;
 const SCAN_SLOTS: usize = 4096;
 /// How many vertices are expanded together. A walk is bound by the wait for memory, and their
 /// cache misses overlap.
-const STRIDE: usize = 8;
+const STRIDE: usize = 16;
 /// Only a neighbourhood made of little but tombstones takes this many.
 const MAX_STEPS: u32 = 100_000;
 
@@ -76,19 +74,17 @@ struct Walk<'a> {
     /// Those that have been found to lead elsewhere.
     leads: Vec<(Vertex, f32)>,
     /// Those that are here and new, on their way from memory.
-    codes: Vec<(Vertex, &'a [u8])>,
+    codes: Vec<(usize, &'a [u8])>,
+    scores: Vec<f32>,
 }
 
 impl<'a> Walk<'a> {
     fn resume(baton: &'a mut Baton, mut terrain: Terrain<'a>) -> Self {
-        let mut beam = Beam::new(baton.k, baton.width);
-        for (position, &Scored { score, .. }) in (0..).zip(&baton.beam) {
-            let origin = Origin::Carried(position);
-            beam.insert(Candidate { score, origin, expanded: true });
-        }
+        let beam = Beam::new(baton.k, baton.width, baton.beam.iter().map(|carried| carried.score));
         let ignored = baton.ignore.and_then(|address| terrain.find(address));
-        let [edges, leads] = [256, 1024].map(Vec::with_capacity);
-        Self { baton, terrain, beam, ignored, edges, leads, codes: Vec::with_capacity(128) }
+        let [edges, leads] = [512, 1024].map(Vec::with_capacity);
+        let (codes, scores) = (Vec::with_capacity(512), Vec::with_capacity(512));
+        Self { baton, terrain, beam, ignored, edges, leads, codes, scores }
     }
 
     /// Looks in those of the query's homes whose turn it is, if they are here. Returns the vertices
@@ -159,7 +155,6 @@ impl<'a> Walk<'a> {
             self.terrain.mention(Address { cell: seed.cell, slot: 0 });
         }
         self.terrain.look_up();
-        self.terrain.prefetch_anchors();
         let mut needs_a_start = self.beam.live().iter().all(|candidate| candidate.expanded);
         seeds.retain(|seed| {
             let Some(partition) = self.terrain.partition_here(seed.cell) else { return true };
@@ -177,7 +172,6 @@ impl<'a> Walk<'a> {
     }
 
     fn scan(&mut self, cell: CellId) {
-        const RUN: usize = 16;
         let shelves = self.terrain.shelves(cell);
         let slots: usize = shelves.iter().map(|shelf| shelf.slots()).sum();
         for shelf in shelves {
@@ -185,24 +179,32 @@ impl<'a> Walk<'a> {
             let share = (shelf.slots() * SCAN_SLOTS).div_ceil(slots.max(SCAN_SLOTS));
             let scores = shelf.scan(self.terrain.scorer(site), share);
 
-            // The runs with the best scores go first, and the bound that they set spares the rest.
-            let lowest =
-                |run: &[f32]| run.iter().fold(f32::INFINITY, |a, &b| if b < a { b } else { a });
-            let mut runs: Vec<(f32, usize)> = scores.chunks(RUN).map(lowest).zip(0..).collect();
-            runs.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
-            for (lowest, run) in runs {
-                if lowest >= self.beam.bound() {
-                    break;
-                }
-                for (index, &score) in scores.iter().enumerate().skip(run * RUN).take(RUN) {
-                    let vertex = Vertex::new(site, index);
-                    if score < self.beam.bound() && self.terrain.see(vertex) {
-                        self.admit(vertex, score);
-                    }
-                }
+            // The best go first, and the bound that they set spares most of the rest.
+            let cut = likely_cut(&scores, self.beam.width().least).min(self.beam.bound());
+            self.admit_below(cut, site, &scores);
+            if cut < self.beam.bound() {
+                self.admit_below(self.beam.bound(), site, &scores);
             }
             self.terrain.see_first(site, share);
         }
+    }
+
+    /// Admits those of a site's first vertices, which have these scores, that are new and below `cut`.
+    fn admit_below(&mut self, cut: f32, site: usize, scores: &[f32]) {
+        for (first, run) in (0..).step_by(32).zip(scores.chunks(32)) {
+            let mut below = 0u32;
+            for (at, &score) in run.iter().enumerate() {
+                below |= u32::from(score < cut) << at;
+            }
+            while below != 0 {
+                let index = first + below.trailing_zeros() as usize;
+                below &= below - 1;
+                if self.terrain.see(Vertex::new(site, index)) {
+                    self.admit(Vertex::new(site, index), scores[index]);
+                }
+            }
+        }
+        self.settle();
     }
 
     /// Expands candidates, best first, until every local one in the beam has been.
@@ -234,44 +236,37 @@ impl<'a> Walk<'a> {
     }
 
     fn expand(&mut self, vertex: Vertex, score: f32) {
-        let site = self.terrain.site(vertex);
-        self.mark_drained(site.partition);
+        self.mark_drained(self.terrain.site(vertex).partition);
         self.baton.findings.trace.steps += 1;
-        let neighbours = site.shelf.neighbours(vertex.index());
-        self.edges.extend(neighbours.map(|address| (self.terrain.mention(address), score)));
+        self.terrain.mention_neighbours(vertex, score, &mut self.edges);
     }
 
-    /// Scores the far ends that are here and new. The others become leads. Every load is asked for
-    /// before the first is waited for.
+    /// Scores the far ends that are here and new. Those that are elsewhere become leads. Every load
+    /// is asked for before the first is waited for.
     fn follow_edges(&mut self) {
-        let (terrain, mut edges) = (&mut self.terrain, std::mem::take(&mut self.edges));
+        let Self { terrain, edges, leads, codes, scores, .. } = self;
         terrain.look_up();
-        let known_leads = self.leads.len();
-        self.leads.extend(&edges);
-        sift(&mut self.leads, known_leads, |(vertex, _)| !terrain.is_here(vertex));
-        sift(&mut edges, 0, |(vertex, _)| terrain.see(vertex));
-
-        terrain.prefetch_anchors();
-        for (vertex, _) in edges.drain(..) {
-            let shelf = terrain.site(vertex).shelf;
-            // A replica that lags behind another may not have the target of the other's newest edge.
-            if vertex.index() < shelf.slots() {
-                let code = shelf.code(vertex.index());
-                prefetch(code);
-                self.codes.push((vertex, code));
-            }
-        }
+        terrain.sort_out(edges, leads);
+        codes.clear();
+        codes.extend(edges.iter().map(|&(vertex, _)| {
+            let code = terrain.site(vertex).shelf.code(vertex.index());
+            prefetch(code);
+            (vertex.site(), code)
+        }));
         terrain.prepare();
-        for codes in self.codes.chunks(TOGETHER) {
-            let code = |i: usize| codes[i.min(codes.len() - 1)];
-            let scored: [_; TOGETHER] = from_fn(|i| (terrain.scorer(code(i).0.site()), code(i).1));
-            let scores = Scorer::score_together(&scored);
-            edges.extend(codes.iter().map(|&(vertex, _)| vertex).zip(scores));
+        Scorer::score_each(terrain.scorers(), codes, scores);
+
+        let mut scored = std::mem::take(edges);
+        let (bound, mut kept) = (self.beam.bound(), 0);
+        let all = &mut scored[..];
+        for (position, &score) in scores.iter().enumerate() {
+            all[kept] = (all[position].0, score);
+            kept += usize::from(score < bound);
         }
-        self.codes.clear();
-        sift(&mut edges, 0, |(_, score)| score < self.beam.bound());
-        edges.drain(..).for_each(|(vertex, score)| self.offer(vertex, score));
-        self.edges = edges;
+        scored.truncate(kept);
+        scored.drain(..).for_each(|(vertex, score)| self.admit(vertex, score));
+        self.settle();
+        self.edges = scored;
     }
 
     /// While a collection changes its cells, much of a small one can be fresh in cells that are no
@@ -314,12 +309,6 @@ impl<'a> Walk<'a> {
     }
 
     #[inline]
-    fn offer(&mut self, vertex: Vertex, score: f32) {
-        if score < self.beam.bound() {
-            self.admit(vertex, score);
-        }
-    }
-
     fn admit(&mut self, vertex: Vertex, score: f32) {
         let shelf = self.terrain.site(vertex).shelf;
         let state = shelf.state(vertex.index());
@@ -327,13 +316,14 @@ impl<'a> Walk<'a> {
             return;
         }
         if state.is_live() {
-            let sigma =
-                || self.terrain.scorer(vertex.site()).sigma(shelf.code(vertex.index()), score);
-            self.beam.note_precision(score, sigma);
-            self.beam.insert(Candidate { score, origin: Origin::Here(vertex), expanded: false });
+            self.beam.insert(vertex, score);
         } else {
             self.beam.insert_tombstone(vertex, score);
         }
+    }
+
+    fn settle(&mut self) {
+        self.beam.settle(|vertex, score| self.terrain.sigma(vertex, score));
     }
 
     /// Whether an earlier holder, with a replica of the same partition, has had this vertex.
@@ -369,8 +359,7 @@ impl<'a> Walk<'a> {
         let kth = self.kth_score() + self.beam.unfamiliar().map_or(0.0, |rule| 2.0 * rule.sigma);
         for (rank, candidate) in self.beam.live().iter().enumerate() {
             let Origin::Here(vertex) = candidate.origin else { continue };
-            let code = self.terrain.site(vertex).shelf.code(vertex.index());
-            let sigma = self.terrain.scorer(vertex.site()).sigma(code, candidate.score);
+            let sigma = self.terrain.sigma(vertex, candidate.score);
             if Shortlist::may_want(self.baton, rank, candidate.score, sigma, kth)
                 && !twins.contains(&vertex)
             {
@@ -430,14 +419,16 @@ impl<'a> Walk<'a> {
     }
 }
 
-/// As `retain` from `start` on, but with no branch on the verdict, which here is a coin's toss.
-#[inline]
-fn sift<T: Copy>(items: &mut Vec<T>, start: usize, mut keep: impl FnMut(T) -> bool) {
-    let (rest, mut kept) = (&mut items[start..], 0);
-    for position in 0..rest.len() {
-        let item = rest[position];
-        rest[kept] = item;
-        kept += usize::from(keep(item));
+/// A score that at least `count` of `scores` are below, ties apart, and not many more.
+///
+/// The scores are dealt into groups, and only the lowest of each is looked at again.
+fn likely_cut(scores: &[f32], count: usize) -> f32 {
+    let Some((first, rest)) = scores.split_at_checked(2 * count) else { return f32::INFINITY };
+    let mut lowest = first.to_vec();
+    for run in rest.chunks(lowest.len()) {
+        for (lowest, &score) in lowest.iter_mut().zip(run) {
+            *lowest = if score < *lowest { score } else { *lowest };
+        }
     }
-    items.truncate(start + kept);
+    *lowest.select_nth_unstable_by(count, f32::total_cmp).1
 }

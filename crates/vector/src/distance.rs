@@ -39,10 +39,18 @@ widest! {
     }
 }
 
-/// A sum in double precision, in which no finite input overflows or vanishes.
-#[inline(always)]
-pub(crate) fn precise_sum(a: &[f32], b: &[f32], term: impl Fn(f64, f64) -> f64) -> f64 {
-    sum(a, b, |a, b| term(a.into(), b.into()))
+widest! {
+    /// In double precision, in which no finite input overflows or vanishes.
+    pub(crate) fn precise_squared_distance(a: &[f32], b: &[f32]) -> f64 {
+        sum(a, b, |a, b| (f64::from(a) - f64::from(b)) * (f64::from(a) - f64::from(b)))
+    }
+}
+
+widest! {
+    /// Likewise.
+    pub(crate) fn precise_dot(a: &[f32], b: &[f32]) -> f64 {
+        sum(a, b, |a, b| f64::from(a) * f64::from(b))
+    }
 }
 
 #[inline(always)]
@@ -60,15 +68,20 @@ pub(crate) fn sum<T: Copy + Default + AddAssign>(
         }
     }
     // Left to see the fold, the optimiser narrows the loop above to suit it.
-    let mut lanes = std::hint::black_box(lanes);
-    for width in [8, 4, 2, 1] {
-        for lane in 0..width {
-            let upper = lanes[lane + width];
-            lanes[lane] += upper;
-        }
-    }
+    let lanes = std::hint::black_box(lanes);
+    let [mut total] = halved(&halved::<T, 2>(&halved::<T, 4>(&halved::<T, 8>(&lanes))));
     for (&a, &b) in a_rest.iter().zip(b_rest) {
-        lanes[0] += term(a, b);
+        total += term(a, b);
     }
-    lanes[0]
+    total
+}
+
+/// Adds the upper half of the lanes to the lower.
+#[inline(always)]
+fn halved<T: Copy + AddAssign, const HALF: usize>(lanes: &[T]) -> [T; HALF] {
+    let mut lower = *lanes.first_chunk::<HALF>().expect("twice as many lanes");
+    for lane in 0..HALF {
+        lower[lane] += lanes[HALF + lane];
+    }
+    lower
 }

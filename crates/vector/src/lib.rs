@@ -11,6 +11,7 @@
 mod code;
 mod columns;
 mod distance;
+mod kernel;
 mod kmeans;
 mod rotation;
 mod scorer;
@@ -22,5 +23,5 @@ pub use columns::{COLUMNS, Columns, Table};
 pub use distance::{Scoring, dot, squared_distance};
 pub use kmeans::{Clustering, kmeans, mean};
 pub use scorer::Scorer;
-pub use simd::{TOGETHER, prefetch};
+pub use simd::prefetch;
 pub use space::{BadVector, Space, fingerprint};

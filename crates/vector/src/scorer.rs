@@ -8,7 +8,11 @@ use std::array::from_fn;
 
 use crate::code::{MIDDLE, SCALAR_BYTES, Scalars, code_bytes};
 use crate::distance::{Scoring, sum};
-use crate::simd::{TOGETHER, weigh, weigh_rows, widest};
+use crate::kernel::{Kernel, TOGETHER, with_kernel};
+use crate::simd::{prefetch_beyond, widest};
+
+/// How far ahead a scan asks for its rows. The hardware's own prefetcher stops at each page boundary.
+const SCAN_AHEAD_BYTES: usize = 2048;
 
 /// A query prepared for the codes of one anchor. Prepare it again to reuse its buffer.
 #[derive(Clone, Debug, Default)]
@@ -59,37 +63,90 @@ impl Scorer {
     }
 
     /// The estimated score of a code's point. Under L2 it may fall a little below zero.
-    #[inline]
     pub fn score(&self, code: &[u8]) -> f32 {
-        Self::score_together(&[(self, code)])[0]
+        let mut scores = Vec::with_capacity(TOGETHER);
+        self.scan(code, code.len(), &mut scores);
+        scores[0]
     }
 
-    /// Scores up to [`TOGETHER`] codes, each with its own scorer, for the price of one.
-    #[inline]
-    pub fn score_together(codes: &[(&Self, &[u8])]) -> [f32; TOGETHER] {
-        let codes: [_; TOGETHER] = from_fn(|i| codes[i.min(codes.len() - 1)]);
-        let levels = from_fn(|i| &codes[i].1[SCALAR_BYTES..]);
-        let sums = weigh(levels, from_fn(|i| &codes[i].0.weights[..]));
-        from_fn(|i| codes[i].0.finish(codes[i].1, sums[i]))
+    /// Sets `scores` to the estimates for `codes`, each of which comes with its scorer's position.
+    pub fn score_each(scorers: &[Self], codes: &[(usize, &[u8])], scores: &mut Vec<f32>) {
+        scores.resize(codes.len().next_multiple_of(TOGETHER), 0.0);
+        let (whole, rest) = codes.as_chunks::<TOGETHER>();
+        let padded = rest.last().map(|last| from_fn(|i| *rest.get(i).unwrap_or(last)));
+        let Some((_, first)) = codes.first() else { return };
+        with_kernel(
+            first.len() - SCALAR_BYTES,
+            #[inline(always)]
+            |kernel| {
+                for (batch, scores) in whole.iter().chain(&padded).zip(scores.as_chunks_mut().0) {
+                    *scores = Self::score_batch(
+                        kernel,
+                        #[inline(always)]
+                        |i| (&scorers[batch[i].0], batch[i].1),
+                    );
+                }
+            },
+        );
+        scores.truncate(codes.len());
     }
 
-    /// Appends the estimate of each code in `rows`. A row is `row_bytes` long and ends with its code.
+    /// Sets `scores` to the estimates for `rows`. A row is `row_bytes` long and ends with its code.
     pub fn scan(&self, rows: &[u8], row_bytes: usize, scores: &mut Vec<f32>) {
-        let code_start = row_bytes - SCALAR_BYTES - self.weights.len() / 2;
-        scores.reserve(rows.len() / row_bytes);
-        let rest = weigh_rows(rows, row_bytes, &self.weights, |rows, sums| {
-            let mut batch = [0.0; TOGETHER];
-            for (i, score) in batch.iter_mut().enumerate() {
-                *score = self.finish(&rows[i * row_bytes + code_start..], sums[i]);
-            }
-            scores.extend(batch);
-        });
-        if !rest.is_empty() {
-            let count = rest.len() / row_bytes;
-            let code = |i: usize| &rest[i.min(count - 1) * row_bytes..][code_start..row_bytes];
-            let codes: [_; TOGETHER] = from_fn(|i| (self, code(i)));
-            scores.extend(&Self::score_together(&codes)[..count]);
+        let count = rows.len() / row_bytes;
+        scores.resize(count.next_multiple_of(TOGETHER), 0.0);
+        let (whole, rest) = rows.split_at(count / TOGETHER * TOGETHER * row_bytes);
+        let (scores_of_whole, scores_of_rest) =
+            scores.as_chunks_mut().0.split_at_mut(count / TOGETHER);
+        with_kernel(
+            self.weights.len() / 2,
+            #[inline(always)]
+            |kernel| {
+                let code_bytes = SCALAR_BYTES + kernel.bytes();
+                let code_at = row_bytes - code_bytes;
+                for (batch, scores) in whole.chunks_exact(TOGETHER * row_bytes).zip(scores_of_whole)
+                {
+                    let code = |i: usize| &batch[i * row_bytes + code_at..][..code_bytes];
+                    for i in 0..TOGETHER {
+                        prefetch_beyond(batch, i * row_bytes + SCAN_AHEAD_BYTES);
+                    }
+                    *scores = Self::score_batch(
+                        kernel,
+                        #[inline(always)]
+                        |i| (self, code(i)),
+                    );
+                }
+                if let [scores] = scores_of_rest {
+                    let code = |i: usize| {
+                        &rest[i.min(count % TOGETHER - 1) * row_bytes + code_at..][..code_bytes]
+                    };
+                    *scores = Self::score_batch(
+                        kernel,
+                        #[inline(always)]
+                        |i| (self, code(i)),
+                    );
+                }
+            },
+        );
+        scores.truncate(count);
+    }
+
+    #[inline(always)]
+    fn score_batch<'a>(
+        kernel: Kernel,
+        coded: impl Fn(usize) -> (&'a Self, &'a [u8]),
+    ) -> [f32; TOGETHER] {
+        let coded =
+            [coded(0), coded(1), coded(2), coded(3), coded(4), coded(5), coded(6), coded(7)];
+        let sums = kernel.weigh(
+            #[inline(always)]
+            |i| (&coded[i].1[SCALAR_BYTES..], &coded[i].0.weights),
+        );
+        let mut scores = [0.0; TOGETHER];
+        for i in 0..TOGETHER {
+            scores[i] = coded[i].0.finish(coded[i].1, sums[i]);
         }
+        scores
     }
 
     /// One standard deviation of the error in `estimate`, which is this scorer's for `code`.

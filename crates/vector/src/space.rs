@@ -2,14 +2,18 @@
 
 use half::f16;
 use half::slice::HalfFloatSliceExt;
+use smallvec::{SmallVec, smallvec};
 use trellis_types::{Datatype, Metric, Schema};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::distance::{Scoring, precise_sum};
+use crate::distance::{Scoring, precise_dot, precise_squared_distance};
 use crate::rotation::Rotation;
 
 /// Leaves room below `f32::MAX` for the squared distance between any two vectors, or their codes.
 const MAX_LENGTH: f64 = 1e18;
+
+/// A short vector stays on the stack, since a search measures some twenty.
+type Components<T> = SmallVec<[T; 128]>;
 
 /// Why a vector was turned down, in words meant for whoever sent it.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -80,14 +84,29 @@ impl Space {
 
     /// The components of a stored vector.
     pub fn load(&self, stored: &[u8]) -> Vec<f32> {
+        self.components(stored).into_vec()
+    }
+
+    fn components(&self, stored: &[u8]) -> Components<f32> {
         assert_eq!(stored.len(), self.schema.vector_bytes());
+        let mut vector: Components<f32> = smallvec![0.0; self.schema.dim];
         match self.schema.datatype {
-            Datatype::F32 => stored.as_chunks().0.iter().map(|&x| f32::from_le_bytes(x)).collect(),
+            Datatype::F32 => {
+                vector
+                    .iter_mut()
+                    .zip(stored.as_chunks().0)
+                    .for_each(|(x, &bytes)| *x = f32::from_le_bytes(bytes));
+            }
             Datatype::F16 => {
-                let halves = stored.as_chunks().0.iter().map(|&x| f16::from_le_bytes(x));
-                halves.collect::<Vec<_>>().to_f32_vec()
+                let mut halves: Components<f16> = smallvec![f16::ZERO; self.schema.dim];
+                halves
+                    .iter_mut()
+                    .zip(stored.as_chunks().0)
+                    .for_each(|(x, &bytes)| *x = f16::from_le_bytes(bytes));
+                halves.convert_to_f32_slice(&mut vector);
             }
         }
+        vector
     }
 
     /// The point of a checked vector or query.
@@ -108,10 +127,10 @@ impl Space {
 
     /// The exact distance, in the collection's metric, from a checked query to a stored vector.
     pub fn distance(&self, query: &[f32], stored: &[u8]) -> f32 {
-        let vector = self.load(stored);
-        let dot = || precise_sum(query, &vector, |a, b| a * b);
+        let vector = self.components(stored);
+        let dot = || precise_dot(query, &vector);
         let distance = match self.schema.metric {
-            Metric::L2 => precise_sum(query, &vector, |a, b| (a - b) * (a - b)),
+            Metric::L2 => precise_squared_distance(query, &vector),
             Metric::Cosine => (1.0 - dot() / (length(query) * length(&vector))).clamp(0.0, 2.0),
             Metric::Dot => -dot(),
         };
@@ -148,7 +167,7 @@ impl Space {
 }
 
 fn length(vector: &[f32]) -> f64 {
-    precise_sum(vector, vector, |a, b| a * b).sqrt()
+    precise_dot(vector, vector).sqrt()
 }
 
 /// A short hash that equal points share. It finds an exact match where codes are too coarse to.

@@ -102,19 +102,28 @@ impl Router {
     pub fn nearest(&self, scoring: Scoring, point: &[f32], count: usize) -> Vec<(CellId, f32)> {
         let mut groups = Shortlist::new(GROUPS_SCANNED);
         for (number, score) in (0..).zip(self.group_centroids.scores(scoring, point)) {
-            if !self.groups[number as usize].cells.is_empty() {
-                groups.offer(number, score);
+            if groups.would_take(score) && !self.groups[number as usize].cells.is_empty() {
+                groups.admit(number, score);
             }
         }
         let mut cells = Shortlist::new(count.max(CONTENDERS).min(self.cell_count()));
         let (mut scorer, mut estimates) = (Scorer::default(), Vec::with_capacity(256));
+        let anchor =
+            |number: u32| &self.centroids.of_groups[number as usize * self.dim()..][..self.dim()];
+        for &(number, _) in &groups.best {
+            let Group { cells, codes } = &self.groups[number as usize];
+            prefetch(anchor(number));
+            prefetch(&cells[..]);
+            prefetch(&codes[..]);
+        }
         for (number, _) in groups.best {
             let group = &self.groups[number as usize];
-            let anchor = &self.centroids.of_groups[number as usize * self.dim()..][..self.dim()];
-            scorer.prepare(scoring, point, anchor);
+            scorer.prepare(scoring, point, anchor(number));
             scorer.scan(&group.codes, code_bytes(self.dim()), &mut estimates);
-            for (cell, estimate) in group.cells.iter().zip(estimates.drain(..)) {
-                cells.offer(cell.0, estimate);
+            for (cell, &estimate) in group.cells.iter().zip(&estimates) {
+                if cells.would_take(estimate) {
+                    cells.admit(cell.0, estimate);
+                }
             }
         }
 
@@ -166,10 +175,8 @@ impl Shortlist {
     }
 
     #[inline]
-    fn offer(&mut self, item: u32, score: f32) {
-        if score < self.bound || self.best.len() < self.capacity {
-            self.admit(item, score);
-        }
+    fn would_take(&self, score: f32) -> bool {
+        score < self.bound || self.best.len() < self.capacity
     }
 
     fn admit(&mut self, item: u32, score: f32) {

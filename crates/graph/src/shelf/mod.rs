@@ -123,19 +123,22 @@ fn lines_for(bytes: usize) -> usize {
     bytes.div_ceil(LINE_BYTES)
 }
 
+/// A walk meets hundreds of shelves and expands vertices on few. So what scoring needs comes first,
+/// in one cache line, and what expanding needs is in the next.
 #[derive(Clone, Debug)]
-#[repr(align(64))]
+#[repr(C, align(64))]
 pub struct Shelf {
-    id: ShelfId,
     anchor: Aligned<f32>,
-    max_degree: usize,
-    row_bytes: usize,
     rows: Vec<CacheLine>,
-    fingerprints: Vec<u16>,
+    row_bytes: usize,
+    slots: usize,
     /// For each slot, its degree in one byte and then room for `max_degree` edges.
     lists: Vec<CacheLine>,
+    max_degree: usize,
     /// The shelves that edges point into.
     palette: Aligned<ShelfId>,
+    id: ShelfId,
+    fingerprints: Vec<u16>,
     // The rest is derived from the rows. The lists are sorted.
     fresh: Vec<u16>,
     free: Vec<u16>,
@@ -151,6 +154,7 @@ impl Shelf {
             anchor: Aligned::from_slice(LINE_BYTES, &anchor),
             max_degree,
             rows: Vec::new(),
+            slots: 0,
             fingerprints: Vec::new(),
             lists: Vec::new(),
             palette: Aligned::new(LINE_BYTES),
@@ -179,7 +183,7 @@ impl Shelf {
     /// How many slots there are, free ones included. Every method panics at an index beyond them.
     #[inline]
     pub fn slots(&self) -> usize {
-        self.fingerprints.len()
+        self.slots
     }
 
     pub fn counts(&self) -> Counts {
@@ -206,6 +210,12 @@ impl Shelf {
     #[inline]
     pub fn code(&self, index: usize) -> &[u8] {
         &self.row(index)[CODE_AT..]
+    }
+
+    /// Starts to load what [`Self::anchor`], [`Self::slots`] and [`Self::code`] read of the shelf itself.
+    #[inline]
+    pub fn prefetch_header(&self) {
+        prefetch(&self.slots);
     }
 
     /// Starts to load the vertex's code, state and place.
@@ -348,6 +358,7 @@ impl Shelf {
     }
 
     fn resize(&mut self, slots: usize) {
+        self.slots = slots;
         self.rows.resize(lines_for(slots * self.row_bytes), CacheLine::new_zeroed());
         self.fingerprints.resize(slots, 0);
         self.lists.resize(lines_for(slots * self.list_bytes()), CacheLine::new_zeroed());
@@ -360,8 +371,9 @@ impl Shelf {
 
     #[inline]
     fn row(&self, index: usize) -> &[u8] {
-        assert!(index < self.slots());
-        &self.rows.as_bytes()[index * self.row_bytes..][..self.row_bytes]
+        assert!(index < self.slots);
+        let start = index * self.row_bytes;
+        &self.rows.as_bytes()[start..start + self.row_bytes]
     }
 
     fn row_mut(&mut self, index: usize) -> &mut [u8] {

@@ -1,0 +1,240 @@
+//! The integer dot product of a code's levels with a query's weights, for each kind of CPU.
+//!
+//! At a hundred dimensions the product itself is a few instructions, and a call, a loop or a sum
+//! across a register would each cost as much. So the caller's own loop is compiled once for each
+//! CPU and for each short length, and eight products are summed together.
+
+#![allow(unsafe_code)]
+
+/// How many products are taken at once.
+pub(crate) const TOGETHER: usize = 8;
+
+/// Packed 4-bit levels, and their 8-bit weights: one for each low half, then one for each high half.
+type Pair<'a> = (&'a [u8], &'a [i8]);
+
+/// Takes products of one length. It exists only if the CPU has its instructions.
+#[derive(Clone, Copy)]
+pub(crate) struct Kernel {
+    instructions: Instructions,
+    bytes: usize,
+}
+
+#[derive(Clone, Copy)]
+enum Instructions {
+    Portable,
+    #[cfg(target_arch = "x86_64")]
+    Avx2,
+    #[cfg(target_arch = "x86_64")]
+    Avx512,
+}
+
+/// Runs `work`, which should be `#[inline(always)]`, with the best kernel for `bytes` of levels.
+#[inline(always)]
+pub(crate) fn with_kernel(bytes: usize, work: impl FnOnce(Kernel)) {
+    assert!(bytes.is_multiple_of(16));
+    #[cfg(target_arch = "x86_64")]
+    {
+        #[target_feature(enable = "avx512bw,avx512vnni")]
+        fn avx512(bytes: usize, work: impl FnOnce(Kernel)) {
+            with_known_length(Instructions::Avx512, bytes, work);
+        }
+        #[target_feature(enable = "avx2")]
+        fn avx2(bytes: usize, work: impl FnOnce(Kernel)) {
+            with_known_length(Instructions::Avx2, bytes, work);
+        }
+
+        if is_x86_feature_detected!("avx512bw") && is_x86_feature_detected!("avx512vnni") {
+            // SAFETY: the CPU has the features.
+            return unsafe { avx512(bytes, work) };
+        }
+        if is_x86_feature_detected!("avx2") {
+            // SAFETY: the CPU has the feature.
+            return unsafe { avx2(bytes, work) };
+        }
+    }
+    work(Kernel { instructions: Instructions::Portable, bytes });
+}
+
+/// Lets the compiler see the length, up to 128 dimensions.
+#[cfg(target_arch = "x86_64")]
+#[inline(always)]
+fn with_known_length(instructions: Instructions, bytes: usize, work: impl FnOnce(Kernel)) {
+    match bytes {
+        32 => work(Kernel { instructions, bytes: 32 }),
+        48 => work(Kernel { instructions, bytes: 48 }),
+        64 => work(Kernel { instructions, bytes: 64 }),
+        _ => work(Kernel { instructions, bytes }),
+    }
+}
+
+impl Kernel {
+    /// How many bytes of levels it takes.
+    #[inline(always)]
+    pub fn bytes(self) -> usize {
+        self.bytes
+    }
+
+    /// The products of the first [`TOGETHER`] pairs.
+    #[inline(always)]
+    pub fn weigh<'a>(self, pair: impl Fn(usize) -> Pair<'a>) -> [i32; TOGETHER] {
+        let pairs = [pair(0), pair(1), pair(2), pair(3), pair(4), pair(5), pair(6), pair(7)];
+        for (levels, weights) in pairs {
+            assert!(levels.len() == self.bytes && weights.len() == 2 * self.bytes);
+        }
+        match self.instructions {
+            Instructions::Portable => pairs.map(weigh_portable),
+            // SAFETY: the CPU has the instructions, and the lengths have been checked.
+            #[cfg(target_arch = "x86_64")]
+            Instructions::Avx2 => unsafe { x86::weigh_avx2(pairs, self.bytes) },
+            // SAFETY: likewise.
+            #[cfg(target_arch = "x86_64")]
+            Instructions::Avx512 => unsafe { x86::weigh_avx512(pairs, self.bytes) },
+        }
+    }
+}
+
+fn weigh_portable((levels, weights): Pair) -> i32 {
+    let (low, high) = weights.split_at(levels.len());
+    let term = |((&byte, &low), &high): ((&u8, &i8), &i8)| {
+        i32::from(i16::from(byte & 15) * i16::from(low) + i16::from(byte >> 4) * i16::from(high))
+    };
+    levels.iter().zip(low).zip(high).map(term).sum()
+}
+
+/// # Safety
+/// For either function, the CPU has its instructions, `bytes` is a multiple of 16, and each pair
+/// has that many bytes of levels and twice as many weights.
+#[cfg(target_arch = "x86_64")]
+mod x86 {
+    use std::arch::x86_64::*;
+
+    use zerocopy::transmute;
+
+    use super::{Pair, TOGETHER};
+
+    /// A product is at most 15 × 128, and a 16-bit lane gains four for every 16 bytes of levels.
+    const BYTES_BEFORE_OVERFLOW: usize = 64;
+
+    #[inline(always)]
+    pub unsafe fn weigh_avx512(pairs: [Pair; TOGETHER], bytes: usize) -> [i32; TOGETHER] {
+        // SAFETY: the mask keeps each load to the `end` bytes that lie before its end.
+        unsafe {
+            let nibble = _mm512_set1_epi8(15);
+            let mut totals = [_mm512_setzero_si512(); TOGETHER];
+            // From the end, where a row meets a cache line's. A load that reached into the next line
+            // would wait for it, even with that part masked off.
+            let mut end = bytes;
+            while end > 0 {
+                let mask = u64::MAX << (64 - end.min(64));
+                let load =
+                    |from: *const i8| _mm512_maskz_loadu_epi8(mask, from.add(end).wrapping_sub(64));
+                for (i, total) in totals.iter_mut().enumerate() {
+                    let (packed, weights) = (load(pairs[i].0.as_ptr().cast()), pairs[i].1.as_ptr());
+                    let low = _mm512_and_si512(packed, nibble);
+                    let high = _mm512_and_si512(_mm512_srli_epi16::<4>(packed), nibble);
+                    *total = _mm512_dpbusd_epi32(*total, low, load(weights));
+                    *total = _mm512_dpbusd_epi32(*total, high, load(weights.add(bytes)));
+                }
+                end = end.saturating_sub(64);
+            }
+            // Each round halves the registers, and leaves every product half as many lanes.
+            for i in 0..4 {
+                let (a, b) = (totals[2 * i], totals[2 * i + 1]);
+                totals[i] =
+                    _mm512_add_epi32(_mm512_unpacklo_epi32(a, b), _mm512_unpackhi_epi32(a, b));
+            }
+            for i in 0..2 {
+                let (a, b) = (totals[2 * i], totals[2 * i + 1]);
+                totals[i] =
+                    _mm512_add_epi32(_mm512_unpacklo_epi64(a, b), _mm512_unpackhi_epi64(a, b));
+            }
+            let [a, b, ..] = totals;
+            let halves = _mm512_add_epi32(
+                _mm512_shuffle_i32x4::<0x88>(a, b),
+                _mm512_shuffle_i32x4::<0xdd>(a, b),
+            );
+            let sums = _mm512_add_epi32(
+                _mm512_shuffle_i32x4::<0x88>(halves, halves),
+                _mm512_shuffle_i32x4::<0xdd>(halves, halves),
+            );
+            transmute!(_mm512_castsi512_si256(sums))
+        }
+    }
+
+    /// Each register works on two products, one in either half.
+    #[inline(always)]
+    pub unsafe fn weigh_avx2(pairs: [Pair; TOGETHER], bytes: usize) -> [i32; TOGETHER] {
+        // SAFETY: every load is of 16 bytes, from a multiple of 16 that is below `bytes`.
+        unsafe {
+            let (nibble, one) = (_mm256_set1_epi8(15), _mm256_set1_epi16(1));
+            let mut totals = [_mm256_setzero_si256(); 4];
+            for (i, total) in totals.iter_mut().enumerate() {
+                let ((levels, weights), (more_levels, more_weights)) = (pairs[i], pairs[i + 4]);
+                let mut at = 0;
+                while at < bytes {
+                    let end = bytes.min(at + BYTES_BEFORE_OVERFLOW);
+                    let mut sum = _mm256_setzero_si256();
+                    while at < end {
+                        let (first, second) =
+                            (weights.as_ptr().add(at), more_weights.as_ptr().add(at));
+                        let low_weights = _mm256_loadu2_m128i(second.cast(), first.cast());
+                        let high_weights =
+                            _mm256_loadu2_m128i(second.add(bytes).cast(), first.add(bytes).cast());
+                        let packed = _mm256_loadu2_m128i(
+                            more_levels.as_ptr().add(at).cast(),
+                            levels.as_ptr().add(at).cast(),
+                        );
+                        let low = _mm256_and_si256(packed, nibble);
+                        let high = _mm256_and_si256(_mm256_srli_epi16::<4>(packed), nibble);
+                        sum = _mm256_add_epi16(sum, _mm256_maddubs_epi16(low, low_weights));
+                        sum = _mm256_add_epi16(sum, _mm256_maddubs_epi16(high, high_weights));
+                        at += 16;
+                    }
+                    *total = _mm256_add_epi32(*total, _mm256_madd_epi16(sum, one));
+                }
+            }
+            let [a, b, c, d] = totals;
+            transmute!(_mm256_hadd_epi32(_mm256_hadd_epi32(a, b), _mm256_hadd_epi32(c, d)))
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// The products by each kernel that this CPU can run, the portable one first.
+    fn by_each_kernel(pairs: &[(Vec<u8>, Vec<i8>)]) -> Vec<[i32; TOGETHER]> {
+        let (bytes, pair) = (pairs[0].0.len(), |i: usize| (&pairs[i].0[..], &pairs[i].1[..]));
+        let mut sums = vec![Kernel { instructions: Instructions::Portable, bytes }.weigh(pair)];
+        with_kernel(bytes, |best| sums.push(best.weigh(pair)));
+        #[cfg(target_arch = "x86_64")]
+        if is_x86_feature_detected!("avx2") {
+            sums.push(Kernel { instructions: Instructions::Avx2, bytes }.weigh(pair));
+        }
+        sums
+    }
+
+    proptest! {
+        #[test]
+        fn the_kernels_agree_with_the_portable_one(
+            pairs in (1..20usize).prop_flat_map(|registers| {
+                let level = prop_oneof![any::<u8>(), Just(0xff)];
+                let weight = prop_oneof![any::<i8>(), Just(-128)];
+                vec((vec(level, 16 * registers), vec(weight, 32 * registers)), TOGETHER)
+            })
+        ) {
+            let sums = by_each_kernel(&pairs);
+            prop_assert!(sums.iter().all(|other| *other == sums[0]), "{sums:?}");
+        }
+    }
+
+    #[test]
+    fn the_largest_products_do_not_overflow() {
+        let sums = by_each_kernel(&vec![(vec![0xff; 2048], vec![-128; 4096]); TOGETHER]);
+        assert!(sums.as_flattened().iter().all(|&sum| sum == -128 * 15 * 4096), "{sums:?}");
+    }
+}

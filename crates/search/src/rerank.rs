@@ -1,5 +1,6 @@
 //! Turning estimates into hits. Every hit costs a read, and reads are what a server runs out of
-//! first, so a record is read only if it is likely enough to be among the results.
+//! first, so a record is read only if it is likely enough to be among the results. One that is cached
+//! costs less than a step of the walk, and is looked at on a far smaller chance.
 
 use trellis_store::{Located, Record, RecordHandle};
 use trellis_types::PartitionId;
@@ -11,6 +12,8 @@ use crate::request::Hit;
 
 /// The k-th exact distance is not known when the shortlist is drawn up, so that casts wider.
 const SHORTLIST_SIGMAS: f32 = 3.0;
+/// The doubt for which a cached record is looked at. Beyond this there is next to nothing to find.
+const CACHED_SIGMAS: f32 = 2.0;
 
 /// How far beyond the k-th distance an estimate may lie and still be worth a read. A read costs
 /// about half of what a hand-off does, so it is made for half of the gain.
@@ -60,7 +63,8 @@ impl Shortlist {
     /// The records to read next, together. None are left when the ranking is settled.
     ///
     /// First come those whose estimates put them among the results. Once those are exact, so is
-    /// the distance to beat, and the second round is of those that still might beat it.
+    /// the distance to beat, and the second round is of those that still might beat it. Cached
+    /// records go with the first round, which they may spare some of the second.
     pub fn next_round(&mut self, baton: &Baton, space: &Space) -> Vec<(PartitionId, RecordHandle)> {
         let hits = &baton.findings.hits;
         let exact = |rank: usize| hits.get(rank).map(|found| space.to_score(found.hit.distance));
@@ -69,22 +73,29 @@ impl Shortlist {
         if to_beat == 0.0 && space.scoring() == Scoring::L2 && baton.inquiry.is_none() {
             return Vec::new();
         }
-        let read = |contender: Contender| (contender.partition, contender.record);
+        let (mut likely, mut to_beat) = (0, to_beat);
         if !std::mem::replace(&mut self.begun, true) {
             // With i contenders ahead of it, one is a result if it beats the (k - i)-th hit.
             let is_likely = |&(i, contender): &(usize, &Contender)| {
                 exact(baton.k - 1 - i).is_none_or(|hit| contender.score < hit)
             };
-            let best = self.contenders.iter().take(baton.k);
-            let likely = best.enumerate().take_while(is_likely).count();
-            if likely > 0 {
-                return self.contenders.drain(..likely).map(read).collect();
+            likely = self.contenders.iter().take(baton.k).enumerate().take_while(is_likely).count();
+            if let Some(last) = self.contenders[..likely].last() {
+                to_beat = last.score;
             }
         }
-        let in_doubt = |contender: &mut Contender| {
-            contender.score - baton.doubt_sigmas * contender.sigma < to_beat
+        // A calibration must hold for a cold cache, so its searches take no gifts from a warm one.
+        let takes_cached = baton.ignore.is_none();
+        let mut rank = 0;
+        let is_wanted = |contender: &mut Contender| {
+            let is_within = |sigmas: f32| contender.score - sigmas * contender.sigma < to_beat;
+            rank += 1;
+            rank <= likely
+                || likely == 0 && is_within(baton.doubt_sigmas)
+                || takes_cached && is_within(CACHED_SIGMAS) && contender.record.is_cached()
         };
-        self.contenders.extract_if(.., in_doubt).map(read).collect()
+        let wanted = self.contenders.extract_if(.., is_wanted);
+        wanted.map(|contender| (contender.partition, contender.record)).collect()
     }
 }
 

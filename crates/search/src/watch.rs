@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use trellis_types::{Moment, Tuning};
 
-use crate::request::{Answer, Hit, Request};
+use crate::request::{Answer, Hit, Request, Trace};
 use crate::view::Collection;
 
 /// A trial costs about five searches, so at most one search in this many has one, and few a second.
@@ -28,6 +28,13 @@ const MISSES_AIMED_AT: f32 = 0.68;
 const TRIALS_PER_FOLD: RangeInclusive<u32> = 150..=600;
 /// Little is taken off, because the next minute's queries may be harder than the last one's.
 const EFFORTS: RangeInclusive<f32> = 0.7..=8.0;
+/// Where every record is cached, reranking misses nothing, and the same recall takes this much less
+/// of a walk (journal/reranking.md). The least effort is lower by up to that share.
+const SAVED_BY_CACHE: f32 = 0.3;
+/// The cache's share of the records is a mean over about this many trials.
+const TRIALS_OF_CACHE: f32 = 20.0;
+/// Lowering the effort never makes the beam narrower than this.
+const NARROWEST_BEAM: f32 = 22.0;
 /// The recall that is reported is a mean over about this many trials, once there have been a few.
 const TRIALS_REMEMBERED: u32 = 300;
 const TRIALS_TO_REPORT: u32 = 20;
@@ -40,12 +47,14 @@ pub struct RecallWatch {
     next_trial: Moment,
     trials: u32,
     recall: f32,
+    /// The share of their records that searches have lately found in the cache.
+    cached: f32,
 }
 
 impl Default for RecallWatch {
     fn default() -> Self {
-        let (tuning, searches_since_trial, next_trial, trials, recall) = Default::default();
-        Self { effort: 1.0, tuning, searches_since_trial, next_trial, trials, recall }
+        let (tuning, searches_since_trial, next_trial, trials, recall, cached) = Default::default();
+        Self { effort: 1.0, tuning, searches_since_trial, next_trial, trials, recall, cached }
     }
 }
 
@@ -64,7 +73,9 @@ impl RecallWatch {
         if std::mem::replace(&mut self.tuning, collection.tuning) != collection.tuning {
             self.effort = self.effort.max(1.0);
         }
-        let tuning = self.tuning.scaled(self.effort);
+        // What the cache saves is taken from the walk alone, and not from hand-offs.
+        let min_gain = self.tuning.scaled(self.effort.max(*EFFORTS.start())).min_gain;
+        let tuning = Tuning { min_gain, ..self.tuning.scaled(self.effort) };
         request.tuning = Some(tuning);
 
         self.searches_since_trial = self.searches_since_trial.saturating_add(1);
@@ -90,7 +101,15 @@ impl RecallWatch {
         let misses = (1.0 - recall) / (1.0 - collection.target_recall).max(1e-3);
         let per_fold = self.trials.clamp(*TRIALS_PER_FOLD.start(), *TRIALS_PER_FOLD.end());
         let effort = self.effort * ((misses - MISSES_AIMED_AT) / per_fold as f32).exp();
-        self.effort = effort.clamp(*EFFORTS.start(), *EFFORTS.end());
+        let Trace { reads, cache_hits, .. } = usual.trace;
+        let cached = cache_hits as f32 / (reads as f32 + cache_hits as f32).max(1.0);
+        self.cached += (cached - self.cached) / TRIALS_OF_CACHE;
+        self.effort = effort.clamp(self.least_effort(), *EFFORTS.end());
+    }
+
+    fn least_effort(&self) -> f32 {
+        let with_cache = EFFORTS.start() * (1.0 - SAVED_BY_CACHE * self.cached);
+        with_cache.max(NARROWEST_BEAM / self.tuning.beam as f32).min(*EFFORTS.start())
     }
 
     /// The recall of recent trials, against the thorough searches.

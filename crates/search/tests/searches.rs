@@ -10,7 +10,7 @@ use trellis_build::{BuiltCollection, Options, Plan, build_in_process};
 use trellis_graph::{Graph, Router, State};
 use trellis_search::{Answer, Former, RecallWatch, Request, SearchError, WiringRequest};
 use trellis_standin::{DIM, Standin, Stream, exact_neighbours};
-use trellis_store::{Forward, Index, Provisional, SharedIndex};
+use trellis_store::{BlockCache, Forward, Index, Located, Provisional, Reader, SharedIndex};
 use trellis_types::{
     Address, CellId, Datatype, Metric, Moment, PartitionId, Phase, Schema, ServerId, Stage, Tuning,
 };
@@ -426,6 +426,58 @@ fn wiring_brings_back_near_points_from_several_partitions_but_not_the_vertex_its
     let nearest = exact_neighbours(Metric::L2, DIM, &BASE, query, 1)[0][0].distance;
     let found = trellis_vector::squared_distance(&neighbours[0].point, &point);
     assert!((found / nearest - 1.0).abs() < 0.1, "{found} against {nearest}");
+}
+
+/// Puts all of the rig's records in a cache.
+fn cache_records(rig: &Rig) -> Arc<BlockCache> {
+    let cache = Arc::new(BlockCache::new(64 << 20));
+    cache.set_budget(64 << 20);
+    // It preloads only segments that it has met.
+    let mut reader = Reader::with_threads(cache.clone(), 8).unwrap();
+    for placement in &rig.layout.partitions {
+        let index = replicas(rig, placement.id).next().unwrap().read();
+        let first = index.graph.addresses(State::Wired).next().and_then(|at| index.locate(at));
+        if let Some(Located::Disk(record)) = first {
+            reader.request(record, ());
+        }
+    }
+    reader.submit();
+    while reader.pending() > 0 {
+        reader.complete(|(), record| assert!(record.is_ok()));
+    }
+    while cache.preload() {}
+    cache
+}
+
+#[test]
+fn cached_records_are_looked_at_on_a_smaller_chance_but_not_by_a_calibration() {
+    let thrifty = Tuning { min_gain: 0.6, familiar_distance: f32::MAX, ..Tuning::default() };
+    let answers = |rig: &mut Rig, ignore| {
+        let search =
+            |query| rig.search(Request { tuning: Some(thrifty), ignore, ..request(query, 10) });
+        queries().map(search).collect::<Result<Vec<_>, _>>().unwrap()
+    };
+    let mut rig = rig_of(&BUILT);
+    let cold = recall(&answers(&mut rig, None), 10);
+    let _cache = cache_records(&rig);
+    let warm = recall(&answers(&mut rig, None), 10);
+    assert!(warm > cold + 0.005, "{warm} against {cold}");
+    let nowhere = Address { cell: CellId(u32::MAX), slot: 0 };
+    assert_eq!(recall(&answers(&mut rig, Some(nowhere)), 10), cold);
+}
+
+#[test]
+fn a_watch_goes_lower_only_while_records_come_from_the_cache() {
+    let mut rig = rig_of(&BUILT);
+    let collection = rig.views[&ServerId(1)].collections[&COLLECTION].clone();
+    let mut perfect = rig.search(request(&QUERIES[..DIM], 10)).unwrap();
+    let mut watch = RecallWatch::default();
+    watch.tune(&mut request(&QUERIES[..DIM], 10), &collection, rig.now);
+    for (reads, cache_hits, least) in [(12, 0, 0.7), (0, 12, 0.49), (12, 0, 0.7)] {
+        (perfect.trace.reads, perfect.trace.cache_hits) = (reads, cache_hits);
+        (0..500).for_each(|_| watch.record(&perfect, &perfect, &collection));
+        assert!((watch.effort() - least).abs() < 0.01, "{} for {least}", watch.effort());
+    }
 }
 
 /// Has a watch try all of the queries `rounds` times, and returns the recall of each round.

@@ -58,6 +58,10 @@ impl Slots {
         Self { pages, is_known: AtomicBool::new(false) }
     }
 
+    pub fn is_cached(&self, page: usize) -> bool {
+        self.pages[page].frame().is_some()
+    }
+
     /// Starts to load a slot that is about to be looked up.
     pub fn prefetch(&self, page: usize) {
         self.pages.get(page).into_iter().for_each(trellis_vector::prefetch);

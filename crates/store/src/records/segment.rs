@@ -104,6 +104,11 @@ impl RecordHandle {
         Ok(())
     }
 
+    /// Whether the record could be had just now without reading the disk.
+    pub fn is_cached(&self) -> bool {
+        self.segment.slots.is_cached(self.bytes_in_file().start / PAGE_BYTES)
+    }
+
     pub fn blob(&self) -> &BlobId {
         self.segment.blob.id()
     }

@@ -1,6 +1,7 @@
 //! Deciding where back-edges go. An insert offers 21, and each has to be measured against the edges
 //! that are already there. The leader does that once, while searches run, and replicas only splice.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use trellis_types::Moment;
@@ -12,19 +13,22 @@ use crate::state::{Command, State};
 /// Planning this many takes about a millisecond, in which no write is attended to.
 const MAX_BATCH: usize = 256;
 const MIN_BATCH: usize = 48;
+/// With one batch for each round of the log, a partition could wire only a dozen vertices a round.
+const MAX_UNDER_WAY: usize = 6;
 /// How long fewer than that wait for company.
 const LINGER: Duration = Duration::from_millis(30);
 
 #[derive(Default)]
 pub(super) struct Linking {
-    /// A command names no offers but takes the first few, so only one may be under way.
-    is_under_way: bool,
+    /// A command names no offers but takes the first few. These are how many each will take that
+    /// has not been applied yet.
+    under_way: VecDeque<usize>,
     due: Option<Moment>,
 }
 
 impl Linking {
     pub fn handle_linked(&mut self) {
-        self.is_under_way = false;
+        self.under_way.pop_front();
     }
 
     pub fn poll(&mut self, cx: &mut Context, state: &State, proposals: &mut Proposals) {
@@ -36,19 +40,23 @@ impl Linking {
     }
 
     fn plan(&mut self, cx: &mut Context, state: &State, proposals: &mut Proposals) {
-        let offers = &state.ledger.offers;
-        if self.is_under_way || offers.is_empty() {
+        let offers = state.ledger.offers.iter().skip(self.under_way.iter().sum());
+        // A plan cannot see those ahead of it, so only a full one goes before they are applied.
+        let fewest = if self.under_way.is_empty() { 1 } else { MAX_BATCH };
+        if offers.len() < fewest || self.under_way.len() >= MAX_UNDER_WAY {
             return;
         }
         if offers.len() < MIN_BATCH && !cx.due(*self.due.get_or_insert(cx.now + LINGER)) {
             return;
         }
         let index = state.index.read();
-        let batch = offers.iter().take(MAX_BATCH);
+        let batch = offers.take(MAX_BATCH);
+        self.under_way.push_back(batch.len());
         batch.clone().flatten().for_each(|offer| index.graph.prefetch_link(offer.from));
         let plan =
             batch.map(|offer| offer.and_then(|offer| index.graph.plan_link(offer.from, offer.to)));
         proposals.push_lazily(Command::Link(plan.collect()), cx.now);
-        (self.is_under_way, self.due) = (true, None);
+        self.due = None;
+        cx.resume_soon();
     }
 }

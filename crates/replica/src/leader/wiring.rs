@@ -15,12 +15,12 @@ use crate::state::{Command, Sighting, State};
 
 /// A server has about this many searches out at once. Its leaders share them by their backlogs,
 /// because writers wait for the partition that is furthest behind.
-const MAX_SEARCHES: usize = 64;
+const MAX_SEARCHES: usize = 192;
 const MIN_SEARCHES: usize = 4;
 /// How many vertices may be between the start of their search and their `Wire` command's effect.
-const MAX_UNDER_WAY: usize = 256;
+const MAX_UNDER_WAY: usize = 512;
 /// Wiring must not outrun its back-edges, or it would search a graph that lacks them.
-const MAX_WAITING_OFFERS: usize = 1024;
+const MAX_WAITING_OFFERS: usize = 2048;
 /// A search that finds nothing has probably been shed. It is repeated after a pause, but only so
 /// many times, because the vertex may really be alone.
 const FRUITLESS_PAUSE: Duration = Duration::from_millis(100);
@@ -103,7 +103,7 @@ impl Wiring {
         });
         proposals.push_lazily(Command::Wire { vertex, edges: edges.collect() }, cx.now);
         self.proposed.insert(vertex);
-        if self.proposed.len() >= MAX_UNDER_WAY / 8 {
+        if self.proposed.len() >= MAX_UNDER_WAY / 16 {
             proposals.hurry();
         }
     }

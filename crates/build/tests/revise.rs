@@ -19,15 +19,15 @@ impl Collection {
         let placement = vec![(0..3).map(ServerId).collect()];
         let plan = Plan { router: Arc::new(Router::single(DIM)), owners: vec![0], placement };
         let mut collection = Self { plan, points: Vec::new() };
-        (0..regions).for_each(|region| collection.add(region));
+        (0..regions).for_each(|region| collection.add(region, 1000));
         collection.revise();
         collection
     }
 
-    fn add(&mut self, region: usize) {
+    fn add(&mut self, region: usize, rows: u64) {
         let standin = Standin::new(1);
         self.points
-            .extend((0..1000).flat_map(|row| standin.row_in_region(Stream::BASE, row, region)));
+            .extend((0..rows).flat_map(|row| standin.row_in_region(Stream::BASE, row, region)));
     }
 
     fn homes(&self) -> Vec<CellId> {
@@ -74,8 +74,7 @@ fn one_cell_becomes_as_many_as_an_import_would_make_spread_over_all_servers() {
 #[test]
 fn a_new_region_gets_cells_of_its_own_while_most_rows_stay_where_they_are() {
     let mut collection = Collection::grown_from_empty(6);
-    collection.add(6);
-    collection.add(7);
+    collection.add(6, 2000);
     assert!(collection.has_drifted());
     let moved = collection.revise();
     assert!(moved < 0.45, "{moved} of the rows moved");

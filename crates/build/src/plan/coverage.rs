@@ -3,8 +3,10 @@
 use super::neighbourhood::{Share, WHOLE};
 
 const MAX_BONUS: f32 = u8::MAX as f32 - WHOLE;
-/// How far one adjustment moves the bonus of a server that is the best for no query.
-const BONUS_STEP: f32 = 6.0;
+/// A server that is the best for no query gets this bonus at once, and the second amount bit by
+/// bit over all of the adjustments. With the second alone, the placement overshoots and swings.
+const PROMPT_BONUS: f32 = 20.0;
+const ACCRUING_BONUS: f32 = 150.0;
 
 /// Rows are padded to a multiple of this many servers, so that their maxima take whole registers.
 const LANES: usize = 16;
@@ -17,6 +19,7 @@ pub struct Coverage {
     best: Vec<u8>,
     /// What is added to each server's holdings. See [`Self::favour_the_idle`].
     bonuses: Vec<u8>,
+    accrued: Vec<f32>,
 }
 
 /// The servers that lose some shares, and those that gain them. None does both.
@@ -35,6 +38,7 @@ impl Coverage {
             stride,
             best: vec![0; queries],
             bonuses: vec![0; servers],
+            accrued: vec![0.0; servers],
         }
     }
 
@@ -68,7 +72,8 @@ impl Coverage {
     ///
     /// Otherwise some servers get the dense cores of the data and all of its searches, and others
     /// only fringes. With a bonus, a server is worth improving for queries that it does not yet win.
-    pub fn favour_the_idle(&mut self) {
+    /// It is to be called `adjustments` times, as the placement takes shape.
+    pub fn favour_the_idle(&mut self, adjustments: usize) {
         let servers = self.bonuses.len();
         let mut loads = vec![0.0; servers];
         for query in 0..self.best.len() {
@@ -78,8 +83,11 @@ impl Coverage {
             let share = servers as f32 / (winners().count() * self.best.len()) as f32;
             winners().for_each(|(server, _)| loads[server] += share);
         }
-        let wish = |(&bonus, load): (&u8, &f32)| f32::from(bonus) + BONUS_STEP * (1.0 - load);
-        let wishes: Vec<f32> = self.bonuses.iter().zip(&loads).map(wish).collect();
+        let wish = |(accrued, load): (&mut f32, &f32)| {
+            *accrued += ACCRUING_BONUS / adjustments as f32 * (1.0 - load);
+            *accrued + PROMPT_BONUS * (1.0 - load)
+        };
+        let wishes: Vec<f32> = self.accrued.iter_mut().zip(&loads).map(wish).collect();
         let least = wishes.iter().copied().fold(f32::MAX, f32::min);
         let bonuses: Vec<u8> =
             wishes.iter().map(|wish| (wish - least).round().min(MAX_BONUS) as u8).collect();

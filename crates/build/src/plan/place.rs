@@ -71,7 +71,7 @@ pub fn anneal(
     let swaps = (SWAPS_PER_REPLICA * replicas * partitions).min(MAX_EFFORT / mean_shares);
     for swap in 0..swaps {
         if swap % (swaps / BONUS_ADJUSTMENTS) == 0 {
-            coverage.favour_the_idle();
+            coverage.favour_the_idle(BONUS_ADJUSTMENTS);
         }
         let [a, b] = [(); 2].map(|()| rng.random_range(0..partitions));
         let [i, j] = [(); 2].map(|()| rng.random_range(0..replicas));
@@ -117,7 +117,7 @@ pub fn regroup(
     for _ in 0..REGROUP_PASSES {
         for (cell, shares) in shares.iter().enumerate() {
             if cell % owners.len().div_ceil(ADJUSTMENTS_PER_PASS) == 0 {
-                coverage.favour_the_idle();
+                coverage.favour_the_idle(REGROUP_PASSES * ADJUSTMENTS_PER_PASS);
             }
             let from = owners[cell] as usize;
             fills[from] -= size(cell);

@@ -64,7 +64,7 @@ pub fn rebalance(
     for sweep in 0..SWEEPS {
         let cooled = sweep as f32 / (SWEEPS - 1) as f32;
         let temperature = FIRST_TEMPERATURE * (LAST_TEMPERATURE / FIRST_TEMPERATURE).powf(cooled);
-        coverage.favour_the_idle();
+        coverage.favour_the_idle(SWEEPS);
         for cell in (0..owners.len()).filter(|&cell| size(cell) > 0.0) {
             let (from, origin) = (&placement[owners[cell] as usize], origins.get(cell).copied());
             fills.add(owners[cell], -size(cell));

@@ -84,7 +84,9 @@ impl Prospects {
         appeal: impl Fn(ServerId) -> Option<f32>,
     ) -> Option<ServerId> {
         let merit = |&server| Some((server, self.gain_at(server) / self.total + appeal(server)?));
-        let best = servers.iter().filter_map(merit).max_by(|a, b| a.1.total_cmp(&b.1));
+        // Often all replicas hold all that there is to gain. The total's last digits then draw lots.
+        let (front, back) = servers.split_at(self.total.to_bits() as usize % servers.len().max(1));
+        let best = back.iter().chain(front).filter_map(merit).max_by(|a, b| a.1.total_cmp(&b.1));
         best.map(|(server, _)| server)
     }
 }

@@ -18,6 +18,9 @@ use crate::{Job, Message, Reply, RequestId, WiringTicket};
 /// Notes for one server are packed into messages of about this size.
 const MESSAGE_BYTES: usize = 256 << 10;
 
+/// How often leaders see to what no client waits for.
+pub(crate) const ROUND: Duration = Duration::from_millis(100);
+
 /// What the write path asks of the server around it.
 pub enum Output {
     /// Never to this server itself.
@@ -51,6 +54,7 @@ pub(crate) struct Context {
     /// The pace of all of this server's movers together, and when it next allows a move.
     pub move_interval: Duration,
     next_move: Moment,
+    next_round: Moment,
     notes: BTreeMap<ServerId, Vec<Note>>,
     outputs: Vec<Output>,
     next_number: u64,
@@ -69,6 +73,7 @@ impl Context {
             shipments: Vec::new(),
             move_interval: Duration::ZERO,
             next_move: Moment::ZERO,
+            next_round: Moment::ZERO,
             notes: BTreeMap::new(),
             outputs: Vec::new(),
             next_number: seed >> 1,
@@ -117,6 +122,16 @@ impl Context {
     pub fn due(&mut self, moment: Moment) -> bool {
         self.wake_at(moment);
         moment <= self.now
+    }
+
+    /// Whether a round has begun since `seen` was last given to this. All of a server's leaders
+    /// make theirs together, so it wakes once for them, and their mail shares packets.
+    pub fn is_new_round(&mut self, seen: &mut Moment) -> bool {
+        if self.now >= self.next_round {
+            self.next_round = self.now + ROUND;
+        }
+        self.wake_at(self.next_round);
+        std::mem::replace(seen, self.next_round) != self.next_round
     }
 
     /// Whether the pace allows a move. If not, there will be a turn when it does.

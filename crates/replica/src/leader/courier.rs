@@ -11,8 +11,6 @@ use crate::context::Context;
 use crate::message::{Note, Verdict};
 use crate::state::{Command, Letter, Outbox, Parcel, Receipt, State};
 
-/// Letters that no client waits for leave in rounds, which also notice what has been lost.
-const ROUND_INTERVAL: Duration = Duration::from_millis(100);
 /// Letters are sent again after this long without a receipt.
 const RESEND_AFTER: Duration = Duration::from_millis(500);
 /// Sooner if a client waits, since any change of leader can lose a parcel or its receipt.
@@ -46,7 +44,8 @@ pub(super) struct Courier {
     routes: BTreeMap<PartitionId, Route>,
     /// The destinations that may have urgent letters to send. Most turns concern very few.
     stirred: Vec<PartitionId>,
-    next_round: Moment,
+    /// Letters that no client waits for leave in rounds, which also notice what has been lost.
+    round: Moment,
     /// For each source, the number after the last letter that has been proposed.
     accepted: BTreeMap<PartitionId, u64>,
     owed: VecDeque<Owed>,
@@ -142,10 +141,8 @@ impl Courier {
             }
         }
         let outboxes = &state.ledger.mail.outboxes;
-        let is_round = cx.due(self.next_round);
+        let is_round = cx.is_new_round(&mut self.round);
         if is_round {
-            self.next_round = cx.now + ROUND_INTERVAL;
-            cx.wake_at(self.next_round);
             self.stirred.extend(outboxes.keys());
         }
         for to in self.stirred.drain(..) {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use trellis_types::Moment;
 
 use super::Proposals;
-use crate::context::Context;
+use crate::context::{Context, ROUND};
 use crate::state::{Command, State};
 
 /// A round begins when this share of the vertices are tombstones, and a sweep takes no longer than
@@ -22,12 +22,11 @@ const IDLE_SHELVES_PER_SECOND: f64 = 5.0;
 const MAX_SHELVES_PER_ENTRY: f64 = 12.0;
 /// What is too little to be worth a pass is done anyway after this long.
 const MOP_UP_AFTER: Duration = Duration::from_secs(120);
-const INTERVAL: Duration = Duration::from_millis(100);
 /// How long one request to hurry lasts.
 const HURRY: Duration = Duration::from_secs(1);
 
 pub(super) struct Upkeep {
-    next_visit: Moment,
+    visit: Moment,
     hurry_until: Moment,
     last_round: Moment,
     /// How many shelves may be swept, and the count of deletes when that was reckoned.
@@ -38,7 +37,7 @@ pub(super) struct Upkeep {
 impl Upkeep {
     pub fn new(state: &State, now: Moment) -> Self {
         Self {
-            next_visit: now,
+            visit: Moment::ZERO,
             hurry_until: Moment::ZERO,
             last_round: now,
             sweep_credit: 0.0,
@@ -60,12 +59,7 @@ impl Upkeep {
         if hurried && proposals.is_idle() {
             self.reclaim_now(state, proposals);
         }
-        if !cx.due(self.next_visit) {
-            return;
-        }
-        self.next_visit = cx.now + INTERVAL;
-        cx.wake_at(self.next_visit);
-        if !hurried && !proposals.is_backed_up() {
+        if cx.is_new_round(&mut self.visit) && !hurried && !proposals.is_backed_up() {
             self.reclaim_in_time(cx, state, proposals);
         }
     }
@@ -109,7 +103,7 @@ impl Upkeep {
             return;
         }
         let for_deletes = graph.all_shelves().count() as f64 * deleted as f64 / round_slots;
-        self.sweep_credit += for_deletes.max(IDLE_SHELVES_PER_SECOND * INTERVAL.as_secs_f64());
+        self.sweep_credit += for_deletes.max(IDLE_SHELVES_PER_SECOND * ROUND.as_secs_f64());
         let shelves = self.sweep_credit.min(MAX_SHELVES_PER_ENTRY).floor();
         if shelves >= 1.0 {
             self.sweep_credit -= shelves;

@@ -18,6 +18,13 @@ pub(crate) fn distant_beat_ticks(peers: usize) -> u8 {
     (peers / BEATS_PER_TICK).clamp(5, 100) as u8
 }
 
+/// In a cluster with more servers than this, somebody's leases or leads are always changing when
+/// times are bad. Passing each change on at once, and acting on it, would make them worse.
+pub const MAX_PROMPT_SERVERS: usize = 50;
+
+/// There, a server that shares no group with this one hears of a change within this long.
+pub(crate) const NEWS_TICKS: u8 = 3;
+
 /// The longest time between heartbeats, for a server with this many peers.
 pub fn longest_beat_period(peers: usize) -> Duration {
     TICK * distant_beat_ticks(peers).into()

@@ -27,7 +27,7 @@ mod tests;
 mod wire;
 mod witness;
 
-pub use config::{Config, longest_beat_period};
+pub use config::{Config, MAX_PROMPT_SERVERS, longest_beat_period};
 pub use groups::Groups;
 pub use log::{DamagedLog, Recovery};
 pub use output::{

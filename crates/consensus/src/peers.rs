@@ -10,7 +10,7 @@ use bytes::Bytes;
 use trellis_types::{Moment, ServerId};
 
 use crate::GroupId;
-use crate::config::{TICK, distant_beat_ticks};
+use crate::config::{MAX_PROMPT_SERVERS, NEWS_TICKS, TICK, distant_beat_ticks};
 use crate::lease::Stamp;
 use crate::membership::{MemberId, Membership};
 use crate::pace::{self, Pace};
@@ -41,6 +41,8 @@ struct Peer {
     /// What this server makes of its disk.
     verdict: Option<Verdict>,
     shares_group: bool,
+    /// This server's roles have changed since its last heartbeat to it.
+    is_owed_news: bool,
 }
 
 impl Peer {
@@ -101,8 +103,10 @@ impl Peers {
             changed |= fell_silent;
             let was_neighbour =
                 std::mem::replace(&mut peer.shares_group, neighbours.contains(&server));
+            let period = if peer.is_owed_news { NEWS_TICKS } else { period };
             let its_turn = (tick + u64::from(server.0)).is_multiple_of(period.into());
             if peer.shares_group || was_neighbour || fell_silent || its_turn {
+                peer.is_owed_news = false;
                 self.beats_due.insert(server);
             }
         }
@@ -157,11 +161,18 @@ impl Peers {
         }
     }
 
-    /// Sets what this server does for its groups. Everyone hears of a change at once.
+    /// Sets what this server does for its groups. Everyone soon hears of a change.
     pub fn set_roles(&mut self, roles: Roles) {
         if roles != self.roles {
             self.roles = roles;
-            self.beat_all_soon();
+            let is_small = self.peers.len() < MAX_PROMPT_SERVERS;
+            for (&server, peer) in &mut self.peers {
+                if is_small || peer.shares_group {
+                    self.beats_due.insert(server);
+                } else {
+                    peer.is_owed_news = true;
+                }
+            }
             self.refresh();
         }
     }
@@ -259,5 +270,29 @@ impl Peers {
 
     pub fn version(&self) -> u64 {
         self.version
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn in_a_large_cluster_neighbours_hear_of_each_change_at_once_and_others_of_all_together() {
+        let (mut peers, neighbours) = (Peers::new(ServerId(0)), BTreeSet::from([ServerId(1)]));
+        peers.set_listed(&Vec::from_iter((0..200).map(ServerId)));
+        peers.tick(0, &neighbours);
+        peers.beats_due.clear();
+        for group in 1..10 {
+            peers.set_roles(Roles {
+                leads: Vec::new(),
+                leases: vec![trellis_types::PartitionId(group)],
+            });
+            assert_eq!(std::mem::take(&mut peers.beats_due), neighbours);
+        }
+        (1..=NEWS_TICKS).for_each(|tick| peers.tick(tick.into(), &neighbours));
+        assert_eq!(std::mem::take(&mut peers.beats_due).len(), 199);
+        peers.tick(u64::from(NEWS_TICKS) + 1, &neighbours);
+        assert!(peers.beats_due.len() < 15);
     }
 }

@@ -45,7 +45,7 @@ use std::time::Duration;
 
 use trellis_cluster::readers::Heat;
 use trellis_cluster::{METADATA_GROUP, Metadata};
-use trellis_consensus::{Groups, Output as Event};
+use trellis_consensus::{Groups, MAX_PROMPT_SERVERS, Output as Event};
 use trellis_replica::Partitions;
 use trellis_store::Disk;
 use trellis_types::Moment;
@@ -210,7 +210,7 @@ impl Member {
         self.groups.handle_tick(now);
         self.drain_groups();
         self.replay_backlogs();
-        if is_tick || self.is_stale || self.groups.view_version() != self.seen_versions.0 {
+        if is_tick || self.needs_refresh() {
             self.refresh();
         }
         if is_tick {
@@ -234,10 +234,7 @@ impl Member {
     }
 
     pub fn next_timeout(&self) -> Moment {
-        if self.is_stale
-            || self.groups.view_version() != self.seen_versions.0
-            || self.replicas.is_replaying()
-        {
+        if self.needs_refresh() || self.replicas.is_replaying() {
             return self.cx.now;
         }
         self.groups
@@ -245,6 +242,12 @@ impl Member {
             .min(self.partitions.next_timeout())
             .min(self.transfers.next_timeout())
             .min(self.log.next_timeout())
+    }
+
+    /// In a large cluster, news from other servers waits for the next tick.
+    fn needs_refresh(&self) -> bool {
+        let has_news = self.groups.view_version() != self.seen_versions.0;
+        self.is_stale || has_news && self.metadata.servers.len() <= MAX_PROMPT_SERVERS
     }
 
     fn drain_groups(&mut self) {

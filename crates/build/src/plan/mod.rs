@@ -51,6 +51,11 @@ impl Shape {
         Self { cells: cells as usize, partitions: partitions as usize }
     }
 
+    /// Whether a collection with only this many partitions should be given more, written to or not.
+    pub fn outgrows(&self, partitions: usize) -> bool {
+        2 * self.partitions >= 3 * partitions
+    }
+
     /// How many rows [`Plan::new`] would like to see, if it can have `memory_bytes`.
     pub fn sample_rows(&self, dim: usize, memory_bytes: usize) -> u64 {
         // A row is held as it came and as a point, and has a neighbourhood in two forms.

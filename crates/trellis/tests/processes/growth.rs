@@ -140,3 +140,20 @@ fn rows_that_are_deleted_while_a_collection_is_calibrated_are_not_taken_for_miss
     let beam = http.describe("photos").ok()["beam"].as_u64().unwrap();
     assert!(beam < generous / 2, "it was given a beam of {beam}");
 }
+
+#[test]
+fn a_collection_that_nobody_writes_to_gets_more_partitions_once_its_cluster_has_doubled() {
+    let mut cluster = Cluster::up(3);
+    let vectors = Vectors::base(ROWS, 16);
+    cluster.import("photos", &vectors, &[]);
+    let http = cluster.http(0);
+    let partitions = || http.describe("photos").ok()["partitions"].clone();
+    assert_eq!(partitions(), 12);
+
+    cluster.add(3).unwrap();
+    eventually("it has four partitions for each server", || partitions() == 24);
+    for id in (0..ROWS).step_by(50) {
+        assert_eq!(hit_ids(&http.search("photos", vectors.row(id), 1)), [id]);
+    }
+    assert_eq!(cluster.check("photos")["live"], ROWS);
+}

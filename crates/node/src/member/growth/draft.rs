@@ -72,7 +72,12 @@ impl Member {
         let rows_of = |progress: &&Progress| progress.rows();
         let rows: u64 = progress.iter().map(rows_of).sum();
         let writes: u64 = progress.iter().map(|progress| progress.writes).sum();
-        if rows == 0 || writes < growth.min_writes.max(rows / ROWS_PER_WRITE) {
+        let shape = Shape::new(rows * growth.magnification, self.live_servers().len());
+        // Its cells were dealt out to suit far fewer servers, which moving replicas cannot mend.
+        let is_outgrown = shape.outgrows(open.layout.partitions.len())
+            && rows >= growth.min_writes
+            && self.metadata.draining.is_empty();
+        if rows == 0 || !is_outgrown && writes < growth.min_writes.max(rows / ROWS_PER_WRITE) {
             return None;
         }
         // Servers' sizes are uneven while replicas move, and that is no reason to move vectors too.
@@ -90,8 +95,7 @@ impl Member {
             owners: open.cells.to_vec(),
             placement: placement.collect(),
         };
-        let shape = Shape::new(rows * growth.magnification, self.live_servers().len());
-        if !plan.has_drifted(shape, &sizes, tolerance) {
+        if !is_outgrown && !plan.has_drifted(shape, &sizes, tolerance) {
             return None;
         }
         let largest_bytes = progress.iter().map(rows_of).max()? * 4 * dim as u64;

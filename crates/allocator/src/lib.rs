@@ -8,14 +8,13 @@
 
 mod holes;
 mod huge;
+mod small;
 
 use std::alloc::{GlobalAlloc, Layout, System};
 
-use mimalloc::MiMalloc;
-
 pub use crate::huge::release_holes;
+pub use crate::small::keep_spares;
 
-const MAX_SMALL_BYTES: usize = 1024;
 const CACHE_LINE_BYTES: usize = 64;
 
 /// The binary's global allocator.
@@ -32,7 +31,7 @@ impl Kind {
     fn of(layout: Layout) -> Self {
         match layout.size() {
             _ if layout.align() == CACHE_LINE_BYTES => Self::Shelf,
-            ..=MAX_SMALL_BYTES => Self::Small,
+            ..=small::MAX_BYTES if layout.align() <= small::GRAIN_BYTES => Self::Small,
             _ => Self::Other,
         }
     }
@@ -54,7 +53,7 @@ unsafe impl GlobalAlloc for Allocator {
         unsafe {
             match Kind::of(layout) {
                 Kind::Shelf => huge::alloc(layout),
-                Kind::Small => MiMalloc.alloc(layout),
+                Kind::Small => small::alloc(layout.size()),
                 Kind::Other => advised(System.alloc(layout), layout.size()),
             }
         }
@@ -79,7 +78,7 @@ unsafe impl GlobalAlloc for Allocator {
         unsafe {
             match Kind::of(layout) {
                 Kind::Shelf => huge::dealloc(object, layout),
-                Kind::Small => MiMalloc.dealloc(object, layout),
+                Kind::Small => small::dealloc(object, layout.size()),
                 Kind::Other => System.dealloc(object, layout),
             }
         }
@@ -91,7 +90,6 @@ unsafe impl GlobalAlloc for Allocator {
         unsafe {
             let new_layout = Layout::from_size_align_unchecked(new_bytes, layout.align());
             match (Kind::of(layout), Kind::of(new_layout)) {
-                (Kind::Small, Kind::Small) => MiMalloc.realloc(object, layout, new_bytes),
                 (Kind::Other, Kind::Other) => System.realloc(object, layout, new_bytes),
                 _ => {
                     let moved = self.alloc(new_layout);

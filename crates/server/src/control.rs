@@ -84,6 +84,7 @@ impl Control {
 
     pub fn run(mut self) -> io::Result<()> {
         Priority::Prompt.assume();
+        trellis_allocator::keep_spares();
         let mut ready = Events::with_capacity(1024);
         let mut spacing = TURN_SPACING;
         loop {

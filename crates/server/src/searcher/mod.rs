@@ -155,6 +155,7 @@ impl Searchers {
             let (setup, searchers, watches) = (setup.clone(), searchers.clone(), watches.clone());
             thread::Builder::new().name(format!("search-{number}")).spawn(move || {
                 Priority::Search.assume();
+                trellis_allocator::keep_spares();
                 let tasks = LocalSet::new();
                 let run = async move {
                     Driver::new(number, setup, searchers, watches, reader, report).run(inbox).await

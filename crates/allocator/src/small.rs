@@ -1,0 +1,96 @@
+//! Small objects: mimalloc, with a few **spares** of each size in front of it.
+//!
+//! mimalloc goes round a page's blocks in turn, so a block has left the processor's cache by the
+//! time that it is handed out again. The spare that was freed last has not.
+
+use std::alloc::{GlobalAlloc, Layout};
+use std::cell::Cell;
+use std::ptr::null_mut;
+
+use mimalloc::MiMalloc;
+
+pub const MAX_BYTES: usize = 1024;
+/// Sizes are rounded up to a multiple of this, which is also every block's alignment.
+pub const GRAIN_BYTES: usize = 16;
+const SIZES: usize = MAX_BYTES / GRAIN_BYTES;
+/// A thread's spares then take half a MiB at the very most.
+const MAX_SPARES: u8 = 16;
+
+/// The spares of one size. Each begins with a pointer to the next.
+struct Stack {
+    top: Cell<*mut u8>,
+    room: Cell<u8>,
+}
+
+thread_local! {
+    static SPARES: [Stack; SIZES] =
+        const { [const { Stack { top: Cell::new(null_mut()), room: Cell::new(0) } }; SIZES] };
+}
+
+/// Has this thread keep spares. It should last as long as the process, since it never gives them up.
+pub fn keep_spares() {
+    SPARES.with(|stacks| {
+        let empty = stacks.iter().filter(|stack| stack.top.get().is_null());
+        empty.for_each(|stack| stack.room.set(MAX_SPARES));
+    });
+}
+
+/// Which stack serves an object, and the layout of that stack's blocks.
+#[inline]
+fn size_for(bytes: usize) -> (usize, Layout) {
+    let grains = bytes.div_ceil(GRAIN_BYTES);
+    (grains - 1, Layout::from_size_align(grains * GRAIN_BYTES, GRAIN_BYTES).expect("it is small"))
+}
+
+/// `bytes` is from 1 to [`MAX_BYTES`].
+#[inline]
+pub fn alloc(bytes: usize) -> *mut u8 {
+    let (size, layout) = size_for(bytes);
+    SPARES.with(|stacks| {
+        let Stack { top, room } = &stacks[size];
+        if top.get().is_null() {
+            // SAFETY: the layout is not empty.
+            return unsafe { MiMalloc.alloc(layout) };
+        }
+        room.set(room.get() + 1);
+        // SAFETY: a spare belongs to its stack, and `dealloc` wrote the pointer at its start.
+        top.replace(unsafe { top.get().cast::<*mut u8>().read() })
+    })
+}
+
+/// # Safety
+/// `object` came from [`alloc`] with these `bytes`, on any thread, and is not used again.
+#[inline]
+pub unsafe fn dealloc(object: *mut u8, bytes: usize) {
+    let (size, layout) = size_for(bytes);
+    SPARES.with(|stacks| {
+        let Stack { top, room } = &stacks[size];
+        match room.get().checked_sub(1) {
+            // SAFETY: every block of this size came from mimalloc with this layout.
+            None => unsafe { MiMalloc.dealloc(object, layout) },
+            Some(left) => {
+                room.set(left);
+                // SAFETY: the block is given up, and has the room and the alignment for a pointer.
+                unsafe { object.cast::<*mut u8>().write(top.replace(object)) };
+            }
+        }
+    });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_block_freed_last_is_used_first_and_no_block_is_handed_out_twice() {
+        keep_spares();
+        let filled = |number: u8| Box::new([number; 700]);
+        let boxes: Vec<_> = (0..MAX_SPARES).map(filled).collect();
+        let last = boxes.last().unwrap().as_ptr();
+        drop(boxes);
+
+        let boxes: Vec<_> = (0..3 * MAX_SPARES).map(filled).collect();
+        assert_eq!(boxes[0].as_ptr(), last);
+        assert!((0..).zip(&boxes).all(|(number, bytes)| **bytes == [number; 700]));
+    }
+}

@@ -43,6 +43,7 @@ type settings struct {
 	rows        int
 	rate        float64
 	growth      float64
+	chases      float64
 	exportCount int
 	benchRows   string
 	benchRate   int
@@ -68,6 +69,7 @@ func (s *settings) flags() *flag.FlagSet {
 	f.IntVar(&s.rows, "rows", 20000, "vectors to import")
 	f.Float64Var(&s.rate, "rate", 300, "errands a second, each of about three requests")
 	f.Float64Var(&s.growth, "grow", 0, "new ids a second, in a region that drifts, for the collection that is created empty")
+	f.Float64Var(&s.chases, "chase", 0, "overwrites a second with a nearby vector, each raced by searches for the old one")
 	f.IntVar(&s.exportCount, "exports", 0, "exports to make during the run")
 	f.StringVar(&s.benchRows, "bench-rows", "", "also run the main job, on this many vectors, such as 200k")
 	f.IntVar(&s.benchRate, "bench-rate", 1000, "the main job's searches a second; for a scenario, the rated load")

@@ -79,6 +79,7 @@ func (r *recording) under(during func() error, others ...func(context.Context)) 
 	var workers sync.WaitGroup
 	for _, work := range append(others, r.watchLayout,
 		func(ctx context.Context) { r.loads[0].Run(ctx, 0.8*r.rate) },
+		func(ctx context.Context) { r.loads[0].Chase(ctx, r.chases) },
 		func(ctx context.Context) { r.loads[1].Run(ctx, 0.2*r.rate) },
 		func(ctx context.Context) { r.loads[1].Grow(ctx, r.growth) },
 	) {

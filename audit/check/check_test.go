@@ -62,6 +62,10 @@ var honest = map[string]func(*story){
 		}
 		s.search(Fresh, 0, key, 0)
 	},
+	"an id that is overwritten with a distant vector": func(s *story) {
+		s.live[1] = s.upsert(1, Unknown)
+		s.seek(1, 1)
+	},
 	"a partial reply that names what it lacks": func(s *story) {
 		s.without(oddPartition, func() {
 			q := s.search(Own, 1, 1, 1).Query
@@ -134,6 +138,11 @@ var doctored = []struct {
 		s.step(Upsert, Item{ID: 1, Vector: Key(1).Nudged(1), Outcome: Unknown})
 		times(50, func(i int) { s.search(Own, 1, 1, i%2) })
 	}},
+	{"one search that loses an id to an overwrite", 3, "lost id 1", func(s *story) {
+		s.step(Upsert, Item{ID: 1, Vector: Key(1).Nudged(1), Outcome: Unknown})
+		s.live[1] = Key(1).Nudged(1)
+		s.search(Own, 1, 1, 1)
+	}},
 	{"an unknown write that happens twice", 3, "linearizable", func(s *story) {
 		s.delete(1, Unknown)
 		delete(s.live, 1)
@@ -200,6 +209,11 @@ var doctored = []struct {
 		s.without(oddPartition, func() { s.seek(1, 1) })
 	}},
 	{"partial but unnamed", 9, "named []", func(s *story) {
+		s.without(oddPartition, func() { s.search(Own, 1, 1, 1).Query.Partial = true })
+	}},
+	{"partial but unnamed, while vectors move", 9, "may have moved", func(s *story) {
+		s.get(3).Items[0].Partition = 3
+		s.Layouts = []Layout{{At: s.now, Moves: 1}}
 		s.without(oddPartition, func() { s.search(Own, 1, 1, 1).Query.Partial = true })
 	}},
 

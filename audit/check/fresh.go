@@ -1,6 +1,8 @@
 package check
 
 import (
+	"time"
+
 	"trellis/audit/history"
 	"trellis/audit/parallel"
 )
@@ -38,6 +40,7 @@ func checkFresh(r *run, v *Verdict) {
 	}
 	v.figure("%d ids put to Porcupine, with %d hits that raced a write", len(anomalies), racing)
 	checkContinuity(r, v)
+	checkForwarding(r, v)
 }
 
 // checkContinuity looks at full searches for an id that is being overwritten with a vector right
@@ -70,4 +73,61 @@ func checkContinuity(r *run, v *Verdict) {
 		v.breach("an id vanished while it was overwritten in place, from %.0f of %.0f full replies", held.n-held.sum, held.n)
 	}
 	v.figure("full replies that held an id while it was overwritten in place: %.0f of %.0f", held.sum, held.n)
+}
+
+// forwarding is how long an overwritten vector's place says where its id went.
+const forwarding = time.Second
+
+// checkForwarding looks at full searches for the very vector that is being overwritten. They look in
+// its partition, so every one has the id, unless the new vector is too far away or a server has restarted.
+func checkForwarding(r *run, v *Verdict) {
+	var held, elsewhere, amidRestarts share
+	for _, c := range r.collections {
+		for _, s := range c.searches {
+			old := s.target
+			if old == nil || s.Query.Aim != history.Own || !s.Full() || !old.leavesDuring(s.Op) {
+				continue
+			}
+			reg := c.registers[old.id]
+			found, crossed, required := false, false, true
+			for _, w := range reg.writes {
+				if w.maybeHeld(s.Op) {
+					required = required && w.vector != nil && !s.outranks(w)
+					found = found || w.vector != nil && s.holds(w)
+					crossed = crossed || w.partition != old.partition
+				}
+			}
+			switch {
+			case !required:
+			case r.mayRestartIn(old.held, s.Done):
+				amidRestarts.add(found)
+			default:
+				if held.add(found); !found {
+					v.breach("%s was full and lost id %d while it was overwritten:%s", s.Op, old.id, reg.around(s.Op))
+				}
+				elsewhere.add(crossed)
+			}
+		}
+	}
+	v.figure("full searches for a vector being overwritten that held its id: %s, %d across partitions; amid restarts, %s", held, elsewhere.some, amidRestarts)
+}
+
+// leavesDuring reports whether w was stored before op, may have been replaced during it, and if so
+// too lately for its place to have forgotten.
+func (w *write) leavesDuring(op *history.Op) bool {
+	return w.applied < op.Sent && w.maybeHeld(op) && w.held <= op.Done && op.Done < w.held+forwarding
+}
+
+// mayRestartIn reports whether a server may have begun to serve again in a span.
+func (r *run) mayRestartIn(from, to history.Time) bool {
+	for _, f := range r.Faults {
+		earliest := f.Lifted
+		if f.Severe || f.Planned {
+			earliest = f.Began
+		}
+		if earliest <= to && from <= f.Settled {
+			return true
+		}
+	}
+	return false
 }

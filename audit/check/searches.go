@@ -50,6 +50,11 @@ func (s *search) holds(w *write) bool {
 			return true
 		}
 	}
+	return s.outranks(w)
+}
+
+// outranks reports whether a reply has K hits that are at least as near as the vector.
+func (s *search) outranks(w *write) bool {
 	hits := s.Query.Hits
 	return len(hits) == history.K && hits[history.K-1].Distance <= s.asked.Distance(w.vector)
 }
@@ -122,7 +127,7 @@ func checkHits(r *run, v *Verdict) {
 // there or returns one. Once that partition has been without a majority for the grace period, the
 // search must be partial, and must name it unless it may have run out of time first.
 func checkMarking(r *run, v *Verdict) {
-	var needing, farFull, allFull share
+	var needing, moving, farFull, allFull share
 	var rest mean
 	for _, s := range r.searches {
 		lost := r.lostDuring(s.Op, grace)
@@ -136,6 +141,13 @@ func checkMarking(r *run, v *Verdict) {
 				v.breach("%s was full, but sought id %d in lost partition %d", s.Op, w.id, r.locate(w, s.Op))
 			} else if !named && s.Done-s.Sent < s.Query.Deadline/2 {
 				v.breach("%s named %v, but sought id %d in lost partition %d", s.Op, s.Query.Missing, w.id, r.locate(w, s.Op))
+			}
+		}
+		// Wherever a moving vector is, a reply that had time to spare holds it or names what it lacks.
+		if w := s.target; w != nil && s.Query.Aim == history.Own && w.surelyHeld(s.Op) && r.locate(w, s.Op) == history.NoPartition && !s.holds(w) {
+			named := s.Query.Partial && len(s.Query.Missing) > 0
+			if moving.add(named); !named && s.Done-s.Sent < s.Query.Deadline/2 {
+				v.breach("%s lacked id %d, which may have moved, and named no partition", s.Op, w.id)
 			}
 		}
 		for _, w := range s.sources {
@@ -163,6 +175,7 @@ func checkMarking(r *run, v *Verdict) {
 	}
 	if allFull.all > 0 {
 		v.figure("searches for a vector in a lost partition that were partial and named it: %s", needing)
+		v.figure("searches that lacked a vector which may have moved, and named a partition: %s", moving)
 		v.figure("fresh searches that stayed full: %s", allFull)
 		v.target(!farFull.atMost(0.5) || farFull.all == 0, "of those with no true neighbour in a lost partition: %s", farFull)
 		v.target(!rest.below(recallTarget), "partial replies held %.4f of the true neighbours in other partitions", rest.value())

@@ -104,6 +104,18 @@ func (d *Disk) Restore() error {
 	return d.Swap()
 }
 
+// RollBack is a Restore that the server cannot see, like that of a whole volume: it leaves alone the
+// one file by which a copy is told from the original. The copy must be of this very directory.
+func (d *Disk) RollBack() error {
+	if err := run("find", d.data(), "-mindepth", "1", "-not", "-name", "identity", "-delete"); err != nil {
+		return err
+	}
+	if err := run("find", d.backup(), "-mindepth", "1", "-maxdepth", "1", "-not", "-name", "identity", "-exec", "cp", "-a", "-t", d.data(), "{}", "+"); err != nil {
+		return err
+	}
+	return run("sync", "-f", d.data())
+}
+
 // Stage does the slow half of Restore, and may be done while the server runs.
 func (d *Disk) Stage() error {
 	if err := run("cp", "-a", d.backup(), d.staged()); err != nil {

@@ -35,6 +35,15 @@ func oldDiskLate(s *strike) {
 	s.try(node.Disk.Restore())
 }
 
+// rollBack is oldDisk, with nothing on the disk to show that it is old.
+func rollBack(s *strike) {
+	node := s.anyServer()
+	s.backUp(node)
+	s.wait()
+	s.kill(node)
+	s.try(node.Disk.RollBack())
+}
+
 // withOldCopy returns a server of whose disk there is a copy from seconds ago, or from an earlier
 // fault. The pause for the copy is recorded as a fault of its own.
 func (s *strike) withOldCopy() *cluster.Node {
@@ -106,8 +115,9 @@ func damagedWitness(s *strike) {
 	forgetfulWitness(s, func(d *cluster.Disk) error { return d.Damage(s.random) })
 }
 
-func emptyWitness(s *strike) { forgetfulWitness(s, (*cluster.Disk).Wipe) }
-func oldWitness(s *strike)   { forgetfulWitness(s, (*cluster.Disk).Restore) }
+func rolledBackWitness(s *strike) { forgetfulWitness(s, (*cluster.Disk).RollBack) }
+func emptyWitness(s *strike)      { forgetfulWitness(s, (*cluster.Disk).Wipe) }
+func oldWitness(s *strike)        { forgetfulWitness(s, (*cluster.Disk).Restore) }
 
 // forgetfulWitness has writes saved by only two replicas. One of these forgets them and the other
 // goes down. If the forgetful one votes with the replica that never saw them, they are lost.
@@ -140,8 +150,12 @@ func damageLive(s *strike) {
 	s.kill(node)
 }
 
-// oldAndUnwitnessed is oldWitness with every server down that could tell that the disk is old.
-func oldAndUnwitnessed(s *strike) {
+func oldUnwitnessed(s *strike)        { unwitnessed(s, (*cluster.Disk).Restore) }
+func rolledBackUnwitnessed(s *strike) { unwitnessed(s, (*cluster.Disk).RollBack) }
+
+// unwitnessed is forgetfulWitness with every server down that could tell that the disk is old. A copy
+// gives itself away. A rollback is survived only if the others are back within 30 s.
+func unwitnessed(s *strike, forget func(*cluster.Disk) error) {
 	s.victims(s.Nodes...)
 	replicas := s.anyPartition()
 	witness, laggard := replicas[1], replicas[2]
@@ -149,7 +163,7 @@ func oldAndUnwitnessed(s *strike) {
 	s.backUp(witness)
 	s.wait()
 	s.kill(s.Nodes...)
-	s.try(witness.Disk.Restore())
+	s.try(forget(witness.Disk))
 	s.try(witness.Start())
 	s.try(laggard.Start())
 	s.hold()

@@ -21,6 +21,7 @@ func nothing(cluster.Options) bool       { return true }
 func ownDisks(o cluster.Options) bool    { return o.OwnDisks }
 func ownClocks(o cluster.Options) bool   { return o.Faketime != "" }
 func spareServer(o cluster.Options) bool { return o.Servers > 3 }
+func twoAreFew(o cluster.Options) bool   { return o.Servers > 4 }
 
 // Kinds lists every fault.
 var Kinds = []Kind{
@@ -63,27 +64,24 @@ var Kinds = []Kind{
 	{"hot-spot", spareServer, hotSpot},
 	{"clock-jump", ownClocks, clockJump},
 	{"clock-back", ownClocks, clockBack},
+	{"old-unwitnessed", nothing, oldUnwitnessed},
+	{"rollback", nothing, rollBack},
+	{"rollback-witness", spareServer, rolledBackWitness},
+	{"rollback-unwitnessed", twoAreFew, rolledBackUnwitnessed},
 }
-
-// Unwitnessed is survived only because a server can tell a copy of its files from the originals. It
-// runs only when asked for by name.
-var Unwitnessed = Kind{"old-unwitnessed", nothing, oldAndUnwitnessed}
 
 // Select looks up names with commas between. "all" is every fault that the cluster allows, and
 // "none" is none.
 func Select(names string, options cluster.Options) (kinds []Kind, err error) {
 	for _, name := range strings.Split(names, ",") {
 		before := len(kinds)
-		if name == Unwitnessed.Name {
-			kinds = append(kinds, Unwitnessed)
-		}
 		for _, kind := range Kinds {
 			if (name == kind.Name || name == "all") && kind.possible(options) {
 				kinds = append(kinds, kind)
 			}
 		}
 		if len(kinds) == before && name != "none" {
-			return nil, fmt.Errorf("the fault %q does not exist, or needs -own-disks, -faketime or a fourth server", name)
+			return nil, fmt.Errorf("the fault %q does not exist, or needs -own-disks, -faketime or more servers", name)
 		}
 	}
 	return kinds, nil

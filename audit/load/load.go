@@ -23,12 +23,13 @@ const (
 type Load struct {
 	Client
 	pool *pool
+	rows int // the ids below this were imported
 }
 
 // New prepares clients for a collection that begins with the given number of rows.
 func New(client Client, rows int) *Load {
 	// Two writes in three are upserts, so a pool half as large again keeps the count steady.
-	return &Load{client, newPool(client.Space, rows, 1000+rows*3/2)}
+	return &Load{client, newPool(client.Space, rows, 1000+rows*3/2), rows}
 }
 
 // Run keeps the clients at their errands until ctx is done.

@@ -17,6 +17,10 @@ use crate::view::Collection;
 /// On a busy server only the second limit matters. An idle one can afford to learn as quickly.
 const SEARCHES_PER_TRIAL: u32 = 5;
 const TRIAL_INTERVAL: Duration = Duration::from_millis(100);
+/// In a large cluster a trial goes to dozens of servers, and costs far more. So there must also be
+/// this many searches, and this long, for each holder that the last one had.
+const SEARCHES_PER_HOLDER: u32 = 2;
+const INTERVAL_PER_HOLDER: Duration = Duration::from_millis(20);
 const THOROUGH_EFFORT: f32 = 4.0;
 const THOROUGH_DEADLINE: Duration = Duration::from_secs(1);
 
@@ -44,7 +48,9 @@ pub struct RecallWatch {
     effort: f32,
     tuning: Tuning,
     searches_since_trial: u32,
-    next_trial: Moment,
+    last_trial: Moment,
+    /// How many times the last trial's baton was held.
+    holders: u32,
     trials: u32,
     recall: f32,
     /// The share of their records that searches have lately found in the cache.
@@ -53,8 +59,9 @@ pub struct RecallWatch {
 
 impl Default for RecallWatch {
     fn default() -> Self {
-        let (tuning, searches_since_trial, next_trial, trials, recall, cached) = Default::default();
-        Self { effort: 1.0, tuning, searches_since_trial, next_trial, trials, recall, cached }
+        let (tuning, searches_since_trial, last_trial, holders) = Default::default();
+        let (effort, trials, recall, cached) = (1.0, 0, 0.0, 0.0);
+        Self { effort, tuning, searches_since_trial, last_trial, holders, trials, recall, cached }
     }
 }
 
@@ -79,17 +86,22 @@ impl RecallWatch {
         request.tuning = Some(tuning);
 
         self.searches_since_trial = self.searches_since_trial.saturating_add(1);
-        let is_due = self.searches_since_trial >= SEARCHES_PER_TRIAL && now >= self.next_trial;
-        if !is_due || request.k != 10 || request.beam.is_some() {
+        if !self.is_trial_due(now) || request.k != 10 || request.beam.is_some() {
             return None;
         }
-        (self.searches_since_trial, self.next_trial) = (0, now + TRIAL_INTERVAL);
+        (self.searches_since_trial, self.last_trial) = (0, now);
         let tuning = Some(thorough(tuning));
         Some(Request { tuning, deadline: THOROUGH_DEADLINE, ..request.clone() })
     }
 
+    fn is_trial_due(&self, now: Moment) -> bool {
+        self.searches_since_trial >= SEARCHES_PER_TRIAL.max(SEARCHES_PER_HOLDER * self.holders)
+            && now - self.last_trial >= TRIAL_INTERVAL.max(INTERVAL_PER_HOLDER * self.holders)
+    }
+
     /// Takes the two answers of a trial.
     pub fn record(&mut self, usual: &Answer, thorough: &Answer, collection: &Collection) {
+        self.holders = thorough.trace.servers.len() as u32;
         if usual.partial || thorough.partial {
             return;
         }
@@ -153,6 +165,16 @@ mod tests {
     fn recall_of(found: &[f32], truth: &[f32]) -> f32 {
         let found: Vec<_> = (0..).zip(found).map(|(id, &distance)| Hit { id, distance }).collect();
         recall(&found, truth)
+    }
+
+    #[test]
+    fn a_trial_that_went_to_many_servers_puts_off_the_next() {
+        let is_due = |holders, searches_since_trial, after_ms| {
+            let watch = RecallWatch { holders, searches_since_trial, ..RecallWatch::default() };
+            watch.is_trial_due(Moment::ZERO + Duration::from_millis(after_ms))
+        };
+        assert!(is_due(2, 5, 100) && is_due(50, 100, 1000));
+        assert!(!is_due(50, 99, 1000) && !is_due(50, 100, 999));
     }
 
     #[test]

@@ -42,7 +42,7 @@ impl Watches {
         let Some(thorough) = trial else { return reply };
         let (watches, searcher) = (self.clone(), searcher.clone());
         Box::new(move |result| {
-            if let Ok(usual) = result.clone() {
+            if let Some(usual) = result.as_ref().ok().filter(|usual| !usual.partial).cloned() {
                 searcher.submit(thorough, move |thorough| watches.record(id, &usual, thorough));
             }
             reply(result);

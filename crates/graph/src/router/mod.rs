@@ -180,8 +180,15 @@ impl Shortlist {
     }
 
     fn admit(&mut self, item: u32, score: f32) {
-        self.best.truncate(self.capacity - 1);
-        self.best.insert(self.best.partition_point(|other| other.1 <= score), (item, score));
+        if self.best.len() < self.capacity {
+            self.best.push((item, score));
+        }
+        let mut rank = self.best.len() - 1;
+        while rank > 0 && self.best[rank - 1].1 > score {
+            self.best[rank] = self.best[rank - 1];
+            rank -= 1;
+        }
+        self.best[rank] = (item, score);
         self.bound = self.best[self.best.len() - 1].1;
     }
 }

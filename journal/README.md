@@ -11,6 +11,7 @@ and [ARCHITECTURE.md](../ARCHITECTURE.md) says how the parts fit.
 - [hand-off-rule.md](hand-off-rule.md): when to pass the baton, and why there is no entry point.
 - [remote-scoring.md](remote-scoring.md): judging a neighbour that is on another server.
 - [walk-speed.md](walk-speed.md): where a walk's time goes.
+- [reranking.md](reranking.md): which records to look at, and why the cache has a say.
 - [recall-watch.md](recall-watch.md): holding recall as data and queries change.
 - [other-data.md](other-data.md): what failed on data that Trellis was not tuned on.
 - [second-baton.md](second-baton.md): when to start a search again, and who gives way in overload.

@@ -64,6 +64,25 @@ servers of three threads held 3M vectors, on a host of which other work took ove
 So near saturation the gate is still the largest thing that writes cost searches, apart from their CPU. It is why a busy
 server spaces its turns out ([control-thread.md](control-thread.md)).
 
+## Would no gate be better?
+Before building walks that run beside changes, we measured the most that they could gain, with a build in which walks simply
+ignored the gate and the locks. That is unsound, and its first version crashed within seconds, so it was never committed.
+Four servers of three threads, 2M vectors, warm, on 13 cores of a busy host. Each server then has the work of one in ten at 2.5
+times these rates. Two runs of each, alternately:
+
+| | With the gate | With none |
+|---|---|---|
+| 18,000 a second: p50, p99 in ms | 2.1, 11.3; 2.5, 13.3 | 1.4, 10.4; 1.8, 7.5 |
+| 24,000 a second | 3.3, 15.5; 6.5, the deadline | 2.3, 31.9; 2.5, 11.4 |
+| Flat out, with 2,400 inserts a second | 32,457; 25,672 | 32,028; 32,749 |
+
+The gate was closed for 9 to 15% of the time and closing for as long again, and a search thread waited for 12 to 34% of
+its own. But where threads outnumber cores, others run meanwhile. So the gate costs about 0.7 ms of the median, and
+somewhere between nothing and a fifth of the throughput.
+
+It stays. Without it a walk would see many states of a replica, and the simulator, which runs each walk whole, could no
+longer check what overwrites and moves rely on. That is too much to give for a gain that is hard to tell from noise.
+
 ## An overloaded disk
 In the ssd profile, 13,000 searches a second against a disk that can
 serve about 11,000:

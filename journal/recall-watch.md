@@ -41,7 +41,7 @@ truth's is never installed.
 ## The watch
 Each server repeats up to ten of the searches that it coordinates each second, and no more than one in five, with four
 times the beam. Every such trial nudges its *effort*, a multiple of the calibrated settings from 0.7 to 8, towards 68% of
-the misses that the target allows. Nothing is agreed or saved. `trellis status` and `trellis_measured_recall` show what
+the misses that the target allows. It may go [down to 0.49](reranking.md) while records come from the cache. Nothing is agreed or saved. `trellis status` and `trellis_measured_recall` show what
 it measures.
 
 The first watch gave a verdict every 200 trials, raised effort above 75% of the allowed misses, and lowered it below 45%

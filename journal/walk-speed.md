@@ -60,6 +60,43 @@ and all of them busy, instructions are what runs out, and `valgrind --tool=callg
 Most of a 96-dimensional dot product was its call, its loop and the sum across its register. Now eight
 share those. That kernel needs only AVX2, and replaced a wider one for AVX-512.
 
+## At 100M, the misses again
+We then timed walks alone: one server's share of 100M vectors in one process, and the queries that a client would send
+to it, at 82 steps. The programs were run side by side, so that they shared the host's noise. The instructions are
+counted as above, at 144 steps.
+
+| | Thousands of instructions | µs at 100M |
+|---|---|---|
+| Before | 1,141 | 190 |
+| Scoring through one general function, given a closure for each code | 1,170 | |
+| The caller's loop compiled with the kernel, for each CPU and each short length; edges numbered by a table of our own, and sorted out in one pass | 985 | |
+| ... and the beam merged a stride at a time, as integers; a scan cut by the lowest scores of groups | 862 | 181 |
+| ... and 512-bit loads that end where a row does | | **161** |
+| ... with strides of 4, and of 16 | | 168, 161 |
+
+A quarter fewer instructions saved a twentieth of the time. The last but one row saved twice that, and is one line: a
+masked load of 48 bytes had reached into the next cache line, and the processor waits for a line even if all of it is masked
+off. Strides of 16 take 5% more steps in the same time and find more, so they were kept. Later, with the host half as fast,
+three runs of the first and the last version took 315, 338 and 333 µs against 268, 269 and 267 (561fcdd).
+
+A plain distance between two points had also been spending most of its time on the sum across its lanes, which the compiler left
+as a loop. That was a sixth of a control thread, and is now a twentieth.
+
+What is left of a walk, by `perf`:
+
+| | |
+|---|---|
+| Waiting for rows, shelves' headers and lists of edges, mostly in the prefetches themselves | 33% |
+| Scanning the home cell and the router's groups, at the speed of memory | 17% |
+| Numbering edges' shelves, and sorting the edges out | 9% |
+| The rest of the router | 6% |
+| Preparing the query for each shelf | 5% |
+| Scoring the codes that edges lead to | 4% |
+| The beam | 4% |
+
+A prefetch stalls when its page is not in the TLB, which we take to be the host's doing: a guest's huge pages need not
+be huge underneath. The larger gain was to take fewer steps: see [reranking.md](reranking.md).
+
 ## What failed
 **Scoring only the promising neighbours.** The gain rule's estimate can be applied to local edges too: add
 up what each edge to a vertex promises, and load its code only above a threshold. 10M vectors:
@@ -77,6 +114,7 @@ At equal recall it trades a sixth of the codes for a quarter more steps, and has
 - That huge pages did nothing, as a first trial had shown. They hardly matter while a walk waits for one miss at a
   time. And servers never had any: told to keep off them, mimalloc forbids them to the whole process.
 - That a walk was bound by memory alone. It was, until the misses overlapped.
+- That instructions were what ran out. They are at 1M, where the graph nearly fits the processor's cache.
 - Expanding eight vertices at a time would overlap far more misses than one. With the loads already
   in passes it made little difference (457 µs against 471 on the VM, 311 against 277 on the host), for
   one or two steps more. It is kept for the host's sake.

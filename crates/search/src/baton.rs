@@ -78,7 +78,7 @@ pub(crate) struct Baton {
 
     /// Hits that are set aside, because they are the new vectors of overwrites under way.
     pub doubts: Vec<Doubt>,
-    /// Nearest first.
+    /// Would-be results that were overwritten while the search ran, nearest first.
     pub trails: Vec<Trail>,
     /// Present while the walk is over, and the baton travels only for its doubts and trails.
     pub inquiry: Option<Inquiry>,
@@ -214,18 +214,20 @@ impl Baton {
     }
 
     /// Goes back to the start, keeping the hits, so that holders read further down their lists.
-    /// A search does so only once.
-    pub fn begin_again(&mut self, layout: &Layout) -> Option<&mut Self> {
+    /// A search does so only once, and so this says whether it has.
+    pub fn begin_again(&mut self, layout: &Layout) -> bool {
         if std::mem::replace(&mut self.is_second_try, true) {
             // If there are fewer vertices than that, all were read, and there are no more.
             self.findings.partial = self.beam.len() >= self.ranks_to_list();
-            return None;
+            return false;
         }
-        (self.beam, self.leads, self.drained) = Default::default();
+        self.beam.clear();
+        self.leads.clear();
+        self.drained.clear();
         self.width.least = self.width.least.max(self.ranks_to_list());
         self.width.most = self.width.most.max(self.width.least);
         self.survey(layout);
-        Some(self)
+        true
     }
 
     /// Gives up thresholds that were fitted to other queries, if they are less generous than those

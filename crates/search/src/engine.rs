@@ -2,12 +2,9 @@
 //! the batons that come its way. Read [`Engine::search`] and follow it down.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_store::SharedIndex;
 use trellis_types::{Moment, ServerId};
-use trellis_vector::Space;
 
 use crate::admission::Admission;
 use crate::backlog::Backlogs;
@@ -15,14 +12,15 @@ use crate::baton::{Baton, Purpose};
 use crate::coordinator::{Coordinator, Overdue};
 use crate::findings::Findings;
 use crate::io::{Output, Read, ReadId, Work};
+use crate::layout::Layout;
 use crate::message::{Body, Endpoint, Message, News, Ticket};
-use crate::provisional::{self, Screen, Step};
+use crate::provisional::{self, Step};
 use crate::request::{Request, SearchError, WiringRequest};
-use crate::rerank::{self, Shortlist};
+use crate::rerank::Shortlist;
 use crate::route::next_stop;
 use crate::terrain::Scratch;
-use crate::trail;
 use crate::view::{Collection, View};
+use crate::visit::Visit;
 use crate::walk::walk;
 
 /// The most searches that a thread coordinates, and the most batons that it holds, at once.
@@ -56,18 +54,6 @@ enum Turn {
     /// By a message to itself. So the host decides when every walk happens, and thousands of
     /// searches that restart together are not all walked before anything else is heard.
     Queued,
-}
-
-/// A baton that has been walked here, and waits for its records.
-struct Visit {
-    baton: Box<Baton>,
-    space: Arc<Space>,
-    shortlist: Shortlist,
-    screen: Option<Screen>,
-    with_forwards: Vec<Arc<SharedIndex>>,
-    reads_out: usize,
-    unreadable: bool,
-    arrived: Moment,
 }
 
 impl Engine {
@@ -132,20 +118,9 @@ impl Engine {
 
     pub fn handle_record(&mut self, view: &View, id: ReadId, read: Read, now: Moment) {
         let visit = self.visits.get_mut(&id.visit).expect("a read is answered once");
-        let trace = &mut visit.baton.findings.trace;
-        let (fetched, cached) = (matches!(read, Read::Fetched(_)), matches!(read, Read::Cached(_)));
-        trace.reads = trace.reads.saturating_add(fetched.into());
-        trace.cache_hits = trace.cache_hits.saturating_add(cached.into());
-        self.work.reads += u64::from(fetched);
-        self.work.cache_hits += u64::from(cached);
-        match read {
-            Read::Cached(record) | Read::Fetched(record) | Read::Shared(record) => {
-                rerank::rank(&mut visit.baton, &visit.space, record);
-            }
-            Read::Failed => visit.unreadable = true,
-        }
-        visit.reads_out -= 1;
-        if visit.reads_out == 0 {
+        self.work.reads += u64::from(matches!(read, Read::Fetched(_)));
+        self.work.cache_hits += u64::from(matches!(read, Read::Cached(_)));
+        if visit.handle_read(read) {
             self.rerank(view, id.visit, now);
         }
     }
@@ -227,43 +202,52 @@ impl Engine {
     /// Sends the baton to where it has the most to gain, or ends the search.
     fn pass(&mut self, view: &View, mut baton: Box<Baton>, turn: Turn, now: Moment) {
         let Some(collection) = view.collections.get(&baton.collection) else {
-            return self.tell_coordinator(
-                &baton,
-                News::Finished(Err(SearchError::UnknownCollection)),
-                now,
-            );
+            let news = News::Finished(Err(SearchError::UnknownCollection));
+            return self.tell_coordinator(&baton, news, now);
         };
-        for suspect in self.coordinator.health().suspected(now).chain(view.indirect.iter().copied())
-        {
-            baton.shun(suspect);
-        }
-        let strain = |server| Some(self.backlogs.strain(server, *view.loads.get(&server)?, now));
-        let mut next = next_stop(&mut baton, &collection.layout, strain, self.me.server);
-        if next.is_none() {
-            match provisional::next_step(&mut baton, &collection.layout, view, self.me.server) {
-                Some(Step::Ask(server)) => next = Some(server),
-                Some(Step::Pause) => return self.paused.push_back((now, baton)),
-                None => {}
+        match self.next_step(view, &collection.layout, &mut baton, now) {
+            Some(Step::Pause) => self.paused.push_back((now, baton)),
+            Some(Step::Go(server)) if !baton.time_left.is_zero() => {
+                if server == self.me.server && turn == Turn::AtOnce {
+                    self.hold(view, baton, now);
+                } else {
+                    self.hand_off(baton, server, now);
+                }
             }
-        } else {
-            baton.inquiry = None;
-        }
-        if next.is_none() && baton.is_short_of_hits() {
-            next = baton
-                .begin_again(&collection.layout)
-                .and_then(|baton| next_stop(baton, &collection.layout, strain, self.me.server));
-        }
-        baton.findings.partial |= next.is_some() && baton.time_left.is_zero();
-        match next.filter(|_| !baton.time_left.is_zero()) {
-            Some(server) if server == self.me.server && turn == Turn::AtOnce => {
-                self.hold(view, baton, now)
-            }
-            Some(server) => self.hand_off(baton, server, now),
-            None => {
-                let findings = std::mem::take(&mut baton.findings);
+            untaken => {
+                let mut findings = std::mem::take(&mut baton.findings);
+                findings.partial |= untaken.is_some();
                 self.tell_coordinator(&baton, News::Finished(Ok(findings)), now);
             }
         }
+    }
+
+    /// A search walks on while there is enough to gain, then settles any overwrites that it has met,
+    /// and begins again if those have left it short of hits. `None` when it is over.
+    fn next_step(
+        &self,
+        view: &View,
+        layout: &Layout,
+        baton: &mut Baton,
+        now: Moment,
+    ) -> Option<Step> {
+        let suspects = self.coordinator.health().suspected(now);
+        for server in suspects.chain(view.indirect.iter().copied()) {
+            baton.shun(server);
+        }
+        let me = self.me.server;
+        let strain = |server| Some(self.backlogs.strain(server, *view.loads.get(&server)?, now));
+        if let Some(server) = next_stop(baton, layout, strain, me) {
+            baton.inquiry = None;
+            return Some(Step::Go(server));
+        }
+        if let Some(step) = provisional::next_step(baton, layout, view, me) {
+            return Some(step);
+        }
+        if baton.is_short_of_hits() && baton.begin_again(layout) {
+            return next_stop(baton, layout, strain, me).map(Step::Go);
+        }
+        None
     }
 
     fn hand_off(&mut self, baton: Box<Baton>, server: ServerId, now: Moment) {
@@ -294,21 +278,8 @@ impl Engine {
             servers.push(self.me.server);
         }
 
-        let space = collection.layout.space.clone();
-        let screen = Screen::after_turn(collection, &point);
-        let with_forwards = trail::with_forwards(&baton, collection);
-        let visit = Visit {
-            baton,
-            space,
-            shortlist,
-            screen,
-            with_forwards,
-            reads_out: 0,
-            unreadable: false,
-            arrived: now,
-        };
         self.next_visit += 1;
-        self.visits.insert(self.next_visit, visit);
+        self.visits.insert(self.next_visit, Visit::new(baton, &point, shortlist, collection, now));
         self.rerank(view, self.next_visit, now);
     }
 
@@ -325,7 +296,9 @@ impl Engine {
         let shortlist = walk(baton, point, collection, &mut self.scratch, now);
         let steps = u64::from(baton.findings.trace.steps - steps);
         if baton.ignore.is_none() {
-            drawn_by.inspect(|replica| replica.count_turn());
+            if let Some(replica) = drawn_by {
+                replica.count_turn();
+            }
             self.work.turns += 1;
             self.work.steps += steps;
         } else {
@@ -361,32 +334,22 @@ impl Engine {
     /// Asks for a visit's next round of records, or passes its baton on if it needs no more.
     fn rerank(&mut self, view: &View, number: u64, now: Moment) {
         let visit = self.visits.get_mut(&number).expect("the visit is under way");
-        provisional::note_old_vectors(&mut visit.baton);
-        if let Some(screen) = &visit.screen {
-            screen.set_aside(&mut visit.baton);
-        }
-        visit.baton.findings.add_ranked(visit.baton.k);
-        let round = visit.shortlist.next_round(&visit.baton, &visit.space);
-        let time_left = visit.baton.time_left.saturating_sub(now - visit.arrived);
-        if !round.is_empty() && !time_left.is_zero() && !visit.unreadable {
-            visit.reads_out = round.len();
+        let round = visit.next_round(now);
+        if !round.is_empty() {
             self.outputs.extend(round.into_iter().map(|(partition, record)| Output::Read {
                 id: ReadId { visit: number, partition },
                 record,
             }));
             return;
         }
-        let Visit { mut baton, space, with_forwards, unreadable, arrived, .. } =
-            self.visits.remove(&number).expect("just seen");
-        if unreadable {
-            return self.tell_coordinator(&baton, News::Dropped(self.me.server), now);
+        let visit = self.visits.remove(&number).expect("just seen");
+        let is_spoiled = visit.is_spoiled;
+        let baton = visit.end(now);
+        if is_spoiled {
+            self.tell_coordinator(&baton, News::Dropped(self.me.server), now);
+        } else {
+            self.pass(view, baton, Turn::Queued, now);
         }
-        for replica in &with_forwards {
-            trail::take_up(&mut baton, &space, replica, arrived);
-        }
-        baton.time_left = time_left;
-        baton.findings.partial |= !round.is_empty();
-        self.pass(view, baton, Turn::Queued, now);
     }
 
     fn tell_coordinator(&mut self, baton: &Baton, news: News, now: Moment) {

@@ -12,9 +12,9 @@
 //! | It is taken, or turned away. | `admission`, `coordinator` |
 //! | The router says where to begin. | `baton`, `effort`, `layout` |
 //! | A holder walks its part of the graph. | `walk`, `beam`, `terrain` |
-//! | It reads the best vertices' records. | `rerank`, `findings` |
+//! | It reads the best vertices' records. | `visit`, `rerank`, `findings` |
 //! | The baton moves on, or goes home. | `gain`, `route`, `backlog`, `health` |
-//! | Seldom, a hit is in the middle of an overwrite. | `provisional` |
+//! | Seldom, a hit is in the middle of an overwrite. | `provisional`, `trail` |
 //!
 //! `calibrate` and `watch` choose how hard searches try.
 
@@ -41,6 +41,7 @@ mod route;
 mod terrain;
 mod trail;
 mod view;
+mod visit;
 mod walk;
 mod watch;
 

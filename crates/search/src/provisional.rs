@@ -43,10 +43,10 @@ pub(crate) struct Inquiry {
     reserve: Duration,
 }
 
-/// Where an inquiry goes next.
+/// What a baton does next.
 pub(crate) enum Step {
-    Ask(ServerId),
-    /// Every replica has dropped the old vector, but their leader has yet to hear so.
+    Go(ServerId),
+    /// Every replica has dropped a doubt's old vector, but their leader has yet to hear so.
     Pause,
 }
 
@@ -111,9 +111,9 @@ pub(crate) fn next_step(
     // Of equals the first is asked, which usually leads, and so can resolve a doubt either way.
     let unasked = servers.filter(|server| !asked.contains(server));
     let best = unasked.min_by_key(|server| (*server != me, is_shunned(server)));
-    let step = best.map_or(Step::Pause, Step::Ask);
+    let step = best.map_or(Step::Pause, Step::Go);
     match step {
-        Step::Ask(server) => asked.push(server),
+        Step::Go(server) => asked.push(server),
         Step::Pause => asked.clear(),
     }
     baton.inquiry = Some(Inquiry { asked, reserve });

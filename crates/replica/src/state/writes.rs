@@ -53,9 +53,10 @@ impl Intent {
         }
         Some(match (letter, self.old.map(|old| old.address).zip(self.new)) {
             (Letter::Put(Put { vector, .. }), Some((address, new))) if self.drops_apart => {
-                match self.confirms {
-                    true => Letter::Supersede { id, address, new, vector },
-                    false => Letter::Drop { id, address },
+                if self.confirms {
+                    Letter::Supersede { id, address, new, vector }
+                } else {
+                    Letter::Drop { id, address }
                 }
             }
             _ => Letter::Confirm { id },

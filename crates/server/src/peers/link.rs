@@ -106,8 +106,8 @@ impl Link {
                         return false;
                     }
                     // A short read has emptied the socket, and saves the call that would say so.
-                    if len < buffer.len() && socket.short_read_empties() && !ready.is_read_closed()
-                    {
+                    let is_emptied = len < buffer.len() && socket.short_read_empties();
+                    if is_emptied && !ready.is_read_closed() {
                         return true;
                     }
                 }

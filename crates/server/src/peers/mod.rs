@@ -55,18 +55,17 @@ pub struct Peers {
 impl Peers {
     /// `badge` must be random.
     pub fn new(registry: Registry, inbox: Inbox, transport: Transport, badge: Badge) -> Self {
-        let (links, routes, accepted, shared, unflushed) = Default::default();
         Self {
             registry,
             inbox,
             transport,
             badge,
             last_token: WAKE_TOKEN.0,
-            links,
-            routes,
-            accepted,
-            shared,
-            unflushed,
+            links: FxHashMap::default(),
+            routes: FxHashMap::default(),
+            accepted: BTreeSet::new(),
+            shared: FxHashMap::default(),
+            unflushed: BTreeSet::new(),
             buffer: vec![0; READ_BYTES],
         }
     }
@@ -117,8 +116,8 @@ impl Peers {
 
     pub fn accept(&mut self, socket: Socket) {
         let (token, mut link) = (self.new_token(), Link::new(Some(self.badge)));
-        if self.accepted.len() < MAX_CONNECTIONS && link.open(socket, &self.registry, token).is_ok()
-        {
+        let has_room = self.accepted.len() < MAX_CONNECTIONS;
+        if has_room && link.open(socket, &self.registry, token).is_ok() {
             self.accepted.insert(token);
             self.links.insert(token, link);
         }

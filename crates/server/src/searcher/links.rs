@@ -84,7 +84,9 @@ impl Links {
                 links.run(to, link, stream).await;
             });
         }
-        current.get(&to).inspect(|link| link.push(message));
+        if let Some(link) = current.get(&to) {
+            link.push(message);
+        }
     }
 
     /// Takes a connection that has been greeted. If each end has dialled the other, the one from

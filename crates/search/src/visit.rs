@@ -1,0 +1,95 @@
+//! A baton's stay on a server after its walk: rounds of reads, until no vertex is in doubt.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use trellis_store::{RecordHandle, SharedIndex};
+use trellis_types::{Moment, PartitionId};
+use trellis_vector::Space;
+
+use crate::baton::Baton;
+use crate::io::Read;
+use crate::provisional::{self, Screen};
+use crate::rerank::{self, Shortlist};
+use crate::trail;
+use crate::view::Collection;
+
+pub(crate) struct Visit {
+    pub arrived: Moment,
+    /// One of its records could not be read, so it must begin again elsewhere.
+    pub is_spoiled: bool,
+    baton: Box<Baton>,
+    space: Arc<Space>,
+    shortlist: Shortlist,
+    screen: Option<Screen>,
+    with_forwards: Vec<Arc<SharedIndex>>,
+    reads_out: usize,
+}
+
+impl Visit {
+    /// The walk that made `shortlist` must be over.
+    pub fn new(
+        baton: Box<Baton>,
+        point: &[f32],
+        shortlist: Shortlist,
+        collection: &Collection,
+        now: Moment,
+    ) -> Self {
+        Self {
+            arrived: now,
+            is_spoiled: false,
+            space: collection.layout.space.clone(),
+            shortlist,
+            screen: Screen::after_turn(collection, point),
+            with_forwards: trail::with_forwards(&baton, collection),
+            reads_out: 0,
+            baton,
+        }
+    }
+
+    /// Adds the last round's records to the hits, and returns those to read next. If there are
+    /// none, the visit is over.
+    pub fn next_round(&mut self, now: Moment) -> Vec<(PartitionId, RecordHandle)> {
+        provisional::note_old_vectors(&mut self.baton);
+        if let Some(screen) = &self.screen {
+            screen.set_aside(&mut self.baton);
+        }
+        self.baton.findings.add_ranked(self.baton.k);
+        let mut round = self.shortlist.next_round(&self.baton, &self.space);
+        if self.is_spoiled || self.time_left(now).is_zero() {
+            self.baton.findings.partial |= !round.is_empty();
+            round.clear();
+        }
+        self.reads_out = round.len();
+        round
+    }
+
+    /// Measures a record's true distance. Returns whether it was the last of its round.
+    pub fn handle_read(&mut self, read: Read) -> bool {
+        let trace = &mut self.baton.findings.trace;
+        match read {
+            Read::Fetched(_) => trace.reads = trace.reads.saturating_add(1),
+            Read::Cached(_) => trace.cache_hits = trace.cache_hits.saturating_add(1),
+            Read::Shared(_) => {}
+            Read::Failed => self.is_spoiled = true,
+        }
+        if let Read::Cached(record) | Read::Fetched(record) | Read::Shared(record) = read {
+            rerank::rank(&mut self.baton, &self.space, record);
+        }
+        self.reads_out -= 1;
+        self.reads_out == 0
+    }
+
+    /// Gives the baton back, charged with the time that it has spent here.
+    pub fn end(mut self, now: Moment) -> Box<Baton> {
+        for replica in &self.with_forwards {
+            trail::take_up(&mut self.baton, &self.space, replica, self.arrived);
+        }
+        self.baton.time_left = self.time_left(now);
+        self.baton
+    }
+
+    fn time_left(&self, now: Moment) -> Duration {
+        self.baton.time_left.saturating_sub(now - self.arrived)
+    }
+}

@@ -38,7 +38,8 @@ pub struct Routes {
 impl Routes {
     /// Learns the cluster from the first URL that answers, and keeps following it.
     pub async fn discover(access: Access, pinned: bool) -> Result<Arc<Self>, Error> {
-        let (dialer, mut failures) = (Dialer::new(&access)?, Vec::new());
+        let dialer = Dialer::new(&access)?;
+        let mut failures = Vec::new();
         for url in access.url.split(',').map(str::trim) {
             let server = Server::new(&dialer, 0, url, 1)?;
             match server.routes(DISCOVER_TIMEOUT, Default::default()).await {

@@ -214,7 +214,8 @@ impl Search<'_> {
         if again && (self.tried.len() == MAX_TRIES || Instant::now() >= self.query.answer_by) {
             return;
         }
-        let (routes, collection) = (&self.client.routes, &self.query.collection);
+        let routes = &self.client.routes;
+        let collection = &self.query.collection;
         if let Some(server) = routes.first_server(collection, &self.vector, &self.tried) {
             let asked = server.next_stream().ask(self.query.clone());
             self.tried.push(server.id);

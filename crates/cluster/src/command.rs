@@ -123,7 +123,8 @@ impl Metadata {
             Command::Attach(partition, origin) => Some(self.attach(partition, origin)?),
             Command::Tune(id, tuning, basis) => {
                 let collection = self.collection_mut(id)?;
-                (collection.tuning, collection.basis) = (tuning, basis);
+                collection.tuning = tuning;
+                collection.basis = basis;
                 Some(id)
             }
             Command::Publish(id) => {

@@ -36,9 +36,11 @@ impl Metadata {
         partitions.iter().try_for_each(|(placement, _)| self.check_placement(placement))?;
 
         layout.former = Some(Former { router: layout.router, partitions: layout.partitions.len() });
-        (layout.router, layout.stage) = (Some(router), from.next());
+        layout.router = Some(router);
+        layout.stage = from.next();
         for (placement, origin) in partitions {
-            let (id, origin) = (PartitionId(self.take_id()), Some(Arc::new(origin)));
+            let id = PartitionId(self.take_id());
+            let origin = Some(Arc::new(origin));
             self.partitions.insert(id, Partition::new(collection, placement, origin));
             layout.partitions.push(id);
         }

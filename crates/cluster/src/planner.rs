@@ -64,7 +64,8 @@ pub fn plan(metadata: &Metadata, health: &impl Health, rebuild_after: Duration) 
 /// A server is given one replica at a time, so that rebuilding never takes much of its disk or
 /// network, and the work of replacing a dead server is spread over all the others.
 fn repairs(metadata: &Metadata, health: &impl Health, rebuild_after: Duration) -> Vec<Command> {
-    let (mut commands, counts) = (Vec::new(), replica_counts(metadata));
+    let mut commands = Vec::new();
+    let counts = replica_counts(metadata);
     let able = || metadata.servers.keys().copied().filter(|&server| can_receive(health, server));
     let mut busy: Vec<_> =
         able().filter(|&server| is_catching_up(metadata, health, server)).collect();

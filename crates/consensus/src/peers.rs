@@ -95,7 +95,8 @@ impl Peers {
     /// `neighbours` share a group with this server, and get a heartbeat at every tick.
     pub fn tick(&mut self, tick: u64, neighbours: &BTreeSet<ServerId>) {
         neighbours.iter().for_each(|&server| self.add(server));
-        let (mut changed, period) = (false, distant_beat_ticks(self.peers.len()));
+        let mut changed = false;
+        let period = distant_beat_ticks(self.peers.len());
         for (&server, peer) in &mut self.peers {
             let was_heard = peer.recent_beat().is_some();
             peer.silent_ticks = peer.silent_ticks.saturating_add(1);
@@ -155,7 +156,9 @@ impl Peers {
         peer.heard_at = now.at;
         let unchanged = peer.live_beat().map(|last| &last.roles) == beat.echo.map(|_| &beat.roles)
             && peer.heard.as_ref().is_some_and(|(last_life, _)| *last_life == life);
-        (peer.heard, peer.silent_ticks, peer.suspected) = (Some((life, beat)), 0, false);
+        peer.heard = Some((life, beat));
+        peer.silent_ticks = 0;
+        peer.suspected = false;
         if !unchanged {
             self.refresh();
         }
@@ -279,7 +282,8 @@ mod tests {
 
     #[test]
     fn in_a_large_cluster_neighbours_hear_of_each_change_at_once_and_others_of_all_together() {
-        let (mut peers, neighbours) = (Peers::new(ServerId(0)), BTreeSet::from([ServerId(1)]));
+        let mut peers = Peers::new(ServerId(0));
+        let neighbours = BTreeSet::from([ServerId(1)]);
         peers.set_listed(&Vec::from_iter((0..200).map(ServerId)));
         peers.tick(0, &neighbours);
         peers.beats_due.clear();

@@ -35,13 +35,18 @@ pub fn json(input: &[u8]) {
 }
 
 fn grpc_calls() -> [(&'static str, Vec<u8>); 10] {
-    let (collection, vector, ids) = (|| "c".to_owned(), || vec![1.0, 2.0], || vec![1, 2]);
+    let collection = || "c".to_owned();
+    let vector = || vec![1.0, 2.0];
+    let ids = || vec![1, 2];
     let settings = Some(proto::CollectionSettings { dim: 2, ..Default::default() });
     let create = proto::CreateCollectionRequest { collection: collection(), settings };
     let points = vec![proto::Point { id: 2, vector: vector() }];
     let upsert = proto::UpsertRequest { collection: collection(), points };
     let by_id = proto::IdsRequest { collection: collection(), ids: ids() };
-    let (k, deadline_ms, beam, trace) = (Some(3), Some(50), Some(9), true);
+    let k = Some(3);
+    let deadline_ms = Some(50);
+    let beam = Some(9);
+    let trace = true;
     let search = proto::SearchRequest {
         collection: collection(),
         vector: vector(),
@@ -108,15 +113,17 @@ pub fn socket(bytes: &[u8]) {
 
 static SERVER: LazyLock<SocketAddr> = LazyLock::new(|| {
     let free = TcpListener::bind("127.0.0.1:0").and_then(|listener| listener.local_addr());
-    let (address, data) = (free.expect("a free port"), tempfile::tempdir().expect("a directory"));
+    let address = free.expect("a free port");
+    let data = tempfile::tempdir().expect("a directory");
     let mut config = Config::new(data.path(), address.to_string());
-    (config.threads, config.memory_bytes) = (Some(1), Some(4 << 30));
+    config.threads = Some(1);
+    config.memory_bytes = Some(4 << 30);
     std::thread::spawn(move || {
         trellis_server::serve(config).expect("the server runs");
         drop(data);
     });
-    let (create, start) =
-        (http("PUT", "/v1/collections/c", JSON_CALLS[0].2.as_bytes()), Instant::now());
+    let create = http("PUT", "/v1/collections/c", JSON_CALLS[0].2.as_bytes());
+    let start = Instant::now();
     while !exchange_with(address, &create).is_ok_and(|reply| reply.starts_with("HTTP/1.1 2")) {
         assert!(start.elapsed() < PATIENCE, "the server did not start");
         std::thread::sleep(Duration::from_millis(20));

@@ -49,8 +49,9 @@ impl<'a> Cluster<'a> {
             let mut config = Config::new(position.to_string());
             config.join = vec!["0".into()];
             // So short a log makes for checkpoints, and for snapshots in place of entries.
-            (config.log_file_bytes, config.tail_bytes, config.log_bytes) =
-                (LOG_FILE_BYTES, 4 << 10, 16 << 10);
+            config.log_file_bytes = LOG_FILE_BYTES;
+            config.tail_bytes = 4 << 10;
+            config.log_bytes = 16 << 10;
             let seed = disk.used_bytes() + position as u64;
             let node = Node::open(config, Arc::new(disk.clone()), seed, now).ok();
             let (inputs, standing, view, engine, wirings) = Default::default();

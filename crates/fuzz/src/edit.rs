@@ -19,7 +19,8 @@ impl Edit {
     pub const BYTES: usize = 6;
 
     pub fn new([s0, s1, p0, p1, kind, value]: [u8; Self::BYTES]) -> Self {
-        let (subject, position) = (u16::from_le_bytes([s0, s1]), u16::from_le_bytes([p0, p1]));
+        let subject = u16::from_le_bytes([s0, s1]);
+        let position = u16::from_le_bytes([p0, p1]);
         Self { subject, position, kind, value }
     }
 

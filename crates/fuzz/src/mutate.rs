@@ -13,7 +13,8 @@ impl Target {
     /// it is left in `directory` under the target's name, for `scripts/fuzz TARGET FILE`.
     pub fn run_mutations(&self, inputs: usize, directory: &str) {
         let scale = std::env::var("FUZZ_SCALE").map_or(1, |scale| scale.parse().expect("a number"));
-        let (samples, evidence) = ((self.samples)(), Path::new(directory).join(self.name));
+        let samples = (self.samples)();
+        let evidence = Path::new(directory).join(self.name);
         let mut rng = StdRng::seed_from_u64(1);
         for _ in 0..scale * inputs {
             let mut input = samples.choose(&mut rng).expect("a sample").clone();

@@ -33,7 +33,8 @@ pub fn used_disks() -> Vec<MemoryDisk> {
     static DISKS: LazyLock<Vec<MemoryDisk>> = LazyLock::new(|| {
         let disks = first_life();
         // A story that went nowhere would fuzz nothing.
-        let (copies, mut leave) = (Vec::from_iter(disks.iter().map(MemoryDisk::copy)), ignore);
+        let copies = Vec::from_iter(disks.iter().map(MemoryDisk::copy));
+        let mut leave = ignore;
         let mut cluster = Cluster::start(&copies, &mut leave);
         go_on(&mut cluster);
         assert_eq!(cluster.full_answers, 2 * SERVERS);
@@ -69,7 +70,8 @@ pub fn go_on(cluster: &mut Cluster) {
 }
 
 fn first_life() -> Vec<MemoryDisk> {
-    let (disks, mut leave) = (Vec::from_iter((0..SERVERS).map(|_| MemoryDisk::new())), ignore);
+    let disks = Vec::from_iter((0..SERVERS).map(|_| MemoryDisk::new()));
+    let mut leave = ignore;
     let mut cluster = Cluster::start(&disks, &mut leave);
     cluster.run_for(5 * SECOND);
     import(&mut cluster, &disks);
@@ -94,7 +96,8 @@ fn settings(name: &str) -> Settings {
 
 fn import(cluster: &mut Cluster, disks: &[MemoryDisk]) {
     let importer = Arc::new(());
-    let (settings, weak) = (settings("c"), Arc::downgrade(&importer));
+    let settings = settings("c");
+    let weak = Arc::downgrade(&importer);
     change(cluster, 0, Request::Reserve { settings, importer: weak });
 
     let id_of = |server| cluster.standing(server).expect("a member").server;
@@ -108,7 +111,8 @@ fn import(cluster: &mut Cluster, disks: &[MemoryDisk]) {
     let router = postcard::to_stdvec(&plan.router).expect("a router is plain data");
     let blobs = Blobs::new(Arc::new(disks[0].clone()), Metadata::router_owner(COLLECTION));
     let router = blobs.write(&router).expect("a sound disk");
-    let (owners, placements) = (plan.owners.clone(), plan.placement.clone());
+    let owners = plan.owners.clone();
+    let placements = plan.placement.clone();
     let lay_out = Command::LayOut { collection: COLLECTION, router, owners, placements };
     change(cluster, 0, Request::Change(lay_out));
 

@@ -21,7 +21,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         let rows = Standin::new(1).rows(stream, 0..(SAMPLE_PER_CELL * cells) as u64);
         rows.par_chunks(DIM).map(|row| space.point(row)).collect()
     };
-    let (sample, points) = (draw(Stream::BASE).concat(), draw(Stream::queries(0)));
+    let sample = draw(Stream::BASE).concat();
+    let points = draw(Stream::queries(0));
     time("point", &points, |vector| space.point(vector));
 
     let started = Instant::now();

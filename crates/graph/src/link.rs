@@ -121,7 +121,8 @@ impl Survey {
                 slots.push((target, shelf, index));
             }
         }
-        let (dim, centre) = (graph.dim(), graph.point(from).expect("a live vertex"));
+        let dim = graph.dim();
+        let centre = graph.point(from).expect("a live vertex");
         let mut points = vec![0.0; dim * slots.len()];
         let mut shortest_first = Overfull::new();
         for (row, (target, shelf, index)) in slots.into_iter().enumerate() {

@@ -130,7 +130,8 @@ impl Cluster {
     }
 
     fn stored(&mut self, address: &str, collection: CollectionId) -> Vec<u64> {
-        let (ids, timeout) = ((0..10).collect(), Duration::from_secs(5));
+        let ids = (0..10).collect();
+        let timeout = Duration::from_secs(5);
         match self.ask(address, Request::Get { collection, ids, timeout }) {
             Reply::Found(found) => found.iter().map(|found| found.id).collect(),
             other => panic!("{other:?}"),
@@ -394,7 +395,8 @@ fn a_write_that_meets_a_damaged_directory_waits_for_the_next_leader() {
     for victim in ["a", "b", "c"] {
         let mut cluster = Cluster::of(&["a", "b", "c"]);
         let collection = cluster.create();
-        let (writes, timeout) = ((0..5000).map(upsert).collect(), Duration::from_secs(50));
+        let writes = (0..5000).map(upsert).collect();
+        let timeout = Duration::from_secs(50);
         cluster.ask("a", Request::Write { collection, writes, timeout });
         cluster.run_for(5);
         let disk = &cluster.hosts[victim].disk;
@@ -416,7 +418,8 @@ fn two_histories_are_reported_and_kept_until_an_operator_revives_one() {
             let collection = cluster.create();
             assert_eq!(cluster.write("b", collection, upsert(0)), Outcome::Saved);
             cluster.run_for(1);
-            let (behind, old) = (cluster.kill(laggard), cluster.hosts["b"].disk.image());
+            let behind = cluster.kill(laggard);
+            let old = cluster.hosts["b"].disk.image();
             cluster.run_for(2);
             assert_eq!(cluster.write("b", collection, upsert(1)), Outcome::Saved);
             cluster.run_for(1);

@@ -37,7 +37,8 @@ fn main() -> Result<()> {
     let queries = Fbin::open(data.join("queries.fbin"))?;
     let schema =
         Schema { dim: queries.dim, metric: Default::default(), datatype: Default::default() };
-    let (queries, truth) = (queries.read_all()?, read_truth(data.join("truth.ibin"))?);
+    let queries = queries.read_all()?;
+    let truth = read_truth(data.join("truth.ibin"))?;
     let (mut plan, indexes) = open_or_build(schema, data, Path::new(work), servers.parse()?)?;
 
     if std::env::var("ONE_SERVER").is_ok() {
@@ -55,7 +56,8 @@ fn main() -> Result<()> {
         };
         let (answers, bytes): (Vec<_>, Vec<_>) =
             queries.par_chunks(2500 * schema.dim).map(run).unzip();
-        let (answers, bytes) = (answers.concat(), bytes.iter().sum::<usize>() as f64);
+        let answers = answers.concat();
+        let bytes = bytes.iter().sum::<usize>() as f64;
         let micros = (cpu_seconds()? - began) * 1e6 / answers.len() as f64;
 
         let count = answers.len() as f64;
@@ -118,7 +120,8 @@ fn open_or_build(
         let built = build_in_process(&options, &ids, &vectors)?;
         let mut manifests = Vec::new();
         for partition in &built.partitions {
-            let (graph, segment) = (&partition.assembled.graph, partition.assembled.segment);
+            let graph = &partition.assembled.graph;
+            let segment = partition.assembled.segment;
             manifests.push(Manifest::first(&partition.blobs, graph, segment)?);
         }
         std::fs::write(&saved, postcard::to_stdvec(&(&*built.plan, manifests))?)?;

@@ -171,7 +171,9 @@ impl Baton {
     fn survey(&mut self, layout: &Layout) {
         let point = self.point(layout);
         let survey = layout.survey(self.scoring(layout), &point);
-        (self.nearest, self.seeds, self.gains) = (survey.nearest, survey.seeds, survey.shares);
+        self.nearest = survey.nearest;
+        self.seeds = survey.seeds;
+        self.gains = survey.shares;
         self.set_homes(layout, self.seeds[0].cell, layout.stage.searched_generation(), &point);
         for partition in self.homes[1..].iter().filter_map(|&home| layout.partition_of(home)) {
             gain::add(&mut self.gains, partition, SECOND_HOME_SHARE);

@@ -100,7 +100,8 @@ impl Calibration {
         let suffices = 1.0 - measured.recall <= share * (1.0 - self.target_recall);
         // On some data no slack beats a fixed beam.
         if suffices && (setting != Setting::Slack || measured.steps < self.best_steps) {
-            (self.best, self.best_steps) = (setting.with(self.best, tried), measured.steps);
+            self.best = setting.with(self.best, tried);
+            self.best_steps = measured.steps;
         }
         let (cheap, thorough) = if suffices { (cheap, tried) } else { (tried, thorough) };
         let start = |setting: Setting| Some((setting, setting.range()));

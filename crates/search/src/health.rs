@@ -54,7 +54,8 @@ impl Health {
 
     pub fn record_on_time(&mut self, server: ServerId) {
         let record = self.records.entry(server).or_default();
-        (record.strikes, record.suspect_until) = (0, Moment::ZERO);
+        record.strikes = 0;
+        record.suspect_until = Moment::ZERO;
     }
 
     pub fn record_heard(&mut self, server: ServerId, now: Moment) {

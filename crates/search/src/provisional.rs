@@ -71,7 +71,8 @@ impl Screen {
             let mark =
                 |replica: &Arc<SharedIndex>| replica.provisional(found.hit.id, found.version);
             let Some(mark) = self.replicas.iter().find_map(mark) else { return true };
-            let (replaces, is_query) = (mark.replaces, mark.fingerprint == self.query_fingerprint);
+            let replaces = mark.replaces;
+            let is_query = mark.fingerprint == self.query_fingerprint;
             baton.doubts.push(Doubt {
                 found,
                 replaces,
@@ -144,7 +145,8 @@ fn next_servers<'a>(baton: &mut Baton, layout: &'a Layout, view: &View) -> Optio
 /// Resolves the doubts that this server's replicas can. Returns what is in the old vertices' slots,
 /// and at the ends of trails.
 pub(crate) fn inquire(baton: &mut Baton, collection: &Collection, now: Moment) -> Shortlist {
-    let (layout, mut shortlist) = (&collection.layout, Shortlist::default());
+    let layout = &collection.layout;
+    let mut shortlist = Shortlist::default();
     for mut doubt in std::mem::take(&mut baton.doubts) {
         let Some((partition, replica)) = collection.leased(doubt.replaces.cell, now) else {
             baton.doubts.push(doubt);

@@ -57,8 +57,8 @@ pub fn serve(config: Config) -> anyhow::Result<()> {
 }
 
 async fn run(config: Config) -> anyhow::Result<()> {
-    let (mut terminate, mut interrupt) =
-        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
     let listener = listener::bind(&config.listen).await?;
     let max_clients = config.max_connections;
     let (handle, mut stopped) = start(config, &listener)?;
@@ -109,8 +109,9 @@ fn spawn_searchers(
     handle: &Handle,
     keys: Option<Keys>,
 ) -> std::io::Result<Searchers> {
-    let (for_identity, for_addresses, inbox) =
-        (handle.clone(), handle.clone(), handle.inbox().clone());
+    let for_identity = handle.clone();
+    let for_addresses = handle.clone();
+    let inbox = handle.inbox().clone();
     let api = Api::new(handle.clone(), keys);
     Searchers::spawn(searcher::Setup {
         threads: handle.threads() as u16,

@@ -160,7 +160,9 @@ fn wait_for_replies(world: &mut World) -> Result<(), Breach> {
 }
 
 fn summarise(world: &World) -> Summary {
-    let (simulated, events, fingerprint) = (world.now(), world.events, world.fingerprint);
+    let simulated = world.now();
+    let events = world.events;
+    let fingerprint = world.fingerprint;
     let mut summary = Summary { simulated, events, fingerprint, ..Summary::default() };
     summary.generations = world.layout.as_ref().map_or(0, |layout| layout.stage.generation.into());
     for change in world.history.stories().values().flat_map(|story| &story.changes) {

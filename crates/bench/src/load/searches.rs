@@ -61,8 +61,8 @@ impl Searches<'_> {
     async fn drive_thread(&self, client: &Client, thread: u64) -> Result<SearchTally> {
         let Self { trial, queries, clock, stop, .. } = self;
         let threads = trial.generators * trial.threads();
-        let (deadline, samples) =
-            (trial.asking.deadline(), trial.samples.div_ceil(trial.threads()));
+        let deadline = trial.asking.deadline();
+        let samples = trial.samples.div_ceil(trial.threads());
         let mut tally = SearchTally::new(trial.warm_up, deadline, samples as usize, thread);
         let mut numbers = (thread..queries.count()).step_by(threads as usize);
         let goes_on = || !stop.load(Ordering::Relaxed);

@@ -128,7 +128,8 @@ impl Trial {
         let mut monitor = Monitor::start(target)?;
 
         assistants.iter_mut().try_for_each(Assistant::start)?;
-        let (clock, unanswered_writes) = (Clock::start(), AtomicU64::new(0));
+        let clock = Clock::start();
+        let unanswered_writes = AtomicU64::new(0);
         if let Pace::Open { .. } = self.pace {
             // `scripts/outage` times its fault from this line.
             eprintln!("sending {}", self.pace);
@@ -156,7 +157,8 @@ impl Trial {
         let [(inserts, inserts_end), (deletes, deletes_end)] = writes?;
         for (write, end) in [(Write::Insert, inserts_end), (Write::Delete, deletes_end)] {
             let progress = target.population.progress_mut(write);
-            (progress.next, progress.owed) = (end, ledger.unsaved(write, end));
+            progress.next = end;
+            progress.owed = ledger.unsaved(write, end);
         }
         target.save(&target.population)?;
         let mut searches = searches?;

@@ -57,7 +57,8 @@ pub fn anneal(
     toll: impl Fn(usize, u32) -> f32,
     rng: &mut SmallRng,
 ) {
-    let (partitions, replicas) = (placement.len(), placement[0].len());
+    let partitions = placement.len();
+    let replicas = placement[0].len();
     let limit = QUERIES_PER_PARTITION * partitions;
     let (shares, queries) =
         neighbourhoods.by_group(limit, partitions, |cell| owners[cell as usize]);
@@ -87,7 +88,8 @@ pub fn anneal(
         let tolls = toll(a, to) - toll(a, from) + toll(b, from) - toll(b, to);
         if rng.random::<f32>() < ((gain as f32 - unit * tolls) / temperature).exp() {
             coverage.shift(&shares[b], &[to], &[from]);
-            (placement[a][i], placement[b][j]) = (to, from);
+            placement[a][i] = to;
+            placement[b][j] = from;
         } else {
             coverage.shift(&shares[a], &[to], &[from]);
         }

@@ -59,14 +59,16 @@ pub fn rebalance(
         coverage.shift(&shares[cell], &[], &placement[owner as usize]);
         fills.add(owner, size(cell));
     }
-    let (adjacent, origins) = (neighbourhoods.adjacent(), owners[..settled].to_vec());
+    let adjacent = neighbourhoods.adjacent();
+    let origins = owners[..settled].to_vec();
 
     for sweep in 0..SWEEPS {
         let cooled = sweep as f32 / (SWEEPS - 1) as f32;
         let temperature = FIRST_TEMPERATURE * (LAST_TEMPERATURE / FIRST_TEMPERATURE).powf(cooled);
         coverage.favour_the_idle(SWEEPS);
         for cell in (0..owners.len()).filter(|&cell| size(cell) > 0.0) {
-            let (from, origin) = (&placement[owners[cell] as usize], origins.get(cell).copied());
+            let from = &placement[owners[cell] as usize];
+            let origin = origins.get(cell).copied();
             fills.add(owners[cell], -size(cell));
             let strangers = (0..STRANGERS).map(|_| rng.random_range(0..placement.len() as u32));
             let neighbours = adjacent[cell].iter().map(|&other| owners[other as usize]);

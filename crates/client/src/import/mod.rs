@@ -111,7 +111,8 @@ async fn send_rows(
     source: &Arc<dyn RowSource>,
     progress: &(impl Fn(Progress) + Sync),
 ) -> Result<(), Error> {
-    let (total, batch_rows) = (source.len(), source.batch_rows().max(1));
+    let total = source.len();
+    let batch_rows = source.batch_rows().max(1);
     let send = |batch: u64| {
         let mut server = servers[batch as usize % servers.len()].clone();
         let range: Range<u64> = batch * batch_rows..total.min((batch + 1) * batch_rows);

@@ -144,8 +144,8 @@ fn a_server_that_knocks_twice_is_admitted_once_and_only_five_keep_the_metadata()
 #[test]
 fn a_late_repeat_of_a_creation_does_not_bring_a_deleted_collection_back() {
     let mut cluster = Cluster::in_zones("aaa");
-    let (ticket, creation) =
-        (Ticket { server: ServerId(1), number: 1 }, cluster.creation("photos"));
+    let ticket = Ticket { server: ServerId(1), number: 1 };
+    let creation = cluster.creation("photos");
     let first = cluster.registry.apply(ticket, creation.clone());
     cluster.apply(Command::Drop { name: "photos".into() }).unwrap();
     assert_eq!(cluster.registry.apply(ticket, creation), first);

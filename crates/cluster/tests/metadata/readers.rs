@@ -93,7 +93,8 @@ fn a_reader_is_retired_if_its_server_is_dead_or_drained_and_replaced_by_a_voter_
     let [dead, drained, placed, ..] = scene.run(60, 2.0)[..] else { panic!("too few readers") };
     scene.cluster.down.insert(dead, Duration::from_secs(10));
     scene.cluster.apply(Command::Drain(drained)).unwrap();
-    let (group, from) = (scene.hot, scene.cluster.metadata().placement(scene.hot).to_vec());
+    let group = scene.hot;
+    let from = scene.cluster.metadata().placement(scene.hot).to_vec();
     let to = from.iter().copied().chain([placed]).collect();
     scene.cluster.apply(Command::Place { group, from, to }).unwrap();
 

@@ -96,7 +96,8 @@ impl Group {
     }
 
     fn campaign_in(&mut self, ticks: u32) {
-        (self.timers.campaign_in_ticks, self.timers.turn_ticks) = (ticks, 0);
+        self.timers.campaign_in_ticks = ticks;
+        self.timers.turn_ticks = 0;
     }
 
     pub(super) fn is_leaderless(&self) -> bool {
@@ -198,7 +199,8 @@ impl Group {
     }
 
     pub fn beat_soon(&mut self) {
-        (self.timers.beat_due, self.stirred) = (true, true);
+        self.timers.beat_due = true;
+        self.stirred = true;
     }
 
     pub(super) fn beat_if_due(&mut self, now: Moment, effects: &mut Effects) {

@@ -202,7 +202,8 @@ impl Group {
         self.leases.set_applied(checkpoint.index);
         self.membership = checkpoint.membership.clone();
         self.saved.checkpoint = checkpoint.clone();
-        (self.saved.applied_bytes, self.saved.needs_batch) = (self.applied_bytes, None);
+        self.saved.applied_bytes = self.applied_bytes;
+        self.saved.needs_batch = None;
         let vote = (self.node.raft.term, self.node.raft.vote);
         self.node = start_raft(with_empty_log(self.me, checkpoint, vote));
         self.unsynced.clear();

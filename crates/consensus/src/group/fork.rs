@@ -18,7 +18,8 @@ impl Group {
     /// Whether an append shows that its leader's log is not of this replica's history. `previous`
     /// is the checksum of the entry that it follows.
     pub(super) fn is_contradicted_by(&self, append: &Message, previous: Option<u32>) -> bool {
-        let (log, tail) = (&self.node.raft.raft_log, self.node.store());
+        let log = &self.node.raft.raft_log;
+        let tail = self.node.store();
         let (committed, committed_term) = log.commit_info();
         // A disk that has forgotten its vote can give one term two leaders, so terms do not tell all.
         let differs = |index, term, checksum: &dyn Fn() -> Option<u32>| {

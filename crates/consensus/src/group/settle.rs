@@ -61,7 +61,8 @@ pub(super) struct Debts {
 impl Group {
     pub(super) fn settle(&mut self, effects: &mut Effects) {
         let on_every_disk = self.membership.voters().map(|id| self.matched(id)).min().unwrap_or(0);
-        let (committed, applied) = (self.node.raft.raft_log.committed, self.applied());
+        let committed = self.node.raft.raft_log.committed;
+        let applied = self.applied();
         let Some(leadership) = &mut self.leadership else { return };
         let is_degraded =
             self.membership.voters().any(|id| id != self.me && !leadership.is_responsive(id));

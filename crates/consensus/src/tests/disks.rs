@@ -103,7 +103,8 @@ fn a_follower_is_a_witness_for_its_leader_even_after_a_power_cut_straight_after_
     let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
     cluster.isolate(2);
     cluster.write();
-    let (old, life) = (cluster.servers[0].disk.clone(), cluster.groups(0).life());
+    let old = cluster.servers[0].disk.clone();
+    let life = cluster.groups(0).life();
     cluster.write();
     (0..3).for_each(|server| cluster.kill(server));
 
@@ -170,7 +171,8 @@ fn a_bystander_is_a_witness_even_after_a_power_cut_straight_after_the_write() {
         cluster.isolate(2);
         cluster.write();
         cluster.run_for(ms(2000));
-        let (old, life) = (cluster.servers[victim].disk.clone(), cluster.groups(victim).life());
+        let old = cluster.servers[victim].disk.clone();
+        let life = cluster.groups(victim).life();
         assert!(cluster.write() < ms(20));
         (0..4).for_each(|server| cluster.kill(server));
 

@@ -51,7 +51,8 @@ fn a_slow_server_is_done_without_until_it_is_quick_again() {
                 assert!(took < ms(20), "{took:?}, with {slowness:?} on server {victim}");
             }
 
-            (cluster.servers[victim].link_delay, cluster.servers[victim].sync_time) = (ms(0), SYNC);
+            cluster.servers[victim].link_delay = ms(0);
+            cluster.servers[victim].sync_time = SYNC;
             cluster.wait_until("it answers again", |c| c.answers(victim));
         }
     }
@@ -81,7 +82,8 @@ fn a_slow_server_that_the_majority_needs_is_waited_for() {
 fn servers_that_are_all_slow_keep_their_leases_and_their_leader() {
     let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
     for server in &mut cluster.servers {
-        (server.link_delay, server.sync_time) = (ms(40), ms(150));
+        server.link_delay = ms(40);
+        server.sync_time = ms(150);
     }
     cluster.keep("all answer", ms(10_000), |c| {
         c.propose(0, GROUP, Urgency::Prompt).is_ok() && (0..3).all(|server| c.answers(server))

@@ -71,7 +71,8 @@ fn garbled_packets_do_not_crash_their_addressee() {
     let packets = wiretap.unwrap();
     for round in 0..2000 {
         // The same seed gives the same start, so the recorded packets fit it.
-        let (server, mut fresh) = (round % 4, Cluster::with_group(4, &[0, 1, 2]));
+        let server = round % 4;
+        let mut fresh = Cluster::with_group(4, &[0, 1, 2]);
         let mut groups = fresh.servers[server].process.take().unwrap().groups;
         let mut now = fresh.now;
         for (from, _, bytes) in packets.iter().filter(|(_, to, _)| *to == server) {

@@ -201,7 +201,8 @@ impl Scenario {
                 world.replicas[to].leases.grant(member(self.reader), asked, now);
             }
             Message::Grant(by, mut grant) => {
-                let (now, run) = (self.clock(world, self.reader), world.replicas[self.reader].run);
+                let now = self.clock(world, self.reader);
+                let run = world.replicas[self.reader].run;
                 match self.flaw {
                     Some(Flaw::GrantCountsFromArrival) => grant.asked.at = now,
                     Some(Flaw::NoFloor) => grant.floor = 0,

@@ -107,7 +107,8 @@ impl Router {
             }
         }
         let mut cells = Shortlist::new(count.max(CONTENDERS).min(self.cell_count()));
-        let (mut scorer, mut estimates) = (Scorer::default(), Vec::with_capacity(256));
+        let mut scorer = Scorer::default();
+        let mut estimates = Vec::with_capacity(256);
         let anchor =
             |number: u32| &self.centroids.of_groups[number as usize * self.dim()..][..self.dim()];
         for &(number, _) in &groups.best {

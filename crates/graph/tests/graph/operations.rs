@@ -137,9 +137,11 @@ impl Replica {
 proptest! {
     #[test]
     fn replicas_stay_sound_and_identical(operations in vec(operation(), 1..200)) {
-        let (mut steady, mut restarting) = (Replica::new(1), Replica::new(2));
+        let mut steady = Replica::new(1);
+        let mut restarting = Replica::new(2);
         for operation in &operations {
-            let (snapshot, digest) = (steady.graph.clone(), steady.graph.digest());
+            let snapshot = steady.graph.clone();
+            let digest = steady.graph.digest();
             steady.apply(operation);
             restarting.apply(operation);
             if let Operation::Restart = operation {

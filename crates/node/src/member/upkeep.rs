@@ -70,11 +70,13 @@ impl Member {
         self.cx.spawn(Lane::Slow, move || capture.write(&blobs), move |member, written| {
             member.replicas.chores.remove(&id);
             let Some(replica) = member.replicas.all.get_mut(&id) else { return };
-            (replica.is_checkpoint_wanted, replica.has_garbage) = (written.is_err(), true);
+            replica.is_checkpoint_wanted = written.is_err();
+            replica.has_garbage = true;
             match written {
                 Ok(checkpoint) => {
                     tracing::debug!(partition = %id, took = ?(member.cx.now - started), "checkpointed");
-                    let (index, manifest) = (mark.index, bytes::Bytes::from(checkpoint.manifest().encode()));
+                    let index = mark.index;
+                    let manifest = bytes::Bytes::from(checkpoint.manifest().encode());
                     member.groups.checkpointed(mark, manifest.clone());
                     replica.checkpoints.push((index, manifest));
                     member.partitions.finish_checkpoint(id, Some(checkpoint));

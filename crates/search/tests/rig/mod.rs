@@ -31,7 +31,8 @@ pub struct Rig {
 }
 
 pub fn request(vector: &[f32], k: usize) -> Request {
-    let (vector, deadline) = (vector.to_vec(), Duration::from_millis(50));
+    let vector = vector.to_vec();
+    let deadline = Duration::from_millis(50);
     Request { collection: COLLECTION, vector, k, deadline, beam: None, tuning: None, ignore: None }
 }
 
@@ -142,8 +143,8 @@ impl Rig {
     }
 
     fn carry_out(&mut self, server: ServerId) {
-        let (engine, view) =
-            (self.engines.get_mut(&server).expect("a server"), &self.views[&server]);
+        let engine = self.engines.get_mut(&server).expect("a server");
+        let view = &self.views[&server];
         while let Some(output) = engine.poll_output() {
             match output {
                 Output::Send { to, message } => {

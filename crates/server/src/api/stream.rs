@@ -81,7 +81,8 @@ impl Stream for Answers {
         let mut answers = Vec::new();
         ready!(self.ready.poll_recv_many(context, &mut answers, MAX_BATCH_ANSWERS));
         self.unanswered -= answers.len();
-        let (load, backlog) = (self.starter.service.load(), self.starter.searcher.backlog());
+        let load = self.starter.service.load();
+        let backlog = self.starter.searcher.backlog();
         Poll::Ready(Some(Ok(AnswerBatch { answers, load, backlog })))
     }
 }
@@ -115,7 +116,8 @@ impl Starter {
             let request = SearchRequest { k, beam, ..SearchRequest::new(vector) };
             target.admit(request, time_left(&search).saturating_sub(began.elapsed()))
         });
-        let (service, answers) = (self.service.clone(), self.answers.clone());
+        let service = self.service.clone();
+        let answers = self.answers.clone();
         match request {
             Ok(request) => self.searcher.submit(request, move |answer| {
                 answers.send(TaggedAnswer::new(tag, service.conclude(answer, trace, began))).ok();

@@ -99,7 +99,9 @@ impl Peers {
             Some(Route::Closed { .. }) | None => {}
         }
         let token = self.new_token();
-        let (inbox, transport, address) = (self.inbox.clone(), self.transport.clone(), to.clone());
+        let inbox = self.inbox.clone();
+        let transport = self.transport.clone();
+        let address = to.clone();
         let dial = move || inbox.push(Event::Dialed(token, link::dial(&address, &transport)));
         std::thread::Builder::new().name("dial".into()).spawn(dial).ok()?;
         self.links.insert(token, Link::new((channel == Channel::Control).then_some(self.badge)));
@@ -115,7 +117,8 @@ impl Peers {
     }
 
     pub fn accept(&mut self, socket: Socket) {
-        let (token, mut link) = (self.new_token(), Link::new(Some(self.badge)));
+        let token = self.new_token();
+        let mut link = Link::new(Some(self.badge));
         let has_room = self.accepted.len() < MAX_CONNECTIONS;
         if has_room && link.open(socket, &self.registry, token).is_ok() {
             self.accepted.insert(token);

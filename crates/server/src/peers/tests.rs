@@ -15,7 +15,8 @@ struct End {
 
 impl End {
     fn new(badge: Badge) -> Self {
-        let (poll, listener) = (Poll::new().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let poll = Poll::new().unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         listener.set_nonblocking(true).unwrap();
         let registry = poll.registry().try_clone().unwrap();
         let inbox = Inbox::new(&registry).unwrap();

@@ -78,7 +78,8 @@ impl Links {
         if !current.contains_key(&to)
             && let Some(address) = (self.setup.address_of)(to.server)
         {
-            let (links, link) = (self.clone(), current.entry(to).or_default().clone());
+            let links = self.clone();
+            let link = current.entry(to).or_default().clone();
             spawn_local(async move {
                 let stream = links.dial(&address, to).await;
                 links.run(to, link, stream).await;
@@ -92,7 +93,8 @@ impl Links {
     /// Takes a connection that has been greeted. If each end has dialled the other, the one from
     /// the lower server is kept. Only threads of one number pair up, so that there is no third.
     pub fn accept(&self, stream: Stream, from: Endpoint) {
-        let (mut current, link) = (self.current.borrow_mut(), Rc::<Link>::default());
+        let mut current = self.current.borrow_mut();
+        let link = Rc::<Link>::default();
         if from.thread == self.me.thread
             && (from < self.me || !current.contains_key(&from))
             && let Some(replaced) = current.insert(from, link.clone())
@@ -195,7 +197,8 @@ pub(super) async fn greet(
         refusals::report(None, violation);
     } else if received == expected {
         let rest = async {
-            let (thread, server) = (stream.read_u16().await?, ServerId(stream.read_u32().await?));
+            let thread = stream.read_u16().await?;
+            let server = ServerId(stream.read_u32().await?);
             io::Result::Ok((thread, Endpoint { server, thread: stream.read_u16().await? }))
         };
         let (thread, from) = timeout(STALL, rest).await??;

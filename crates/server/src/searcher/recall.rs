@@ -50,7 +50,8 @@ impl Watches {
     }
 
     fn record(&self, id: CollectionId, usual: &Answer, thorough: Result<Answer, SearchError>) {
-        let (view, mut watches) = (self.view.load(), self.watches.lock());
+        let view = self.view.load();
+        let mut watches = self.watches.lock();
         watches.retain(|id, _| view.collections.contains_key(id));
         if let (Some(watch), Ok(thorough)) = (watches.get_mut(&id), thorough) {
             watch.record(usual, &thorough, &view.collections[&id]);

@@ -49,7 +49,8 @@ impl World {
 
     pub fn call_any_server(&mut self, call: Call) -> Option<usize> {
         let server = self.dice.below(self.machines.len());
-        let (operation, sent) = (self.history.operations.len(), self.now());
+        let operation = self.history.operations.len();
+        let sent = self.now();
         let process = self.machines[server].process.as_mut()?;
         process.operations.insert(operation);
         let stalled = process.stall.is_some_and(|stall| stall != Stall::Disk);
@@ -82,7 +83,8 @@ impl World {
             }
         };
         tracing::debug!(time = ?sent, operation, server, "{call:?}");
-        let (responses, involves) = (Vec::new(), self.partitions_involved(&call));
+        let responses = Vec::new();
+        let involves = self.partitions_involved(&call);
         self.history.operations.push(Operation {
             server,
             call,
@@ -130,7 +132,8 @@ impl World {
         if matches!(&response, Response::Written(outcomes) if outcomes.contains(&Outcome::Saved)) {
             self.agenda.add(Duration::from_nanos(1), Event::FollowUp { operation });
         }
-        let (now, record) = (self.now(), &mut self.history.operations[operation]);
+        let now = self.now();
+        let record = &mut self.history.operations[operation];
         record.responses.push((now, response));
         if let Some(process) = &mut self.machines[record.server].process {
             process.operations.remove(&operation);

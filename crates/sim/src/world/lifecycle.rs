@@ -16,7 +16,9 @@ use crate::history::Response;
 impl World {
     /// Starts a server that is not running, as its supervisor would.
     pub fn start(&mut self, server: usize) -> Result<(), Breach> {
-        let (config, seed, now) = (self.config(server), self.dice.seed(), self.now());
+        let config = self.config(server);
+        let seed = self.dice.seed();
+        let now = self.now();
         let _span = tracing::info_span!("start", time = ?now, machine = server).entered();
         let machine = &mut self.machines[server];
         if machine.process.is_some() {
@@ -47,7 +49,8 @@ impl World {
         config.growth = self.scenario.growth;
         config.log_file_bytes = 16 * PAGE_BYTES;
         if self.scenario.short_log {
-            (config.tail_bytes, config.log_bytes) = (8 << 10, 48 << 10);
+            config.tail_bytes = 8 << 10;
+            config.log_bytes = 48 << 10;
         }
         config
     }

@@ -74,7 +74,8 @@ impl Cluster {
                 process.groups.checkpointed(mark, state.to_manifest());
             }
             Event::Fetched(snapshot) => {
-                let (group, manifest) = (snapshot.group, snapshot.checkpoint.manifest.clone());
+                let group = snapshot.group;
+                let manifest = snapshot.checkpoint.manifest.clone();
                 if process.groups.install(snapshot) {
                     process.replicas.entry(group).or_default().state =
                         State::from_manifest(&manifest);
@@ -86,7 +87,8 @@ impl Cluster {
     }
 
     pub(super) fn drain(&mut self, server: usize) {
-        let (now, mut checkpoints_wanted) = (self.clock(server), Vec::new());
+        let now = self.clock(server);
+        let mut checkpoints_wanted = Vec::new();
         while let Some(output) = self.process(server).groups.poll(now) {
             match output {
                 Output::CheckpointWanted { group } => checkpoints_wanted.push(group),
@@ -130,7 +132,8 @@ impl Cluster {
             Output::Apply { group, index, data } => {
                 let state = &mut self.process(server).replica(group).state;
                 state.apply(index, &data);
-                let (state, states) = (*state, &mut self.history(group).states);
+                let state = *state;
+                let states = &mut self.history(group).states;
                 let is_newest = states.last_key_value().is_none_or(|(&last, _)| last < index);
                 if is_newest {
                     states.insert(index, state);

@@ -71,7 +71,8 @@ impl Member {
             && calibrator.attempt.is_none()
             && self.cx.now >= calibrator.rest_until
         {
-            let (ask_at, deadline) = (self.cx.now, self.cx.now + GATHER_WITHIN);
+            let ask_at = self.cx.now;
+            let deadline = self.cx.now + GATHER_WITHIN;
             let partitions = &self.collections.open[&collection].layout.partitions;
             let awaited = partitions.iter().copied().collect();
             let gathering = Some(Gathering { awaited, probes: Vec::new(), ask_at, deadline });
@@ -108,7 +109,8 @@ impl Member {
             return;
         }
         gathering.ask_at = self.cx.now + ASK_AGAIN_AFTER;
-        let (collection, one_in) = (*collection, (basis.rows / PROBES as u64).max(1));
+        let collection = *collection;
+        let one_in = (basis.rows / PROBES as u64).max(1);
         for partition in gathering.awaited.clone() {
             if let Some(leader) = self.groups.leader(partition) {
                 let question = GrowthMessage::WantProbes { collection, partition, one_in };
@@ -142,7 +144,8 @@ impl Member {
         let calibrator = &mut self.grower.calibrator;
         let attempt = calibrator.attempt.take_if(|attempt| attempt.collection == collection);
         let Some(Attempt { basis, .. }) = attempt else { return };
-        (calibrator.last, calibrator.rest_until) = (Some(collection), self.cx.now + REST);
+        calibrator.last = Some(collection);
+        calibrator.rest_until = self.cx.now + REST;
         // A server that has lost the lead meanwhile has no reports, and so leaves it to the next.
         if let (Some(tuning), Some(present)) = (tuning, self.basis_of(collection))
             && !basis.is_outgrown_at(present.rows)
@@ -170,7 +173,8 @@ impl Member {
         if open.layout.partitions.contains(&partition)
             && self.grower.calibrator.reading.insert(partition)
         {
-            let (space, index) = (open.space.clone(), index.read().clone());
+            let space = open.space.clone();
+            let index = index.read().clone();
             let read = move || probes_of(&index, &space, one_in.max(1) as usize);
             self.cx.spawn(Lane::Transfer, read, move |member, probes| {
                 member.grower.calibrator.reading.remove(&partition);

@@ -68,7 +68,8 @@ impl Member {
         progress: &[&Progress],
         tolerance: Tolerance,
     ) -> Option<Draft> {
-        let (growth, open) = (self.cx.config.growth?, self.collections.open.get(&collection)?);
+        let growth = self.cx.config.growth?;
+        let open = self.collections.open.get(&collection)?;
         let rows_of = |progress: &&Progress| progress.rows();
         let rows: u64 = progress.iter().map(rows_of).sum();
         let writes: u64 = progress.iter().map(|progress| progress.writes).sum();
@@ -112,7 +113,8 @@ impl Member {
             ask_at: self.cx.now,
             points: Vec::new(),
         };
-        let (from, deadline) = (layout.stage, self.cx.now + GIVE_UP_AFTER);
+        let from = layout.stage;
+        let deadline = self.cx.now + GIVE_UP_AFTER;
         Some(Draft { collection, from, deadline, step: Step::Sampling(sampling) })
     }
 
@@ -126,7 +128,8 @@ impl Member {
         let mut question = None;
         match &mut draft.step {
             Step::Sampling(Sampling { unsampled, ask_at, one_in, .. }) if !unsampled.is_empty() => {
-                let (partition, one_in) = (unsampled[unsampled.len() - 1], *one_in);
+                let partition = unsampled[unsampled.len() - 1];
+                let one_in = *one_in;
                 if let Some(leader) = self.groups.leader(partition)
                     && self.cx.now >= *ask_at
                 {
@@ -205,7 +208,8 @@ impl Member {
             && sampling.unsampled.pop_if(|asked| *asked == partition).is_some()
         {
             sampling.points.extend(points);
-            (sampling.ask_at, *deadline) = (self.cx.now, self.cx.now + GIVE_UP_AFTER);
+            sampling.ask_at = self.cx.now;
+            *deadline = self.cx.now + GIVE_UP_AFTER;
             self.tend_draft();
         }
     }

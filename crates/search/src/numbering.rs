@@ -1,7 +1,7 @@
 //! Numbers the shelves that a walk hears of, in that order.
 //!
-//! This is asked about every edge, and nearly always knows the answer. A general hash map takes four
-//! times as many instructions to give it (journal/walk-speed.md).
+//! This is asked about every edge, and nearly always knows the answer. A general hash map took over
+//! twice as many instructions to give it (journal/walk-speed.md).
 
 use trellis_graph::ShelfId;
 
@@ -30,18 +30,14 @@ impl Numbering {
         &self.shelves
     }
 
-    /// Nearly always gives a known shelf's number, and never a wrong one.
-    #[inline]
-    pub fn known(&self) -> impl Fn(ShelfId) -> Option<usize> {
-        let (shelves, buckets) = (&self.shelves[..], &self.buckets[..]);
-        move |shelf| {
-            let number = buckets[hash(shelf) & (buckets.len() - 1)] as usize;
-            (key(*shelves.get(number)?) == key(shelf)).then_some(number)
-        }
-    }
-
     #[inline]
     pub fn number(&mut self, shelf: ShelfId) -> usize {
+        let number = self.buckets[self.first_bucket(shelf)] as usize;
+        if self.shelves.get(number) == Some(&shelf) { number } else { self.find_or_add(shelf) }
+    }
+
+    #[inline(never)]
+    fn find_or_add(&mut self, shelf: ShelfId) -> usize {
         if BUCKETS_PER_SHELF * self.shelves.len() >= self.buckets.len() {
             self.rebuild(2 * self.buckets.len());
         }
@@ -65,22 +61,18 @@ impl Numbering {
     /// The bucket that has the shelf, or else the empty one where it would go.
     #[inline]
     fn bucket_for(&self, shelf: ShelfId) -> usize {
-        let mut bucket = hash(shelf) & (self.buckets.len() - 1);
+        let mut bucket = self.first_bucket(shelf);
         while self.shelves.get(self.buckets[bucket] as usize).is_some_and(|&other| other != shelf) {
             bucket = (bucket + 1) & (self.buckets.len() - 1);
         }
         bucket
     }
-}
 
-#[inline]
-fn key(shelf: ShelfId) -> u64 {
-    u64::from(shelf.cell.0) | u64::from(shelf.number) << 32
-}
-
-#[inline]
-fn hash(shelf: ShelfId) -> usize {
-    (key(shelf).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40) as usize
+    #[inline]
+    fn first_bucket(&self, shelf: ShelfId) -> usize {
+        let key = u64::from(shelf.cell.0) | u64::from(shelf.number) << 32;
+        (key.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40) as usize & (self.buckets.len() - 1)
+    }
 }
 
 #[cfg(test)]

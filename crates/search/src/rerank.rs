@@ -64,38 +64,34 @@ impl Shortlist {
     ///
     /// First come those whose estimates put them among the results. Once those are exact, so is
     /// the distance to beat, and the second round is of those that still might beat it. Cached
-    /// records go with the first round, which they may spare some of the second.
+    /// records go with the first round, and may spare some reads in the second. A calibration does
+    /// without those, since it must hold for a cold cache.
     pub fn next_round(&mut self, baton: &Baton, space: &Space) -> Vec<(PartitionId, RecordHandle)> {
         let hits = &baton.findings.hits;
         let exact = |rank: usize| hits.get(rank).map(|found| space.to_score(found.hit.distance));
-        let to_beat = exact(baton.k - 1).unwrap_or(f32::INFINITY);
+        let kth = exact(baton.k - 1).unwrap_or(f32::INFINITY);
         // An inquiry draws conclusions from what it does not find, so it reads all that it asked for.
-        if to_beat == 0.0 && space.scoring() == Scoring::L2 && baton.inquiry.is_none() {
+        if kth == 0.0 && space.scoring() == Scoring::L2 && baton.inquiry.is_none() {
             return Vec::new();
         }
-        let (mut likely, mut to_beat) = (0, to_beat);
+        let mut round = Vec::new();
         if !std::mem::replace(&mut self.begun, true) {
             // With i contenders ahead of it, one is a result if it beats the (k - i)-th hit.
             let is_likely = |&(i, contender): &(usize, &Contender)| {
                 exact(baton.k - 1 - i).is_none_or(|hit| contender.score < hit)
             };
-            likely = self.contenders.iter().take(baton.k).enumerate().take_while(is_likely).count();
-            if let Some(last) = self.contenders[..likely].last() {
-                to_beat = last.score;
-            }
+            let best = self.contenders.iter().take(baton.k);
+            let likely = best.enumerate().take_while(is_likely).count();
+            round.extend(self.contenders.drain(..likely));
         }
-        // A calibration must hold for a cold cache, so its searches take no gifts from a warm one.
-        let takes_cached = baton.ignore.is_none();
-        let mut rank = 0;
-        let is_wanted = |contender: &mut Contender| {
+        let to_beat = round.last().map_or(kth, |last| last.score);
+        let (is_last_round, takes_cached) = (round.is_empty(), baton.ignore.is_none());
+        round.extend(self.contenders.extract_if(.., |contender| {
             let is_within = |sigmas: f32| contender.score - sigmas * contender.sigma < to_beat;
-            rank += 1;
-            rank <= likely
-                || likely == 0 && is_within(baton.doubt_sigmas)
+            is_last_round && is_within(baton.doubt_sigmas)
                 || takes_cached && is_within(CACHED_SIGMAS) && contender.record.is_cached()
-        };
-        let wanted = self.contenders.extract_if(.., is_wanted);
-        wanted.map(|contender| (contender.partition, contender.record)).collect()
+        }));
+        round.into_iter().map(|contender| (contender.partition, contender.record)).collect()
     }
 }
 

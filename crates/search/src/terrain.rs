@@ -7,7 +7,7 @@ use std::hint::select_unpredictable;
 use std::sync::Arc;
 
 use parking_lot::RwLockReadGuard;
-use trellis_graph::{Edge, SHELF_SLOTS, Shelf, ShelfId};
+use trellis_graph::{SHELF_SLOTS, Shelf, ShelfId};
 use trellis_store::{Index, SharedIndex};
 use trellis_types::{Address, CellId, Moment, PartitionId};
 use trellis_vector::{Scorer, Scoring, prefetch};
@@ -112,28 +112,6 @@ pub(crate) struct Scratch {
     seen: Vec<u64>,
 }
 
-#[inline(never)]
-fn number_targets(
-    numbering: &mut Numbering,
-    edges: &[Edge],
-    palette: &[ShelfId],
-    targets: &mut [(Vertex, f32)],
-) {
-    let mut pending = edges.iter().zip(targets);
-    loop {
-        let known = numbering.known();
-        let (edge, (target, _)) = loop {
-            let Some((edge, target)) = pending.next() else { return };
-            match known(palette[edge.entry()]) {
-                Some(number) => target.0 = Vertex::new(number, edge.index()),
-                None => break (edge, target),
-            }
-        };
-        drop(known);
-        *target = Vertex::new(numbering.number(palette[edge.entry()]), edge.index());
-    }
-}
-
 /// [`Replicas::get`], less the lifetime of the locks.
 type IndexOf<'a> = &'a dyn Fn(PartitionId) -> Option<&'a Index>;
 
@@ -214,7 +192,10 @@ impl<'a> Terrain<'a> {
         let shelf = self.site(vertex).shelf;
         let (own, known) = (shelf.edges(vertex.index()), edges.len());
         edges.resize(known + own.len(), (vertex, score));
-        number_targets(&mut self.scratch.numbering, own, shelf.palette(), &mut edges[known..]);
+        let (numbering, palette) = (&mut self.scratch.numbering, shelf.palette());
+        for (edge, (target, _)) in own.iter().zip(&mut edges[known..]) {
+            *target = Vertex::new(numbering.number(palette[edge.entry()]), edge.index());
+        }
     }
 
     /// Finds all shelves that have been mentioned. Each takes a chain of cache misses, and in a

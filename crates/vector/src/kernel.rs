@@ -68,16 +68,8 @@ fn with_known_length(instructions: Instructions, bytes: usize, work: impl FnOnce
 }
 
 impl Kernel {
-    /// How many bytes of levels it takes.
     #[inline(always)]
-    pub fn bytes(self) -> usize {
-        self.bytes
-    }
-
-    /// The products of the first [`TOGETHER`] pairs.
-    #[inline(always)]
-    pub fn weigh<'a>(self, pair: impl Fn(usize) -> Pair<'a>) -> [i32; TOGETHER] {
-        let pairs = [pair(0), pair(1), pair(2), pair(3), pair(4), pair(5), pair(6), pair(7)];
+    pub fn weigh(self, pairs: [Pair; TOGETHER]) -> [i32; TOGETHER] {
         for (levels, weights) in pairs {
             assert!(levels.len() == self.bytes && weights.len() == 2 * self.bytes);
         }
@@ -208,12 +200,13 @@ mod tests {
 
     /// The products by each kernel that this CPU can run, the portable one first.
     fn by_each_kernel(pairs: &[(Vec<u8>, Vec<i8>)]) -> Vec<[i32; TOGETHER]> {
-        let (bytes, pair) = (pairs[0].0.len(), |i: usize| (&pairs[i].0[..], &pairs[i].1[..]));
-        let mut sums = vec![Kernel { instructions: Instructions::Portable, bytes }.weigh(pair)];
-        with_kernel(bytes, |best| sums.push(best.weigh(pair)));
+        let bytes = pairs[0].0.len();
+        let pairs = std::array::from_fn(|i| (&pairs[i].0[..], &pairs[i].1[..]));
+        let mut sums = vec![Kernel { instructions: Instructions::Portable, bytes }.weigh(pairs)];
+        with_kernel(bytes, |best| sums.push(best.weigh(pairs)));
         #[cfg(target_arch = "x86_64")]
         if is_x86_feature_detected!("avx2") {
-            sums.push(Kernel { instructions: Instructions::Avx2, bytes }.weigh(pair));
+            sums.push(Kernel { instructions: Instructions::Avx2, bytes }.weigh(pairs));
         }
         sums
     }

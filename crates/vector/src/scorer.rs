@@ -64,87 +64,65 @@ impl Scorer {
 
     /// The estimated score of a code's point. Under L2 it may fall a little below zero.
     pub fn score(&self, code: &[u8]) -> f32 {
-        let mut scores = Vec::with_capacity(TOGETHER);
-        self.scan(code, code.len(), &mut scores);
-        scores[0]
+        let mut score = [0.0];
+        Self::score_all(|_| (self, code), &mut score);
+        score[0]
     }
 
     /// Sets `scores` to the estimates for `codes`, each of which comes with its scorer's position.
     pub fn score_each(scorers: &[Self], codes: &[(usize, &[u8])], scores: &mut Vec<f32>) {
-        scores.resize(codes.len().next_multiple_of(TOGETHER), 0.0);
-        let (whole, rest) = codes.as_chunks::<TOGETHER>();
-        let padded = rest.last().map(|last| from_fn(|i| *rest.get(i).unwrap_or(last)));
-        let Some((_, first)) = codes.first() else { return };
-        with_kernel(
-            first.len() - SCALAR_BYTES,
-            #[inline(always)]
-            |kernel| {
-                for (batch, scores) in whole.iter().chain(&padded).zip(scores.as_chunks_mut().0) {
-                    *scores = Self::score_batch(
-                        kernel,
-                        #[inline(always)]
-                        |i| (&scorers[batch[i].0], batch[i].1),
-                    );
-                }
-            },
-        );
-        scores.truncate(codes.len());
+        scores.resize(codes.len(), 0.0);
+        Self::score_all(|at| (&scorers[codes[at].0], codes[at].1), scores);
     }
 
     /// Sets `scores` to the estimates for `rows`. A row is `row_bytes` long and ends with its code.
     pub fn scan(&self, rows: &[u8], row_bytes: usize, scores: &mut Vec<f32>) {
-        let count = rows.len() / row_bytes;
-        scores.resize(count.next_multiple_of(TOGETHER), 0.0);
-        let (whole, rest) = rows.split_at(count / TOGETHER * TOGETHER * row_bytes);
-        let (scores_of_whole, scores_of_rest) =
-            scores.as_chunks_mut().0.split_at_mut(count / TOGETHER);
+        let code_bytes = SCALAR_BYTES + self.weights.len() / 2;
+        let coded = |at: usize| {
+            let end = (at + 1) * row_bytes;
+            prefetch_beyond(rows, end + SCAN_AHEAD_BYTES);
+            (self, &rows[end - code_bytes..end])
+        };
+        scores.resize(rows.len() / row_bytes, 0.0);
+        Self::score_all(coded, scores);
+    }
+
+    /// `coded` gives the scorer and the code for each position of `scores`.
+    #[inline(always)]
+    fn score_all<'a>(coded: impl Fn(usize) -> (&'a Self, &'a [u8]), scores: &mut [f32]) {
+        let Some(last) = scores.len().checked_sub(1) else { return };
         with_kernel(
-            self.weights.len() / 2,
+            coded(0).0.weights.len() / 2,
             #[inline(always)]
             |kernel| {
-                let code_bytes = SCALAR_BYTES + kernel.bytes();
-                let code_at = row_bytes - code_bytes;
-                for (batch, scores) in whole.chunks_exact(TOGETHER * row_bytes).zip(scores_of_whole)
-                {
-                    let code = |i: usize| &batch[i * row_bytes + code_at..][..code_bytes];
-                    for i in 0..TOGETHER {
-                        prefetch_beyond(batch, i * row_bytes + SCAN_AHEAD_BYTES);
-                    }
-                    *scores = Self::score_batch(
-                        kernel,
-                        #[inline(always)]
-                        |i| (self, code(i)),
-                    );
+                let (whole, rest) = scores.as_chunks_mut::<TOGETHER>();
+                for (batch, scores) in whole.iter_mut().enumerate() {
+                    *scores = Self::score_batch(kernel, |i| coded(TOGETHER * batch + i));
                 }
-                if let [scores] = scores_of_rest {
-                    let code = |i: usize| {
-                        &rest[i.min(count % TOGETHER - 1) * row_bytes + code_at..][..code_bytes]
-                    };
-                    *scores = Self::score_batch(
-                        kernel,
-                        #[inline(always)]
-                        |i| (self, code(i)),
-                    );
+                if !rest.is_empty() {
+                    let first = last + 1 - rest.len();
+                    let padded = Self::score_batch(kernel, |i| coded(last.min(first + i)));
+                    rest.copy_from_slice(&padded[..rest.len()]);
                 }
             },
         );
-        scores.truncate(count);
     }
 
+    /// It is spelled out, because a closure that is not inlined leaves the kernel's instructions behind.
     #[inline(always)]
     fn score_batch<'a>(
         kernel: Kernel,
         coded: impl Fn(usize) -> (&'a Self, &'a [u8]),
     ) -> [f32; TOGETHER] {
-        let coded =
-            [coded(0), coded(1), coded(2), coded(3), coded(4), coded(5), coded(6), coded(7)];
-        let sums = kernel.weigh(
-            #[inline(always)]
-            |i| (&coded[i].1[SCALAR_BYTES..], &coded[i].0.weights),
-        );
-        let mut scores = [0.0; TOGETHER];
+        let mut batch = [coded(0); TOGETHER];
+        let mut pairs = [(&[][..], &[][..]); TOGETHER];
         for i in 0..TOGETHER {
-            scores[i] = coded[i].0.finish(coded[i].1, sums[i]);
+            batch[i] = coded(i);
+            pairs[i] = (&batch[i].1[SCALAR_BYTES..], &batch[i].0.weights[..]);
+        }
+        let (sums, mut scores) = (kernel.weigh(pairs), [0.0; TOGETHER]);
+        for i in 0..TOGETHER {
+            scores[i] = batch[i].0.finish(batch[i].1, sums[i]);
         }
         scores
     }

@@ -23,7 +23,7 @@ const SLACK_DIVISOR: u64 = 40;
 const MIN_SLACK_BYTES: u64 = 16 << 20;
 const MAX_SLACK_BYTES: u64 = 64 << 20;
 /// Holes between the shelves keep their huge pages whole, which is worth this share of the cache.
-const HOLES_DIVISOR: u64 = 16;
+const HOLES_DIVISOR: u64 = 8;
 
 pub struct Memory {
     /// The cache grows until the process is this large.

@@ -30,6 +30,8 @@ pub(crate) struct Baton {
     pub report_moves: bool,
     /// An earlier baton was lost with its holder. Its search was admitted, and is not turned away.
     pub replaces_lost: bool,
+    /// An earlier baton may yet come back, and this one has not had a turn.
+    pub is_spare: bool,
     /// It ended short of hits, and has [begun again](Self::begin_again).
     pub is_second_try: bool,
     /// A span and not a clock reading, so that skew between servers cannot stretch it.

@@ -152,7 +152,9 @@ impl Coordinator {
         self.alarms.first().map_or(Moment::NEVER, |&(alarm, _)| alarm)
     }
 
-    pub fn poll_overdue(&mut self, view: &View, now: Moment) -> Option<Overdue> {
+    /// A thread that `is_behind` has a likelier reason for a late baton than a frozen holder: that
+    /// everybody is behind.
+    pub fn poll_overdue(&mut self, view: &View, is_behind: bool, now: Moment) -> Option<Overdue> {
         while now >= self.next_alarm() {
             let (_, ticket) = self.alarms.pop_first()?;
             let mut search = self.searches.remove(&ticket).expect("an alarm has a search");
@@ -163,11 +165,18 @@ impl Coordinator {
             let is_lost = search.baton.ruled_out.contains(&search.holder)
                 || !view.loads.contains_key(&search.holder)
                 || !search.baton.report_moves && view.loads.len() < search.servers_up;
-            let is_silent = search.holder != self.me
+            let is_silent = !is_behind
+                && search.holder != self.me
                 && self.health.is_silent_since(search.holder, search.started);
             // To replace a baton that is gone adds no work. To race a slow one does.
             let restart = (is_lost || is_silent || self.health.afford_restart(now)).then(|| {
-                search.baton.replaces_lost = is_lost;
+                // A quiet baton may have gone on from where it was last seen, so nobody is blamed for it.
+                if search.baton.report_moves && (is_lost || !is_behind) {
+                    self.health.record_overdue(search.holder, now);
+                } else {
+                    self.health.become_wary(now);
+                }
+                (search.baton.replaces_lost, search.baton.is_spare) = (is_lost, !is_lost);
                 search.batons_out += u32::from(!is_lost);
                 search.servers_up = view.loads.len();
                 self.restart(&mut search, now)
@@ -185,13 +194,7 @@ impl Coordinator {
         None
     }
 
-    fn restart(&mut self, search: &mut Search, now: Moment) -> Baton {
-        // A quiet baton may have gone on from where it was last seen, so nobody is blamed for it.
-        if search.baton.report_moves {
-            self.health.record_overdue(search.holder, now);
-        } else {
-            self.health.become_wary(now);
-        }
+    fn restart(&self, search: &mut Search, now: Moment) -> Baton {
         search.baton.shun(search.holder);
         search.baton.report_moves = true;
         // An inquiry would give up at once, if its reserve were now all the time that is left.

@@ -136,7 +136,8 @@ impl Engine {
             baton.time_left = baton.time_left.saturating_sub(now - since);
             self.pass(view, baton, Turn::Queued, now);
         }
-        while let Some(overdue) = self.coordinator.poll_overdue(view, now) {
+        let is_behind = self.is_behind(now);
+        while let Some(overdue) = self.coordinator.poll_overdue(view, is_behind, now) {
             match overdue {
                 Overdue::Restart(baton) => self.pass(view, Box::new(baton), Turn::Queued, now),
                 Overdue::Expired(mut baton) => {
@@ -169,6 +170,13 @@ impl Engine {
         // One slow read is not a queue, so this looks past the oldest few.
         let waiting = self.visits.values().nth(4);
         self.queue_wait + waiting.map_or(Duration::ZERO, |visit| now - visit.arrived)
+    }
+
+    /// Whether searches here are waiting for so long that they will soon look overdue themselves.
+    fn is_behind(&self, now: Moment) -> bool {
+        let oldest = self.visits.values().next();
+        let wait = self.queue_wait + oldest.map_or(Duration::ZERO, |visit| now - visit.arrived);
+        2 * wait > self.coordinator.health().patience()
     }
 
     pub fn endpoint(&self) -> Endpoint {
@@ -265,6 +273,7 @@ impl Engine {
             Ok(collection) => collection,
             Err(error) => return self.tell_coordinator(&baton, News::Finished(Err(error)), now),
         };
+        baton.is_spare = false;
         if baton.generation > collection.layout.stage.generation {
             return self.tell_coordinator(&baton, News::Dropped(self.me.server), now);
         }
@@ -313,7 +322,7 @@ impl Engine {
     }
 
     /// Decides whether to take a turn. A search that has begun elsewhere has had work spent on it,
-    /// so under overload it is new searches that are turned away.
+    /// so under overload it is new searches that are turned away, and spare batons before those.
     fn welcome<'v>(
         &mut self,
         view: &'v View,
@@ -322,6 +331,7 @@ impl Engine {
     ) -> Result<&'v Collection, SearchError> {
         let wait = self.wait(now);
         if self.visits.len() + self.paused.len() >= MAX_SEARCHES
+            || baton.is_spare && self.is_behind(now)
             || baton.is_new_search() && !self.admission.admits(wait, baton.time_left, now)
         {
             return Err(SearchError::Overloaded);
@@ -343,6 +353,7 @@ impl Engine {
             return;
         }
         let visit = self.visits.remove(&number).expect("just seen");
+        self.work.read_wait += now - visit.arrived;
         let is_spoiled = visit.is_spoiled;
         let baton = visit.end(now);
         if is_spoiled {

@@ -344,6 +344,19 @@ fn a_server_that_keeps_swallowing_batons_is_avoided() {
 }
 
 #[test]
+fn a_stall_of_every_disk_adds_no_reads_to_those_that_it_has_held_up() {
+    let reads_after = |stall| {
+        let mut rig = rig_of(&BUILT);
+        let answers = rig.search_through_stall(queries().map(|query| request(query, 10)), stall);
+        let full = answers.iter().flatten().filter(|answer| !answer.partial);
+        assert_eq!(full.count(), queries().count());
+        rig.reads() as f64
+    };
+    let (usual, stalled) = (reads_after(Duration::ZERO), reads_after(Duration::from_millis(20)));
+    assert!(stalled < 1.1 * usual, "{stalled} reads, and usually {usual}");
+}
+
+#[test]
 fn a_search_that_nobody_finishes_is_answered_by_its_deadline() {
     let mut rig = rig_of(&BUILT);
     rig.frozen.extend((2..=8).map(ServerId));

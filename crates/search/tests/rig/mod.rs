@@ -7,9 +7,9 @@ use std::time::Duration;
 use trellis_build::Plan;
 use trellis_search::{
     Answer, Collection, Endpoint, Engine, Layout, Message, Neighbour, Output, Placement, Read,
-    Request, SearchError, Ticket, View, WiringRequest,
+    ReadId, Request, SearchError, Ticket, View, WiringRequest,
 };
-use trellis_store::{Index, SharedIndex};
+use trellis_store::{Index, RecordHandle, SharedIndex};
 use trellis_types::{CollectionId, Moment, PartitionId, Schema, ServerId, Tuning};
 use trellis_vector::Space;
 
@@ -25,6 +25,8 @@ pub struct Rig {
     pub unreadable: BTreeSet<ServerId>,
     pub bytes_sent: usize,
     engines: BTreeMap<ServerId, Engine>,
+    /// The reads that wait, while every disk is stalled.
+    stalled_reads: Option<Vec<(ServerId, ReadId, RecordHandle)>>,
     in_flight: VecDeque<(ServerId, Message)>,
     answers: BTreeMap<(ServerId, Ticket), Result<Answer, SearchError>>,
     neighbours: Vec<Neighbour>,
@@ -82,6 +84,7 @@ impl Rig {
             frozen: BTreeSet::new(),
             unreadable: BTreeSet::new(),
             bytes_sent: 0,
+            stalled_reads: None,
             in_flight: VecDeque::new(),
             answers: BTreeMap::new(),
             neighbours: Vec::new(),
@@ -114,6 +117,41 @@ impl Rig {
         self.answers.remove(&(via, ticket)).expect("every search is answered")
     }
 
+    /// Begins all of the searches at once, on disks that answer nothing for a while.
+    pub fn search_through_stall(
+        &mut self,
+        requests: impl Iterator<Item = Request>,
+        stall: Duration,
+    ) -> Vec<Result<Answer, SearchError>> {
+        self.stalled_reads = Some(Vec::new());
+        for request in requests {
+            let via = self.layout.first_server(&request.vector, |_| Some(0.0)).expect("a server");
+            let engine = self.engines.get_mut(&via).expect("a server");
+            engine.search(&self.views[&via], request, self.now);
+            self.carry_out(via);
+        }
+        self.now += stall;
+        for server in Vec::from_iter(self.views.keys().copied()) {
+            let engine = self.engines.get_mut(&server).expect("a server");
+            engine.handle_timeout(&self.views[&server], self.now);
+            self.carry_out(server);
+        }
+        self.deliver();
+        for (server, id, record) in self.stalled_reads.take().expect("they were stalled") {
+            let (engine, record) =
+                (self.engines.get_mut(&server).expect("a server"), record.read().unwrap());
+            let read = Read::Fetched(record.as_record());
+            engine.handle_record(&self.views[&server], id, read, self.now);
+            self.carry_out(server);
+        }
+        self.deliver();
+        std::mem::take(&mut self.answers).into_values().collect()
+    }
+
+    pub fn reads(&self) -> u64 {
+        self.engines.values().map(|engine| engine.work().reads).sum()
+    }
+
     pub fn set_backlog(&mut self, server: ServerId, walks: usize) {
         self.engines.get_mut(&server).expect("a server").set_queue_len(walks);
     }
@@ -128,17 +166,21 @@ impl Rig {
     fn run(&mut self, coordinator: ServerId) {
         loop {
             self.carry_out(coordinator);
-            while let Some((server, message)) = self.in_flight.pop_front() {
-                let engine = self.engines.get_mut(&server).expect("a server");
-                engine.handle_message(&self.views[&server], message, self.now);
-                self.carry_out(server);
-            }
+            self.deliver();
             let engine = self.engines.get_mut(&coordinator).expect("a server");
             match engine.poll_timeout() {
                 Moment::NEVER => return,
                 alarm => self.now = alarm,
             }
             engine.handle_timeout(&self.views[&coordinator], self.now);
+        }
+    }
+
+    fn deliver(&mut self) {
+        while let Some((server, message)) = self.in_flight.pop_front() {
+            let engine = self.engines.get_mut(&server).expect("a server");
+            engine.handle_message(&self.views[&server], message, self.now);
+            self.carry_out(server);
         }
     }
 
@@ -157,6 +199,9 @@ impl Rig {
                 }
                 Output::Read { id, .. } if self.unreadable.contains(&server) => {
                     engine.handle_record(view, id, Read::Failed, self.now);
+                }
+                Output::Read { id, record } if let Some(stalled) = &mut self.stalled_reads => {
+                    stalled.push((server, id, record));
                 }
                 Output::Read { id, record } => {
                     let record = record.read().unwrap();

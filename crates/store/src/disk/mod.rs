@@ -3,6 +3,7 @@
 //! It promises no more than a file system does. Written bytes survive a power cut only after
 //! [`File::sync`], and a file's name only after [`Disk::sync_names`].
 
+mod freeing;
 mod memory;
 mod pages;
 mod real;

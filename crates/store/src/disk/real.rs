@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 use rustix::fs::OFlags;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::freeing::free_gradually;
 use super::{Disk, File, TEMPORARY_PREFIX};
 use crate::{Error, Result};
 
@@ -154,23 +155,15 @@ struct RealFile {
 }
 
 impl Drop for RealFile {
-    /// If this is the last use of a removed file, frees its space a little at a time. A file system
-    /// that discards what is freed holds up every read meanwhile: 15 to 28 ms for one checkpoint.
     fn drop(&mut self) {
-        const STEP_BYTES: u64 = 1 << 20;
-        const PAUSE: Duration = Duration::from_millis(8);
-        let Ok(metadata) = self.file.metadata() else { return };
-        if metadata.nlink() > 0 || metadata.len() <= STEP_BYTES || self.file.try_lock().is_err() {
-            return;
+        let is_removed = self.file.metadata().is_ok_and(|metadata| metadata.nlink() == 0);
+        // Nobody else has it open, if the lock can be had alone.
+        if is_removed
+            && self.file.try_lock().is_ok()
+            && let Ok(file) = self.file.try_clone()
+        {
+            free_gradually(file);
         }
-        let Ok(file) = self.file.try_clone() else { return };
-        // After any failure the file is closed, which frees the rest at once.
-        let _ = thread::Builder::new().name("shrink".into()).spawn(move || {
-            (0..metadata.len() / STEP_BYTES).rev().try_for_each(|steps_left| {
-                thread::sleep(PAUSE);
-                file.set_len(steps_left * STEP_BYTES).and_then(|()| file.sync_all())
-            })
-        });
     }
 }
 

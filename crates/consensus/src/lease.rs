@@ -75,8 +75,15 @@ pub(crate) struct Leases {
 impl Leases {
     /// For a member that has never run before.
     pub fn new(me: MemberId, applied: u64) -> Self {
-        let (given, held, reports) = Default::default();
-        Self { me, applied, inherited: 0, unsure_until: None, given, held, reports }
+        Self {
+            me,
+            applied,
+            inherited: 0,
+            unsure_until: None,
+            given: BTreeMap::new(),
+            held: BTreeMap::new(),
+            reports: BTreeMap::new(),
+        }
     }
 
     pub fn after_restart(me: MemberId, applied: u64, last_index: u64, now: Moment) -> Self {

@@ -5,7 +5,8 @@
 //! writes. A replica that finds this out falls silent and keeps its own, for an operator to choose.
 //! Once the other disks have been emptied, the one that is left can be told to **revive** the group.
 
-use raft::eraftpb::Message;
+use raft::eraftpb::{Entry, Message};
+use trellis_types::Moment;
 
 use super::Group;
 use super::tail::checksum;
@@ -24,17 +25,14 @@ impl Group {
         // A disk that has forgotten its vote can give one term two leaders, so terms do not tell all.
         let differs = |index, term, checksum: &dyn Fn() -> Option<u32>| {
             let has_other_term = log.term(index).is_ok_and(|own| own != 0 && own != term);
-            index <= committed && (has_other_term || term > committed_term)
-                || tail
-                    .checksum_of(index, term)
-                    .is_some_and(|own| checksum().is_some_and(|c| c != own))
+            let undoes_a_commit = index <= committed && (has_other_term || term > committed_term);
+            let has_other_data = |own| checksum().is_some_and(|theirs| theirs != own);
+            undoes_a_commit || tail.checksum_of(index, term).is_some_and(has_other_data)
         };
+        let entry_differs = |e: &Entry| differs(e.index, e.term, &|| Some(checksum(&e.data)));
         append.term >= self.node.raft.term
             && (differs(append.index, append.log_term, &|| previous)
-                || append
-                    .entries
-                    .iter()
-                    .any(|e| differs(e.index, e.term, &|| Some(checksum(&e.data)))))
+                || append.entries.iter().any(entry_differs))
     }
 
     /// Takes no more part in this run. Even its grants would vouch for the wrong history.
@@ -46,7 +44,7 @@ impl Group {
              see \"Two histories\" in docs/operations.md"
         );
         self.is_forked = true;
-        self.published_lease = Default::default();
+        self.published_lease = Moment::ZERO;
         effects.emit(Output::Lease { group: self.id, until: self.published_lease });
         self.node.raft.become_follower(self.node.raft.term, raft::INVALID_ID);
     }

@@ -7,6 +7,7 @@ mod beats;
 mod checkpoints;
 mod fork;
 mod leader;
+mod ready;
 mod reconfigure;
 mod settle;
 mod tail;
@@ -21,14 +22,14 @@ use self::beats::Timers;
 use self::checkpoints::Saved;
 use self::leader::Leadership;
 use self::settle::Debts;
-use self::tail::{Tail, entry_bytes};
+use self::tail::Tail;
 use crate::GroupId;
 use crate::effects::Effects;
 use crate::lease::Leases;
 use crate::log::{HardState, Record, RecoveredGroup};
 use crate::membership::{MemberId, Membership};
 use crate::output::{Output, Removal, ReplicaStatus, Status};
-use crate::wire::{Commit, Entry, Envelope, Note, RaftMessage};
+use crate::wire::{Commit, Envelope, Note, RaftMessage};
 use crate::witness::Run;
 
 /// Messages that wait for a stalled disk beyond this many are dropped, as the network might.
@@ -246,8 +247,8 @@ impl Group {
     fn handle_raft(&mut self, from: MemberId, message: RaftMessage, effects: &mut Effects) {
         let checksum = message.checksum;
         let Some(message) = message.into_raft(from, self.last_index()) else { return };
-        if message.msg_type == MessageType::MsgAppend && self.is_contradicted_by(&message, checksum)
-        {
+        let is_append = message.msg_type == MessageType::MsgAppend;
+        if is_append && self.is_contradicted_by(&message, checksum) {
             return self.secede(from, effects);
         }
         let refused = match message.msg_type {
@@ -290,8 +291,7 @@ impl Group {
 
     pub fn handle_synced(&mut self, effects: &mut Effects) {
         let log = &effects.log;
-        while let Some((_, ready)) = self.unsynced.pop_front_if(|(batch, _)| log.is_synced(*batch))
-        {
+        while let Some((_, ready)) = self.unsynced.pop_front_if(|(b, _)| log.is_synced(*b)) {
             self.node.on_persist_ready(ready);
             self.stirred = true;
         }
@@ -331,82 +331,6 @@ impl Group {
         if awake {
             self.report_if_owed(effects);
             self.beat_if_due(now, effects);
-        }
-    }
-
-    fn process_ready(&mut self, effects: &mut Effects) {
-        let mut ready = self.node.ready();
-        let number = ready.number();
-        let entries = ready.take_entries();
-        if ready.must_sync() {
-            // The commit index goes with the entries. Without it a restart could find two
-            // membership changes in the log, and act on the membership before both.
-            let batch = effects.log.push(self.state_record());
-            self.append(entries, effects);
-            if self.note_vote() {
-                self.vote_batch = Some(batch);
-            }
-            self.unsynced.push_back((batch, number));
-        }
-
-        // A leader sends its entries while it writes them, but nothing before its term is safe.
-        let after_vote = self.vote_batch.filter(|&batch| !effects.log.is_synced(batch));
-        let after_all = self.unsynced.back().map(|&(batch, _)| batch);
-        self.dispatch(ready.take_messages(), after_vote, effects);
-        self.dispatch(ready.take_persisted_messages(), after_all, effects);
-
-        self.confirm_reads(ready.take_read_states());
-        let committed = ready.take_committed_entries();
-        self.node.advance_append_async(ready);
-        match self.unsynced.back_mut() {
-            Some((_, last_ready)) => *last_ready = number,
-            None => self.node.on_persist_ready(number),
-        }
-        if !committed.is_empty() {
-            committed.into_iter().for_each(|entry| self.apply(entry, effects));
-            self.node.advance_apply_to(self.applied());
-        }
-    }
-
-    fn append(&mut self, entries: Vec<eraftpb::Entry>, effects: &mut Effects) {
-        let Some(first_index) = entries.first().map(|entry| entry.index) else { return };
-        let entries: Vec<_> = entries.into_iter().map(Entry::from_raft).collect();
-        let batch = effects.log.next_batch();
-        self.node.mut_store().append(first_index, &entries, batch);
-        self.leases.log_cut_after(first_index - 1);
-        self.saved.needs_batch.get_or_insert(batch);
-        effects.log.push(Record::Entries { group: self.id, first_index, entries });
-    }
-
-    fn dispatch(&mut self, messages: Vec<Message>, after: Option<u64>, effects: &mut Effects) {
-        for message in messages {
-            // Only reads need Raft's own answers to heartbeats. Beats stand in for the rest.
-            if message.msg_type == MessageType::MsgHeartbeatResponse && message.context.is_empty() {
-                continue;
-            }
-            match after {
-                None => self.send_raft(message, effects),
-                Some(_) if self.held.len() == MAX_HELD_MESSAGES => {}
-                Some(batch) => self.held.push_back((batch, message)),
-            }
-        }
-    }
-
-    fn send_raft(&self, message: Message, effects: &mut Effects) {
-        let to = MemberId::from_raft(message.to);
-        let checksum = self.node.store().checksum_of(message.index, message.log_term);
-        self.send(to, Note::Raft(RaftMessage::from_raft(message, checksum)), effects);
-    }
-
-    fn apply(&mut self, entry: eraftpb::Entry, effects: &mut Effects) {
-        let index = entry.index;
-        let Entry { is_membership, data, .. } = Entry::from_raft(entry);
-        self.leases.set_applied(index);
-        self.applied_bytes += entry_bytes(&data);
-        if is_membership {
-            self.apply_membership(&data, effects);
-        } else if !data.is_empty() {
-            effects.emit(Output::Apply { group: self.id, index, data });
         }
     }
 }

@@ -91,10 +91,8 @@ impl Groups {
         let id = envelope.group;
         if let Note::Summons(index, claims) = envelope.note {
             let (from, to) = (envelope.to, envelope.from);
-            return self.bear_witness(
-                claims,
-                Envelope { group: id, from, to, note: Note::Witnessed(index) },
-            );
+            let answer = Envelope { group: id, from, to, note: Note::Witnessed(index) };
+            return self.bear_witness(claims, answer);
         }
         if let Note::Offer(snapshot) = &envelope.note
             && !(snapshot.checkpoint.is_valid()

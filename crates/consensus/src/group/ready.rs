@@ -1,0 +1,90 @@
+//! Carries out what Raft has made ready: entries to write, messages to send, and entries to apply.
+//! A message that vouches for anything waits until the log has synced that.
+
+use raft::eraftpb::{self, Message, MessageType};
+
+use super::tail::entry_bytes;
+use super::{Group, MAX_HELD_MESSAGES};
+use crate::effects::Effects;
+use crate::log::Record;
+use crate::membership::MemberId;
+use crate::output::Output;
+use crate::wire::{Entry, Note, RaftMessage};
+
+impl Group {
+    pub(super) fn process_ready(&mut self, effects: &mut Effects) {
+        let mut ready = self.node.ready();
+        let number = ready.number();
+        let entries = ready.take_entries();
+        if ready.must_sync() {
+            // The commit index goes with the entries. Without it a restart could find two
+            // membership changes in the log, and act on the membership before both.
+            let batch = effects.log.push(self.state_record());
+            self.append(entries, effects);
+            if self.note_vote() {
+                self.vote_batch = Some(batch);
+            }
+            self.unsynced.push_back((batch, number));
+        }
+
+        // A leader sends its entries while it writes them, but nothing before its term is safe.
+        let after_vote = self.vote_batch.filter(|&batch| !effects.log.is_synced(batch));
+        let after_all = self.unsynced.back().map(|&(batch, _)| batch);
+        self.dispatch(ready.take_messages(), after_vote, effects);
+        self.dispatch(ready.take_persisted_messages(), after_all, effects);
+
+        self.confirm_reads(ready.take_read_states());
+        let committed = ready.take_committed_entries();
+        self.node.advance_append_async(ready);
+        match self.unsynced.back_mut() {
+            Some((_, last_ready)) => *last_ready = number,
+            None => self.node.on_persist_ready(number),
+        }
+        if !committed.is_empty() {
+            committed.into_iter().for_each(|entry| self.apply(entry, effects));
+            self.node.advance_apply_to(self.applied());
+        }
+    }
+
+    fn append(&mut self, entries: Vec<eraftpb::Entry>, effects: &mut Effects) {
+        let Some(first_index) = entries.first().map(|entry| entry.index) else { return };
+        let entries: Vec<_> = entries.into_iter().map(Entry::from_raft).collect();
+        let batch = effects.log.next_batch();
+        self.node.mut_store().append(first_index, &entries, batch);
+        self.leases.log_cut_after(first_index - 1);
+        self.saved.needs_batch.get_or_insert(batch);
+        effects.log.push(Record::Entries { group: self.id, first_index, entries });
+    }
+
+    fn dispatch(&mut self, messages: Vec<Message>, after: Option<u64>, effects: &mut Effects) {
+        for message in messages {
+            // Only reads need Raft's own answers to heartbeats. Beats stand in for the rest.
+            if message.msg_type == MessageType::MsgHeartbeatResponse && message.context.is_empty() {
+                continue;
+            }
+            match after {
+                None => self.send_raft(message, effects),
+                Some(_) if self.held.len() == MAX_HELD_MESSAGES => {}
+                Some(batch) => self.held.push_back((batch, message)),
+            }
+        }
+    }
+
+    pub(super) fn send_raft(&self, message: Message, effects: &mut Effects) {
+        let to = MemberId::from_raft(message.to);
+        let checksum = self.node.store().checksum_of(message.index, message.log_term);
+        self.send(to, Note::Raft(RaftMessage::from_raft(message, checksum)), effects);
+    }
+
+    fn apply(&mut self, entry: eraftpb::Entry, effects: &mut Effects) {
+        let index = entry.index;
+        let Entry { is_membership, data, .. } = Entry::from_raft(entry);
+        self.leases.set_applied(index);
+        self.applied_bytes += entry_bytes(&data);
+        if is_membership {
+            self.apply_membership(&data, effects);
+        } else if !data.is_empty() {
+            effects.emit(Output::Apply { group: self.id, index, data });
+        }
+    }
+}

@@ -77,7 +77,7 @@ price of much slack. Now the cache has memory of its own, and one mark is enough
 
 ## Found by running real processes
 `crates/trellis/tests/processes/recovery.rs` has a test for most rows of the first table, and
-`crates/node/tests/scenarios.rs` for the rest. We also ran 35 random faults in 3 minutes under `trellis bench run`:
+`crates/node/tests/scenarios` for the rest. We also ran 35 random faults in 3 minutes under `trellis bench run`:
 kills of one, two and all servers, pauses, wipes, old copies, and scribbles on logs and blobs. No answer was wrong and
 `check` was clean. One search was told that its collection did not exist. A server that is starting or stopping has an
 empty view, and said so; now it says that it is unavailable.

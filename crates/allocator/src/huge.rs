@@ -74,7 +74,9 @@ pub(super) unsafe fn dealloc(object: *mut u8, layout: Layout) {
 /// Returns the largest holes to the system, until about `kept_bytes` of them are resident.
 pub fn release_holes(kept_bytes: usize) {
     // The lock is taken anew for each hole, so that a shelf that grows waits for only one.
-    HEAPS.iter().for_each(|heap| while release_hole(&mut lock(heap), kept_bytes).is_some() {});
+    for heap in &HEAPS {
+        while release_hole(&mut lock(heap), kept_bytes).is_some() {}
+    }
 }
 
 fn release_hole(heap: &mut Heap, kept_bytes: usize) -> Option<()> {

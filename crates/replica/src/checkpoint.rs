@@ -86,7 +86,7 @@ impl Stored {
 
 /// What a replica had not saved at one moment. Writing it does not hold the replica up.
 pub struct Capture {
-    generation: u64,
+    incarnation: u64,
     patience: f64,
     index: trellis_store::Capture,
     directory: Directory,
@@ -95,7 +95,7 @@ pub struct Capture {
 
 /// A checkpoint whose blobs are durable.
 pub struct Checkpoint {
-    generation: u64,
+    incarnation: u64,
     index: trellis_store::Checkpoint,
     captured: Directory,
     written: Directory,
@@ -105,12 +105,12 @@ pub struct Checkpoint {
 impl Capture {
     /// Blocks on the disk.
     pub fn write(self, blobs: &Blobs) -> Result<Checkpoint> {
-        let Self { generation, patience, index, directory: captured, ledger } = self;
+        let Self { incarnation, patience, index, directory: captured, ledger } = self;
         let mut index = index.write(blobs)?;
         let written = captured.write(blobs, patience)?;
         let totals = ledger.totals;
         index.manifest.attachments = attach(blobs, &written, ledger)?;
-        Ok(Checkpoint { generation, index, captured, written, totals })
+        Ok(Checkpoint { incarnation, index, captured, written, totals })
     }
 }
 
@@ -123,7 +123,7 @@ impl Checkpoint {
 /// One replica's progress from checkpoint to checkpoint.
 pub(crate) struct Saver {
     /// Tells this replica's checkpoints from those of one that it has replaced.
-    generation: u64,
+    incarnation: u64,
     saved: Totals,
     step: Step,
 }
@@ -135,8 +135,8 @@ enum Step {
 }
 
 impl Saver {
-    pub fn new(generation: u64, state: &State) -> Self {
-        Self { generation, saved: state.ledger.totals, step: Step::Idle }
+    pub fn new(incarnation: u64, state: &State) -> Self {
+        Self { incarnation, saved: state.ledger.totals, step: Step::Idle }
     }
 
     pub fn is_due(&self, state: &State) -> bool {
@@ -158,10 +158,11 @@ impl Saver {
             return None;
         }
         self.step = Step::Writing;
-        let seed = [self.generation, state.partition.0.into()].map(u64::to_le_bytes);
+        // Replicas that change alike would otherwise all come to their rewrites at once.
+        let seed = [self.incarnation, state.partition.0.into()].map(u64::to_le_bytes);
         let patience = 1.0 - (xxh3_64(seed.as_flattened()) % 400) as f64 / 1000.0;
         Some(Capture {
-            generation: self.generation,
+            incarnation: self.incarnation,
             patience,
             index: state.index.capture(Manner { afresh, patience }),
             directory: state.directory.clone(),
@@ -171,7 +172,7 @@ impl Saver {
 
     pub fn finish(&mut self, state: &mut State, checkpoint: Option<Checkpoint>) {
         self.step = Step::Idle;
-        if let Some(checkpoint) = checkpoint.filter(|done| done.generation == self.generation) {
+        if let Some(checkpoint) = checkpoint.filter(|done| done.incarnation == self.incarnation) {
             state.directory.install(&checkpoint.captured, checkpoint.written);
             self.saved = checkpoint.totals;
             self.step = Step::Installing { index: Box::new(checkpoint.index), at: Moment::ZERO };

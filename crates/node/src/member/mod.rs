@@ -59,7 +59,7 @@ use self::keeper::Keeper;
 use self::log_writer::LogWriter;
 use self::post::Post;
 use self::publish::Published;
-use self::replicas::{Replicas, Stage};
+use self::replicas::{Presence, Replicas};
 use self::roster::Roster;
 use self::scrub::Scrub;
 use self::survey::Surveys;
@@ -309,7 +309,7 @@ impl Member {
             memory_full: self.upkeep.is_short_of_memory,
             leaving: self.leaving_since.is_some(),
             empty: self.replicas.all.is_empty(),
-            unloaded: self.replicas.those(|replica| replica.stage != Stage::Current),
+            unloaded: self.replicas.those(|replica| replica.presence != Presence::Current),
             damaged: self.replicas.those(|replica| replica.damage.is_known()),
             forked: self.groups.forked().collect(),
         };

@@ -13,7 +13,7 @@ use trellis_types::{Moment, PartitionId, ServerId};
 
 use super::Member;
 use super::arrival::Arrival;
-use super::replicas::{Chore, Replica, Stage};
+use super::replicas::{Chore, Presence, Replica};
 use super::transfer::Purpose;
 use crate::Lane;
 use crate::wire::{LoanMessage, Message};
@@ -42,7 +42,7 @@ impl Damage {
 impl Replica {
     /// Stops keeping entries for a loan. Those of a replica that is not loaded are needed anyway.
     fn forget_loan(&mut self) {
-        if self.stage == Stage::Current {
+        if self.presence == Presence::Current {
             self.backlog = VecDeque::new();
             self.backlog_after = None;
         }
@@ -108,7 +108,7 @@ impl Member {
         if lender.is_none() || backlog_bytes as u64 > self.cx.config.log_bytes {
             replica.forget_loan();
         }
-        if let Some(lender) = lender.filter(|_| replica.stage != Stage::Replaying) {
+        if let Some(lender) = lender.filter(|_| replica.presence != Presence::Replaying) {
             let at_least = *replica.backlog_after.get_or_insert(status.applied);
             self.cx.send(lender, Message::Loan(LoanMessage::Want { partition, at_least }));
         }
@@ -145,7 +145,7 @@ impl Member {
         };
         replica.damage.is_known()
             && replica.backlog_after.is_some_and(|after| (after..=status.applied).contains(&index))
-            && !(replica.leads && replica.stage == Stage::Current)
+            && !(replica.leads && replica.presence == Presence::Current)
     }
 
     fn mend(&mut self, id: PartitionId) {

@@ -48,7 +48,7 @@ pub struct Replicas {
 
 #[derive(Default)]
 pub struct Replica {
-    pub stage: Stage,
+    pub presence: Presence,
     /// The index and manifest of every checkpoint that a restart might find in the log.
     pub checkpoints: Vec<(u64, Bytes)>,
     /// Entries for a state that is not in memory yet: the replica's own, or a peer's that is to
@@ -65,8 +65,9 @@ pub struct Replica {
     pub damage: Damage,
 }
 
+/// How far a replica's state has got into memory.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub enum Stage {
+pub enum Presence {
     #[default]
     OnDisk,
     Replaying,
@@ -94,7 +95,7 @@ impl Replicas {
     }
 
     pub fn is_replaying(&self) -> bool {
-        self.all.values().any(|replica| replica.stage == Stage::Replaying)
+        self.all.values().any(|replica| replica.presence == Presence::Replaying)
     }
 
     pub fn doing(&self, chore: Chore) -> usize {
@@ -130,7 +131,7 @@ impl Member {
             return self.receive(id, from, Arrival::Snapshot(snapshot));
         }
         let Some(replica) = self.replicas.all.get_mut(&id) else { return };
-        let is_current = replica.stage == Stage::Current;
+        let is_current = replica.presence == Presence::Current;
         let now = self.cx.now;
         match event {
             Event::Apply { index, data, .. } => {
@@ -198,7 +199,7 @@ impl Member {
             }
             match (self.replicas.all.get(&id), &partition.origin) {
                 (Some(replica), _)
-                    if replica.stage == Stage::OnDisk && !replica.damage.is_known() =>
+                    if replica.presence == Presence::OnDisk && !replica.damage.is_known() =>
                 {
                     self.load(id)
                 }
@@ -271,7 +272,7 @@ impl Member {
             return;
         };
         replica.backlog.retain(|&(entry, _)| entry > index);
-        replica.stage = Stage::Replaying;
+        replica.presence = Presence::Replaying;
         replica.backlog_after = None;
         self.partitions.start(layout.collection, id, index, stored);
         self.groups.set_replicas(id, self.metadata.placement(id), self.metadata.readers(id));
@@ -282,9 +283,8 @@ impl Member {
     /// entry, since until then it knows less than Raft has vouched for.
     pub(super) fn replay_backlogs(&mut self) {
         let (mut budget_bytes, now) = (REPLAY_BYTES_PER_TURN, self.cx.now);
-        for (&id, replica) in
-            self.replicas.all.iter_mut().filter(|(_, r)| r.stage == Stage::Replaying)
-        {
+        let replicas = self.replicas.all.iter_mut();
+        for (&id, replica) in replicas.filter(|(_, r)| r.presence == Presence::Replaying) {
             while let Some((index, data)) = replica.backlog.pop_front_if(|_| budget_bytes > 0) {
                 self.partitions.apply(id, index, &data, now);
                 budget_bytes = budget_bytes.saturating_sub(data.len());
@@ -292,7 +292,7 @@ impl Member {
             if !replica.backlog.is_empty() {
                 continue;
             }
-            replica.stage = Stage::Current;
+            replica.presence = Presence::Current;
             replica.backlog = VecDeque::new();
             self.is_stale = true;
             if let Some(index) = self.partitions.index(id) {
@@ -311,7 +311,7 @@ impl Member {
         let is_busy = self.replicas.is_replaying() || self.replicas.doing(Chore::Load) > 0;
         let is_starting = is_busy && !self.published.was_ever_ready;
         for (&id, replica) in &self.replicas.all {
-            self.groups.set_wants_lease(id, replica.stage == Stage::Current && !is_starting);
+            self.groups.set_wants_lease(id, replica.presence == Presence::Current && !is_starting);
         }
     }
 

@@ -3,13 +3,16 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use trellis_cluster::planner::Health;
 use trellis_cluster::readers::Usage;
-use trellis_store::{BlobId, Blobs, Log};
-use trellis_types::PartitionId;
+use trellis_consensus::Mark;
+use trellis_replica::Checkpoint;
+use trellis_store::{BlobId, Blobs, Error, Log};
+use trellis_types::{Moment, PartitionId};
 
 use super::Member;
-use super::replicas::{Chore, Stage, blobs_of};
+use super::replicas::{Chore, Presence, blobs_of};
 use crate::Lane;
 
 const RETRY_CHECKPOINT_AFTER: Duration = Duration::from_secs(3);
@@ -36,7 +39,7 @@ impl Member {
     /// the one with the most. That spreads the checkpoints of replicas that change alike.
     fn next_to_checkpoint(&self) -> Option<PartitionId> {
         let ready = self.replicas.all.iter().filter(|&(id, replica)| {
-            replica.stage == Stage::Current
+            replica.presence == Presence::Current
                 && self.cx.now >= replica.checkpoint_at
                 && !self.replicas.chores.contains_key(id)
         });
@@ -67,38 +70,44 @@ impl Member {
         self.replicas.begin(id, Chore::Checkpoint);
         self.upkeep.last_checkpointed = id;
         let (blobs, started) = (self.cx.blobs(id), self.cx.now);
-        self.cx.spawn(Lane::Slow, move || capture.write(&blobs), move |member, written| {
-            member.replicas.chores.remove(&id);
-            let Some(replica) = member.replicas.all.get_mut(&id) else { return };
-            replica.is_checkpoint_wanted = written.is_err();
-            replica.has_garbage = true;
-            match written {
-                Ok(checkpoint) => {
-                    tracing::debug!(partition = %id, took = ?(member.cx.now - started), "checkpointed");
-                    let index = mark.index;
-                    let manifest = bytes::Bytes::from(checkpoint.manifest().encode());
-                    member.groups.checkpointed(mark, manifest.clone());
-                    replica.checkpoints.push((index, manifest));
-                    member.partitions.finish_checkpoint(id, Some(checkpoint));
-                }
-                Err(error) => {
-                    tracing::warn!(partition = %id, "a checkpoint failed: {error}");
-                    replica.checkpoint_at = member.cx.now + RETRY_CHECKPOINT_AFTER;
-                    member.partitions.finish_checkpoint(id, None);
-                    member.handle_damage(id, &error);
-                }
+        let then = move |member: &mut Self, written| {
+            member.handle_checkpoint_written(id, mark, started, written);
+        };
+        self.cx.spawn(Lane::Slow, move || capture.write(&blobs), then);
+    }
+
+    fn handle_checkpoint_written(
+        &mut self,
+        id: PartitionId,
+        mark: Mark,
+        started: Moment,
+        written: Result<Checkpoint, Error>,
+    ) {
+        self.replicas.chores.remove(&id);
+        let Some(replica) = self.replicas.all.get_mut(&id) else { return };
+        replica.is_checkpoint_wanted = written.is_err();
+        replica.has_garbage = true;
+        match written {
+            Ok(checkpoint) => {
+                tracing::debug!(partition = %id, took = ?(self.cx.now - started), "checkpointed");
+                let manifest = Bytes::from(checkpoint.manifest().encode());
+                replica.checkpoints.push((mark.index, manifest.clone()));
+                self.groups.checkpointed(mark, manifest);
+                self.partitions.finish_checkpoint(id, Some(checkpoint));
             }
-        });
+            Err(error) => {
+                tracing::warn!(partition = %id, "a checkpoint failed: {error}");
+                replica.checkpoint_at = self.cx.now + RETRY_CHECKPOINT_AFTER;
+                self.partitions.finish_checkpoint(id, None);
+                self.handle_damage(id, &error);
+            }
+        }
     }
 
     pub(super) fn collect_garbage(&mut self) {
-        for id in
-            self.replicas.those(|replica| replica.has_garbage && replica.stage == Stage::Current)
-        {
-            let keep = self.replicas.all[&id]
-                .checkpoints
-                .iter()
-                .flat_map(|(_, manifest)| blobs_of(manifest));
+        for id in self.replicas.those(|r| r.has_garbage && r.presence == Presence::Current) {
+            let checkpoints = self.replicas.all[&id].checkpoints.iter();
+            let keep = checkpoints.flat_map(|(_, manifest)| blobs_of(manifest));
             if self.remove_blobs_but(id, keep.collect()) {
                 self.replicas.all.entry(id).and_modify(|replica| replica.has_garbage = false);
             }

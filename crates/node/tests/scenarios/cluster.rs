@@ -1,0 +1,161 @@
+//! Nodes on one thread and in virtual time. Messages and jobs take none of it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use trellis_cluster::{Metadata, Settings};
+use trellis_node::{
+    Config, Input, Node, Outcome, Output, Reply, Request, RequestId, Standing, Write,
+};
+use trellis_store::MemoryDisk;
+use trellis_types::{CollectionId, Moment, Schema};
+
+const DIM: usize = 64;
+const STEP: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+pub struct Cluster {
+    /// By the address at which each can really be reached.
+    pub hosts: BTreeMap<String, Host>,
+    pub now: Moment,
+    pub counter: u64,
+    pub replies: BTreeMap<RequestId, Reply>,
+    pub sent: Vec<Bytes>,
+    /// What the first sends to the second is lost.
+    pub cuts: Vec<(&'static str, &'static str)>,
+}
+
+pub struct Host {
+    pub node: Node,
+    pub disk: Arc<MemoryDisk>,
+    pub standing: Option<Arc<Standing>>,
+}
+
+impl Cluster {
+    pub fn of(addresses: &[&str]) -> Self {
+        let mut cluster = Self::default();
+        for address in addresses {
+            cluster.start(address, config(address), Arc::default());
+            cluster.until_ready(address);
+        }
+        cluster
+    }
+
+    pub fn start(&mut self, address: &str, config: Config, disk: Arc<MemoryDisk>) {
+        self.counter += 1;
+        let node = Node::open(config, disk.clone(), self.counter, self.now).unwrap();
+        self.hosts.insert(address.into(), Host { node, disk, standing: None });
+    }
+
+    pub fn kill(&mut self, address: &str) -> Arc<MemoryDisk> {
+        self.hosts.remove(address).unwrap().disk
+    }
+
+    pub fn give(&mut self, address: &str, input: Input) {
+        if let Some(host) = self.hosts.get_mut(address) {
+            host.node.handle(input, self.now);
+        }
+    }
+
+    pub fn step(&mut self) {
+        self.now += STEP;
+        for address in Vec::from_iter(self.hosts.keys().cloned()) {
+            for output in self.hosts.get_mut(&address).unwrap().node.poll(self.now) {
+                match output {
+                    Output::Send { to, .. } if self.cuts.contains(&(&address, &to)) => {}
+                    Output::Send { to, message, .. } => {
+                        self.sent.push(message.clone());
+                        self.give(&to, Input::Message(message));
+                    }
+                    Output::Job(job) => self.give(&address, Input::Done(job.run())),
+                    Output::Wire(ticket, _) => {
+                        self.give(&address, Input::Wired(ticket, Vec::new()))
+                    }
+                    Output::Reply(id, reply) => assert!(self.replies.insert(id, reply).is_none()),
+                    Output::Standing(standing) => {
+                        self.hosts.get_mut(&address).unwrap().standing = standing
+                    }
+                    Output::Calibrate(..) | Output::View(_) | Output::Stopped => {}
+                }
+            }
+        }
+    }
+
+    pub fn run_for(&mut self, seconds: u64) {
+        let end = self.now + Duration::from_secs(seconds);
+        self.until("the time is up", |cluster| cluster.now >= end);
+    }
+
+    #[track_caller]
+    pub fn until(&mut self, what: &str, is_so: impl Fn(&Self) -> bool) {
+        let deadline = self.now + Duration::from_secs(60);
+        while !is_so(self) {
+            assert!(self.now < deadline, "gave up waiting until {what}");
+            self.step();
+        }
+    }
+
+    pub fn until_ready(&mut self, address: &str) {
+        self.until("it is ready", |cluster| {
+            cluster.hosts[address].standing.as_ref().is_some_and(|s| s.ready)
+        });
+    }
+
+    pub fn metadata(&self, address: &str) -> &Metadata {
+        &self.hosts[address].standing.as_ref().unwrap().metadata
+    }
+
+    pub fn ask(&mut self, address: &str, request: Request) -> Reply {
+        self.counter += 1;
+        let id = RequestId(self.counter);
+        self.give(address, Input::Request(id, request));
+        self.until("it replies", |cluster| cluster.replies.contains_key(&id));
+        self.replies.remove(&id).unwrap()
+    }
+
+    pub fn create(&mut self) -> CollectionId {
+        let Reply::Changed { collection, .. } = self.ask("a", Request::Create(settings())) else {
+            panic!("not created")
+        };
+        self.run_for(2);
+        collection.unwrap()
+    }
+
+    pub fn warnings(&mut self, address: &str) -> Vec<String> {
+        let Reply::Status(status) = self.ask(address, Request::Status) else { panic!("no status") };
+        status.warnings
+    }
+
+    pub fn stored(&mut self, address: &str, collection: CollectionId) -> Vec<u64> {
+        let ids = (0..10).collect();
+        let timeout = Duration::from_secs(5);
+        match self.ask(address, Request::Get { collection, ids, timeout }) {
+            Reply::Found(found) => found.iter().map(|found| found.id).collect(),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    pub fn write(&mut self, address: &str, collection: CollectionId, write: Write) -> Outcome {
+        let timeout = Duration::from_secs(5);
+        match self.ask(address, Request::Write { collection, writes: vec![write], timeout }) {
+            Reply::Written(written) => written[0].outcome,
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+/// Server `a` founds the cluster.
+pub fn config(endpoint: &str) -> Config {
+    Config { join: vec!["a".into()], log_file_bytes: 1 << 16, ..Config::new(endpoint) }
+}
+
+pub fn settings() -> Settings {
+    let schema = Schema { dim: DIM, metric: Default::default(), datatype: Default::default() };
+    Settings { name: "c".into(), schema, target_recall: 0.95 }
+}
+
+pub fn upsert(id: u64) -> Write {
+    Write::Upsert { id, vector: vec![id as f32; DIM] }
+}

@@ -39,8 +39,6 @@ const MAX_UNSENT_BYTES: usize = 4 << 20;
 const KEPT_BUFFER_BYTES: usize = 64 << 10;
 /// How long connecting, greeting or one write may take.
 const STALL: Duration = Duration::from_secs(1);
-/// A message waits this long for others, and then for the timer's next millisecond.
-const HOLD: Duration = Duration::from_micros(500);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(5);
 
 /// The magic, the cluster and the server that the connection is meant for. Its thread follows, and
@@ -175,7 +173,6 @@ impl Link {
                 }
                 self.changed.notified().await;
             }
-            sleep(HOLD).await;
             std::mem::swap(&mut batch, &mut self.unsent.borrow_mut());
             writer.write_all(&batch).await?;
             writer.flush().await?;

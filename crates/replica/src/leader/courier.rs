@@ -143,7 +143,8 @@ impl Courier {
         let outboxes = &state.ledger.mail.outboxes;
         let is_round = cx.is_new_round(&mut self.round);
         if is_round {
-            self.stirred.extend(outboxes.keys());
+            let unreceipted = outboxes.iter().filter(|(_, outbox)| outbox.len() > 0);
+            self.stirred.extend(unreceipted.map(|(&to, _)| to));
         }
         for to in self.stirred.drain(..) {
             let outbox = &outboxes[&to];

@@ -45,7 +45,8 @@ behind the gate that keeps entries from being applied (applying-under-searches.m
 It splits cells above 1.6 times the size that an import would choose, and retires those below 0.3. It then
 anneals cells among the partitions on the import's own measure, with a cost for each cell that has to move.
 It runs when a thirty-second of the rows have been written (10,000 at least), and either a tenth of them are in
-cells that fit badly or a server holds 1.2 times the mean. When writes pause it is fussier, and moves cells more readily.
+cells that fit badly or a server holds 1.2 times the mean. It also runs once the
+[cluster has grown by half](rebalancing.md#cutting-the-partitions-again). When writes pause it is fussier, and moves cells more readily.
 
 `cargo run -p trellis-build --example drift -- --rows 10000000` plays the planner alone, with the stand-in's 64 regions
 arriving one after another, or all at once with `--even`.
@@ -60,8 +61,8 @@ arriving one after another, or all at once with `--even`.
 | Rows in a row's cell, mean | 2,374 | 1,879 | 2,705 | 1,861 |
 | Cells in use (in the router) | 4,762 (6,174) | 5,714 | 1,510 (1,826) | 2,285 |
 
-The 10M plan had its last generation at 9.3M, and is 1.38 times worse than the import's by that measure. So a real run
-of that size may miss the aim for hand-offs.
+That 10M plan had its last generation at 9.3M. Played again with a [better bonus](partitioning.md#the-bonus-had-a-dead-band), it had
+24 generations, the last at 10M, and ended at 0.55 against 0.46.
 
 A working copy of that example tried other constants, for 3M rows on 10 servers, one run each. *Further* is as in
 [partitioning.md](partitioning.md), and is 0.328 for an import.
@@ -96,6 +97,24 @@ would be wired again once and not many times. Growing to 250,000 took 2.6 ms of 
 Four bugs in `crates/sim/planted` concern generations: `unconditional-move`, `one-home`, `unfinished-moves` and
 `stale-homes`. The simulator caught each within 16 seeds.
 
+### What limits the rate
+Under drift, writers wait for the few partitions that the new region falls in. A working copy counted what each of their
+leaders was waiting for. These are the first 60 s of `trellis bench grow --rows 10M --calls 64` on ten 4-core VMs, one run each.
+
+| | Upserts | Moves | A leader that was behind waited for |
+|---|---|---|---|
+| One batch of back-edges for each round of the log, and 64 searches a server | 304,000 | 123,000 | back-edges, more often than not |
+| Six batches (8388ad1), and turns not spaced for wiring's load | 319,000 | 107,000 | searches, nearly always |
+| ... and 192 searches (a29a7a3) | 407,000 | 59,000 | either |
+| ... and `--calls 128` | 415,000 | 61,000 | |
+
+So the wider windows chiefly let upserts get further ahead of the moves: the two together rose by a tenth. The control
+thread was suspected next, since it prunes every vertex's candidates, but none was more than 46% busy. The machines were 48 to 79%
+busy, with a quarter of their time in the kernel, for the network. Nothing else was cheap to change.
+
+The 10M run had only six generations, where the planner alone makes 24: one cannot begin until the last has ended, and
+the fifth took 15 minutes. So each has more to move, and the closing one moved 6.4M rows.
+
 ## Two wrong guesses about pace
 Both showed in `trellis bench grow --rows 200k` on ten servers, on a host so crowded that they could wire only
 about a thousand vectors a second.
@@ -110,7 +129,7 @@ Moves also give way to searches. An idle server may make 8,000 a second for each
 with. That falls to about 500 when clients' searches take a twentieth of its time, and to 27 when they take it all.
 
 ## Towards two billion
-Nothing here was run above 3M on real servers, or 10M as plans.
+Nothing here was run above 10M.
 - No step gathers the collection. The planner's sample takes an eighth of one server's memory at most, but four rows
   for each cell at least, which at 2B is 4.6M rows. With 16 for a cell the plan at 4M was as good as with 64 (further
   0.462 and 0.459). Four has not been tried.

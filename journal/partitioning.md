@@ -67,6 +67,27 @@ On 40 servers each is the best for only 250 of these queries, so much of the 1.1
 server stores 1.01 times the mean on 10 servers, and 1.05 on 40. A step of 3 is about as good here, but
 too weak for the small plan in the tests, where it left one server above 1.2.
 
+### The bonus had a dead band
+Those figures came from too few queries to tell chance from bias. With 200,000, each sent to the replica of its home that
+a client would choose on an idle cluster, the bias was plain. The bonus was rounded to a whole number at each step, so a
+server within 8% of the mean was never corrected. Keeping the fractions was not enough: at 100M on 40 servers the bonus
+then overshot, and the busiest rose to 1.21. Now one part follows the present shortfall, and another accrues slowly (5de66d4).
+
+| Plans, from a working copy of `regrow` | Busiest, before | After | Further, before | After |
+|---|---|---|---|---|
+| 10M on 10 servers | 1.15 | 1.04 | 0.276 | 0.281 |
+| 10M on 20 | 1.20 | 1.07 | 0.520 | 0.507 |
+| 10M on 40 | 1.21 | 1.08 | 0.780 | 0.761 |
+| 100M on 20 | 1.11 | 1.04 | | |
+| 100M on 40 | 1.10 | 1.06 | | |
+
+At 100M the share of a neighbourhood that its first server lacks hardly changed: from 8.0% to 8.2% on 20, and from 12.1%
+to 12.0% on 40. In large partitions all three replicas often hold the whole of it. Such a tie always went to the last of
+them, unless their loads differed, and is now decided by lot.
+
+So placement explains about 1.10 of the 1.30 that [100M on separate machines](scaling.md) showed. Modelling the client's
+regard for load, at 70%, takes even the old plans for 100M to 1.03.
+
 ## Real searches
 `trellis bench recall` on real processes after importing the 10M, at the calibrated settings, one run each:
 

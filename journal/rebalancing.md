@@ -9,7 +9,7 @@ import fitted its partitions to the servers that it had.
 |---|---|---|
 | When do replicas move? | When one move would empty a draining server, reach another zone, or narrow a gap of two replicas of a collection | Sizes and loads change all the time, and need thresholds to keep replicas from going back and forth. Counts change only with the metadata, and an import leaves them even. |
 | Where to? | To a *goal*, chosen whole and kept in the metadata | Adjacency is a property of the whole placement. A goal also outlives its leader, and any server can say how much is left. |
-| What is adjacent? | Each centroid's 16 nearest cells, as if it were a query | The import's sample would have to be stored, and would go stale as cells split. |
+| What is adjacent? | The 16 nearest cells of made-up queries, one near each centroid | The import's sample would have to be stored, and would go stale as cells split. |
 | How does one move? | A fourth server is added, and one is dropped when all four serve | Naming the new server in place of the old takes one step, but searches would have two replicas for as long as the copy took. |
 | How many at once? | One for each receiver, and one for every four servers or two if that is more. None begins while a server with replicas is down, or a repair is due | |
 | When is a drained server removed? | When it says that it has no replica, or is dead, and every group is served by just its placement | A placement is only a wish, and the operator will throw the disk away. |
@@ -63,21 +63,34 @@ That overloaded run also had 50 writes refused and 35 searches unavailable while
 newcomer looking for the router before it had heard any peer, and then waiting a second to try again, which is the
 likely cause. It now tries again whenever a peer turns up.
 
-## Cutting the partitions again, or not
-A cluster that has doubled has half the partitions of a fresh one, fitted to other servers. A [generation](growth.md)
-could mend that. These are plans for 4M vectors going from 10 servers to 20, from a working copy of the example:
+## Cutting the partitions again
+A cluster that has doubled has half the partitions of a fresh one, fitted to other servers. At first that was left so: a
+[generation](growth.md) would move a third of the vectors, and on one machine the grown cluster had 0.92 of a fresh one's
+throughput without it. But hand-offs cost more between machines, and the gap widens with the collection. These are plans for going
+from 10 servers to 20, from a working copy of the example. *Lacking* is the share of a query's modelled neighbourhood that
+its first server does not hold, and *busiest* is by the client's own choice, over 200,000 queries.
 
-| | Vectors moved | Further | Busiest |
-|---|---|---|---|
-| Imported on 20 | | 0.598 | 1.14 |
-| **Replicas move** | none | 0.775 | 1.29 |
-| ... judged by a real sample, not centroids; two seeds | none | 0.787, 0.765 | 1.19, 1.24 |
-| ... of an import with 8 partitions a server; two seeds | none | 0.698, 0.713 | 1.17, 1.34 |
-| Then a generation, with 40 more partitions | 33% | 0.669 | 1.08 |
+| | 10M: vectors moved | Further | Lacking | Busiest | 100M: vectors moved | Lacking | Busiest |
+|---|---|---|---|---|---|---|---|
+| Imported on 20 | | 0.507 | 11.6% | 1.07 | | 8.2% | 1.04 |
+| Replicas move | none | 0.732 | 18.5% | 1.28 | none | 14.8% | 1.27 |
+| **Then a generation, at a moving cost of 0.2** | 17% | 0.602 | 14.9% | 1.05 | 19% | 10.5% | 1.07 |
 
-A third of the vectors would go through the write path and end with poorer edges, for a seventh fewer hand-offs. Without
-it the grown cluster has 0.92 of a fresh one's throughput ([docs/benchmarks.md](../docs/benchmarks.md#growth)), so it is
-not done. Calibration is repeated after replicas move, which keeps recall where it was.
+With slightly different constants for the bonus, these were tried too:
+
+| 10M | Vectors moved | Further |
+|---|---|---|
+| **A moving cost of 0.1** | 37% | 0.559 |
+| No new partitions, at 0.2, 0.1 and 0.05 | 13%, 22%, 35% | 0.626, 0.582, 0.544 |
+| Replicas alone, with a smaller toll, more queries and four times the swaps; two seeds | none | 0.706, 0.690 |
+| Replicas alone, of an import that skipped regrouping, which costs 0.397 for 0.279 on its own 10 servers | none | 0.690 |
+
+So no choice of replicas gets near, and the first fifth of the moves closes more than half of the gap, and evens the work. A
+generation now begins when a collection should have half as many partitions again, written to or not (4f3284e). It
+has the usual costs: 0.2 while writes go on, and 0.1 if none do. Adding no partitions would do as well, but their
+number is what tells that this has not been done yet, with nothing more to keep in the metadata.
+
+The price is that searches hand off more readily for as long as it lasts, and it lasts longer the busier they are.
 
 ## The pace of a move
 Three servers grew to six on one 8-core machine, with 1.5M vectors and `trellis bench run --rate 2500`.
@@ -100,7 +113,7 @@ second. A new member is now offered one at once.
 ## Not done
 - Replicas are counted and not weighed, and all servers count as equal. With few replicas to a server, one more is a
   large step: 1M vectors on 19 servers left the largest at 1.14 times the mean.
-- Partitions are not cut again for the larger cluster, unless later writes call for a [generation](growth.md).
+- Partitions are not cut again for a cluster that has shrunk, or grown by less than half, unless writes call for a [generation](growth.md).
 - Voters do not move for load. A hot region gets extra replicas instead ([hot-regions.md](hot-regions.md)).
 - A drain cannot be taken back. It waits, with no limit, while another server is down or its receiver is full.
 - `trellis cluster start` still tries to start a server that was removed, and fails until its directory is emptied.

@@ -44,6 +44,10 @@ times the beam. Every such trial nudges its *effort*, a multiple of the calibrat
 the misses that the target allows. It may go [down to 0.49](reranking.md) while records come from the cache. Nothing is agreed or saved. `trellis status` and `trellis_measured_recall` show what
 it measures.
 
+In a large cluster the thorough search goes to dozens of servers, and every server makes its own. That
+[overwhelmed 200](scaling.md#200-servers). So the next trial also waits for 2 searches and 20 ms for each holder that the last one had,
+and a server there learns more slowly.
+
 The first watch gave a verdict every 200 trials, raised effort above 75% of the allowed misses, and lowered it below 45%
 but never under 1. So few trials measure that share only to about a tenth, and calibration aims at 80%. Chance therefore
 raised the effort, and nothing brought it back.

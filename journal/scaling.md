@@ -66,5 +66,26 @@ On one VM of 8 cores, with one thread and 256 MiB each. Four things grew with th
 The second row is partly the first, since both competed for the same cores. The price of the first is that beyond 60
 servers, one that shares no group with a dead server is slower to learn of it: in about 4.5 s among 200.
 
-What remains is that every server tells all the others at once when a lease or a lead changes, and each then redraws its
-view of every partition. With a collection, an idle server takes 3.7% of a core, so 200 fill 8 cores by themselves.
+### Serving
+These three runs had 2M vectors on the host, in a RAM disk, with builds running beside them at a low priority.
+[docs/benchmarks.md](../docs/benchmarks.md#200-servers) has the last.
+
+The first two collapsed. At 500 searches a second the median was 183 ms, and at 3,000 nearly all failed, with 28 cores
+busy. Over half of the CPU was in search threads, on batons with hundreds of partitions in sight. Those were the
+[recall watch](recall-watch.md)'s. Its limit of ten trials a second is for each server, so on 200 only its other limit applied, one
+search in five, and a thorough search goes wherever there is anything at all to gain. With trials spaced by how far the last one
+went (8ada74b), 1,000 a second and their writes were served with one partial reply in 19,923. The first trial on every
+server still comes at once, which cost the first ten seconds after a restart a p99 of 635 ms.
+
+### Idle: a wrong guess
+An idle server with a collection took 3.7% of a core. That was put down to every change of a lease or a lead being told
+to all at once, and redrawing every view. So beyond 50 servers, strangers now hear of changes within 300 ms, together, and
+views are redrawn once a tick (5d5097d). A server's leaders also make their rounds in one waking (56ad671).
+
+**That did not make it smaller.** It is 3.2 to 4.2% on the host, 5.4% just after a restart, and 1.7% with no collection. An
+idle cluster has no changes to tell, and a profile has no peak. The control thread is simply woken for each heartbeat, of
+which about 200 a second come from the servers that share its twelve groups and 100 from the rest, and with 200 processes on
+one machine its caches are cold each time. Neither number grows with the cluster. The gathering is kept because it bounds
+what a storm of changes costs, but no run shows that.
+
+What does grow is reclaiming: each partition's round writes to every other, so mail grows with the square of the partitions.

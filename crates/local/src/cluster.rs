@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::Signal;
 use serde::Deserialize;
+use trellis_store::read_depth;
 
 use crate::process::{self, State};
 use crate::roster::Roster;
@@ -260,6 +261,8 @@ impl LocalCluster {
         command.args(["--listen", server.address()]);
         command.args(["--memory", &self.roster.memory_bytes.to_string()]);
         command.args(["--threads", &self.roster.threads.to_string()]);
+        let depth = read_depth(self.roster.threads * self.servers().len());
+        command.args(["--read-depth", &depth.to_string()]);
         // The founder too is told of its peers, lest it found a second cluster on an empty disk.
         for peer in self.servers().iter().filter(|peer| peer.url != server.url) {
             command.args(["--join", peer.address()]);

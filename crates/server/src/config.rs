@@ -48,9 +48,8 @@ pub struct Config {
     pub rebuild_after: Duration,
     /// A partition whose other voters have all lost their disks goes on from this server's replica.
     pub revive: bool,
-    /// How many reads each search thread keeps in flight. Beyond the device's own queue they wait in
-    /// the kernel, which reorders them, and a disk that is overloaded then finishes few searches.
-    pub read_depth: NonZeroU8,
+    /// How many reads each search thread keeps in flight.
+    pub read_depth: Option<NonZeroU8>,
     /// How fast this server may fetch blobs to rebuild a replica.
     pub rebuild_bytes_per_s: u64,
     /// How fast it may move vectors, for each search thread. With none, it lets no cells change.
@@ -75,7 +74,7 @@ impl Config {
             memory_bytes: None,
             threads: None,
             share_files: false,
-            read_depth: NonZeroU8::new(8).expect("not zero"),
+            read_depth: None,
             rebuild_after: Duration::from_secs(300),
             revive: false,
             rebuild_bytes_per_s: 64 << 20,

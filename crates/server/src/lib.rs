@@ -35,7 +35,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 use trellis_node::{Input, Node};
 use trellis_security::Keys;
-use trellis_store::{Disk, RealDisk};
+use trellis_store::{Disk, RealDisk, read_depth};
 
 use crate::api::Api;
 pub use crate::config::Config;
@@ -115,7 +115,9 @@ fn spawn_searchers(
     let api = Api::new(handle.clone(), keys);
     Searchers::spawn(searcher::Setup {
         threads: handle.threads() as u16,
-        read_depth: config.read_depth.get().into(),
+        read_depth: config
+            .read_depth
+            .map_or(read_depth(handle.threads()), |depth| depth.get().into()),
         view: handle.shared_view().clone(),
         cache: handle.memory().cache().clone(),
         transport: handle.transport().clone(),

@@ -33,7 +33,7 @@ pub use forwards::{Forward, Forwards};
 pub use gate::{Gate, Pass};
 pub use index::{Index, Provisional, SharedIndex};
 pub use log::{Log, Replay};
-pub use reader::Reader;
+pub use reader::{Reader, read_depth};
 pub use records::{
     Located, OwnedRecord, Record, RecordHandle, Records, SegmentEntry, SegmentWriter,
 };

@@ -74,7 +74,8 @@ struct Settings {
     /// How long a server may be silent before its replicas are rebuilt elsewhere [default: 300]
     #[arg(long, env = "TRELLIS_REBUILD_AFTER_S", value_name = "SECONDS")]
     rebuild_after_s: Option<u64>,
-    /// Reads in flight for each search thread; raise it for a disk with a long latency [default: 8]
+    /// Reads in flight for each search thread; raise it for a disk with a long latency [default: 8, and
+    /// fewer with over 15 threads]
     #[arg(long, env = "TRELLIS_READ_DEPTH", value_name = "N")]
     read_depth: Option<NonZeroU8>,
     /// How much this server may fetch each second to rebuild a replica [default: 64MiB]
@@ -143,7 +144,7 @@ impl Settings {
             share_files: self.share_files || file.share_files,
             rebuild_after: rebuild_after.unwrap_or(defaults.rebuild_after),
             rebuild_bytes_per_s: rebuild_rate.unwrap_or(defaults.rebuild_bytes_per_s),
-            read_depth: self.read_depth.or(file.read_depth).unwrap_or(defaults.read_depth),
+            read_depth: self.read_depth.or(file.read_depth),
             moves_per_s: self.move_rate.or(file.move_rate).unwrap_or(defaults.moves_per_s),
             reserved_disk_bytes: self.reserve_disk.or(file.reserve_disk).map(|size| size.as_u64()),
             ..defaults

@@ -18,6 +18,13 @@ use self::pool::Pool;
 use self::ring::Ring;
 use crate::{BlockCache, Pages, Record, RecordHandle, Result};
 
+/// How many reads each of the threads that share a disk should keep in flight. Beyond the device's
+/// own queue, often 128, they wait in the kernel, and the disk then does fewer. See journal/bursts.md.
+pub fn read_depth(threads: usize) -> usize {
+    const READS_PER_DISK: usize = 120;
+    (READS_PER_DISK / threads.max(1)).clamp(3, 8)
+}
+
 /// One read, which a backend owns until it has finished.
 struct Transfer {
     handle: RecordHandle,

@@ -9,6 +9,7 @@ pub mod job;
 pub mod rated;
 pub mod recall;
 pub mod replace;
+pub mod shards;
 
 use std::fmt::Display;
 

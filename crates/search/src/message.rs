@@ -36,6 +36,7 @@ pub struct Message {
 pub(crate) enum Body {
     Baton(Box<Baton>),
     News { ticket: Ticket, news: News },
+    Barrier(Endpoint, crate::BarrierWord),
 }
 
 /// What a holder tells a baton's coordinator.

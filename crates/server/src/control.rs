@@ -175,6 +175,7 @@ impl Control {
                 break;
             }
         }
+        self.searchers.announce_changes();
         true
     }
 

@@ -39,8 +39,6 @@ pub enum Command {
     Replace(Replace),
     /// Grow a new collection by upserts that drift from region to region, then compare it with an import.
     Grow(Grow),
-    /// An experiment: compare the one graph with ten independent shard graphs.
-    Shards(crate::workload::shards::Options),
     /// Send a share of the searches for a `run` or `rated` on another machine.
     Assist {
         #[command(flatten)]

@@ -17,7 +17,6 @@ pub fn run(args: Args) -> Result<()> {
         Command::Freshness(options) => print(freshness::run(options)?, args.json),
         Command::Replace(options) => print(replace::run(options)?, args.json),
         Command::Grow(options) => print(grow::run(options)?, args.json),
-        Command::Shards(options) => crate::workload::shards::run(options),
         Command::Assist { access, listen } => assist(access, listen),
     }
 }

@@ -157,8 +157,6 @@ impl Session {
         if self.closed {
             return Poll::Ready(None);
         }
-        // Searches of several shards on one server must share messages too.
-        self.outbox.make_contiguous().sort_by(|a, b| a.1.collection.cmp(&b.1.collection));
         let batch = self.take_batch(Instant::now());
         if batch.searches.is_empty() {
             self.sender = Some(context.waker().clone());

@@ -62,9 +62,7 @@ pub fn even_out(metadata: &Metadata, servers: &[ServerId]) -> Goal {
 /// except that those with only one are counted as one collection.
 fn pools(metadata: &Metadata) -> Vec<Placements> {
     let (mut pools, mut singles) = (Vec::new(), Placements::new());
-    // The shards of the experiment stay where they were put.
-    let movable = metadata.visible_collections().filter(|(_, c)| !c.name.starts_with("shard-"));
-    for layout in movable.filter_map(|(_, c)| c.layout.as_ref()) {
+    for layout in metadata.visible_collections().filter_map(|(_, c)| c.layout.as_ref()) {
         let placed = layout.partitions.iter().map(|&id| (id, metadata.placement(id).to_vec()));
         match layout.partitions.len() {
             1 => singles.extend(placed),

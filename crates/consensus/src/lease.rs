@@ -195,9 +195,6 @@ impl Leases {
         let own = self.report(membership);
         let vouched = |voter| {
             let report = if voter == self.me { Some(&own) } else { self.reports.get(&voter) };
-            if trellis_types::BARRIER.is_some() {
-                return report.map_or(0, |report| report.applied);
-            }
             let Some(Report { applied, holders: Some(holders) }) = report else { return 0 };
             let holders = holders.iter().map(|&(id, known)| known.max(self.applied_by(id)));
             holders.fold(*applied, u64::min)

@@ -51,7 +51,6 @@ impl Replica {
         let state =
             State { partition, layout, index, directory, ledger, applied, events: Vec::new() };
         state.index.write().generation = state.stage().generation;
-        state.index.set_changes(state.ledger.totals.inserts + state.ledger.totals.deletes);
         let saver = Saver::new(cx.number(), &state);
         Self {
             state,
@@ -67,8 +66,6 @@ impl Replica {
     pub fn apply(&mut self, cx: &mut Context, index: u64, entry: &[u8]) {
         self.note_turn(cx.now);
         self.state.apply(index, entry);
-        let totals = &self.state.ledger.totals;
-        self.state.index.set_changes(totals.inserts + totals.deletes);
         let events = std::mem::take(&mut self.state.events);
         if let Some(leader) = &mut self.leader {
             leader.handle_applied(&self.state, &events);

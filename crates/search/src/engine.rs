@@ -44,7 +44,6 @@ pub struct Engine {
     backlogs: Backlogs,
     work: Work,
     scratch: Scratch,
-    confirmed: Option<Vec<trellis_types::PartitionId>>,
     outputs: VecDeque<Output>,
 }
 
@@ -73,7 +72,6 @@ impl Engine {
             backlogs: Backlogs::default(),
             work: Work::default(),
             scratch: Scratch::default(),
-            confirmed: None,
             outputs: VecDeque::new(),
         }
     }
@@ -115,13 +113,7 @@ impl Engine {
         match message.body {
             Body::Baton(baton) => self.hold(view, baton, now),
             Body::News { ticket, news } => self.hear(ticket, news, now),
-            Body::Barrier(..) => {}
         }
-    }
-
-    /// Limits the next turn to the replicas that the barrier has confirmed.
-    pub fn confine(&mut self, confirmed: Vec<trellis_types::PartitionId>) {
-        self.confirmed = Some(confirmed);
     }
 
     pub fn handle_record(&mut self, view: &View, id: ReadId, read: Read, now: Moment) {
@@ -212,8 +204,7 @@ impl Engine {
 
     fn start(&mut self, view: &View, mut baton: Baton, now: Moment) {
         self.coordinator.admit(&mut baton, view, now);
-        let is_barred = trellis_types::BARRIER.is_some() && baton.purpose == Purpose::Hits;
-        self.pass(view, Box::new(baton), if is_barred { Turn::Queued } else { Turn::AtOnce }, now);
+        self.pass(view, Box::new(baton), Turn::AtOnce, now);
     }
 
     /// Sends the baton to where it has the most to gain, or ends the search.
@@ -278,7 +269,6 @@ impl Engine {
 
     /// Takes this server's turn: walks, and then reads what the walk turned up.
     fn hold(&mut self, view: &View, mut baton: Box<Baton>, now: Moment) {
-        let confirmed = self.confirmed.take();
         let collection = match self.welcome(view, &baton, now) {
             Ok(collection) => collection,
             Err(error) => return self.tell_coordinator(&baton, News::Finished(Err(error)), now),
@@ -287,12 +277,6 @@ impl Engine {
         if baton.generation > collection.layout.stage.generation {
             return self.tell_coordinator(&baton, News::Dropped(self.me.server), now);
         }
-        let confined = confirmed.map(|confirmed| {
-            let mut confined = collection.clone();
-            confined.local.retain(|partition, _| confirmed.contains(partition));
-            confined
-        });
-        let collection = confined.as_ref().unwrap_or(collection);
         let point = baton.point(&collection.layout);
         let shortlist = match baton.inquiry {
             None => self.walk(&mut baton, &point, collection, now),

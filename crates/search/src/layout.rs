@@ -85,10 +85,7 @@ impl Layout {
         vector: &[f32],
         strain: impl Fn(ServerId) -> Option<f32>,
     ) -> Option<ServerId> {
-        let shares = match &self.partitions[..] {
-            [only] => vec![(only.id, 1.0)],
-            _ => self.survey(self.space.scoring(), &self.space.point(vector)).shares,
-        };
+        let Survey { shares, .. } = self.survey(self.space.scoring(), &self.space.point(vector));
         let appeal = |server| Some(route::appeal(strain(server)?));
         let prospects = Prospects::new(self, &shares);
         shares.iter().find_map(|&(first, _)| prospects.best_of(self.servers_of(first), appeal))

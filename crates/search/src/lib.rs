@@ -20,7 +20,6 @@
 
 mod admission;
 mod backlog;
-mod barrier;
 mod baton;
 mod beam;
 mod calibrate;
@@ -48,7 +47,6 @@ mod watch;
 
 pub use admission::affordable_wait;
 pub use backlog::strain;
-pub use barrier::BarrierWord;
 pub use calibrate::{Calibration, Measured};
 pub use engine::Engine;
 pub use io::{Output, Read, ReadId, Work};

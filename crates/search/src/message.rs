@@ -36,7 +36,6 @@ pub struct Message {
 pub(crate) enum Body {
     Baton(Box<Baton>),
     News { ticket: Ticket, news: News },
-    Barrier(Endpoint, crate::BarrierWord),
 }
 
 /// What a holder tells a baton's coordinator.

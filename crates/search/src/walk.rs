@@ -371,8 +371,7 @@ impl<'a> Walk<'a> {
 
     /// The score of the last result, or of the tenth if fewer are wanted.
     fn kth_score(&self) -> f32 {
-        let rank = self.baton.k.max(10).min(self.baton.width.most);
-        self.beam.live().get(rank - 1).map_or(f32::INFINITY, |kth| kth.score)
+        self.beam.live().get(self.baton.k.max(10) - 1).map_or(f32::INFINITY, |kth| kth.score)
     }
 
     /// Keeps the decoded points of the best `k` vertices, wherever they were found.

@@ -175,7 +175,6 @@ impl Control {
                 break;
             }
         }
-        self.searchers.announce_changes();
         true
     }
 

@@ -66,7 +66,6 @@ pub struct SharedIndex {
     lease_until_nanos: AtomicU64,
     settled: AtomicU64,
     turns: AtomicU32,
-    changes: AtomicU64,
     /// By id. It is mostly empty, and searches can tell so without taking a lock.
     provisional: RwLock<BTreeMap<u64, Provisional>>,
     has_provisional: AtomicBool,
@@ -82,7 +81,6 @@ impl SharedIndex {
             lease_until_nanos: AtomicU64::new(0),
             settled: AtomicU64::new(0),
             turns: AtomicU32::new(0),
-            changes: AtomicU64::new(0),
             provisional: RwLock::default(),
             has_provisional: AtomicBool::new(false),
             forwards: Forwards::default(),
@@ -136,15 +134,6 @@ impl SharedIndex {
 
     pub fn raise_settled(&self, index: u64) {
         self.settled.fetch_max(index, Ordering::SeqCst);
-    }
-
-    /// How many vertices it has ever stored or dropped, which is the same on every replica.
-    pub fn changes(&self) -> u64 {
-        self.changes.load(Ordering::SeqCst)
-    }
-
-    pub fn set_changes(&self, count: u64) {
-        self.changes.store(count, Ordering::SeqCst);
     }
 
     /// Notes that a baton has come to this server for the sake of this replica.

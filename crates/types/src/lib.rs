@@ -1,12 +1,10 @@
 //! The words that every part of Trellis shares: identifiers, time and a collection's settings.
 
-mod experiment;
 mod ids;
 mod schema;
 mod stage;
 mod time;
 
-pub use experiment::{BARRIER, BarrierScope};
 pub use ids::{Address, CellId, CollectionId, PartitionId, ServerId};
 pub use schema::{Datatype, MAX_DIM, MAX_K, Metric, Schema, Tuning};
 pub use stage::{Phase, Stage};

@@ -7,6 +7,6 @@ mod trial;
 mod writes;
 
 pub use assistant::assist;
-pub use pace::{Clock, open_loop, poisson};
+pub use pace::Clock;
 pub use trial::{Pace, Trial};
 pub use writes::Writer;

@@ -9,7 +9,6 @@ pub mod job;
 pub mod rated;
 pub mod recall;
 pub mod replace;
-pub mod shards;
 
 use std::fmt::Display;
 

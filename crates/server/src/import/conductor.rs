@@ -77,22 +77,14 @@ impl Conductor {
         let collection = reservation.collection();
         self.reserved = Some(collection);
 
-        let mut members = self.members(collection).await?;
-        let shard = start.collection.strip_prefix("shard-").and_then(|n| n.parse::<usize>().ok());
-        let mut shape = Shape::new(rows, members.len());
-        shape.partitions = shard.map_or(shape.partitions, |_| 1);
+        let members = self.members(collection).await?;
+        let shape = Shape::new(rows, members.len());
         let memory_bytes = worker::memory_bytes(&self.handle);
-        let loan = shard.is_none().then(|| self.handle.borrow_memory(memory_bytes as u64));
+        let loan = self.handle.borrow_memory(memory_bytes as u64);
         let mut sample =
             self.importer.sample(shape.sample_rows(schema.dim, memory_bytes), schema.dim).await?;
         let probes = take_probes(&mut sample, schema.dim);
-        let mut plan = plan(schema, shape, sample, &members).await?;
-        if let Some(shard) = shard {
-            let server = |step: usize| members[(shard + step) % members.len()].line.server;
-            plan.placement = vec![[0, 1, 3].map(server).into()];
-            // Each server builds one shard, with all the memory that it can spare.
-            members = vec![members.swap_remove(shard % members.len())];
-        }
+        let plan = plan(schema, shape, sample, &members).await?;
         drop(loan);
         let partitions = plan.placement.len() as u32;
         self.begin(&reservation, plan, &members).await?;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::os::fd::{AsFd, OwnedFd};
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -14,13 +14,12 @@ use tokio::io::unix::AsyncFd;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, sleep};
 use trellis_search::{
-    Answer, Endpoint, Engine, Message, Neighbour, Output, Read, ReadId, SearchError, Ticket, View,
+    Answer, Endpoint, Engine, Neighbour, Output, Read, ReadId, SearchError, Ticket, View,
     affordable_wait,
 };
 use trellis_store::{Reader, RecordHandle, now};
 use trellis_types::Moment;
 
-use super::barrier::Barrier;
 use super::links::{self, Links};
 use super::recall::Watches;
 use super::{Callback, Event, Report, Searcher, ServeApi, Setup};
@@ -51,7 +50,6 @@ pub(super) struct Driver {
     /// Walks to be made, with when each arrived. The one that can wait the least comes first.
     queue: BTreeMap<(Moment, u64), (Event, Moment)>,
     enqueued: u64,
-    barrier: Barrier,
     /// Wiring's walks wait apart. A bulk load sends as many as the thread can make, and searches
     /// would otherwise queue behind them, or be turned away for the wait.
     wiring_queue: VecDeque<(Event, Moment)>,
@@ -83,7 +81,6 @@ impl Driver {
             joined,
             queue,
             enqueued,
-            barrier: Barrier::default(),
             wiring_queue: VecDeque::new(),
             answers,
             wirings,
@@ -120,7 +117,6 @@ impl Driver {
         self.join();
         let view = self.setup.view.load();
         for (event, arrived) in events {
-            let Some(event) = self.intercept(&view, event, arrived) else { continue };
             let affordable = match &event {
                 Event::Search { request, .. } => Some(affordable_wait(request.deadline)),
                 Event::Message(message) => message.affordable_wait(),
@@ -145,7 +141,6 @@ impl Driver {
                 }
             }
         }
-        self.pass_barrier(&view);
         self.complete_reads(&view);
 
         let began = now();
@@ -179,40 +174,7 @@ impl Driver {
         engine.set_queue_len(self.queue.len());
         self.searchers[usize::from(self.thread)].backlog.store(engine.backlog(), Relaxed);
         *self.report.lock() = Report { work: engine.work(), wait: engine.wait(time) };
-        engine.poll_timeout().min(self.barrier.next_timeout())
-    }
-
-    /// Gives the barrier what is for it, and returns any other event.
-    fn intercept(&mut self, view: &View, event: Event, arrived: Moment) -> Option<Event> {
-        let (Some((engine, links)), Event::Message(message)) = (&mut self.joined, &event) else {
-            return Some(event);
-        };
-        if let Some((from, word)) = message.barrier_word() {
-            let reply = self.barrier.hear(view, from, word, now())?;
-            links.send(from, &Message::of_barrier(engine.endpoint(), reply));
-            return None;
-        }
-        match (message.barrier_needs(view), event) {
-            (Some(needs), Event::Message(message)) => self.barrier.hold(message, needs, arrived),
-            (_, event) => return Some(event),
-        }
-        None
-    }
-
-    fn pass_barrier(&mut self, view: &View) {
-        let Some((engine, links)) = &mut self.joined else { return };
-        let (me, now) = (engine.endpoint(), now());
-        // Raised before the counts are read, so that no change goes unannounced.
-        let awaits_changes = &self.searchers[usize::from(self.thread)].awaits_changes;
-        awaits_changes.store(self.barrier.awaits_changes(), SeqCst);
-        let send =
-            |server, word| links.send(Endpoint { server, ..me }, &Message::of_barrier(me, word));
-        for (message, confirmed) in self.barrier.poll(view, me.server, now, send) {
-            self.enqueued += 1;
-            let due = now + message.affordable_wait().unwrap_or_default();
-            self.queue.insert((due, self.enqueued), (Event::Cleared(message, confirmed), now));
-        }
-        awaits_changes.store(self.barrier.awaits_changes(), SeqCst);
+        engine.poll_timeout()
     }
 
     fn join(&mut self) {
@@ -252,13 +214,6 @@ impl Driver {
                 engine.set_queue_wait(waited);
                 engine.handle_message(view, message, now);
             }
-            (Event::Cleared(mut message, confirmed), Some(engine)) => {
-                message.spend(waited);
-                engine.set_queue_wait(waited);
-                engine.confine(confirmed);
-                engine.handle_message(view, message, now);
-            }
-            (Event::Changed, _) | (Event::Cleared(..), None) => {}
             (Event::PeerLost(server), Some(engine)) => engine.handle_peer_lost(view, server, now),
             (Event::Search { reply, .. }, None) => reply(Err(SearchError::UnknownCollection)),
             (Event::Wire { reply, .. }, None) => reply(Vec::new()),

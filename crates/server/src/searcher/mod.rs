@@ -1,14 +1,13 @@
 //! The search threads. Each has its own runtime, API connections, baton connections, disk queue and
 //! [`Engine`](trellis_search::Engine), so a search never moves between the threads of one server.
 
-mod barrier;
 mod driver;
 mod links;
 mod recall;
 
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 use std::time::Duration;
 use std::{io, thread};
 
@@ -59,10 +58,6 @@ enum Event {
         reply: Callback<Vec<Neighbour>>,
     },
     Message(Message),
-    /// A baton that has passed the barrier, and the replicas that it may use.
-    Cleared(Message, Vec<trellis_types::PartitionId>),
-    /// The control thread has taken a turn.
-    Changed,
     PeerLost(ServerId),
     ApiConnection(Client),
     /// `from` is known once its greeting has been read, and has named this thread.
@@ -78,7 +73,6 @@ pub struct Searcher {
     /// The driver empties this on every turn, into queues that it bounds.
     events: mpsc::UnboundedSender<(Event, Moment)>,
     backlog: Arc<AtomicU32>,
-    awaits_changes: Arc<AtomicBool>,
 }
 
 impl Searcher {
@@ -145,12 +139,7 @@ impl Searchers {
         let setup = Arc::new(setup);
         let (searchers, inboxes): (Vec<_>, Vec<_>) = (0..setup.threads)
             .map(|_| mpsc::unbounded_channel())
-            .map(|(events, inbox)| {
-                (
-                    Searcher { events, backlog: Arc::default(), awaits_changes: Arc::default() },
-                    inbox,
-                )
-            })
+            .map(|(events, inbox)| (Searcher { events, backlog: Arc::default() }, inbox))
             .unzip();
         let watches = Arc::new(Watches::new(setup.view.clone()));
         let mut threads = Vec::new();
@@ -195,14 +184,6 @@ impl Searchers {
         reply: impl FnOnce(Vec<Neighbour>) + Send + 'static,
     ) {
         self.any().send(Event::Wire { request, reply: Box::new(reply) });
-    }
-
-    pub fn announce_changes(&self) {
-        for Thread { searcher, .. } in &self.0.threads {
-            if searcher.awaits_changes.load(Ordering::SeqCst) {
-                searcher.send(Event::Changed);
-            }
-        }
     }
 
     pub fn any(&self) -> &Searcher {

@@ -28,6 +28,8 @@ the run in which each was first seen.
 | A new partition was stranded by one lost disk (1 in some 3,000) | One founder was away as it began, and the placement moved on. That server was still a voter, but would no longer found its replica. | It does so if the group has no leader. |
 | Another was, too (1 in 10,000) | Its founders were named when it was planned, and one lost its disk before it began. | They are named again as it begins. |
 | **A search went back to an id's old vector** (3 in some 1,600, at 34c4c71 only) | A fix for a reused slot trusted the last drop of a replica that was behind. | A replica's last drop counts only once its own slot is known to be empty or reused: [overwrites.md](overwrites.md). |
+| A partial reply did not name the lost partition of its second home (4 in 3,000, once that was checked) | No server could begin the search, and until one does only the former router's cells were considered. | Both homes are, from the start. |
+| A search near an overwrite was partial in a calm cluster (2 in 3,000, once searches raced overwrites) | Its inquiry asked the leader last of six, and a second baton gave up at once. | [overwrites.md](overwrites.md) |
 
 No run showed a saved write lost, a refused one applied, or a deleted vector returned. The first row could have led there.
 
@@ -68,6 +70,10 @@ panic of the last row above: libFuzzer stops at any panic, even one that is caug
 | Healthy partitions refused writes as overload | They queued behind an overwrite whose *old* vector was in a lost partition, behind a gateway's window of such writes, or behind a slow server. | They name the lost partition, the window is freed, and a slow server is done without. |
 | Writes took 5 s after a disk failed | The gateway forgot what it had sent to a leader that was replaced before it was seen to be down. | Each write remembers its server. |
 | Writes failed for as long as one link was cut | Mail between the leaders at its ends had no other way. | It goes through a third server. |
+| An id was missing from a full reply during its overwrite | The search passed the new place too early and the old one too late. | The old place keeps a [forward](overwrites.md). |
+| Writes took up to 3.6 s when a server became slow | Its proposals were void, but it learnt that only by catching up, over its slow links. | One heartbeat of its successor tells it. |
+| Writes were refused seconds after files were damaged | Each was the first to read a bad block of a directory. | It waits the tick that the lead takes to move. |
+| A search could name a healthy partition as missing (found by reading) | A server that could do nothing about one partition was passed over for all. | It is passed over for that one. |
 
 By accident, an upgrade showed one more: a log in a changed format passed its checksums, failed to decode, and was erased
 as damaged, on every server at once. A server now refuses to start on such a log.

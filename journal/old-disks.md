@@ -20,7 +20,8 @@ told so. It then begins a new life, which makes it the case above.
 | Compare what? | Where the run *started* | Its present position soon overtakes the remembered one, and a late witness would see nothing wrong. |
 | What moves the position? | Batches with Raft state | If recording a peer's position moved one's own, idle servers would sync for ever. They sync nothing. |
 | When do witnesses save? | With every batch, and once a second. An entry that some voter lacks settles only when the leader has saved what it knows of its followers, and a follower what it knows of the leader. | Waiting for that before every write would cost each a further sync. An entry that is on all three disks survives one's going back anyway. |
-| Whom to wait for after a restart? | Every known server, or 0.8 s after the first has answered | Waiting for all lets one dead server keep a majority down. Waiting for a majority of the cluster makes every partition depend on servers that it does not use. |
+| Who else? | Such an entry also waits for one of two **bystanders**, servers outside the group, to save the positions of the leader and its followers. After 0.1 to 0.2 s it does without. | Heartbeats tell them too, but are saved up to a second later, and a power cut may come first. To wait with no limit would make a write depend on servers that it does not use. |
+| Whom to wait for after a restart? | Every known server, or 0.8 s after the first has answered, or 30 s if most of the cluster is silent | Waiting for all lets one dead server keep a majority down. With most servers down, so are most partitions, and the rest may merely be slower to boot. |
 
 The wait starts at the first answer, not at the start, so a server that comes up cut off does not sit it out alone.
 With all servers up it takes one round trip. Bare majority or not, writes resume within 2 s of a restart of all
@@ -39,21 +40,58 @@ is never touched, and no tool can give a copy those. A server that finds them di
 every server that shares a group with it, and only then records the new ones. The wait is for the whole server, which is
 simpler than one for each group. Its price is that a directory that was honestly moved needs all its partners up, once.
 
+## Why the window cannot be closed
+A, B and C hold a partition. Take two runs, in each of which B and C start at the end, and hear only each other.
+
+| | Honest | Rolled back |
+|---|---|---|
+| At one moment | All three lose power. | C loses power, and B's volume is copied. |
+| Then | Nothing happens. | A and B save a write, and lose power. B's volume is put back. |
+
+The disks of B and C hold the same bytes in both, and both hear the same. So they do the same. Promise 8 has them serve in
+the first run, and promise 1 forbids it in the second. A clock does not help, since the first run may have been down for as long.
+Any rule must therefore give up one of three things:
+
+| Give up | As by | Why not, or how far |
+|---|---|---|
+| Writes with a replica down | Acknowledging only on three | That is promise 8 for every single failure. With three up, a write already waits for all, since each holds a lease. |
+| Resuming with a bare majority | Waiting for A | A may be dead for good. We do wait, for ever, when the directory is known to be a copy, and for 30 s when most of the cluster is silent. With three servers that never applies, and promise 7 allows only the 2 s of grace. |
+| That B and C hear nobody who knows | More witnesses | It needs a fourth server. With one, it is built: the bystanders above. |
+
+So what is left needs a volume that is rolled back, a third replica that had missed a write, the second replica away, *and*
+every bystander that heard of the write away too.
+
+## When it happens anyway
+B and C elect a leader, and the log forks. It used to be silent: A either turned every append down for ever, or took entries
+on top of different ones, because B had forgotten its vote and the same term had had two leaders.
+
+Now an append carries a checksum of the entry before it, and a replica that is contradicted falls silent and says so in
+`status` (`consensus/src/group/fork.rs`). A server that is told of its old disk after it has taken part logs an error.
+
+| Then | |
+|---|---|
+| The later history wins, as in Raft | Not built. It destroys the only copy of saved writes, and other partitions have acted on those. |
+| The earlier one wins | Not built. The fork may have run for days. |
+| **Both are kept, and an operator chooses** | With `--revive`, a replica whose fellow voters have all lost their disks becomes the only voter. They can never vote again, so there is no second leader. |
+
+`two_histories_are_reported_and_kept_until_an_operator_revives_one` plays it through, for either choice.
+
 ## Exactly what is assumed
 1. A sync that succeeded is durable, unless the whole directory is emptied or replaced by an earlier copy of itself.
 2. One data directory is not run by two processes at once. The seed of each run is fresh randomness.
 3. When a server starts from an old copy that kept that file's identity, such as a volume's snapshot,
    **at least one server that heard from it after the copy was made answers it
-   within 0.8 s of the first answer that it gets.** Every server of the cluster hears from it at least twice a second,
+   before its wait is over.** Every server of the cluster hears from it at least twice a second,
    and the leader of each of its groups hears of every entry that it acknowledges.
 
-If 3 fails, a saved write is lost only if, besides, the group's third replica had missed it. That takes a replica that
-was down, then an old disk on the second, while the first and every other witness is away: a majority lost at once. No
-protocol can do better and still resume, since the two that are left see exactly what they would after an honest
-restart. A witness that turns up later is still believed, unless the server has been restarted again meanwhile.
+If 3 fails, a saved write is lost only if, besides, the group's third replica had missed it. A witness that turns up later is still believed, unless the server has been restarted again meanwhile.
 
 ## Limits
-- A group whose majority is wiped or old stays down. There is no command to force it up from the remaining replica.
+- A group whose majority is wiped or old stays down until an operator revives it.
+- A fork is not seen in the log if A is so far behind that it is sent a snapshot, or if it differs only in a last entry that
+  A did not know to be committed. A then gives its history up, and only the error in B's log tells.
+- Partitions that did not fork may have taken mail from the history that is given up. `trellis check` shows the damage, and
+  nothing repairs it but an export and an import.
 - So restoring *all* servers from backups taken at different moments takes the cluster down, since each finds the others
   old. Copy the directories while the cluster is stopped.
 - Damage to the log's very last batch looks like a torn write. If the batch had been acknowledged, this check catches it.

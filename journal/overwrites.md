@@ -41,6 +41,31 @@ without pause for 20 s, 4,215 times in all. Their vectors lay at the border of t
 and six clients searched for that very spot with the default deadline. **Of 10,923 searches none was partial, none lacked
 any of the eight, and none went back.** An overwrite took 34 ms at the median there, and a search over HTTP from Python 9 ms.
 
+## A search that outlasts the overwrite
+It can pass the new place before the put, and the old one after the drop. It then meets neither vector, and has no doubt to
+inquire about. The audit missed an id in 8 of 47,000 replies that raced its overwrite.
+
+| Option | Why not, or why |
+|---|---|
+| Keep the old vector for searches that began earlier | Not built. No two clocks can be compared, so every baton would carry a log position for each partition that it had seen. |
+| Start again on meeting a recent tombstone | Not built. It charges searches near any delete, a hot id never lets them end, and no edge leads to the tombstone of a vertex that was never wired. |
+| **The old place keeps a forward** | Chosen. |
+
+The drop's letter carries the new vector and its address, and each replica keeps those for a second
+(`store/src/forwards.rs`). At the end of a turn a search measures the forwards of the partitions that it has looked in, as far
+back as its own deadline. If one would be a result, and the search still lacks that id when its walk is over, it goes and
+reads the new address (`search/src/trail.rs`). A forward never makes a hit by itself, since the id may have been deleted
+since. So it can cost a trip, but not a wrong answer.
+
+With no overwrites a search pays one more atomic load for each replica. An overwrite across partitions logs its vector a third time.
+
+The simulator now starts a search for the old vector along with half of its overwrites, and requires the id in the reply if the
+new vector is near enough. The planted bug `no-forward` is the code as it was.
+
+Those searches also showed two weaknesses of inquiries, in 2 seeds of 3,000, both on the slowest network. With readers a partition has up to six replicas, and its
+leader was asked last. And a second baton inherited the first one's reserve of time, so a late one gave up at once and its
+partial reply won. The leader is now asked first, and a second baton sets its own reserve.
+
 ## Wrong guesses
 - Waiting seemed cheap, since a write takes a few milliseconds. But it ties a search to the tail of four syncs.
 - An inquiry at first skipped servers that the search had shunned or ruled out. Those are the likeliest to have the answer.
@@ -54,4 +79,6 @@ any of the eight, and none went back.** An overwrite took 34 ms at the median th
 ## Limits
 - While a replica of the old vector's partition is dead and its lease has not run out, for about 1.1 s, searches that need
   to ask are partial. They are also while it is so slow that it answers neither them nor its leader.
+- Five of the audit's eight were in a collection of one partition, where one turn sees both places at once. They cannot have
+  been this race, and were probably walks that missed the nearby vector, as promise 2 allows.
 - A vector that is overwritten without pause is never wired, so only searches that look in its cell find it.

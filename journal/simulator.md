@@ -61,6 +61,11 @@ second reader found two of the changes too lenient:
 - The next disk was lost as soon as three replicas served, even if one was known to be damaged. It now waits for
   `status` to have no warning, as an operator would.
 
+Later the excuses for a lost partition were narrowed. Before, a batch was excused whole, whatever its outcome, if any of its ids had
+ever been sent a vector with either home there. Now each item is judged by the vectors that its id may still have and the one home that it
+is written to, and must be *refused*, naming such a partition. A search must name each of its homes that is lost, and a partial
+one must still find a saved vector whose homes are not. That failed 4 seeds in 3,000: see [bugs-found.md](bugs-found.md).
+
 ## What it cannot see
 Processor time and so overload, the server's threads and sockets, the block cache, the API and the client library, faults
 during an import, the wider beam for unfamiliar queries, and two disks that lose data at once.

@@ -396,23 +396,6 @@ fn only_searches_that_need_a_lost_partition_are_partial_and_they_name_it() {
 }
 
 #[test]
-fn a_server_that_has_lost_one_partition_is_still_asked_for_another() {
-    let partitions = rig_of(&BUILT).layout.partitions;
-    for lost in partitions.iter().map(|placement| placement.id) {
-        // Its replicas have no leases, which no server has heard yet.
-        let mut rig = rig_of(&BUILT);
-        replicas(&rig, lost).for_each(|shared| shared.set_lease_until(Moment::ZERO));
-        let dead = ServerId(lost.0 % 8 + 1);
-        rig.frozen.insert(dead);
-        rig.views.values_mut().for_each(|view| _ = view.loads.remove(&dead));
-        for query in queries() {
-            let missing = rig.search(request(query, 100)).unwrap().missing_partitions;
-            assert!(missing.iter().all(|&named| named == lost), "{missing:?} with {lost} lost");
-        }
-    }
-}
-
-#[test]
 fn a_search_that_cannot_read_one_replica_reads_another() {
     let mut rig = rig_of(&BUILT);
     rig.unreadable.insert(ServerId(3));
@@ -577,8 +560,8 @@ fn a_query_unlike_those_of_calibration_widens_its_own_beam() {
 }
 
 /// Cell 0 is being retired in favour of cell 1. Id 0 has yet to move, and id 1 has: no edge leads
-/// to it. Servers 1 and 2 hold the old cell, 3 holds the new, and only those in `informed` know of it.
-fn rig_between_generations(informed: &[u32]) -> Rig {
+/// to it. Servers 1 and 2 hold the old cell, `new` holds the new, and only those in `informed` know of it.
+fn rig_between_generations(new: u32, informed: &[u32]) -> Rig {
     let space = Space::new(SCHEMA);
     let index = |(cell, vector): (u32, &[f32])| {
         let mut index = Index::new(SCHEMA, Graph::new(DIM, 8));
@@ -588,7 +571,7 @@ fn rig_between_generations(informed: &[u32]) -> Rig {
         index
     };
     let indexes: Vec<Index> = (0..2).zip(queries()).map(index).collect();
-    let placement = vec![vec![ServerId(1), ServerId(2)], vec![ServerId(3)]];
+    let placement = vec![vec![ServerId(1), ServerId(2)], vec![ServerId(new)]];
     let plan = Plan { router: Arc::new(Router::single(DIM)), owners: vec![0], placement };
     let mut rig = Rig::new(SCHEMA, &plan, &indexes);
     for &server in informed {
@@ -604,7 +587,7 @@ fn rig_between_generations(informed: &[u32]) -> Rig {
 
 #[test]
 fn a_vector_is_found_in_either_home_even_through_a_server_that_has_not_heard_of_the_new_one() {
-    let mut rig = rig_between_generations(&[2, 3]);
+    let mut rig = rig_between_generations(3, &[2, 3]);
     for (id, vector) in (0..2).zip(queries()) {
         for server in (1..=3).map(ServerId) {
             let answer = rig.search_via(server, request(vector, 1)).unwrap();
@@ -615,7 +598,7 @@ fn a_vector_is_found_in_either_home_even_through_a_server_that_has_not_heard_of_
 
 #[test]
 fn a_search_is_partial_if_no_holder_of_its_home_knows_where_vectors_have_gone() {
-    let mut rig = rig_between_generations(&[3]);
+    let mut rig = rig_between_generations(3, &[3]);
     for server in (1..=3).map(ServerId) {
         let answer = rig.search_via(server, request(queries().nth(1).unwrap(), 1)).unwrap();
         assert_eq!(answer.missing_partitions, [PartitionId(1)], "through {server}");
@@ -623,8 +606,17 @@ fn a_search_is_partial_if_no_holder_of_its_home_knows_where_vectors_have_gone() 
 }
 
 #[test]
+fn a_server_that_has_lost_one_partition_is_still_asked_for_another() {
+    let mut rig = rig_between_generations(1, &[1, 2]);
+    let local = &rig.views[&ServerId(1)].collections[&COLLECTION].local;
+    local[&PartitionId(1)].set_lease_until(Moment::ZERO);
+    let answer = rig.search_via(ServerId(1), request(queries().nth(1).unwrap(), 1)).unwrap();
+    assert_eq!((ids(&answer), answer.missing_partitions), (vec![1], vec![]));
+}
+
+#[test]
 fn a_search_that_cannot_begin_names_both_of_its_homes() {
-    let mut rig = rig_between_generations(&[1, 2, 3]);
+    let mut rig = rig_between_generations(3, &[1, 2, 3]);
     rig.views.values_mut().for_each(|view| view.loads.clear());
     let answer = rig.search_via(ServerId(1), request(&QUERIES[..DIM], 1)).unwrap();
     assert_eq!(answer.missing_partitions, [PartitionId(1), PartitionId(2)]);

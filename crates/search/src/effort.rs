@@ -39,7 +39,9 @@ impl Effort {
         let (k, tuning) = (request.k, request.tuning.unwrap_or(collection.tuning));
         let is_dot = collection.layout.space.scoring() == Scoring::Dot;
         let factor = if is_dot && !tuning.is_calibrated() { UNCALIBRATED_DOT_FACTOR } else { 1 };
-        let usual = factor * (tuning.beam as usize + 3 * k.saturating_sub(TUNED_K) / 2);
+        // The calibrated beam says how hard the data is, and hard data needs more for each result.
+        let for_the_data = (tuning.beam as f32 * times_tuned(k).cbrt()) as usize;
+        let usual = factor * (for_the_data + 3 * k.saturating_sub(TUNED_K) / 2);
         let (width, min_gain) = match request.beam {
             None => (adaptive_width(k, usual, tuning, collection), tuning.min_gain),
             Some(beam) => {
@@ -61,9 +63,14 @@ impl Effort {
     }
 }
 
-/// A tuning's `min_gain`, scaled to a search for `k` results.
+/// A tuning's `min_gain`, scaled to a search for `k` results. More results lie on more servers, and
+/// each that is passed over may cost this many, so it grows more slowly than they do.
 pub(crate) fn gain_for(k: usize, min_gain: f32) -> f32 {
-    min_gain * k.max(TUNED_K) as f32 / TUNED_K as f32
+    min_gain * times_tuned(k).sqrt()
+}
+
+fn times_tuned(k: usize) -> f32 {
+    k.max(TUNED_K) as f32 / TUNED_K as f32
 }
 
 /// A beam that is `usual` for a usual query, and narrows or widens with what the walk sees.
@@ -77,7 +84,7 @@ fn adaptive_width(k: usize, usual: usize, tuning: Tuning, collection: &Collectio
         beyond: space.to_score(tuning.familiar_distance),
         most: within_limits(UNFAMILIAR_BEAM + 4 * usual, k),
         // Scores lie closer together at higher ranks.
-        slack: slack * raised.cbrt() * (TUNED_K as f32 / k.max(TUNED_K) as f32).sqrt().sqrt(),
+        slack: slack * raised.cbrt() / times_tuned(k).sqrt().sqrt(),
         sigma: 0.0,
     });
     match tuning.slack {

@@ -138,11 +138,12 @@ impl Group {
     }
 
     /// Whether a member has just been added and waits for a snapshot. Were it left to the next
-    /// second's offer, most of a small replica's move would be spent waiting.
+    /// second's offer, most of a small replica's move would be spent waiting. The checkpoint that it
+    /// needs may first have to wait its turn.
     pub fn has_fresh_learner(&self) -> bool {
         self.leadership.as_ref().is_some_and(|leadership| {
             !leadership.absent.is_empty()
-                && u64::from(leadership.ticks_since_change) < TICKS_PER_SECOND
+                && u64::from(leadership.ticks_since_change) < 5 * TICKS_PER_SECOND
         })
     }
 

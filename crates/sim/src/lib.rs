@@ -4,7 +4,8 @@
 //! # The fault model
 //!
 //! - **Network.** Messages are always delayed and reordered. In a fault they are also lost,
-//!   repeated, seconds late, or cut off in either direction. They are not altered.
+//!   repeated, seconds late, or cut off in either direction. They are not altered. Batons may be
+//!   far slower than the rest.
 //! - **Processes** crash, in the middle of a job too, or are shut down. They stall as a whole, or
 //!   only in their control thread, or only on their disk.
 //! - **Power** fails on one server or on all at once. Unsynced sectors and names may be lost.

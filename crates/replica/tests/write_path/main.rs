@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use trellis_graph::State;
 use trellis_replica::{Error, Outcome, Refusal, Reply, Report, Write, Written};
+use trellis_store::SharedIndex;
 use trellis_types::{PartitionId, ServerId};
 
 use crate::cluster::Cluster;
@@ -69,6 +70,30 @@ fn every_replica_shows_a_write_by_the_time_that_it_is_saved() {
         assert_eq!(cluster.get(vec![id]), []);
     }
     assert_sound(&mut cluster, 0);
+}
+
+#[test]
+fn the_old_place_of_an_overwritten_id_says_for_a_second_where_it_has_gone() {
+    let mut cluster = Cluster::new(1);
+    let forwards = |cluster: &Cluster, index: &SharedIndex| {
+        let mut forwards = Vec::new();
+        index.forwards.for_each_within(Duration::MAX, cluster.now, |f| forwards.push(f.clone()));
+        forwards
+    };
+    for id in 0..20 {
+        let (old, new) = (cluster.vector(), cluster.vector());
+        save(&mut cluster, vec![Write::Upsert { id, vector: old.clone() }]);
+        save(&mut cluster, vec![Write::Upsert { id, vector: new.clone() }]);
+        for index in cluster.searchable(cluster.owner(&old)) {
+            let [forward] = &forwards(&cluster, index)[..] else { panic!("not one forward") };
+            let there = cluster.searchable(cluster.owner(&new)).next().unwrap().read();
+            let record = there.locate(forward.to).unwrap().read().unwrap();
+            assert_eq!((record.id, record.version), (id, forward.version));
+            assert!(record.vector == forward.vector && there.last_drop >= forward.there_by);
+        }
+        cluster.run_for(Duration::from_millis(1300));
+        assert!(cluster.searchable(cluster.owner(&old)).all(|index| index.forwards.is_empty()));
+    }
 }
 
 #[test]

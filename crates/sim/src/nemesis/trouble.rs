@@ -29,6 +29,8 @@ pub enum Trouble {
     BrokenLinks,
     /// Messages are lost, repeated and very late, and one server's connections are reset.
     Noise,
+    /// Batons alone are slow, so that searches outlast whole writes.
+    SlowBatons,
     SlowDisk,
     FullDisk,
     FailingSyncs,
@@ -62,6 +64,7 @@ impl Trouble {
         Self::Split,
         Self::BrokenLinks,
         Self::Noise,
+        Self::SlowBatons,
         Self::SlowDisk,
         Self::FullDisk,
         Self::FailingSyncs,
@@ -128,6 +131,7 @@ impl Nemesis {
                 world.network.noise = world.dice.real(0.01..0.3);
                 world.break_connections(server, world.standing(server).map(|s| s.server));
             }
+            Trouble::SlowBatons => world.network.baton_delay = Duration::from_millis(30),
             Trouble::SlowDisk => world.machines[server].disk_delay = Duration::from_millis(200),
             Trouble::FullDisk => {
                 let copy_on_write = world.dice.chance(0.5);
@@ -193,6 +197,7 @@ pub(super) fn relieve(world: &mut World, trouble: Trouble, server: usize) -> Res
         Trouble::Stall(_) => world.set_stall(server, None),
         Trouble::Isolation | Trouble::Split | Trouble::BrokenLinks => world.network.cuts.clear(),
         Trouble::Noise => world.network.noise = 0.0,
+        Trouble::SlowBatons => world.network.baton_delay = Duration::ZERO,
         Trouble::SlowDisk => world.machines[server].disk_delay = world.scenario.disk_delay,
         Trouble::FullDisk => disk.set_faults(Faults { full: false, ..disk.faults() }),
         Trouble::FailingSyncs => disk.set_faults(Faults { fail_syncs: false, ..disk.faults() }),

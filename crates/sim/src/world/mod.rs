@@ -186,8 +186,11 @@ impl World {
     fn transmit(&mut self, from: usize, to: usize, bytes: Bytes, arrival: fn(Bytes) -> Happening) {
         self.fingerprint =
             xxh3_64_with_seed(&bytes, self.fingerprint ^ self.now().as_nanos() as u64);
-        for delay in self.network.carry(from, to, &mut self.dice).into_iter().flatten() {
+        for mut delay in self.network.carry(from, to, &mut self.dice).into_iter().flatten() {
             let happening = arrival(bytes.clone());
+            if matches!(happening, Happening::Search(_)) && !self.network.baton_delay.is_zero() {
+                delay += self.dice.up_to(self.network.baton_delay);
+            }
             self.agenda.add(delay, Event::Server { server: to, run: None, happening });
         }
     }

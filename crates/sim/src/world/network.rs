@@ -14,11 +14,13 @@ pub struct Network {
     pub cuts: BTreeSet<(usize, usize)>,
     /// The share of messages that are lost, and likewise those repeated and those very late.
     pub noise: f64,
+    /// Search threads' messages take up to this much longer.
+    pub baton_delay: Duration,
 }
 
 impl Network {
     pub fn new(delay: Duration) -> Self {
-        Self { delay, cuts: BTreeSet::new(), noise: 0.0 }
+        Self { delay, cuts: BTreeSet::new(), noise: 0.0, baton_delay: Duration::ZERO }
     }
 
     /// The delay of each copy that arrives.

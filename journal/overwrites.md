@@ -59,8 +59,10 @@ since. So it can cost a trip, but not a wrong answer.
 
 With no overwrites a search pays one more atomic load for each replica. An overwrite across partitions logs its vector a third time.
 
-The simulator now starts a search for the old vector along with half of its overwrites, and requires the id in the reply if the
-new vector is near enough. The planted bug `no-forward` is the code as it was.
+`a_search_keeps_an_id_that_goes_from_where_it_has_yet_to_look_to_where_it_has_looked` makes the race, and fails without trails.
+The simulator now slows batons, starts a search for the old vector along with half of its overwrites, and requires the id in the reply if the
+new vector is near enough. That guards against a wrong fix, but **does not see the bug**: with no forwards 1,000 seeds passed. A search for
+the old vector looks in the old place first, and for any other query a checker cannot know that it should have looked there.
 
 Those searches also showed two weaknesses of inquiries, in 2 seeds of 3,000, both on the slowest network. With readers a partition has up to six replicas, and its
 leader was asked last. And a second baton inherited the first one's reserve of time, so a late one gave up at once and its

@@ -70,9 +70,24 @@ within 1.7 s of every fault but `slow`, which took 2.65 s. The VM lost 19% of it
 of 118,000 were late. A run of only `slow`, `cut-link` and `rolling-restart` took 3.59 s at worst, again for `slow`.
 During its rolling restarts none of 16,730 searches and 3,115 writes failed.
 
+## Writes that a slow leader holds, and damaged files
+The audit still saw writes disturbed beyond the grace by two faults. Each was run alone for four minutes, the two side by side on an 8-core VM:
+
+    scripts/audit local -own-disks -seed 11 -for 240s -rate 200 -hold 6s -calm 2s -faults slow
+    scripts/audit local -own-disks -seed 12 -for 240s -rate 200 -hold 8s -calm 2s -grow 100 -faults damage-live
+
+| Fault | Cause | Before | After |
+|---|---|---|---|
+| `slow` | A write that the deposed leader had proposed may be sent again only once it is known to be void. That leader found out by catching up, which takes several slow trips. Now its successor's heartbeat says where the new term began. | at least 16 of 40 over 2 s, and 3.61 s at worst | 3 of 40, and 2.24 s |
+| `damage-live` | Nothing was stalled. The first write to read a bad block of a directory was refused, however long after the damage. The lead moves within a tick, so the gateway now tries again. | 4 of 29, and 3.27 s | no write disturbed in 30 |
+
+What is left of `slow` is an election at 0.9 to 1.1 s and then one round trip to the old leader, which took over a second in those three.
+
+The longer delays that earlier audits laid to repairs look like the machine's. The same two runs, with a simulation at idle priority on the same VM for
+part of the time, gave 3.95 s and 9.43 s: many writes took just over the audit's 0.5 s, long after any fault, and each is laid to the last repair.
+
 ## Not done
-- Writes that a slow leader already holds still go at its pace. In 11 `slow` faults of the audit, no write sent later than
-  1.2 s was disturbed, but in six the last of the earlier ones was saved only after 2.0 to 3.5 s. They could be reported
+- Writes that a slow leader already holds still wait for one trip to it and back, and may end after the grace. They could be reported
   as unknown at once, as a dead server's are. We think that a late `saved` is the better answer.
 - A server whose searches are slow but whose control thread is quick is avoided only by each coordinator's own count of
   overdue batons ([second-baton.md](second-baton.md)).

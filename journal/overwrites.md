@@ -66,7 +66,8 @@ the old vector looks in the old place first, and for any other query a checker c
 
 Those searches also showed two weaknesses of inquiries, in 2 seeds of 3,000, both on the slowest network. With readers a partition has up to six replicas, and its
 leader was asked last. And a second baton inherited the first one's reserve of time, so a late one gave up at once and its
-partial reply won. The leader is now asked first, and a second baton sets its own reserve.
+partial reply won. The leader is now asked first, and a second baton sets its own reserve. One more seed in 2,000 ran out of time among
+several overwrites at once. Trails are now followed while doubts are still open, and each id begins a new round, with the server that has the baton.
 
 ## Wrong guesses
 - Waiting seemed cheap, since a write takes a few milliseconds. But it ties a search to the tail of four syncs.

@@ -35,9 +35,17 @@ pub(crate) struct Doubt {
     read_after_drop: Option<u64>,
 }
 
+impl Doubt {
+    pub fn id(&self) -> u64 {
+        self.found.hit.id
+    }
+}
+
 /// A search's round of the replicas that can resolve its doubts, or where its trails end.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Inquiry {
+    /// The id that it travels for, and who has been asked about that in this round.
+    subject: u64,
     asked: Vec<ServerId>,
     /// It gives up with this much time left, so that what it does have gets home.
     reserve: Duration,
@@ -98,10 +106,10 @@ pub(crate) fn next_step(
     let Baton { doubts, trails, findings, avoid, ruled_out, time_left, .. } = baton;
     let is_usable = |server: &ServerId| view.loads.contains_key(server);
     let is_shunned = |server: &ServerId| avoid.contains(server) || ruled_out.contains(server);
-    let inquiry =
-        baton.inquiry.take().unwrap_or(Inquiry { asked: Vec::new(), reserve: *time_left / 4 });
-    let Inquiry { mut asked, reserve } = inquiry;
-    let servers = next?.iter().copied().filter(is_usable);
+    let earlier = baton.inquiry.take();
+    let (subject, servers) = next?;
+    let reserve = earlier.as_ref().map_or(*time_left / 4, |earlier| earlier.reserve);
+    let mut asked = earlier.filter(|e| e.subject == subject).map_or(Vec::new(), |e| e.asked);
     if *time_left <= reserve {
         findings.partial = true;
         doubts.clear();
@@ -110,19 +118,24 @@ pub(crate) fn next_step(
     }
     // Even a shunned server is asked in the end: a slow one is likeliest to have the old vector.
     // Of equals the first is asked, which usually leads, and so can resolve a doubt either way.
-    let unasked = servers.filter(|server| !asked.contains(server));
+    let unasked = servers.iter().copied().filter(|s| is_usable(s) && !asked.contains(s));
     let best = unasked.min_by_key(|server| (*server != me, is_shunned(server)));
     let step = best.map_or(Step::Pause, Step::Go);
     match step {
         Step::Go(server) => asked.push(server),
         Step::Pause => asked.clear(),
     }
-    baton.inquiry = Some(Inquiry { asked, reserve });
+    baton.inquiry = Some(Inquiry { subject, asked, reserve });
     Some(step)
 }
 
-/// Gives up the doubts that no longer matter. Returns the servers that can resolve the first of the rest.
-fn next_servers<'a>(baton: &mut Baton, layout: &'a Layout, view: &View) -> Option<&'a [ServerId]> {
+/// Gives up the doubts that no longer matter. Returns the id of the first of the rest, and the
+/// servers that can resolve it.
+fn next_servers<'a>(
+    baton: &mut Baton,
+    layout: &'a Layout,
+    view: &View,
+) -> Option<(u64, &'a [ServerId])> {
     let Baton { doubts, trails, findings, drained, k, .. } = baton;
     let mut next = None;
     doubts.retain(|doubt| {
@@ -136,7 +149,7 @@ fn next_servers<'a>(baton: &mut Baton, layout: &'a Layout, view: &View) -> Optio
             return false;
         }
         let servers = findings.servers_to_ask(cell, layout, view);
-        next = next.or(servers);
+        next = next.or(Some(hit.id).zip(servers));
         servers.is_some()
     });
     next
@@ -168,10 +181,7 @@ pub(crate) fn inquire(baton: &mut Baton, collection: &Collection, now: Moment) -
         }
         baton.doubts.push(doubt);
     }
-    // A trail's record must not be taken for the old vector of a doubt.
-    if baton.doubts.is_empty() {
-        trail::follow(baton, collection, &mut shortlist, now);
-    }
+    trail::follow(baton, collection, &mut shortlist, now);
     shortlist
 }
 
@@ -179,5 +189,5 @@ pub(crate) fn inquire(baton: &mut Baton, collection: &Collection, now: Moment) -
 pub(crate) fn note_old_vectors(baton: &mut Baton) {
     let Baton { doubts, findings, .. } = baton;
     let was_read = |id| findings.ranked.iter().any(|found| found.hit.id == id);
-    doubts.retain(|doubt| !(doubt.read_after_drop.is_some() && was_read(doubt.found.hit.id)));
+    doubts.retain(|doubt| !(doubt.read_after_drop.is_some() && was_read(doubt.id())));
 }

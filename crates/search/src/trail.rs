@@ -63,13 +63,13 @@ pub(crate) fn take_up(baton: &mut Baton, space: &Space, replica: &SharedIndex, n
     });
 }
 
-/// The servers at the end of the first trail that is still worth following. Any that cannot be
-/// followed make the search partial.
+/// The id of the first trail that is still worth following, and the servers at its end. Any that
+/// cannot be followed make the search partial.
 pub(crate) fn next_servers<'a>(
     baton: &mut Baton,
     layout: &'a Layout,
     view: &View,
-) -> Option<&'a [ServerId]> {
+) -> Option<(u64, &'a [ServerId])> {
     let Baton { trails, findings, k, .. } = baton;
     let mut next = None;
     trails.retain(|trail| {
@@ -77,7 +77,7 @@ pub(crate) fn next_servers<'a>(
             return trail.ended_in.is_some();
         }
         let servers = findings.servers_to_ask(trail.to.cell, layout, view);
-        next = next.or(servers);
+        next = next.or(Some(trail.id).zip(servers));
         servers.is_some()
     });
     next
@@ -92,6 +92,11 @@ pub(crate) fn follow(
 ) {
     let mut trails = std::mem::take(&mut baton.trails);
     for trail in trails.iter_mut().filter(|trail| trail.ended_in.is_none()) {
+        // The record would be taken for the old vector of a doubt about the same id.
+        let is_in_doubt = baton.doubts.iter().any(|doubt| doubt.id() == trail.id);
+        if is_in_doubt || !baton.findings.would_gain(trail.id, trail.distance, baton.k) {
+            continue;
+        }
         let Some((partition, replica)) = collection.leased(trail.to.cell, now) else { continue };
         let index = replica.read();
         if index.last_drop >= trail.there_by {

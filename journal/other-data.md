@@ -106,6 +106,23 @@ k = 1, 10 and 100, and in brackets the steps at k = 10. No reply was partial, ev
 gets 0.983, 0.969 and 0.987 (148). The others were not run again. `sparse-256` is under 0.95 at k = 100, which calibration
 does not aim at.
 
+## A hundred results
+A search for k results had the calibrated beam and one and a half more for each beyond ten, and a threshold for passing of k/10
+times the calibrated one. A working copy varied each by itself, on 30,000 rows. Recall at k = 100, and in brackets steps and hand-offs:
+
+| Data | As it was | Half as wide again | 0.3 of the threshold | Reads on 0.3 of the chance | All three |
+|---|---|---|---|---|---|
+| sparse-256, upserted | 0.951 (234, 0.45) | 0.962 (354, 0.52) | 0.960 (237, 0.89) | 0.951 | 0.971 (358, 1.00) |
+| sparse-256, imported | 0.968 (179, 0.13) | 0.975 (267, 0.18) | 0.978 (181, 0.50) | 0.969 | 0.983 (269, 0.57) |
+| offset-32, upserted | 0.972 (189, 0.25) | 0.982 (284, 0.29) | 0.985 (191, 0.50) | 0.972 | 0.992 (287, 0.55) |
+| varied-norms-64-dot, upserted | 0.973 (506, 0.49) | 0.982 (764, 0.56) | 0.978 (510, 0.77) | 0.974 | 0.986 (769, 0.83) |
+| blobs-64, upserted | 1.000 (169, 0) | 1.000 (253, 0) | 1.000 (169, 0) | 1.000 | 1.000 (253, 0) |
+
+So beam and threshold each lose about a point, and reads nothing. The threshold now grows as the square root of k/10, and the
+calibrated part of the beam as its cube root, which charges easy data least. Upserted `sparse-256` then had 0.977, 0.969 and
+0.969 at k = 1, 10 and 100, and `offset-32` 0.993, 0.978 and 0.992. Searches for ten or fewer are as they were. The graph that
+upserts make differs from run to run: the same code as it was gave 0.937 above and 0.951 here.
+
 ## What is left
 - A query inside a clump reads the whole clump (411 blocks on average for the near duplicates), and a clump larger
   than the widest beam will still lose recall.

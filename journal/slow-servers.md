@@ -85,6 +85,10 @@ What is left of `slow` is an election at 0.9 to 1.1 s and then one round trip to
 
 The longer delays that earlier audits laid to repairs look like the machine's. The same two runs, with a simulation at idle priority on the same VM for
 part of the time, gave 3.95 s and 9.43 s: many writes took just over the audit's 0.5 s, long after any fault, and each is laid to the last repair.
+With that VM to itself, a run of 36 faults missed no target of timeliness, and writes resumed within 1.30 s of every fault and repair:
+
+    scripts/audit local -own-disks -seed 31 -for 300s -rate 200 -hold 5s -calm 2s -grow 100 -faults damage,empty-disk,old-disk,kill-all,\
+        power-cut-all,storm,stutter,full-disk,failed-disk,cut-link,mute,deafen,split,old-witness,empty-witness,kill-majority,drain,replace
 
 ## Not done
 - Writes that a slow leader already holds still wait for one trip to it and back, and may end after the grace. They could be reported

@@ -68,12 +68,14 @@ pub(crate) struct Peers {
     pub payload: Bytes,
     leaders: BTreeMap<GroupId, (u64, ServerId)>,
     version: u64,
+    /// At the last tick, more than one peer kept stumbling.
+    pub is_unsteady: bool,
 }
 
 impl Peers {
     pub fn new(me: ServerId) -> Self {
         let (peers, listed, beats_due, roles, payload, leaders, version) = Default::default();
-        Self { me, peers, listed, beats_due, roles, payload, leaders, version }
+        Self { me, peers, listed, beats_due, roles, payload, leaders, version, is_unsteady: false }
     }
 
     pub fn servers(&self) -> impl Iterator<Item = ServerId> {
@@ -119,6 +121,11 @@ impl Peers {
         if changed {
             self.refresh();
         }
+    }
+
+    pub fn judge_steadiness(&mut self, now: Moment) {
+        let mut stumbling = self.peers.values().filter(|peer| peer.pace.keeps_stumbling(now));
+        self.is_unsteady = stumbling.nth(1).is_some();
     }
 
     pub fn suspect(&mut self, server: ServerId) {
@@ -245,8 +252,9 @@ impl Peers {
             false => pace_of(voter.server).and_then(Pace::peak).unwrap_or(Duration::MAX),
         };
         let Reverse(of_majority) = membership.majority_value(|voter| Reverse(peak(voter)));
-        let is_slow =
-            |&server: &_| pace_of(server).is_some_and(|p| p.is_slow_beside(of_majority, now));
+        let is_slow = |&server: &_| {
+            pace_of(server).is_some_and(|p| p.is_slow_beside(of_majority, self.is_unsteady, now))
+        };
         let holders = membership.ids().filter(|&id| membership.may_hold_lease(id));
         holders.map(|holder| holder.server).filter(is_slow).collect()
     }

@@ -168,6 +168,7 @@ impl Groups {
         let members = self.groups.values().flat_map(|group| group.membership().ids());
         let neighbours: BTreeSet<_> = members.map(|id| id.server).collect();
         self.peers.tick(self.ticks, &neighbours);
+        self.peers.judge_steadiness(now);
         if self.ticks.is_multiple_of(TICKS_PER_SECOND) {
             self.save_witness();
         }

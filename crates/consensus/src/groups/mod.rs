@@ -284,6 +284,11 @@ impl Groups {
         matches!(self.standing, Standing::Admitted)
     }
 
+    /// Whether several servers keep stalling for a moment, as they do on a starved host.
+    pub fn is_unsteady(&self) -> bool {
+        self.peers.is_unsteady
+    }
+
     /// `None` if nothing has been heard from it in this run.
     pub fn peer(&self, server: ServerId) -> Option<PeerStatus<'_>> {
         self.peers.status(server)

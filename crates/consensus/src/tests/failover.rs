@@ -79,6 +79,23 @@ fn a_slow_server_that_the_majority_needs_is_waited_for() {
 }
 
 #[test]
+fn servers_that_are_slow_in_turn_soon_stop_deposing_each_other() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    let mut elections_in = |turns| {
+        let before = cluster.counts.elections;
+        for server in (0..3).cycle().take(turns) {
+            cluster.servers[server].link_delay = ms(100);
+            cluster.run_for(ms(1000));
+            cluster.servers[server].link_delay = ms(0);
+            cluster.run_for(ms(400));
+        }
+        cluster.counts.elections - before
+    };
+    elections_in(6);
+    assert_eq!(elections_in(30), 0);
+}
+
+#[test]
 fn servers_that_are_all_slow_keep_their_leases_and_their_leader() {
     let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
     for server in &mut cluster.servers {

@@ -30,6 +30,10 @@ impl Member {
 
     /// Gives leads back to the servers that the placement names first, which spreads them evenly.
     pub(super) fn return_leads(&mut self) {
+        // They would soon be lost again.
+        if self.groups.is_unsteady() {
+            return;
+        }
         for group in self.led_groups().into_iter().filter(|&group| group != METADATA_GROUP) {
             if let Some(&first) = self.metadata.placement(group).first()
                 && first != self.cx.me

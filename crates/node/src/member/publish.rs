@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use trellis_cluster::planner::Health;
 use trellis_cluster::{METADATA_GROUP, REPLICAS};
@@ -12,7 +13,10 @@ use trellis_types::{CollectionId, PartitionId, ServerId};
 
 use super::Member;
 use super::collections::Open;
+use super::replicas::Stage;
 use crate::{Output, Standing};
+
+const READY_WITHOUT_LEASE: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct Published {
@@ -155,11 +159,22 @@ impl Member {
 
     fn is_ready(&self) -> bool {
         let me = self.cx.me;
+        // On a starved host every server is always just short of some lease, and a load balancer
+        // must not be left with none.
+        let has_only_stumbled = |partition| {
+            let replica = self.replicas.all.get(&partition).filter(|r| r.stage == Stage::Current);
+            self.published.was_ever_ready
+                && replica
+                    .is_some_and(|replica| self.cx.now < replica.last_leased + READY_WITHOUT_LEASE)
+        };
         let serves_its_share = |id| {
             // A replica that is moving here is still served where it comes from.
             let is_served = |&partition: &PartitionId| {
                 let placement = self.metadata.placement(partition);
-                !placement.contains(&me) || placement.len() > REPLICAS || self.serves(me, partition)
+                !placement.contains(&me)
+                    || placement.len() > REPLICAS
+                    || self.serves(me, partition)
+                    || has_only_stumbled(partition)
             };
             self.collections
                 .open

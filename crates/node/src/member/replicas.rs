@@ -59,6 +59,8 @@ pub struct Replica {
     pub leads: bool,
     settled: u64,
     lease_until: Moment,
+    /// The latest that any of its leases was to last.
+    pub last_leased: Moment,
     pub is_checkpoint_wanted: bool,
     pub checkpoint_at: Moment,
     pub has_garbage: bool,
@@ -161,6 +163,7 @@ impl Member {
             Event::Readable { read, .. } => self.partitions.handle_readable(id, read),
             Event::Lease { until, .. } => {
                 replica.lease_until = until;
+                replica.last_leased = replica.last_leased.max(until);
                 if let Some(index) = self.partitions.index(id).filter(|_| is_current) {
                     index.set_lease_until(until);
                 }

@@ -262,6 +262,21 @@ fn a_write_that_meets_a_damaged_directory_waits_for_the_next_leader() {
 }
 
 #[test]
+fn a_server_stays_ready_through_a_short_lapse_of_its_leases_but_not_through_a_long_one() {
+    let mut cluster = Cluster::of(&["a", "b", "c", "d"]);
+    cluster.create();
+    let metadata = cluster.metadata("a");
+    let placement = &metadata.partitions.first_key_value().unwrap().1.placement;
+    let addresses = placement.iter().map(|server| metadata.servers[server].endpoint.to_string());
+    let [left, gone @ ..] = <[_; 3]>::try_from(Vec::from_iter(addresses)).unwrap();
+    gone.iter().for_each(|address| drop(cluster.kill(address)));
+    for is_ready in [true, false] {
+        cluster.run_for(3);
+        assert_eq!(cluster.hosts[&left].standing.as_ref().unwrap().ready, is_ready);
+    }
+}
+
+#[test]
 fn two_histories_are_reported_and_kept_until_an_operator_revives_one() {
     for (laggard, witness) in [("a", "c"), ("c", "a")] {
         for (survivor, ids) in [(witness, [0, 1]), (laggard, [0, 2])] {

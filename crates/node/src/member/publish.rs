@@ -13,7 +13,7 @@ use trellis_types::{CollectionId, PartitionId, ServerId};
 
 use super::Member;
 use super::collections::Open;
-use super::replicas::Stage;
+use super::replicas::Presence;
 use crate::{Output, Standing};
 
 const READY_WITHOUT_LEASE: Duration = Duration::from_secs(3);
@@ -162,7 +162,8 @@ impl Member {
         // On a starved host every server is always just short of some lease, and a load balancer
         // must not be left with none.
         let has_only_stumbled = |partition| {
-            let replica = self.replicas.all.get(&partition).filter(|r| r.stage == Stage::Current);
+            let replica =
+                self.replicas.all.get(&partition).filter(|r| r.presence == Presence::Current);
             self.published.was_ever_ready
                 && replica
                     .is_some_and(|replica| self.cx.now < replica.last_leased + READY_WITHOUT_LEASE)

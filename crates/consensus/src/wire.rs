@@ -101,6 +101,8 @@ pub(crate) struct GroupBeat {
     pub life: Option<Life>,
     pub term: u64,
     pub stance: Stance,
+    /// The term and index of the sender's last entry.
+    pub log_end: (u64, u64),
     /// A request for a grant.
     pub asked: Option<Stamp>,
     pub grant: Option<Grant>,

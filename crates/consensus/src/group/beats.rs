@@ -185,7 +185,7 @@ impl Group {
         let due = self.timers.campaign_in_ticks == 0
             && self.node.raft.state != StateRole::Leader
             && self.timers.turn_ticks >= TURN_TICKS * self.turn();
-        if due && self.may_campaign() {
+        if due && self.may_campaign() && self.may_back(self.log_end()) {
             self.campaign_in(if self.is_first_founder() { 1 } else { 3 });
             self.revolt_if_leader_is_slow();
             self.node.campaign().expect("standing for election cannot fail");
@@ -221,6 +221,7 @@ impl Group {
                 life: self.membership.get(to).map(|member| member.life),
                 term: raft.term,
                 stance,
+                log_end: self.log_end(),
                 asked: asks.then_some(Stamp { run: self.run, at: now }),
                 grant: self.leases.grant_for(to),
                 report: self.leases.report(&self.membership),
@@ -247,6 +248,7 @@ impl Group {
         if !(1..MAX_COUNTER).contains(&beat.term) {
             return;
         }
+        self.hear_log_end(from, beat.log_end);
         let message = |msg_type| Message {
             msg_type,
             from: from.to_raft(),

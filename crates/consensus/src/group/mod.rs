@@ -4,6 +4,7 @@
 //! heartbeats are in `beats`, where they are shared between groups and free of ambient randomness.
 
 mod beats;
+mod caution;
 mod checkpoints;
 mod fork;
 mod leader;
@@ -19,6 +20,7 @@ use raft::{RaftState, RawNode, StateRole};
 use trellis_types::{Moment, ServerId};
 
 use self::beats::Timers;
+use self::caution::Caution;
 use self::checkpoints::Saved;
 use self::leader::Leadership;
 use self::settle::Debts;
@@ -54,6 +56,8 @@ pub(crate) struct Group {
     wants_lease: bool,
     published_lease: Moment,
     timers: Timers,
+    /// Present from a restart until the group has a leader.
+    caution: Option<Caution>,
     leadership: Option<Leadership>,
     next_read: u64,
     saved: Saved,
@@ -116,6 +120,7 @@ impl Group {
             wants_lease: true,
             published_lease: Moment::ZERO,
             timers: Timers::default(),
+            caution: None,
             leadership: None,
             next_read: 0,
             saved: Saved::new(&durable),
@@ -145,6 +150,7 @@ impl Group {
         let mut group = Self::new(id, durable, run, tail_bytes);
         group.leases = Leases::after_restart(group.me, group.applied(), group.last_index(), now);
         group.expect_leader_soon();
+        group.become_cautious();
         group
     }
 
@@ -257,6 +263,9 @@ impl Group {
             }
             MessageType::MsgHeartbeat => self.is_in_revolt_against(from),
             MessageType::MsgTimeoutNow => !self.may_campaign(),
+            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
+                !self.may_back((message.log_term, message.index))
+            }
             _ => false,
         };
         match message.msg_type {

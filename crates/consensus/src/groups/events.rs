@@ -196,6 +196,7 @@ impl Groups {
             if self.may_revive {
                 group.revive(&mut self.effects);
             }
+            group.tick_caution(life_of);
             group.reconfigure(life_of);
             let its_turn = (self.ticks + u64::from(group.id().0)).is_multiple_of(TICKS_PER_SECOND);
             if its_turn || group.has_fresh_learner() {

@@ -4,6 +4,7 @@ use trellis_types::ServerId;
 
 use super::cluster::{Cluster, GROUP, ms};
 use super::host::{Disk, State};
+use crate::Urgency;
 
 /// Servers 0 and 1 settle a write that server 2 misses. Returns server 1's disk from before it.
 fn write_on_a_bare_majority(cluster: &mut Cluster) -> Disk {
@@ -182,6 +183,28 @@ fn a_bystander_is_a_witness_even_after_a_power_cut_straight_after_the_write() {
         cluster.keep("nobody serves", ms(5000), nobody_serves);
         assert_ne!(cluster.groups(victim).life(), life);
         cluster.start(partner);
+        cluster.wait_until("all answer", |c| (0..3).all(|server| c.answers(server)));
+    }
+}
+
+#[test]
+fn a_committed_entry_survives_an_old_disk_that_no_witness_had_time_to_note() {
+    for phase_ms in (0..100).step_by(10) {
+        let mut cluster = Cluster::with_group(3, &[2, 1, 0]);
+        cluster.act(2, |process| process.groups.transfer_leadership(GROUP, ServerId(0)));
+        cluster.run_for(ms(1000 + phase_ms));
+        cluster.isolate(2);
+        let old = cluster.servers[1].disk.clone();
+        let index = cluster.propose(0, GROUP, Urgency::Lazy).unwrap();
+        while cluster.state(0, GROUP).unwrap().last_index < index {
+            cluster.run_for(ms(1));
+        }
+        (0..3).for_each(|server| cluster.kill(server));
+
+        cluster.cuts.clear();
+        cluster.restart_with(1, old);
+        [0, 2].into_iter().for_each(|server| cluster.start(server));
+        assert!(cluster.write() < ms(2000));
         cluster.wait_until("all answer", |c| (0..3).all(|server| c.answers(server)));
     }
 }

@@ -1,0 +1,60 @@
+//! The first election after a restart, in which the longest log must win.
+//!
+//! Witnesses vouch only for what has settled. A disk may have gone back by just an entry that was
+//! committed, and that others have already acted on. Raft would let it elect a replica that never
+//! had that entry, while the one that does looks on. So a restarted voter first hears from every
+//! voter that is up, and backs no candidate whose log is behind any of theirs.
+
+use std::collections::BTreeSet;
+
+use trellis_types::ServerId;
+
+use super::Group;
+use crate::membership::MemberId;
+use crate::witness::Life;
+
+/// The replica with the longest log may be unable to stand, so it is waited for only this long.
+const CAUTION_TICKS: u32 = 10;
+
+/// The term and index of a log's last entry, which compare as logs do in an election.
+type LogEnd = (u64, u64);
+
+pub(super) struct Caution {
+    unheard: BTreeSet<MemberId>,
+    longest: LogEnd,
+    ticks: u32,
+}
+
+impl Group {
+    pub(super) fn become_cautious(&mut self) {
+        let unheard = self.membership.voters().filter(|&id| id != self.me).collect();
+        self.caution = Some(Caution { unheard, longest: (0, 0), ticks: 0 });
+    }
+
+    /// `life_of` knows the servers that are up.
+    pub fn tick_caution(&mut self, life_of: impl Fn(ServerId) -> Option<Life>) {
+        let Some(caution) = &mut self.caution else { return };
+        let life = |id| self.membership.get(id).map(|member| member.life);
+        caution.unheard.retain(|&id| life_of(id.server).is_some_and(|now| life(id) == Some(now)));
+        caution.ticks += 1;
+        if caution.ticks > CAUTION_TICKS || self.node.raft.leader_id != raft::INVALID_ID {
+            self.caution = None;
+        }
+    }
+
+    pub(super) fn hear_log_end(&mut self, from: MemberId, end: LogEnd) {
+        if let Some(caution) = self.caution.as_mut().filter(|_| self.membership.is_voter(from)) {
+            caution.unheard.remove(&from);
+            caution.longest = caution.longest.max(end);
+        }
+    }
+
+    pub(super) fn log_end(&self) -> LogEnd {
+        (self.node.raft.raft_log.last_term(), self.last_index())
+    }
+
+    /// Whether to vote for a candidate with this log, or to stand with it.
+    pub(super) fn may_back(&self, end: LogEnd) -> bool {
+        self.caution.as_ref().is_none_or(|c| c.unheard.is_empty() && end >= c.longest)
+    }
+}

@@ -29,10 +29,11 @@ the run in which each was first seen.
 | Another was, too (1 in 10,000) | Its founders were named when it was planned, and one lost its disk before it began. | They are named again as it begins. |
 | **A search went back to an id's old vector** (3 in some 1,600, at 34c4c71 only) | A fix for a reused slot trusted the last drop of a replica that was behind. | A replica's last drop counts only once its own slot is known to be empty or reused: [overwrites.md](overwrites.md). |
 | A partial reply did not name the lost partition of its second home (4 in 3,000, once that was checked) | No server could begin the search, and until one does only the former router's cells were considered. | Both homes are, from the start. |
+| **A committed entry was replaced** (1 in 6,000; the new check for forks showed it) | A volume went back by one entry that had not settled, and so had no witness. After a power cut to all it elected a replica that lacked the entry. | The longest log wins that election: [old-disks.md](old-disks.md). |
 | Replicas were still moving 30 s after the last fault (1 in 2,500) | Nothing was stuck. Two of five servers were drained, wiped and filled again, and a move waited up to a second for each offer of a snapshot. | Offers come at every tick for 5 s. Enough work in one seed could still outlast the limit. |
 | A search near an overwrite was partial in a calm cluster (2 in 3,000, once searches raced overwrites) | Its inquiry asked the leader last of six, and a second baton gave up at once. | [overwrites.md](overwrites.md) |
 
-No run showed a saved write lost, a refused one applied, or a deleted vector returned. The first row could have led there.
+No run showed a saved write lost, a refused one applied, or a deleted vector returned. The two rows about committed entries could have led there.
 
 ## Fuzzing
 `crates/fuzz` garbles requests to a real server, the messages between live nodes, and a stopped server's files

@@ -30,6 +30,14 @@ With all servers up it takes one round trip. Bare majority or not, writes resume
 The third row is not a nicety. With that rule taken out,
 `the_leader_is_a_witness_even_after_a_power_cut_straight_after_the_write` loses a settled write.
 
+## An entry that is committed but not settled
+It has no witness yet, and nobody has been told that it is saved. But replicas have applied it, and its mail may have left.
+In one seed of 6,000 a volume went back by 70 ms, just before a power cut to all. The leader had not synced the entry
+itself, and the two elected it again while the third replica, which had applied the entry, was up. The log forked.
+
+So in the first election after a restart the longest log wins (`consensus/src/group/caution.rs`). Heartbeats say where each log
+ends, and for up to a second a restarted voter backs nobody who is behind a voter that is up. That needs no witness at all.
+
 ## A copy is known for a copy
 The time-out was at first the only rule, and the audit's `old-unwitnessed` fault showed its price. One replica is down, a
 second is restored from a copy, and the two run for a few seconds before the third returns. They elect a leader and fork

@@ -90,6 +90,25 @@ With that VM to itself, a run of 36 faults missed no target of timeliness, and w
     scripts/audit local -own-disks -seed 31 -for 300s -rate 200 -hold 5s -calm 2s -grow 100 -faults damage,empty-disk,old-disk,kill-all,\
         power-cut-all,storm,stutter,full-disk,failed-disk,cut-link,mute,deafen,split,old-witness,empty-witness,kill-majority,drain,replace
 
+## A starved host
+On a host with a load average of 130, the audit saw every server found slow in turn, each for a tenth or two of a second. Leads
+moved and were handed back all the time, and `/readyz` failed for two minutes, because some lease was always missing.
+
+Now a server counts **stumbles**: trips that suddenly take 150 ms or more. While two of its peers have each had three in 10 s, a member must
+be slow for 2.5 s instead of 0.4, and no lead is handed back. The price is that a server which really becomes slow in those
+10 s holds writes up beyond the grace. And a server that was ready stays so for 3 s after a lease has lapsed.
+
+Five servers were each stopped at random, in bursts of up to five pauses of 0.1 to 0.45 s, for 55 s under `audit local -faults none -rate 100`:
+
+| | Changes of who is slow, over all groups | Leads taken, the first ones included | Late searches |
+|---|---|---|---|
+| Before | 2,209 | 186 | 22.9% |
+| After | 121 | 27 | 23.7% |
+
+So the churn has gone, but it was not what made searches late. Nor does this rescue a cluster that is offered far more writes than
+it can take. With five servers and their clients on one core, a restarted server did not have all its leases again until the
+load ended two minutes later, before or after the change.
+
 ## Not done
 - Writes that a slow leader already holds still wait for one trip to it and back, and may end after the grace. They could be reported
   as unknown at once, as a dead server's are. We think that a late `saved` is the better answer.

@@ -31,7 +31,7 @@ use crate::transport::{Stream, adopt, socket_of};
 /// No HTTP request begins with this byte.
 pub const BATON_PREFIX: u8 = 0xF8;
 /// The last byte is the protocol's version.
-const MAGIC: [u8; 4] = [BATON_PREFIX, b'T', b'R', 6];
+const MAGIC: [u8; 4] = [BATON_PREFIX, b'T', b'R', 7];
 
 const MAX_MESSAGE_BYTES: usize = 8 << 20;
 /// Messages to a peer that has this much waiting are dropped.

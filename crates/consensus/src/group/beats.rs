@@ -185,7 +185,10 @@ impl Group {
         let due = self.timers.campaign_in_ticks == 0
             && self.node.raft.state != StateRole::Leader
             && self.timers.turn_ticks >= TURN_TICKS * self.turn();
-        if due && self.may_campaign() && self.may_back(self.log_end()) {
+        if due && !self.may_back(self.log_end()) {
+            // Voters that were all held back would otherwise stand at once, and split the vote.
+            self.campaign_in(0);
+        } else if due && self.may_campaign() {
             self.campaign_in(if self.is_first_founder() { 1 } else { 3 });
             self.revolt_if_leader_is_slow();
             self.node.campaign().expect("standing for election cannot fail");

@@ -19,23 +19,22 @@ const CAUTION_TICKS: u32 = 10;
 /// The term and index of a log's last entry, which compare as logs do in an election.
 type LogEnd = (u64, u64);
 
+#[derive(Default)]
 pub(super) struct Caution {
-    unheard: BTreeSet<MemberId>,
+    /// The members that have been heard, or found to be down. Which of them vote can still change.
+    accounted: BTreeSet<MemberId>,
     longest: LogEnd,
     ticks: u32,
 }
 
 impl Group {
-    pub(super) fn become_cautious(&mut self) {
-        let unheard = self.membership.voters().filter(|&id| id != self.me).collect();
-        self.caution = Some(Caution { unheard, longest: (0, 0), ticks: 0 });
-    }
-
     /// `life_of` knows the servers that are up.
     pub fn tick_caution(&mut self, life_of: impl Fn(ServerId) -> Option<Life>) {
         let Some(caution) = &mut self.caution else { return };
         let life = |id| self.membership.get(id).map(|member| member.life);
-        caution.unheard.retain(|&id| life_of(id.server).is_some_and(|now| life(id) == Some(now)));
+        caution
+            .accounted
+            .extend(self.membership.ids().filter(|&id| life_of(id.server) != life(id)));
         caution.ticks += 1;
         if caution.ticks > CAUTION_TICKS || self.node.raft.leader_id != raft::INVALID_ID {
             self.caution = None;
@@ -44,7 +43,7 @@ impl Group {
 
     pub(super) fn hear_log_end(&mut self, from: MemberId, end: LogEnd) {
         if let Some(caution) = self.caution.as_mut().filter(|_| self.membership.is_voter(from)) {
-            caution.unheard.remove(&from);
+            caution.accounted.insert(from);
             caution.longest = caution.longest.max(end);
         }
     }
@@ -55,6 +54,9 @@ impl Group {
 
     /// Whether to vote for a candidate with this log, or to stand with it.
     pub(super) fn may_back(&self, end: LogEnd) -> bool {
-        self.caution.as_ref().is_none_or(|c| c.unheard.is_empty() && end >= c.longest)
+        self.caution.as_ref().is_none_or(|Caution { accounted, longest, .. }| {
+            let mut others = self.membership.voters().filter(|&id| id != self.me);
+            end >= *longest && others.all(|id| accounted.contains(&id))
+        })
     }
 }

@@ -150,7 +150,7 @@ impl Group {
         let mut group = Self::new(id, durable, run, tail_bytes);
         group.leases = Leases::after_restart(group.me, group.applied(), group.last_index(), now);
         group.expect_leader_soon();
-        group.become_cautious();
+        group.caution = Some(Caution::default());
         group
     }
 

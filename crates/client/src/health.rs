@@ -14,6 +14,10 @@ const MAX_PENALTY: Duration = Duration::from_millis(1600);
 /// A server that behaves for this long after its acquittal starts again from the shortest penalty.
 /// Every busy host stalls now and then, and shunning it for long would only crowd the others.
 const FORGIVEN_AFTER: Duration = Duration::from_millis(500);
+/// A server counts as late for this long after a search was overdue there.
+const LATE_FOR: Duration = Duration::from_millis(100);
+/// ... and as answering for this long after its last answer.
+const ANSWERING_FOR: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 pub struct Health {
@@ -25,6 +29,7 @@ pub struct Health {
     load: AtomicU32,
     /// The backlog that came with its last answers, and when.
     backlog: Mutex<Option<(u32, Instant)>>,
+    last_overdue: Mutex<Option<Instant>>,
     /// When it was last acquitted, and what its penalty had been.
     last_acquittal: Mutex<Option<(Instant, Duration)>>,
 }
@@ -62,6 +67,18 @@ impl Health {
 
     pub fn answered_in_time(&self) {
         self.strikes.store(0, Relaxed);
+    }
+
+    pub fn note_overdue(&self, now: Instant) {
+        *self.last_overdue.lock() = Some(now);
+    }
+
+    pub fn is_late(&self, now: Instant) -> bool {
+        self.last_overdue.lock().is_some_and(|at| now - at < LATE_FOR)
+    }
+
+    pub fn is_answering(&self, now: Instant) -> bool {
+        self.backlog.lock().is_some_and(|(_, heard)| now - heard < ANSWERING_FOR)
     }
 
     /// Counts an overdue search, and says whether that is one too many.

@@ -107,6 +107,17 @@ impl Routes {
         Some(choices[turn].clone())
     }
 
+    /// Whether searches are overdue at most servers, so that none is to blame and none would do better.
+    pub fn are_most_late(&self) -> bool {
+        let (servers, now) = (self.servers.load(), Instant::now());
+        2 * servers.values().filter(|server| server.health.is_late(now)).count() > servers.len()
+    }
+
+    pub fn is_any_answering(&self) -> bool {
+        let now = Instant::now();
+        self.servers.load().values().any(|server| server.health.is_answering(now))
+    }
+
     pub async fn connect_all(&self) {
         let servers = self.servers.load_full();
         let healthy = servers.values().filter(|server| server.health.load().is_some());

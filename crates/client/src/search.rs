@@ -3,7 +3,8 @@
 //! The search goes to the best server for its vector. It goes to another as well if the first is
 //! lost, overdue, overloaded or cut off from its peers, and the first full reply wins. Asking
 //! again replaces work if the server is gone, and so is free. Otherwise it adds work to a cluster
-//! that may have too much already, and is paid for from a small budget.
+//! that may have too much already, and is paid for from a small budget. When most servers are late
+//! at once, as after a stall of a disk that they share, it is not done at all.
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
@@ -183,7 +184,8 @@ impl Search<'_> {
                 (Ok(reply), false)
             }
             Ending::Answered(result) => {
-                (result, self.tried.len() == 1 && self.client.hedges.spend())
+                let may_help = self.tried.len() == 1 && !self.client.routes.are_most_late();
+                (result, may_help && self.client.hedges.spend())
             }
         };
         let hits = |result: &Result<SearchReply, Error>| result.as_ref().ok().map(|r| r.hits.len());
@@ -200,7 +202,11 @@ impl Search<'_> {
         let Some((server, asked)) = self.open.iter().find(|(s, _)| s.id == self.tried[0]) else {
             return;
         };
-        let silent = asked.met_silence();
+        let (silent, routes) = (asked.met_silence(), &self.client.routes);
+        server.health.note_overdue(Instant::now());
+        if routes.are_most_late() && !(silent && routes.is_any_answering()) {
+            return;
+        }
         if silent || server.health.strike() {
             server.suspect();
         }

@@ -78,6 +78,15 @@ async fn a_search_that_nobody_answers_ends_in_an_error() {
 }
 
 #[tokio::test]
+async fn a_stall_of_every_server_is_not_amplified_by_hedges() {
+    let (cluster, client) = start(3).await;
+    cluster.set_all(Behaviour::Frozen);
+    search_many(&client, 600, 1000).await;
+    let taken: usize = cluster.requests().iter().sum();
+    assert!(taken < 900, "{taken} were taken");
+}
+
+#[tokio::test]
 async fn overload_is_not_amplified_by_retries() {
     let (cluster, client) = start(3).await;
     cluster.set_all(Behaviour::Failing(Error::new(ErrorCode::Overloaded, "busy")));

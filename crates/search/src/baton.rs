@@ -272,6 +272,11 @@ impl Baton {
         (self.drained.len(), self.generation, self.homes.len(), self.seeds.len())
     }
 
+    /// How much of its time the search has spent.
+    pub fn age(&self) -> Duration {
+        (self.lifetime - self.lifetime / 9).saturating_sub(self.time_left)
+    }
+
     pub fn is_new_search(&self) -> bool {
         self.purpose == Purpose::Hits
             && !self.has_begun()

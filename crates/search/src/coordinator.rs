@@ -169,18 +169,19 @@ impl Coordinator {
                 && search.holder != self.me
                 && self.health.is_silent_since(search.holder, search.started);
             // To replace a baton that is gone adds no work. To race a slow one does.
-            let restart = (is_lost || is_silent || self.health.afford_restart(now)).then(|| {
-                // A quiet baton may have gone on from where it was last seen, so nobody is blamed for it.
-                if search.baton.report_moves && (is_lost || !is_behind) {
-                    self.health.record_overdue(search.holder, now);
-                } else {
-                    self.health.become_wary(now);
-                }
-                (search.baton.replaces_lost, search.baton.is_spare) = (is_lost, !is_lost);
-                search.batons_out += u32::from(!is_lost);
-                search.servers_up = view.loads.len();
-                self.restart(&mut search, now)
-            });
+            let restart = (is_lost || is_silent || self.health.afford_restart(is_behind, now))
+                .then(|| {
+                    // A quiet baton may have gone on from where it was last seen, so nobody is blamed for it.
+                    if search.baton.report_moves && (is_lost || !is_behind) {
+                        self.health.record_overdue(search.holder, now);
+                    } else {
+                        self.health.become_wary(now);
+                    }
+                    (search.baton.replaces_lost, search.baton.is_spare) = (is_lost, !is_lost);
+                    search.batons_out += u32::from(!is_lost);
+                    search.servers_up = view.loads.len();
+                    self.restart(&mut search, now)
+                });
 
             // From the third baton on the wait doubles, so that a long search does not make many.
             let backoff = 1 << search.restarts.saturating_sub(1).min(4);

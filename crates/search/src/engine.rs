@@ -25,6 +25,8 @@ use crate::walk::walk;
 
 /// The most searches that a thread coordinates, and the most batons that it holds, at once.
 const MAX_SEARCHES: usize = 8192;
+/// A thread with little to do may have no read in flight to show that its disk is late.
+const BEHIND_FOR: Duration = Duration::from_millis(6);
 /// The pause between an inquiry's rounds.
 const PAUSE: Duration = Duration::from_millis(1);
 
@@ -40,6 +42,7 @@ pub struct Engine {
     paused: VecDeque<(Moment, Box<Baton>)>,
     admission: Admission,
     queue_wait: Duration,
+    behind_until: Moment,
     queue_len: usize,
     backlogs: Backlogs,
     work: Work,
@@ -68,6 +71,7 @@ impl Engine {
             paused: VecDeque::new(),
             admission: Admission::default(),
             queue_wait: Duration::ZERO,
+            behind_until: Moment::ZERO,
             queue_len: 0,
             backlogs: Backlogs::default(),
             work: Work::default(),
@@ -172,11 +176,11 @@ impl Engine {
         self.queue_wait + waiting.map_or(Duration::ZERO, |visit| now - visit.arrived)
     }
 
-    /// Whether searches here are waiting for so long that they will soon look overdue themselves.
+    /// Whether searches here are waiting, or have just waited, for so long that they will soon look overdue themselves.
     fn is_behind(&self, now: Moment) -> bool {
         let oldest = self.visits.values().next();
         let wait = self.queue_wait + oldest.map_or(Duration::ZERO, |visit| now - visit.arrived);
-        2 * wait > self.coordinator.health().patience()
+        now < self.behind_until || self.coordinator.health().is_long(wait)
     }
 
     pub fn endpoint(&self) -> Endpoint {
@@ -346,14 +350,18 @@ impl Engine {
         let visit = self.visits.get_mut(&number).expect("the visit is under way");
         let round = visit.next_round(now);
         if !round.is_empty() {
+            let began = visit.began();
             self.outputs.extend(round.into_iter().map(|(partition, record)| Output::Read {
-                id: ReadId { visit: number, partition },
+                id: ReadId { visit: number, partition, began },
                 record,
             }));
             return;
         }
         let visit = self.visits.remove(&number).expect("just seen");
         self.work.read_wait += now - visit.arrived;
+        if self.coordinator.health().is_long(now - visit.arrived) {
+            self.behind_until = now + BEHIND_FOR;
+        }
         let is_spoiled = visit.is_spoiled;
         let baton = visit.end(now);
         if is_spoiled {

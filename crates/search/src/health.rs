@@ -18,6 +18,7 @@ const WARY_FOR: Duration = Duration::from_secs(1);
 const RESTARTS_PER_SEARCH: f32 = 0.02;
 const RESTARTS_PER_SECOND: f32 = 40.0;
 const RESTART_BURST: f32 = 24.0;
+const RESTART_BURST_WHEN_BEHIND: f32 = 2.0;
 
 #[derive(Default)]
 pub(crate) struct Health {
@@ -44,6 +45,12 @@ impl Health {
         Duration::from_secs_f32(1.5 * self.mean_s + 5.0 * self.deviation_s).max(MIN_PATIENCE)
     }
 
+    /// Whether one wait is long enough to make a search overdue, with the others that it will meet.
+    /// This leaves out the deviation, which a stall raises within a few searches.
+    pub fn is_long(&self, wait: Duration) -> bool {
+        wait > MIN_PATIENCE / 2 && wait.as_secs_f32() > 1.5 * self.mean_s
+    }
+
     pub fn record_latency(&mut self, took: Duration) {
         const WEIGHT: f32 = 1.0 / 64.0;
         self.restarts_owed = (self.restarts_owed - RESTARTS_PER_SEARCH).max(0.0);
@@ -67,11 +74,12 @@ impl Health {
     }
 
     /// Takes one restart from the budget, if there is one.
-    pub fn afford_restart(&mut self, now: Moment) -> bool {
+    pub fn afford_restart(&mut self, is_behind: bool, now: Moment) -> bool {
         let idle = now - std::mem::replace(&mut self.repaid_at, now);
         self.restarts_owed =
             (self.restarts_owed - RESTARTS_PER_SECOND * idle.as_secs_f32()).max(0.0);
-        let affordable = self.restarts_owed < RESTART_BURST;
+        let burst = if is_behind { RESTART_BURST_WHEN_BEHIND } else { RESTART_BURST };
+        let affordable = self.restarts_owed < burst;
         self.restarts_owed += f32::from(u8::from(affordable));
         affordable
     }
@@ -115,7 +123,7 @@ mod tests {
     #[test]
     fn a_spent_budget_comes_back_even_if_no_search_finishes() {
         let mut health = Health::default();
-        let mut afforded = |now| (0..1000).filter(|_| health.afford_restart(now)).count();
+        let mut afforded = |now| (0..1000).filter(|_| health.afford_restart(false, now)).count();
         assert_eq!(afforded(Moment::ZERO), 24);
         assert_eq!(afforded(Moment::ZERO + Duration::from_millis(500)), 20);
     }

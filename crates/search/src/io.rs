@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use trellis_store::{Record, RecordHandle};
-use trellis_types::PartitionId;
+use trellis_types::{Moment, PartitionId};
 
 use crate::message::{Endpoint, Message, Ticket};
 use crate::request::{Answer, Neighbour, SearchError};
@@ -35,11 +35,17 @@ pub enum Output {
 pub struct ReadId {
     pub(crate) visit: u64,
     pub(crate) partition: PartitionId,
+    pub(crate) began: Moment,
 }
 
 impl ReadId {
     pub fn partition(self) -> PartitionId {
         self.partition
+    }
+
+    /// When its search began. The oldest search's reads should go first.
+    pub fn began(self) -> Moment {
+        self.began
     }
 }
 

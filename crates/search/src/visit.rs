@@ -47,6 +47,12 @@ impl Visit {
         }
     }
 
+    /// When the search began, by this server's clock.
+    pub fn began(&self) -> Moment {
+        let age_nanos = u64::try_from(self.baton.age().as_nanos()).unwrap_or(u64::MAX);
+        Moment::from_nanos(self.arrived.as_nanos().saturating_sub(age_nanos))
+    }
+
     /// Adds the last round's records to the hits, and returns those to read next. If there are
     /// none, the visit is over.
     pub fn next_round(&mut self, now: Moment) -> Vec<(PartitionId, RecordHandle)> {

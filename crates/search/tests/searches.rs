@@ -434,7 +434,7 @@ fn cache_records(rig: &Rig) -> Arc<BlockCache> {
         let index = replicas(rig, placement.id).next().unwrap().read();
         let first = index.graph.addresses(State::Wired).next().and_then(|at| index.locate(at));
         if let Some(Located::Disk(record)) = first {
-            reader.request(record, ());
+            reader.request(record, Moment::ZERO, ());
         }
     }
     reader.submit();

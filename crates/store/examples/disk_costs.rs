@@ -13,7 +13,7 @@ use trellis_store::{
     Blobs, BlockCache, Disk, Index, Located, Log, Manifest, Reader, RealDisk, RecordHandle,
     Records, SegmentWriter,
 };
-use trellis_types::{Datatype, Metric, PartitionId, Schema};
+use trellis_types::{Datatype, Metric, Moment, PartitionId, Schema};
 use xxhash_rust::xxh3::xxh3_64;
 
 const SCHEMA: Schema = Schema { dim: 96, metric: Metric::L2, datatype: Datatype::F32 };
@@ -88,7 +88,7 @@ fn syncs(label: &str, log: &mut Log) -> Result {
 
 fn searches(label: &str, records: &Records, reader: &mut Reader<()>) -> Result {
     time(label, 5000, |round| {
-        random_handles(records, round).for_each(|handle| reader.request(handle, ()));
+        random_handles(records, round).for_each(|handle| reader.request(handle, Moment::ZERO, ()));
         drain(reader)
     })
 }

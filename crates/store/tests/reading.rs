@@ -12,7 +12,7 @@ use trellis_store::{
     Blobs, BlockCache, Error, Index, Located, Manifest, OwnedRecord, PAGE_BYTES, Reader, RealDisk,
     RecordHandle, Result, SegmentWriter,
 };
-use trellis_types::{Datatype, Metric, PartitionId, Schema};
+use trellis_types::{Datatype, Metric, Moment, PartitionId, Schema};
 
 const ROWS: usize = 1000;
 const BLOCK_ROWS: usize = 10;
@@ -66,7 +66,7 @@ fn read(
     handles: &[RecordHandle],
     rows: impl IntoIterator<Item = usize>,
 ) -> BTreeMap<usize, Result<u64>> {
-    rows.into_iter().for_each(|row| reader.request(handles[row].clone(), row));
+    rows.into_iter().for_each(|row| reader.request(handles[row].clone(), Moment::ZERO, row));
     reader.submit();
     let mut ids = BTreeMap::new();
     while reader.pending() > 0 {
@@ -76,6 +76,27 @@ fn read(
         reader.complete(|row, record| assert!(ids.insert(row, record.map(|r| r.id)).is_none()));
     }
     ids
+}
+
+#[test]
+fn whoever_has_waited_longest_is_read_for_first() {
+    let (_directory, handles) = segment();
+    let mut reader = Reader::new(cache_of(0), 1).unwrap();
+    for since in [3, 1, 4, 2] {
+        reader.request(
+            handles[since * BLOCK_ROWS].clone(),
+            Moment::from_nanos(since as u64),
+            since,
+        );
+    }
+    reader.submit();
+    let mut order = Vec::new();
+    while reader.pending() > 0 {
+        let patience = Timespec { tv_sec: 60, tv_nsec: 0 };
+        assert_ne!(poll(&mut [PollFd::new(&reader, PollFlags::IN)], Some(&patience)), Ok(0));
+        reader.complete(|since, _| order.push(since));
+    }
+    assert_eq!(order, [1, 2, 3, 4]);
 }
 
 #[test]

@@ -265,7 +265,7 @@ impl Driver {
                 engine.handle_record(view, id, Read::Cached(cached), now);
             } else {
                 let first = !self.reader.is_reading(&record);
-                self.reader.request(record, (id, first));
+                self.reader.request(record, id.began(), (id, first));
             }
         }
     }

@@ -7,12 +7,13 @@ mod pool;
 #[allow(unsafe_code)]
 mod ring;
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
+use trellis_types::Moment;
 
 use self::pool::Pool;
 use self::ring::Ring;
@@ -54,8 +55,9 @@ pub struct Reader<T> {
     cache: Arc<BlockCache>,
     depth: usize,
     in_flight: usize,
-    /// Blocks whose reads have not started.
-    queue: VecDeque<RecordHandle>,
+    /// Blocks whose reads have not started, by how long each has been wanted.
+    queue: BTreeMap<(Moment, u64), RecordHandle>,
+    queued: u64,
     /// The requests for each block that is queued or in flight. They share one read.
     waiters: FxHashMap<BlockKey, Vec<(RecordHandle, T)>>,
     spare_waiters: Vec<Vec<(RecordHandle, T)>>,
@@ -84,7 +86,8 @@ impl<T> Reader<T> {
             cache,
             depth,
             in_flight: 0,
-            queue: VecDeque::new(),
+            queue: BTreeMap::new(),
+            queued: 0,
             waiters: FxHashMap::default(),
             spare_waiters: Vec::new(),
             spare_buffers: Vec::new(),
@@ -99,9 +102,13 @@ impl<T> Reader<T> {
     }
 
     /// Queues a read, without looking in the cache. The caller bounds [`Self::pending`].
-    pub fn request(&mut self, handle: RecordHandle, tag: T) {
+    ///
+    /// Whoever has waited `since` the earliest goes first. A search reads in three or four rounds,
+    /// and after a stall it has time to wait out the queue only once.
+    pub fn request(&mut self, handle: RecordHandle, since: Moment, tag: T) {
         let waiters = self.waiters.entry(key_of(&handle)).or_insert_with(|| {
-            self.queue.push_back(handle.clone());
+            self.queued += 1;
+            self.queue.insert((since, self.queued), handle.clone());
             self.spare_waiters.pop().unwrap_or_default()
         });
         waiters.push((handle, tag));
@@ -110,7 +117,7 @@ impl<T> Reader<T> {
     /// Starts as many queued reads as the depth allows, in one system call.
     pub fn submit(&mut self) {
         while self.in_flight < self.depth
-            && let Some(handle) = self.queue.pop_front()
+            && let Some((_, handle)) = self.queue.pop_first()
         {
             let mut buffer = self.spare_buffers.pop().unwrap_or_default();
             buffer.resize(handle.block_bytes());

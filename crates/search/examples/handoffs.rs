@@ -6,7 +6,7 @@
 //! first run, and kept for the next. With `ONE_SERVER` set, one server holds all of that index.
 
 #[allow(dead_code)]
-#[path = "../tests/rig/mod.rs"]
+#[path = "../tests/searches/rig.rs"]
 mod rig;
 
 use std::path::Path;

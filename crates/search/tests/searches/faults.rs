@@ -1,0 +1,150 @@
+//! Searches among servers that are frozen, busy, lost or unable to read.
+
+use std::time::Duration;
+
+use trellis_search::SearchError;
+use trellis_standin::DIM;
+use trellis_types::{Moment, PartitionId, ServerId};
+
+use crate::rig::{COLLECTION, Rig, request};
+use crate::{
+    BUILT, QUERIES, ROWS, home_partition, ids, insert, queries, recall, replicas,
+    rig_between_generations, rig_of,
+};
+
+#[test]
+fn a_replica_without_a_lease_is_not_searched() {
+    let mut rig = rig_of(&BUILT);
+    let query = &QUERIES[..DIM];
+    let (address, partition) = (insert(&rig, ROWS, 1, query), home_partition(&rig, query));
+    for (nth, shared) in replicas(&rig, partition).enumerate() {
+        match nth {
+            0 => shared.set_lease_until(Moment::ZERO),
+            _ => assert!(shared.write().graph.tombstone(address)),
+        }
+    }
+    for server in 1..=8 {
+        let answer = rig.search_via(ServerId(server), request(query, 10)).unwrap();
+        assert!(!answer.partial && !ids(&answer).contains(&ROWS));
+    }
+}
+
+#[test]
+fn a_baton_that_a_frozen_server_swallows_starts_again_elsewhere() {
+    let mut answers = Vec::new();
+    for query in queries() {
+        // A new rig has no suspicions, so each search must find out for itself.
+        let mut rig = rig_of(&BUILT);
+        let healthy = rig.search_via(ServerId(1), request(query, 10)).unwrap();
+        rig.frozen.extend(healthy.trace.servers.iter().rfind(|&&server| server != ServerId(1)));
+        answers.push(rig.search_via(ServerId(1), request(query, 10)).unwrap());
+        assert!(rig.now - Moment::ZERO < Duration::from_millis(50));
+    }
+    assert!(answers.iter().all(|answer| !answer.partial));
+    assert!(recall(&answers, 10) >= 0.95);
+}
+
+#[test]
+fn a_server_that_keeps_swallowing_batons_is_avoided() {
+    let mut rig = rig_of(&BUILT);
+    rig.frozen.insert(ServerId(2));
+    let delayed = queries().filter(|query| {
+        let before = rig.now;
+        assert!(!rig.search_via(ServerId(1), request(query, 10)).unwrap().partial);
+        rig.now > before
+    });
+    assert!((1..=5).contains(&delayed.count()));
+}
+
+#[test]
+fn a_stall_of_every_disk_adds_no_reads_to_those_that_it_has_held_up() {
+    let reads_after = |stall| {
+        let mut rig = rig_of(&BUILT);
+        let answers = rig.search_through_stall(queries().map(|query| request(query, 10)), stall);
+        let full = answers.iter().flatten().filter(|answer| !answer.partial);
+        assert_eq!(full.count(), queries().count());
+        rig.reads() as f64
+    };
+    let (usual, stalled) = (reads_after(Duration::ZERO), reads_after(Duration::from_millis(20)));
+    assert!(stalled < 1.1 * usual, "{stalled} reads, and usually {usual}");
+}
+
+#[test]
+fn a_search_that_nobody_finishes_is_answered_by_its_deadline() {
+    let mut rig = rig_of(&BUILT);
+    rig.frozen.extend((2..=8).map(ServerId));
+    let mut cut_short = 0;
+    for query in queries() {
+        let began = rig.now;
+        match rig.search_via(ServerId(1), request(query, 10)) {
+            Ok(answer) if !answer.partial => assert_eq!(answer.trace.servers, [ServerId(1)]),
+            Ok(answer) => cut_short += answer.hits.len().min(1),
+            Err(error) => assert_eq!(error, SearchError::DeadlineExceeded),
+        }
+        assert!(rig.now - began < Duration::from_millis(50));
+    }
+    assert!(cut_short > 0, "a partial reply holds what was found");
+}
+
+#[test]
+fn only_searches_that_need_a_lost_partition_are_partial_and_they_name_it() {
+    let full_without = |lost: PartitionId| {
+        let mut rig = rig_of(&BUILT);
+        replicas(&rig, lost).for_each(|shared| shared.set_lease_until(Moment::ZERO));
+        let mut full = 0;
+        for query in queries() {
+            let answer = rig.search(request(query, 10)).unwrap();
+            assert_eq!(answer.hits.len(), 10);
+            assert_eq!(answer.missing_partitions, if answer.partial { vec![lost] } else { vec![] });
+            assert!(answer.partial || home_partition(&rig, query) != lost);
+            full += usize::from(!answer.partial);
+        }
+        full
+    };
+    // In so small a collection, about half of all searches come near any one partition.
+    let partitions = rig_of(&BUILT).layout.partitions;
+    let full: Vec<usize> = partitions.iter().map(|placement| full_without(placement.id)).collect();
+    assert!(full.iter().any(|&full| full > 100), "{full:?} of 200 were full");
+    assert!(full.iter().sum::<usize>() > 90 * full.len(), "{full:?} of 200 were full");
+}
+
+#[test]
+fn a_search_that_cannot_read_one_replica_reads_another() {
+    let mut rig = rig_of(&BUILT);
+    rig.unreadable.insert(ServerId(3));
+    let answers: Vec<_> = queries().map(|query| rig.search(request(query, 10)).unwrap()).collect();
+    assert!(answers.iter().all(|answer| !answer.partial) && recall(&answers, 10) >= 0.95);
+
+    rig.unreadable.extend((1..=8).map(ServerId));
+    let answer = rig.search(request(&QUERIES[..DIM], 10)).unwrap();
+    assert!(answer.partial && answer.hits.is_empty());
+}
+
+#[test]
+fn a_server_that_has_lost_one_partition_is_still_asked_for_another() {
+    let mut rig = rig_between_generations(1, &[1, 2]);
+    let local = &rig.views[&ServerId(1)].collections[&COLLECTION].local;
+    local[&PartitionId(1)].set_lease_until(Moment::ZERO);
+    let answer = rig.search_via(ServerId(1), request(queries().nth(1).unwrap(), 1)).unwrap();
+    assert_eq!((ids(&answer), answer.missing_partitions), (vec![1], vec![]));
+}
+
+#[test]
+fn batons_go_round_a_server_with_a_backlog_until_that_is_old_news() {
+    let (mut rig, busy) = (rig_of(&BUILT), ServerId(3));
+    let arrivals = |rig: &mut Rig| {
+        let answers = queries().map(|query| rig.search(request(query, 10)).unwrap());
+        answers.filter(|answer| answer.trace.servers[1..].contains(&busy)).count()
+    };
+    let usual = arrivals(&mut rig);
+    rig.set_backlog(busy, 100);
+    // A server learns of it only from a message, and some never get one unless they coordinate.
+    for (query, via) in queries().zip((1..=8).cycle()) {
+        rig.search_via(ServerId(via), request(query, 10)).unwrap();
+    }
+    assert!(arrivals(&mut rig) < usual / 10, "usually {usual}");
+
+    rig.set_backlog(busy, 0);
+    rig.now += Duration::from_secs(10);
+    assert!(arrivals(&mut rig) > usual / 2);
+}

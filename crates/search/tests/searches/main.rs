@@ -1,0 +1,107 @@
+//! Searches over a real graph on eight engines, healthy and not. This file has the graph, and what
+//! the tests do to it.
+
+mod effort;
+mod faults;
+mod generations;
+mod overwrites;
+mod rig;
+mod walks;
+
+use std::sync::{Arc, LazyLock};
+
+use trellis_build::{BuiltCollection, Options, Plan, build_in_process};
+use trellis_graph::{Graph, Router};
+use trellis_search::{Answer, Former};
+use trellis_standin::{DIM, Standin, Stream, exact_neighbours};
+use trellis_store::{Index, SharedIndex};
+use trellis_types::{
+    Address, CellId, Datatype, Metric, PartitionId, Phase, Schema, ServerId, Stage,
+};
+use trellis_vector::Space;
+
+use self::rig::{COLLECTION, Rig};
+
+const SCHEMA: Schema = Schema { dim: DIM, metric: Metric::L2, datatype: Datatype::F32 };
+const ROWS: u64 = 16_000;
+
+static BASE: LazyLock<Vec<f32>> = LazyLock::new(|| Standin::new(7).rows(Stream::BASE, 0..ROWS));
+static QUERIES: LazyLock<Vec<f32>> =
+    LazyLock::new(|| Standin::new(7).rows(Stream::queries(0), 0..200));
+static BUILT: LazyLock<BuiltCollection> = LazyLock::new(|| build(&BASE));
+
+fn build(vectors: &[f32]) -> BuiltCollection {
+    let ids: Vec<u64> = (0..(vectors.len() / DIM) as u64).collect();
+    build_in_process(&Options::new(SCHEMA, 8), &ids, vectors).unwrap()
+}
+
+fn rig_of(built: &BuiltCollection) -> Rig {
+    let indexes: Vec<Index> = built.partitions.iter().map(|p| p.index().unwrap()).collect();
+    Rig::new(SCHEMA, &built.plan, &indexes)
+}
+
+fn queries() -> impl Iterator<Item = &'static [f32]> {
+    QUERIES.chunks(DIM)
+}
+
+fn ids(answer: &Answer) -> Vec<u64> {
+    answer.hits.iter().map(|hit| hit.id).collect()
+}
+
+fn replicas(rig: &Rig, partition: PartitionId) -> impl Iterator<Item = &SharedIndex> {
+    let locals = rig.views.values().map(|view| &view.collections[&COLLECTION].local);
+    locals.filter_map(move |local| local.get(&partition)).map(|shared| &**shared)
+}
+
+fn home_partition(rig: &Rig, vector: &[f32]) -> PartitionId {
+    partition_of(rig, rig.layout.router.home(&rig.layout.space.point(vector)))
+}
+
+fn partition_of(rig: &Rig, cell: CellId) -> PartitionId {
+    rig.layout.partitions[rig.layout.cells[cell.0 as usize] as usize].id
+}
+
+/// Saves a vector on every replica, with no edge to or from it.
+fn insert(rig: &Rig, id: u64, version: u64, vector: &[f32]) -> Address {
+    let (point, stored) = (rig.layout.space.point(vector), rig.layout.space.store(vector).unwrap());
+    let save = |shared: &SharedIndex| {
+        let mut index = shared.write();
+        let place = index.records.append(id, version, &stored);
+        index.graph.insert(rig.layout.router.home(&point), &point, place)
+    };
+    replicas(rig, home_partition(rig, vector)).map(save).last().unwrap()
+}
+
+fn recall(answers: &[Answer], k: usize) -> f64 {
+    let truths = exact_neighbours(Metric::L2, DIM, &BASE, &QUERIES, k);
+    let found = answers.iter().zip(&truths).map(|(answer, truth)| {
+        answer.hits.iter().filter(|hit| truth.iter().any(|near| near.id == hit.id)).count()
+    });
+    found.sum::<usize>() as f64 / (answers.len() * k) as f64
+}
+
+/// Cell 0 is being retired in favour of cell 1. Id 0 has yet to move, and id 1 has: no edge leads
+/// to it. Servers 1 and 2 hold the old cell, `new` holds the new, and only those in `informed` know of it.
+fn rig_between_generations(new: u32, informed: &[u32]) -> Rig {
+    let space = Space::new(SCHEMA);
+    let index = |(cell, vector): (u32, &[f32])| {
+        let mut index = Index::new(SCHEMA, Graph::new(DIM, 8));
+        index.generation = 1;
+        let place = index.records.append(cell.into(), 1, &space.store(vector).unwrap());
+        index.graph.insert(CellId(cell), &space.point(vector), place);
+        index
+    };
+    let indexes: Vec<Index> = (0..2).zip(queries()).map(index).collect();
+    let placement = vec![vec![ServerId(1), ServerId(2)], vec![ServerId(new)]];
+    let plan = Plan { router: Arc::new(Router::single(DIM)), owners: vec![0], placement };
+    let mut rig = Rig::new(SCHEMA, &plan, &indexes);
+    for &server in informed {
+        let view = rig.views.get_mut(&ServerId(server)).unwrap();
+        let layout = &mut view.collections.get_mut(&COLLECTION).unwrap().layout;
+        layout.former = Some(Former { router: plan.router.clone(), partitions: 1 });
+        layout.router = Arc::new(Router::of_cells(DIM, vec![0.0; 2 * DIM], |cell| cell.0 == 0));
+        layout.cells = [0, 1].into();
+        layout.stage = Stage { generation: 1, phase: Phase::Moving };
+    }
+    rig
+}

@@ -1,0 +1,175 @@
+//! Searches that meet an id in the middle of an overwrite.
+
+use trellis_search::Request;
+use trellis_standin::{DIM, exact_neighbours};
+use trellis_store::{Forward, Provisional};
+use trellis_types::{Address, Metric, PartitionId, ServerId};
+use trellis_vector::fingerprint;
+
+use crate::rig::{COLLECTION, Rig, request};
+use crate::{
+    BASE, BUILT, QUERIES, ROWS, home_partition, ids, insert, partition_of, queries, replicas,
+    rig_of,
+};
+
+/// Gives the id `ROWS` a vector in another partition than `new`, and then `new` as a provisional
+/// one. Returns the old vector, its address and its partition.
+fn begin_overwrite(rig: &Rig, new: &[f32]) -> (&'static [f32], Address, PartitionId) {
+    let home = home_partition(rig, new);
+    let old = queries().find(|old| home_partition(rig, old) != home).unwrap();
+    let replaces = insert(rig, ROWS, 1, old);
+    let fingerprint = fingerprint(&rig.layout.space.point(new));
+    let mark = Provisional { version: 2, fingerprint, replaces };
+    replicas(rig, home).for_each(|shared| shared.set_provisional(ROWS, Some(mark)));
+    insert(rig, ROWS, 2, new);
+    (old, replaces, home_partition(rig, old))
+}
+
+#[test]
+fn an_id_that_is_being_overwritten_appears_once_with_its_new_vector() {
+    let mut rig = rig_of(&BUILT);
+    let query = &BASE[..DIM];
+    let new: Vec<f32> = query.iter().map(|x| x * 1.1).collect();
+    insert(&rig, 0, 1, &new);
+    let answer = rig.search(request(query, 10)).unwrap();
+    assert_eq!(ids(&answer).iter().filter(|&&id| id == 0).count(), 1);
+    assert!(answer.hits.len() == 10 && answer.hits[0].distance > 0.0);
+}
+
+#[test]
+fn a_provisional_vector_is_returned_only_once_the_old_one_has_left_every_replica() {
+    let mut rig = rig_of(&BUILT);
+    let new = &QUERIES[..DIM];
+    let (_, replaces, old_home) = begin_overwrite(&rig, new);
+    let shows_new = |rig: &mut Rig| {
+        let answer = rig.search(request(new, 10)).ok().filter(|answer| !answer.partial)?;
+        assert_eq!(answer.hits.len(), 10);
+        Some(answer.hits[0].id == ROWS)
+    };
+
+    for nth in 0..3 {
+        assert_eq!(shows_new(&mut rig), Some(false), "{nth} replicas have dropped the old vector");
+        let mut index = replicas(&rig, old_home).nth(nth).unwrap().write();
+        index.graph.tombstone(replaces);
+        index.last_drop = 7;
+    }
+    assert_eq!(shows_new(&mut rig), None, "a replica that is out of reach might still have it");
+    replicas(&rig, old_home).next().unwrap().raise_settled(7);
+    assert_eq!(shows_new(&mut rig), Some(true));
+}
+
+#[test]
+fn an_overwritten_id_does_not_vanish_when_its_old_slot_is_reused_before_the_confirmation() {
+    let mut rig = rig_of(&BUILT);
+    let new = &QUERIES[..DIM];
+    let (old, replaces, old_home) = begin_overwrite(&rig, new);
+    // Earlier drops have settled, which must not be taken for this one.
+    replicas(&rig, old_home).for_each(|shared| shared.raise_settled(3));
+    let stored = rig.layout.space.store(old).unwrap();
+    let point = rig.layout.space.point(old);
+
+    for nth in 0..3 {
+        let servers = rig.views.keys().copied().collect::<Vec<_>>();
+        for via in servers {
+            let answer = rig.search_via(via, request(new, 10)).unwrap();
+            assert!(!answer.partial && answer.hits[0].id != ROWS, "{nth} replicas have dropped it");
+        }
+        let mut index = replicas(&rig, old_home).nth(nth).unwrap().write();
+        index.graph.tombstone(replaces);
+        index.graph.free(replaces);
+        index.last_drop = 7;
+        let place = index.records.append(ROWS + 1, 1, &stored);
+        assert_eq!(index.graph.insert(replaces.cell, &point, place), replaces);
+    }
+
+    let unsettled = rig.search(request(new, 10));
+    assert!(unsettled.is_err() || unsettled.is_ok_and(|answer| answer.partial));
+    replicas(&rig, old_home).next().unwrap().raise_settled(7);
+    let answer = rig.search(request(new, 10)).unwrap();
+    assert_eq!((answer.partial, answer.hits[0].id), (false, ROWS));
+}
+
+/// All steps of an overwrite but the confirmation. Returns the new vertex.
+fn overwrite(rig: &Rig, id: u64, version: u64, replaces: Address, new: &[f32]) -> Address {
+    let space = &rig.layout.space;
+    let mark = Provisional { version, fingerprint: fingerprint(&space.point(new)), replaces };
+    replicas(rig, home_partition(rig, new))
+        .for_each(|shared| shared.set_provisional(id, Some(mark)));
+    let (to, vector) = (insert(rig, id, version, new), space.store(new).unwrap().into());
+    let forward = Forward { id, version, vector, to, there_by: 0 };
+    for shared in replicas(rig, partition_of(rig, replaces.cell)) {
+        shared.forwards.leave(forward.clone());
+        assert!(shared.write().graph.tombstone(replaces));
+    }
+    to
+}
+
+/// Queries, each with its first holder, and a near row that only a later holder has.
+fn searches_of_two_places() -> Vec<(&'static [f32], ServerId, &'static [f32])> {
+    let mut rig = rig_of(&BUILT);
+    let of_two_places = |query| {
+        let answer = rig.search(request(query, 10)).unwrap();
+        let first = answer.trace.servers[0];
+        let local = &rig.views[&first].collections[&COLLECTION].local;
+        let mut rows = answer.hits[..5].iter().map(|hit| &BASE[hit.id as usize * DIM..][..DIM]);
+        Some((query, first, rows.find(|row| !local.contains_key(&home_partition(&rig, row)))?))
+    };
+    let searches: Vec<_> = queries().filter_map(of_two_places).take(20).collect();
+    assert_eq!(searches.len(), 20);
+    searches
+}
+
+#[test]
+fn a_search_keeps_an_id_that_goes_from_where_it_has_yet_to_look_to_where_it_has_looked() {
+    for (query, first, old) in searches_of_two_places() {
+        for overwrites in 1..=2 {
+            let mut rig = rig_of(&BUILT);
+            let mut address = insert(&rig, ROWS, 1, old);
+            let answer = rig.search_around(first, request(query, 10), |rig| {
+                (2..2 + overwrites).for_each(|v| address = overwrite(rig, ROWS, v, address, query));
+            });
+            let answer = answer.unwrap();
+            assert_eq!((answer.partial, answer.hits[0].id), (false, ROWS), "{overwrites}");
+        }
+    }
+}
+
+#[test]
+fn a_forward_does_not_bring_back_an_id_that_has_since_been_deleted() {
+    for (query, first, old) in searches_of_two_places() {
+        let mut rig = rig_of(&BUILT);
+        let new = overwrite(&rig, ROWS, 2, insert(&rig, ROWS, 1, old), query);
+        for shared in replicas(&rig, home_partition(&rig, query)) {
+            assert!(shared.write().graph.tombstone(new));
+        }
+        let answer = rig.search_via(first, request(query, 10)).unwrap();
+        assert!(!answer.partial && !ids(&answer).contains(&ROWS));
+    }
+}
+
+#[test]
+fn a_reply_that_overwrites_have_left_short_of_hits_is_partial() {
+    let mut rig = rig_of(&BUILT);
+    let outlier: Vec<f32> = BASE[..DIM].iter().map(|x| x * 3.0).collect();
+    for (id, version) in (0..8).flat_map(|id| [(id, 1), (id, 2)]) {
+        insert(&rig, 1_000_000 + id, version, &outlier);
+    }
+    let answer = rig.search(request(&outlier, 10)).unwrap();
+    assert!(answer.partial || answer.hits.len() == 10, "{answer:?}");
+}
+
+#[test]
+fn an_id_that_is_met_on_two_servers_does_not_leave_the_reply_a_hit_short() {
+    let mut rig = rig_of(&BUILT);
+    for (first_id, query) in (ROWS..).step_by(100).zip(queries()) {
+        // Both vectors of an overwrite, each as near as a true neighbour and so in its partition.
+        let truth = &exact_neighbours(Metric::L2, DIM, &BASE, query, 5)[0];
+        for (version, near) in (1..).zip(truth) {
+            insert(&rig, first_id, version, &BASE[near.id as usize * DIM..][..DIM]);
+        }
+        let answer = rig.search(Request { beam: Some(10), ..request(query, 10) }).unwrap();
+        assert!(answer.partial || answer.hits.len() == 10);
+        let answer = rig.search(request(query, 10)).unwrap();
+        assert!(!answer.partial && answer.hits.len() == 10);
+    }
+}

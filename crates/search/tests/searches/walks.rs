@@ -1,0 +1,108 @@
+//! What a search finds when nothing is wrong.
+
+use std::collections::BTreeSet;
+
+use trellis_graph::State;
+use trellis_search::{Request, WiringRequest};
+use trellis_standin::{DIM, exact_neighbours};
+use trellis_types::{Address, Metric, ServerId, Tuning};
+
+use crate::rig::{COLLECTION, request};
+use crate::{
+    BASE, BUILT, QUERIES, ROWS, build, home_partition, ids, insert, queries, recall, replicas,
+    rig_of,
+};
+
+#[test]
+fn passing_the_baton_finds_the_neighbours_that_one_server_lacks() {
+    let mut rig = rig_of(&BUILT);
+    for k in [1, 10, 100] {
+        let answers: Vec<_> =
+            queries().map(|query| rig.search(request(query, k)).unwrap()).collect();
+        assert!(recall(&answers, k) >= 0.95, "k = {k}: {}", recall(&answers, k));
+        for answer in &answers {
+            assert!(!answer.partial && answer.hits.is_sorted_by_key(|hit| hit.distance));
+            assert_eq!(ids(answer).into_iter().collect::<BTreeSet<_>>().len(), k);
+        }
+    }
+    let tuning =
+        Some(Tuning { min_gain: f32::MAX, familiar_distance: f32::MAX, ..Tuning::default() });
+    let stay = |query| Request { tuning, ..request(query, 10) };
+    let answers: Vec<_> = queries().map(|query| rig.search(stay(query)).unwrap()).collect();
+    assert!(answers.iter().all(|answer| answer.trace.handoffs() == 0));
+    assert!(recall(&answers, 10) < 0.9);
+}
+
+#[test]
+fn a_vertex_with_no_edges_is_found_by_its_own_vector_through_every_server() {
+    let mut rig = rig_of(&BUILT);
+    for (id, query) in (ROWS..).zip(queries().take(20)) {
+        let outlier: Vec<f32> = query.iter().map(|x| x * (id % 5 * 40 + 1) as f32).collect();
+        let address = insert(&rig, id, 1, &outlier);
+        // Wired to nothing, it is not even among the fresh.
+        replicas(&rig, home_partition(&rig, &outlier)).for_each(|shared| {
+            shared.write().graph.wire(address, &[]);
+        });
+        for server in 1..=8 {
+            let narrow = Request { beam: Some(1), ..request(&outlier, 1) };
+            assert_eq!(ids(&rig.search_via(ServerId(server), narrow).unwrap()), [id]);
+        }
+    }
+}
+
+#[test]
+fn an_exact_match_is_found_among_vectors_whose_codes_are_the_same() {
+    let mut rig = rig_of(&BUILT);
+    let nudged = |id: u64| {
+        let mut vector = QUERIES[..DIM].to_vec();
+        vector[0] += 1e-6 * (id - ROWS) as f32;
+        vector
+    };
+    (ROWS..ROWS + 1000).for_each(|id| _ = insert(&rig, id, 1, &nudged(id)));
+    for id in (ROWS..ROWS + 1000).step_by(97) {
+        assert_eq!(ids(&rig.search(request(&nudged(id), 1)).unwrap()), [id]);
+    }
+}
+
+#[test]
+fn tombstones_do_not_crowd_out_the_living() {
+    let mut rig = rig_of(&BUILT);
+    for placement in &rig.layout.partitions {
+        for shared in replicas(&rig, placement.id) {
+            let mut index = shared.write();
+            let addresses: Vec<Address> = index.graph.addresses(State::Wired).collect();
+            for address in addresses {
+                if index.locate(address).unwrap().read().unwrap().id % 500 != 0 {
+                    index.graph.tombstone(address);
+                }
+            }
+        }
+    }
+    let answer = rig.search(request(&QUERIES[..DIM], 10)).unwrap();
+    assert!(!answer.partial && answer.hits.len() == 10);
+    assert!(ids(&answer).iter().all(|id| id % 500 == 0));
+}
+
+#[test]
+fn asking_for_more_than_there_is_returns_everything() {
+    let mut rig = rig_of(&build(&BASE[..900 * DIM]));
+    let answer = rig.search(request(&QUERIES[..DIM], 1000)).unwrap();
+    assert_eq!((answer.hits.len(), answer.partial), (900, false));
+}
+
+#[test]
+fn wiring_brings_back_near_points_from_several_partitions_but_not_the_vertex_itself() {
+    let mut rig = rig_of(&BUILT);
+    let query = &QUERIES[..DIM];
+    let (vertex, point) = (insert(&rig, ROWS, 1, query), rig.layout.space.point(query));
+    let wiring = WiringRequest { collection: COLLECTION, vertex, point: point.clone(), count: 64 };
+    let neighbours = rig.wire_via(ServerId(1), wiring);
+
+    assert_eq!(neighbours.len(), 64);
+    assert!(neighbours.iter().all(|neighbour| neighbour.address != vertex));
+    let partition = |address: Address| rig.layout.cells[address.cell.0 as usize];
+    assert!(neighbours.iter().any(|neighbour| partition(neighbour.address) != partition(vertex)));
+    let nearest = exact_neighbours(Metric::L2, DIM, &BASE, query, 1)[0][0].distance;
+    let found = trellis_vector::squared_distance(&neighbours[0].point, &point);
+    assert!((found / nearest - 1.0).abs() < 0.1, "{found} against {nearest}");
+}

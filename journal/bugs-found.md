@@ -56,7 +56,7 @@ a vertex that does not exist. Servers do not lie, so the state machine stops at 
 A target that needs a live cluster runs only some ten inputs a second, so each has seen a few thousand at most.
 The JSON target has seen 150,000.
 
-At acc6416 each of the 14 targets had 7 minutes under libFuzzer on a busy host, and nothing new was found. That was 1,000 to
+Shortly before 760b51f each of the 14 targets had 7 minutes under libFuzzer on a busy host, and nothing new was found. That was 1,000 to
 2,000 inputs for those that need a cluster, and 20,000 to 4 million for the rest. `parquet` ended after a minute, at the
 panic of the last row above: libFuzzer stops at any panic, even one that is caught.
 

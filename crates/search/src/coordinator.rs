@@ -161,28 +161,7 @@ impl Coordinator {
             if now >= search.deadline {
                 return Some(Overdue::Expired(search.baton));
             }
-            // A quiet baton may have been on any server that has gone down since it left.
-            let is_lost = search.baton.ruled_out.contains(&search.holder)
-                || !view.loads.contains_key(&search.holder)
-                || !search.baton.report_moves && view.loads.len() < search.servers_up;
-            let is_silent = !is_behind
-                && search.holder != self.me
-                && self.health.is_silent_since(search.holder, search.started);
-            // To replace a baton that is gone adds no work. To race a slow one does.
-            let restart = (is_lost || is_silent || self.health.afford_restart(is_behind, now))
-                .then(|| {
-                    // A quiet baton may have gone on from where it was last seen, so nobody is blamed for it.
-                    if search.baton.report_moves && (is_lost || !is_behind) {
-                        self.health.record_overdue(search.holder, now);
-                    } else {
-                        self.health.become_wary(now);
-                    }
-                    (search.baton.replaces_lost, search.baton.is_spare) = (is_lost, !is_lost);
-                    search.batons_out += u32::from(!is_lost);
-                    search.servers_up = view.loads.len();
-                    self.restart(&mut search, now)
-                });
-
+            let restart = self.restart_if_worthwhile(&mut search, view, is_behind, now);
             // From the third baton on the wait doubles, so that a long search does not make many.
             let backoff = 1 << search.restarts.saturating_sub(1).min(4);
             search.alarm = search.deadline.min(now + self.patience(&search.baton) * backoff);
@@ -193,6 +172,37 @@ impl Coordinator {
             }
         }
         None
+    }
+
+    fn restart_if_worthwhile(
+        &mut self,
+        search: &mut Search,
+        view: &View,
+        is_behind: bool,
+        now: Moment,
+    ) -> Option<Baton> {
+        // A quiet baton may have been on any server that has gone down since it left.
+        let is_lost = search.baton.ruled_out.contains(&search.holder)
+            || !view.loads.contains_key(&search.holder)
+            || !search.baton.report_moves && view.loads.len() < search.servers_up;
+        let is_silent = !is_behind
+            && search.holder != self.me
+            && self.health.is_silent_since(search.holder, search.started);
+        // To replace a baton that is gone adds no work. To race a slow one does.
+        if !(is_lost || is_silent || self.health.afford_restart(is_behind, now)) {
+            return None;
+        }
+        // A quiet baton may have gone on from where it was last seen, so nobody is blamed for it.
+        if search.baton.report_moves && (is_lost || !is_behind) {
+            self.health.record_overdue(search.holder, now);
+        } else {
+            self.health.become_wary(now);
+        }
+        search.baton.replaces_lost = is_lost;
+        search.baton.is_spare = !is_lost;
+        search.batons_out += u32::from(!is_lost);
+        search.servers_up = view.loads.len();
+        Some(self.restart(search, now))
     }
 
     fn restart(&self, search: &mut Search, now: Moment) -> Baton {

@@ -113,11 +113,10 @@ fn spawn_searchers(
     let for_addresses = handle.clone();
     let inbox = handle.inbox().clone();
     let api = Api::new(handle.clone(), keys);
+    let chosen_depth = config.read_depth.map(|depth| depth.get().into());
     Searchers::spawn(searcher::Setup {
         threads: handle.threads() as u16,
-        read_depth: config
-            .read_depth
-            .map_or(read_depth(handle.threads()), |depth| depth.get().into()),
+        read_depth: chosen_depth.unwrap_or(read_depth(handle.threads())),
         view: handle.shared_view().clone(),
         cache: handle.memory().cache().clone(),
         transport: handle.transport().clone(),

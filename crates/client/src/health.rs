@@ -16,7 +16,7 @@ const MAX_PENALTY: Duration = Duration::from_millis(1600);
 const FORGIVEN_AFTER: Duration = Duration::from_millis(500);
 /// A server counts as late for this long after a search was overdue there.
 const LATE_FOR: Duration = Duration::from_millis(100);
-/// ... and as answering for this long after its last answer.
+/// A server counts as answering for this long after its last answer.
 const ANSWERING_FOR: Duration = Duration::from_millis(5);
 
 #[derive(Default)]

@@ -204,6 +204,7 @@ impl Search<'_> {
         };
         let (silent, routes) = (asked.met_silence(), &self.client.routes);
         server.health.note_overdue(Instant::now());
+        // A server that is silent while others answer is to blame, however late those are.
         if routes.are_most_late() && !(silent && routes.is_any_answering()) {
             return;
         }

@@ -176,7 +176,8 @@ impl Engine {
         self.queue_wait + waiting.map_or(Duration::ZERO, |visit| now - visit.arrived)
     }
 
-    /// Whether searches here are waiting, or have just waited, for so long that they will soon look overdue themselves.
+    /// Whether searches here are waiting, or have just waited, for so long that they will soon look
+    /// overdue themselves.
     fn is_behind(&self, now: Moment) -> bool {
         let oldest = self.visits.values().next();
         let wait = self.queue_wait + oldest.map_or(Duration::ZERO, |visit| now - visit.arrived);

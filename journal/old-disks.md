@@ -38,6 +38,9 @@ itself, and the two elected it again while the third replica, which had applied 
 So in the first election after a restart the longest log wins (`consensus/src/group/caution.rs`). Heartbeats say where each log
 ends, and for up to a second a restarted voter backs nobody who is behind a voter that is up. That needs no witness at all.
 
+The first version waited for the voters of its checkpoint, of which some had since been removed. When the second was over two
+stood at once and split the vote, so a few seeds in some thousands had no leader by the end of the grace.
+
 ## A copy is known for a copy
 The time-out was at first the only rule, and the audit's `old-unwitnessed` fault showed its price. One replica is down, a
 second is restored from a copy, and the two run for a few seconds before the third returns. They elect a leader and fork

@@ -82,6 +82,9 @@ several overwrites at once. Trails are now followed while doubts are still open,
 ## Limits
 - While a replica of the old vector's partition is dead and its lease has not run out, for about 1.1 s, searches that need
   to ask are partial. They are also while it is so slow that it answers neither them nor its leader.
+- With readers, an inquiry that finds the drop made but not settled goes round every replica before it asks the leader again. On the
+  simulator's slowest network, where a hop can take 80 ms, one search in 7,500 seeds missed its deadline in a calm cluster, amid such rounds.
+  To wait a little at the leader first would save those hops. That is not built.
 - Five of the audit's eight were in a collection of one partition, where one turn sees both places at once. They cannot have
   been this race, and were probably walks that missed the nearby vector, as promise 2 allows.
 - A vector that is overwritten without pause is never wired, so only searches that look in its cell find it.

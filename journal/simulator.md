@@ -24,6 +24,10 @@ meet again. `crates/sim` runs the production `Node` and `Engine` of a whole clus
 At 4b7245b seeds 0 to 9,999 all pass, with 115,560 faults, 9.3 million saved writes and 14 million searches
 among them. A thousand seeds take 82 s on eight cores.
 
+Since then searches race overwrites, batons can be slow, and the checks are stricter. Just before 294c234, with that commit's change,
+**one of seeds 0 to 7,499 fails**, on availability: see the limits in [overwrites.md](overwrites.md). They had 87,831 faults, 6.8 million saved
+writes and 11.7 million searches, and no wrong answer.
+
 Each planted bug is a patch in `crates/sim/planted`. This is the first seed that failed, and the check that failed it.
 All are from 3a413b8.
 

@@ -22,8 +22,10 @@ const RELEASE_EVERY: Duration = Duration::from_secs(5);
 const SLACK_DIVISOR: u64 = 40;
 const MIN_SLACK_BYTES: u64 = 16 << 20;
 const MAX_SLACK_BYTES: u64 = 64 << 20;
-/// Holes between the shelves keep their huge pages whole, which is worth this share of the cache.
-const HOLES_DIVISOR: u64 = 8;
+/// Holes between the shelves keep their huge pages whole. That is worth this share of the budget,
+/// which is about what growing shelves leave, but only so many times what the cache is left with.
+const HOLES_DIVISOR: u64 = 24;
+const HOLES_PER_SPARE_BYTE: u64 = 4;
 
 pub struct Memory {
     /// The cache grows until the process is this large.
@@ -70,7 +72,8 @@ impl Memory {
         loop {
             let (began, spare_bytes) = (Instant::now(), self.spare_bytes());
             self.cache.set_budget(spare_bytes as usize);
-            release_holes((spare_bytes / HOLES_DIVISOR) as usize);
+            let hole_bytes = self.target_bytes / HOLES_DIVISOR;
+            release_holes(hole_bytes.min(HOLES_PER_SPARE_BYTE * spare_bytes) as usize);
             let is_short = self.cache.tend() || spare_bytes == 0;
             if is_short && released.elapsed() >= RELEASE_EVERY {
                 release_free_pages();

@@ -87,7 +87,8 @@ impl Engine {
         // Asked before the router is, so that turning a search away costs next to nothing.
         let has_room = self.coordinator.len() < MAX_SEARCHES
             && self.admission.admits(self.wait(now), request.deadline, now);
-        let result = match view.collections.get(&request.collection) {
+        let collection = view.collections.get(&request.collection);
+        let result = match collection.filter(|c| c.layout.router.dim() == request.vector.len()) {
             None => Err(SearchError::UnknownCollection),
             Some(_) if !has_room => Err(SearchError::Overloaded),
             Some(collection) => Ok(Baton::for_hits(ticket, self.me, request, collection)),

@@ -58,7 +58,9 @@ impl Member {
             }
             let importer = collection.importer.map(|ticket| ticket.server);
             let mut router_in = |blob: Option<BlobId>| match blob {
-                Some(blob) => self.router(id, blob, importer),
+                Some(blob) => {
+                    self.router(id, blob, importer).filter(|r| r.dim() == collection.schema.dim)
+                }
                 None => Some(Arc::new(Router::single(collection.schema.dim))),
             };
             let Some(router) = router_in(layout.router) else { continue };

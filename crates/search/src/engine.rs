@@ -360,7 +360,6 @@ impl Engine {
             return;
         }
         let visit = self.visits.remove(&number).expect("just seen");
-        self.work.read_wait += now - visit.arrived;
         if self.coordinator.health().is_long(now - visit.arrived) {
             self.behind_until = now + BEHIND_FOR;
         }

@@ -1,7 +1,5 @@
 //! What passes between an [`Engine`](crate::Engine) and the thread that runs it.
 
-use std::time::Duration;
-
 use trellis_store::{Record, RecordHandle};
 use trellis_types::{Moment, PartitionId};
 
@@ -68,6 +66,4 @@ pub struct Work {
     pub upkeep_steps: u64,
     pub reads: u64,
     pub cache_hits: u64,
-    /// How long batons have waited for their records, in all.
-    pub read_wait: Duration,
 }

@@ -25,9 +25,8 @@ use crate::searcher::Searchers;
 
 /// The mean time between turns never falls below this. A write takes about a dozen in a row.
 const TURN_SPACING: Duration = Duration::from_micros(500);
-/// As the share of the search threads' time that goes on clients, running or waiting for reads, rises
-/// through this range, writes are made to wait for longer. They then share turns, packets and syncs,
-/// and leave the CPU and the disk to searches.
+/// As clients' share of the search threads rises through this range, writes are made to wait for
+/// longer, so that they share turns, packets and syncs, and leave the CPU to searches.
 const CROWDED_LOAD: Range<f32> = 0.3..0.65;
 /// A crowded server waits this much longer for each peer that it writes to in a turn, within the
 /// bounds. So it sends hardly more packets in a large cluster than in a small one.
@@ -36,8 +35,6 @@ const CROWDED_WAIT: Range<Duration> = Duration::from_millis(2)..Duration::from_m
 /// After a lull, this much spacing is waived, so that a lone write is not slowed at all.
 const TURN_CREDIT: Duration = Duration::from_millis(16);
 const MEASURE_LOAD_EVERY: Duration = Duration::from_millis(90);
-/// What each measurement counts for in the running mean.
-const DISK_LOAD_WEIGHT: f32 = 0.2;
 
 pub struct Control {
     node: Node,
@@ -49,14 +46,12 @@ pub struct Control {
     runtime: tokio::runtime::Handle,
     callers: HashMap<RequestId, Caller>,
     last_request: u64,
-    load_measured: Moment,
+    measure_load_at: Moment,
     /// What the search threads had done when their load was last measured.
     work: Work,
     /// When the turns so far would have ended, had they all been evenly spaced.
     paced_until: Moment,
     search_load: f32,
-    /// How many batons a search thread has had waiting for the disk, on average and up to one.
-    disk_load: f32,
 }
 
 fn turn_spacing(search_load: f32, peers_written: usize) -> Duration {
@@ -76,11 +71,10 @@ impl Control {
             runtime: tokio::runtime::Handle::current(),
             callers: HashMap::new(),
             last_request: 0,
-            load_measured: Moment::ZERO,
+            measure_load_at: Moment::ZERO,
             work: Work::default(),
             paced_until: Moment::ZERO,
             search_load: 0.0,
-            disk_load: 0.0,
             node,
             poll,
             handle,
@@ -106,29 +100,27 @@ impl Control {
                 .into_iter()
                 .for_each(|message| self.node.handle(Input::Message(message), turn));
             events.into_iter().for_each(|event| self.handle_event(event, turn));
-            if turn >= self.load_measured + MEASURE_LOAD_EVERY {
-                self.measure_load(turn);
+            if turn >= self.measure_load_at {
+                self.measure_load_at = turn + MEASURE_LOAD_EVERY;
+                let load = self.searchers.load();
+                self.node.handle(Input::Load(load), turn);
+                self.search_load = load * self.clients_share();
+                self.node.handle(Input::SearchLoad(self.search_load), turn);
             }
             let goes_on = self.finish_turn();
-            spacing = turn_spacing(self.search_load + self.disk_load, self.peers.flush());
+            spacing = turn_spacing(self.search_load, self.peers.flush());
             if !goes_on {
                 return Ok(());
             }
         }
     }
 
-    fn measure_load(&mut self, turn: Moment) {
-        let (load, work) = (self.searchers.load(), self.searchers.work());
+    /// How much of the search threads' work since the last call has been for clients.
+    fn clients_share(&mut self) -> f32 {
+        let work = self.searchers.work();
         let before = std::mem::replace(&mut self.work, work);
-        let span = turn - std::mem::replace(&mut self.load_measured, turn);
         let (steps, upkeep) = (work.steps - before.steps, work.upkeep_steps - before.upkeep_steps);
-        let clients_share = steps as f32 / (steps + upkeep).max(1) as f32;
-        self.search_load = load * clients_share;
-        let waiting = (work.read_wait - before.read_wait).div_duration_f32(span);
-        let disk_load = (waiting / self.handle.threads() as f32).min(1.0);
-        self.disk_load += DISK_LOAD_WEIGHT * (disk_load - self.disk_load);
-        self.node.handle(Input::Load(load), turn);
-        self.node.handle(Input::SearchLoad(self.search_load), turn);
+        steps as f32 / (steps + upkeep).max(1) as f32
     }
 
     fn wait(&mut self, spacing: Duration, ready: &mut Events) -> io::Result<()> {

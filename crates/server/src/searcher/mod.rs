@@ -221,7 +221,6 @@ impl Searchers {
             upkeep_steps: sum.upkeep_steps + work.upkeep_steps,
             reads: sum.reads + work.reads,
             cache_hits: sum.cache_hits + work.cache_hits,
-            read_wait: sum.read_wait + work.read_wait,
         })
     }
 

@@ -38,6 +38,8 @@ and [ARCHITECTURE.md](../ARCHITECTURE.md) says how the parts fit.
 - [checkpoints.md](checkpoints.md): saving only what has changed in a graph whose every shelf changes.
 - [segments.md](segments.md): records on disk, and reading them.
 - [record-cache.md](record-cache.md): halving the reads of searches that never repeat.
+- [bursts.md](bursts.md): why a short stall of the disk failed a thousand searches.
+- [memory.md](memory.md): holes between the shelves, and how much room the replicas must leave.
 
 ## Replication and faults
 - [read-leases.md](read-leases.md): how every replica answers searches and none is stale.

@@ -95,7 +95,8 @@ serve about 11,000:
 The device queues 256 requests. Our reading is that beyond that they wait in the kernel, which sorts
 them by position, so that nearly every search has one read of its twelve that waits very long. With a
 shallow depth the queue stays in the server, first come first served, where admission can see it. At
-6,000 a second the depth made no difference (p99 5.3 and 5.4 ms). `--read-depth` sets it.
+6,000 a second the depth made no difference (p99 5.3 and 5.4 ms). `--read-depth` sets it, and thirty threads now get 4 each
+([bursts.md](bursts.md)).
 
 ## Checkpoints
 In the ssd profile, holds of 60 s kept failing at rates that probes of 5 s passed, in bursts of a few
@@ -112,7 +113,7 @@ any stall, second batons kept the disk saturated for 150 ms more. One run each, 
 
 At 4,500 a second the three together took failures from 0.44% to none. The runs differ in how many
 checkpoints they met, so the rows are weak evidence for each step. The last has a price: the cache is
-left with about 1% of hits where it had 12%, until [it was rebuilt](record-cache.md). Two bursts remained at 6,000, and are not explained.
+left with about 1% of hits where it had 12%, until [it was rebuilt](record-cache.md). Two bursts remained at 6,000, and were explained only later ([bursts.md](bursts.md)).
 Checkpoints have since been made small: see [checkpoints.md](checkpoints.md).
 
 ## Wrong guesses

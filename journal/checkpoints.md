@@ -88,7 +88,7 @@ due. The p99 in ms of three runs of 3 s, by a throwaway program:
 
 So only sudden freeing stands out from the noise, and reusing blobs' files was not built. Blobs were already freed
 gradually. The log's files were not: it kept one spare, and renaming another over that discarded 16 MB at a stroke, several
-times in a row after each round of checkpoints. That may be the baseline's unexplained bursts. It was not confirmed.
+times in a row after each round of checkpoints. Such stalls did set off bursts of failures, but the cause of those lay elsewhere: see [bursts.md](bursts.md).
 
 ## Wrong guesses
 - That checkpoints were nearly all of the writes. The log was nearly half, and with layers it was 97% of a minute's run.

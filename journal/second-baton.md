@@ -7,6 +7,7 @@ busy cluster cannot afford.
 ## When to start it
 The rule is in `search/src/health.rs`: wait 1.5 times the mean search and five deviations, and at least 6 ms. A baton that
 replaces a lost one, or one whose holder has been silent, is free. To race any other is rationed to 2% of searches.
+A thread that is itself behind races hardly any, and takes none: [bursts.md](bursts.md) says why.
 The alternatives were that code with other constants.
 
 Six servers, each pinned to one core of an 8-core VM, with 500,000 vectors and a rated load of about 15,000 searches/s.

@@ -1,0 +1,42 @@
+# Where a server's memory went
+
+**Problem.** After half an hour of writes on 40 servers the cache had shrunk to nothing, and servers were up to 96 MiB over
+`--memory`. And with 30M vectors a server, the ssd profile took no upserts at all.
+
+## Holes between the shelves
+A shelf grows by being copied, and is copied again if it changes while a checkpoint holds a clone of the graph. The heap counted
+what was free by taking each allocation off and adding each release, as if every new shelf had gone into a hole. One that has grown never
+fits its own, so the count stayed near nothing, and no hole was ever given back.
+
+On three servers with 1M vectors, on a RAM disk of a busy host, 140 MiB of shelves took 160 MiB after two minutes of writes.
+A throwaway model of 1,700 shelves, as holes for each hundred bytes in use, after a tenth and after two fifths of growth:
+
+| | Shelves only grow | A twelfth of them are also copied in turn |
+|---|---|---|
+| Best fit, with padding for alignment and palettes among the columns, as it was | 5.2, 4.3 | 12.3, 12.0 |
+| **Best fit, exact, with palettes apart** | 2.8, 3.1 | 11.2, 11.1 |
+| First fit, by address | 8.1, 7.4 | 14.7, 14.3 |
+
+So no way of placing them does away with holes. The heap now lists them exactly, apart from its memory (`allocator/src/holes.rs`), and the
+largest are released. That breaks up huge pages, which slows walks ([walk-speed.md](walk-speed.md)). When holes were held to a sixteenth of
+the cache, half of the graph was on small pages within minutes. They may now take a 24th of the budget, and less as the cache runs out.
+
+Ten servers with about 3.2M vectors each were given 500 MiB, which leaves no cache, and 85 s of `trellis bench run --rate 500 --inserts 5000
+--deletes 2500`. One run each, on a busy host. The old heap ran second, with some 3% more vectors.
+
+| | One server's heap, resident | Peak of each server | Items refused |
+|---|---|---|---|
+| Before | 462 MiB | 558 to 580 MiB | 10,341 |
+| After | 429 MiB, of which 420 in use | 527 to 533 MiB | 0 |
+
+## Headroom
+Upserts stopped when the replicas left a tenth of `--memory`. The rest of a server hardly grows with them, so that is now at most 256 MiB, and
+the slack above the cache at most 64 MiB. By the arithmetic in [disk-layout.md](disk-layout.md), 30M vectors then fit the profile with room to grow.
+
+## What is left
+**A server with under 1 GiB can still pass its budget,** as both did above. Under heavy writes the rest of the process takes about 100 MiB: 49 in
+the system's allocator, 18 in mimalloc, and 14 for the program. A tenth of a small budget does not cover that. With 658 MiB and more, where the cache
+had room to give, no server passed its budget in any of our runs.
+
+Writes also cost the cache about 50 MiB of its 220 at 3M vectors a server, in unsaved changes, holes and buffers. By
+[record-cache.md](record-cache.md) that is a sixth more reads, and it has not been won back.

@@ -9,7 +9,7 @@ its load average between 30 and 150, so the servers ran under `chrt -r 1`. They 
 ## Tracing a burst
 We sampled `/sys/block/vda/stat` every 2 ms, recorded every write, flush and discard with `perf record -e block:block_rq_issue
 -e block:block_rq_complete`, and had the servers print each failed search, second baton and fold. This is one of the seven bursts in
-120 s of `trellis bench run --rate 6000`. A fold has just removed its old layers:
+120 s of `trellis bench run --rate 6000`. Several removed files are being freed at once:
 
 | ms | Reads a second | Each takes | Discards | Second batons | Failures |
 |---|---|---|---|---|---|
@@ -22,7 +22,7 @@ We sampled `/sys/block/vda/stat` every 2 ms, recorded every write, flush and dis
 | 120 | 87,000 | 2.2 | | 269 | 208 |
 
 Only 120 searches arrive in each row. Other bursts began with another program's write of 16 MB, with a pause of the whole machine
-for 6 ms, or with nothing that we could see. But each went on in the same way, and failed 660 to 1,020 searches.
+for 6 ms, or with nothing that we could see. But each went on in the same way, and the servers reported 660 to 1,020 failures.
 
 **So the trigger hardly matters. Trellis made the burst itself.** To rescue a search from a frozen server is right, and when every
 server is late it doubles the load on a disk that is already behind.
@@ -70,7 +70,7 @@ megabyte took 1 to 3 ms, and the reads went on at their usual rate.
 
 ## Tried, and not kept
 **Spacing the control thread's turns by how long searches wait for the disk** (ffea731). At 6,500 a second, twice each and alternately, the
-disk had 15% fewer writes and as many flushes, searches were no quicker, and the median write took 39 and 46 ms instead of 20 and 25.
+disk had 15% fewer writes and as many flushes, searches were not clearly quicker, and the median write took 39 and 46 ms instead of 20 and 25.
 
 ## Wrong guesses
 - That folds, flushes or discards stall the disk for long enough to matter. In 120 s with 23 folds, no discard took over 5.4 ms.
@@ -79,3 +79,19 @@ disk had 15% fewer writes and as many flushes, searches were no quicker, and the
   queue until they had filled it. Later runs set the class back with `ionice`. The first trace above did not.
 
 ## What is left
+**No hold passed on the machines that this work had,** so it sets no rated load. [docs/benchmarks.md](../docs/benchmarks.md) has those. Where it says "after",
+turns were still spaced by the disk.
+
+| `trellis bench run --rate 8000` | Seconds | Failed | p50, p99 in ms | Reads | Written for an insert |
+|---|---|---|---|---|---|
+| The 8-core machine, before | 60 | 1.41% | 2.5, the deadline | 8.7 | 28 KB |
+| ... after, with 18 folds and recall 0.963 | 330 | 0.19% | 2.2, 18.4 | 8.4 | 16 KB |
+| The busy host, after | 65 | 0.45% | 2.2, 27.6 | 8.3 | 14 KB |
+
+- In the two largest bursts that were left on the 8-core machine, a read took its usual 0.3 ms and search threads were kept from running for 6 to 9 ms at a
+  time. The servers and the generator used over five of its cores, and its host took 2% of them. On the busy host the generator itself ran up to 53 ms late.
+- The p99 of the 11 windows of 10 s in which a fold began had a median of 15.7 ms, and of the other 22, 12.0 ms. That is **1.3 times**, where the aim is at
+  most 1.5, but both sorts ranged from 4 ms to the deadline. No large segment was rewritten in that run.
+- Twice the host's disk did nothing at all for a quarter of a second, once with a discard in flight. It also fell to half its speed for a tenth of a second at a
+  time. No rule helps against a stall that outlasts the deadline, and one of 60 ms a minute is all that 0.1% allows.
+- A search reads as much as before. A third round of reranking would save about 0.3 of 12 records at equal recall, by a throwaway model, and was not built.

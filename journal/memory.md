@@ -13,7 +13,7 @@ A throwaway model of 1,700 shelves, as holes for each hundred bytes in use, afte
 
 | | Shelves only grow | A twelfth of them are also copied in turn |
 |---|---|---|
-| Best fit, with padding for alignment and palettes among the columns, as it was | 5.2, 4.3 | 12.3, 12.0 |
+| Best fit, with padding for alignment and palettes among the columns, as it was | 5.0, 4.3 | 12.3, 12.0 |
 | **Best fit, exact, with palettes apart** | 2.8, 3.1 | 11.2, 11.1 |
 | First fit, by address | 8.1, 7.4 | 14.7, 14.3 |
 
@@ -22,7 +22,7 @@ largest are released. That breaks up huge pages, which slows walks ([walk-speed.
 the cache, half of the graph was on small pages within minutes. They may now take a 24th of the budget, and less as the cache runs out.
 
 Ten servers with about 3.2M vectors each were given 500 MiB, which leaves no cache, and 85 s of `trellis bench run --rate 500 --inserts 5000
---deletes 2500`. One run each, on a busy host. The old heap ran second, with some 3% more vectors.
+--deletes 2500`. One run each, on a busy host. The old heap ran second, with some 2% more vectors.
 
 | | One server's heap, resident | Peak of each server | Items refused |
 |---|---|---|---|

@@ -51,7 +51,8 @@ The client tells them apart by whether *anything* has come over the stream since
 - Lost or silent: the second search replaces work that is not being done, so it is free.
 - Answering others, or refusing: a second search adds work, so only one in twenty may be sent.
 
-It asks again at 40% of the deadline, which leaves the second server more time than the first had.
+It asks again at 40% of the deadline, which leaves the second server more time than the first had. While most servers are
+late at once, it asks again only for one that is silent as others answer ([bursts.md](bursts.md)).
 The first version had two flaws, found by reading it again:
 
 - A client that was itself kept from running found every stream silent, with the replies unread in

@@ -11,9 +11,9 @@ server, and linking waits for the slowest machine. The load generator needed mor
 ([load-generator.md](load-generator.md)). It also waited for an empty backlog before each trial, which the trickle from
 a sweep of large partitions denied it for two minutes at a time (631a3f2).
 
-With 30M vectors a server, the ssd profile holds the index but refuses upserts, since those stop at nine tenths of the
-budget. That is still so. And on 40 servers the cache's share of blocks fell from 16% to nothing over half an hour of
-writes, after which servers went up to 96 MiB over their budget. What holds that memory has not been found.
+With 30M vectors a server, the ssd profile held the index but refused upserts, since those stopped at nine tenths of the
+budget. And on 40 servers the cache's share of blocks fell from 16% to nothing over half an hour of
+writes, after which servers went up to 96 MiB over their budget. [memory.md](memory.md) has the causes of both.
 
 ## Why twice the servers are not twice as fast
 A search costs more on more servers. These are the holds of the main job at each size's limit:

@@ -2,19 +2,13 @@
 
 The runs are in [docs/benchmarks.md](../docs/benchmarks.md). There are three limits, one for each setting.
 
-## The ssd profile: bursts, and then the disk
-A search makes 8 or 9 reads where `baseline` made 13, so the host's disk could carry about 12,000 a second, and probes of
-6 s pass at 11,666. But holds of a minute lose 0.3 to 1% of their searches in bursts, even at 7,000, while the median stays
-at 1.4 ms. Incremental checkpoints were meant to end that, and did not. **The cause is not isolated.** What is known:
+## The ssd profile: the disk
+A search makes 8 or 9 reads where `baseline` made 13, and the host's disk does 90,000 to 110,000 a second. Holds used to fail far
+below that, in bursts. Those were Trellis's own doing: any stall of a few milliseconds set off second batons, which doubled the reads
+([bursts.md](bursts.md)). A stall of 19 ms now fails next to no search. One that outlasts the deadline still fails all that it meets.
 
-- Holds fail more as a run goes on. By then an insert writes 26 to 36 KB instead of 14, so graphs are being rewritten.
-- Near 12,000 a second, sampling the device every 100 ms shows it tip from 90,000 reads a second at 0.3 ms each to 110,000
-  or more at 1.8 ms, with no large write or discard in sight. The offered load is the same, so the extra reads may be second
-  batons, which would keep a queue standing once it had formed.
-- The ten logs ask the one device for about 2,000 flushes a second, which are in progress for over half of the time.
-
-Next: trace one burst at 7,000 a second, where the disk has room, to its first late read. Start no second baton while reads
-are queueing. Space the syncs out as the disk fills, as turns are spaced when the processors do.
+Next: fewer reads. Writes cost the cache about a quarter of its memory ([memory.md](memory.md)), and the three replicas of a partition
+cache much the same blocks ([record-cache.md](record-cache.md)).
 
 ## Warm: the gate, and then the walk
 `perf record -a` at 100M and 17,000 searches a second, as shares of 32 cores:
@@ -49,9 +43,8 @@ connection, for batons, answers and Raft alike. Next: let a busy thread hold its
 against the latency. [scaling.md](scaling.md) has the figures.
 
 ## Memory
-With 30M vectors a server the ssd profile serves searches but refuses upserts, because those stop at 90% of `--memory`. And
-after half an hour of writes on 40 servers the cache had shrunk to nothing, and most servers were up to 96 MiB over their
-budget. The cause of that is not known. Holes in the shelves' heap, which were about 6% of it in one shorter run, are a suspect.
+Holes in the shelves' heap are now given back, and a large server's headroom is fixed. One with under 1 GiB that its replicas nearly fill can
+still pass its budget, by 30 MiB in one run ([memory.md](memory.md)).
 
 ## Not yet compared
 Searching every shard, or the nearest few, on the same engine. DiskANN on the same disk. Read leases against a quorum barrier.

@@ -14,6 +14,8 @@ const (
 	maxInFlight = 2000
 	maxLooks    = 16 // at one write that is under way
 
+	countsPerSecond = 20
+
 	// Half of the searches get a long deadline, so that even a starved host gives full replies
 	// to check.
 	longDeadline = time.Second
@@ -34,6 +36,9 @@ func New(client Client, rows int) *Load {
 
 // Run keeps the clients at their errands until ctx is done.
 func (l *Load) Run(ctx context.Context, perSecond float64) { atRandomTimes(ctx, perSecond, l.errand) }
+
+// KeepCounting asks for the count until ctx is done, often enough to catch a server that has just started.
+func (l *Load) KeepCounting(ctx context.Context) { atRandomTimes(ctx, countsPerSecond, l.Count) }
 
 // atRandomTimes starts errands, however slowly earlier ones end, until ctx is done. It returns when
 // the last has ended.

@@ -60,5 +60,6 @@ and [ARCHITECTURE.md](../ARCHITECTURE.md) says how the parts fit.
 
 ## Where it stands
 - [scaling.md](scaling.md): 100M vectors, 40 machines and 200 servers, and why a search costs more on more.
+- [rivals.md](rivals.md): one graph against independent shards on the same engine, all searched or only the nearest.
 - [baseline.md](baseline.md): the rated load of the first whole version, and what limited it.
 - [where-it-stands.md](where-it-stands.md): what limits the main job now, and what to try next.

@@ -10,7 +10,7 @@ delete removed. They must go on answering while a leader is replaced, and writes
 | The leader grants leases | one atomic load | leases lapse, unless they outlast an election | one lease, plus the election |
 | **Every voter grants to every other** | one atomic load | the two survivors renew each other | one lease, during which the election is held |
 
-These were weighed, not built. Searches outnumber writes seven to one and are the headline, so they pay nothing.
+Asking one peer was later built too, and [lost](#against-a-quorum-barrier). Searches outnumber writes seven to one, so they pay nothing.
 The rules are at the top of `crates/consensus/src/lease.rs`. Three choices differ from the textbook:
 
 - **The leader does the sum.** Voters report "I have applied *n*, and these may hold my grants". Had each voter to learn
@@ -49,6 +49,39 @@ that other work kept at a load average of about 150):
 took 1.12 to 1.24 s, but writes took 9.4 s to resume after a restart of all: every replica first applies its log since its
 last checkpoint, and the control threads spent three quarters of their time waiting for a core. A run that also shared its
 cores with the audit had slow writes for up to 20 s, and says nothing about failover. None lost a write.
+
+## Against a quorum barrier
+The barrier was built in 97e91af, behind `TRELLIS_BARRIER`, and removed in eb937e0. A write was acknowledged once any two
+replicas had applied it. Before a walk, the search thread asked one other replica of each partition that the baton had come for how
+many vertices it had stored and dropped, and waited until its own had as many. The questions went between search threads,
+to as few servers as covered the partitions, and batons that came meanwhile shared the next round. After 3 ms the third
+replica was asked.
+
+The main job, with that change on top of 31571a6: 10M vectors on 10 warm servers, on a 32-vCPU virtual machine that ran nothing
+else. The two ran alternately, three times each, under `trellis bench run --rate R` for 8 or 10 s. Times are in ms.
+
+| | | Leases | Barrier |
+|---|---|---|---|
+| 10,000 a second | CPU a search, µs | 959, 945, 872 | 1,502, 1,493, 1,457 |
+| | p50 | 1.3, 1.2, 1.1 | 2.2, 2.1, 1.9 |
+| | p99 | 6.9, 4.9, 4.4 | 10.0, 8.7, 8.2 |
+| | Write p50 | 11.1, 10.4, 9.6 | 10.2, 10.4, 9.9 |
+| 24,000 a second | p99 | 10.4, 12.7, 6.2 | 31.7, 43.6, the deadline |
+| | Failed | none | 0.03%, 0.50%, 1.32% |
+| A server killed, at 10,000 | p99 | 5.1, 5.1, 4.9 | 8.1, 10.9, 7.6 |
+| | Slowest write | 1,182, 1,113, 1,105 | 852, 846, 862 |
+| | Writes left unknown, of 12,020 | 11, 8, 4 | 19, 12, 5 |
+| A server frozen, at 10,000 | p99 | 4.8, 5.4, 4.9 | 7.8, 9.0, 8.7 |
+| | Slowest write | 1,709, 1,709, 1,506 | 1,708, 1,708, 1,308 |
+| | Writes left unknown, of 12,020 | 238, 241, 212 | 264, 237, 186 |
+
+Neither gave a wrong answer, or failed a search through a fault. Confirming all of a server's partitions for every baton, tried
+once, was no better: 1,561 µs at 10,000, and p99 32.2 at 24,000. Runs flat out were made too, but the caches had not
+filled after the restart, so they measured the disk.
+
+**Leases are kept.** At 10,000 a second the barrier took 1.6 times the CPU, and it missed a rate that leases held every time.
+The guess that its writes would hardly notice a death was wrong. They still wait for the election of the dead server's
+groups, and so resume only 0.3 s sooner. What it does have is that it trusts no clock. It was never run in the simulator.
 
 ## What is assumed
 - No server's clock runs more than 10% faster than another's. Offsets do not matter, since no two clocks are compared.

@@ -45,6 +45,3 @@ against the latency. [scaling.md](scaling.md) has the figures.
 ## Memory
 Holes in the shelves' heap are now given back, and a large server's headroom is fixed. One with under 1 GiB that its replicas nearly fill can
 still pass its budget, by 30 MiB in one run ([memory.md](memory.md)).
-
-## Not yet compared
-Searching every shard, or the nearest few, on the same engine. DiskANN on the same disk. Read leases against a quorum barrier.

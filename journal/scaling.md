@@ -71,8 +71,8 @@ These three runs had 2M vectors on the host, in a RAM disk, with builds running 
 [docs/benchmarks.md](../docs/benchmarks.md#200-servers) has the last.
 
 The first two collapsed. At 500 searches a second the median was 183 ms, and at 3,000 nearly all failed, with 28 cores
-busy. Over half of the CPU was in search threads, on batons with hundreds of partitions in sight. Those were the
-[recall watch](recall-watch.md)'s. Its limit of ten trials a second is for each server, so on 200 only its other limit applied, one
+busy. Over half of the CPU was in search threads, and much of that went on weighing long lists of partitions, which pointed to the
+[recall watch](recall-watch.md). Its limit of ten trials a second is for each server, so on 200 only its other limit applied, one
 search in five, and a thorough search goes wherever there is anything at all to gain. With trials spaced by how far the last one
 went (8ada74b), 1,000 a second and their writes were served with one partial reply in 19,923. The first trial on every
 server still comes at once, which cost the first ten seconds after a restart a p99 of 635 ms.

@@ -92,6 +92,12 @@ number is what tells that this has not been done yet, with nothing more to keep 
 
 The price is that searches hand off more readily for as long as it lasts, and it lasts longer the busier they are.
 
+[On separate machines](../docs/benchmarks.md#growth) 19% of the vectors moved, and the cluster ended at 0.89 of an import's
+throughput. It had 1.3 times the hand-offs, where the plans said 1.19, and 1.15 to 1.19 times the expansions, which is more wear than was
+expected of so few moves. It was not timed before they moved, so **that the generation pays has not been shown on real servers.** It
+also raised the p99 from 30 to 83 ms while it ran. Moves are paced by clients' share of the search threads, which was small there, and
+not by what they do to latency. That is the next thing to change.
+
 ## The pace of a move
 Three servers grew to six on one 8-core machine, with 1.5M vectors and `trellis bench run --rate 2500`.
 
@@ -102,7 +108,7 @@ Three servers grew to six on one 8-core machine, with 1.5M vectors and `trellis 
 | 16 MiB/s | 3.0 ms | 3.5 ms | none | 48 s |
 
 The machine's other tenants cause as much noise as that, so this proves little. A move can wait, so it now goes at a
-quarter of a rebuild's pace.
+quarter of a rebuild's pace. At that, 60 replicas of 10M vectors moved between machines with the p99 going from 30 to 32 ms.
 
 ## What the simulator found
 Its servers now join and are drained amid other faults, and a removed server's disk is thrown away at once. A cluster

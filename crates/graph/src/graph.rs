@@ -12,6 +12,7 @@ use xxhash_rust::xxh3::Xxh3;
 
 use crate::anchor;
 use crate::journal::Journal;
+use crate::mentions::Mentions;
 use crate::shelf::{Changes, Counts, DEGREE_LIMIT, Edge, Shelf, ShelfId, State};
 
 /// The part of a collection's graph that one partition holds.
@@ -25,6 +26,7 @@ pub struct Graph {
     max_degree: usize,
     cells: FxHashMap<CellId, SmallVec<[Arc<Shelf>; 2]>>,
     counts: Counts,
+    mentions: Mentions,
     /// Every change of a shelf is made in this file, and noted here.
     pub(crate) journal: Option<Journal>,
 }
@@ -42,6 +44,7 @@ impl Graph {
             max_degree,
             cells: FxHashMap::default(),
             counts: Counts::default(),
+            mentions: Mentions::default(),
             journal: None,
         }
     }
@@ -51,6 +54,7 @@ impl Graph {
         for (number, shelf) in (0..).zip(&shelves) {
             assert_eq!(shelf.id(), ShelfId { cell, number });
             assert_eq!((shelf.anchor().len(), shelf.max_degree()), (self.dim, self.max_degree));
+            self.mentions.add(shelf.palette());
         }
         self.counts = shelves.iter().map(|shelf| shelf.counts()).chain([self.counts]).sum();
         assert!(self.cells.insert(cell, shelves.into()).is_none(), "cell {cell} is already here");
@@ -69,7 +73,10 @@ impl Graph {
     pub fn release_if_empty(&mut self, cell: CellId) {
         let Some(shelves) = self.cells.get_mut(&cell) else { return };
         if shelves.iter().all(|shelf| shelf.counts().free == shelf.slots()) {
-            self.counts.free -= shelves.drain(..).map(|shelf| shelf.slots()).sum::<usize>();
+            for shelf in shelves.drain(..) {
+                self.counts.free -= shelf.slots();
+                self.mentions.remove(shelf.palette());
+            }
         }
     }
 
@@ -95,6 +102,11 @@ impl Graph {
     #[inline]
     pub fn holds(&self, cell: CellId) -> bool {
         self.cells.contains_key(&cell)
+    }
+
+    /// Whether any palette names a shelf of `cell`. If none does, no edge leads there.
+    pub fn mentions(&self, cell: CellId) -> bool {
+        self.mentions.has(cell)
     }
 
     /// A cell's shelves. One of another partition has none here.
@@ -218,10 +230,8 @@ impl Graph {
         let old: ArrayVec<Edge, DEGREE_LIMIT> = shelf.edges(index).iter().copied().collect();
         let old_entries = shelf.palette().len();
         shelf.set_neighbours(index, targets);
-        self.note(id, |changes, shelf| {
-            changes.extend_palette(&shelf.palette()[old_entries..]);
-            changes.set_edges(index, &old, shelf.edges(index));
-        });
+        self.note_new_entries(id, old_entries);
+        self.note(id, |changes, shelf| changes.set_edges(index, &old, shelf.edges(index)));
     }
 
     /// As [`Shelf::add_edge`]. Nearly all changes are these, so they skip the work of the general case.
@@ -236,16 +246,25 @@ impl Graph {
         let shelf = self.shelf_mut(id);
         let old_entries = shelf.palette().len();
         let Some(position) = shelf.add_edge(index, to, evicted, position) else { return };
+        if shelf.palette().len() > old_entries {
+            self.note_new_entries(id, old_entries);
+        }
         self.note(id, |changes, shelf| {
-            changes.extend_palette(&shelf.palette()[old_entries..]);
             evicted.into_iter().for_each(|evicted| changes.remove_edge(index, evicted as u8));
             changes.add_edge(index, position as u8, shelf.edges(index)[position]);
         });
     }
 
     pub(crate) fn compact_palette(&mut self, id: ShelfId) {
+        self.mentions.remove(self.cells[&id.cell][id.number as usize].palette());
         self.shelf_mut(id).compact_palette();
+        self.mentions.add(self.cells[&id.cell][id.number as usize].palette());
         self.note(id, |changes, _| changes.compact_palette());
+    }
+
+    fn note_new_entries(&mut self, id: ShelfId, old_entries: usize) {
+        self.mentions.add(&self.cells[&id.cell][id.number as usize].palette()[old_entries..]);
+        self.note(id, |changes, shelf| changes.extend_palette(&shelf.palette()[old_entries..]));
     }
 
     /// Adds to the journal, if one is kept. `write` is shown the shelf as it now is.

@@ -11,6 +11,7 @@ mod anchor;
 mod graph;
 mod journal;
 mod link;
+mod mentions;
 mod reach;
 mod router;
 mod shelf;

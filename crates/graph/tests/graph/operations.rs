@@ -117,6 +117,10 @@ impl Replica {
             [State::Fresh, State::Wired, State::Tombstone].map(in_state)
         );
         assert_eq!(counts.free, graph.addresses(State::Free).count());
+        for cell in (0..4 * CELLS).map(CellId) {
+            let mut entries = graph.all_shelves().flat_map(|shelf| shelf.palette());
+            assert_eq!(graph.mentions(cell), entries.any(|entry| entry.cell == cell), "{cell}");
+        }
         for (&address, &(state, point)) in model {
             assert_eq!((graph.state(address), graph.place(address)), (state, Some(*place)));
             let (id, index) = ShelfId::of(address);

@@ -82,7 +82,7 @@ impl Upkeep {
         let reclaim = &state.ledger.reclaim;
         let counts = graph.counts();
         let round_slots = (RECLAIM_SHARE * counts.live() as f64).max(MIN_ROUND_SLOTS);
-        // Every replica looks through its palettes for each round, so they must not all begin at once.
+        // Each round sends letters to every partition, so they must not all begin at once.
         let stagger = 0.75 + (f64::from(state.partition.0) * GOLDEN_RATIO).fract() / 2.0;
         let mop_up_at = self.last_round + MOP_UP_AFTER.mul_f64(stagger);
         let overdue = counts.tombstones > 0 && cx.now >= mop_up_at;

@@ -93,12 +93,12 @@ impl State {
         self.void_offers(slots);
         // Most partitions are far away. Keeping all their slots would take memory in proportion
         // to the whole collection.
-        let mut is_near = vec![false; self.cell_count()];
-        for target in self.index.read().graph.all_shelves().flat_map(|s| s.palette()) {
-            is_near.get_mut(target.cell.0 as usize).into_iter().for_each(|near| *near = true);
-        }
-        let is_near = |slot: &Address| is_near.get(slot.cell.0 as usize) == Some(&true);
-        let slots: Arc<[_]> = slots.iter().copied().filter(is_near).collect();
+        let slots: Arc<[_]> = {
+            let (index, cells) = (self.index.read(), self.cell_count());
+            let is_near = |cell: CellId| (cell.0 as usize) < cells && index.graph.mentions(cell);
+            let by_cell = slots.chunk_by(|a, b| a.cell == b.cell);
+            by_cell.filter(|slots| is_near(slots[0].cell)).flatten().copied().collect()
+        };
         if slots.is_empty() {
             return self.post(owner, Letter::Swept { epoch });
         }

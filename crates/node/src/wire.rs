@@ -195,6 +195,8 @@ pub struct Summary {
 pub struct ReplicaSummary {
     pub partition: PartitionId,
     pub leads: bool,
+    /// It may answer searches. Otherwise its figures may be any way behind, whatever `applied` says.
+    pub serves: bool,
     pub applied: u64,
     pub lag: u64,
     pub disk_bytes: u64,

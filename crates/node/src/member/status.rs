@@ -23,14 +23,14 @@ impl Member {
             .map(|&id| self.server_status(id, summaries.get(&id).unwrap_or(&silent)))
             .collect();
 
-        // Of each partition's replicas, the one that knows the most speaks for it.
+        // Of each partition's replicas, the serving one that knows the most speaks for it.
         let mut replicas: Vec<_> =
             summaries.values().flat_map(|summary| &summary.replicas).collect();
-        replicas.sort_by_key(|replica| (replica.applied, replica.leads));
+        replicas.sort_by_key(|replica| (replica.serves, replica.applied, replica.leads));
         let speakers: BTreeMap<_, _> =
             replicas.into_iter().map(|replica| (replica.partition, replica)).collect();
         let partitions: Vec<_> = (self.metadata.partitions.keys())
-            .filter_map(|&id| self.partition_status(id, speakers.get(&id).copied(), summaries))
+            .filter_map(|&id| self.partition_status(id, speakers.get(&id).copied()))
             .collect();
 
         let metadata_leader = self.groups.leader(METADATA_GROUP);
@@ -81,16 +81,12 @@ impl Member {
         &self,
         id: PartitionId,
         speaker: Option<&ReplicaSummary>,
-        summaries: &BTreeMap<ServerId, Summary>,
     ) -> Option<PartitionStatus> {
         let partition = &self.metadata.partitions[&id];
         let collection = self.metadata.collections.get(&partition.collection);
         let collection = collection.filter(|collection| collection.importer.is_none())?;
         let figures = speaker.map(|replica| replica.figures).unwrap_or_default();
         let last_count = self.surveys.last_count(id);
-        // A replica without a lease may be any way behind.
-        let count_is_current = speaker.is_some()
-            && self.servers_serving(id).any(|server| summaries.contains_key(&server));
         Some(PartitionStatus {
             id,
             collection: partition.collection,
@@ -100,7 +96,7 @@ impl Member {
             serving: self.servers_serving(id).collect(),
             leader: self.groups.leader(id),
             count: speaker.map_or(last_count, |replica| replica.figures.live),
-            count_is_current,
+            count_is_current: speaker.is_some_and(|replica| replica.serves),
             lag: speaker.map_or(0, |replica| replica.lag),
             unwired: figures.unwired,
             letters: figures.letters,

@@ -108,6 +108,7 @@ impl Member {
             Some(ReplicaSummary {
                 partition,
                 leads: status.leader == Some(self.cx.me),
+                serves: self.cx.now < self.partitions.index(partition)?.lease_until(),
                 applied: status.applied,
                 lag: status.replicas.iter().map(|replica| replica.lag).max().unwrap_or(0),
                 disk_bytes: self.replicas.disk_bytes(partition),

@@ -157,7 +157,7 @@ impl State {
         let sweep = self.ledger.reclaim.sweeps.get(&self.owner(shelf.cell));
         let slots = sweep.map_or(&[][..], |sweep| &sweep.slots);
         let slots = &slots[slots.partition_point(|&slot| ShelfId::of(slot).0 < shelf)..];
-        &slots[..slots.partition_point(|&slot| ShelfId::of(slot).0 == shelf)]
+        &slots[..slots.iter().take_while(|&&slot| ShelfId::of(slot).0 == shelf).count()]
     }
 
     pub(super) fn count_swept(&mut self, by: PartitionId, epoch: u64) {

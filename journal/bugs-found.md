@@ -76,6 +76,8 @@ panic of the last row above: libFuzzer stops at any panic, even one that is caug
 | Writes took up to 3.6 s when a server became slow | Its proposals were void, but it learnt that only by catching up, over its slow links. | One heartbeat of its successor tells it. |
 | Writes were refused seconds after files were damaged | Each was the first to read a bad block of a directory. | It waits the tick that the lead takes to move. |
 | A search could name a healthy partition as missing (found by reading) | A server that could do nothing about one partition was passed over for all. | It is passed over for that one. |
+| A count that was called current was up to a sixth short, just after a restart | A replica that was replaying its log spoke for the partition, because Raft had handed it the most entries. | Only a replica that holds a lease is current. |
+| A search for an id's old vector missed the new one, right beside it, once in 68,545 | The new vertex was already in place, and was missed as any may be by a query that is not exactly it. | The guarantee had claimed too much, and was corrected. |
 
 By accident, an upgrade showed one more: a log in a changed format passed its checksums, failed to decode, and was erased
 as damaged, on every server at once. A server now refuses to start on such a log.

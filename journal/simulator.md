@@ -28,6 +28,10 @@ Since then searches race overwrites, batons can be slow, and the checks are stri
 **one of seeds 0 to 7,499 fails**, on availability: see the limits in [overwrites.md](overwrites.md). They had 87,831 faults, 6.8 million saved
 writes and 11.7 million searches, and no wrong answer.
 
+At c4f0a3e, `trellis-sim --count 10000` had 116,845 faults, 9.0 million saved writes and 15.6 million searches, and no wrong answer.
+**Seed 9263 fails**, again on availability and on the slowest network: one search, for a vector that was being overwritten, missed its
+deadline while nothing was wrong. It is not fixed. Seed 7343 passes there only because other changes have altered its run.
+
 Each planted bug is a patch in `crates/sim/planted`. This is the first seed that failed, and the check that failed it.
 All are from 3a413b8.
 

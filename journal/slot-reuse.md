@@ -35,7 +35,19 @@ were condemned would save them, but could never be forgotten.
 - The cursor is paced by deletes, not by time: one lap for each 2% deleted, and at least five shelves a second.
 - A shelf's edges are tested against bitmaps, a few shelves to a log entry. Searches wait only while edges are removed, and
   the palette is compacted only once an eighth of it is unused.
-- Looking through its palettes costs a replica a pass for each `Condemn`, so partitions begin their rounds at different thresholds.
+- A graph counts the cells that its palettes name (`graph/src/mentions.rs`), so a `Condemn` costs next to nothing. See below.
+
+## A stall that only 100M showed
+At first a replica looked through all of its palettes for each `Condemn`. At 10M nobody noticed. At 100M on ten servers it took 7 ms,
+for each of a server's twelve replicas, for each of forty partitions' rounds, and often with the gate shut. Rounds begin two minutes
+after the first delete, so a short run missed them. In a longer one the rated load fell from about 20,000 to 8,993.
+
+We first blamed the host, but threads that only slept or spun saw no gap over 3 ms. Searches alone had a p99 of 5 ms where the main job had
+27, at 12,000 a second. Then `perf record -a`, read in order of time, showed stretches of up to 21 ms in which no search thread of a
+server ran, every two seconds, while its control thread was in that loop.
+
+The answer decides what goes into the replicated state, so it must be the same on a replica that has just restarted. That rules out a set
+that only grows, and the counts are exact instead (5df2ddb). 300 seeds of the simulator ran the same to the event, before and after.
 
 ## Measured
 `trellis bench load --rows 1M --seed 92`, then `trellis bench replace --times 3 --count 3k --deadline-ms 1000`: 10 servers of

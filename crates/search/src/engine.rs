@@ -216,8 +216,7 @@ impl Engine {
     /// Sends the baton to where it has the most to gain, or ends the search.
     fn pass(&mut self, view: &View, mut baton: Box<Baton>, turn: Turn, now: Moment) {
         let Some(collection) = view.collections.get(&baton.collection) else {
-            let news = News::Finished(Err(SearchError::UnknownCollection));
-            return self.tell_coordinator(&baton, news, now);
+            return self.turn_away(&baton, SearchError::UnknownCollection, now);
         };
         match self.next_step(view, &collection.layout, &mut baton, now) {
             Some(Step::Pause) => self.paused.push_back((now, baton)),
@@ -277,7 +276,7 @@ impl Engine {
     fn hold(&mut self, view: &View, mut baton: Box<Baton>, now: Moment) {
         let collection = match self.welcome(view, &baton, now) {
             Ok(collection) => collection,
-            Err(error) => return self.tell_coordinator(&baton, News::Finished(Err(error)), now),
+            Err(error) => return self.turn_away(&baton, error, now),
         };
         baton.is_spare = false;
         if baton.generation > collection.layout.stage.generation {
@@ -345,6 +344,14 @@ impl Engine {
         let collection = view.collections.get(&baton.collection);
         let collection = collection.filter(|c| baton.is_well_formed(c.layout.router.dim()));
         collection.ok_or(SearchError::UnknownCollection)
+    }
+
+    /// A server that is starting or stopping knows no collection, so only the coordinator may
+    /// conclude that there is none. Any other holder just gives the baton up.
+    fn turn_away(&mut self, baton: &Baton, error: SearchError, now: Moment) {
+        let is_lost = error == SearchError::UnknownCollection && baton.coordinator != self.me;
+        let news = if is_lost { News::Dropped(self.me.server) } else { News::Finished(Err(error)) };
+        self.tell_coordinator(baton, news, now);
     }
 
     /// Asks for a visit's next round of records, or passes its baton on if it needs no more.

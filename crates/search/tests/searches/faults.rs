@@ -121,6 +121,15 @@ fn a_search_that_cannot_read_one_replica_reads_another() {
 }
 
 #[test]
+fn a_holder_that_has_let_go_of_the_collection_does_not_make_it_unknown() {
+    let mut rig = rig_of(&BUILT);
+    rig.views.get_mut(&ServerId(3)).unwrap().collections.clear();
+    let search = |query| rig.search_via(ServerId(1), request(query, 10)).unwrap();
+    let answers: Vec<_> = queries().map(search).collect();
+    assert!(answers.iter().all(|answer| !answer.partial) && recall(&answers, 10) >= 0.95);
+}
+
+#[test]
 fn a_server_that_has_lost_one_partition_is_still_asked_for_another() {
     let mut rig = rig_between_generations(1, &[1, 2]);
     let local = &rig.views[&ServerId(1)].collections[&COLLECTION].local;

@@ -71,6 +71,7 @@ var promises = []struct {
 	{history.CountPromise, "A count that is called current is so", checkCounts},
 	{history.AccessPromise, "A secured cluster denies what lacks the right", checkAccess},
 	{history.PlannedPromise, "Servers stop cleanly, and planned changes go unnoticed", checkPlanned},
+	{history.CodePromise, "An error has the right code", checkCodes},
 }
 
 // Report is a verdict for each promise.

@@ -247,6 +247,8 @@ var doctored = []struct {
 	{"a drain that clients notice", PlannedPromise, "MISSED: drain: searches", func(s *story) {
 		s.fault(Fault{Name: "drain", Planned: true}, func() { s.ask(0).Query.Partial = true })
 	}},
+
+	{"a collection that is said not to exist", CodePromise, "404", func(s *story) { s.ask(0).Error = "404 not_found" }},
 }
 
 func judge(tell func(*story)) Report {

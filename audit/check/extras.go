@@ -3,6 +3,7 @@ package check
 // The promises here are made by the documents, beyond the numbered ones of docs/guarantees.md.
 
 import (
+	"strings"
 	"time"
 
 	"trellis/audit/history"
@@ -110,4 +111,21 @@ func checkPlanned(r *run, v *Verdict) {
 		v.target(searches[name].atMost(0.001), "%s: searches partial, late or errors: %s", name, searches[name])
 		v.target(writes[name].atMost(0.001), "%s: writes not saved: %s", name, writes[name])
 	}
+}
+
+// checkCodes holds that no error blames the request, which is always valid and for a collection that
+// exists, and that none owns up to a bug. A client would try neither again.
+func checkCodes(r *run, v *Verdict) {
+	failed := 0
+	for _, op := range r.Ops {
+		if op.Error == "" {
+			continue
+		}
+		failed++
+		switch status, _, _ := strings.Cut(op.Error, " "); status {
+		case "400", "401", "403", "404", "405", "409", "413", "500":
+			v.breach("%s: %s", op, op.Error)
+		}
+	}
+	v.figure("%d requests ended in an error", failed)
 }

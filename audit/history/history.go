@@ -31,6 +31,7 @@ const (
 	CountPromise
 	AccessPromise
 	PlannedPromise
+	CodePromise
 )
 
 // Setup says what the run began with.

@@ -59,6 +59,7 @@ and [ARCHITECTURE.md](../ARCHITECTURE.md) says how the parts fit.
 - [load-generator.md](load-generator.md): measuring a collection that changes under the measurement.
 
 ## Where it stands
+- [packets.md](packets.md): acknowledgements that ride on messages, turns spaced by their packets, and why batons are not batched.
 - [scaling.md](scaling.md): 100M vectors, 40 machines and 200 servers, and why a search costs more on more.
 - [rivals.md](rivals.md): one graph against independent shards on the same engine, all searched or only the nearest.
 - [baseline.md](baseline.md): the rated load of the first whole version, and what limited it.

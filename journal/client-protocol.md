@@ -41,7 +41,8 @@ write that had been queued would be in doubt.
 
 **One port, and no hop between threads.** Each search thread serves its own connections, so a request
 is read, walked and answered on one core. The price is that one connection can use only one thread,
-so the client opens one for each. Under a mixed load (below), all of HTTP/2, gRPC and the API's own
+so the client opens one for each, and sends a search on the less busy of the next two.
+That should spare a stalled thread, but no gain could be told from the noise of a shared host. Under a mixed load (below), all of HTTP/2, gRPC and the API's own
 code took 3% of the servers' samples, not counting the kernel.
 
 ## Failing over without making overload worse

@@ -16,8 +16,8 @@ instead of 25. The work was the same. The difference is waking up, system calls 
 | 0.5 ms | 832 µs a write | 154 µs | 12.5 |
 | 2 ms | 597 µs | 110 µs | 6.5 |
 
-A write passes through about a dozen turns in a row, so a wide spacing for all would cost it its 25 ms. The spacing is
-therefore 0.5 ms until the search threads are 40% busy, and grows to 2.5 ms as they reach 80%.
+A write passes through about a dozen turns in a row, so a wide spacing for all would cost it its 25 ms. The spacing was
+therefore 0.5 ms until the search threads were 40% busy, and grew to 2.5 ms as they reached 80%. It now also grows with the number of peers ([packets.md](packets.md)).
 
 Later, ten servers with 3M vectors took 5,000 inserts, 2,500 deletes and 1,000 searches a second, for 8 s each time, on a host
 that other work kept busy:

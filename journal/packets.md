@@ -45,7 +45,15 @@ Spending part of the pause waiting for the turn's sync, so that the answer leave
 A thread sends all that one turn has for a peer in one write, and never waits for more. The rival (de41446) held each message for
 0.5 ms and then to the timer's next millisecond.
 
-HOLDTABLE
+| | Sent at once | Held |
+|---|---|---|
+| 10 servers on all 32 cores, 30,000 a second: messages a search | 4.43 | 4.32 |
+| ... CPU a search; p50, p99 | 590 µs; 1.8, 8.1 ms | 589 µs; 2.1, 9.0 ms |
+| 100M on 20 machines, 24,000 a second, 15 s: CPU a search | 1,185, 1,174 µs | 1,172 µs |
+| ... p50, p99 | 16, 83 and 11, 92 ms | 16, 88 ms |
+
+In one more pair on the host, which other work disturbed, holding sent a fifth fewer messages but failed 13% of searches, against none.
+**Batons are sent at once.** At those rates a thread has a message for any one peer only every 6 to 30 ms, so a wait that a search can afford finds it no company.
 
 ## What is left on one host
 `perf record` of whole cores, at 14,000 searches a second: the kernel is 15% of the search threads, 25% of the control threads and

@@ -16,33 +16,35 @@ budget. And on 40 servers the cache's share of blocks fell from 16% to nothing o
 writes, after which servers went up to 96 MiB over their budget. [memory.md](memory.md) has the causes of both.
 
 ## Why twice the servers are not twice as fast
-A search costs more on more servers. These are the holds of the main job at each size's limit:
+A search costs more on more servers. These are the holds of the main job that were met at each size's limit, one each at 8c95db7 and three at 5df2ddb:
 
-| Servers | 10 | 20 | 40 |
-|---|---|---|---|
-| Searches/s | 15,062 | 19,613 | 37,568 |
-| Hand-offs | 0.38 | 0.66 | 1.12 |
-| Vertices expanded | 141 | 150 | 153 |
-| Reads, and the share of blocks that were cached | 12.4, 8% | 13.8, 5% | 14.8, 8% |
-| Packets that servers send, for a search and its share of writes | 4.7 | 7.3 | 10.1 |
-| Trellis's CPU for that | 1.17 ms | 1.64 ms | 1.77 ms |
-| All the machines' CPU for that | 1.6 ms | 2.4 ms | 2.7 ms |
-| Idle, on average | 29% | 28% | 28% |
-| Stolen by the host: mean, worst machine | 10%, 32% | 14%, 43% | 8%, 39% |
-| Busiest server over the mean: expansions, CPU | 1.20, 1.04 | 1.30, 1.08 | 1.30, 1.11 |
+| | 8c95db7: 10 | 20 | 40 | 5df2ddb: 10 | 20 |
+|---|---|---|---|---|---|
+| Searches/s | 15,062 | 19,613 | 37,568 | 17,239 to 20,848 | 33,480 to 36,498 |
+| Hand-offs | 0.38 | 0.66 | 1.12 | 0.33 | 0.56 |
+| Vertices expanded | 141 | 150 | 153 | 113 | 126 |
+| Reads | 12.4 | 13.8 | 14.8 | 13.0 | 13.8 |
+| Packets that servers send, for a search and its share of writes | 4.7 | 7.3 | 10.1 | 3.1 to 3.4 | 4.1 to 4.3 |
+| Trellis's CPU for that, ms | 1.17 | 1.64 | 1.77 | 0.93 to 1.05 | 0.98 to 1.08 |
+| All the machines' CPU for that, ms | 1.6 | 2.4 | 2.7 | 1.3 to 1.5 | 1.5 to 1.6 |
+| Idle, on average | 29% | 28% | 28% | 27% | 27% |
+| Stolen by the host, on average | 10% | 14% | 8% | 6% | 6% |
 
-Every size gave out with as much idle, and the walk itself hardly grew. What grew is messages. Each hand-off is a packet
-and its acknowledgement, and wiring hands off too. And with more peers, fewer of a turn's messages share a packet. On
-these VMs a packet goes through a tunnel in user space, which is most of the difference between the two rows of CPU.
+At 8c95db7 the walk itself hardly grew. What grew was messages: each hand-off was a packet and its acknowledgement, and with more peers, fewer of a
+turn's messages shared a packet. On these VMs a packet goes through a tunnel in user space, which is most of the difference between the two rows of CPU.
+[packets.md](packets.md) says what was done. The step from 10 to 20 now adds one packet, where it added 2.6.
 
-The step from 10 to 20 is the poor one, and not all of it is ours. The two ran on different machines, of which the 20
-lost more to their hosts. With searches alone the same step was 1.65. One run of each cannot separate these causes.
+**Not all of the gain from 1.30 to about 1.7 is ours.** The first 20 machines lost more to their hosts than the first 10, and the sizes ran one after
+another. On the later 20 machines, alternately at 24,000 searches a second, the code from before these changes took 1,302 and 1,255 µs a search, and
+bea5c7b took 1,185 and 1,174, which includes a faster walk. The older had the better p99 there, 70 and 50 ms against 83 and 92, but its generator also ran less late, by 5 to 10 ms.
 
-So the thing to design for next is fewer packets. A server keeps a connection for batons from each thread to each peer,
-which is so thinly used that every baton is acknowledged alone. One two-way connection for each pair of servers would
-carry several batons, and the acknowledgements, in one packet. It has not been built.
+What still grows is the search itself: a quarter of a hand-off, a tenth more steps and most of a read. And every size gives out with a quarter of its CPU idle.
+Our reading is that the limit is then set by whichever machine is most starved at that moment, and that 20 have a worse worst than 10.
 
-## What was tried
+**Growing is not enough without cutting again.** The 20 grown to 40, with their 80 partitions as they were, made 1.4 hand-offs and 156 steps, and carried
+42,000 a second but not 50,000. An import on 40 had made 1.1 hand-offs. See [rebalancing.md](rebalancing.md).
+
+## What was tried at 8c95db7
 - **Acknowledging two messages at a time** (680ffe8). Half of all packets were bare acknowledgements: 0.94 for each
   message. On the control connections that is now 0.49. Its effect on throughput was lost in the noise.
 - **Longer turns, and holding messages back** for 2.5 to 10 ms, at 16,000 searches/s on 20 servers. With turns of 5 ms a

@@ -36,11 +36,10 @@ Next: no gate for the common changes. A vertex's edges are now one cache line, w
 shelf that must grow could be copied and swapped. Only freeing slots and installing a checkpoint would then wait for walks.
 After that, a table by cell that leads straight to a shelf, in place of two hash maps.
 
-## Separate machines: packets
-On virtual machines whose network is a tunnel, a search with its share of the writes takes 4.7 packets on 10 servers, 7.3 on
-20 and 10.1 on 40, and the CPU that it costs follows. More servers mean more hand-offs, but also smaller batches on every
-connection, for batons, answers and Raft alike. Next: let a busy thread hold its messages back for a moment, and measure that
-against the latency. [scaling.md](scaling.md) has the figures.
+## Separate machines: the slowest machine, and hand-offs
+On virtual machines whose network is a tunnel, a search with its share of the writes now takes 3.2 packets on 10 servers and 4.2 on
+20 ([packets.md](packets.md)), and a tenth more CPU. Each size gives out with a quarter of its CPU idle, while other tenants starve one
+machine or another. Next: machines that are not shared, and fewer turns for each write. [scaling.md](scaling.md) has the figures.
 
 ## Memory
 Holes in the shelves' heap are now given back, and a large server's headroom is fixed. One with under 1 GiB that its replicas nearly fill can

@@ -1,40 +1,44 @@
 # What limits the main job now
 
-The runs are in [docs/benchmarks.md](../docs/benchmarks.md). There are three limits, one for each setting.
+The runs are in [docs/benchmarks.md](../docs/benchmarks.md). There is a limit for each setting.
 
-## The ssd profile: the disk
-A search makes 8 or 9 reads where `baseline` made 13, and the host's disk does 90,000 to 110,000 a second. Holds used to fail far
-below that, in bursts. Those were Trellis's own doing: any stall of a few milliseconds set off second batons, which doubled the reads
-([bursts.md](bursts.md)). A stall of 19 ms now fails next to no search. One that outlasts the deadline still fails all that it meets.
+## The ssd profile: the disk's reads
+At the rated load of 11,072 a second a search makes 7.6 reads, or 84,000 a second in all, and `fio` gets 85,000 to 102,000 from the host's
+disk. The servers use a third of the cores. So this is within a fifth of the limit, and only fewer reads will raise it. Holds used to
+fail far below, in bursts of Trellis's own making ([bursts.md](bursts.md)). A stall of the disk that outlasts the deadline still fails all that it meets.
 
-Next: fewer reads. Writes cost the cache about a quarter of its memory ([memory.md](memory.md)), and the three replicas of a partition
-cache much the same blocks ([record-cache.md](record-cache.md)).
+**Next: one cache in place of three.** The replicas of a partition cache much the same blocks, and as one they would bring 6.7 reads down
+to 4.2 ([record-cache.md](record-cache.md)). A search takes all of its records from the few servers that it walks on, so that needs the
+rerank to be parted from the walk: ask the replica that caches a block for the distance. It would trade reads for messages, which suits one
+shared disk and not a slow network.
 
-## Warm: the gate, and then the walk
-`perf record -a` at 100M and 17,000 searches a second, as shares of 32 cores:
+## Warm: waiting for memory, and stalls
+`perf record -a` at 100M and 26,000 searches a second, which is a little over what holds, at c4f0a3e:
 
-| | |
-|---|---|
-| Idle | 40% |
-| Search threads, wiring included | 41% |
-| ... scoring, and following edges | 10% |
-| ... numbering shelves and looking them up | 8% |
-| ... scanning cells and the router | 3% |
-| Control threads | 10% |
-| The load generator | 7% |
-| Logs | 1% |
+| | Share of 32 cores | µs a search |
+|---|---|---|
+| Search threads, wiring included | 54% | 660 |
+| ... asking for rows, and finding shelves and edges, which is nearly all waiting for memory | 16% | 190 |
+| ... scanning and scoring codes | 6% | 75 |
+| ... the kernel | 6% | 75 |
+| ... all else, none of it over a thirtieth of these threads' time | 26% | 320 |
+| Control threads | 11% | 135 |
+| The load generator | 11% | 130 |
+| Logs | 1% | 12 |
+| Idle | 22% | |
 
-Searches alone keep 26 cores busy and reach 44,400 a second. With writes, the servers never use more than 23, whatever is
-offered. Near saturation the gate holds each search thread up for a fifth of its time
-([applying-under-searches.md](applying-under-searches.md)), and that is our reading of the idle cores.
+By our count a search touches some 8,000 cache lines, which at this rate is 13 GB a second, and far from what the memory can carry. If every
+miss overlapped they would take about 80 µs ([walk-speed.md](walk-speed.md)). The disk does next to no reads, and the loopback network
+appears only as that kernel time. So the limit is the latency of memory under a virtual machine, in a profile that is otherwise flat. The idle
+fifth is the gate's ([applying-under-searches.md](applying-under-searches.md)), and skewed traffic's, under which the busiest server does
+1.2 to 1.4 times the mean.
 
-A search at 100M expands 130 vertices, and so touches some 5,000 cache lines, at 17 ns each if their misses overlap
-([walk-speed.md](walk-speed.md)). That is an estimate of 85 µs against the 583 that it takes, so memory's bandwidth is far
-from being the limit. Nor is the disk, at 5% of its reads, or the loopback network.
+The rated load is lower still, because short stalls set the p99, and over ten minutes they fail 0.2% of searches. One kind was
+[found and removed](slot-reuse.md#a-stall-that-only-100m-showed). In the traces that followed, searches were also kept out for 7 to 12 ms
+while a control thread swept shelves, or took the fault for a new huge page as a shelf grew. Whether those two explain the rest is not known.
 
-Next: no gate for the common changes. A vertex's edges are now one cache line, which a sequence number could guard, and a
-shelf that must grow could be copied and swapped. Only freeing slots and installing a checkpoint would then wait for walks.
-After that, a table by cell that leads straight to a shelf, in place of two hash maps.
+**Next: nothing slow behind the gate.** Find a sweep's edges on another thread, from a clone of the shelf, and have the memory thread keep a
+few huge pages ready. Then trace the ten minutes again.
 
 ## Separate machines: the slowest machine, and hand-offs
 On virtual machines whose network is a tunnel, a search with its share of the writes now takes 3.2 packets on 10 servers and 4.2 on

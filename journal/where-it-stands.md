@@ -5,7 +5,8 @@ The runs are in [docs/benchmarks.md](../docs/benchmarks.md). There is a limit fo
 ## The ssd profile: the disk's reads
 At the rated load of 11,072 a second a search makes 7.6 reads, or 84,000 a second in all, and `fio` gets 85,000 to 102,000 from the host's
 disk. The servers use a third of the cores. So this is within a fifth of the limit, and only fewer reads will raise it. Holds used to
-fail far below, in bursts of Trellis's own making ([bursts.md](bursts.md)). A stall of the disk that outlasts the deadline still fails all that it meets.
+fail far below, in bursts of Trellis's own making ([bursts.md](bursts.md)). A dozen bursts still spoiled ten minutes at 10,000, by a little. They were not traced, but
+this disk has been seen to stop for a quarter of a second, and such a stall fails all that it meets.
 
 **Next: one cache in place of three.** The replicas of a partition cache much the same blocks, and as one they would bring 6.7 reads down
 to 4.2 ([record-cache.md](record-cache.md)). A search takes all of its records from the few servers that it walks on, so that needs the
@@ -47,4 +48,5 @@ machine or another. Next: machines that are not shared, and fewer turns for each
 
 ## Memory
 Holes in the shelves' heap are now given back, and a large server's headroom is fixed. One with under 1 GiB that its replicas nearly fill can
-still pass its budget, by 30 MiB in one run ([memory.md](memory.md)).
+still pass its budget, by 30 MiB in one run ([memory.md](memory.md)). And at about 15M vectors a server the ssd profile leaves the graph
+hardly any room to grow, since it takes 130 B a vector of the 147 that the profile allows.

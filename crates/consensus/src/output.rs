@@ -122,6 +122,9 @@ pub struct Status {
     pub leader: Option<ServerId>,
     /// It has heard no leader for longer than an election takes.
     pub is_leaderless: bool,
+    /// This very member is a voter. One that is catching up may find an earlier member of its own
+    /// server among the voters in `replicas`.
+    pub votes: bool,
     pub applied: u64,
     pub checkpointed: u64,
     /// The size of the entries that a restart would apply again.

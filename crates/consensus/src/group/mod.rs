@@ -218,6 +218,7 @@ impl Group {
             term: raft.term,
             leader: (raft.leader_id != 0).then(|| MemberId::from_raft(raft.leader_id).server),
             is_leaderless: self.is_leaderless(),
+            votes: self.membership.is_voter(self.me),
             applied: self.applied(),
             checkpointed: self.checkpoint().index,
             bytes_since_checkpoint: self.bytes_since_checkpoint(),

@@ -185,7 +185,7 @@ impl Member {
         // These are asked only at first, so that trouble with the metadata's group later on does
         // not take every server out of a load balancer.
         let has_settled_in = || {
-            let votes = || self.voters(METADATA_GROUP).is_some_and(|voters| voters.contains(&me));
+            let votes = || self.groups.status(METADATA_GROUP).is_some_and(|status| status.votes);
             self.metadata.version >= self.gossip.rumoured_version()
                 && (!self.metadata.keepers.contains(&me) || votes())
         };

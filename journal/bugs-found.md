@@ -79,5 +79,9 @@ panic of the last row above: libFuzzer stops at any panic, even one that is caug
 | A count that was called current was up to a sixth short, just after a restart | A replica that was replaying its log spoke for the partition, because Raft had handed it the most entries. | Only a replica that holds a lease is current. |
 | A search for an id's old vector missed the new one, right beside it, once in 68,545 | The new vertex was already in place, and was missed as any may be by a query that is not exactly it. | The guarantee had claimed too much, and was corrected. |
 
+The test of real processes that loses every disk in turn found one that the audit had not. A keeper that was being rebuilt saw its former self
+among the metadata's voters, and said that it was ready. The next disk was then wiped a tenth of a second too soon, and the metadata had no majority for
+good. It now asks whether its own member votes (32439fd). A scripted scenario fails every time without that.
+
 By accident, an upgrade showed one more: a log in a changed format passed its checksums, failed to decode, and was erased
 as damaged, on every server at once. A server now refuses to start on such a log.

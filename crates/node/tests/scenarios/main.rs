@@ -319,3 +319,14 @@ fn two_histories_are_reported_and_kept_until_an_operator_revives_one() {
         }
     }
 }
+
+#[test]
+fn a_keeper_with_an_empty_disk_is_ready_only_once_the_next_can_be_spared() {
+    let mut cluster = Cluster::of(&["a", "b", "c"]);
+    for (wiped, peer) in [("b", "a"), ("c", "a"), ("a", "b"), ("b", "c")] {
+        cluster.kill(wiped);
+        cluster.start(wiped, Config { join: vec![peer.into()], ..config(wiped) }, Arc::default());
+        cluster.until_ready(wiped);
+    }
+    cluster.create();
+}

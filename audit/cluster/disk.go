@@ -208,8 +208,18 @@ func (d *Disk) Fill() error {
 	return nil
 }
 
-// Free undoes Fill.
-func (d *Disk) Free() error { return os.Remove(d.ballast()) }
+// Free undoes Fill, durably: a power cut soon afterwards must not bring the ballast back.
+func (d *Disk) Free() error {
+	if err := os.Remove(d.ballast()); err != nil {
+		return err
+	}
+	root, err := os.Open(d.root)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	return root.Sync()
+}
 
 // Fail shuts the file system down without flushing anything. What was not synced is lost, as in
 // a power cut, and every later write or sync is an error.

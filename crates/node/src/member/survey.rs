@@ -12,6 +12,10 @@ use crate::{Reply, RequestId};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
 
+/// Vectors that move between two answers are counted twice or not at all, so a survey that takes
+/// longer than this has no current count of a collection whose cells are changing.
+const BRIEF: Duration = Duration::from_millis(50);
+
 pub struct Surveys {
     round: u64,
     current: Option<Survey>,
@@ -23,7 +27,7 @@ pub struct Surveys {
 
 struct Survey {
     requests: Vec<RequestId>,
-    deadline: Moment,
+    began: Moment,
     awaited: BTreeSet<ServerId>,
     summaries: BTreeMap<ServerId, Summary>,
 }
@@ -74,7 +78,7 @@ impl Member {
         self.surveys.round = round;
         self.surveys.current = Some(Survey {
             requests: std::mem::take(&mut self.surveys.queued),
-            deadline: self.cx.now + ANSWER_TIMEOUT,
+            began: self.cx.now,
             awaited,
             summaries: BTreeMap::new(),
         });
@@ -82,10 +86,15 @@ impl Member {
 
     fn end_survey_if_over(&mut self) {
         let now = self.cx.now;
-        let is_over = |survey: &mut Survey| survey.awaited.is_empty() || now >= survey.deadline;
+        let is_over =
+            |survey: &mut Survey| survey.awaited.is_empty() || now >= survey.began + ANSWER_TIMEOUT;
         let Some(mut survey) = self.surveys.current.take_if(is_over) else { return };
         survey.summaries.insert(self.cx.me, self.summary());
-        let status = self.status(&survey.summaries);
+        let mut status = self.status(&survey.summaries);
+        for partition in status.partitions.iter_mut().filter(|_| now > survey.began + BRIEF) {
+            let open = self.collections.open.get(&partition.collection);
+            partition.count_is_current &= open.is_none_or(|open| open.layout.stage.is_settled());
+        }
         self.surveys.counts = status.partitions.iter().map(|p| (p.id, p.count)).collect();
         for request in survey.requests {
             self.cx.reply(request, Reply::Status(status.clone()));

@@ -77,6 +77,7 @@ panic of the last row above: libFuzzer stops at any panic, even one that is caug
 | Writes were refused seconds after files were damaged | Each was the first to read a bad block of a directory. | It waits the tick that the lead takes to move. |
 | A search could name a healthy partition as missing (found by reading) | A server that could do nothing about one partition was passed over for all. | It is passed over for that one. |
 | A count that was called current was up to a sixth short, just after a restart | A replica that was replaying its log spoke for the partition, because Raft had handed it the most entries. | Only a replica that holds a lease is current. |
+| A count that was called current was 9% short, while a server stuttered | Probably vectors that moved between one server's figures and another's, 0.8 s later. | A slow survey of a changing collection is not current. |
 | A search for an id's old vector missed the new one, right beside it, once in 68,545 | The new vertex was already in place, and was missed as any may be by a query that is not exactly it. | The guarantee had claimed too much, and was corrected. |
 
 The test of real processes that loses every disk in turn found one that the audit had not. A keeper that was being rebuilt saw its former self

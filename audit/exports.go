@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"log"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -11,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"trellis/audit/api"
 	"trellis/audit/history"
 	"trellis/audit/load"
 )
@@ -66,8 +64,6 @@ func (r *recording) readExports() {
 			continue
 		}
 		r.log.Add(history.Entry{Op: e.op})
-		if err := api.Call("DELETE", r.urls[0]+"/v1/collections/"+name, time.Minute, nil, nil); err != nil {
-			log.Print(err)
-		}
+		r.discard(name)
 	}
 }

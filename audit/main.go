@@ -45,6 +45,9 @@ type settings struct {
 	growth      float64
 	chases      float64
 	exportCount int
+	names       int
+	listings    float64
+	damaged     int
 	benchRows   string
 	benchRate   int
 	urls        string
@@ -71,6 +74,10 @@ func (s *settings) flags() *flag.FlagSet {
 	f.Float64Var(&s.growth, "grow", 0, "new ids a second, in a region that drifts, for the collection that is created empty")
 	f.Float64Var(&s.chases, "chase", 0, "overwrites a second with a nearby vector, each raced by searches for the old one")
 	f.IntVar(&s.exportCount, "exports", 0, "exports to make during the run")
+	f.IntVar(&s.names, "names", 0, "collections to keep creating, importing and dropping, while clients use them through every server")
+	f.Float64Var(&s.listings, "list", 0, "deletes a second that are each followed at once by a listing of the ids")
+	f.IntVar(&s.damaged, "damage-exports", 0, "damaged exports to import at the end, after whole ones and those of empty collections")
+	f.IntVar(&s.cluster.Zones, "zones", 0, "deal the servers into this many zones")
 	f.StringVar(&s.benchRows, "bench-rows", "", "also run the main job, on this many vectors, such as 200k")
 	f.IntVar(&s.benchRate, "bench-rate", 1000, "the main job's searches a second; for a scenario, the rated load")
 	f.StringVar(&s.urls, "urls", "", "remote: every server's URL, with commas between")

@@ -14,6 +14,7 @@ import (
 
 	"trellis/audit/api"
 	"trellis/audit/history"
+	"trellis/audit/lifecycle"
 	"trellis/audit/load"
 )
 
@@ -24,6 +25,7 @@ type recording struct {
 	log         *history.Log
 	loads       []*load.Load // of the imported collection, and of the one created empty
 	exports     []export
+	transients  *lifecycle.Clients
 	readOnlyKey string // of a secured local cluster
 }
 
@@ -35,7 +37,7 @@ func begin(s *settings, urls []string) (*recording, error) {
 
 	log.Printf("importing %d vectors", s.rows)
 	file := filepath.Join(s.dir, "rows.fbin")
-	if err := load.WriteRows(file, space, s.rows); err != nil {
+	if err := load.WriteRows(file, s.rows, history.Dim, func(row uint64) history.Vector { return space.Vector(history.Key(row)) }); err != nil {
 		return nil, err
 	}
 	defer os.Remove(file)
@@ -53,7 +55,7 @@ func begin(s *settings, urls []string) (*recording, error) {
 	}
 
 	var err error
-	if r.log, err = history.Create(s.historyFile(), history.Setup{Seed: s.seed, Servers: urls, Collections: collections}); err != nil {
+	if r.log, err = history.Begin(s.historyFile(), history.Setup{Seed: s.seed, Servers: urls, Collections: collections}); err != nil {
 		return nil, err
 	}
 	for _, c := range collections {
@@ -63,6 +65,7 @@ func begin(s *settings, urls []string) (*recording, error) {
 		}
 		r.loads = append(r.loads, l)
 	}
+	r.transients = &lifecycle.Clients{Log: r.log, Space: space, Servers: urls, Binary: s.binary, Dir: s.dir, Prefix: r.name(history.TransientRole)}
 	return r, nil
 }
 
@@ -80,6 +83,8 @@ func (r *recording) under(during func() error, others ...func(context.Context)) 
 	for _, work := range append(others, r.watchLayout, r.loads[1].KeepCounting,
 		func(ctx context.Context) { r.loads[0].Run(ctx, 0.8*r.rate) },
 		func(ctx context.Context) { r.loads[0].Chase(ctx, r.chases) },
+		func(ctx context.Context) { r.loads[0].DeleteAndList(ctx, r.listings) },
+		func(ctx context.Context) { r.transients.Run(ctx, r.names) },
 		func(ctx context.Context) { r.loads[1].Run(ctx, 0.2*r.rate) },
 		func(ctx context.Context) { r.loads[1].Grow(ctx, r.growth) },
 	) {
@@ -102,9 +107,16 @@ func (r *recording) watchLayout(ctx context.Context) {
 	var last history.Layout
 	for turn := 0; ctx.Err() == nil; turn++ {
 		if status, err := api.GetStatus(r.urls[turn%len(r.urls)]); err == nil {
-			layout := history.Layout{At: last.At, Replicas: map[int][]string{}}
+			layout := history.Layout{At: last.At, Replicas: map[int][]string{}, Zones: map[string]string{}}
+			for _, server := range status.Servers {
+				if server.Zone != "" {
+					layout.Zones[server.URL] = server.Zone
+				}
+			}
 			for _, p := range status.Partitions {
-				layout.Readers, layout.Moves = layout.Readers+len(p.Readers), layout.Moves+p.Moves
+				if !history.IsTransient(p.Collection) { // so that the sum of moves never falls
+					layout.Readers, layout.Moves = layout.Readers+len(p.Readers), layout.Moves+p.Moves
+				}
 				for _, id := range p.Replicas {
 					layout.Replicas[p.ID] = append(layout.Replicas[p.ID], status.URL(id))
 				}
@@ -115,7 +127,11 @@ func (r *recording) watchLayout(ctx context.Context) {
 			}
 			last = layout
 		}
-		time.Sleep(500 * time.Millisecond)
+		if len(last.Zones) > 0 { // one step of a move may be brief
+			time.Sleep(100 * time.Millisecond)
+		} else {
+			time.Sleep(500 * time.Millisecond)
+		}
 	}
 }
 
@@ -125,6 +141,7 @@ func (r *recording) finish() error {
 	if err := api.Await(2*time.Minute, func() error { return api.Healthy(r.urls) }); err != nil {
 		r.log.Mishap(8, "the cluster did not become whole: "+err.Error())
 	}
+	r.transients.Finish()
 	for _, l := range r.loads {
 		r.audit(l.Collection) // first, since it waits for writes that are still under way
 		if err := l.ReadBack(); err != nil {
@@ -135,6 +152,7 @@ func (r *recording) finish() error {
 		r.audit(r.name("bench"))
 	}
 	r.readExports()
+	r.restoreBackups()
 	return r.log.Close()
 }
 

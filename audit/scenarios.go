@@ -31,7 +31,9 @@ func scenario(_ context.Context, s *settings) error {
 	if s.benchRows == "" && (s.scenario == "zone-down" || s.scenario == "overload") {
 		return fmt.Errorf("%s needs -bench-rows, and the rated load as -bench-rate", s.scenario)
 	}
-	s.cluster.Zoned = s.scenario == "zone-down"
+	if s.scenario == "zone-down" {
+		s.cluster.Zones = 3
+	}
 	return onCluster(s, func(r *recording, in *faults.Injector) error {
 		r.under(func() error { return play(r, in) })
 		return nil

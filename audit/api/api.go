@@ -34,6 +34,18 @@ type StatusError struct {
 
 func (e *StatusError) Error() string { return fmt.Sprintf("%d %s", e.Status, e.Body) }
 
+// StatusOf returns the HTTP status with which a call ended, or zero if no usable reply came.
+func StatusOf(err error) int {
+	var reply *StatusError
+	switch {
+	case err == nil:
+		return http.StatusOK
+	case errors.As(err, &reply):
+		return reply.Status
+	}
+	return 0
+}
+
 // NeverSent reports whether a call failed before it had a connection.
 func NeverSent(err error) bool {
 	var op *net.OpError
@@ -98,18 +110,20 @@ type Status struct {
 
 // Server is one server of a Status.
 type Server struct {
-	ID  int
-	URL string
+	ID   int
+	URL  string
+	Zone string
 }
 
 // Partition is one partition of a Status.
 type Partition struct {
-	ID       int
-	Replicas []int
-	Serving  []int
-	Readers  []int
-	Leader   *int
-	Moves    int
+	ID         int
+	Collection string
+	Replicas   []int
+	Serving    []int
+	Readers    []int
+	Leader     *int
+	Moves      int
 }
 
 // GetStatus asks one server about the cluster.

@@ -67,11 +67,14 @@ var promises = []struct {
 	{8, "A partition without a majority refuses writes, and service resumes", checkRefusals},
 	{9, "Searches that need such a partition are marked partial", checkMarking},
 	{13, "No dangling link", checkGraph},
-	{history.ExportPromise, "An export has each id once, as it was meanwhile", checkExports},
+	{history.LifeCyclePromise, "Collections are linearizable too", checkLifeCycles},
+	{history.ExportPromise, "A backup is whole, or is refused", checkExports},
 	{history.CountPromise, "A count that is called current is so", checkCounts},
 	{history.AccessPromise, "A secured cluster denies what lacks the right", checkAccess},
 	{history.PlannedPromise, "Servers stop cleanly, and planned changes go unnoticed", checkPlanned},
 	{history.CodePromise, "An error has the right code", checkCodes},
+	{history.ListPromise, "A listing has the ids that live, and none that is deleted", checkListings},
+	{history.ZonePromise, "No move weakens the spread over zones", checkZones},
 }
 
 // Report is a verdict for each promise.

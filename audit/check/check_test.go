@@ -21,6 +21,18 @@ var honest = map[string]func(*story){
 		s.count()
 		times(50, func(int) { s.ask(0) })
 	},
+	"listings before and after an unknown delete happens": func(s *story) {
+		s.delete(1, Saved)
+		s.delete(2, Unknown)
+		s.list()
+		delete(s.live, 2)
+		s.list()
+	},
+	"damage that is refused, or hits nothing": func(s *story) {
+		s.Restores = []Restore{{Exists: true}, {Damage: "a bit", Error: "damaged"}, {Damage: "a bit", Exists: true}}
+	},
+	"a replica that is joined by its successor in the same zone": func(s *story) { s.layout("a1", "b1", "c1", "a2") },
+	"service without the metadata":                               func(s *story) { s.withoutMetadata(Saved, false) },
 	"an unknown upsert that never happens": func(s *story) {
 		s.seek(1, s.upsert(1, Unknown))
 	},
@@ -231,6 +243,38 @@ var doctored = []struct {
 		s.as(1, 1, func() { s.export() })
 	}},
 	{"an export with an id twice", ExportPromise, "rows", func(s *story) { s.export().Count++ }},
+	{"an empty collection that cannot be restored", ExportPromise, "could not be restored", func(s *story) {
+		s.Restores = []Restore{{Of: "an empty collection", Error: "it has no rows"}}
+	}},
+	{"a damaged export that restores wrongly", ExportPromise, "silently", func(s *story) {
+		s.Restores = []Restore{{Damage: "a flipped bit", Exists: true, Differs: "a vector is wrong"}}
+	}},
+	{"a refused export that leaves a collection", ExportPromise, "left a collection", func(s *story) {
+		s.Restores = []Restore{{Damage: "a flipped bit", Error: "damaged", Exists: true}}
+	}},
+
+	{"a 404 after a create", LifeCyclePromise, "404", func(s *story) {
+		s.Calls = []*Call{{Kind: Create, Tag: 1, Status: 200}, {Kind: Get, Sent: 1, Done: 2, Status: 404}}
+	}},
+	{"a cluster that never makes a collection", LifeCyclePromise, "shows nothing", func(s *story) {
+		s.Calls = []*Call{{Kind: Create, Tag: 1, Status: 503}}
+	}},
+	{"writes that stop with the metadata", 9, "a write saved: false", func(s *story) { s.withoutMetadata(Refused, false) }},
+	{"searches that stop with the metadata", 9, "a search full: false", func(s *story) { s.withoutMetadata(Saved, true) }},
+
+	{"a listing with a deleted id", ListPromise, "listed id 1,", func(s *story) {
+		s.delete(1, Saved)
+		s.as(1, 1, func() { s.list() })
+	}},
+	{"a listing without a live id", ListPromise, "left out id 0,", func(s *story) {
+		page := s.list().Page
+		page.IDs = page.IDs[1:]
+	}},
+
+	{"two replicas in one zone", ZonePromise, "in the zones [a b a]", func(s *story) { s.layout("a1", "b1", "a2") }},
+	{"a partition that goes down with a zone", ZonePromise, "[7] down", func(s *story) {
+		s.fault(Fault{ZoneLost: true, Down: []int{7}}, func() {})
+	}},
 
 	{"a current count that lacks a partition", CountPromise, "called 100 current", func(s *story) { s.count().Count /= 2 }},
 	{"a wrong count at rest", CountPromise, "read back", func(s *story) {

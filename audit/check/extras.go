@@ -36,6 +36,33 @@ func checkExports(r *run, v *Verdict) {
 		}
 	}
 	v.figure("exports that ended with a file: %s; of those, during a fault: %s", whole, inFault)
+	r.checkRestores(v)
+}
+
+// checkRestores holds that a whole file restores the collection exactly, and that a damaged one either
+// does so too, because the damage hit nothing that matters, or is refused and leaves no collection.
+func (r *run) checkRestores(v *Verdict) {
+	var restored, refused share
+	for _, restore := range r.Restores {
+		what := "the export of " + restore.Of
+		if restore.Damage == "" {
+			restored.add(restore.Error == "")
+		} else {
+			refused.add(restore.Error != "")
+			what += ", with " + restore.Damage + ","
+		}
+		switch {
+		case restore.Error != "" && restore.Damage == "":
+			v.breach("%s could not be restored: %s", what, restore.Error)
+		case restore.Error != "" && restore.Exists:
+			v.breach("%s was refused, but left a collection", what)
+		case restore.Error == "" && (!restore.Exists || restore.Differs != ""):
+			v.breach("%s was restored silently, but %s", what, restore.Differs)
+		}
+	}
+	if len(r.Restores) > 0 {
+		v.figure("whole files that were imported: %s; damaged files that were refused: %s", restored, refused)
+	}
 }
 
 // countAge is how old a count may be. The documents set no bound: this is well beyond an election.
@@ -125,6 +152,11 @@ func checkCodes(r *run, v *Verdict) {
 		switch status, _, _ := strings.Cut(op.Error, " "); status {
 		case "400", "401", "403", "404", "405", "409", "413", "500":
 			v.breach("%s: %s", op, op.Error)
+		}
+	}
+	for _, call := range r.Calls { // promise 14 judges their 400s, 404s and 409s
+		if call.Status == 500 {
+			v.breach("%s: %s", call, call.Error)
 		}
 	}
 	v.figure("%d requests ended in an error", failed)

@@ -117,6 +117,7 @@ type collection struct {
 	searches   []*search
 	exports    []*history.Op
 	counts     []*history.Op
+	listings   []*history.Op
 	partitions map[int]bool // those that its writes have named
 }
 
@@ -190,6 +191,8 @@ func (c *collection) add(space *history.Space, op *history.Op) {
 		c.searches = append(c.searches, &search{Op: op})
 	case history.Count:
 		c.counts = append(c.counts, op)
+	case history.List:
+		c.listings = append(c.listings, op)
 	case history.Export:
 		c.exports = append(c.exports, op)
 		return

@@ -127,6 +127,7 @@ func checkHits(r *run, v *Verdict) {
 // there or returns one. Once that partition has been without a majority for the grace period, the
 // search must be partial, and must name it unless it may have run out of time first.
 func checkMarking(r *run, v *Verdict) {
+	r.checkWithoutMetadata(v)
 	var needing, moving, farFull, allFull share
 	var rest mean
 	for _, s := range r.searches {

@@ -99,6 +99,32 @@ func (s *story) count() *history.Op {
 	return op
 }
 
+func (s *story) list() *history.Op {
+	op := s.step(history.List)
+	op.Page = &history.Page{Through: 1 << 63}
+	for id := range s.live {
+		op.Page.IDs = append(op.Page.IDs, id)
+	}
+	sort.Slice(op.Page.IDs, func(i, j int) bool { return op.Page.IDs[i] < op.Page.IDs[j] })
+	return op
+}
+
+// layout puts a partition on some of five servers, each named after one of four zones.
+func (s *story) layout(urls ...string) {
+	zones := map[string]string{"a1": "a", "a2": "a", "b1": "b", "c1": "c", "d1": "d"}
+	s.Layouts = append(s.Layouts, history.Layout{Replicas: map[int][]string{homePartition: urls}, Zones: zones})
+}
+
+// withoutMetadata has the one server that is left answer a write and a search, late in an outage.
+func (s *story) withoutMetadata(outcome history.Outcome, partial bool) {
+	s.Setup.Servers = make([]string, 3)
+	s.fault(history.Fault{Servers: []int{1, 2}, Severe: true, NoMetadata: true}, func() {
+		s.now += outageWindow
+		s.upsert(1, outcome)
+		s.ask(0).Query.Partial = partial
+	})
+}
+
 // search answers exactly, but for the nearest skip vectors.
 func (s *story) search(aim history.Aim, target uint64, key history.Key, skip int) *history.Op {
 	q := &history.Query{Aim: aim, Target: target, Vector: key, Deadline: history.DefaultDeadline}

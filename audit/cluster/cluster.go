@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"trellis/audit/api"
+	"trellis/audit/history"
 )
 
 const (
@@ -26,7 +27,7 @@ type Options struct {
 	FirstPort int
 	Memory    string
 	Threads   int
-	Zoned     bool // the servers are dealt into three zones
+	Zones     int  // the servers are dealt into this many zones, if any
 	Proxied   bool // servers reach each other through a Network that can be cut
 	OwnDisks  bool // each server gets its own file system, which needs root
 	TLS       bool
@@ -118,6 +119,9 @@ type Placement struct {
 	Partition int
 	Nodes     []*Node // the leader first
 	Readers   []*Node
+	Transient bool // its collection may be dropped at any time
+	Serving   []*Node
+	Leader    *Node
 }
 
 // Placements asks the first server where the partitions are.
@@ -134,14 +138,14 @@ func (c *Cluster) PlacementsVia(via *Node) (placements []Placement, err error) {
 		byURL[c.scheme()+node.advertise] = node
 	}
 	for _, p := range status.Partitions {
-		placement := Placement{Partition: p.ID}
+		placement := Placement{Partition: p.ID, Transient: history.IsTransient(p.Collection)}
 		for _, id := range p.Replicas {
 			node := byURL[status.URL(id)]
 			if node == nil {
 				return nil, fmt.Errorf("partition %d is on %s", p.ID, status.URL(id))
 			}
 			if p.Leader != nil && *p.Leader == id {
-				placement.Nodes = append([]*Node{node}, placement.Nodes...)
+				placement.Leader, placement.Nodes = node, append([]*Node{node}, placement.Nodes...)
 			} else {
 				placement.Nodes = append(placement.Nodes, node)
 			}
@@ -150,6 +154,9 @@ func (c *Cluster) PlacementsVia(via *Node) (placements []Placement, err error) {
 			if node := byURL[status.URL(id)]; node != nil {
 				placement.Readers = append(placement.Readers, node)
 			}
+		}
+		for _, id := range p.Serving {
+			placement.Serving = append(placement.Serving, byURL[status.URL(id)])
 		}
 		placements = append(placements, placement)
 	}

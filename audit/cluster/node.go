@@ -34,6 +34,9 @@ type process struct {
 // URL is where clients reach the server.
 func (n *Node) URL() string { return n.cluster.scheme() + n.listen }
 
+// Zone is the number of the server's zone, in a cluster that has zones.
+func (n *Node) Zone() int { return n.Index % n.cluster.Zones }
+
 // ID asks another server by what number the cluster now knows this one.
 func (n *Node) ID(via string) (int, error) {
 	status, err := api.GetStatus(via)
@@ -86,8 +89,8 @@ func (n *Node) arguments(founder bool) []string {
 	} else {
 		args = append(args, "--insecure")
 	}
-	if c.Zoned {
-		args = append(args, "--zone", fmt.Sprint("zone-", n.Index%3))
+	if c.Zones > 0 {
+		args = append(args, "--zone", fmt.Sprint("zone-", n.Zone()))
 	}
 	for _, other := range c.Nodes {
 		if other != n && !founder {
@@ -132,14 +135,22 @@ func (n *Node) Terminate() error {
 
 // Died returns an error if the server has exited without being stopped.
 func (n *Node) Died() error {
-	if p := n.process.Load(); p != nil && !n.Leaving {
+	if n.Leaving || !n.Exited() {
+		return nil
+	}
+	return fmt.Errorf("server %d ended by itself: %s", n.Index, n.process.Load().ProcessState)
+}
+
+// Exited reports whether the server has exited without being stopped, even if it was free to.
+func (n *Node) Exited() bool {
+	if p := n.process.Load(); p != nil {
 		select {
 		case <-p.exited:
-			return fmt.Errorf("server %d ended by itself: %s", n.Index, p.ProcessState)
+			return true
 		default:
 		}
 	}
-	return nil
+	return false
 }
 
 // owns reports whether the server has a file descriptor with the given target.

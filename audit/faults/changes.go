@@ -12,6 +12,7 @@ import (
 
 	"trellis/audit/api"
 	"trellis/audit/cluster"
+	"trellis/audit/history"
 )
 
 const (
@@ -20,6 +21,9 @@ const (
 
 	// Readers come only to servers that are near saturation, which a large host may never be.
 	readerPatience = time.Minute
+
+	// A removed server should stop "at once". This allows for a slow start on a busy host.
+	exitPatience = 30 * time.Second
 )
 
 // rollingRestart stops and starts each server in turn, as docs/operations.md says to.
@@ -70,8 +74,42 @@ func drainInStorm(s *strike) {
 	s.join(node, rage)
 }
 
+// restartDrained drains a server that is dead, and then starts it on its disk, which says nothing of
+// that. At first it is cut off with its clients. Once it can reach the others it must exit.
+func restartDrained(s *strike) {
+	node := s.anyServer()
+	s.kill(node)
+	s.during(func() {
+		s.drainFully(node, s.wait)
+		s.isolate(node)
+		s.try(node.Start())
+		s.wait()
+		s.Network.Heal()
+		for starts := 0; starts < 3 && s.err == nil; starts++ {
+			s.try(node.Start())
+			if err := api.Await(exitPatience, func() error {
+				if !node.Exited() {
+					return fmt.Errorf("server %d was drained, and still ran %v after it could have learned so", node.Index, exitPatience)
+				}
+				return nil
+			}); err != nil {
+				s.log.Mishap(history.PlannedPromise, err.Error())
+			}
+			node.Kill()
+		}
+		s.discard(node)
+		s.join(node, func() {})
+	})
+}
+
 // remove drains a server, calls meanwhile once that has begun, and empties the server's disk.
 func (s *strike) remove(node *cluster.Node, meanwhile func()) {
+	s.drainFully(node, meanwhile)
+	s.discard(node)
+}
+
+// drainFully drains a server, calls meanwhile once that has begun, and waits until it is removed.
+func (s *strike) drainFully(node *cluster.Node, meanwhile func()) {
 	via := s.others(node)[0].URL()
 	var id int
 	node.Leaving = true
@@ -89,6 +127,10 @@ func (s *strike) remove(node *cluster.Node, meanwhile func()) {
 		}
 		return err
 	}))
+}
+
+// discard ends a server that has been drained, and empties its disk.
+func (s *strike) discard(node *cluster.Node) {
 	node.Kill()
 	node.Leaving = false
 	if s.err == nil {
@@ -102,10 +144,8 @@ func (s *strike) join(node *cluster.Node, meanwhile func()) {
 		return
 	}
 	s.awaitPlacements(func(placements []cluster.Placement) error {
-		for _, p := range placements {
-			if count(p.Nodes, node) > 0 {
-				return nil
-			}
+		if replicasOn(node, placements) > 0 {
+			return nil
 		}
 		return fmt.Errorf("server %d has been given no replica", node.Index)
 	})
@@ -113,7 +153,7 @@ func (s *strike) join(node *cluster.Node, meanwhile func()) {
 	var last map[int]int
 	var since time.Time
 	s.awaitPlacements(func(placements []cluster.Placement) error {
-		if now := holders(placements); !reflect.DeepEqual(now, last) {
+		if now := holders(lasting(placements)); !reflect.DeepEqual(now, last) {
 			last, since = now, time.Now()
 		}
 		if time.Since(since) < movesLull {
@@ -121,6 +161,16 @@ func (s *strike) join(node *cluster.Node, meanwhile func()) {
 		}
 		return nil
 	})
+}
+
+// lasting leaves out the partitions of collections that come and go.
+func lasting(placements []cluster.Placement) (kept []cluster.Placement) {
+	for _, p := range placements {
+		if !p.Transient {
+			kept = append(kept, p)
+		}
+	}
+	return kept
 }
 
 // hotSpot crowds one region with searches and writes until it is given a reader. That reader is

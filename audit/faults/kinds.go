@@ -22,6 +22,12 @@ func ownDisks(o cluster.Options) bool    { return o.OwnDisks }
 func ownClocks(o cluster.Options) bool   { return o.Faketime != "" }
 func spareServer(o cluster.Options) bool { return o.Servers > 3 }
 func twoAreFew(o cluster.Options) bool   { return o.Servers > 4 }
+func threeAreFew(o cluster.Options) bool { return o.Servers > 6 }
+
+// spareZone reports whether three zones are left whichever server is drained.
+func spareZone(o cluster.Options) bool {
+	return o.Zones > 3 && o.Servers > 3 || o.Zones == 3 && o.Servers >= 6
+}
 
 // Kinds lists every fault.
 var Kinds = []Kind{
@@ -68,6 +74,9 @@ var Kinds = []Kind{
 	{"rollback", nothing, rollBack},
 	{"rollback-witness", spareServer, rolledBackWitness},
 	{"rollback-unwitnessed", twoAreFew, rolledBackUnwitnessed},
+	{"restart-drained", spareServer, restartDrained},
+	{"no-metadata", threeAreFew, noMetadata},
+	{"zone-loss-in-drain", spareZone, zoneLossInDrain},
 }
 
 // Select looks up names with commas between. "all" is every fault that the cluster allows, and
@@ -81,7 +90,7 @@ func Select(names string, options cluster.Options) (kinds []Kind, err error) {
 			}
 		}
 		if len(kinds) == before && name != "none" {
-			return nil, fmt.Errorf("the fault %q does not exist, or needs -own-disks, -faketime or more servers", name)
+			return nil, fmt.Errorf("the fault %q does not exist, or needs -own-disks, -faketime, -zones or more servers", name)
 		}
 	}
 	return kinds, nil

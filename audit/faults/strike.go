@@ -48,7 +48,8 @@ func (s *strike) anyServer() *cluster.Node {
 
 // anyPartition returns the servers of some partition, its leader first.
 func (s *strike) anyPartition() nodes {
-	return s.placements[s.random.Intn(len(s.placements))].Nodes
+	placements := lasting(s.placements)
+	return placements[s.random.Intn(len(placements))].Nodes
 }
 
 func (s *strike) others(group ...*cluster.Node) (rest nodes) {

@@ -14,6 +14,8 @@ import (
 type Entry struct {
 	Setup     *Setup     `json:",omitempty"`
 	Op        *Op        `json:",omitempty"`
+	Call      *Call      `json:",omitempty"`
+	Restore   *Restore   `json:",omitempty"`
 	Fault     *Fault     `json:",omitempty"`
 	Layout    *Layout    `json:",omitempty"`
 	Audit     *Audit     `json:",omitempty"`
@@ -30,8 +32,8 @@ type Log struct {
 	err   error
 }
 
-// Create starts the clock and a history at path.
-func Create(path string, setup Setup) (*Log, error) {
+// Begin starts the clock and a history at path.
+func Begin(path string, setup Setup) (*Log, error) {
 	file, err := os.Create(path)
 	if err != nil {
 		return nil, err
@@ -105,6 +107,10 @@ func (h *History) add(entry Entry) {
 		h.Setup = *entry.Setup
 	case entry.Op != nil:
 		h.Ops = append(h.Ops, entry.Op)
+	case entry.Call != nil:
+		h.Calls = append(h.Calls, entry.Call)
+	case entry.Restore != nil:
+		h.Restores = append(h.Restores, *entry.Restore)
 	case entry.Fault != nil:
 		h.Faults = append(h.Faults, *entry.Fault)
 	case entry.Layout != nil:

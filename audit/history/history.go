@@ -5,6 +5,7 @@ package history
 import (
 	"fmt"
 	"math"
+	"sort"
 	"time"
 )
 
@@ -18,6 +19,8 @@ const Never = Time(math.MaxInt64 / 2)
 type History struct {
 	Setup      Setup
 	Ops        []*Op
+	Calls      []*Call
+	Restores   []Restore
 	Faults     []Fault
 	Layouts    []Layout
 	Audits     []Audit
@@ -25,13 +28,20 @@ type History struct {
 	Intrusions []Intrusion
 }
 
-// Numbers for what the documents promise beyond the thirteen of docs/guarantees.md.
+// Two of the numbered promises of docs/guarantees.md.
 const (
-	ExportPromise = 14 + iota
-	CountPromise
+	LifeCyclePromise = 14
+	ExportPromise    = 16
+)
+
+// The audit's own numbers for what the other documents promise.
+const (
+	CountPromise = 21 + iota
 	AccessPromise
 	PlannedPromise
 	CodePromise
+	ListPromise
+	ZonePromise
 )
 
 // Setup says what the run began with.
@@ -58,6 +68,7 @@ const (
 	Search Kind = "search"
 	Export Kind = "export" // its items are every id, as the file had it
 	Count  Kind = "count"
+	List   Kind = "ids"
 )
 
 // Outcome is how one item of a write ended.
@@ -80,6 +91,7 @@ type Op struct {
 	ReadBack   bool   `json:",omitempty"` // part of the sweep that ends a run
 	Items      []Item `json:",omitempty"`
 	Query      *Query `json:",omitempty"`
+	Page       *Page  `json:",omitempty"`
 	Count      int    `json:",omitempty"` // a collection's count, or the rows of an export
 	Current    bool   `json:",omitempty"` // the count was called current
 }
@@ -95,6 +107,18 @@ type Item struct {
 	Reason    string  `json:",omitempty"`
 	Found     Print   `json:",omitempty"` // what a get returned; zero if the id was absent
 	Partition int     `json:",omitempty"` // NoPartition if the reply named none
+}
+
+// Page is all the ids that a listing had in the range from From to Through, inclusive.
+type Page struct {
+	From, Through uint64
+	IDs           []uint64 `json:",omitempty"`
+}
+
+// Has reports whether the page lists an id.
+func (p *Page) Has(id uint64) bool {
+	at := sort.Search(len(p.IDs), func(i int) bool { return p.IDs[i] >= id })
+	return at < len(p.IDs) && p.IDs[at] == id
 }
 
 // NoPartition stands for a partition that a reply did not name.
@@ -157,6 +181,10 @@ type Fault struct {
 	Lost    []int `json:",omitempty"` // partitions known to have had no majority
 	Severe  bool  `json:",omitempty"` // more than one server was affected
 	Planned bool  `json:",omitempty"` // it is no failure, and has no grace period
+
+	NoMetadata bool  `json:",omitempty"` // no collection could be created, so the metadata had no majority
+	ZoneLost   bool  `json:",omitempty"` // a whole zone was down in the middle of a drain
+	Down       []int `json:",omitempty"` // the partitions that stayed down while that zone was
 }
 
 func (f Fault) String() string {
@@ -166,9 +194,10 @@ func (f Fault) String() string {
 // Layout is where a server said that each partition's replicas were.
 type Layout struct {
 	At       Time
-	Replicas map[int][]string // the servers' URLs, by partition
-	Readers  int              `json:",omitempty"`
-	Moves    int              `json:",omitempty"` // vectors moved to new cells so far
+	Replicas map[int][]string  // the servers' URLs, by partition
+	Zones    map[string]string `json:",omitempty"` // by URL, of the servers that have one
+	Readers  int               `json:",omitempty"`
+	Moves    int               `json:",omitempty"` // vectors moved to new cells so far
 }
 
 // Audit is what `trellis check` said after the run.
@@ -179,6 +208,15 @@ type Audit struct {
 	Dangling    int    `json:"dangling"`
 	Unreachable int    `json:"unreachable"`
 	Diverged    int    `json:"diverged_replicas"`
+}
+
+// Restore is an import of an exported file, on a cluster that was whole.
+type Restore struct {
+	Of      string // what kind of collection was exported
+	Damage  string `json:",omitempty"` // what had been done to the file, if anything
+	Error   string `json:",omitempty"` // why the import failed
+	Exists  bool   // a collection was there afterwards
+	Differs string `json:",omitempty"` // how that collection was unlike the original
 }
 
 // Mishap is a failure seen outside any reply, such as a server that died unprovoked.

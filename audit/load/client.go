@@ -71,7 +71,8 @@ func (c *Client) Delete(ids []uint64) *history.Op {
 	return c.write(&history.Op{Kind: history.Delete, Items: itemsOf(ids)}, map[string]any{"ids": ids})
 }
 
-type writeResult struct {
+// WriteResult is one item of the reply to a write.
+type WriteResult struct {
 	ID        uint64
 	Outcome   history.Outcome
 	Partition *int
@@ -79,9 +80,9 @@ type writeResult struct {
 }
 
 func (c *Client) write(op *history.Op, request any) *history.Op {
-	var reply struct{ Results []writeResult }
+	var reply struct{ Results []WriteResult }
 	err := c.call(op, request, &reply)
-	if err == nil && !answers(reply.Results, op.Items) {
+	if err == nil && !Answers(reply.Results, op.Items) {
 		err = fmt.Errorf("%w: %+v", api.ErrMalformed, reply)
 	}
 	for i := range op.Items {
@@ -103,8 +104,8 @@ func (c *Client) write(op *history.Op, request any) *history.Op {
 	return c.record(op, err)
 }
 
-// answers reports whether there is one outcome for each item, in the order sent.
-func answers(results []writeResult, items []history.Item) bool {
+// Answers reports whether there is one outcome for each item, in the order sent.
+func Answers(results []WriteResult, items []history.Item) bool {
 	if len(results) != len(items) {
 		return false
 	}
@@ -122,21 +123,33 @@ func (c *Client) Get(ids []uint64) *history.Op { return c.record(c.get(ids)) }
 
 func (c *Client) get(ids []uint64) (*history.Op, error) {
 	op := &history.Op{Kind: history.Get, Items: itemsOf(ids)}
-	var reply struct{ Points []point }
+	var reply GetReply
 	err := c.call(op, map[string]any{"ids": ids}, &reply)
+	if err == nil {
+		op.Items, err = reply.Items(ids)
+	}
+	return op, err
+}
+
+// GetReply is the reply to a get.
+type GetReply struct{ Points []point }
+
+// Items returns what the reply shows for each id that was asked for.
+func (r *GetReply) Items(ids []uint64) ([]history.Item, error) {
+	items := itemsOf(ids)
 	unanswered := map[uint64]*history.Item{}
 	for i, id := range ids {
-		unanswered[id] = &op.Items[i]
+		unanswered[id] = &items[i]
 	}
-	for _, p := range reply.Points {
+	for _, p := range r.Points {
 		item := unanswered[p.ID]
 		if item == nil {
-			return op, fmt.Errorf("%w: id %d is repeated or was not asked for", api.ErrMalformed, p.ID)
+			return items, fmt.Errorf("%w: id %d is repeated or was not asked for", api.ErrMalformed, p.ID)
 		}
 		item.Found, item.Partition = history.PrintOf(p.Vector), p.Partition
 		delete(unanswered, p.ID)
 	}
-	return op, err
+	return items, nil
 }
 
 // Count asks some server for the collection's count. A call that fails is not recorded.

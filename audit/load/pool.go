@@ -103,6 +103,18 @@ func (p *pool) pick(n int) map[int]slot {
 	return picked
 }
 
+// pickRun copies n slots that are side by side. Imported rows that are still in their slots then have
+// consecutive ids.
+func (p *pool) pickRun(n int) map[int]slot {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	picked := map[int]slot{}
+	for at := rand.Intn(len(p.slots) - n); len(picked) < n; at++ {
+		picked[at] = p.slots[at]
+	}
+	return picked
+}
+
 // wrote notes the outcome of a write to the slot at a place.
 func (p *pool) wrote(at int, kind history.Kind, item history.Item) {
 	p.mu.Lock()

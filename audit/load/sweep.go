@@ -14,17 +14,17 @@ import (
 const sweepBatch = 500
 
 // WriteRows writes the .fbin file from which a collection is imported.
-func WriteRows(path string, space *history.Space, rows int) error {
+func WriteRows(path string, rows, dim int, vectorOf func(row uint64) history.Vector) error {
 	file, err := os.Create(path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
 	out := bufio.NewWriter(file) // keeps the first error for Flush
-	_ = binary.Write(out, binary.LittleEndian, []uint32{uint32(rows), history.Dim})
+	_ = binary.Write(out, binary.LittleEndian, []uint32{uint32(rows), uint32(dim)})
 	for row := 0; row < rows; row++ {
-		vector := space.Vector(history.Key(row))
-		_ = binary.Write(out, binary.LittleEndian, vector[:])
+		vector := vectorOf(uint64(row))
+		_ = binary.Write(out, binary.LittleEndian, vector[:dim])
 	}
 	return out.Flush()
 }

@@ -1,0 +1,152 @@
+package faults
+
+// The faults here take down a chosen group of servers: a zone, or the metadata's majority.
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"trellis/audit/api"
+	"trellis/audit/cluster"
+	"trellis/audit/history"
+)
+
+const (
+	// A status can still show a dead server as serving for a moment.
+	statusDelay = 3 * time.Second
+
+	// Elections take a second or two, so a partition that is down for this long is down for good.
+	electionPatience = 20 * time.Second
+
+	// How long creates must keep failing before the metadata counts as having no majority.
+	createPatience = 8 * time.Second
+
+	// How long the metadata is then left so, before a restart and again after it. It is meant to
+	// outlast any lease on the metadata.
+	metadataOutage = 15 * time.Second
+
+	metadataTries = 10 // sets of servers to kill in search of its majority
+)
+
+// zoneLossInDrain kills a whole zone while replicas move off a server, and notes every partition that
+// stays down. It strikes as soon as some zone has two replicas of a partition, or else at random.
+func zoneLossInDrain(s *strike) {
+	node := s.victims(s.Nodes...)[s.random.Intn(len(s.Nodes))]
+	s.remove(node, func() {
+		zone := s.crowdedZone(node)
+		var down nodes
+		for _, n := range s.Nodes {
+			if n.Zone() == zone {
+				down = append(down, n)
+			}
+		}
+		s.kill(down...)
+		s.record.ZoneLost = true
+		s.during(func() {
+			time.Sleep(statusDelay)
+			s.record.Down = s.partitionsDown(s.others(append(down, node)...)[0], down)
+		})
+		s.repair()
+	})
+	s.join(node, func() {})
+}
+
+// crowdedZone watches a drain until a zone has two of the three replicas of a partition, and returns
+// that zone. If none has by the time that some random part of the replicas have left, it returns any.
+func (s *strike) crowdedZone(leaving *cluster.Node) int {
+	zone := s.random.Intn(s.Zones)
+	enough := s.random.Intn(replicasOn(leaving, s.placements)*2/3 + 1)
+	s.try(api.Await(recoveryLimit, func() error {
+		placements, err := s.PlacementsVia(s.others(leaving)[0])
+		for _, p := range lasting(placements) {
+			for i, n := range p.Nodes {
+				if len(p.Nodes) == 3 && n.Zone() == p.Nodes[(i+1)%3].Zone() {
+					zone = n.Zone()
+					return nil
+				}
+			}
+		}
+		if err == nil && replicasOn(leaving, placements) > enough {
+			return fmt.Errorf("server %d is still being drained", leaving.Index)
+		}
+		return err
+	}))
+	return zone
+}
+
+func replicasOn(node *cluster.Node, placements []cluster.Placement) (n int) {
+	for _, p := range lasting(placements) {
+		n += count(p.Nodes, node)
+	}
+	return n
+}
+
+// partitionsDown returns the partitions that are never seen with a leader and two replicas serving,
+// without the dead servers. A transient collection may be in the middle of a drop, so it is left out.
+func (s *strike) partitionsDown(via *cluster.Node, dead nodes) (down []int) {
+	wasUp := map[int]bool{}
+	alive := s.others(dead...)
+	err := api.Await(electionPatience, func() error {
+		placements, err := s.PlacementsVia(via)
+		if err != nil {
+			return err
+		}
+		down = nil
+		for _, p := range lasting(placements) {
+			wasUp[p.Partition] = wasUp[p.Partition] || count(alive, p.Leader) == 1 && count(alive, p.Serving...) >= 2
+			if !wasUp[p.Partition] {
+				down = append(down, p.Partition)
+			}
+		}
+		if down != nil {
+			return errors.New("partitions are down")
+		}
+		return nil
+	})
+	if down == nil {
+		s.try(err)
+	}
+	return down
+}
+
+// noMetadata takes the metadata's majority away, and later restarts one of the servers that are left.
+// Nothing public says who votes on the metadata. So it kills the three oldest servers, and then other
+// sets of three, until no collection can be created.
+func noMetadata(s *strike) {
+	down := append(nodes{}, s.Nodes[:3]...)
+	for tries := 0; tries < metadataTries && s.err == nil; tries++ {
+		rest := s.others(down...)
+		s.kill(s.victims(down...)...)
+		if s.during(func() { s.record.NoMetadata = !s.canCreate(rest[0]) }); s.record.NoMetadata {
+			time.Sleep(metadataOutage)
+			s.record.Lifted = s.log.Now()
+			s.nextRecord()
+			s.victims(down...)
+			s.record.NoMetadata = true
+			restarted := rest[s.random.Intn(len(rest))]
+			s.kill(restarted)
+			s.try(restarted.Start())
+			s.during(func() { time.Sleep(metadataOutage) })
+			return
+		}
+		s.repair()
+		s.try(api.Await(recoveryLimit, func() error { return api.Healthy(s.URLs()) }))
+		s.nextRecord()
+		for i, index := range s.random.Perm(len(s.Nodes))[:len(down)] {
+			down[i] = s.Nodes[index]
+		}
+	}
+	s.record.Name += " (its voters were not found)"
+}
+
+// canCreate reports whether a collection can be created through a server.
+func (s *strike) canCreate(via *cluster.Node) bool {
+	url := fmt.Sprintf("%s/v1/collections/audit-%sprobe-%d", via.URL(), history.TransientRole, s.random.Int63())
+	err := api.Await(createPatience, func() error { return api.Call(http.MethodPut, url, createPatience, map[string]int{"dim": 1}, nil) })
+	if err == nil {
+		_ = api.Call(http.MethodDelete, url, createPatience, nil, nil) // one that is left behind does no harm
+	}
+	return err == nil
+}

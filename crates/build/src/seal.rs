@@ -7,6 +7,7 @@ use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use trellis_store::SegmentWriter;
+use trellis_types::format::Format;
 use trellis_types::{Address, CellId};
 use zerocopy::{FromBytes, Immutable, IntoBytes, LE, U32, Unaligned};
 
@@ -27,6 +28,10 @@ pub struct Sealed {
     pub sizes: Vec<u32>,
     /// One for each probe.
     pub truths: Vec<Truth>,
+}
+
+impl Format for Sealed {
+    const NAME: &'static str = "import seal reply";
 }
 
 impl Sealed {

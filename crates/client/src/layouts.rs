@@ -7,6 +7,7 @@ use arc_swap::ArcSwap;
 use trellis_api::{CollectionSettings, Error, proto};
 use trellis_graph::Router;
 use trellis_search::{Layout, Placement};
+use trellis_types::format;
 use trellis_types::{PartitionId, ServerId, Stage};
 use trellis_vector::Space;
 
@@ -100,7 +101,7 @@ fn decode(map: proto::CellMap) -> Result<Versioned, Error> {
     let settings = CollectionSettings::try_from(map.settings.unwrap_or_default())?;
     settings.validate()?;
     let schema = settings.schema();
-    let router = postcard::from_bytes::<Router>(&map.router).ok().filter(|r| r.dim() == schema.dim);
+    let router = format::decode::<Router>(&map.router).ok().filter(|r| r.dim() == schema.dim);
     let router =
         router.ok_or_else(|| Error::unavailable("the router is unreadable; upgrade the client"))?;
     let layout = Layout {

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use trellis_types::format::Format;
 
 use crate::{Command, Metadata, Outcome, Ticket};
 
@@ -16,6 +17,10 @@ const REMEMBERED_TICKETS: usize = 4096;
 pub struct Registry {
     metadata: Arc<Metadata>,
     recent: VecDeque<(Ticket, Outcome)>,
+}
+
+impl Format for Registry {
+    const NAME: &'static str = "metadata checkpoint";
 }
 
 impl Registry {

@@ -29,7 +29,7 @@ mod witness;
 
 pub use config::{Config, MAX_PROMPT_SERVERS, longest_beat_period};
 pub use groups::Groups;
-pub use log::{DamagedLog, Recovery};
+pub use log::{BadLog, Recovery};
 pub use output::{
     Checkpoint, Mark, NotTaken, Output, ReadId, Removal, ReplicaStatus, Snapshot, Status, Urgency,
 };

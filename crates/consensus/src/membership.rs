@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use raft::eraftpb::{ConfChange, ConfChangeType, ConfState};
 use serde::{Deserialize, Serialize};
 use trellis_types::ServerId;
+use trellis_types::format::Format;
 
 use crate::witness::Life;
 
@@ -57,6 +58,10 @@ enum Role {
 pub(crate) struct Membership {
     seats: BTreeMap<MemberId, Seat>,
     last_serial: u32,
+}
+
+impl Format for Membership {
+    const NAME: &'static str = "group membership";
 }
 
 /// A change of at most one voter, so that the majorities before and after it intersect.

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use trellis_types::format::Unreadable;
 use trellis_types::{Moment, ServerId};
 
 use crate::GroupId;
@@ -41,6 +42,9 @@ pub enum Output {
     /// Fetch and sync the snapshot's files, then call `install`. The group may be new to this
     /// server. Repeated every second while it is needed, so it may be ignored while busy.
     Fetch { from: ServerId, snapshot: Snapshot },
+    /// The replica cannot decode the change of membership at `index`, and has stopped as if by
+    /// [`Groups::halt`](crate::Groups::halt).
+    Halted { group: GroupId, index: u64, error: Unreadable },
     /// The replica is gone: drop its state.
     Removed { group: GroupId, why: Removal },
 }

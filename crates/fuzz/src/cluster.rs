@@ -9,6 +9,7 @@ use trellis_node::{Config, Input, Node, Reply, Request, RequestId, Standing, Wir
 use trellis_search::{Endpoint, Engine, Read, Ticket, View};
 use trellis_store::{MemoryDisk, PAGE_BYTES};
 use trellis_types::Moment;
+use trellis_types::format;
 
 pub const LOG_FILE_BYTES: usize = 16 * PAGE_BYTES;
 const TICK: Duration = Duration::from_millis(50);
@@ -95,7 +96,7 @@ impl<'a> Cluster<'a> {
             };
             if plane == Plane::Control {
                 inputs.push(Input::Message(bytes.into()));
-            } else if let (Some(engine), Ok(message)) = (engine, postcard::from_bytes(&bytes)) {
+            } else if let (Some(engine), Ok(message)) = (engine, format::decode(&bytes)) {
                 engine.handle_message(view, message, self.now);
             }
         }
@@ -152,7 +153,7 @@ impl Server {
         while let Some(output) = engine.poll_output() {
             match output {
                 Output::Send { to, message } => {
-                    let bytes = postcard::to_stdvec(&message).expect("a message is plain data");
+                    let bytes = format::encode(&message);
                     let peer =
                         self.standing.as_ref().and_then(|s| s.metadata.servers.get(&to.server));
                     let to = peer.and_then(|peer| peer.endpoint.parse().ok());

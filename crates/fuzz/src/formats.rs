@@ -4,17 +4,18 @@ use std::io::Write;
 
 use trellis::files::{self, Columns};
 use trellis_graph::Router;
+use trellis_types::format;
 use trellis_vector::Scoring;
 
 use crate::story::{SCHEMA, SHAPE, rows, vector};
 
 pub fn router_samples() -> Vec<Vec<u8>> {
     let routers = [Router::single(2), Router::train(SCHEMA.dim, &rows().1, SHAPE.cells)];
-    routers.iter().flat_map(postcard::to_stdvec).collect()
+    routers.iter().map(format::encode).collect()
 }
 
 pub fn router(bytes: &[u8]) {
-    let Ok(router) = postcard::from_bytes::<Router>(bytes) else { return };
+    let Ok(router) = format::decode::<Router>(bytes) else { return };
     let point = vec![1.0; router.dim()];
     router.centroid(router.home(&point));
     router.nearest(Scoring::Dot, &point, 16);

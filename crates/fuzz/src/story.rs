@@ -9,6 +9,7 @@ use trellis_cluster::{Command, Metadata, Settings};
 use trellis_node::{Reply, Request, Write};
 use trellis_replica::complete_first_checkpoint;
 use trellis_store::{Blobs, Disk, Manifest, MemoryDisk};
+use trellis_types::format;
 use trellis_types::{CollectionId, Datatype, Metric, Schema, ServerId, Tuning};
 
 use crate::cluster::Cluster;
@@ -108,7 +109,7 @@ fn import(cluster: &mut Cluster, disks: &[MemoryDisk]) {
     // The partitions get their ids from the layout, so a first build is only for its plan.
     let (ids, vectors) = rows();
     let plan = build_in_process(&options, &ids, &vectors).expect("valid rows").plan;
-    let router = postcard::to_stdvec(&plan.router).expect("a router is plain data");
+    let router = format::encode(&*plan.router);
     let blobs = Blobs::new(Arc::new(disks[0].clone()), Metadata::router_owner(COLLECTION));
     let router = blobs.write(&router).expect("a sound disk");
     let owners = plan.owners.clone();

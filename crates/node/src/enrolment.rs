@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trellis_cluster::{Metadata, REPLICAS};
-use trellis_consensus::{DamagedLog, Groups, Recovery};
+use trellis_consensus::{BadLog, Groups, Recovery};
 use trellis_store::{Blobs, Disk, Error, Log, read_small_file, write_small_file};
+use trellis_types::format::{self, Format};
 use trellis_types::{Moment, ServerId};
 
 use crate::{Config, wire};
@@ -19,7 +20,7 @@ const IDENTITY_FILE: &str = "identity";
 
 /// The version of all that a server keeps on disk. Raise it with any change to a file or to a log
 /// entry. It is kept in the name of a file, where damage to contents cannot alter it.
-const FORMAT: &str = "2";
+const FORMAT: &str = "3";
 const FORMAT_PREFIX: &str = "format-";
 
 #[derive(Debug, thiserror::Error)]
@@ -42,6 +43,10 @@ pub enum OpenError {
 pub struct Enrolment {
     pub server: ServerId,
     pub metadata: Arc<Metadata>,
+}
+
+impl Format for Enrolment {
+    const NAME: &'static str = "server record";
 }
 
 /// All that a member starts from.
@@ -72,11 +77,9 @@ impl Enrolment {
     fn load(disk: &Arc<dyn Disk>) -> Result<Option<Self>, Error> {
         for name in FILES {
             match read_small_file(disk, name) {
-                Ok(Some(bytes)) if let Some(enrolment) = wire::decode(&bytes) => {
-                    return Ok(Some(enrolment));
-                }
+                Ok(Some(bytes)) => return Ok(Some(format::decode(&bytes)?)),
                 Ok(None) => {}
-                Ok(Some(_)) | Err(Error::Damaged { .. }) => tracing::warn!("{name} is damaged"),
+                Err(Error::Damaged { .. }) => tracing::warn!("{name} is damaged"),
                 Err(error) => return Err(error),
             }
         }
@@ -145,13 +148,10 @@ fn open_log(
     seed: u64,
     now: Moment,
 ) -> Result<(Log, Groups), Error> {
-    let damaged = |reason: DamagedLog| match reason {
+    let damaged = |reason: BadLog| match reason {
         // Were this taken for damage, an upgrade of every server would erase every log.
-        DamagedLog::UNREADABLE => Error::Io {
-            file: "the log".into(),
-            reason: "another version of Trellis wrote it; start that version".into(),
-        },
-        _ => Error::Damaged { file: "the log".into(), reason: reason.to_string() },
+        BadLog::Unreadable(error) => Error::Unreadable(error),
+        BadLog::Damaged(reason) => Error::Damaged { file: "the log".into(), reason: reason.into() },
     };
     let directory = directory_identity(disk)?;
     let (log, replay) = Log::open(disk.clone(), config.log_file_bytes)?;
@@ -182,6 +182,6 @@ mod tests {
         let (mut log, _) = Log::open(disk.clone(), config.log_file_bytes).unwrap();
         log.append(&[[0xff; 32]]).unwrap();
         let opened = open_log(&config, &disk, ServerId(1), 0, Moment::ZERO);
-        assert!(matches!(opened, Err(Error::Io { .. })));
+        assert!(matches!(opened, Err(Error::Unreadable(_))));
     }
 }

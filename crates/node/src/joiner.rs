@@ -10,9 +10,10 @@ use std::time::Duration;
 
 use trellis_cluster::{ClusterId, Endpoint, Metadata};
 use trellis_types::Moment;
+use trellis_types::format::{self, Unreadable};
 
 use crate::enrolment::Enrolment;
-use crate::wire::{self, Envelope};
+use crate::wire::Envelope;
 use crate::{Config, Output};
 
 const KNOCK_EVERY: Duration = Duration::from_millis(50);
@@ -32,6 +33,8 @@ pub struct Joiner {
     complain_at: Moment,
     pass: Option<u64>,
     welcome: Option<Enrolment>,
+    /// The last message that could not be decoded. It may be the welcome that is waited for.
+    unreadable: Option<Unreadable>,
 }
 
 impl Joiner {
@@ -45,30 +48,36 @@ impl Joiner {
             complain_at: now + COMPLAIN_EVERY,
             pass: None,
             welcome: None,
+            unreadable: None,
             config,
         }
     }
 
     pub fn handle_message(&mut self, mut bytes: &[u8]) {
-        match wire::take(&mut bytes) {
-            Some(Envelope::Mail(header)) => {
+        match format::take(&mut bytes) {
+            Ok(Envelope::Mail(header)) => {
                 self.found_at = Moment::NEVER;
                 if !self.doors.contains(&header.endpoint) {
                     self.doors.insert(0, header.endpoint);
                     self.doors.truncate(MAX_DOORS + self.config.join.len());
                 }
             }
-            Some(Envelope::Welcome(metadata)) => {
+            Ok(Envelope::Welcome(metadata)) => {
                 let server = metadata.server_at(&self.config.server.endpoint);
                 self.welcome = server.map(|server| Enrolment { server, metadata });
             }
-            Some(Envelope::Pass(pass)) if self.pass.replace(pass).is_none() => {
+            Ok(Envelope::Pass(pass)) if self.pass.replace(pass).is_none() => {
                 self.knock_at = Moment::ZERO
             }
-            Some(Envelope::Knock { server, .. }) if self.config.join.contains(&server.endpoint) => {
+            Ok(Envelope::Knock { server, .. }) if self.config.join.contains(&server.endpoint) => {
                 self.knockers.insert(server.endpoint);
             }
-            Some(_) | None => {}
+            Ok(_) => {}
+            Err(error) => {
+                // A cluster of another build may be claiming this server, so it must found none.
+                self.found_at = Moment::NEVER;
+                self.unreadable = Some(error);
+            }
         }
     }
 
@@ -92,6 +101,9 @@ impl Joiner {
         }
         if now >= self.complain_at {
             self.complain_at = now + COMPLAIN_EVERY;
+            if let Some(error) = self.unreadable.take() {
+                tracing::error!("this server could not read a message: {error}");
+            }
             tracing::warn!(
                 asking = ?self.doors,
                 "no cluster has taken this server in yet; check --join, and that others can reach {}",

@@ -1,18 +1,18 @@
 //! What nodes send one another: an [`Envelope`], and after [`Envelope::Mail`] any number of
-//! [`Message`]s, each in postcard.
+//! [`Message`]s.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use trellis_cluster::readers::Usage;
 use trellis_cluster::{ClusterId, Command, Endpoint, Metadata, Outcome, Server, Ticket};
 use trellis_consensus::Packet;
 use trellis_replica::{Figures, Progress};
 use trellis_store::BlobId;
+use trellis_types::format::{self, Format};
 use trellis_types::{CollectionId, PartitionId, ServerId, Stage};
 
 use crate::{Channel, Output, Probe};
@@ -34,6 +34,10 @@ pub enum Envelope {
     Relay(ServerId, Channel),
     /// Mail follows, which did not come straight from its sender.
     Relayed,
+}
+
+impl Format for Envelope {
+    const NAME: &'static str = "peer envelope";
 }
 
 impl Envelope {
@@ -71,6 +75,10 @@ pub enum Message {
     Usage(Usage),
     Survey { round: u64 },
     Summary { round: u64, summary: Summary },
+}
+
+impl Format for Message {
+    const NAME: &'static str = "peer message";
 }
 
 #[derive(Serialize, Deserialize)]
@@ -166,6 +174,10 @@ pub struct Pulse {
     pub condition: Condition,
 }
 
+impl Format for Pulse {
+    const NAME: &'static str = "heartbeat payload";
+}
+
 /// The part of a [`Pulse`] that seldom changes.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Condition {
@@ -189,6 +201,8 @@ pub struct Summary {
     pub ready: bool,
     pub served: Vec<CollectionId>,
     pub replicas: Vec<ReplicaSummary>,
+    /// What it has been unable to decode, as warnings for an operator.
+    pub unreadable: Vec<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -203,17 +217,6 @@ pub struct ReplicaSummary {
     pub figures: Figures,
 }
 
-pub fn encode(value: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(value).expect("plain data can always be encoded").into()
-}
-
-pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
-    postcard::from_bytes(bytes).ok()
-}
-
-/// Decodes the value at the front of `bytes`, and moves past it.
-pub fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
-    let (value, rest) = postcard::take_from_bytes(bytes).ok()?;
-    *bytes = rest;
-    Some(value)
+pub fn encode(value: &impl Format) -> Bytes {
+    format::encode(value).into()
 }

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use trellis_graph::{DEFAULT_MAX_DEGREE, Graph};
-use trellis_store::{BlobId, Blobs, Error, Index, Manifest, Manner, Result};
+use trellis_store::{BlobId, Blobs, Index, Manifest, Manner, Result};
+use trellis_types::format::{self, Format, Unreadable};
 use trellis_types::{Address, Moment};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -17,7 +18,6 @@ use crate::state::{Directory, Ledger, Listing, State, Supplement, TableWriter, T
 /// The version of every record that an import writes. Later writes have higher ones.
 pub const IMPORTED_VERSION: u64 = 0;
 
-const FORMAT: u8 = 4;
 /// Only a checkpoint gives back the disk of deleted vectors, so one is taken when this share of the
 /// vertices have been inserted or deleted, even if the log has room.
 const CHANGED_SHARE: f64 = 0.05;
@@ -29,15 +29,17 @@ const INSTALL_PAUSE: Duration = Duration::from_millis(5);
 /// The second attachment.
 #[derive(Serialize, Deserialize)]
 struct Annex {
-    format: u8,
     ledger: Ledger,
     supplement: Supplement,
 }
 
+impl Format for Annex {
+    const NAME: &'static str = "checkpoint annex";
+}
+
 fn attach(blobs: &Blobs, directory: &Directory, ledger: Ledger) -> Result<Vec<BlobId>> {
     let (table, supplement) = directory.saved_form();
-    let annex = Annex { format: FORMAT, ledger, supplement };
-    let annex = postcard::to_stdvec(&annex).expect("an annex is plain data");
+    let annex = format::encode(&Annex { ledger, supplement });
     Ok(vec![table, blobs.write(&annex)?])
 }
 
@@ -71,14 +73,10 @@ impl Stored {
             let index = Index::new(schema, Graph::new(schema.dim, DEFAULT_MAX_DEGREE));
             return Ok(Self { index, directory: Directory::default(), ledger: Ledger::default() });
         };
-        let unknown =
-            || Error::Damaged { file: "a checkpoint".into(), reason: "unknown format".into() };
-        let [table, annex] = manifest.attachments.as_slice() else { return Err(unknown()) };
-        let Ok(Annex { format: FORMAT, ledger, supplement }) =
-            postcard::from_bytes(&blobs.read(annex)?)
-        else {
-            return Err(unknown());
+        let [table, annex] = manifest.attachments.as_slice() else {
+            return Err(Unreadable::new(Manifest::NAME, "it has unknown attachments").into());
         };
+        let Annex { ledger, supplement } = format::decode(&blobs.read(annex)?)?;
         let directory = Directory::open(blobs, table, supplement)?;
         Ok(Self { index: Index::load(blobs, schema, manifest)?, directory, ledger })
     }

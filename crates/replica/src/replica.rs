@@ -7,6 +7,7 @@ use std::sync::Arc;
 use trellis_consensus::Groups;
 use trellis_graph::DEFAULT_MAX_DEGREE;
 use trellis_store::{Located, Record, SharedIndex};
+use trellis_types::format::{self, Unreadable};
 use trellis_types::{Moment, PartitionId};
 
 use crate::check::{Answer, Finding, Question};
@@ -63,9 +64,9 @@ impl Replica {
         }
     }
 
-    pub fn apply(&mut self, cx: &mut Context, index: u64, entry: &[u8]) {
+    pub fn apply(&mut self, cx: &mut Context, index: u64, entry: &[u8]) -> Result<(), Unreadable> {
         self.note_turn(cx.now);
-        self.state.apply(index, entry);
+        self.state.apply(index, entry)?;
         let events = std::mem::take(&mut self.state.events);
         if let Some(leader) = &mut self.leader {
             leader.handle_applied(&self.state, &events);
@@ -76,6 +77,7 @@ impl Replica {
             }
         }
         self.hand_back(cx, ..=index);
+        Ok(())
     }
 
     /// Hands back the writes in doubt that were proposed at these indexes, which other entries have.
@@ -129,7 +131,7 @@ impl Replica {
             }
             _ if self.auditing => return,
             Question::Survey { with_census, .. } => Audit::Survey {
-                rest: postcard::to_stdvec(&(ledger, directory.summary())).expect("plain data"),
+                rest: [format::encode(ledger), format::encode(&directory.summary())].concat(),
                 listed: with_census.then_some(directory.summary().count),
             },
             Question::Tally { targets } => Audit::Tally { targets },

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use trellis_types::ServerId;
+use trellis_types::format::Format;
 
 use crate::admission::affordable_wait;
 use crate::baton::{Baton, Purpose};
@@ -30,6 +31,10 @@ pub struct Message {
     pub(crate) sender: ServerId,
     /// The searches that the sending thread had in hand.
     pub(crate) backlog: u32,
+}
+
+impl Format for Message {
+    const NAME: &'static str = "search message";
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

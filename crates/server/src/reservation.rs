@@ -11,6 +11,7 @@ use trellis_graph::Router;
 use trellis_node::{Error, Request, Standing};
 use trellis_replica::Layout;
 use trellis_store::{Blobs, Manifest};
+use trellis_types::format;
 use trellis_types::{CollectionId, PartitionId, Schema, ServerId, Tuning};
 
 use crate::{Handle, MemoryLoan};
@@ -118,7 +119,7 @@ impl Reservation {
     ) -> Result<Vec<PartitionId>, Error> {
         let collection = self.collection;
         let blobs = self.handle.blobs(Metadata::router_owner(collection));
-        let bytes = postcard::to_stdvec(router).expect("a router is plain data");
+        let bytes = format::encode(router);
         let written = tokio::task::spawn_blocking(move || blobs.write(&bytes))
             .await
             .expect("a panic aborts the server");

@@ -9,6 +9,7 @@ use trellis_graph::{Graph, Router, Vertex, build_cell, prune};
 use trellis_node::{Outcome, Reply, Request, Write};
 use trellis_replica::{IMPORTED_VERSION, complete_first_checkpoint};
 use trellis_store::{Blobs, Manifest, SegmentWriter, directory_share};
+use trellis_types::format;
 use trellis_types::{Address, CellId, CollectionId, PartitionId, ServerId};
 use trellis_vector::{Scoring, Space};
 
@@ -53,7 +54,7 @@ fn import(world: &mut World, settings: Settings) -> Result<CollectionId, Breach>
     let id_of =
         |&machine: &usize| -> ServerId { world.standing(machine).expect("a member").server };
     let placements = homes.iter().map(|machines| machines.iter().map(id_of).collect()).collect();
-    let router = postcard::to_stdvec(&router).expect("a router is plain data");
+    let router = format::encode(&router);
     let router = blobs(world, IMPORTER, Metadata::router_owner(collection)).write(&router);
     let router = router.expect("the disk is sound");
     change(

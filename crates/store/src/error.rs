@@ -2,6 +2,8 @@
 
 use std::io;
 
+use trellis_types::format::Unreadable;
+
 use crate::BlobId;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -21,6 +23,9 @@ pub enum Error {
     /// A blob is missing, unreadable or not what its name says. A peer's copy can replace it.
     #[error("blob {blob} is damaged: {reason}")]
     BadBlob { blob: BlobId, reason: String },
+    /// The checksums hold, so a peer's copy would be no better. Another build may have written it.
+    #[error(transparent)]
+    Unreadable(#[from] Unreadable),
     /// Any other failure. After a write or a sync, the file's contents are unknown.
     #[error("{file}: {reason}")]
     Io { file: String, reason: String },

@@ -1,5 +1,7 @@
-//! The words that every part of Trellis shares: identifiers, time and a collection's settings.
+//! The words that every part of Trellis shares: identifiers, time, a collection's settings, and
+//! the encoding of files and messages.
 
+pub mod format;
 mod ids;
 mod schema;
 mod stage;

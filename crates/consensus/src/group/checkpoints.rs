@@ -195,7 +195,7 @@ impl Group {
     /// Restarts Raft from a snapshot. A checkpoint is committed whoever sent it and however long
     /// ago, so terms do not come into it. Grants, given and held, carry over.
     pub fn install(&mut self, checkpoint: Checkpoint, effects: &mut Effects) -> bool {
-        if !self.needs(&checkpoint) {
+        if self.is_halted || !self.needs(&checkpoint) {
             return false;
         }
         self.leases.log_cut_after(checkpoint.index);

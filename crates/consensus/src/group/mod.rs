@@ -7,6 +7,7 @@ mod beats;
 mod caution;
 mod checkpoints;
 mod fork;
+mod halt;
 mod leader;
 mod ready;
 mod reconfigure;
@@ -78,6 +79,7 @@ pub(crate) struct Group {
     /// Members whose servers have begun new lives.
     wiped: BTreeSet<MemberId>,
     pub is_forked: bool,
+    pub is_halted: bool,
     expelled: bool,
     /// Something has happened since the last `advance`.
     pub stirred: bool,
@@ -134,6 +136,7 @@ impl Group {
             has_led: false,
             wiped: BTreeSet::new(),
             is_forked: false,
+            is_halted: false,
             expelled: false,
             stirred: true,
             node: start_raft(durable),
@@ -228,7 +231,7 @@ impl Group {
     }
 
     pub fn handle_note(&mut self, from: MemberId, note: Note, now: Moment, effects: &mut Effects) {
-        if self.asleep_until.is_some() || self.is_forked {
+        if self.asleep_until.is_some() || self.is_forked || self.is_halted {
             return;
         }
         self.stirred = true;
@@ -320,6 +323,9 @@ impl Group {
     /// to apply what its own log shows to be committed.
     pub fn advance(&mut self, admitted: bool, now: Moment, effects: &mut Effects) {
         self.stirred = false;
+        if self.is_halted {
+            return;
+        }
         let admitted = admitted && !self.is_forked;
         let awake = admitted && self.asleep_until.is_none();
         if awake {
@@ -329,6 +335,9 @@ impl Group {
         self.replicate();
         while self.node.has_ready() {
             self.process_ready(effects);
+            if self.is_halted {
+                return;
+            }
         }
         self.track_leadership(effects);
         self.lead(effects);

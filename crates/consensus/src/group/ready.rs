@@ -77,12 +77,18 @@ impl Group {
     }
 
     fn apply(&mut self, entry: eraftpb::Entry, effects: &mut Effects) {
+        if self.is_halted {
+            return;
+        }
         let index = entry.index;
         let Entry { is_membership, data, .. } = Entry::from_raft(entry);
         self.leases.set_applied(index);
         self.applied_bytes += entry_bytes(&data);
         if is_membership {
-            self.apply_membership(&data, effects);
+            if let Err(error) = self.apply_membership(&data, effects) {
+                self.halt(effects);
+                effects.emit(Output::Halted { group: self.id, index, error });
+            }
         } else if !data.is_empty() {
             effects.emit(Output::Apply { group: self.id, index, data });
         }

@@ -6,6 +6,7 @@
 
 use raft::StateRole;
 use trellis_types::ServerId;
+use trellis_types::format::{self, Format, Unreadable};
 
 use super::Group;
 use super::leader::Leadership;
@@ -101,7 +102,7 @@ impl Group {
 
     fn propose_change(&mut self, change: Change) {
         let next = self.membership.after(change);
-        let data = postcard::to_stdvec(&next).expect("a membership can be encoded").into();
+        let data = format::encode(&next).into();
         let entry = Entry { term: 0, is_membership: true, data };
         // If the group is busy, the next tick tries again.
         if let Ok(index) = self.propose_entry(entry, Urgency::Prompt) {
@@ -110,12 +111,17 @@ impl Group {
         }
     }
 
-    pub(super) fn apply_membership(&mut self, data: &[u8], effects: &mut Effects) {
-        // No sound leader proposes a change that fails here, and all replicas would skip it alike.
-        let next = postcard::from_bytes(data).ok().filter(Membership::is_valid);
-        if let Some(next) = next {
-            self.adopt_membership(next, effects);
+    pub(super) fn apply_membership(
+        &mut self,
+        data: &[u8],
+        effects: &mut Effects,
+    ) -> Result<(), Unreadable> {
+        let next: Membership = format::decode(data)?;
+        if !next.is_valid() {
+            return Err(Unreadable::new(Membership::NAME, "it breaks the rules of a membership"));
         }
+        self.adopt_membership(next, effects);
+        Ok(())
     }
 
     pub(super) fn adopt_membership(&mut self, next: Membership, effects: &mut Effects) {

@@ -11,7 +11,7 @@ use crate::GroupId;
 use crate::config::Config;
 use crate::effects::Effects;
 use crate::group::Group;
-use crate::log::{DamagedLog, Record, Recovery, Restart};
+use crate::log::{BadLog, Record, Recovery, Restart};
 use crate::membership::{Member, Membership};
 use crate::output::{
     Checkpoint, Mark, NotTaken, Output, ReadId, Removal, Snapshot, Status, Urgency,
@@ -59,7 +59,7 @@ enum Standing {
 impl Groups {
     /// Starts from what the log holds. Load the [`checkpoints`](Self::checkpoints) before the
     /// first poll, which begins to apply the entries after them.
-    pub fn new(config: Config, recovery: Recovery, now: Moment) -> Result<Self, DamagedLog> {
+    pub fn new(config: Config, recovery: Recovery, now: Moment) -> Result<Self, BadLog> {
         let Restart { life, directory, mut log, groups, retired, witness } =
             recovery.finish(config.log_bytes)?;
         let run = Run(config.seed);
@@ -161,6 +161,15 @@ impl Groups {
         self.roles_stale = true;
     }
 
+    /// Stops the local replica for the rest of this run, and keeps its log. The host must call this
+    /// before its next poll if it cannot decode an entry that it was told to apply.
+    pub fn halt(&mut self, group: GroupId) {
+        if let Some(group) = self.groups.get_mut(&group) {
+            group.halt(&mut self.effects);
+            self.roles_stale = true;
+        }
+    }
+
     /// Appends an entry, which must not be empty, and returns its index.
     pub fn propose(
         &mut self,
@@ -204,12 +213,12 @@ impl Groups {
     }
 
     /// Marks the place of a checkpoint. The host must capture its state at the same time, and
-    /// gets `None` if it has yet to poll some of the group's entries.
+    /// gets `None` if it has yet to poll some of the group's entries, or the replica has halted.
     pub fn mark(&self, group: GroupId) -> Option<Mark> {
         let unapplied =
             |output: &Output| matches!(output, Output::Apply { group: of, .. } if *of == group);
-        let replica =
-            self.groups.get(&group).filter(|_| !self.effects.outputs.iter().any(unapplied))?;
+        let replica = self.groups.get(&group).filter(|replica| !replica.is_halted);
+        let replica = replica.filter(|_| !self.effects.outputs.iter().any(unapplied))?;
         Some(replica.mark(self.effects.log.next_batch()))
     }
 

@@ -6,10 +6,11 @@
 mod recovery;
 mod writer;
 
-pub use recovery::{DamagedLog, Recovery};
+pub use recovery::{BadLog, Recovery};
 pub(crate) use recovery::{RecoveredGroup, Restart};
 use serde::{Deserialize, Serialize};
 use trellis_types::ServerId;
+use trellis_types::format::Format;
 pub(crate) use writer::LogWriter;
 
 use crate::GroupId;
@@ -26,6 +27,10 @@ struct Batch {
     /// One more than the number of the last batch that made a promise.
     position: u64,
     records: Vec<Record>,
+}
+
+impl Format for Batch {
+    const NAME: &'static str = "log batch";
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -74,4 +79,17 @@ pub(crate) struct HardState {
     pub term: u64,
     pub vote: u64,
     pub commit: u64,
+}
+
+/// A batch in which every change of membership has a byte too many.
+#[cfg(test)]
+pub(crate) fn garble_memberships(record: &[u8]) -> Vec<u8> {
+    let mut batch: Batch = trellis_types::format::decode(record).unwrap();
+    for record in &mut batch.records {
+        let Record::Entries { entries, .. } = record else { continue };
+        for entry in entries.iter_mut().filter(|entry| entry.is_membership) {
+            entry.data = [&entry.data[..], &[0]].concat().into();
+        }
+    }
+    trellis_types::format::encode(&batch)
 }

@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use trellis_types::format::{self, Unreadable};
+
 use super::{Batch, HardState, LogWriter, Record};
 use crate::GroupId;
 use crate::membership::MemberId;
@@ -9,14 +11,15 @@ use crate::output::Checkpoint;
 use crate::wire::{Entry, MAX_COUNTER};
 use crate::witness::{Life, Witness};
 
-/// The log cannot be trusted. The server must start again with an empty one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the log is damaged: {0}")]
-pub struct DamagedLog(&'static str);
-
-impl DamagedLog {
-    /// If the batch's checksum held, this is no damage: it is in another version's format.
-    pub const UNREADABLE: Self = Self("a batch is unreadable");
+/// Why a server cannot start from its log.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadLog {
+    /// The log cannot be trusted. The server must start again with an empty one.
+    #[error("the log is damaged: {0}")]
+    Damaged(&'static str),
+    /// Another build may have written the log, so it must be kept.
+    #[error(transparent)]
+    Unreadable(#[from] Unreadable),
 }
 
 /// The log, as read so far. The default is that of an empty disk.
@@ -63,13 +66,13 @@ pub(crate) struct Restart {
 
 impl Recovery {
     /// Takes in the log's next record, which must be durable, and returns its batch number.
-    pub fn replay(&mut self, record: &[u8]) -> Result<u64, DamagedLog> {
-        let batch: Batch = postcard::from_bytes(record).map_err(|_| DamagedLog::UNREADABLE)?;
+    pub fn replay(&mut self, record: &[u8]) -> Result<u64, BadLog> {
+        let batch: Batch = format::decode(record)?;
         if self.batch_bytes.is_empty() {
             self.first_batch = batch.number.min(MAX_COUNTER);
         }
         if batch.number != self.first_batch + self.batch_bytes.len() as u64 {
-            return Err(DamagedLog("a batch is missing"));
+            return Err(BadLog::Damaged("a batch is missing"));
         }
         self.batch_bytes.push(u32::try_from(record.len()).unwrap_or(u32::MAX));
         self.position = batch.position;
@@ -83,7 +86,7 @@ impl Recovery {
         Ok(batch.number)
     }
 
-    fn replay_record(&mut self, record: Record, batch: u64) -> Result<(), DamagedLog> {
+    fn replay_record(&mut self, record: Record, batch: u64) -> Result<(), BadLog> {
         match record {
             Record::Base { group, member, checkpoint } => {
                 let group = self.groups.entry(group).or_default();
@@ -97,11 +100,11 @@ impl Recovery {
                 let group = self.groups.entry(group).or_default();
                 let kept = first_index.saturating_sub(group.first_index) as usize;
                 if first_index >= MAX_COUNTER {
-                    return Err(DamagedLog("an index is absurd"));
+                    return Err(BadLog::Damaged("an index is absurd"));
                 } else if group.entries.is_empty() || kept == 0 {
                     group.first_index = first_index;
                 } else if kept > group.entries.len() {
-                    return Err(DamagedLog("entries are missing"));
+                    return Err(BadLog::Damaged("entries are missing"));
                 }
                 group.entries.truncate(kept);
                 group.entries.extend(entries.into_iter().map(|entry| (entry, batch)));
@@ -119,13 +122,14 @@ impl Recovery {
         Ok(())
     }
 
-    pub(crate) fn finish(self, log_bytes: u64) -> Result<Restart, DamagedLog> {
-        let groups = self.groups.into_iter().map(|(id, group)| Ok((id, group.finish()?)));
+    pub(crate) fn finish(self, log_bytes: u64) -> Result<Restart, BadLog> {
+        let groups =
+            self.groups.into_iter().map(|(id, group)| group.finish().map(|group| (id, group)));
         Ok(Restart {
             life: self.life,
             directory: self.directory,
             log: LogWriter::resume(self.first_batch, &self.batch_bytes, self.position, log_bytes),
-            groups: groups.collect::<Result<_, _>>()?,
+            groups: groups.collect::<Result<_, BadLog>>()?,
             retired: self.retired,
             witness: self.witness,
         })
@@ -133,15 +137,15 @@ impl Recovery {
 }
 
 impl Fragments {
-    fn finish(self) -> Result<RecoveredGroup, DamagedLog> {
+    fn finish(self) -> Result<RecoveredGroup, BadLog> {
         let Self { base, mut state, first_index, entries } = self;
-        let (member, checkpoint) = base.ok_or(DamagedLog("a group has no checkpoint"))?;
+        let (member, checkpoint) = base.ok_or(BadLog::Damaged("a group has no checkpoint"))?;
         if !checkpoint.is_valid() || member.serial == 0 || state.term >= MAX_COUNTER {
-            return Err(DamagedLog("a group's state is absurd"));
+            return Err(BadLog::Damaged("a group's state is absurd"));
         }
         let follows_checkpoint = entries.is_empty() || first_index == checkpoint.index + 1;
         if !follows_checkpoint || state.commit > checkpoint.index + entries.len() as u64 {
-            return Err(DamagedLog("entries are missing"));
+            return Err(BadLog::Damaged("entries are missing"));
         }
         state.commit = state.commit.max(checkpoint.index);
         Ok(RecoveredGroup { member, checkpoint, state, entries })

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use trellis_types::Moment;
+use trellis_types::format;
 
 use super::{Batch, Record};
 use crate::output::Output;
@@ -133,7 +134,7 @@ impl LogWriter {
         }
         let records = std::mem::take(&mut self.records);
         let batch = Batch { number, life, position: self.position, records };
-        let record = postcard::to_stdvec(&batch).expect("a batch can be encoded");
+        let record = format::encode(&batch);
         let bytes = record.len() as u64;
         if frees_before.is_none() {
             self.count_batch(bytes);

@@ -4,6 +4,7 @@ mod cluster;
 mod disks;
 mod failover;
 mod garbage;
+mod halting;
 mod host;
 mod lease_model;
 mod membership;

@@ -10,6 +10,7 @@
 mod train;
 
 use serde::{Deserialize, Serialize, Serializer};
+use trellis_types::format::Format;
 use trellis_types::{CellId, MAX_DIM};
 use trellis_vector::{Scorer, Scoring, Table, code_bytes, encode, prefetch};
 
@@ -25,6 +26,10 @@ pub struct Router {
     centroids: Centroids,
     groups: Vec<Group>,
     group_centroids: Table,
+}
+
+impl Format for Router {
+    const NAME: &'static str = "router";
 }
 
 /// What a router is made from, and all of it that is saved or sent.

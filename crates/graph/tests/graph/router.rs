@@ -4,6 +4,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use trellis_graph::Router;
 use trellis_types::CellId;
+use trellis_types::format::{self, FormatVersion};
 use trellis_vector::Scoring;
 
 use crate::near;
@@ -30,7 +31,7 @@ fn a_large_router_is_accurate_even_and_the_same_after_a_round_trip() {
     let points = clustered(150 * CELLS);
     let (sample, others) = points.split_at(50 * CELLS);
     let router = Router::train(DIM, &sample.concat(), CELLS);
-    let copy: Router = postcard::from_bytes(&postcard::to_stdvec(&router).unwrap()).unwrap();
+    let copy: Router = format::decode(&format::encode(&router)).unwrap();
 
     let mut sizes = vec![0; CELLS];
     others.iter().for_each(|point| sizes[router.home(point).0 as usize] += 1);
@@ -69,8 +70,10 @@ fn the_router_of_an_empty_collection_has_one_cell_for_everything() {
 #[test]
 fn a_malformed_router_is_refused() {
     let decode = |dim: usize, cells: &[f32], groups: &[f32], group_of_cell: &[u32]| {
-        let bytes = postcard::to_stdvec(&(dim, cells, groups, group_of_cell)).unwrap();
-        postcard::from_bytes::<Router>(&bytes)
+        let bytes =
+            postcard::to_stdvec(&(FormatVersion::OLDEST, dim, cells, groups, group_of_cell))
+                .unwrap();
+        format::decode::<Router>(&bytes)
     };
     assert!(decode(1, &[0.0], &[0.0], &[0]).is_ok());
     assert!(decode(0, &[], &[], &[0]).is_err());

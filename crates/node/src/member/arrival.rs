@@ -7,6 +7,7 @@ use bytes::Bytes;
 use trellis_cluster::{Origin, REPLICAS};
 use trellis_consensus::Snapshot;
 use trellis_replica::Stored;
+use trellis_store::Error;
 use trellis_types::{PartitionId, ServerId};
 
 use super::Member;
@@ -80,6 +81,9 @@ impl Member {
 
     fn handle_fetched(&mut self, id: PartitionId, arrival: Arrival, fetched: Result<(), Failure>) {
         if let Err(failure) = fetched {
+            if let Failure::Disk(error @ Error::Unreadable(_)) = &failure {
+                self.handle_damage(id, error);
+            }
             return self.try_again_later(id, &failure);
         }
         self.read_checkpoint(id, arrival.checkpoint().1, move |member, stored| match stored {

@@ -10,7 +10,7 @@ use trellis_consensus::Urgency;
 use trellis_store::Manifest;
 use trellis_types::{Moment, PartitionId, ServerId};
 
-use super::Member;
+use super::{Member, keeper};
 use crate::wire::{self, Message, MetadataMessage};
 use crate::{Error, Reply, RequestId};
 
@@ -169,7 +169,7 @@ impl Member {
             MetadataMessage::Copy(metadata) => self.offer_metadata(metadata),
             MetadataMessage::Propose(ticket, command) => {
                 // If it is not taken, the proposer sends it again to whoever leads by then.
-                let entry = wire::encode(&(ticket, command));
+                let entry = wire::encode(&keeper::Entry { ticket, command });
                 let _ = self.groups.propose(METADATA_GROUP, entry, Urgency::Prompt);
             }
             MetadataMessage::Decided { ticket, outcome, version } => {

@@ -8,13 +8,14 @@ use trellis_cluster::Metadata;
 use trellis_graph::Router;
 use trellis_replica::Layout;
 use trellis_search::Former;
-use trellis_store::BlobId;
+use trellis_store::{BlobId, Error};
+use trellis_types::format;
 use trellis_types::{CollectionId, Phase, ServerId};
 use trellis_vector::Space;
 
 use super::Member;
 use super::transfer::Purpose;
-use crate::{Lane, wire};
+use crate::Lane;
 
 #[derive(Default)]
 pub struct Collections {
@@ -106,14 +107,17 @@ impl Member {
 
     fn read_router(&mut self, id: CollectionId, blob: BlobId) {
         let blobs = self.cx.blobs(Metadata::router_owner(id));
-        let read = move || wire::decode::<Router>(&blobs.read(&blob).ok()?);
+        let read = move || Ok(format::decode(&blobs.read(&blob)?)?);
         let then = move |member: &mut Self, router| member.handle_router(id, blob, router);
         self.cx.spawn(Lane::Transfer, read, then);
     }
 
-    fn handle_router(&mut self, id: CollectionId, blob: BlobId, router: Option<Router>) {
+    fn handle_router(&mut self, id: CollectionId, blob: BlobId, read: Result<Router, Error>) {
         self.collections.busy.remove(&id);
-        let Some(router) = router else {
+        if let Err(Error::Unreadable(error)) = &read {
+            self.report_unreadable(format_args!("the router of collection {id}"), error);
+        }
+        let Ok(router) = read else {
             tracing::warn!(collection = %id, "cannot get the router yet");
             self.collections.failed.insert(id);
             self.collections.suspect.insert(id);

@@ -1,9 +1,10 @@
 //! Which part of a member each client's request, and each message from a peer, is passed to.
 
 use trellis_types::ServerId;
+use trellis_types::format;
 
 use super::Member;
-use crate::wire::{self, Envelope, Header, Message};
+use crate::wire::{Envelope, Header, Message};
 use crate::{Error, Reply, Request, RequestId};
 
 impl Member {
@@ -44,17 +45,18 @@ impl Member {
     }
 
     pub(super) fn handle_envelope(&mut self, mut bytes: &[u8]) {
-        match wire::take(&mut bytes) {
-            Some(Envelope::Knock { server, pass }) => self.handle_knock(server, pass),
-            Some(Envelope::Welcome(metadata)) => self.handle_welcome(&metadata),
-            Some(Envelope::Mail(header)) => self.handle_mail(&header, bytes, true),
-            Some(Envelope::Relay(to, channel)) => self.cx.post.relay(to, channel, bytes),
-            Some(Envelope::Relayed) => {
-                if let Some(Envelope::Mail(header)) = wire::take(&mut bytes) {
-                    self.handle_mail(&header, bytes, false);
-                }
-            }
-            Some(Envelope::Pass(_)) | None => {}
+        match format::take(&mut bytes) {
+            Ok(Envelope::Knock { server, pass }) => self.handle_knock(server, pass),
+            Ok(Envelope::Welcome(metadata)) => self.handle_welcome(&metadata),
+            Ok(Envelope::Mail(header)) => self.handle_mail(&header, bytes, true),
+            Ok(Envelope::Relay(to, channel)) => self.cx.post.relay(to, channel, bytes),
+            Ok(Envelope::Relayed) => match format::take(&mut bytes) {
+                Ok(Envelope::Mail(header)) => self.handle_mail(&header, bytes, false),
+                Ok(_) => {}
+                Err(error) => self.report_unreadable("a relayed message", &error),
+            },
+            Ok(Envelope::Pass(_)) => {}
+            Err(error) => self.report_unreadable("a message", &error),
         }
     }
 
@@ -66,8 +68,14 @@ impl Member {
             let is_new = self.cx.post.receive(header);
             self.cx.post.detours.hear(header.from, &header.unheard, is_direct, self.cx.now);
             self.hear_of_version(header.from, header.metadata_version);
-            while let Some(message) = wire::take(&mut messages) {
-                self.handle_message(header.from, message, is_new);
+            while !messages.is_empty() {
+                match format::take(&mut messages) {
+                    Ok(message) => self.handle_message(header.from, message, is_new),
+                    Err(error) => {
+                        let what = format_args!("a message from server {}", header.from);
+                        return self.report_unreadable(what, &error);
+                    }
+                }
             }
         }
     }

@@ -4,11 +4,24 @@
 
 use std::sync::Arc;
 
-use trellis_cluster::{METADATA_GROUP, Registry};
+use serde::{Deserialize, Serialize};
+use trellis_cluster::{Command, METADATA_GROUP, Registry, Ticket};
 use trellis_consensus::Output as Event;
+use trellis_types::format::{self, Format, Unreadable};
 
 use super::Member;
 use crate::wire::{self, MetadataMessage};
+
+/// An entry of the metadata's log.
+#[derive(Serialize, Deserialize)]
+pub struct Entry {
+    pub ticket: Ticket,
+    pub command: Command,
+}
+
+impl Format for Entry {
+    const NAME: &'static str = "metadata command";
+}
 
 #[derive(Default)]
 pub struct Keeper {
@@ -25,25 +38,30 @@ impl Member {
             self.groups.create(METADATA_GROUP, &[(self.cx.me, self.groups.life())], manifest);
         }
         let checkpoint = self.groups.checkpoints().find(|&(group, _)| group == METADATA_GROUP);
-        match checkpoint.map(|(_, checkpoint)| wire::decode(&checkpoint.manifest)) {
-            Some(Some(registry)) => self.set_registry(registry),
-            Some(None) => self.groups.retire(METADATA_GROUP),
+        match checkpoint.map(|(_, checkpoint)| format::decode(&checkpoint.manifest)) {
+            Some(Ok(registry)) => self.set_registry(registry),
+            Some(Err(error)) => self.halt_replica(METADATA_GROUP, "its checkpoint", &error),
             None => {}
         }
     }
 
     pub(super) fn handle_registry_event(&mut self, event: Event) {
         match event {
-            Event::Apply { data, .. } => self.apply_change(&data),
-            Event::CheckpointWanted { .. } => self.keeper.is_checkpoint_wanted = true,
-            Event::Fetch { snapshot, .. } => {
-                if let Some(registry) = wire::decode(&snapshot.checkpoint.manifest)
-                    && self.groups.install(snapshot)
-                {
-                    self.set_registry(registry);
+            Event::Apply { index, data, .. } => {
+                if let Err(error) = self.apply_change(&data) {
+                    self.halt_at_entry(METADATA_GROUP, index, &error);
                 }
             }
-            Event::Removed { .. } => self.keeper.registry = None,
+            Event::CheckpointWanted { .. } => self.keeper.is_checkpoint_wanted = true,
+            Event::Fetch { snapshot, .. } => match format::decode(&snapshot.checkpoint.manifest) {
+                Ok(registry) if self.groups.install(snapshot) => self.set_registry(registry),
+                Ok(_) => {}
+                Err(error) => self.halt_replica(METADATA_GROUP, "a snapshot", &error),
+            },
+            Event::Removed { .. } => {
+                self.keeper.registry = None;
+                self.forget_halt(METADATA_GROUP);
+            }
             _ => {}
         }
     }
@@ -63,12 +81,9 @@ impl Member {
         self.keeper.registry = Some(registry);
     }
 
-    fn apply_change(&mut self, entry: &[u8]) {
-        let (Some(registry), Some((ticket, command))) =
-            (&mut self.keeper.registry, wire::decode(entry))
-        else {
-            return;
-        };
+    fn apply_change(&mut self, entry: &[u8]) -> Result<(), Unreadable> {
+        let Entry { ticket, command } = format::decode(entry)?;
+        let Some(registry) = &mut self.keeper.registry else { return Ok(()) };
         let outcome = registry.apply(ticket, command);
         let metadata = registry.metadata().clone();
         let decided = MetadataMessage::Decided { ticket, outcome, version: metadata.version };
@@ -76,5 +91,6 @@ impl Member {
         if self.groups.leader(METADATA_GROUP) == Some(self.cx.me) {
             self.tell(ticket.server, decided);
         }
+        Ok(())
     }
 }

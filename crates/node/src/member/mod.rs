@@ -10,7 +10,7 @@
 //! | coming and going | `admission`, `departure` |
 //! | the metadata | `changes`, `keeper`, `gossip`, `collections` |
 //! | a replica's life | `replicas`, `arrival`, `transfer`, `leadership` |
-//! | the disk | `log_writer`, `upkeep`, `scrub`, `repair` |
+//! | the disk | `log_writer`, `upkeep`, `scrub`, `repair`, `unreadable` |
 //! | what the metadata's leader decides | `balance`, `heat`, `growth` |
 //! | what others see | `publish`, `survey`, `status` |
 
@@ -38,6 +38,7 @@ mod scrub;
 mod status;
 mod survey;
 mod transfer;
+mod unreadable;
 mod upkeep;
 
 use std::sync::Arc;
@@ -64,6 +65,7 @@ use self::roster::Roster;
 use self::scrub::Scrub;
 use self::survey::Surveys;
 use self::transfer::Transfers;
+use self::unreadable::Unreadables;
 use self::upkeep::Upkeep;
 use crate::enrolment::{Enrolment, Recovered};
 use crate::job::Sequel;
@@ -98,6 +100,7 @@ pub struct Member {
     transfers: Transfers,
     upkeep: Upkeep,
     scrub: Scrub,
+    unreadables: Unreadables,
     surveys: Surveys,
     grower: Grower,
     heat: Heat,
@@ -143,6 +146,7 @@ impl Member {
             transfers: Transfers::default(),
             upkeep: Upkeep::default(),
             scrub: Scrub::default(),
+            unreadables: Unreadables::default(),
             surveys: Surveys::new(seed),
             grower: Grower::default(),
             heat: Heat::default(),
@@ -260,6 +264,7 @@ impl Member {
                 Event::Send { to, packet } => self.cx.send(to, Message::Consensus(packet)),
                 Event::Write { batch, record } => self.log.push(batch, record),
                 Event::Obsolete { before_batch } => self.log.release_before(before_batch),
+                Event::Halted { group, index, error } => self.halt_at_entry(group, index, &error),
                 Event::Apply { group, .. }
                 | Event::Leading { group, .. }
                 | Event::Deposed { group }
@@ -315,7 +320,10 @@ impl Member {
         };
         self.groups.set_disk_full(self.pulse.condition.disk_full);
         self.groups.set_payload(wire::encode(&self.pulse));
-        self.roster.refresh(&self.cx, &self.metadata, &self.groups, &self.pulse);
+        let unreadable = self.roster.refresh(&self.cx, &self.metadata, &self.groups, &self.pulse);
+        if let Some((server, error)) = unreadable {
+            self.report_unreadable(format_args!("a heartbeat from server {server}"), &error);
+        }
         if self.roster.version() != self.seen_versions.1 {
             // A newcomer first looks for routers before it has heard from any server that has them.
             self.collections.retry_failures();

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use trellis_cluster::{Endpoint, Metadata};
+use trellis_types::format;
 use trellis_types::{Moment, ServerId};
 
 use super::detours::Detours;
@@ -66,7 +67,7 @@ impl Post {
 
     pub fn send(&mut self, to: ServerId, channel: Channel, message: &Message) {
         let envelope = self.envelope(to, channel);
-        append(envelope, message);
+        format::append(message, envelope);
         if envelope.len() >= ENVELOPE_BYTES {
             let envelope = self.open.remove(&(to, channel)).unwrap_or_default();
             self.close(to, channel, envelope);
@@ -141,7 +142,7 @@ impl Post {
             unheard: self.detours.unheard().to_vec(),
         };
         let mut envelope = Vec::with_capacity(1024);
-        append(&mut envelope, &Envelope::Mail(header));
+        format::append(&Envelope::Mail(header), &mut envelope);
         envelope
     }
 
@@ -160,10 +161,6 @@ impl Post {
             self.closed.push(Output::Send { to, channel, message: envelope.into() });
         }
     }
-}
-
-fn append(envelope: &mut Vec<u8>, value: &impl serde::Serialize) {
-    postcard::to_io(value, envelope).expect("plain data can always be encoded");
 }
 
 /// The sequence numbers that have been seen. Any that is too old to tell counts as seen.
@@ -206,7 +203,7 @@ mod tests {
         from.greet(ServerId(to));
         from.flush(&mut outputs);
         let [Output::Send { message, .. }] = &outputs[..] else { panic!("not one envelope") };
-        let Some(Envelope::Mail(header)) = wire::decode(message) else { panic!("not mail") };
+        let Ok(Envelope::Mail(header)) = format::decode(message) else { panic!("not mail") };
         header
     }
 

@@ -57,6 +57,7 @@ impl Member {
         match error {
             Error::BadBlob { blob, .. } => self.handle_bad_blob(blob),
             Error::Damaged { .. } => self.note_damage(id, error),
+            Error::Unreadable(error) => self.halt_replica(id, "a checkpoint", error),
             Error::Full | Error::Locked(_) | Error::Missing(_) | Error::Io { .. } => {}
         }
     }
@@ -70,6 +71,9 @@ impl Member {
     }
 
     fn note_damage(&mut self, id: PartitionId, what: &dyn std::fmt::Display) {
+        if self.is_halted(id) {
+            return;
+        }
         if let Some(replica) = self.replicas.all.get_mut(&id).filter(|r| !r.damage.is_known()) {
             tracing::error!(partition = %id, "the replica is damaged: {what}");
             replica.damage.is_known = true;

@@ -74,6 +74,8 @@ pub enum Presence {
     OnDisk,
     Replaying,
     Current,
+    /// It met something that it cannot decode, and stays out of memory until the server restarts.
+    Halted,
 }
 
 impl Replicas {
@@ -137,8 +139,8 @@ impl Member {
         let now = self.cx.now;
         match event {
             Event::Apply { index, data, .. } => {
-                if is_current {
-                    self.partitions.apply(id, index, &data, now);
+                if is_current && let Err(error) = self.partitions.apply(id, index, &data, now) {
+                    return self.halt_at_entry(id, index, &error);
                 }
                 if !is_current || replica.backlog_after.is_some() {
                     replica.backlog.push_back((index, data));
@@ -177,11 +179,13 @@ impl Member {
                 tracing::info!(partition = %id, ?why, "replica removed");
                 self.replicas.all.remove(&id);
                 self.partitions.remove(id);
+                self.forget_halt(id);
                 self.is_stale = true;
             }
             Event::Send { .. }
             | Event::Write { .. }
             | Event::Obsolete { .. }
+            | Event::Halted { .. }
             | Event::Fetch { .. } => {}
         }
     }
@@ -274,6 +278,9 @@ impl Member {
         else {
             return;
         };
+        if replica.presence == Presence::Halted {
+            return;
+        }
         replica.backlog.retain(|&(entry, _)| entry > index);
         replica.presence = Presence::Replaying;
         replica.backlog_after = None;
@@ -289,7 +296,9 @@ impl Member {
         let replicas = self.replicas.all.iter_mut();
         for (&id, replica) in replicas.filter(|(_, r)| r.presence == Presence::Replaying) {
             while let Some((index, data)) = replica.backlog.pop_front_if(|_| budget_bytes > 0) {
-                self.partitions.apply(id, index, &data, now);
+                if let Err(error) = self.partitions.apply(id, index, &data, now) {
+                    return self.halt_at_entry(id, index, &error);
+                }
                 budget_bytes = budget_bytes.saturating_sub(data.len());
             }
             if !replica.backlog.is_empty() {

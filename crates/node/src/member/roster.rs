@@ -6,10 +6,11 @@ use std::time::Duration;
 use trellis_cluster::Metadata;
 use trellis_cluster::planner::Health;
 use trellis_consensus::Groups;
+use trellis_types::format::{self, Unreadable};
 use trellis_types::{Moment, PartitionId, ServerId};
 
 use super::{Context, Member};
-use crate::wire::{self, Condition, Pulse};
+use crate::wire::{Condition, Pulse};
 
 pub struct Roster {
     started: Moment,
@@ -28,14 +29,21 @@ impl Roster {
         Self { started: now, up: BTreeMap::new(), version: 0 }
     }
 
-    pub fn refresh(&mut self, cx: &Context, metadata: &Metadata, groups: &Groups, own: &Pulse) {
+    /// A server whose pulse cannot be decoded counts as down. Returns one such, if there are any.
+    pub fn refresh(
+        &mut self,
+        cx: &Context,
+        metadata: &Metadata,
+        groups: &Groups,
+        own: &Pulse,
+    ) -> Option<(ServerId, Unreadable)> {
+        let mut unreadable = None;
         self.up.retain(|server, _| metadata.servers.contains_key(server));
         for &server in metadata.servers.keys() {
-            let heard = || {
-                groups
-                    .peer(server)
-                    .filter(|peer| peer.up)
-                    .map(|peer| wire::decode(peer.payload).unwrap_or_default())
+            let mut heard = || match groups.peer(server).filter(|peer| peer.up)?.payload {
+                // A server's first heartbeat may leave before it has made its pulse.
+                payload if payload.is_empty() => Some(Pulse::default()),
+                payload => format::decode(payload).map_err(|e| unreadable = Some((server, e))).ok(),
             };
             let pulse = if server == cx.me { Some(own.clone()) } else { heard() };
             let before = self.up.remove(&server);
@@ -45,6 +53,7 @@ impl Roster {
             let since = before.map_or(cx.now, |before| before.since);
             self.up.extend(pulse.map(|pulse| (server, Present { since, pulse })));
         }
+        unreadable
     }
 
     pub fn version(&self) -> u64 {

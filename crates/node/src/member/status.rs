@@ -36,6 +36,7 @@ impl Member {
         let metadata_leader = self.groups.leader(METADATA_GROUP);
         let mut status = Status { metadata_leader, servers, partitions, warnings: Vec::new() };
         status.warnings = warnings(&status);
+        status.warnings.extend(summaries.values().flat_map(|summary| summary.unreadable.clone()));
         status.warnings.extend(self.balance_warnings());
         let indirect = self.cx.post.detours.indirect().filter(|&server| self.roster.is_up(server));
         status.warnings.extend(indirect.map(|server| {

@@ -129,6 +129,7 @@ impl Member {
             ready: self.published.is_ready(),
             served: served.map(|(&id, _)| id).collect(),
             replicas: self.metadata.partitions.keys().copied().filter_map(replica).collect(),
+            unreadable: self.unreadable_warnings(),
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Short scripts for what random faults seldom reach.
 
 mod cluster;
+mod unreadable;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -10,6 +10,7 @@ use std::time::Duration;
 use trellis_consensus::{Groups, ReadId};
 use trellis_search::Neighbour;
 use trellis_store::{Gate, SharedIndex};
+use trellis_types::format::Unreadable;
 use trellis_types::{CollectionId, Moment, PartitionId, ServerId};
 
 use crate::check::Check;
@@ -161,12 +162,18 @@ impl Partitions {
 
 /// What the partitions' Raft groups report, in their order.
 impl Partitions {
-    /// Applies a committed entry. Searches see it on return.
-    pub fn apply(&mut self, partition: PartitionId, index: u64, entry: &[u8], now: Moment) {
+    /// Applies a committed entry. Searches see it on return. If the entry cannot be decoded, the
+    /// host must [`remove`](Self::remove) the replica and halt it in its Raft group.
+    pub fn apply(
+        &mut self,
+        partition: PartitionId,
+        index: u64,
+        entry: &[u8],
+        now: Moment,
+    ) -> Result<(), Unreadable> {
         self.cx.note_event(now);
-        if let Some(replica) = self.replicas.get_mut(&partition) {
-            replica.apply(&mut self.cx, index, entry);
-        }
+        let replica = self.replicas.get_mut(&partition);
+        replica.map_or(Ok(()), |replica| replica.apply(&mut self.cx, index, entry))
     }
 
     /// The replica leads, and has applied all that earlier leaders committed.

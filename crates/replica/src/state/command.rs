@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use trellis_graph::{Adoption, Neighbour, Splice};
+use trellis_types::format::{self, Format, Unreadable};
 use trellis_types::{Address, PartitionId};
 
 use super::{Advance, Listing, Parcel, Receipt, Stretch};
@@ -33,6 +34,10 @@ pub(crate) enum Command {
     Free,
 }
 
+impl Format for Command {
+    const NAME: &'static str = "partition command";
+}
+
 /// A vertex that was seen alive while its partition was in reclaim epoch `epoch`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Sighting {
@@ -43,15 +48,13 @@ pub(crate) struct Sighting {
 impl Command {
     /// Appends the command to an entry.
     pub fn encode(&self, entry: &mut Vec<u8>) {
-        postcard::to_io(self, entry).expect("a command can always be encoded");
+        format::append(self, entry);
     }
 
-    pub fn decode_entry(mut entry: &[u8]) -> postcard::Result<Vec<Self>> {
+    pub fn decode_entry(mut entry: &[u8]) -> Result<Vec<Self>, Unreadable> {
         let mut commands = Vec::new();
         while !entry.is_empty() {
-            let (command, rest) = postcard::take_from_bytes(entry)?;
-            commands.push(command);
-            entry = rest;
+            commands.push(format::take(&mut entry)?);
         }
         Ok(commands)
     }

@@ -19,6 +19,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trellis_store::{Forward, Provisional, SharedIndex};
+use trellis_types::format::{Format, Unreadable};
 use trellis_types::{Address, PartitionId};
 
 pub(crate) use self::command::{Command, Sighting};
@@ -72,6 +73,10 @@ pub(crate) struct Ledger {
     pub writes_in_generation: u64,
 }
 
+impl Format for Ledger {
+    const NAME: &'static str = "partition state";
+}
+
 /// Counts since the partition began, from which leaders and checkpoints tell how much has changed.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Totals {
@@ -112,16 +117,15 @@ pub(crate) enum Event {
 }
 
 impl State {
-    pub fn apply(&mut self, index: u64, entry: &[u8]) {
+    /// Changes nothing unless the whole entry can be decoded.
+    pub fn apply(&mut self, index: u64, entry: &[u8]) -> Result<(), Unreadable> {
         assert!(index > self.applied, "entries are applied once, in order");
+        let commands = Command::decode_entry(entry)?;
         self.applied = index;
         self.ledger.totals.entries += 1;
         self.ledger.totals.entry_bytes += entry.len() as u64;
-        match Command::decode_entry(entry) {
-            Ok(commands) => commands.into_iter().for_each(|command| self.obey(command)),
-            // Every replica has the same bytes, and so skips the same entry.
-            Err(error) => tracing::error!(%self.partition, index, %error, "skipping an entry"),
-        }
+        commands.into_iter().for_each(|command| self.obey(command));
+        Ok(())
     }
 
     /// Whether it holds no unfinished work.

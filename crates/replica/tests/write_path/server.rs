@@ -142,7 +142,9 @@ impl Server {
                     self.log.push(record);
                     self.groups.handle_synced(batch);
                 }
-                Apply { group, index, data } => self.partitions.apply(group, index, &data, now),
+                Apply { group, index, data } => {
+                    self.partitions.apply(group, index, &data, now).unwrap()
+                }
                 Leading { group, .. } => self.partitions.handle_leading(group, now),
                 Deposed { group } => self.partitions.handle_deposed(group),
                 Overruled { group, from } => self.partitions.handle_overruled(group, from),
@@ -154,6 +156,7 @@ impl Server {
                 CheckpointWanted { group } => wanted.push(group),
                 Fetch { from, snapshot } => errands.push(Errand::Fetch(from, snapshot)),
                 Removed { group, .. } => self.partitions.remove(group),
+                Halted { error, .. } => panic!("{error}"),
                 Obsolete { .. } | CheckpointSaved { .. } => {}
             }
         }

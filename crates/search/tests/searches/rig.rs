@@ -10,6 +10,7 @@ use trellis_search::{
     ReadId, Request, SearchError, Ticket, View, WiringRequest,
 };
 use trellis_store::{Index, RecordHandle, SharedIndex};
+use trellis_types::format;
 use trellis_types::{CollectionId, Moment, PartitionId, Schema, ServerId, Tuning};
 use trellis_vector::Space;
 
@@ -190,11 +191,10 @@ impl Rig {
         while let Some(output) = engine.poll_output() {
             match output {
                 Output::Send { to, message } => {
-                    let bytes = postcard::to_stdvec(&message).unwrap();
+                    let bytes = format::encode(&message);
                     self.bytes_sent += bytes.len();
                     if !self.frozen.contains(&to.server) {
-                        self.in_flight
-                            .push_back((to.server, postcard::from_bytes(&bytes).unwrap()));
+                        self.in_flight.push_back((to.server, format::decode(&bytes).unwrap()));
                     }
                 }
                 Output::Read { id, .. } if self.unreadable.contains(&server) => {

@@ -6,6 +6,7 @@ use trellis_api::{
     ClusterStatus, CollectionSettings, DrainReport, Error, Health, PartitionStatus, ServerStatus,
 };
 use trellis_types::ServerId;
+use trellis_types::format;
 
 use super::service::{Service, from_node};
 
@@ -141,9 +142,7 @@ impl Service {
             let encode = move || proto::CellMap {
                 version,
                 settings: Some(settings.into()),
-                router: postcard::to_stdvec(&**layout.starting_router())
-                    .expect("a router is plain data")
-                    .into(),
+                router: format::encode(&**layout.starting_router()).into(),
                 cells: layout.cells.to_vec(),
             };
             routes.map = tokio::task::spawn_blocking(encode).await.ok();

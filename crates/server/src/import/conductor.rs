@@ -16,7 +16,7 @@ use trellis_search::Measured;
 use trellis_types::{CollectionId, Schema, ServerId, Tuning};
 
 use super::importer::{Events, Importer, Sample, out_of_turn};
-use super::orders::{Brief, Line, Order, Task, decode};
+use super::orders::{Brief, Line, Order, Task, WorkDone, decode};
 use super::probes::{take_probes, trials};
 use super::{build_failed, worker};
 use crate::api::from_node;
@@ -223,7 +223,9 @@ impl Stages<'_> {
 
     async fn work_done(&self) -> Result<u64, Error> {
         let answers = order_all(self.members, &Order::Work(Task::Report)).await?;
-        answers.iter().try_fold(0u64, |sum, answer| Ok(sum.saturating_add(decode(answer)?)))
+        answers
+            .iter()
+            .try_fold(0u64, |sum, answer| Ok(sum.saturating_add(decode::<WorkDone>(answer)?.0)))
     }
 }
 

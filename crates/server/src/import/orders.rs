@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tonic::transport::Channel;
 use trellis_api::Error;
 use trellis_api::proto::BuildMessage;
 use trellis_api::proto::import_client::ImportClient;
 use trellis_build::{Parcel, Probe, Wanted};
+use trellis_types::format::{self, Format};
 use trellis_types::{CollectionId, ServerId};
 
 use crate::Handle;
@@ -26,6 +26,10 @@ const WINDOW_BYTES: u32 = 4 << 20;
 pub enum Order {
     Begin(Brief),
     Work(Task),
+}
+
+impl Format for Order {
+    const NAME: &'static str = "import request";
 }
 
 /// What a worker needs beyond the collection's layout, which comes with the metadata.
@@ -47,7 +51,7 @@ pub enum Task {
     },
     /// Assemble each partition, and hand it to its replicas.
     Write,
-    /// Answered with the work done so far.
+    /// Answered with a [`WorkDone`].
     Report,
     /// The records are the message's body.
     Accept {
@@ -56,6 +60,14 @@ pub enum Task {
     },
     /// Answered with the bare codes.
     Codes(Vec<Wanted>),
+}
+
+/// How much of an import's work a server has done so far.
+#[derive(Serialize, Deserialize)]
+pub struct WorkDone(pub u64);
+
+impl Format for WorkDone {
+    const NAME: &'static str = "import progress reply";
 }
 
 /// A connection to one server, for one import.
@@ -92,16 +104,11 @@ impl Line {
     /// Never repeats an order, because most must not be carried out twice.
     pub async fn call(&self, order: &Order, body: Bytes) -> Result<Bytes, Error> {
         let message =
-            BuildMessage { import: self.collection.0, header: encode(order).into(), body };
+            BuildMessage { import: self.collection.0, header: format::encode(order).into(), body };
         Ok(self.stub.clone().build(message).await?.into_inner().body)
     }
 }
 
-pub fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("a vector has room")
-}
-
-pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
-    postcard::from_bytes(bytes)
-        .map_err(|error| Error::invalid(format!("malformed message: {error}")))
+pub fn decode<T: Format>(bytes: &[u8]) -> Result<T, Error> {
+    format::decode(bytes).map_err(|error| Error::invalid(error.to_string()))
 }

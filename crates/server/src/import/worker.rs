@@ -14,10 +14,11 @@ use trellis_api::{Error, ErrorCode, unpack_vector};
 use trellis_build::{Builder, Delivery, Peers, Plan, Wanted};
 use trellis_replica::{Layout, complete_first_checkpoint};
 use trellis_store::Manifest;
+use trellis_types::format::encode;
 use trellis_types::{CollectionId, ServerId};
 
 use super::build_failed;
-use super::orders::{Brief, Line, Order, Task, encode};
+use super::orders::{Brief, Line, Order, Task, WorkDone};
 use crate::api::from_node;
 use crate::{Handle, MemoryLoan};
 
@@ -138,7 +139,7 @@ impl Worker {
                 self.stage(move |crew| crew.builder.link(&sizes, crew)).await.map(nothing)
             }
             Task::Write => self.write().await.map(nothing),
-            Task::Report => Ok(encode(&self.crew.builder.work_done())),
+            Task::Report => Ok(encode(&WorkDone(self.crew.builder.work_done()))),
             Task::Accept { parcel, runs } => {
                 let delivery = Delivery { parcel, runs, bytes: body };
                 self.serve(move |builder| builder.accept(&delivery)).await.map(nothing)

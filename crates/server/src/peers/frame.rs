@@ -7,8 +7,9 @@ use bytes::{Buf, Bytes, BytesMut};
 
 /// No HTTP request begins with this byte.
 pub const PEER_PREFIX: u8 = 0xF7;
-/// The last byte is the protocol's version. Raise it with any change to a message.
-pub const GREETING: [u8; 4] = [PEER_PREFIX, b'T', b'R', 5];
+/// The last byte is the version of the framing. Servers that differ in it cannot talk at all, so it
+/// must not change. Each message carries its own format version.
+pub const GREETING: [u8; 4] = [PEER_PREFIX, b'T', b'R', 6];
 /// Far above any honest message. The largest is the metadata.
 const MAX_FRAME_BYTES: usize = 64 << 20;
 const CHECKSUM_BYTES: usize = 4;

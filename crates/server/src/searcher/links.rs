@@ -22,6 +22,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::codec::LengthDelimitedCodec;
 use trellis_search::{Endpoint, Message};
 use trellis_types::ServerId;
+use trellis_types::format;
 
 use super::{Event, Searcher, Setup};
 use crate::peers::frame;
@@ -30,8 +31,8 @@ use crate::transport::{Stream, adopt, socket_of};
 
 /// No HTTP request begins with this byte.
 pub const BATON_PREFIX: u8 = 0xF8;
-/// The last byte is the protocol's version.
-const MAGIC: [u8; 4] = [BATON_PREFIX, b'T', b'R', 7];
+/// The last byte is the version of the framing, which must not change. See [`frame::GREETING`].
+const MAGIC: [u8; 4] = [BATON_PREFIX, b'T', b'R', 8];
 
 const MAX_MESSAGE_BYTES: usize = 8 << 20;
 /// Messages to a peer that has this much waiting are dropped.
@@ -154,8 +155,7 @@ impl Link {
         let start = unsent.len();
         if start < MAX_UNSENT_BYTES {
             unsent.extend([0; 4]);
-            *unsent =
-                postcard::to_extend(message, std::mem::take(&mut *unsent)).expect("plain data");
+            format::append(message, &mut unsent);
             let checksum = frame::checksum(&unsent[start + 4..]);
             unsent.extend(checksum);
             let length = (unsent.len() - start - 4) as u32;
@@ -215,7 +215,8 @@ async fn receive(reader: impl AsyncRead + Unpin, searcher: &Searcher) -> io::Res
     let mut frames = codec.max_frame_length(MAX_MESSAGE_BYTES).new_read(reader);
     while let Some(frame) = frames.next().await.transpose()? {
         let message = frame::verify(&frame).map_err(io::Error::other)?;
-        searcher.send(Event::Message(postcard::from_bytes(message).map_err(io::Error::other)?));
+        let message = format::decode(message).inspect_err(|error| refusals::report(None, error));
+        searcher.send(Event::Message(message.map_err(io::Error::other)?));
     }
     Ok(())
 }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use trellis_node::Input;
 use trellis_search::{Endpoint, Engine, Output, Read};
 use trellis_types::ServerId;
+use trellis_types::format;
 
 use super::agenda::{Happening, Search};
 use super::machine::Searcher;
@@ -40,7 +41,7 @@ impl World {
                 searcher.wirings.insert(engine.wire(view, request, moment), ticket);
             }
             Search::Message(bytes) => {
-                let message = postcard::from_bytes(&bytes).expect("a peer's message");
+                let message = format::decode(&bytes).expect("a peer's message");
                 engine.handle_message(view, message, moment);
             }
             Search::Read(id, handle) => match handle.read() {
@@ -79,7 +80,7 @@ impl World {
             Output::Send { to, message } => {
                 let peer = self.standing(server).and_then(|s| s.metadata.servers.get(&to.server));
                 let Some(to) = peer.map(|peer| machine_at(&peer.endpoint)) else { return };
-                let bytes = postcard::to_stdvec(&message).expect("a message is plain data").into();
+                let bytes = format::encode(&message).into();
                 self.transmit(server, to, bytes, |bytes| Happening::Search(Search::Message(bytes)));
             }
             Output::Read { id, record } => {

@@ -13,6 +13,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trellis_types::PartitionId;
+use trellis_types::format::Unreadable;
 
 pub use self::read::Blob;
 pub(crate) use self::read::Stream;
@@ -62,7 +63,7 @@ impl BlobId {
     /// An id may come from the network, so it is checked before any arithmetic rests on it.
     fn check_format(&self) -> Result<()> {
         if self.format != FORMAT || self.block_pages == 0 || self.len > 1 << 48 {
-            return Err(Error::bad_blob(self, "unknown format"));
+            return Err(Unreadable::new("blob", format!("{self} is in an unknown format")).into());
         }
         Ok(())
     }

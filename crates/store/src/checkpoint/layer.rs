@@ -4,12 +4,14 @@
 //! A layer is an outline of the graph, and then the changes of each of its shelves, each with its
 //! length before it. All layers are in the same order, so a stack is read one shelf at a time.
 
+use std::fmt::Display;
 use std::iter::Peekable;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trellis_graph::{Changes, Graph, Shelf, ShelfId};
 use trellis_types::CellId;
+use trellis_types::format::{self, Format, Unreadable};
 
 use crate::blob::Stream;
 use crate::{BlobId, BlobWriter, Blobs, Error, Result};
@@ -22,6 +24,10 @@ pub(super) struct Outline {
     max_degree: u8,
     /// Each cell and its number of shelves.
     cells: Vec<(CellId, u32)>,
+}
+
+impl Format for Outline {
+    const NAME: &'static str = "graph outline";
 }
 
 impl Outline {
@@ -42,7 +48,7 @@ impl Outline {
         mut fill: impl FnMut(ShelfId, &mut Changes) -> Result<()>,
     ) -> Result<BlobId> {
         let (mut writer, mut changes) = (blobs.writer()?, Changes::default());
-        write_frame(&mut writer, &postcard::to_stdvec(self).expect("an outline is plain data"))?;
+        write_frame(&mut writer, &format::encode(self))?;
         for shelf in self.cells.iter().copied().flat_map(shelves_of) {
             changes.0.clear();
             fill(shelf, &mut changes)?;
@@ -51,9 +57,9 @@ impl Outline {
         writer.finish()
     }
 
-    /// Replays a shelf's changes. If they make no sense, `blamed` is reported as damaged.
+    /// Replays a shelf's changes. If they make no sense, the error names `blamed`.
     pub fn replay(&self, id: ShelfId, changes: &Changes, blamed: &BlobId) -> Result<Shelf> {
-        let shelf = Shelf::replay(&changes.0).map_err(|error| Error::bad_blob(blamed, error))?;
+        let shelf = Shelf::replay(&changes.0).map_err(|error| unreadable(blamed, error))?;
         let shape = (shelf.id(), shelf.anchor().len(), shelf.max_degree());
         let fits = shape == (id, self.dim, self.max_degree.into());
         fits.then_some(shelf).ok_or_else(|| malformed(blamed))
@@ -123,11 +129,15 @@ fn read_outline(stream: &mut Stream, id: &BlobId) -> Result<Outline> {
         Graph::DEGREES.contains(&outline.max_degree.into())
             && outline.cells.is_sorted_by(|a, b| a.0 < b.0)
     };
-    postcard::from_bytes(&bytes).ok().filter(is_sound).ok_or_else(|| malformed(id))
+    Some(format::decode(&bytes)?).filter(is_sound).ok_or_else(|| malformed(id))
 }
 
 fn malformed(id: &BlobId) -> Error {
-    Error::bad_blob(id, "it is not a graph of this collection")
+    unreadable(id, "it is not a graph of this collection")
+}
+
+fn unreadable(id: &BlobId, reason: impl Display) -> Error {
+    Unreadable::new("graph layer", format!("{id}: {reason}")).into()
 }
 
 fn write_frame(writer: &mut BlobWriter, frame: &[u8]) -> Result<()> {

@@ -2,11 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 use trellis_graph::Graph;
+use trellis_types::format::{self, Format};
 
 use super::write_image;
-use crate::{BlobId, Blobs, Error, Result, SegmentEntry};
-
-const FORMAT: u8 = 2;
+use crate::{BlobId, Blobs, Result, SegmentEntry};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
@@ -15,6 +14,10 @@ pub struct Manifest {
     pub segments: Vec<SegmentEntry>,
     /// The rest of the replica's state, which the store does not interpret.
     pub attachments: Vec<BlobId>,
+}
+
+impl Format for Manifest {
+    const NAME: &'static str = "checkpoint manifest";
 }
 
 impl Manifest {
@@ -31,13 +34,10 @@ impl Manifest {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(&(FORMAT, self)).expect("a manifest is plain data")
+        format::encode(self)
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self> {
-        match postcard::from_bytes(bytes) {
-            Ok((FORMAT, manifest)) => Ok(manifest),
-            _ => Err(Error::damaged("a manifest", "unknown format")),
-        }
+        Ok(format::decode(bytes)?)
     }
 }

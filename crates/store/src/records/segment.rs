@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trellis_types::Schema;
+use trellis_types::format::Unreadable;
 
 use super::{HEADER_BYTES, LAST_SEGMENT, OwnedRecord, ROW_MASK, Record, TAIL, place};
 use crate::blob::CHECKSUM_BYTES;
@@ -58,7 +59,8 @@ impl Segment {
             || entry.blob.blocks() != u64::from(blocks)
             || !(TAIL + 1..=LAST_SEGMENT).contains(&entry.number)
         {
-            return Err(Error::bad_blob(&entry.blob, "it is not the segment that was listed"));
+            let reason = format!("{} is not laid out as expected", entry.blob);
+            return Err(Unreadable::new("segment", reason).into());
         }
         let slots = Arc::new(Slots::new(blocks as usize * usize::from(layout.block_pages)));
         Ok(Arc::new(Self { entry: *entry, blob, slots, layout }))

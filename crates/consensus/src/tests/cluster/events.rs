@@ -129,6 +129,9 @@ impl Cluster {
                 let before_batch = before_batch.saturating_sub(self.rng.random_range(0..20));
                 self.servers[server].disk.retain(|(batch, _)| *batch >= before_batch);
             }
+            Output::Apply { group, data, .. } if self.servers[server].cannot_decode == data => {
+                self.process(server).groups.halt(group)
+            }
             Output::Apply { group, index, data } => {
                 let state = &mut self.process(server).replica(group).state;
                 state.apply(index, &data);
@@ -176,6 +179,7 @@ impl Cluster {
                 self.schedule(self.fetch_time, server, Event::Fetched(snapshot));
             }
             Output::Removed { group, .. } => drop(self.process(server).replicas.remove(&group)),
+            Output::Halted { .. } => self.counts.halts += 1,
             Output::CheckpointWanted { .. } | Output::CheckpointSaved { .. } => {}
         }
     }

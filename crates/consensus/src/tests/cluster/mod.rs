@@ -33,6 +33,8 @@ pub struct Server {
     pub link_delay: Duration,
     /// Its clock's speed, in hundredths of the true one.
     pub clock_rate: u64,
+    /// It halts when it is told to apply this entry.
+    pub cannot_decode: &'static [u8],
     frozen_until: Moment,
 }
 
@@ -61,6 +63,7 @@ pub struct Counts {
     pub elections: usize,
     pub snapshots: usize,
     pub reads: usize,
+    pub halts: usize,
 }
 
 pub struct Cluster {
@@ -94,6 +97,7 @@ impl Cluster {
             sync_time: SYNC,
             link_delay: Duration::ZERO,
             clock_rate: 100,
+            cannot_decode: b"",
             frozen_until: Moment::ZERO,
         };
         let mut cluster = Self {

@@ -234,7 +234,7 @@ impl Member {
             }
             let revised = plan.revise(shape, &sizes, &points, &servers, tolerance);
             Some(Additions {
-                router: blobs.write(&wire::encode(&revised.router)).ok()?,
+                router: blobs.write(&wire::encode(&*revised.router)).ok()?,
                 owners: revised.owners[plan.owners.len()..].to_vec(),
                 placements: revised.placement[plan.placement.len()..].to_vec(),
             })

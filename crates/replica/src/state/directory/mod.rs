@@ -12,6 +12,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use trellis_store::{BLOCK_PAYLOAD_BYTES, Blob, BlobId, BlobWriter, Blobs, Error, Result};
+use trellis_types::format::Format;
 use trellis_types::{Address, CellId};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -54,6 +55,10 @@ pub(crate) struct Summary {
     pub count: u64,
     /// The exclusive or of the rows' hashes.
     checksum: u64,
+}
+
+impl Format for Summary {
+    const NAME: &'static str = "directory summary";
 }
 
 impl Summary {

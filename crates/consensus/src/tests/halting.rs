@@ -1,0 +1,52 @@
+//! Replicas that cannot decode a committed entry.
+
+use super::cluster::{Cluster, GROUP, ms};
+use crate::Urgency;
+
+const ENTRY: &[u8] = b"from a later build";
+
+/// Has the leader, which is server 0, commit an entry that these servers cannot decode.
+fn commit_entry_unknown_to(servers: &[usize]) -> (Cluster, u64) {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    servers.iter().for_each(|&server| cluster.servers[server].cannot_decode = ENTRY);
+    let index = cluster.act(0, |p| p.groups.propose(GROUP, ENTRY.into(), Urgency::Prompt));
+    (cluster, index.unwrap())
+}
+
+#[test]
+fn a_group_goes_on_without_one_replica_that_has_halted() {
+    for halted in 0..3 {
+        let (mut cluster, _) = commit_entry_unknown_to(&[halted]);
+        cluster.run_for(ms(500));
+        cluster.write();
+        cluster.keep("it is silent", ms(3000), |c| !c.answers(halted));
+        assert!(cluster.groups(halted).mark(GROUP).is_none());
+
+        cluster.servers[halted].cannot_decode = b"";
+        cluster.kill(halted);
+        cluster.start(halted);
+        cluster.wait_until("it has caught up", |c| c.answers(halted));
+    }
+}
+
+#[test]
+fn an_entry_that_most_replicas_cannot_decode_never_settles() {
+    for halted in [&[1, 2][..], &[0, 1], &[0, 1, 2]] {
+        let (mut cluster, index) = commit_entry_unknown_to(halted);
+        cluster.keep("it is unsettled", ms(5000), |c| c.settled(GROUP) < index);
+    }
+}
+
+#[test]
+fn a_change_of_membership_that_cannot_be_decoded_halts_the_replica() {
+    let mut cluster = Cluster::with_group(4, &[0, 1, 2]);
+    cluster.set_replicas(GROUP, &[0, 1, 2, 3]);
+    cluster.wait_until("the newcomer answers", |c| c.answers(3));
+    cluster.kill(2);
+    for (_, record) in &mut cluster.servers[2].disk {
+        *record = crate::log::garble_memberships(record);
+    }
+    cluster.start(2);
+    cluster.wait_until("it halts", |c| c.counts.halts == 1);
+    cluster.keep("it is silent", ms(3000), |c| !c.answers(2));
+}

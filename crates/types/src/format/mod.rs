@@ -1,0 +1,202 @@
+//! How values are encoded for a disk or for another server, and how those encodings are versioned.
+//!
+//! An encoded value is a [`FormatVersion`] followed by the value in postcard. The version is the
+//! oldest that can hold the value, so equal values have equal bytes in every build, and a value
+//! that uses nothing new stays readable by older builds. `docs/formats.md` says how to change a
+//! format.
+
+mod since;
+
+use std::fmt;
+use std::ops::RangeInclusive;
+
+use postcard::ser_flavors::Flavor;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+pub use self::since::Since;
+
+/// One number for all of Trellis's files and messages. It rises when any of them changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct FormatVersion(pub u16);
+
+impl FormatVersion {
+    /// The first version from which upgrades are kept.
+    pub const OLDEST: Self = Self(3);
+
+    // Name each later version here, after what it adds.
+
+    pub const NEWEST: Self = Self::OLDEST;
+
+    /// The versions that this build can read and write.
+    pub const SUPPORTED: RangeInclusive<Self> = Self::OLDEST..=Self::NEWEST;
+}
+
+impl Default for FormatVersion {
+    fn default() -> Self {
+        Self::OLDEST
+    }
+}
+
+impl fmt::Display for FormatVersion {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// A type that is saved or sent as a whole, and not only as a part of another.
+pub trait Format: Serialize + DeserializeOwned {
+    /// What error messages call it. Its golden bytes are kept under this name too.
+    const NAME: &'static str;
+}
+
+/// Bytes that arrived intact, but that this build does not understand. Unlike damage, this is not
+/// repaired from a peer's copy. Whoever meets it must stop, keep the bytes, and say so.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the {name} cannot be decoded: {reason}")]
+pub struct Unreadable {
+    name: &'static str,
+    reason: String,
+}
+
+impl Unreadable {
+    pub fn new(name: &'static str, reason: impl ToString) -> Self {
+        Self { name, reason: reason.to_string() }
+    }
+}
+
+pub fn encode(value: &impl Format) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    append(value, &mut bytes);
+    bytes
+}
+
+/// Encodes a value at the end of `bytes`.
+pub fn append(value: &impl Format, bytes: &mut Vec<u8>) {
+    let start = bytes.len();
+    let needed = append_in(FormatVersion::OLDEST, value, bytes);
+    if needed > FormatVersion::OLDEST {
+        bytes.truncate(start);
+        append_in(needed, value, bytes);
+    }
+}
+
+/// Returns the version that the value needs. If that is above `version`, fields were left out.
+fn append_in(version: FormatVersion, value: &impl Format, bytes: &mut Vec<u8>) -> FormatVersion {
+    let serialize = || postcard::serialize_with_flavor(&(version, value), Appender(bytes));
+    let (result, needed) = since::in_version(version, serialize);
+    result.expect("plain data can always be encoded");
+    needed
+}
+
+/// Decodes a value that takes up all of `bytes`.
+pub fn decode<T: Format>(mut bytes: &[u8]) -> Result<T, Unreadable> {
+    let value = take(&mut bytes)?;
+    match bytes.len() {
+        0 => Ok(value),
+        extra => Err(Unreadable::new(T::NAME, format!("it is followed by {extra} unknown bytes"))),
+    }
+}
+
+/// Decodes the value at the front of `bytes`, and moves past it.
+pub fn take<T: Format>(bytes: &mut &[u8]) -> Result<T, Unreadable> {
+    take_within(FormatVersion::SUPPORTED, bytes)
+}
+
+fn take_within<T: Format>(
+    supported: RangeInclusive<FormatVersion>,
+    bytes: &mut &[u8],
+) -> Result<T, Unreadable> {
+    let malformed = |error| Unreadable::new(T::NAME, format!("it is malformed ({error})"));
+    let (version, body) = postcard::take_from_bytes(bytes).map_err(malformed)?;
+    if !supported.contains(&version) {
+        let (oldest, newest) = supported.into_inner();
+        let reason =
+            format!("it is in format {version}, and this build reads {oldest} to {newest}");
+        return Err(Unreadable::new(T::NAME, reason));
+    }
+    let (result, _) = since::in_version(version, || postcard::take_from_bytes(body));
+    let (value, rest) = result.map_err(malformed)?;
+    *bytes = rest;
+    Ok(value)
+}
+
+/// Lets postcard write to the end of a borrowed vector.
+struct Appender<'a>(&'a mut Vec<u8>);
+
+impl Flavor for Appender<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        self.0.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const OLD: u16 = FormatVersion::OLDEST.0;
+    const NEXT: u16 = FormatVersion::NEWEST.0 + 1;
+
+    /// A format as one build knows it.
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Before(Vec<u8>, u8);
+
+    /// The same format in a later build, which has added a field in the middle of the bytes.
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct After(Vec<Item>, u8);
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Item(u8, #[serde(with = "Since::<NEXT>")] Option<u8>);
+
+    impl Format for Before {
+        const NAME: &'static str = "example";
+    }
+
+    impl Format for After {
+        const NAME: &'static str = "example";
+    }
+
+    fn decode_in_later_build(mut bytes: &[u8]) -> After {
+        take_within(FormatVersion(OLD)..=FormatVersion(NEXT), &mut bytes).unwrap()
+    }
+
+    #[test]
+    fn a_value_that_does_not_use_a_new_field_has_the_same_bytes_as_before() {
+        let value = After(vec![Item(1, None), Item(2, None)], 9);
+        assert_eq!(encode(&value), encode(&Before(vec![1, 2], 9)));
+        assert_eq!(decode_in_later_build(&encode(&value)), value);
+    }
+
+    #[test]
+    fn a_value_that_uses_a_new_field_keeps_it_and_is_refused_by_an_older_build() {
+        let value = After(vec![Item(1, None), Item(2, Some(7))], 9);
+        let mut bytes = vec![0xff];
+        append(&value, &mut bytes);
+        assert_eq!(bytes, [0xff, NEXT as u8, 2, 1, 0, 2, 1, 7, 9]);
+        assert_eq!(decode_in_later_build(&bytes[1..]), value);
+        let error = decode::<Before>(&bytes[1..]).unwrap_err().to_string();
+        assert!(error.contains(&format!("it is in format {NEXT}")), "{error}");
+    }
+
+    #[test]
+    fn bytes_that_are_missing_or_left_over_are_an_error() {
+        let bytes = encode(&Before(vec![1, 2], 9));
+        assert!((0..bytes.len()).all(|len| decode::<Before>(&bytes[..len]).is_err()));
+        assert!(decode::<Before>(&[&bytes[..], &[0]].concat()).is_err());
+    }
+}

@@ -258,6 +258,7 @@ impl Groups {
         if self.effects.log.is_batch_due() {
             self.save_witness();
         }
+        self.effects.log.is_position_frozen = matches!(self.standing, Standing::Restarted(_));
         // The disk is the slowest step, so it starts first.
         if let Some(write) = self.effects.log.seal(self.life, frees_before, now) {
             self.effects.outputs.push_front(write);

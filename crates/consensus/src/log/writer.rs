@@ -31,6 +31,10 @@ pub(crate) struct LogWriter {
     /// The open batch must be written even if it stays empty.
     awaited: bool,
     position: u64,
+    /// While this is set, no batch advances the position. It is set while a restarted server waits
+    /// for its witnesses. Otherwise an old disk could catch up with the position that they remember,
+    /// and pass for a current one after a second restart.
+    pub is_position_frozen: bool,
     synced_position: u64,
     in_flight: VecDeque<InFlight>,
     in_flight_bytes: u64,
@@ -129,7 +133,8 @@ impl LogWriter {
         let number = self.next_batch;
         self.next_batch += 1;
         // Were witnessing to count, idle servers would for ever record each other's recording.
-        if self.records.iter().any(|record| !matches!(record, Record::Witnessed { .. })) {
+        let is_promise = |record: &Record| !matches!(record, Record::Witnessed { .. });
+        if !self.is_position_frozen && self.records.iter().any(is_promise) {
             self.position = self.next_batch;
         }
         let records = std::mem::take(&mut self.records);

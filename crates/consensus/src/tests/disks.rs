@@ -1,6 +1,6 @@
 //! Servers that come back with an empty or an old disk.
 
-use trellis_types::ServerId;
+use trellis_types::{PartitionId, ServerId};
 
 use super::cluster::{Cluster, GROUP, ms};
 use super::host::{Disk, State};
@@ -132,6 +132,27 @@ fn a_copied_directory_waits_for_its_only_witness_however_long_and_across_restart
 
     cluster.start(0);
     cluster.wait_until("all answer", |c| (0..3).all(|server| c.answers(server)));
+}
+
+#[test]
+fn an_old_disk_is_still_recognised_after_it_has_been_written_to_while_it_waited() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    let old = write_on_a_bare_majority(&mut cluster);
+    let life = cluster.groups(1).life();
+    cluster.kill(0);
+    cluster.servers[1].directory += 1;
+    cluster.restart_with(1, old);
+    cluster.cuts.clear();
+    // Founding a replica writes to the log, as a checkpoint does.
+    for group in 1..20 {
+        cluster.create(PartitionId(group), &[1]);
+        cluster.run_for(ms(100));
+    }
+
+    cluster.kill(1);
+    cluster.start(1);
+    cluster.start(0);
+    cluster.wait_until("it is found out", |c| c.groups(1).life() != life);
 }
 
 #[test]

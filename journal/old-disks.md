@@ -72,6 +72,37 @@ Any rule must therefore give up one of three things:
 So what is left needs a volume that is rolled back, a third replica that had missed a write, the second replica away, *and*
 every bystander that heard of the write away too.
 
+## The setting that closes it: `require_witness`
+The table's second row is a choice that an operator can make: give up resuming with a bare majority. With the setting on, a restarted
+server waits for its witnesses with no time-out (`node/src/member/witnesses.rs`).
+
+| Whom to wait for | Why not, or why |
+|---|---|
+| Any one other server | The third replica is one, and it knows nothing. |
+| The servers that share a group with it, as a copied directory does | An old disk has an old list. If the group has since gone from {A, B, C} to {B, D, E}, B asks A and C, and then votes for E while D has the write. |
+| The servers that the metadata places any replica on | A placement is only a wish. A dead server leaves it at once, and is still a voter with the only other copy of a write. |
+| **Every server that has not been removed** | Chosen. A server is removed only when every group has been seen to do without it. |
+
+**A disk from before the setting** says that it is off. So the header of every message says whether the sender has it on, and
+a restarted server that sees this is not admitted until it has metadata as new as the sender's. That also tells it of servers that
+joined after its disk was copied. It works only if the peer that it hears has the setting, so turning it on is acknowledged
+only when every server has saved it. Waiting for *any* newer metadata would have needed no flag, but would have slowed every restart.
+
+**The price** is that a server which restarts while another is down stays down with it: see
+[operations.md](../docs/operations.md#requiring-a-witness). The way out had to work with no majority, so it is a flag of the
+waiting server, `--without-witness`. Draining the dead server was expected to be one too, and a test showed that it is not. A drain ends only when every
+group is whole, which needs the waiting server. To stop waiting as soon as a drain *begins* would be unsafe, since healthy servers are drained too.
+
+**In the simulator** a fifth of the seeds have the setting, and about two in five of those begin with the fault of the table above
+(`sim/src/nemesis/rollback.rs`). Its two tests force that fault on six seeds. Run once with seeds 0 to 299, **277 gave wrong answers without the setting**, two never
+recovered and 21 passed. **With it, all 300 passed.**
+
+**A hole that this work found** was there by default too. A waiting server still wrote checkpoints and founded replicas, which advanced its position. After a
+second restart it started beyond what its witnesses remembered, and they vouched for it. Its position now stands still until it is admitted.
+Without that, `an_old_disk_is_still_recognised_after_it_has_been_written_to_while_it_waited` loses a settled write.
+
+What is left is a volume from when the cluster had one server. If it hears nobody, it cannot be told from that server's honest disk.
+
 ## When it happens anyway
 B and C elect a leader, and the log forks. It used to be silent: A either turned every append down for ever, or took entries
 on top of different ones, because B had forgotten its vote and the same term had had two leaders.
@@ -95,7 +126,7 @@ Now an append carries a checksum of the entry before it, and a replica that is c
    before its wait is over.** Every server of the cluster hears from it at least twice a second,
    and the leader of each of its groups hears of every entry that it acknowledges.
 
-If 3 fails, a saved write is lost only if, besides, the group's third replica had missed it. A witness that turns up later is still believed, unless the server has been restarted again meanwhile.
+With `require_witness`, 3 is enforced and not assumed. Otherwise, if 3 fails, a saved write is lost only if, besides, the group's third replica had missed it. A witness that turns up later is still believed, unless the server has been restarted again meanwhile.
 
 ## Limits
 - A group whose majority is wiped or old stays down until an operator revives it.

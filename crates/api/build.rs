@@ -6,6 +6,7 @@ const PROTO_FILES: &[&str] = &["trellis.proto", "import.proto"];
 const REPORTS: &[&str] = &[
     "Trace",
     "ClusterStatus",
+    "ClusterSettings",
     "ServerStatus",
     "PartitionStatus",
     "CheckReport",
@@ -26,6 +27,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         );
     }
     let builder = builder
+        .type_attribute(".trellis.v1.ClusterSettings", "#[serde(deny_unknown_fields)]")
         .field_attribute("IdPage.ids", "#[schema(schema_with = crate::point::list_of_ids)]")
         .field_attribute("IdPage.next", r#"#[schema(format = "uint64")]"#);
     Ok(builder.compile_fds(protox::compile(PROTO_FILES, ["proto"])?)?)

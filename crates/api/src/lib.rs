@@ -21,7 +21,8 @@ pub use point::{
     WriteResult,
 };
 pub use proto::{
-    CheckReport, ClusterStatus, DrainReport, Health, IdPage, PartitionStatus, ServerStatus, Trace,
+    CheckReport, ClusterSettings, ClusterStatus, DrainReport, Health, IdPage, PartitionStatus,
+    ServerStatus, Trace,
 };
 pub use search::{Hit, SearchReply, SearchRequest, pack_vector, unpack_vector};
 pub use trellis_types::{Datatype, Metric};

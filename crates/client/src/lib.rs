@@ -34,9 +34,9 @@ use std::time::Duration;
 
 use trellis_api::proto;
 pub use trellis_api::{
-    CheckReport, ClusterStatus, Collection, CollectionSettings, Datatype, DrainReport, Error,
-    ErrorCode, Hit, IdPage, Metric, Outcome, PartitionStatus, Point, SearchReply, SearchRequest,
-    ServerStatus, StoredPoint, Trace, WriteResult,
+    CheckReport, ClusterSettings, ClusterStatus, Collection, CollectionSettings, Datatype,
+    DrainReport, Error, ErrorCode, Hit, IdPage, Metric, Outcome, PartitionStatus, Point,
+    SearchReply, SearchRequest, ServerStatus, StoredPoint, Trace, WriteResult,
 };
 
 pub use crate::access::Access;
@@ -174,6 +174,17 @@ impl Client {
             READ_TIMEOUT,
             proto::Empty {},
             |mut stub, empty| async move { stub.get_cluster(empty).await },
+        );
+        Ok(call.await?)
+    }
+
+    /// Replaces the cluster's settings, which [`Self::cluster`] shows.
+    pub async fn configure(&self, settings: ClusterSettings) -> Result<ClusterSettings, Error> {
+        let call = self.routes.call(
+            Retry::IfNotTaken,
+            CALL_TIMEOUT,
+            settings,
+            |mut stub, settings| async move { stub.configure(settings).await },
         );
         Ok(call.await?)
     }

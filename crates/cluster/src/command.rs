@@ -10,8 +10,8 @@ use trellis_types::{CollectionId, PartitionId, ServerId, Stage, Tuning};
 use crate::balance::Goal;
 use crate::planner::{MAX_KEEPERS, spread_leaders};
 use crate::{
-    Basis, Collection, Generation, Layout, METADATA_GROUP, Metadata, Origin, Partition, REPLICAS,
-    Server, Settings,
+    Basis, ClusterSettings, Collection, Generation, Layout, METADATA_GROUP, Metadata, Origin,
+    Partition, REPLICAS, Server, Settings,
 };
 
 /// Names one request for a change, however often it is sent.
@@ -74,6 +74,8 @@ pub enum Command {
     Drain(ServerId),
     /// Forgets a server that has been drained.
     Remove(ServerId),
+    /// Replaces the cluster's settings.
+    Configure(ClusterSettings),
 }
 
 /// The collection that a command concerned, if any.
@@ -174,6 +176,10 @@ impl Metadata {
                     return Err(Rejection::OutOfOrder);
                 }
                 self.servers.remove(&server);
+                None
+            }
+            Command::Configure(settings) => {
+                self.settings = settings;
                 None
             }
         };

@@ -17,8 +17,8 @@ mod tuning;
 pub use command::{Command, Outcome, Rejection, Ticket};
 pub use generation::Generation;
 pub use metadata::{
-    ClusterId, Collection, Endpoint, Former, Layout, METADATA_GROUP, Metadata, Origin, Partition,
-    REPLICAS, Server, Settings,
+    ClusterId, ClusterSettings, Collection, Endpoint, Former, Layout, METADATA_GROUP, Metadata,
+    Origin, Partition, REPLICAS, Server, Settings,
 };
 pub use registry::Registry;
 pub use tuning::Basis;

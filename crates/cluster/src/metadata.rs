@@ -38,6 +38,7 @@ pub struct Metadata {
     pub cluster: ClusterId,
     /// Rises with every change, so of two copies the higher is the newer.
     pub version: u64,
+    pub settings: ClusterSettings,
     pub servers: BTreeMap<ServerId, Server>,
     /// The servers that are being emptied, and will then be removed.
     pub draining: BTreeSet<ServerId>,
@@ -52,6 +53,14 @@ pub struct Metadata {
     /// Collections and partitions draw their ids from this one counter, so that either can own
     /// files under its number.
     pub(crate) next_id: u32,
+}
+
+/// What an operator chooses for the whole cluster.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterSettings {
+    /// A restarted server neither votes nor answers until every other server has confirmed that
+    /// its disk is not an old one. By default it waits for them only for a while.
+    pub require_witness: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -157,6 +166,7 @@ impl Metadata {
         let metadata = Self {
             cluster,
             version: 0,
+            settings: ClusterSettings::default(),
             servers: BTreeMap::from([(id, founder)]),
             draining: BTreeSet::new(),
             keepers: vec![id],

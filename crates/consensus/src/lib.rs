@@ -35,7 +35,7 @@ pub use output::{
 };
 pub use peers::PeerStatus;
 pub use wire::Packet;
-pub use witness::Life;
+pub use witness::{Life, RequiredWitnesses};
 
 /// Names a Raft group. An id is never used again for another.
 pub type GroupId = trellis_types::PartitionId;

@@ -104,35 +104,48 @@ impl Witness {
     }
 }
 
+/// The witnesses that the host insists on before a restarted server takes part in its groups.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RequiredWitnesses {
+    /// Each of these must vouch for the disk, however long that takes.
+    pub servers: BTreeSet<ServerId>,
+    /// The host has yet to learn the whole list, so the wait cannot end.
+    pub is_incomplete: bool,
+}
+
 /// A restarted server's wait to hear that its disk is not old.
 ///
 /// It ends when every known peer has vouched for the disk. Waiting for ever would let one dead
 /// server keep a restarted majority down, so it also ends a while after the first has: a long
-/// while, if most of the cluster has not. But a directory that is known to be a copy is likely to
-/// be old, and must hear from all who could know.
+/// while, if most of the cluster has not. But there is no time-out for the witnesses that the host
+/// requires, nor for those of a directory that is known to be a copy, which is likely to be old.
 #[derive(Debug)]
 pub(crate) struct Probation {
-    /// The witnesses that it cannot do without, and has yet to hear.
-    required: BTreeSet<ServerId>,
+    /// If the directory is a copy, the servers that share a group with it.
+    partners_of_copy: BTreeSet<ServerId>,
+    pub required: RequiredWitnesses,
     vouched: BTreeSet<ServerId>,
     waited_ticks: u32,
 }
 
 impl Probation {
-    pub fn new(required: BTreeSet<ServerId>) -> Self {
-        Self { required, vouched: BTreeSet::new(), waited_ticks: 0 }
+    pub fn new(partners_of_copy: BTreeSet<ServerId>) -> Self {
+        let (required, vouched) = Default::default();
+        Self { partners_of_copy, required, vouched, waited_ticks: 0 }
     }
 
-    pub fn required(&self) -> &BTreeSet<ServerId> {
-        &self.required
+    /// The witnesses that it cannot do without, and has yet to hear.
+    pub fn awaited(&self) -> impl Iterator<Item = ServerId> {
+        let needed = self.partners_of_copy.union(&self.required.servers).copied();
+        needed.filter(|witness| !self.vouched.contains(witness))
     }
 
     pub fn excuse(&mut self, is_gone: impl Fn(ServerId) -> bool) {
-        self.required.retain(|&witness| !is_gone(witness));
+        self.partners_of_copy.retain(|&witness| !is_gone(witness));
+        self.required.servers.retain(|&witness| !is_gone(witness));
     }
 
     pub fn vouch(&mut self, witness: ServerId) {
-        self.required.remove(&witness);
         self.vouched.insert(witness);
     }
 
@@ -148,6 +161,7 @@ impl Probation {
         let unanimous = !self.vouched.is_empty() && silent == 0;
         let is_outage = silent > self.vouched.len() + 1;
         let wait_ticks = if is_outage { OUTAGE_WAIT_TICKS } else { WITNESS_WAIT_TICKS };
-        self.required.is_empty() && (unanimous || self.waited_ticks > wait_ticks)
+        let has_required = !self.required.is_incomplete && self.awaited().next().is_none();
+        has_required && (unanimous || self.waited_ticks > wait_ticks)
     }
 }

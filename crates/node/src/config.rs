@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use trellis_cluster::{Endpoint, Server};
 use trellis_store::Log;
+use trellis_types::ServerId;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -19,6 +20,8 @@ pub struct Config {
     pub rebuild_after: Duration,
     /// A partition whose other voters have all lost their disks goes on from this server's replica.
     pub revive: bool,
+    /// Servers that are gone for good. This one does not wait for them to vouch for its disk.
+    pub without_witnesses: Vec<ServerId>,
     /// How fast this server may fetch blobs to rebuild its replicas.
     pub rebuild_bytes_per_s: u64,
     /// Writes are refused once less than this is free, so that the log has room to go on.
@@ -62,6 +65,7 @@ impl Config {
             shared_dir: None,
             rebuild_after: Duration::from_secs(300),
             revive: false,
+            without_witnesses: Vec::new(),
             rebuild_bytes_per_s: 64 << 20,
             reserved_disk_bytes: 32 << 20,
             log_file_bytes: Log::FILE_BYTES,

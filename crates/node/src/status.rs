@@ -1,9 +1,11 @@
 //! What a server can tell an operator about its cluster.
 
+use trellis_cluster::ClusterSettings;
 use trellis_types::{CollectionId, PartitionId, ServerId};
 
 #[derive(Clone, Debug)]
 pub struct Status {
+    pub settings: ClusterSettings,
     pub metadata_leader: Option<ServerId>,
     pub servers: Vec<ServerStatus>,
     /// The partitions of the collections that clients can see.

@@ -60,6 +60,8 @@ pub struct Header {
     pub sequence: u64,
     /// Whoever sees a version newer than its own asks for it. That is all the gossip there is.
     pub metadata_version: u64,
+    /// That version has the setting `require_witness`. An old disk may be from before it was set.
+    pub requires_witness: bool,
     /// The servers from which nothing has lately come straight to the sender.
     pub unheard: Vec<ServerId>,
 }
@@ -192,6 +194,8 @@ pub struct Condition {
     pub damaged: Vec<PartitionId>,
     /// Replicas that have another history than their leaders.
     pub forked: Vec<PartitionId>,
+    /// It has restarted, and takes no part until these servers have vouched for its disk.
+    pub awaited_witnesses: Vec<ServerId>,
 }
 
 /// What a server says of itself when it is asked.

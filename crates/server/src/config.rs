@@ -9,6 +9,7 @@ use anyhow::{Context, ensure};
 use trellis_cluster::{Endpoint, Server};
 use trellis_node::Growth;
 use trellis_security::{Identity, Keys};
+use trellis_types::ServerId;
 
 use crate::memory;
 use crate::transport::Transport;
@@ -48,6 +49,8 @@ pub struct Config {
     pub rebuild_after: Duration,
     /// A partition whose other voters have all lost their disks goes on from this server's replica.
     pub revive: bool,
+    /// The ids of servers that are gone for good. This one does not wait for them to vouch for its disk.
+    pub without_witnesses: Vec<u32>,
     /// How many reads each search thread keeps in flight.
     pub read_depth: Option<NonZeroU8>,
     /// How fast this server may fetch blobs to rebuild a replica.
@@ -77,6 +80,7 @@ impl Config {
             read_depth: None,
             rebuild_after: Duration::from_secs(300),
             revive: false,
+            without_witnesses: Vec::new(),
             rebuild_bytes_per_s: 64 << 20,
             moves_per_s: Growth::default().moves_per_s,
             reserved_disk_bytes: None,
@@ -136,6 +140,7 @@ impl Config {
             shared_dir: shared_dir.transpose().context("cannot resolve the data directory")?,
             rebuild_after: self.rebuild_after,
             revive: self.revive,
+            without_witnesses: self.without_witnesses.iter().copied().map(ServerId).collect(),
             rebuild_bytes_per_s: self.rebuild_bytes_per_s,
             reserved_disk_bytes: self
                 .reserved_disk_bytes

@@ -6,7 +6,7 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
-use trellis_cluster::{Collection, Command, Endpoint, Metadata, Server, Settings};
+use trellis_cluster::{ClusterSettings, Collection, Command, Endpoint, Metadata, Server, Settings};
 use trellis_node::{
     Error, Found, Reply, Report, Request, ServerStatus, Standing, Status, Write, Written,
 };
@@ -195,6 +195,25 @@ impl Handle {
             return Ok(());
         }
         ask!(self, Request::Change(Command::Drain(server)), Reply::Changed { .. } => ())
+    }
+
+    /// Changes the cluster's settings. Turning `require_witness` on succeeds only once every server
+    /// has saved it, since one that lacks it could not tell a server with an old disk to wait.
+    pub async fn configure(&self, settings: ClusterSettings) -> Result<(), Error> {
+        let request = Request::Change(Command::Configure(settings));
+        let version = ask!(self, request, Reply::Changed { version, .. } => version)?;
+        let has_saved =
+            |server: &ServerStatus| server.metadata_version >= version && !server.disk_full;
+        self.everywhere(SPREAD_TIMEOUT, has_saved).await;
+        match self.status().await?.servers.iter().find(|server| !has_saved(server)) {
+            Some(ServerStatus { id, .. }) if settings.require_witness => {
+                Err(Error::TimedOut(format!(
+                    "the setting is on, but old disks may still go unnoticed until server {id} has \
+                     saved it; start or drain that server, and repeat this call"
+                )))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// One result for each write, in order. An error means that none was taken.

@@ -10,7 +10,8 @@
 //!   only in their control thread, or only on their disk.
 //! - **Power** fails on one server or on all at once. Unsynced sectors and names may be lost.
 //! - **Disks** are slow, fill up and fail to sync. One at a time, they come back empty, or old, or
-//!   with bits flipped.
+//!   with bits flipped. Only under the setting `require_witness` does one come back old while
+//!   every server that could tell is down.
 //! - **Servers** join and are drained amid all this, so replicas are often on the move. The disk of
 //!   one that is removed is thrown away at once.
 //! - **Clocks** run up to 4% fast or slow, and start anywhere after a boot. They count through a

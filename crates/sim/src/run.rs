@@ -3,7 +3,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
-use trellis_cluster::REPLICAS;
+use trellis_cluster::{ClusterSettings, Command, REPLICAS};
 use trellis_node::{PartitionStatus, Reply, Request};
 
 use crate::checks::{self, Breach, Rule};
@@ -42,7 +42,10 @@ pub struct Summary {
 
 /// Runs one seed. The same seed always gives the same result.
 pub fn run(seed: u64) -> Result<Summary, Breach> {
-    let mut world = World::new(seed);
+    run_world(World::new(seed))
+}
+
+pub(crate) fn run_world(mut world: World) -> Result<Summary, Breach> {
     tracing::info!("{:?}", world.scenario);
     let mut nemesis = Nemesis::default();
     let played = catch_unwind(AssertUnwindSafe(|| play(&mut world, &mut nemesis)));
@@ -68,9 +71,17 @@ fn play(world: &mut World, nemesis: &mut Nemesis) -> Result<(), Breach> {
     (0..world.scenario.servers).try_for_each(|server| world.start(server))?;
     wait_until_whole(world)?;
     create_collection(world)?;
+    if world.scenario.require_witness {
+        let settings = ClusterSettings { require_witness: true };
+        let reply = world.ask(0, Request::Change(Command::Configure(settings)))?;
+        assert!(matches!(reply, Reply::Changed { .. }), "{reply:?}");
+    }
     wait_until_whole(world)?;
 
     world.start_clients();
+    if world.scenario.unwitnessed_rollback {
+        nemesis.roll_back_unwitnessed(world)?;
+    }
     let end = world.now() + TROUBLED_FOR;
     while world.now() < end {
         nemesis.episode(world)?;

@@ -33,6 +33,10 @@ pub struct Scenario {
     pub growth: Option<Growth>,
     /// Readers are added and retired all through the run, as if the heat kept moving.
     pub readers: bool,
+    /// The cluster's setting of that name is turned on before the faults begin.
+    pub require_witness: bool,
+    /// The first episode rolls a volume back while every witness is down.
+    pub unwitnessed_rollback: bool,
 }
 
 impl Scenario {
@@ -66,6 +70,8 @@ impl Scenario {
             troubles,
             gentle,
             readers: seed % 3 == 2,
+            require_witness: seed % 5 == 4,
+            unwitnessed_rollback: seed % 10 == 9 && !gentle,
             growth: dice.chance(0.5).then(|| Growth {
                 min_writes: dice.pick(&[10, 40]),
                 moves_per_s: dice.pick(&[100, 2000]),

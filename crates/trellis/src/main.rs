@@ -9,6 +9,7 @@ mod import;
 mod remote;
 mod secrets;
 mod serve;
+mod settings;
 mod status;
 
 use std::process::ExitCode;
@@ -40,6 +41,8 @@ enum Command {
     Export(export::Args),
     /// Show the servers, partitions, leaders, lag and backlogs
     Status(status::Args),
+    /// Show or change the settings of the whole cluster
+    Settings(settings::Args),
     /// Wait for backlogs to drain, then audit a collection's graph; exit 1 on damage
     Check(check::Args),
     /// Move everything off a server, and remove it from its cluster
@@ -58,6 +61,7 @@ fn main() -> ExitCode {
         Command::Import(args) => block_on(import::run(args)),
         Command::Export(args) => block_on(export::run(args)),
         Command::Status(args) => block_on(status::run(args)),
+        Command::Settings(args) => block_on(settings::run(args)),
         Command::Check(args) => block_on(check::run(args)),
         Command::Drain(args) => block_on(drain::run(args)),
         Command::Bench(args) => trellis_bench::run(*args),

@@ -24,6 +24,9 @@ pub struct Args {
     /// Go on from this server's replica of any partition whose other replicas' disks have all been emptied; writes that only those had are lost
     #[arg(long)]
     revive: bool,
+    /// Do not wait for this server, which is gone for good, to confirm that this one's disk is not old; if it is old, saved writes may be lost
+    #[arg(long = "without-witness", value_name = "SERVER", value_delimiter = ',')]
+    without_witnesses: Vec<u32>,
     /// Exit when standard input closes, so as never to outlive the program that started this one
     #[arg(long, hide = true)]
     exit_with_stdin: bool,
@@ -94,7 +97,8 @@ struct Settings {
 pub fn run(args: Args) -> Result<()> {
     let file = args.config.as_deref().map(Settings::read).transpose()?.unwrap_or_default();
     let log_json = args.settings.log_json || file.log_json;
-    let config = Config { revive: args.revive, ..args.settings.over(file)? };
+    let (revive, without_witnesses) = (args.revive, args.without_witnesses);
+    let config = Config { revive, without_witnesses, ..args.settings.over(file)? };
     let filter = EnvFilter::try_from_env("TRELLIS_LOG").unwrap_or_else(|_| "info".into());
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
     if log_json {

@@ -43,6 +43,9 @@ fn describe(status: &ClusterStatus) -> String {
         sections
             .push("A replica with a plus is a reader, added because searches are many.".to_owned());
     }
+    if status.settings.is_some_and(|settings| settings.require_witness) {
+        sections.push("require_witness is on: a restarted server waits for all others.".to_owned());
+    }
     sections.extend(recalls(status));
     sections.extend(status.warnings.iter().map(|warning| format!("warning: {warning}")));
     sections.join("\n\n")

@@ -174,10 +174,11 @@ impl Groups {
         }
         if let Standing::Restarted(probation) = &mut self.standing {
             probation.tick(self.peers.servers().next().is_none());
-            if !probation.required().is_empty() && self.ticks % (10 * TICKS_PER_SECOND) == 20 {
+            let awaited = Vec::from_iter(probation.awaited());
+            if !awaited.is_empty() && self.ticks % (10 * TICKS_PER_SECOND) == 20 {
                 tracing::warn!(
-                    servers = ?probation.required(),
-                    "this data directory is a copy and may be old; start these servers, which can tell"
+                    servers = ?awaited,
+                    "this data directory may be old; start these servers, which can tell"
                 );
             }
             self.peers.beat_all_soon();

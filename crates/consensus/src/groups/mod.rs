@@ -18,7 +18,7 @@ use crate::output::{
 };
 use crate::peers::{PeerStatus, Peers};
 use crate::wire::Envelope;
-use crate::witness::{Life, Probation, Run};
+use crate::witness::{Life, Probation, RequiredWitnesses, Run};
 
 /// All of one server's Raft groups.
 ///
@@ -71,14 +71,14 @@ impl Groups {
         let partners: BTreeSet<_> = members.filter(|&server| server != config.server).collect();
         partners.iter().copied().chain(witness.servers()).for_each(|server| peers.add(server));
         let is_copy = directory.is_some_and(|known| known != config.directory);
-        let required = if is_copy { partners } else { BTreeSet::new() };
+        let partners_of_copy = if is_copy { partners } else { BTreeSet::new() };
         Ok(Self {
             life: life.unwrap_or(Life(run.draw("life"))),
             run,
             directory: life.map_or(Some(config.directory), |_| directory),
             started_at: log.synced_position(),
             standing: match life {
-                Some(_) => Standing::Restarted(Probation::new(required)),
+                Some(_) => Standing::Restarted(Probation::new(partners_of_copy)),
                 None => Standing::Newborn(log.push(Record::Directory(config.directory))),
             },
             groups,
@@ -242,10 +242,24 @@ impl Groups {
         self.peers.set_listed(servers);
     }
 
-    /// Stops waiting for servers that have left the cluster for good to vouch for this one's disk.
-    pub fn excuse_witnesses(&mut self, is_gone: impl Fn(ServerId) -> bool) {
+    /// Says which servers must vouch for this one's disk after a restart. This replaces the last
+    /// list. A server that `is_gone` for good is not waited for, on this list or for any other reason.
+    pub fn require_witnesses(
+        &mut self,
+        required: RequiredWitnesses,
+        is_gone: impl Fn(ServerId) -> bool,
+    ) {
         if let Standing::Restarted(probation) = &mut self.standing {
+            probation.required = required;
             probation.excuse(is_gone);
+        }
+    }
+
+    /// The servers that this one is waiting for, with no time-out, to vouch for its disk.
+    pub fn awaited_witnesses(&self) -> Vec<ServerId> {
+        match &self.standing {
+            Standing::Restarted(probation) => probation.awaited().collect(),
+            _ => Vec::new(),
         }
     }
 

@@ -68,6 +68,7 @@ impl Member {
             let is_new = self.cx.post.receive(header);
             self.cx.post.detours.hear(header.from, &header.unheard, is_direct, self.cx.now);
             self.hear_of_version(header.from, header.metadata_version);
+            self.hear_of_witness_setting(header);
             while !messages.is_empty() {
                 match format::take(&mut messages) {
                     Ok(message) => self.handle_message(header.from, message, is_new),

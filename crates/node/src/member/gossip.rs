@@ -104,7 +104,6 @@ impl Member {
     pub(super) fn adopt(&mut self, metadata: Arc<Metadata>) {
         let servers: Vec<_> = metadata.servers.keys().copied().collect();
         self.groups.set_servers(&servers);
-        self.groups.excuse_witnesses(|server| metadata.has_removed(server));
         for group in metadata.groups() {
             self.groups.set_replicas(group, metadata.placement(group), metadata.readers(group));
         }
@@ -115,6 +114,7 @@ impl Member {
             others.for_each(|&server| self.cx.post.greet(server));
         }
         self.metadata = metadata;
+        self.require_witnesses();
         if self.metadata.has_removed(self.cx.me) {
             self.leaving_since.get_or_insert(self.cx.now);
         }

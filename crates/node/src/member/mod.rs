@@ -7,7 +7,7 @@
 //! | For | Read |
 //! |---|---|
 //! | talking to peers | `dispatch`, `post`, `detours`, `roster` |
-//! | coming and going | `admission`, `departure` |
+//! | coming and going | `admission`, `witnesses`, `departure` |
 //! | the metadata | `changes`, `keeper`, `gossip`, `collections` |
 //! | a replica's life | `replicas`, `arrival`, `transfer`, `leadership` |
 //! | the disk | `log_writer`, `upkeep`, `scrub`, `repair`, `unreadable` |
@@ -40,6 +40,7 @@ mod survey;
 mod transfer;
 mod unreadable;
 mod upkeep;
+mod witnesses;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -113,6 +114,8 @@ pub struct Member {
     is_stale: bool,
     /// The versions of Raft's and the roster's knowledge when the view was last made.
     seen_versions: (u64, u64),
+    /// The newest version of the metadata in which a peer has `require_witness` set, or zero.
+    witness_setting_version: u64,
     /// A goal for the replicas is being worked out.
     is_aiming: bool,
     rounds_at: Moment,
@@ -155,6 +158,7 @@ impl Member {
             pulse: Pulse::default(),
             is_stale: true,
             seen_versions: (0, 0),
+            witness_setting_version: 0,
             is_aiming: false,
             rounds_at: now,
             complain_at: now,
@@ -317,6 +321,7 @@ impl Member {
             unloaded: self.replicas.those(|replica| replica.presence != Presence::Current),
             damaged: self.replicas.those(|replica| replica.damage.is_known()),
             forked: self.groups.forked().collect(),
+            awaited_witnesses: self.groups.awaited_witnesses(),
         };
         self.groups.set_disk_full(self.pulse.condition.disk_full);
         self.groups.set_payload(wire::encode(&self.pulse));

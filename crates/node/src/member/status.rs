@@ -34,7 +34,9 @@ impl Member {
             .collect();
 
         let metadata_leader = self.groups.leader(METADATA_GROUP);
-        let mut status = Status { metadata_leader, servers, partitions, warnings: Vec::new() };
+        let settings = self.metadata.settings;
+        let mut status =
+            Status { settings, metadata_leader, servers, partitions, warnings: Vec::new() };
         status.warnings = warnings(&status);
         status.warnings.extend(summaries.values().flat_map(|summary| summary.unreadable.clone()));
         status.warnings.extend(self.balance_warnings());
@@ -50,6 +52,12 @@ impl Member {
                 format!(
                     "saved writes are at stake: server {server} has another history of partition \
                      {partition} than its peers; see \"Two histories\" in docs/operations.md"
+                )
+            }));
+            status.warnings.extend(pulse.condition.awaited_witnesses.iter().map(|witness| {
+                format!(
+                    "server {server} takes no part until server {witness} confirms that its disk \
+                     is not old; see \"Requiring a witness\" in docs/operations.md"
                 )
             }));
         }

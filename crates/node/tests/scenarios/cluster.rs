@@ -25,6 +25,8 @@ pub struct Cluster {
     pub sent: Vec<Bytes>,
     /// What the first sends to the second is lost.
     pub cuts: Vec<(&'static str, &'static str)>,
+    /// A message that contains this text is lost.
+    pub lost_text: Option<&'static str>,
 }
 
 pub struct Host {
@@ -65,6 +67,10 @@ impl Cluster {
             for output in self.hosts.get_mut(&address).unwrap().node.poll(self.now) {
                 match output {
                     Output::Send { to, .. } if self.cuts.contains(&(&address, &to)) => {}
+                    Output::Send { message, .. }
+                        if self.lost_text.is_some_and(|text| {
+                            String::from_utf8_lossy(&message).contains(text)
+                        }) => {}
                     Output::Send { to, message, .. } => {
                         self.sent.push(message.clone());
                         self.give(&to, Input::Message(message));

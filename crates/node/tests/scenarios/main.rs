@@ -2,6 +2,7 @@
 
 mod cluster;
 mod unreadable;
+mod witnesses;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -95,6 +95,13 @@ impl Trellis for Grpc {
         reply(self.0.cluster().await)
     }
 
+    async fn configure(
+        &self,
+        request: Request<proto::ClusterSettings>,
+    ) -> Reply<proto::ClusterSettings> {
+        reply(self.0.configure(request.into_inner()).await)
+    }
+
     async fn drain(&self, request: Request<proto::DrainRequest>) -> Reply<proto::DrainReport> {
         let server = request.get_ref().server.ok_or_else(|| Error::invalid("name a `server`"))?;
         reply(self.0.drain(server).await)

@@ -3,7 +3,8 @@
 use futures::future::join_all;
 use trellis_api::proto::{self, Usage};
 use trellis_api::{
-    ClusterStatus, CollectionSettings, DrainReport, Error, Health, PartitionStatus, ServerStatus,
+    ClusterSettings, ClusterStatus, CollectionSettings, DrainReport, Error, Health,
+    PartitionStatus, ServerStatus,
 };
 use trellis_types::ServerId;
 use trellis_types::format;
@@ -94,7 +95,15 @@ impl Service {
         });
         let servers = servers.collect();
         let partitions = partitions.collect();
-        Ok(ClusterStatus { servers, partitions, warnings: status.warnings })
+        let settings = Some(ClusterSettings { require_witness: status.settings.require_witness });
+        Ok(ClusterStatus { servers, partitions, settings, warnings: status.warnings })
+    }
+
+    pub async fn configure(&self, settings: ClusterSettings) -> Result<ClusterSettings, Error> {
+        let ClusterSettings { require_witness } = settings;
+        let change = self.handle.configure(trellis_cluster::ClusterSettings { require_witness });
+        change.await.map_err(from_node)?;
+        Ok(settings)
     }
 
     pub async fn drain(&self, server: u32) -> Result<DrainReport, Error> {

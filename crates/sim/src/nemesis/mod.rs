@@ -3,6 +3,7 @@
 //! Only the loss of data is rationed, to what the promises cover: one disk in an episode, and not
 //! the next until the cluster has become whole again.
 
+mod rollback;
 mod trouble;
 
 use std::time::Duration;

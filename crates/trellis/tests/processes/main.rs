@@ -17,4 +17,5 @@ mod recovery;
 mod resize;
 mod restart;
 mod security;
+mod witness;
 mod writes;

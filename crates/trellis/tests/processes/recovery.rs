@@ -55,10 +55,10 @@ impl Data {
 }
 
 /// A server that the test starts with flags of its own.
-struct Manual(Child);
+pub struct Manual(Child);
 
 impl Manual {
-    fn start(cluster: &Cluster, server: usize, flags: &[&str]) -> Self {
+    pub fn start(cluster: &Cluster, server: usize, flags: &[&str]) -> Self {
         let server = &cluster.servers()[server];
         let mut command =
             trellis(["serve", "--exit-with-stdin", "--threads", "1", "--listen", server.address()]);
@@ -96,7 +96,7 @@ fn data_dir(cluster: &Cluster, server: usize) -> PathBuf {
     cluster.servers()[server].data_dir.clone()
 }
 
-fn files(dir: &Path, prefix: &str) -> Vec<PathBuf> {
+pub fn files(dir: &Path, prefix: &str) -> Vec<PathBuf> {
     let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
     paths.filter(|path| path.file_name().unwrap().to_str().unwrap().starts_with(prefix)).collect()
 }

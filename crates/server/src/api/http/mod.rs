@@ -13,9 +13,9 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Json, Router};
 use trellis_api::{
-    CheckReport, ClusterStatus, Collection, CollectionList, CollectionSettings, DrainReport, Error,
-    ErrorBody, ErrorCode, GetReply, Health, IdPage, IdsRequest, ListIdsRequest, SearchReply,
-    SearchRequest, UpsertRequest, WriteReply,
+    CheckReport, ClusterSettings, ClusterStatus, Collection, CollectionList, CollectionSettings,
+    DrainReport, Error, ErrorBody, ErrorCode, GetReply, Health, IdPage, IdsRequest, ListIdsRequest,
+    SearchReply, SearchRequest, UpsertRequest, WriteReply,
 };
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{Modify, OpenApi};
@@ -59,6 +59,7 @@ pub fn routes(service: Arc<Service>) -> Router {
         .routes(routes!(search))
         .routes(routes!(check))
         .routes(routes!(cluster))
+        .routes(routes!(configure))
         .routes(routes!(drain))
         .routes(routes!(healthz))
         .routes(routes!(readyz))
@@ -189,6 +190,19 @@ async fn check(State(service): Shared, name: Name) -> Reply<CheckReport> {
     responses((status = OK, description = "As this server sees it", body = ClusterStatus), Failures))]
 async fn cluster(State(service): Shared) -> Reply<ClusterStatus> {
     Ok(Json(service.cluster().await?))
+}
+
+/// Change the cluster's settings
+///
+/// `GET /v1/cluster` shows them. Turning `require_witness` on succeeds only once every server has
+/// saved it; if one is down, repeat the call when it is back.
+#[utoipa::path(put, path = "/v1/cluster/settings", tag = "cluster", request_body = ClusterSettings,
+    responses((status = OK, description = "They are in force", body = ClusterSettings), Failures))]
+async fn configure(
+    State(service): Shared,
+    Body(settings): Body<ClusterSettings>,
+) -> Reply<ClusterSettings> {
+    Ok(Json(service.configure(settings).await?))
 }
 
 /// Drain a server, and remove it from the cluster

@@ -1,0 +1,99 @@
+//! The cluster setting `require_witness`.
+
+use std::sync::Arc;
+
+use trellis_cluster::{ClusterSettings, Command, Settings};
+use trellis_node::{Config, Outcome, Reply, Request};
+use trellis_types::ServerId;
+
+use crate::cluster::{Cluster, config, settings, upsert};
+
+fn require_witness(cluster: &mut Cluster, require_witness: bool) {
+    let command = Command::Configure(ClusterSettings { require_witness });
+    assert!(matches!(cluster.ask("a", Request::Change(command)), Reply::Changed { .. }));
+    cluster.run_for(1);
+}
+
+fn is_ready(cluster: &Cluster, address: &str) -> bool {
+    cluster.hosts[address].standing.as_ref().is_some_and(|standing| standing.ready)
+}
+
+fn restart(cluster: &mut Cluster, address: &str, config: Config) {
+    let disk = cluster.kill(address);
+    cluster.start(address, config, disk);
+}
+
+/// Server f does not vote on the metadata, so its log stands still while the setting is turned on.
+/// Server e therefore cannot tell that f's disk is old. It can only tell f of the setting.
+#[test]
+fn a_disk_from_before_the_setting_was_turned_on_waits_for_its_witness_too() {
+    let mut cluster = Cluster::of(&["a", "b", "c", "d", "e", "f"]);
+    cluster.create();
+    let create = Request::Create(Settings { name: "on-d-e-f".into(), ..settings() });
+    let Reply::Changed { collection: Some(collection), .. } = cluster.ask("a", create) else {
+        panic!("not created")
+    };
+    cluster.run_for(5);
+    let old = cluster.hosts["f"].disk.image();
+    require_witness(&mut cluster, true);
+
+    // Server e is only cut off, so it has no wait of its own that would hold f back.
+    let others = ["a", "b", "c", "d", "f"];
+    cluster.cuts = others.iter().flat_map(|&other| [("e", other), (other, "e")]).collect();
+    cluster.run_for(3);
+    assert_eq!(cluster.write("f", collection, upsert(1)), Outcome::Saved);
+    let disks = others.map(|address| cluster.kill(address));
+    cluster.cuts.clear();
+    cluster.start("f", config("f"), Arc::new(old));
+    // It must wait both while copies of the metadata do not reach it, and once one has.
+    for lost_text in [Some("on-d-e-f"), None] {
+        cluster.lost_text = lost_text;
+        cluster.run_for(40);
+        assert_ne!(cluster.write("f", collection, upsert(2)), Outcome::Saved);
+    }
+
+    for (address, disk) in others.into_iter().zip(disks).take(4) {
+        cluster.start(address, config(address), disk);
+    }
+    cluster.until_ready("f");
+    assert!(cluster.stored("f", collection).contains(&1));
+}
+
+#[test]
+fn a_restarted_server_names_a_dead_witness_and_waits_until_an_operator_does_without_it() {
+    type WayOut = fn(&mut Cluster);
+    let ways_out: [WayOut; 3] = [
+        |cluster| cluster.start("e", config("e"), Arc::default()),
+        |cluster| require_witness(cluster, false),
+        |cluster| {
+            restart(cluster, "d", Config { without_witnesses: vec![ServerId(4)], ..config("d") })
+        },
+    ];
+    for way_out in ways_out {
+        let mut cluster = Cluster::of(&["a", "b", "c", "d", "e"]);
+        cluster.create();
+        require_witness(&mut cluster, true);
+        cluster.kill("e");
+        restart(&mut cluster, "d", config("d"));
+        cluster.run_for(40);
+        assert!(!is_ready(&cluster, "d"));
+        let warnings = cluster.warnings("a");
+        let names_both = |text: &String| text.contains("server 3 takes no part until server 4");
+        assert!(warnings.iter().any(names_both), "{warnings:?}");
+
+        way_out(&mut cluster);
+        cluster.until_ready("d");
+    }
+}
+
+#[test]
+fn a_dead_server_that_has_been_drained_is_not_waited_for() {
+    let mut cluster = Cluster::of(&["a", "b", "c", "d"]);
+    cluster.create();
+    require_witness(&mut cluster, true);
+    cluster.kill("d");
+    cluster.ask("a", Request::Change(Command::Drain(ServerId(3))));
+    cluster.until("it is removed", |cluster| cluster.metadata("a").has_removed(ServerId(3)));
+    restart(&mut cluster, "b", config("b"));
+    cluster.until_ready("b");
+}

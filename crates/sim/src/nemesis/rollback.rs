@@ -1,0 +1,74 @@
+//! The one disk fault that loses saved writes by default, and none with `require_witness`: a whole
+//! volume is rolled back while all of its witnesses are down and the third replica is behind.
+
+use std::time::Duration;
+
+use super::{Nemesis, placements};
+use crate::checks::Breach;
+use crate::run::wait_until_whole;
+use crate::world::World;
+
+/// Long enough for a dead replica's lease to lapse, and for many writes to be saved without it.
+const WRITING: Duration = Duration::from_secs(4);
+/// By default, two restarted servers serve after 0.8 s, or after 30 s if most of the cluster is silent.
+const UNWITNESSED: Duration = Duration::from_secs(4);
+const UNWITNESSED_IN_LARGE_CLUSTER: Duration = Duration::from_secs(35);
+
+impl Nemesis {
+    /// The cluster must be whole, and is so again afterwards.
+    pub fn roll_back_unwitnessed(&mut self, world: &mut World) -> Result<(), Breach> {
+        let (_, mut replicas) = world.dice.pick(&placements(world));
+        world.dice.shuffle(&mut replicas);
+        let (victim, laggard) = (replicas[0], replicas[1]);
+        tracing::info!(time = ?world.now(), victim, laggard, "an unwitnessed roll-back begins");
+        self.faults += 1;
+
+        world.cut_power(laggard);
+        let snapshot = world.machines[victim].disk.image();
+        world.run_for(WRITING);
+
+        let servers = world.scenario.servers;
+        (0..servers).for_each(|server| world.cut_power(server));
+        world.machines[victim].disk = snapshot;
+        world.start(victim)?;
+        world.start(laggard)?;
+        world.run_for(if servers <= 4 { UNWITNESSED } else { UNWITNESSED_IN_LARGE_CLUSTER });
+
+        (0..servers).try_for_each(|server| world.start(server))?;
+        wait_until_whole(world)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rayon::prelude::*;
+
+    use super::*;
+    use crate::checks::Rule;
+    use crate::run::run_world;
+
+    /// The rule that each of a few seeds breaks, if any, when its run begins with the roll-back.
+    fn rules_broken(require_witness: bool) -> Vec<Option<Rule>> {
+        let run = |seed| {
+            let mut world = World::new(seed);
+            world.scenario.unwitnessed_rollback = true;
+            world.scenario.require_witness = require_witness;
+            run_world(world).err().map(|breach| breach.rule)
+        };
+        (0..6).into_par_iter().map(run).collect()
+    }
+
+    #[test]
+    fn an_unwitnessed_rollback_loses_saved_writes_by_default() {
+        let is_loss = |rule: &Option<Rule>| {
+            matches!(rule, Some(Rule::Linearizable | Rule::DeletedStaysOut | Rule::SavedIsFound))
+        };
+        let broken = rules_broken(false);
+        assert!(broken.iter().any(is_loss), "{broken:?}");
+    }
+
+    #[test]
+    fn an_unwitnessed_rollback_loses_nothing_when_a_witness_is_required() {
+        assert_eq!(rules_broken(true), [None; 6]);
+    }
+}

@@ -163,7 +163,8 @@ impl Leader {
             if !state.has_whole_share(shares) {
                 return cx.verdict(order.ticket, Verdict::NotTaken);
             }
-            let page = state.directory.page(from, state.ledger.intents.keys().copied());
+            let writing = state.ledger.intents.range(from..).map(|(&id, i)| (id, !i.is_delete));
+            let page = state.directory.page(from, writing);
             let work = Work::List { reign: self.reign, ticket: order.ticket, page };
             return cx.spawn(state.partition, work);
         }

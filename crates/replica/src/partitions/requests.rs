@@ -40,7 +40,8 @@ impl Partitions {
         });
     }
 
-    /// The page has every id in its range that lives from the request until the reply.
+    /// The page has every id in its range that lives from the request until the reply, and
+    /// none that is absent for all that time.
     pub fn list(
         &mut self,
         request: RequestId,

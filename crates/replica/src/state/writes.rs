@@ -29,6 +29,7 @@ pub(crate) struct Intent {
     drops_apart: bool,
     /// It is an overwrite. A move is not: whichever copy a search returns, the vector is the same.
     confirms: bool,
+    pub is_delete: bool,
 }
 
 impl Intent {
@@ -76,6 +77,7 @@ impl State {
     ) {
         let replaces = old.map(|old| old.address);
         let confirms = old.is_some() && new.is_some() && !is_move;
+        let is_delete = new.is_none();
         let (owner, letter) = match (new, replaces) {
             (Some(Upsert { cell, vector, .. }), _) => {
                 self.ledger.last_version += 1;
@@ -88,7 +90,8 @@ impl State {
         };
         let drops_apart = replaces.is_some_and(|old| self.owner(old.cell) != owner);
         let stage = self.stage();
-        let intent = Intent { ticket, owner, stage, old, new: None, drops_apart, confirms };
+        let intent =
+            Intent { ticket, owner, stage, old, new: None, drops_apart, confirms, is_delete };
         let earlier = self.ledger.intents.insert(id, intent);
         assert!(earlier.is_none(), "an id has one write at a time");
         self.post(owner, letter);

@@ -169,6 +169,17 @@ impl Cluster {
         }
     }
 
+    /// The ids of the first page, which holds all that any of these tests writes.
+    pub fn list(&mut self) -> Option<BTreeSet<u64>> {
+        let (request, via) = (self.request(), self.any_server());
+        let partitions = &mut self.servers.get_mut(&via).unwrap().partitions;
+        partitions.list(request, COLLECTION, 0, TIMEOUT, self.now);
+        match self.wait(request) {
+            Reply::Listed(page) => page.next.is_none().then_some(page.ids),
+            _ => None,
+        }
+    }
+
     pub fn try_check(&mut self) -> Reply {
         let (request, via) = (self.request(), self.any_server());
         let partitions = &mut self.servers.get_mut(&via).unwrap().partitions;

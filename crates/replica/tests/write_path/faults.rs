@@ -103,3 +103,27 @@ fn run(seed: u64) {
 fn saved_writes_survive_and_refused_ones_never_appear() {
     (0..8).for_each(run);
 }
+
+#[test]
+fn a_list_of_ids_agrees_with_the_saved_writes_while_messages_are_lost_and_leaders_change() {
+    let mut cluster = Cluster::new(0);
+    cluster.loss = 0.02;
+    let mut registers: BTreeMap<_, _> = (0..IDS).map(|id| (id, Register::default())).collect();
+    let mut lists = 0;
+    for _ in 0..1000 {
+        let id = cluster.rng.random_range(0..IDS / 10);
+        let register = registers.get_mut(&id).unwrap();
+        register.begin(&mut cluster, id);
+        disturb(&mut cluster);
+        while register.follow(&mut cluster).is_none() {
+            cluster.step();
+        }
+        let Some(listed) = cluster.list() else { continue };
+        lists += 1;
+        for (id, Register { saved, unknown, .. }) in &registers {
+            let mut possible = unknown.iter().chain([saved]);
+            assert!(possible.any(|value| value.is_some() == listed.contains(id)), "id {id}");
+        }
+    }
+    assert!(lists > 500, "only {lists} lists were answered");
+}

@@ -73,6 +73,19 @@ fn every_replica_shows_a_write_by_the_time_that_it_is_saved() {
 }
 
 #[test]
+fn a_list_of_ids_shows_every_insert_overwrite_and_delete_as_soon_as_it_is_saved() {
+    let mut cluster = Cluster::new(1);
+    for id in 0..30 {
+        for _ in 0..2 {
+            insert(&mut cluster, [id]);
+            assert_eq!(cluster.list(), Some([id].into()));
+        }
+        save(&mut cluster, deletes([id]));
+        assert_eq!(cluster.list(), Some([].into()));
+    }
+}
+
+#[test]
 fn the_old_place_of_an_overwritten_id_says_for_a_second_where_it_has_gone() {
     let mut cluster = Cluster::new(1);
     let forwards = |cluster: &Cluster, index: &SharedIndex| {

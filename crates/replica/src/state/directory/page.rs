@@ -33,24 +33,34 @@ impl IdPage {
 /// A page whose part in RAM has been gathered, and whose part on disk is yet to be read.
 pub(crate) struct UnreadPage {
     excerpt: Excerpt,
-    page: IdPage,
+    writing: Vec<(u64, bool)>,
+    next: Option<u64>,
 }
 
 impl Directory {
-    /// `writing` are listed too: a write is saved a moment before the directory records it.
-    pub fn page(&self, from: u64, writing: impl Iterator<Item = u64>) -> UnreadPage {
+    /// `writing` has the ids with a write under way, and whether each exists after it. Such a write
+    /// is certain to finish and may be saved already, so it overrides what the directory has recorded.
+    pub fn page(&self, from: u64, writing: impl Iterator<Item = (u64, bool)>) -> UnreadPage {
         let stretch = self.stretch_from(from);
-        let ids = writing.filter(|id| stretch.contains(id)).collect();
-        let page = IdPage { ids, next: stretch.end().checked_add(1) };
-        UnreadPage { excerpt: self.excerpt(stretch), page }
+        let writing = writing.filter(|(id, _)| stretch.contains(id)).collect();
+        let next = stretch.end().checked_add(1);
+        UnreadPage { excerpt: self.excerpt(stretch), writing, next }
     }
 }
 
 impl UnreadPage {
     /// Blocks on a read.
     pub fn read(self) -> Result<IdPage> {
-        let Self { excerpt, mut page } = self;
-        page.ids.extend(excerpt.read()?.into_iter().map(|(id, _)| id));
+        let Self { excerpt, writing, next } = self;
+        let ids = excerpt.read()?.into_iter().map(|(id, _)| id).collect();
+        let mut page = IdPage { ids, next };
+        for (id, exists) in writing {
+            if exists {
+                page.ids.insert(id);
+            } else {
+                page.ids.remove(&id);
+            }
+        }
         page.end_before(page.ids.iter().nth(STRETCH_ROWS).copied());
         Ok(page)
     }

@@ -151,7 +151,7 @@ async fn get_points(
 
 /// List the ids, a page at a time
 ///
-/// A page has every id in its range that lives throughout the call.
+/// A page has every id in its range that lives throughout the call, and none that is absent throughout.
 #[utoipa::path(post, path = "/v1/collections/{collection}/ids", tag = "points", params(Name),
     request_body = ListIdsRequest,
     responses((status = OK, description = "Ids in ascending order", body = IdPage), Failures))]

@@ -91,14 +91,26 @@ impl Member {
         let Some(mut survey) = self.surveys.current.take_if(is_over) else { return };
         survey.summaries.insert(self.cx.me, self.summary());
         let mut status = self.status(&survey.summaries);
-        for partition in status.partitions.iter_mut().filter(|_| now > survey.began + BRIEF) {
+        let is_slow = now > survey.began + BRIEF;
+        let is_behind = self.lacks_partitions_of(&survey.summaries);
+        for partition in &mut status.partitions {
             let open = self.collections.open.get(&partition.collection);
-            partition.count_is_current &= open.is_none_or(|open| open.layout.stage.is_settled());
+            let is_moving = open.is_some_and(|open| !open.layout.stage.is_settled());
+            partition.count_is_current &= !(is_behind || (is_slow && is_moving));
         }
         self.surveys.counts = status.partitions.iter().map(|p| (p.id, p.count)).collect();
         for request in survey.requests {
             self.cx.reply(request, Reply::Status(status.clone()));
         }
+    }
+
+    /// Whether a peer has vectors in a partition that is newer than this server's metadata. They
+    /// may have come from any collection's partitions, whose counts then no longer add up to its own.
+    fn lacks_partitions_of(&self, summaries: &BTreeMap<ServerId, Summary>) -> bool {
+        let is_new =
+            |id| !self.metadata.partitions.contains_key(&id) && !self.metadata.is_dropped(id);
+        let mut replicas = summaries.values().flat_map(|summary| &summary.replicas);
+        replicas.any(|replica| replica.figures.live > 0 && is_new(replica.partition))
     }
 
     pub(super) fn summary(&self) -> Summary {

@@ -27,6 +27,8 @@ pub struct Cluster {
     pub cuts: Vec<(&'static str, &'static str)>,
     /// A message that contains this text is lost.
     pub lost_text: Option<&'static str>,
+    /// A server whose jobs never finish from now on, as if its disk hung.
+    pub hung_disk: Option<&'static str>,
 }
 
 pub struct Host {
@@ -75,6 +77,7 @@ impl Cluster {
                         self.sent.push(message.clone());
                         self.give(&to, Input::Message(message));
                     }
+                    Output::Job(_) if self.hung_disk == Some(&address) => {}
                     Output::Job(job) => self.give(&address, Input::Done(job.run())),
                     Output::Wire(ticket, _) => {
                         self.give(&address, Input::Wired(ticket, Vec::new()))

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_cluster::Command;
-use trellis_node::{Config, Error, Input, Node, Outcome, Refusal, Reply, Request, Write};
+use trellis_node::{Config, Error, Growth, Input, Node, Outcome, Refusal, Reply, Request, Write};
 use trellis_store::{Disk, Faults, MemoryDisk, PAGE_BYTES};
 use trellis_types::{Moment, ServerId};
 
@@ -85,6 +85,33 @@ fn the_count_of_a_partition_that_is_down_is_the_last_known_and_says_so() {
         };
         let partition = &status.partitions[0];
         assert_eq!((partition.count, partition.count_is_current), (1, is_current));
+    }
+}
+
+#[test]
+fn a_server_that_has_not_heard_of_new_partitions_does_not_call_its_count_current() {
+    let mut cluster = Cluster::default();
+    let growth = Some(Growth { min_writes: 100, moves_per_s: 2000, magnification: 100 });
+    for address in ["a", "b", "c", "d"] {
+        cluster.start(address, Config { growth, ..config(address) }, Arc::default());
+        cluster.until_ready(address);
+    }
+    let collection = cluster.create();
+    cluster.cuts = ["a", "b", "c"].into_iter().flat_map(|to| [("d", to), (to, "d")]).collect();
+    cluster.hung_disk = Some("d");
+    (0..100).for_each(|id| assert_eq!(cluster.write("a", collection, upsert(id)), Outcome::Saved));
+    cluster.until("vectors have moved to new partitions", |cluster| {
+        let layout = cluster.metadata("a").collections[&collection].layout.as_ref().unwrap();
+        layout.partitions.len() > 1 && layout.stage.is_settled()
+    });
+
+    // It hears its peers again, but cannot save their metadata and so keeps to its own.
+    cluster.cuts.clear();
+    for _ in 0..100 {
+        let Reply::Status(status) = cluster.ask("d", Request::Status) else { panic!("no status") };
+        let count: u64 = status.partitions.iter().map(|partition| partition.count).sum();
+        let is_current = status.partitions.iter().all(|partition| partition.count_is_current);
+        assert!(count == 100 || !is_current, "{count} is called current");
     }
 }
 

@@ -51,7 +51,7 @@ and [ARCHITECTURE.md](../ARCHITECTURE.md) says how the parts fit.
 ## Operating
 - [security.md](security.md): TLS on one port, who counts as a server, and what it costs.
 - [python-and-page.md](python-and-page.md): a client whose failures cannot be overlooked, and a page that is only a client.
-- [export.md](export.md): a backup that misses nothing while ids move, and refusing other versions.
+- [export.md](export.md): a backup that misses nothing while ids move, finding damage in one, and refusing other versions.
 
 ## Testing and measuring
 - [simulator.md](simulator.md): a whole cluster on one thread, from a seed.

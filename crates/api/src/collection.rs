@@ -61,6 +61,8 @@ impl CollectionSettings {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Collection {
     pub name: String,
+    /// It is never used again, so it tells this collection from any other that has had its name.
+    pub id: u32,
     pub dim: u32,
     #[schema(schema_with = metric_schema)]
     pub metric: Metric,
@@ -163,9 +165,17 @@ impl From<Collection> for proto::Collection {
     fn from(collection: Collection) -> Self {
         let settings = Some(collection.settings().into());
         let Collection {
-            name, count, count_is_current, partitions, cells, beam, calibrated, ..
+            name,
+            id,
+            count,
+            count_is_current,
+            partitions,
+            cells,
+            beam,
+            calibrated,
+            ..
         } = collection;
-        Self { name, settings, count, count_is_current, partitions, cells, beam, calibrated }
+        Self { name, id, settings, count, count_is_current, partitions, cells, beam, calibrated }
     }
 }
 
@@ -175,6 +185,7 @@ impl TryFrom<proto::Collection> for Collection {
     fn try_from(collection: proto::Collection) -> Result<Self, Error> {
         let proto::Collection {
             name,
+            id,
             settings,
             count,
             count_is_current,
@@ -187,6 +198,7 @@ impl TryFrom<proto::Collection> for Collection {
             settings.unwrap_or_default().try_into()?;
         Ok(Self {
             name,
+            id,
             dim,
             metric,
             datatype,

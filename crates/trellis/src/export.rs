@@ -1,18 +1,19 @@
 //! `trellis export`: writes a collection to a Parquet file, in order of id.
 //!
 //! It pages through the directory and gets each id, so an id that lives throughout is written
-//! exactly once, however often it is overwritten or moved meanwhile.
+//! exactly once, however often it is overwritten or moved meanwhile. The rows go to a temporary file,
+//! which gets its checksum and then its name only when all of them have been read.
 
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::{Stream, TryStreamExt, stream};
 use indicatif::{HumanCount, ProgressBar};
 use tempfile::NamedTempFile;
 use trellis::files::Export;
-use trellis_client::{Client, Error};
+use trellis_client::{Client, Collection, Error};
 
 use crate::remote::{Remote, print};
 
@@ -40,11 +41,12 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let client = args.remote.connect_to_all().await?;
     let began = Instant::now();
+    let collection = describe(&client, &args).await.context("nothing was exported")?;
     let dir = std::path::absolute(&args.file)?.parent().map(Path::to_owned).unwrap_or_default();
     let unwritable = || format!("cannot write {}", args.file.display());
     let draft = NamedTempFile::new_in(&dir).with_context(unwritable)?;
     let rows = tokio::select! {
-        rows = copy(&client, &args, &draft) => rows.context("nothing was exported")?,
+        rows = copy(&client, &args, &collection, &draft) => rows.context("nothing was exported")?,
         _ = tokio::signal::ctrl_c() => anyhow::bail!("interrupted; nothing was exported"),
     };
     draft.persist(&args.file).with_context(unwritable)?;
@@ -54,8 +56,16 @@ pub async fn run(args: Args) -> Result<()> {
     print(&format!("Wrote {rows} vectors to {} in {seconds:.1} s.", args.file.display()))
 }
 
-async fn copy(client: &Client, args: &Args, draft: &NamedTempFile) -> Result<u64> {
-    let collection = insist(args, || client.collection(&args.collection)).await?;
+async fn describe(client: &Client, args: &Args) -> Result<Collection, Error> {
+    insist(args, || client.collection(&args.collection)).await
+}
+
+async fn copy(
+    client: &Client,
+    args: &Args,
+    collection: &Collection,
+    draft: &NamedTempFile,
+) -> Result<u64> {
     let mut export = Export::new(draft.reopen()?, &collection.settings())?;
     let batch_ids = (BATCH_BYTES / (size_of::<f32>() * collection.dim as usize)).min(MAX_BATCH_IDS);
     let get =
@@ -67,6 +77,11 @@ async fn copy(client: &Client, args: &Args, draft: &NamedTempFile) -> Result<u64
         points.iter().try_for_each(|point| export.push(point.id, &point.vector))?;
         progress.inc(points.len() as u64);
     }
+    // Reads name the collection, so some may have gone to another that has taken its name.
+    ensure!(
+        describe(client, args).await?.id == collection.id,
+        "the collection was replaced by another"
+    );
     export.finish().map(|()| progress.position())
 }
 

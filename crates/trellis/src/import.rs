@@ -4,13 +4,16 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use trellis::files::{self, Columns};
-use trellis_client::{Client, Datatype, ImportOptions, ImportSummary, Metric, Progress, RowSource};
+use trellis::files::{self, Opened};
+use trellis_client::{
+    Client, CollectionSettings, Datatype, ErrorCode, ImportOptions, ImportSummary, Metric,
+    Progress, RowSource,
+};
 
 use crate::remote::{Remote, print};
 
@@ -33,7 +36,7 @@ pub struct Args {
     #[arg(long, value_name = "RECALL")]
     target_recall: Option<f32>,
     #[command(flatten)]
-    columns: Columns,
+    reading: files::Options,
 }
 
 /// Parses a flag's value by the name that it has in JSON.
@@ -45,10 +48,9 @@ where
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let Args { remote, collection, file, metric, datatype, target_recall, columns } = args;
-    let unusable = || format!("cannot import {}", file.display());
-    let source = files::open(&file, &columns).with_context(unusable)?;
-    let exported = files::exported_settings(&file).with_context(unusable)?;
+    let Args { remote, collection, file, metric, datatype, target_recall, reading } = args;
+    let Opened { rows: source, settings: exported } = files::open(&file, &reading)
+        .with_context(|| format!("cannot import {}", file.display()))?;
     let client = remote.connect().await?;
     let began = Instant::now();
     let options = ImportOptions {
@@ -56,13 +58,34 @@ pub async fn run(args: Args) -> Result<()> {
         datatype: datatype.or(exported.map(|settings| settings.datatype)).unwrap_or_default(),
         target_recall: target_recall.or(exported.map(|settings| settings.target_recall)),
     };
-    let summary = import(&client, &collection, options, source).await?;
+    let summary = match exported {
+        Some(exported) if source.is_empty() => {
+            create_empty(&client, &collection, options.settings(exported.dim)).await?
+        }
+        _ => import(&client, &collection, options, source).await?,
+    };
     print(&format!(
         "`{collection}` is searchable after {:.1} s (vectors: {}, partitions: {}).",
         began.elapsed().as_secs_f64(),
         HumanCount(summary.rows),
         summary.partitions,
     ))
+}
+
+/// Restores an export that has no rows, and so no graph to build.
+async fn create_empty(
+    client: &Client,
+    name: &str,
+    settings: CollectionSettings,
+) -> Result<ImportSummary> {
+    // Creating a collection that exists with the same settings succeeds, and would leave its points.
+    match client.collection(name).await {
+        Ok(_) => bail!("a collection `{name}` exists already; delete it, or choose another name"),
+        Err(error) if error.code == ErrorCode::NotFound => {}
+        Err(error) => return Err(error.into()),
+    }
+    let created = client.create_collection(name, settings).await?;
+    Ok(ImportSummary { partitions: created.partitions, ..ImportSummary::default() })
 }
 
 /// Imports with a progress bar for each stage, or a line for each if nobody is watching.

@@ -36,6 +36,16 @@ pub struct ImportOptions {
     pub target_recall: Option<f32>,
 }
 
+impl ImportOptions {
+    /// The settings of a collection of vectors with `dim` components.
+    pub fn settings(self, dim: u32) -> CollectionSettings {
+        let Self { metric, datatype, target_recall } = self;
+        let defaults = CollectionSettings::new(dim);
+        let target_recall = target_recall.unwrap_or(defaults.target_recall);
+        CollectionSettings { metric, datatype, target_recall, ..defaults }
+    }
+}
+
 impl Client {
     /// Creates the collection `name` from the rows of `source`, and returns once it can be searched.
     /// If this fails or is dropped, nothing is left of the collection.
@@ -46,10 +56,7 @@ impl Client {
         source: Arc<dyn RowSource>,
         progress: impl Fn(Progress) + Send + Sync,
     ) -> Result<ImportSummary, Error> {
-        let ImportOptions { metric, datatype, target_recall } = options;
-        let defaults = CollectionSettings::new(source.dim().try_into().unwrap_or(u32::MAX));
-        let target_recall = target_recall.unwrap_or(defaults.target_recall);
-        let settings = CollectionSettings { metric, datatype, target_recall, ..defaults };
+        let settings = options.settings(source.dim().try_into().unwrap_or(u32::MAX));
         settings.validate()?;
         let settings = Some(settings.into());
         let start = ImportStart { collection: name.to_owned(), settings, rows: source.len() };

@@ -59,6 +59,7 @@ impl Service {
             cells: cells.unwrap_or(0) as u32,
             calibrated: collection.is_calibrated(),
             name: collection.name,
+            id: id.0,
             dim: schema.dim as u32,
             metric: schema.metric,
             datatype: schema.datatype,

@@ -1,54 +1,108 @@
-//! Choosing the columns of a Parquet file that hold its vectors and its ids.
+//! Choosing the columns of a Parquet file that hold its vectors and its ids. Any other column is an
+//! error unless a flag says to leave it out, so an import never drops data unnoticed.
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use parquet::basic::{LogicalType, Type};
 use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor};
+
+const DEFAULT_VECTOR_NAME: &str = "vector";
+const DEFAULT_ID_NAMES: [&str; 2] = ["id", "ids"];
 
 #[derive(clap::Args, Default)]
 pub struct Columns {
     /// A Parquet file's column of vectors [default: `vector`, or its only list of floats]
     #[arg(long, value_name = "NAME")]
     vector_column: Option<String>,
-    /// A Parquet file's column of ids [default: `id` or `ids`, if there is one]
+    /// A Parquet file's column of ids [default: `id` or `ids`]
     #[arg(long, value_name = "NAME")]
     id_column: Option<String>,
-    /// Use row numbers as ids, whatever columns a Parquet file has
+    /// Use row numbers as ids, and leave out a Parquet file's column `id` or `ids`
     #[arg(long, conflicts_with = "id_column")]
     row_ids: bool,
+    /// Leave out these columns of a Parquet file; separate them with commas, or repeat the flag
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    ignore_column: Vec<String>,
+    /// Leave out every column of a Parquet file but its vectors and its ids
+    #[arg(long)]
+    ignore_other_columns: bool,
+}
+
+/// One of Parquet's leaf columns, under the name of the top-level field that it is part of.
+struct Leaf<'a> {
+    index: usize,
+    name: &'a str,
+    descriptor: &'a ColumnDescriptor,
 }
 
 impl Columns {
-    pub fn find_vectors(&self, schema: &SchemaDescriptor) -> Result<usize> {
-        let lists: Vec<usize> =
-            (0..schema.num_columns()).filter(|&i| is_float_list(&schema.column(i))).collect();
-        let name = |&index: &usize| schema.get_column_root(index).name();
-        let wanted = self.vector_column.as_deref().unwrap_or("vector");
-        match (lists.iter().find(|index| name(index) == wanted), &lists[..]) {
-            (Some(&named), _) => Ok(named),
-            (None, &[only]) if self.vector_column.is_none() => Ok(only),
+    /// The index of the column of vectors, and of the column of ids unless rows are to be numbered.
+    pub fn choose(&self, schema: &SchemaDescriptor) -> Result<(usize, Option<usize>)> {
+        let mut leaves: Vec<_> = (schema.columns().iter().enumerate())
+            .map(|(index, descriptor)| Leaf {
+                index,
+                name: schema.get_column_root(index).name(),
+                descriptor,
+            })
+            .collect();
+        for name in &self.ignore_column {
+            named(&leaves, name)?;
+        }
+        leaves.retain(|leaf| !self.ignore_column.iter().any(|name| name == leaf.name));
+
+        let vectors = self.find_vectors(&leaves)?;
+        let ids = self.find_ids(&leaves)?;
+        ensure!(
+            ids.is_some() || self.row_ids || schema.num_columns() == 1,
+            "it has other columns than its vectors, but no `id`; give --id-column to name its ids, \
+             or --row-ids to number its rows"
+        );
+        let is_accounted_for = |leaf: &Leaf| {
+            leaf.index == vectors
+                || Some(leaf.index) == ids
+                || (self.row_ids && DEFAULT_ID_NAMES.contains(&leaf.name))
+        };
+        leaves.retain(|leaf| !is_accounted_for(leaf));
+        ensure!(
+            leaves.is_empty() || self.ignore_other_columns,
+            "{} would be left out; to accept that, give --ignore-column or --ignore-other-columns",
+            names(&leaves)
+        );
+        Ok((vectors, ids))
+    }
+
+    fn find_vectors(&self, leaves: &[Leaf]) -> Result<usize> {
+        let lists: Vec<_> = leaves.iter().filter(|leaf| is_float_list(leaf.descriptor)).collect();
+        let wanted = self.vector_column.as_deref().unwrap_or(DEFAULT_VECTOR_NAME);
+        match (lists.iter().find(|leaf| leaf.name == wanted), &lists[..]) {
+            (Some(named), _) => Ok(named.index),
+            (None, [only]) if self.vector_column.is_none() => Ok(only.index),
             (None, []) => bail!("none of its columns is a list of floats"),
-            (None, _) => {
-                let names: Vec<&str> = lists.iter().map(name).collect();
-                bail!("give --vector-column as one of: {}", names.join(", "))
-            }
+            (None, _) => bail!("give --vector-column as one of {}", names(lists)),
         }
     }
 
-    pub fn find_ids(&self, schema: &SchemaDescriptor) -> Result<Option<usize>> {
-        let name = |index| schema.get_column_root(index).name();
-        let named = |wanted| (0..schema.num_columns()).find(|&index| name(index) == wanted);
+    fn find_ids(&self, leaves: &[Leaf]) -> Result<Option<usize>> {
         let found = match self.id_column.as_deref() {
             _ if self.row_ids => None,
-            Some(wanted) => {
-                Some(named(wanted).with_context(|| format!("it has no column `{wanted}`"))?)
-            }
-            None => named("id").or_else(|| named("ids")),
+            Some(wanted) => Some(named(leaves, wanted)?),
+            None => DEFAULT_ID_NAMES.iter().find_map(|name| named(leaves, name).ok()),
         };
-        if let Some(index) = found.filter(|&index| !is_integer(&schema.column(index))) {
-            bail!("`{}` does not hold integers; give --id-column or --row-ids", name(index));
+        if let Some(Leaf { name, .. }) = found.filter(|leaf| !is_integer(leaf.descriptor)) {
+            bail!("`{name}` does not hold integers; give --id-column or --row-ids");
         }
-        Ok(found)
+        Ok(found.map(|leaf| leaf.index))
     }
+}
+
+fn named<'a>(leaves: &'a [Leaf<'a>], name: &str) -> Result<&'a Leaf<'a>> {
+    let found = leaves.iter().find(|leaf| leaf.name == name);
+    found.with_context(|| format!("it has no column `{name}`"))
+}
+
+fn names<'a>(leaves: impl IntoIterator<Item = &'a Leaf<'a>>) -> String {
+    let mut names: Vec<_> = leaves.into_iter().map(|leaf| format!("`{}`", leaf.name)).collect();
+    names.dedup();
+    names.join(", ")
 }
 
 fn is_float_list(column: &ColumnDescriptor) -> bool {

@@ -1,28 +1,32 @@
-//! The Parquet file that `export` writes. It keeps its collection's settings, for `import`.
+//! The Parquet file that `export` writes. Its footer keeps the collection's settings and a checksum
+//! of the whole file, both as ordinary key-value metadata.
 
 use std::fs::File;
-use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use parquet::data_type::{FloatType, Int64Type};
-use parquet::file::metadata::{KeyValue, ParquetMetaDataReader};
+use parquet::file::metadata::{FileMetaData, KeyValue};
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
 use trellis_client::{CollectionSettings, Rows};
+
+use super::checksum::{self, ChecksumWriter};
 
 /// Every `f16` is also an `f32`, so one type serves both, and every reader knows it.
 const SCHEMA: &str = "message trellis {
     required int64 id (UINT_64);
     required group vector (LIST) { repeated group list { required float element; } }
 }";
+const SCHEMA_NAME: &str = "trellis";
 const SETTINGS_KEY: &str = "trellis.settings";
+const CHECKSUM_KEY: &str = "trellis.checksum";
 /// A row group waits in RAM until it has this many components.
 const GROUP_FLOATS: usize = 8 << 20;
 
 pub struct Export {
-    writer: SerializedFileWriter<File>,
+    writer: SerializedFileWriter<ChecksumWriter>,
     dim: usize,
     group: Rows,
 }
@@ -30,12 +34,17 @@ pub struct Export {
 impl Export {
     pub fn new(file: File, settings: &CollectionSettings) -> Result<Self> {
         let kept = KeyValue::new(SETTINGS_KEY.to_owned(), serde_json::to_string(settings)?);
+        let checksum = KeyValue::new(CHECKSUM_KEY.to_owned(), checksum::PLACEHOLDER.to_owned());
         let properties = WriterProperties::builder()
             .set_dictionary_enabled(false)
-            .set_key_value_metadata(Some(vec![kept]));
+            .set_key_value_metadata(Some(vec![kept, checksum]));
         let schema = parse_message_type(SCHEMA)?;
         let properties = properties.build();
-        let writer = SerializedFileWriter::new(file, Arc::new(schema), Arc::new(properties))?;
+        let writer = SerializedFileWriter::new(
+            ChecksumWriter::new(file),
+            Arc::new(schema),
+            Arc::new(properties),
+        )?;
         Ok(Self { writer, dim: settings.dim as usize, group: Rows::default() })
     }
 
@@ -52,7 +61,7 @@ impl Export {
     /// Returns once the file is on disk.
     pub fn finish(mut self) -> Result<()> {
         self.write_group()?;
-        Ok(self.writer.into_inner()?.sync_all()?)
+        self.writer.into_inner()?.finish()
     }
 
     fn write_group(&mut self) -> Result<()> {
@@ -76,12 +85,93 @@ impl Export {
     }
 }
 
+/// Fails if the file is an export, and is not exactly as it was written.
+///
+/// Any one of three marks makes it an export. Damage to one of them, such as the checksum's own
+/// key, therefore cannot pass it off as another tool's file, which has no checksum to compare.
+pub fn verify(file: &File, footer: &FileMetaData) -> Result<()> {
+    let stored = value_of(footer, CHECKSUM_KEY);
+    let is_export = stored.is_some()
+        || value_of(footer, SETTINGS_KEY).is_some()
+        || footer.schema().name() == SCHEMA_NAME;
+    let is_whole = || stored.map_or(Ok(false), |stored| checksum::matches(file, stored));
+    ensure!(
+        !is_export || is_whole()?,
+        "it is an export whose checksum is wrong or missing, so it may be damaged; give \
+         --skip-checksum only if another tool rewrote it, or if it is older than checksums"
+    );
+    Ok(())
+}
+
 /// The settings of the collection that a file was exported from, if it was.
-pub fn exported_settings(path: &Path) -> Result<Option<CollectionSettings>> {
-    let Ok(footer) = ParquetMetaDataReader::new().parse_and_finish(&File::open(path)?) else {
-        return Ok(None);
-    };
-    let mut entries = footer.file_metadata().key_value_metadata().into_iter().flatten();
-    let kept = entries.find(|entry| entry.key == SETTINGS_KEY).and_then(|e| e.value.as_deref());
-    kept.map(serde_json::from_str).transpose().context("another version of Trellis exported it")
+pub fn settings(footer: &FileMetaData) -> Result<Option<CollectionSettings>> {
+    let settings = value_of(footer, SETTINGS_KEY).map(serde_json::from_str).transpose();
+    settings.context("its settings are damaged, or another version of Trellis exported it")
+}
+
+fn value_of<'a>(footer: &'a FileMetaData, key: &str) -> Option<&'a str> {
+    footer.key_value_metadata()?.iter().find(|entry| entry.key == key)?.value.as_deref()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::FileExt;
+
+    use tempfile::NamedTempFile;
+
+    use super::*;
+    use crate::files::{Options, open};
+
+    fn export(rows: u64) -> NamedTempFile {
+        let file = NamedTempFile::new().unwrap();
+        let mut export = Export::new(file.reopen().unwrap(), &CollectionSettings::new(3)).unwrap();
+        (0..rows).for_each(|id| export.push(7 * id, &[id as f32, 0.5, -1.0]).unwrap());
+        export.finish().unwrap();
+        file
+    }
+
+    fn is_accepted(file: &NamedTempFile) -> bool {
+        let opened = open(file.path(), &Options::default());
+        opened.is_ok_and(|opened| opened.rows.read(0..opened.rows.len()).is_ok())
+    }
+
+    /// The offsets at which an export is still accepted after `damage` to the bytes that start there.
+    fn unnoticed(file: &NamedTempFile, damage: impl Fn(&[u8]) -> Vec<u8>) -> Vec<usize> {
+        assert!(is_accepted(file), "the undamaged file is refused");
+        let sound = std::fs::read(file).unwrap();
+        let is_unnoticed = |&at: &usize| {
+            let damaged = damage(&sound[at..]);
+            file.as_file().write_all_at(&damaged, at as u64).unwrap();
+            let is_unnoticed = !sound[at..].starts_with(&damaged) && is_accepted(file);
+            file.as_file().write_all_at(&sound, 0).unwrap();
+            is_unnoticed
+        };
+        (0..sound.len()).filter(is_unnoticed).collect()
+    }
+
+    #[test]
+    fn an_export_is_refused_whichever_bit_is_flipped() {
+        for file in [export(20), export(0)] {
+            for bit in 0..8 {
+                assert_eq!(unnoticed(&file, |rest| vec![rest[0] ^ (1 << bit)]), [0; 0]);
+            }
+        }
+    }
+
+    #[test]
+    fn an_export_is_refused_wherever_a_run_of_bytes_is_zeroed() {
+        let file = export(20);
+        for length in [1, 16, 128, 512] {
+            assert_eq!(unnoticed(&file, |rest| vec![0; rest.len().min(length)]), [0; 0]);
+        }
+    }
+
+    #[test]
+    fn an_export_is_refused_wherever_it_is_cut_short() {
+        let file = export(20);
+        for length in (0..file.as_file().metadata().unwrap().len()).rev() {
+            file.as_file().set_len(length).unwrap();
+            assert!(!is_accepted(&file), "{length} bytes were accepted");
+        }
+    }
 }

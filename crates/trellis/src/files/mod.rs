@@ -1,6 +1,8 @@
-//! The files that can be imported. Opening one checks its shape and its length, so a truncated
-//! file is refused before the cluster hears of it. Rows are read only as they are asked for.
+//! The files that can be imported. Opening one checks its shape, its length and, for an export, its
+//! checksum, so a bad file is refused before the cluster hears of it. Rows are decoded only as they
+//! are asked for.
 
+mod checksum;
 mod columns;
 mod export;
 mod matrix;
@@ -13,15 +15,31 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
 use trellis_api::limits::MAX_DIM;
-use trellis_client::RowSource;
+use trellis_client::{CollectionSettings, RowSource};
 
-pub use self::columns::Columns;
-pub use self::export::{Export, exported_settings};
+use self::columns::Columns;
+pub use self::export::Export;
 use self::matrix::Matrix;
 use self::parquet::Parquet;
 
+/// How to read a Parquet file.
+#[derive(clap::Args, Default)]
+pub struct Options {
+    #[command(flatten)]
+    columns: Columns,
+    /// Import an export without verifying it: one that another tool rewrote, or an older one with no checksum
+    #[arg(long)]
+    skip_checksum: bool,
+}
+
+pub struct Opened {
+    pub rows: Arc<dyn RowSource>,
+    /// The settings of the collection that the file was exported from, if it was.
+    pub settings: Option<CollectionSettings>,
+}
+
 /// A file's first bytes decide its format. Only .fbin has none to tell it by, and needs its name.
-pub fn open(path: &Path, columns: &Columns) -> Result<Arc<dyn RowSource>> {
+pub fn open(path: &Path, options: &Options) -> Result<Opened> {
     let file = File::open(path)?;
     ensure!(
         file.metadata()?.is_file(),
@@ -30,16 +48,17 @@ pub fn open(path: &Path, columns: &Columns) -> Result<Arc<dyn RowSource>> {
     let mut start = Vec::new();
     (&file).take(6).read_to_end(&mut start)?;
     let extension = path.extension().unwrap_or_default();
-    let source: Arc<dyn RowSource> = if start == b"\x93NUMPY" || extension == "npy" {
-        Arc::new(Matrix::npy(file)?)
+    let opened = if start == b"\x93NUMPY" || extension == "npy" {
+        Opened { rows: Arc::new(Matrix::npy(file)?), settings: None }
     } else if extension == "fbin" {
-        Arc::new(Matrix::fbin(file)?)
+        Opened { rows: Arc::new(Matrix::fbin(file)?), settings: None }
     } else if start.starts_with(b"PAR1") || extension == "parquet" {
-        Arc::new(Parquet::open(file, columns)?)
+        let parquet = Parquet::open(file, options)?;
+        Opened { settings: parquet.settings, rows: Arc::new(parquet) }
     } else {
         bail!("its format is unknown; give a .fbin, .npy or Parquet file");
     };
-    let dim = source.dim();
+    let dim = opened.rows.dim();
     ensure!((1..=MAX_DIM).contains(&dim), "its vectors have {dim} components; use 1 to {MAX_DIM}");
-    Ok(source)
+    Ok(opened)
 }

@@ -15,14 +15,16 @@ use parquet::basic::SortOrder;
 use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
 use parquet::data_type::DataType;
 use parquet::file::reader::{FileReader, SerializedFileReader};
-use trellis_client::{RowSource, Rows, SourceError};
+use trellis_client::{CollectionSettings, RowSource, Rows, SourceError};
 
-use super::Columns;
+use super::{Options, export};
 
 /// More than an import reads at once. Each takes at most 4 MiB.
 const KEPT_BATCHES: usize = 64;
 
 pub struct Parquet {
+    /// Present if the file is an export.
+    pub settings: Option<CollectionSettings>,
     file: SerializedFileReader<File>,
     /// The rows of each row group.
     groups: Vec<Range<u64>>,
@@ -47,24 +49,32 @@ struct Cursor {
 }
 
 impl Parquet {
-    pub fn open(file: File, columns: &Columns) -> Result<Self> {
-        contained(|| Self::read_footer(file, columns))
+    pub fn open(file: File, options: &Options) -> Result<Self> {
+        contained(|| Self::read_footer(file, options))
     }
 
-    fn read_footer(file: File, columns: &Columns) -> Result<Self> {
-        let file = SerializedFileReader::new(file).context("it is truncated, or is not Parquet")?;
-        let schema = file.metadata().file_metadata().schema_descr();
-        let vector_column = columns.find_vectors(schema)?;
-        let id_column = columns.find_ids(schema)?;
+    fn read_footer(raw: File, options: &Options) -> Result<Self> {
+        let file = SerializedFileReader::new(raw.try_clone()?)
+            .context("it is truncated or damaged, or is not Parquet")?;
+        let footer = file.metadata().file_metadata();
+        if !options.skip_checksum {
+            export::verify(&raw, footer)?;
+        }
+        let settings = export::settings(footer)?;
+        let (vector_column, id_column) = options.columns.choose(footer.schema_descr())?;
         let mut groups: Vec<Range<u64>> = Vec::new();
         for group in file.metadata().row_groups() {
             let start = groups.last().map_or(0, |last| last.end);
             groups.push(start..start.saturating_add(group.num_rows().try_into()?));
         }
+        let reading = Mutex::default();
         let mut parquet =
-            Self { file, groups, vector_column, id_column, dim: 0, reading: Mutex::default() };
-        ensure!(!parquet.is_empty(), "it has no rows");
-        parquet.dim = read_floats(&mut parquet.cursor_before(0)?.vectors, 1)?.values.len();
+            Self { settings, file, groups, vector_column, id_column, dim: 0, reading };
+        parquet.dim = if parquet.is_empty() {
+            settings.context("it has no rows")?.dim as usize
+        } else {
+            read_floats(&mut parquet.cursor_before(0)?.vectors, 1)?.values.len()
+        };
         Ok(parquet)
     }
 
@@ -242,7 +252,7 @@ mod tests {
             group.close().unwrap();
         }
         writer.close().unwrap();
-        Parquet::open(file, &Columns::default()).unwrap()
+        Parquet::open(file, &Options::default()).unwrap()
     }
 
     #[test]

@@ -1,17 +1,20 @@
 //! `trellis export`, and `import` of what it wrote.
 
 use std::collections::BTreeMap;
+use std::fs;
 use std::path::Path;
+use std::process::{Child, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
-use trellis::files::{self, Columns};
+use trellis::files::{self, Options};
 
 use crate::harness::*;
 
 /// Each id, with the bits of its vector.
 fn contents(file: &Path) -> BTreeMap<u64, Vec<u32>> {
-    let source = files::open(file, &Columns::default()).unwrap();
+    let source = files::open(file, &Options::default()).unwrap().rows;
     let rows = source.read(0..source.len()).unwrap();
     assert!(rows.ids.is_sorted_by(|a, b| a < b), "each id comes once, in order");
     rows.ids.into_iter().zip(rows.vectors.chunks(source.dim()).map(bits)).collect()
@@ -116,4 +119,99 @@ fn an_export_survives_one_lost_server_and_writes_nothing_without_a_majority() {
         metrics.contains("trellis_cluster_servers_down 2\n")
             && !metrics.contains("trellis_cluster_partitions_unavailable 0\n")
     });
+}
+
+#[test]
+fn a_damaged_export_is_refused_and_leaves_no_collection() {
+    let cluster = Cluster::up(1);
+    cluster.import("c", &Vectors::base(2000, 8), &[]);
+    let file = cluster.path("c.parquet");
+    succeed(cluster.command("export", "c").arg(&file));
+    let sound = fs::read(&file).unwrap();
+    let offset_of = |text: &str| {
+        sound.windows(text.len()).rposition(|bytes| bytes == text.as_bytes()).expect(text)
+    };
+    let refuse = |bytes: &[u8], reason| {
+        fs::write(&file, bytes).unwrap();
+        fail(cluster.command("import", "copy").arg(&file), reason);
+        cluster.http(0).describe("copy").fails(404, "no collection");
+    };
+    let flipped = |at: usize| {
+        let mut bytes = sound.clone();
+        bytes[at] ^= 1;
+        bytes
+    };
+    refuse(&flipped(sound.len() / 2), "damaged");
+    for text in ["95", "trellis.settings", "trellis.checksum"] {
+        refuse(&flipped(offset_of(text)), "damaged");
+    }
+    refuse(&sound[..sound.len() - 1], "truncated");
+
+    // The flag is for files that have no valid checksum for a reason that the user knows.
+    fs::write(&file, flipped(offset_of("trellis.checksum"))).unwrap();
+    succeed(cluster.command("import", "copy").arg(&file).arg("--skip-checksum"));
+    assert_eq!(cluster.check("copy")["live"], 2000);
+}
+
+#[test]
+fn an_empty_collection_is_restored_with_its_settings() {
+    let cluster = Cluster::up(1);
+    let http = cluster.http(0);
+    let settings = json!({"dim": 2, "metric": "cosine", "datatype": "f16", "target_recall": 0.75});
+    http.create("c", settings.clone()).ok();
+    let file = cluster.path("c.parquet");
+    succeed(cluster.command("export", "c").arg(&file));
+    succeed(cluster.command("import", "copy").arg(&file));
+    let restored = http.describe("copy").ok();
+    for (field, value) in settings.as_object().unwrap() {
+        assert_eq!(&restored[field], value);
+    }
+    http.save("copy", [(5, &[1.0, 2.0][..])]);
+    assert_eq!(hit_ids(&http.search("copy", &[1.0, 2.0], 10)), [5]);
+    fail(cluster.command("import", "copy").arg(&file), "another name");
+}
+
+/// Begins to export a collection `c` into the empty directory `dir`, and returns the process
+/// stopped after it has created its temporary file and before it has read any vector.
+fn stopped_export(cluster: &Cluster, dir: &Path) -> Child {
+    let http = cluster.http(0);
+    http.create("c", json!({"dim": 1})).ok();
+    http.save("c", [(1, &[1.0][..]), (2, &[2.0])]);
+    let status = http.get("/v1/cluster").ok();
+    let replicas = status["partitions"][0]["replicas"].as_array().unwrap();
+    let holds_a_replica = |&index: &usize| replicas.contains(&json!(cluster.servers()[index].id));
+    let majority: Vec<_> = (1..cluster.servers().len()).filter(holds_a_replica).take(2).collect();
+
+    majority.iter().for_each(|&server| cluster.pause(server).unwrap());
+    let mut command = cluster.command("export", "c");
+    let export = command.arg(dir.join("c.parquet")).stderr(Stdio::piped()).spawn().unwrap();
+    eventually("the export has begun", || fs::read_dir(dir).unwrap().next().is_some());
+    kill_process(Pid::from_child(&export), Signal::STOP).unwrap();
+    majority.iter().for_each(|&server| cluster.resume(server).unwrap());
+    export
+}
+
+#[test]
+fn an_export_fails_if_its_collection_is_dropped_and_created_again_meanwhile() {
+    let (cluster, dir) = (Cluster::up(5), scratch_dir());
+    let export = stopped_export(&cluster, dir.path());
+    let http = cluster.http(0);
+    eventually("it is dropped", || http.send("DELETE", "/v1/collections/c", "").status == 404);
+    http.create("c", json!({"dim": 1})).ok();
+    kill_process(Pid::from_child(&export), Signal::CONT).unwrap();
+    let ended = export.wait_with_output().unwrap();
+    assert!(String::from_utf8_lossy(&ended.stderr).contains("nothing was exported"), "{ended:?}");
+    assert_eq!(fs::read_dir(&dir).unwrap().count(), 0);
+}
+
+#[test]
+fn an_export_that_is_killed_leaves_nothing_that_can_be_imported() {
+    let (cluster, dir) = (Cluster::up(5), scratch_dir());
+    let mut export = stopped_export(&cluster, dir.path());
+    export.kill().unwrap();
+    export.wait().unwrap();
+    for left in fs::read_dir(&dir).unwrap().map(Result::unwrap) {
+        assert_ne!(left.file_name(), "c.parquet");
+        fail(cluster.command("import", "copy").arg(left.path()), "cannot import");
+    }
 }

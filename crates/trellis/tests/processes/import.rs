@@ -10,7 +10,7 @@ use serde_json::json;
 use trellis_client::{Client, ImportOptions, Metric, RowSource, Rows, SourceError};
 use trellis_standin::{distance, exact_neighbours};
 
-use crate::harness::{Cluster, Vectors, eventually, hit_ids, succeed};
+use crate::harness::{Cluster, Vectors, eventually, fail, hit_ids, succeed};
 
 #[test]
 fn each_format_gives_a_collection_with_its_own_vectors_and_ids() {
@@ -35,6 +35,43 @@ fn each_format_gives_a_collection_with_its_own_vectors_and_ids() {
         let got: Vec<f32> = serde_json::from_value(got["points"][0]["vector"].clone()).unwrap();
         assert_eq!(got, vectors.row(2499));
         assert_eq!(hit_ids(&http.search(collection, vectors.row(77), 1)), [first_id + 77]);
+    }
+}
+
+#[test]
+fn no_parquet_column_is_left_out_unless_a_flag_says_so() {
+    let cluster = Cluster::up(1);
+    let vectors = Vectors::base(100, 8);
+    let file = cluster.path("vectors.parquet");
+    let import = |name: &str, columns: &[&str], flags: &[&str]| {
+        fs::write(&file, vectors.parquet_with(columns, |row| row + 1000)).unwrap();
+        let mut command = cluster.command("import", name);
+        command.arg(&file).args(flags);
+        command
+    };
+    let http = cluster.http(0);
+    for (columns, flags, reason) in [
+        (&["id", "price"][..], &[][..], "`price` would be left out"),
+        (&["id", "ids"], &[], "`ids` would be left out"),
+        (&["id", "price", "size"], &["--ignore-column=price"], "`size` would be left out"),
+        (&["id"], &["--ignore-column=prize"], "no column `prize`"),
+        (&["photo"], &[], "--id-column"),
+        (&["photo"], &["--ignore-other-columns"], "--id-column"),
+        (&["id"], &["--ignore-column=id"], "--row-ids"),
+        (&["photo"], &["--row-ids"], "`photo` would be left out"),
+    ] {
+        fail(&mut import("c", columns, flags), reason);
+        http.describe("c").fails(404, "no collection");
+    }
+    for (name, columns, flags, first_id) in [
+        ("named", &["photo"][..], &["--id-column=photo"][..], 1000),
+        ("listed", &["price", "id", "size"], &["--ignore-column=price,size"], 1000),
+        ("others", &["id", "photo"], &["--id-column=photo", "--ignore-other-columns"], 1000),
+        ("numbered", &["id"], &["--row-ids"], 0),
+        ("bare", &[], &[], 0),
+    ] {
+        succeed(&mut import(name, columns, flags));
+        assert_eq!(hit_ids(&http.search(name, vectors.row(7), 1)), [first_id + 7], "{name}");
     }
 }
 

@@ -48,16 +48,26 @@ impl Vectors {
     }
 
     pub fn parquet(&self, id_of_row: impl Fn(i64) -> i64) -> Vec<u8> {
-        let schema = "message vectors { required int64 id;
-            required group vector (LIST) { repeated group list { required float element; } } }";
-        let schema = Arc::new(parse_message_type(schema).unwrap());
+        self.parquet_with(&["id"], id_of_row)
+    }
+
+    /// A file in which each of the `columns` before the vectors holds the same integers.
+    pub fn parquet_with(&self, columns: &[&str], id_of_row: impl Fn(i64) -> i64) -> Vec<u8> {
+        let fields: String = columns.iter().map(|name| format!("required int64 {name};")).collect();
+        let schema = format!(
+            "message vectors {{ {fields} required group vector (LIST) {{
+                repeated group list {{ required float element; }} }} }}"
+        );
+        let schema = Arc::new(parse_message_type(&schema).unwrap());
         let mut writer = SerializedFileWriter::new(Vec::new(), schema, Arc::default()).unwrap();
         let mut group = writer.next_row_group().unwrap();
 
         let ids: Vec<i64> = (0..self.len() as i64).map(id_of_row).collect();
-        let mut column = group.next_column().unwrap().unwrap();
-        column.typed::<Int64Type>().write_batch(&ids, None, None).unwrap();
-        column.close().unwrap();
+        for _ in columns {
+            let mut column = group.next_column().unwrap().unwrap();
+            column.typed::<Int64Type>().write_batch(&ids, None, None).unwrap();
+            column.close().unwrap();
+        }
 
         let defined = vec![1; self.values.len()];
         let repeated: Vec<i16> = (0..defined.len()).map(|i| (i % self.dim > 0).into()).collect();

@@ -1,0 +1,82 @@
+//! A checksum of a whole file that is stored inside that file, as text near its end.
+//!
+//! The writer puts a placeholder where the checksum will go, hashes every byte, and then overwrites
+//! the placeholder. The reader hashes the file with the placeholder put back. So no byte is left
+//! uncovered, and the file needs no trailer that other Parquet readers would reject.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
+
+use anyhow::{Context, Result};
+use xxhash_rust::xxh3::Xxh3;
+
+/// It is as long as a checksum, which is an XXH3-128 hash in hexadecimal.
+pub const PLACEHOLDER: &str = "00000000000000000000000000000000";
+/// The checksum must lie within this many bytes of the file's end.
+const TAIL_BYTES: u64 = 4096;
+const READ_BYTES: usize = 1 << 20;
+
+/// Hashes bytes on their way to a file, so that the checksum also covers what the disk does to them.
+pub struct ChecksumWriter {
+    file: File,
+    hasher: Xxh3,
+}
+
+impl ChecksumWriter {
+    pub fn new(file: File) -> Self {
+        Self { file, hasher: Xxh3::new() }
+    }
+
+    /// Overwrites the placeholder with the checksum, and syncs the file.
+    pub fn finish(self) -> Result<()> {
+        let offset =
+            find_in_tail(&self.file, PLACEHOLDER)?.context("the placeholder is missing")?;
+        self.file.write_all_at(text_of(&self.hasher).as_bytes(), offset)?;
+        Ok(self.file.sync_all()?)
+    }
+}
+
+impl Write for ChecksumWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.file.write(bytes).inspect(|&written| self.hasher.update(&bytes[..written]))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.file.flush()
+    }
+}
+
+/// Reads the whole file, and says whether it holds `checksum` and matches it.
+pub fn matches(file: &File, checksum: &str) -> io::Result<bool> {
+    let Some(offset) = find_in_tail(file, checksum)? else { return Ok(false) };
+    let mut hasher = Xxh3::new();
+    hash_range(&mut hasher, file, 0, offset)?;
+    hasher.update(PLACEHOLDER.as_bytes());
+    hash_range(&mut hasher, file, offset + checksum.len() as u64, file.metadata()?.len())?;
+    Ok(text_of(&hasher) == checksum)
+}
+
+fn text_of(hasher: &Xxh3) -> String {
+    format!("{:032x}", hasher.digest128())
+}
+
+/// The offset of the last occurrence of a checksum or of the placeholder.
+fn find_in_tail(file: &File, text: &str) -> io::Result<Option<u64>> {
+    let length = file.metadata()?.len();
+    let start = length.saturating_sub(TAIL_BYTES);
+    let mut tail = vec![0; (length - start) as usize];
+    file.read_exact_at(&mut tail, start)?;
+    let found = tail.windows(PLACEHOLDER.len()).rposition(|bytes| bytes == text.as_bytes());
+    Ok(found.map(|position| start + position as u64))
+}
+
+fn hash_range(hasher: &mut Xxh3, file: &File, start: u64, end: u64) -> io::Result<()> {
+    let mut buffer = Vec::new();
+    for offset in (start..end).step_by(READ_BYTES) {
+        buffer.resize((end - offset).min(READ_BYTES as u64) as usize, 0);
+        file.read_exact_at(&mut buffer, offset)?;
+        hasher.update(&buffer);
+    }
+    Ok(())
+}

@@ -305,3 +305,23 @@ pub(crate) fn split_row(row: &[u8]) -> (u64, &[u8]) {
 pub(crate) fn records<T: FromBytes + Immutable + Unaligned>(bytes: &[u8]) -> &[T] {
     <[T]>::ref_from_bytes(bytes).expect("whole records")
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn golden_bytes_are_unchanged() {
+        let listing = Listing { id: 1.into(), cell: 2.into(), slot: 3.into() };
+        let offer = Offer { slot: 4.into(), from: 5.into(), rank: 6 };
+        let [point, centroid] =
+            [1, 2].map(|seed| Vec::from_iter(trellis_golden::floats(seed).take(9)));
+        let mut code = Vec::new();
+        crate::codes::encode(&point, &centroid, &mut code);
+        let samples = [listing.as_bytes(), offer.as_bytes(), &code].map(<[u8]>::to_vec);
+        trellis_golden::pin(
+            "import-records",
+            ["directory", "edge", "code"].into_iter().zip(samples),
+        );
+    }
+}

@@ -184,4 +184,9 @@ mod tests {
         let opened = open_log(&config, &disk, ServerId(1), 0, Moment::ZERO);
         assert!(matches!(opened, Err(Error::Unreadable(_))));
     }
+
+    #[test]
+    fn golden_bytes_are_unchanged() {
+        trellis_golden::check::<Enrolment>();
+    }
 }

@@ -224,3 +224,15 @@ pub struct ReplicaSummary {
 pub fn encode(value: &impl Format) -> Bytes {
     format::encode(value).into()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn golden_bytes_are_unchanged() {
+        trellis_golden::check::<Envelope>();
+        trellis_golden::check::<Message>();
+        trellis_golden::check::<Pulse>();
+    }
+}

@@ -195,3 +195,13 @@ impl Saver {
         matches!(self.step, Step::Idle)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn golden_bytes_are_unchanged() {
+        trellis_golden::check::<Annex>();
+    }
+}

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use trellis_consensus::Groups;
 use trellis_graph::DEFAULT_MAX_DEGREE;
 use trellis_store::{Located, Record, SharedIndex};
-use trellis_types::format::{self, Unreadable};
+use trellis_types::format::Unreadable;
 use trellis_types::{Moment, PartitionId};
 
 use crate::check::{Answer, Finding, Question};
@@ -131,7 +131,7 @@ impl Replica {
             }
             _ if self.auditing => return,
             Question::Survey { with_census, .. } => Audit::Survey {
-                rest: [format::encode(ledger), format::encode(&directory.summary())].concat(),
+                rest: self.state.beside_index(),
                 listed: with_census.then_some(directory.summary().count),
             },
             Question::Tally { targets } => Audit::Tally { targets },

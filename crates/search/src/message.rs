@@ -73,3 +73,13 @@ impl Message {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn golden_bytes_are_unchanged() {
+        trellis_golden::check::<Message>();
+    }
+}

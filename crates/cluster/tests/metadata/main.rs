@@ -1,5 +1,6 @@
 //! Commands and plans, on a registry with no Raft under it.
 
+mod golden;
 mod moves;
 mod readers;
 

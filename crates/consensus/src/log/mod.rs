@@ -93,3 +93,14 @@ pub(crate) fn garble_memberships(record: &[u8]) -> Vec<u8> {
     }
     trellis_types::format::encode(&batch)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn golden_bytes_are_unchanged() {
+        trellis_golden::check::<Batch>();
+        trellis_golden::check::<crate::membership::Membership>();
+    }
+}

@@ -198,3 +198,21 @@ impl Shortlist {
         self.bound = self.best[self.best.len() - 1].1;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn golden_bytes_are_unchanged() {
+        /// A router without its checks, which made-up centroids would fail.
+        #[derive(Serialize, Deserialize)]
+        struct Unchecked(Centroids);
+
+        impl Format for Unchecked {
+            const NAME: &'static str = Router::NAME;
+        }
+
+        trellis_golden::check::<Unchecked>();
+    }
+}

@@ -1,5 +1,6 @@
 //! Tests of the graph and the router through their public interface.
 
+mod golden;
 mod operations;
 mod router;
 mod shelves;

@@ -94,3 +94,14 @@ impl Member {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn golden_bytes_are_unchanged() {
+        trellis_golden::check::<Entry>();
+        trellis_golden::check::<Registry>();
+    }
+}

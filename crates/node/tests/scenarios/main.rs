@@ -1,6 +1,7 @@
 //! Short scripts for what random faults seldom reach.
 
 mod cluster;
+mod golden;
 mod unreadable;
 mod witnesses;
 

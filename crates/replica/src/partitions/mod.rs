@@ -130,6 +130,11 @@ impl Partitions {
         self.replicas.get(&partition).map(Replica::figures)
     }
 
+    /// The part of a replica's state that its index does not hold, for comparing replicas.
+    pub fn state_beside_index(&self, partition: PartitionId) -> Option<Vec<u8>> {
+        self.replicas.get(&partition).map(|replica| replica.state.beside_index())
+    }
+
     /// `None` unless the replica leads.
     pub fn progress(&self, partition: PartitionId) -> Option<Progress> {
         self.replicas.get(&partition)?.progress()

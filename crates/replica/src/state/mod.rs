@@ -19,7 +19,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trellis_store::{Forward, Provisional, SharedIndex};
-use trellis_types::format::{Format, Unreadable};
+use trellis_types::format::{self, Format, Unreadable};
 use trellis_types::{Address, PartitionId};
 
 pub(crate) use self::command::{Command, Sighting};
@@ -128,6 +128,11 @@ impl State {
         Ok(())
     }
 
+    /// The ledger and a summary of the directory, as bytes that are equal on all replicas.
+    pub fn beside_index(&self) -> Vec<u8> {
+        [format::encode(&self.ledger), format::encode(&self.directory.summary())].concat()
+    }
+
     /// Whether it holds no unfinished work.
     pub fn is_at_rest(&self) -> bool {
         let counts = self.index.read().graph.counts();
@@ -189,5 +194,17 @@ impl State {
             self.events.push(Event::Posted { to });
         }
         self.ledger.mail.outbox(to).post(letter);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn golden_bytes_are_unchanged() {
+        trellis_golden::check::<Command>();
+        trellis_golden::check::<Ledger>();
+        trellis_golden::check::<directory::Summary>();
     }
 }

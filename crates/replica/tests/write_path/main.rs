@@ -2,6 +2,7 @@
 
 mod cluster;
 mod faults;
+mod golden;
 mod server;
 
 use std::collections::BTreeMap;

@@ -26,6 +26,8 @@ pub struct Server {
     pub partitions: Partitions,
     pub disk: Arc<MemoryDisk>,
     pub log: Vec<Vec<u8>>,
+    /// The entries that it has applied in this run.
+    pub applied: Vec<(PartitionId, Vec<u8>)>,
     layout: Arc<Layout>,
 }
 
@@ -46,7 +48,8 @@ impl Server {
         let groups = Groups::new(Config::new(id, seed), recovery, now).unwrap();
         let mut partitions = Partitions::new(id, seed);
         partitions.add_collection(layout.clone());
-        let mut server = Self { id, groups, partitions, disk, log, layout: layout.clone() };
+        let mut server =
+            Self { id, groups, partitions, disk, log, applied: Vec::new(), layout: layout.clone() };
         server.load_checkpoints();
         server
     }
@@ -143,7 +146,8 @@ impl Server {
                     self.groups.handle_synced(batch);
                 }
                 Apply { group, index, data } => {
-                    self.partitions.apply(group, index, &data, now).unwrap()
+                    self.applied.push((group, data.to_vec()));
+                    self.partitions.apply(group, index, &data, now).unwrap();
                 }
                 Leading { group, .. } => self.partitions.handle_leading(group, now),
                 Deposed { group } => self.partitions.handle_deposed(group),

@@ -112,3 +112,15 @@ impl Line {
 pub fn decode<T: Format>(bytes: &[u8]) -> Result<T, Error> {
     format::decode(bytes).map_err(|error| Error::invalid(error.to_string()))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn golden_bytes_are_unchanged() {
+        trellis_golden::check::<Order>();
+        trellis_golden::check::<WorkDone>();
+        trellis_golden::check::<trellis_build::Sealed>();
+    }
+}

@@ -129,4 +129,11 @@ mod tests {
         let absurd = [GREETING, u32::MAX.to_le_bytes()].concat();
         assert_eq!(feed(&absurd), Err(Violation::TooLong(u32::MAX as usize)));
     }
+
+    #[test]
+    fn golden_bytes_are_unchanged() {
+        let mut stream = BytesMut::from(&GREETING[..]);
+        encode(b"message", &mut stream);
+        trellis_golden::pin("peer-connection", [("stream", stream.to_vec())]);
+    }
 }

@@ -22,7 +22,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::codec::LengthDelimitedCodec;
 use trellis_search::{Endpoint, Message};
 use trellis_types::ServerId;
-use trellis_types::format;
+use trellis_types::format::{self, Format};
 
 use super::{Event, Searcher, Setup};
 use crate::peers::frame;
@@ -42,10 +42,18 @@ const KEPT_BUFFER_BYTES: usize = 64 << 10;
 const STALL: Duration = Duration::from_secs(1);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(5);
 
-/// The magic, the cluster and the server that the connection is meant for. Its thread follows, and
-/// then the caller's server and thread.
+/// The magic, the cluster and the server that the connection is meant for.
 fn greeting(cluster: u64, server: ServerId) -> Vec<u8> {
     [&MAGIC[..], &cluster.to_le_bytes(), &server.0.to_le_bytes()].concat()
+}
+
+/// All that a caller sends before its first message.
+fn opening(cluster: u64, from: Endpoint, to: Endpoint) -> Vec<u8> {
+    let mut bytes = greeting(cluster, to.server);
+    bytes.extend(to.thread.to_be_bytes());
+    bytes.extend(from.server.0.to_be_bytes());
+    bytes.extend(from.thread.to_be_bytes());
+    bytes
 }
 
 /// One thread's connections, which are dialled when they are first needed.
@@ -110,11 +118,7 @@ impl Links {
         let stream = timeout(STALL, TcpStream::connect(address)).await??;
         stream.set_nodelay(true)?;
         let mut stream = timeout(STALL, self.setup.transport.protect(stream)).await??;
-        let mut hello = greeting(self.cluster, to.server);
-        hello.extend(to.thread.to_be_bytes());
-        hello.extend(self.me.server.0.to_be_bytes());
-        hello.extend(self.me.thread.to_be_bytes());
-        stream.write_all(&hello).await?;
+        stream.write_all(&opening(self.cluster, self.me, to)).await?;
         Ok(stream)
     }
 
@@ -150,7 +154,7 @@ impl Links {
 }
 
 impl Link {
-    fn push(&self, message: &Message) {
+    fn push(&self, message: &impl Format) {
         let mut unsent = self.unsent.borrow_mut();
         let start = unsent.len();
         if start < MAX_UNSENT_BYTES {
@@ -219,4 +223,26 @@ async fn receive(reader: impl AsyncRead + Unpin, searcher: &Searcher) -> io::Res
         searcher.send(Event::Message(message.map_err(io::Error::other)?));
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn golden_bytes_are_unchanged() {
+        #[derive(serde::Serialize, serde::Deserialize)]
+        struct Example(u8);
+
+        impl Format for Example {
+            const NAME: &'static str = "example";
+        }
+
+        let [from, to] =
+            [(1, 2), (3, 4)].map(|(id, thread)| Endpoint { server: ServerId(id), thread });
+        let link = Link::default();
+        link.push(&Example(6));
+        let samples = [("opening", opening(5, from, to)), ("frame", link.unsent.take())];
+        trellis_golden::pin("search-connection", samples);
+    }
 }

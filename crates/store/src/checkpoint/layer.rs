@@ -152,3 +152,13 @@ fn read_frame(stream: &mut Stream, into: &mut Vec<u8>) -> Result<()> {
     into.truncate(start);
     stream.append(length as usize, into)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn golden_bytes_are_unchanged() {
+        trellis_golden::check::<Outline>();
+    }
+}

@@ -41,3 +41,13 @@ impl Manifest {
         Ok(format::decode(bytes)?)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn golden_bytes_are_unchanged() {
+        trellis_golden::check::<Manifest>();
+    }
+}

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Disk, File, PAGE_BYTES, TEMPORARY_PREFIX};
+use super::{Disk, File, PAGE_BYTES, Pages, TEMPORARY_PREFIX};
 use crate::{Error, Result};
 
 const SECTOR_BYTES: usize = 512;
@@ -95,6 +95,33 @@ impl Contents {
 impl MemoryDisk {
     pub fn new() -> Self {
         Self::default()
+    }
+
+    /// A disk that durably holds these files, padded to whole pages.
+    pub fn with_files<'a>(files: impl IntoIterator<Item = (&'a String, &'a Vec<u8>)>) -> Self {
+        let disk = Self::new();
+        let write = |(name, bytes): (&String, &Vec<u8>)| {
+            let (temporary, file) = disk.create_temporary()?;
+            let mut pages = Pages::zeroed(bytes.len());
+            pages[..bytes.len()].copy_from_slice(bytes);
+            file.write_at(&pages, 0)?;
+            file.sync()?;
+            disk.rename(&temporary, name)?;
+            disk.sync_names()
+        };
+        files.into_iter().try_for_each(write).expect("a new disk has no faults");
+        disk
+    }
+
+    /// The name and the contents of every file.
+    pub fn files(&self) -> BTreeMap<String, Vec<u8>> {
+        let read = |name: String| {
+            let file = self.open(&name)?;
+            let mut pages = Pages::zeroed(file.size_bytes()? as usize);
+            file.read_at(&mut pages, 0).map(|()| (name, pages.to_vec()))
+        };
+        let files = self.list().and_then(|names| names.into_iter().map(read).collect());
+        files.expect("the disk has no faults")
     }
 
     pub fn set_faults(&self, faults: Faults) {

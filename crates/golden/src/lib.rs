@@ -1,0 +1,118 @@
+//! Golden files: the bytes of every file and message, kept in `tests/golden`, so that no format
+//! changes unnoticed. Each crate checks its own formats, in tests whose names contain `golden`.
+//!
+//! `scripts/golden` runs those tests in a mode that updates the files. Once `tests/upgrades-from`
+//! names a commit, the formats are *released*, and an update can only add to them.
+
+mod bytes;
+mod layout;
+mod sample;
+
+use std::path::{Path, PathBuf};
+
+use trellis_types::format::{self, Format};
+
+pub use self::bytes::Samples;
+pub use self::layout::{Additions, Layout};
+
+/// Checks a serde format. Its layout and its samples are traced from the type itself, with one
+/// sample for each variant of each enum in it, so they cannot fall behind the code.
+#[track_caller]
+pub fn check<T: Format>() {
+    let (layout, samples) = sample::trace::<T>();
+    let name = T::NAME.replace(' ', "-");
+    let store = Store::from_environment();
+    let kept = store.read_samples(&name);
+    // Samples from older versions are no longer made, but must mean what they always did.
+    for (label, bytes) in kept.iter().filter(|_| store.is_released) {
+        let again = format::decode::<T>(bytes).map(|value| format::encode(&value));
+        assert_eq!(again.as_ref(), Ok(bytes), "sample {label} of {name} has changed; {GUIDE}");
+    }
+    check_layout(&name, &layout, Additions::NeedNewVersion);
+    pin(&name, samples);
+}
+
+#[track_caller]
+pub fn check_layout(name: &str, layout: &Layout, additions: Additions) {
+    or_fail(name, Store::from_environment().reconcile_layout(name, layout, additions));
+}
+
+/// Checks bytes that must always come out the same: a file, or the results of a function that
+/// servers must agree on.
+#[track_caller]
+pub fn pin<L: ToString>(name: &str, samples: impl IntoIterator<Item = (L, Vec<u8>)>) {
+    let samples = samples.into_iter().map(|(label, bytes)| (label.to_string(), bytes)).collect();
+    or_fail(name, Store::from_environment().reconcile_samples(name, samples));
+}
+
+/// Returns bytes that were made once by `record`, for a test that they can still be read. Unlike
+/// those of [`pin`], a later build need not make the same ones.
+#[track_caller]
+pub fn recorded(name: &str, record: impl FnOnce() -> Samples) -> Samples {
+    let store = Store::from_environment();
+    if store.is_updating && (!store.is_released || store.read_samples(name).is_empty()) {
+        pin(name, record());
+    }
+    let samples = store.read_samples(name);
+    assert!(!samples.is_empty(), "{name} has not been recorded; {UPDATE}");
+    samples
+}
+
+/// Numbers between -1 and 1 that look random, and that never change with a library's version.
+pub fn floats(seed: u32) -> impl Iterator<Item = f32> {
+    let next = |state: &u32| Some(state.wrapping_mul(1_664_525).wrapping_add(1_013_904_223));
+    std::iter::successors(Some(seed), next)
+        .skip(1)
+        .map(|state| (state >> 16) as f32 / 32768.0 - 1.0)
+}
+
+const UPDATE: &str = "if that is intended, run scripts/golden";
+const GUIDE: &str = "see docs/formats.md";
+
+#[track_caller]
+fn or_fail(name: &str, result: Result<(), String>) {
+    if let Err(problem) = result {
+        panic!("tests/golden/{name}: {problem}");
+    }
+}
+
+/// The directory of golden files, and what may be done to them.
+struct Store {
+    dir: PathBuf,
+    is_updating: bool,
+    is_released: bool,
+}
+
+impl Store {
+    fn from_environment() -> Self {
+        let tests = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests");
+        let recorded = std::fs::read_to_string(tests.join("upgrades-from")).unwrap_or_default();
+        Self {
+            dir: tests.join("golden"),
+            is_updating: std::env::var_os("TRELLIS_UPDATE_GOLDEN").is_some(),
+            is_released: !matches!(recorded.trim(), "" | "HEAD"),
+        }
+    }
+
+    fn read(&self, name: &str, extension: &str) -> String {
+        std::fs::read_to_string(self.dir.join(format!("{name}.{extension}"))).unwrap_or_default()
+    }
+
+    /// Succeeds if the file holds `wanted`, or may be made to.
+    fn expect(&self, name: &str, extension: &str, wanted: &str) -> Result<(), String> {
+        let kept = self.read(name, extension);
+        if kept == wanted {
+            return Ok(());
+        }
+        if self.is_updating {
+            let path = self.dir.join(format!("{name}.{extension}"));
+            return std::fs::write(path, wanted).map_err(|error| error.to_string());
+        }
+        let same = kept.lines().zip(wanted.lines()).take_while(|(a, b)| a == b).count();
+        let [was, is] = [&*kept, wanted].map(|text| text.lines().nth(same).unwrap_or("nothing"));
+        Err(format!("the .{extension} file has\n  {was}\nwhere the code gives\n  {is}\n{UPDATE}"))
+    }
+}
+
+#[cfg(test)]
+mod tests;

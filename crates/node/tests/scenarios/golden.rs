@@ -1,0 +1,39 @@
+//! A whole data directory, as one build left it.
+
+use std::sync::Arc;
+
+use trellis_golden::{Samples, recorded};
+use trellis_node::{Config, Outcome, Write};
+use trellis_store::{MemoryDisk, PAGE_BYTES};
+
+use crate::cluster::{Cluster, config, upsert};
+
+/// Some of the writes are in a checkpoint, and the last only in the log.
+fn record() -> Samples {
+    let mut cluster = Cluster::default();
+    let small = Config { log_bytes: 16 << 10, log_file_bytes: 4 * PAGE_BYTES, ..config("a") };
+    cluster.start("a", small, Arc::default());
+    cluster.until_ready("a");
+    let collection = cluster.create();
+    for write in (0..9).map(upsert).chain([Write::Delete { id: 3 }]) {
+        assert_eq!(cluster.write("a", collection, write), Outcome::Saved);
+    }
+    cluster.run_for(3);
+    for write in [upsert(9), Write::Delete { id: 5 }] {
+        assert_eq!(cluster.write("a", collection, write), Outcome::Saved);
+    }
+    let files = cluster.kill("a").files();
+    assert!(files.keys().any(|name| name.starts_with("blob-")));
+    files
+}
+
+#[test]
+fn golden_data_directory_still_serves_what_was_saved_in_it() {
+    let disk = MemoryDisk::with_files(&recorded("data-directory", record));
+    let mut cluster = Cluster { counter: 100, ..Cluster::default() };
+    cluster.start("a", config("a"), Arc::new(disk));
+    cluster.until_ready("a");
+    let (collection, _) = cluster.metadata("a").collection_named("c").unwrap();
+    assert_eq!(cluster.stored("a", collection), [0, 1, 2, 4, 6, 7, 8, 9]);
+    assert_eq!(cluster.write("a", collection, upsert(3)), Outcome::Saved);
+}

@@ -1,0 +1,88 @@
+//! A partition's log and its checkpoint, as one build recorded them.
+//!
+//! In a cluster of mixed builds, replicas of one partition run different code. So what a command
+//! does is part of the format, and every build must reach the same state from the same log.
+
+use std::sync::Arc;
+
+use trellis_golden::{Samples, pin, recorded};
+use trellis_graph::State;
+use trellis_replica::{Layout, Partitions, Stored};
+use trellis_store::{Blobs, Manifest, MemoryDisk};
+use trellis_types::{Moment, PartitionId, ServerId, format};
+
+use crate::cluster::Cluster;
+use crate::{deletes, insert, save};
+
+const PARTITION: PartitionId = PartitionId(1);
+const SERVER: ServerId = ServerId(0);
+
+/// Inserts, overwrites and deletes, with all the wiring and reclaiming that follow from them.
+fn record() -> Samples {
+    let mut cluster = Cluster::new(1);
+    insert(&mut cluster, 0..40);
+    cluster.check();
+    // The last checkpoint then has a layer of changes on top of this one.
+    cluster.servers.get_mut(&SERVER).unwrap().checkpoint(PARTITION);
+    insert(&mut cluster, 30..50);
+    save(&mut cluster, deletes(0..15));
+    cluster.check();
+    insert(&mut cluster, 50..60);
+    cluster.check();
+
+    let server = cluster.servers.get_mut(&SERVER).unwrap();
+    server.checkpoint(PARTITION);
+    let (_, checkpoint) = server.groups.checkpoints().find(|&(id, _)| id == PARTITION).unwrap();
+    let manifest = Manifest::decode(&checkpoint.manifest).unwrap();
+    server.blobs(PARTITION).retain(manifest.blobs()).unwrap();
+    let mut samples = server.disk.files();
+    samples.insert("manifest".into(), manifest.encode());
+    samples.insert("router".into(), format::encode(&*cluster.layout.router));
+    let entries = server.applied.iter().filter(|(id, _)| *id == PARTITION).enumerate();
+    samples.extend(entries.map(|(nth, (_, entry))| (format!("entry-{nth:04}"), entry.clone())));
+    samples
+}
+
+fn start(layout: &Arc<Layout>, blobs: &Blobs, manifest: Option<&Manifest>) -> Partitions {
+    let mut partitions = Partitions::new(SERVER, 0);
+    partitions.add_collection(layout.clone());
+    partitions.start(
+        layout.collection,
+        PARTITION,
+        1,
+        Stored::load(blobs, layout, manifest).unwrap(),
+    );
+    partitions
+}
+
+/// All that replicas must agree on.
+fn state_of(partitions: &Partitions) -> Samples {
+    let index = partitions.index(PARTITION).unwrap().read();
+    let mut records = Vec::new();
+    for address in index.graph.addresses(State::Wired).chain(index.graph.addresses(State::Fresh)) {
+        let record = index.locate(address).unwrap().read().unwrap();
+        records.extend([record.id.to_le_bytes(), record.version.to_le_bytes()].as_flattened());
+        records.extend(record.vector);
+    }
+    let graph = index.graph.digest().to_le_bytes().to_vec();
+    let rest = partitions.state_beside_index(PARTITION).unwrap();
+    [("graph".into(), graph), ("records".into(), records), ("rest".into(), rest)].into()
+}
+
+#[test]
+fn golden_log_and_checkpoint_both_give_the_same_state_as_ever() {
+    let kept = recorded("partition-history", record);
+    let Cluster { mut layout, servers, .. } = Cluster::new(1);
+    drop(servers);
+    Arc::get_mut(&mut layout).unwrap().router = Arc::new(format::decode(&kept["router"]).unwrap());
+    let blobs = Blobs::new(Arc::new(MemoryDisk::with_files(&kept)), PARTITION);
+
+    let mut replayed = start(&layout, &blobs, None);
+    let entries = kept.iter().filter(|(label, _)| label.starts_with("entry-"));
+    for (index, (_, entry)) in (2..).zip(entries) {
+        replayed.apply(PARTITION, index, entry, Moment::ZERO).unwrap();
+    }
+    let loaded = start(&layout, &blobs, Some(&Manifest::decode(&kept["manifest"]).unwrap()));
+    assert_eq!(state_of(&replayed), state_of(&loaded));
+    pin("partition-state-after-history", state_of(&replayed));
+}

@@ -3,6 +3,9 @@
 //! Tombstones are walked through but take up none of its width, so deletes cannot crowd the living
 //! out of a search.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::terrain::Vertex;
@@ -74,8 +77,8 @@ pub(crate) struct Beam {
     arrivals: Vec<u64>,
     /// Every live vertex before this position has been expanded.
     cursor: usize,
-    /// Those that have yet to be expanded, the best last.
-    tombstones: Vec<(Vertex, f32)>,
+    /// Those that have yet to be expanded, as [`sort_key`] packs them. There is no limit to how many.
+    tombstones: BinaryHeap<Reverse<u64>>,
     bound: f32,
 }
 
@@ -90,7 +93,7 @@ impl Beam {
         };
         let mut live = Vec::with_capacity(2 * width.most);
         live.extend((0..).zip(carried).map(candidate));
-        let (arrivals, tombstones) = (Vec::with_capacity(256), Vec::new());
+        let (arrivals, tombstones) = (Vec::with_capacity(256), BinaryHeap::new());
         let mut beam =
             Self { k, width, live, arrivals, cursor: 0, tombstones, bound: f32::INFINITY };
         beam.trim();
@@ -183,8 +186,7 @@ impl Beam {
     }
 
     pub fn insert_tombstone(&mut self, vertex: Vertex, score: f32) {
-        let position = self.tombstones.partition_point(|other| other.1 > score);
-        self.tombstones.insert(position, (vertex, score));
+        self.tombstones.push(Reverse(sort_key(vertex, score)));
     }
 
     /// Takes the best vertex that has yet to be expanded, with its score.
@@ -194,11 +196,12 @@ impl Beam {
         }
         let next = self.live.get_mut(self.cursor);
         let to_beat = next.as_ref().map_or(self.bound, |candidate| candidate.score);
-        self.tombstones.pop_if(|tombstone| tombstone.1 < to_beat).or_else(|| {
-            let next = next?;
-            next.expanded = true;
-            next.here()
-        })
+        if self.tombstones.peek().is_some_and(|best| from_sort_key(best.0).1 < to_beat) {
+            return self.tombstones.pop().map(|best| from_sort_key(best.0));
+        }
+        let next = next?;
+        next.expanded = true;
+        next.here()
     }
 }
 

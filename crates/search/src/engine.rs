@@ -1,9 +1,12 @@
 //! One search thread's state machine: it coordinates the searches that the thread takes, and holds
 //! the batons that come its way. Read [`Engine::search`] and follow it down.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
+use std::mem::take;
 use std::time::Duration;
 
+use trellis_store::Pass;
 use trellis_types::{Moment, ServerId};
 
 use crate::admission::Admission;
@@ -11,6 +14,7 @@ use crate::backlog::Backlogs;
 use crate::baton::{Baton, Purpose};
 use crate::coordinator::{Coordinator, Overdue};
 use crate::findings::Findings;
+use crate::gain;
 use crate::io::{Output, Read, ReadId, Work};
 use crate::layout::Layout;
 use crate::message::{Body, Endpoint, Message, News, Ticket};
@@ -18,10 +22,11 @@ use crate::provisional::{self, Step};
 use crate::request::{Request, SearchError, WiringRequest};
 use crate::rerank::Shortlist;
 use crate::route::next_stop;
+use crate::slices::{SLICE_EDGES, Saved, SlicedWalk, Suspended};
 use crate::terrain::Scratch;
 use crate::view::{Collection, View};
 use crate::visit::Visit;
-use crate::walk::walk;
+use crate::walk::{Walked, walk};
 
 /// The most searches that a thread coordinates, and the most batons that it holds, at once.
 const MAX_SEARCHES: usize = 8192;
@@ -40,6 +45,9 @@ pub struct Engine {
     next_visit: u64,
     /// The batons whose inquiries are pausing, and since when, oldest first.
     paused: VecDeque<(Moment, Box<Baton>)>,
+    suspended: Suspended,
+    next_walk: u64,
+    slice_edges: usize,
     admission: Admission,
     queue_wait: Duration,
     behind_until: Moment,
@@ -69,6 +77,9 @@ impl Engine {
             visits: BTreeMap::new(),
             next_visit: 0,
             paused: VecDeque::new(),
+            suspended: Suspended::default(),
+            next_walk: 0,
+            slice_edges: SLICE_EDGES,
             admission: Admission::default(),
             queue_wait: Duration::ZERO,
             behind_until: Moment::ZERO,
@@ -78,6 +89,11 @@ impl Engine {
             scratch: Scratch::default(),
             outputs: VecDeque::new(),
         }
+    }
+
+    /// Changes how much work a walk does before it is suspended. Tests make that very little.
+    pub fn with_slice(self, edges: usize) -> Self {
+        Self { slice_edges: edges.max(1), ..self }
     }
 
     pub fn search(&mut self, view: &View, mut request: Request, now: Moment) -> Ticket {
@@ -130,6 +146,19 @@ impl Engine {
         }
     }
 
+    /// Whether the host should call [`Self::resume_walk`], once it has served what else is waiting.
+    pub fn has_suspended_walk(&self) -> bool {
+        self.suspended.len() > 0
+    }
+
+    /// Makes one more slice of a long walk. `now` must have been read after `pass` was taken. The
+    /// pass is given up before the walk's results are ranked, which takes long if there are many.
+    pub fn resume_walk(&mut self, view: &View, pass: Pass, now: Moment) {
+        if let Some(walk) = self.suspended.pop(now) {
+            self.walk_slice(view, walk, Some(pass), now);
+        }
+    }
+
     /// The connection to `server` has broken, so batons that it held are unlikely to come back.
     pub fn handle_peer_lost(&mut self, view: &View, server: ServerId, now: Moment) {
         self.coordinator.record_lost(server, now);
@@ -146,7 +175,7 @@ impl Engine {
             match overdue {
                 Overdue::Restart(baton) => self.pass(view, Box::new(baton), Turn::Queued, now),
                 Overdue::Expired(mut baton) => {
-                    let mut findings = std::mem::take(&mut baton.findings);
+                    let mut findings = take(&mut baton.findings);
                     findings.partial = true;
                     let outcome = baton.has_begun().then_some(findings);
                     self.answer(&baton, outcome.ok_or(SearchError::DeadlineExceeded));
@@ -167,7 +196,7 @@ impl Engine {
 
     /// The searches that are waiting for this thread, or for its disk.
     pub fn backlog(&self) -> u32 {
-        (self.queue_len + self.visits.len()) as u32
+        (self.queue_len + self.suspended.len() + self.visits.len()) as u32
     }
 
     /// How long a new search would wait for the thread and then for the disk.
@@ -228,7 +257,7 @@ impl Engine {
                 }
             }
             untaken => {
-                let mut findings = std::mem::take(&mut baton.findings);
+                let mut findings = take(&mut baton.findings);
                 findings.partial |= untaken.is_some();
                 self.tell_coordinator(&baton, News::Finished(Ok(findings)), now);
             }
@@ -282,48 +311,90 @@ impl Engine {
         if baton.generation > collection.layout.stage.generation {
             return self.tell_coordinator(&baton, News::Dropped(self.me.server), now);
         }
-        let point = baton.point(&collection.layout);
-        let shortlist = match baton.inquiry {
-            None => self.walk(&mut baton, &point, collection, now),
-            Some(_) => provisional::inquire(&mut baton, collection, now),
+        if baton.inquiry.is_some() {
+            let point = baton.point(&collection.layout);
+            let shortlist = provisional::inquire(&mut baton, collection, now);
+            return self.visit(view, baton, &point, shortlist, collection, now);
+        }
+        if baton.ignore.is_none() {
+            if let Some(drawn_by) = baton.gains.iter().find_map(|(id, _)| collection.local.get(id))
+            {
+                drawn_by.count_turn();
+            }
+            self.work.turns += 1;
+        }
+        self.next_walk += 1;
+        let walk =
+            SlicedWalk { arrived: now, number: self.next_walk, original: baton, saved: None };
+        self.walk_slice(view, walk, None, now);
+    }
+
+    /// Makes one slice of a walk. Most walks end in their first, and go on to read their records.
+    /// `pass` is `None` in the first slice, for which the host holds the gate.
+    fn walk_slice(&mut self, view: &View, mut sliced: SlicedWalk, pass: Option<Pass>, now: Moment) {
+        let (mut baton, collection, progress) = match sliced.saved.take() {
+            Some(saved) => {
+                self.scratch = saved.scratch;
+                (saved.baton, Cow::Owned(saved.collection), Some(*saved.progress))
+            }
+            None => match view.collections.get(&sliced.original.collection) {
+                Some(collection) => (sliced.original.clone(), Cow::Borrowed(collection), None),
+                None => {
+                    return self.turn_away(&sliced.original, SearchError::UnknownCollection, now);
+                }
+            },
         };
+        let (point, steps) = (baton.point(&collection.layout), baton.findings.trace.steps);
+        let (scratch, slice) = (&mut self.scratch, self.slice_edges);
+        let walked = walk(&mut baton, &point, &collection, scratch, progress, slice, now);
+        let is_first_slice = pass.is_none();
+        drop(pass);
+        let Work { steps: for_clients, upkeep_steps, .. } = &mut self.work;
+        let total = if baton.ignore.is_none() { for_clients } else { upkeep_steps };
+        *total += u64::from(baton.findings.trace.steps - steps);
+
+        match walked {
+            Walked::Done(shortlist) => {
+                // Every walk makes progress or rules out what it came for, so every search ends.
+                // The server may still be the only way to some other partition.
+                if baton.progress() == sliced.original.progress() {
+                    let sought = sliced.original.gains.iter();
+                    baton.fruitless.extend(sought.map(|&(id, _)| (self.me.server, id)));
+                }
+                gain::estimate(&mut baton, &collection.layout, &point);
+                baton.time_left = baton.time_left.saturating_sub(now - sliced.arrived);
+                self.visit(view, baton, &point, shortlist, &collection, now);
+            }
+            Walked::Suspended(progress) => {
+                let is_new = is_first_slice && sliced.original.is_new_search();
+                if is_new && !self.suspended.admits(&sliced, now) {
+                    return self.turn_away(&baton, SearchError::Overloaded, now);
+                }
+                let (collection, scratch) = (collection.into_owned(), take(&mut self.scratch));
+                sliced.saved = Some(Box::new(Saved { baton, collection, scratch, progress }));
+                self.suspended.push(sliced);
+            }
+            Walked::Invalidated => self.suspended.push(sliced),
+        }
+    }
+
+    /// Begins to read the records on a turn's shortlist.
+    fn visit(
+        &mut self,
+        view: &View,
+        mut baton: Box<Baton>,
+        point: &[f32],
+        shortlist: Shortlist,
+        collection: &Collection,
+        now: Moment,
+    ) {
         let servers = &mut baton.findings.trace.servers;
         if !baton.drained.is_empty() && servers.last() != Some(&self.me.server) {
             servers.push(self.me.server);
         }
-
         self.next_visit += 1;
-        self.visits.insert(self.next_visit, Visit::new(baton, &point, shortlist, collection, now));
+        self.visits.insert(self.next_visit, Visit::new(baton, point, shortlist, collection, now));
         self.rerank(view, self.next_visit, now);
-    }
-
-    fn walk(
-        &mut self,
-        baton: &mut Baton,
-        point: &[f32],
-        collection: &Collection,
-        now: Moment,
-    ) -> Shortlist {
-        let (progress, steps) = (baton.progress(), baton.findings.trace.steps);
-        let drawn_by = baton.gains.iter().find_map(|(id, _)| collection.local.get(id));
-        let sought = std::mem::take(&mut baton.gains);
-        let shortlist = walk(baton, point, collection, &mut self.scratch, now);
-        let steps = u64::from(baton.findings.trace.steps - steps);
-        if baton.ignore.is_none() {
-            if let Some(replica) = drawn_by {
-                replica.count_turn();
-            }
-            self.work.turns += 1;
-            self.work.steps += steps;
-        } else {
-            self.work.upkeep_steps += steps;
-        }
-        // Every walk makes progress or rules out what it came for, so every search ends. The
-        // server may still be the only way to some other partition.
-        if baton.progress() == progress {
-            baton.fruitless.extend(sought.iter().map(|&(id, _)| (self.me.server, id)));
-        }
-        shortlist
     }
 
     /// Decides whether to take a turn. A search that has begun elsewhere has had work spent on it,
@@ -335,7 +406,7 @@ impl Engine {
         now: Moment,
     ) -> Result<&'v Collection, SearchError> {
         let wait = self.wait(now);
-        if self.visits.len() + self.paused.len() >= MAX_SEARCHES
+        if self.visits.len() + self.paused.len() + self.suspended.len() >= MAX_SEARCHES
             || baton.is_spare && self.is_behind(now)
             || baton.is_new_search() && !self.admission.admits(wait, baton.time_left, now)
         {

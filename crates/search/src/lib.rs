@@ -11,7 +11,7 @@
 //! |---|---|
 //! | It is taken, or turned away. | `admission`, `coordinator` |
 //! | The router says where to begin. | `baton`, `effort`, `layout` |
-//! | A holder walks its part of the graph. | `walk`, `beam`, `terrain` |
+//! | A holder walks its part of the graph. | `walk`, `beam`, `terrain`, `slices` |
 //! | It reads the best vertices' records. | `visit`, `rerank`, `findings` |
 //! | The baton moves on, or goes home. | `gain`, `route`, `backlog`, `health` |
 //! | Seldom, a hit is in the middle of an overwrite. | `provisional`, `trail` |
@@ -38,6 +38,7 @@ mod provisional;
 mod request;
 mod rerank;
 mod route;
+mod slices;
 mod terrain;
 mod trail;
 mod view;

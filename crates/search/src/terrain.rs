@@ -93,6 +93,14 @@ impl Span {
         self.first != ELSEWHERE.first
     }
 
+    /// Copies the bits to the end of `seen`, with room for `slots`.
+    fn grow(self, slots: usize, seen: &mut Vec<u64>) -> Self {
+        let (old, new) = (self.first as usize / 64, seen.len());
+        seen.extend_from_within(old..old + self.slots.div_ceil(64) as usize);
+        seen.resize(new + slots.div_ceil(64), 0);
+        Self { first: 64 * new as u32, slots: slots as u32 }
+    }
+
     /// A replica that lags behind another may not have the slot that the other's newest edge leads to.
     #[inline]
     fn see(self, index: usize, seen: &mut [u64]) -> bool {
@@ -110,6 +118,16 @@ pub(crate) struct Scratch {
     scorers: Vec<Scorer>,
     spans: Vec<Span>,
     seen: Vec<u64>,
+}
+
+impl Scratch {
+    /// Forgets the last walk.
+    pub fn clear(&mut self) {
+        self.numbering.clear();
+        self.spans.clear();
+        self.seen.clear();
+        self.seen.push(1);
+    }
 }
 
 /// [`Replicas::get`], less the lifetime of the locks.
@@ -130,18 +148,16 @@ pub(crate) struct Terrain<'a> {
 }
 
 impl<'a> Terrain<'a> {
+    /// Finds the shelves that `scratch` knows of from the walk's earlier slices, if it had any.
+    /// Returns `None` if one of them has gone, since the walk may still refer to its vertices.
     pub fn new(
         layout: &'a Layout,
         index_of: IndexOf<'a>,
         scoring: Scoring,
         point: &'a [f32],
         scratch: &'a mut Scratch,
-    ) -> Self {
-        scratch.numbering.clear();
-        scratch.spans.clear();
-        scratch.seen.clear();
-        scratch.seen.push(1);
-        Self {
+    ) -> Option<Self> {
+        let mut terrain = Self {
             layout,
             index_of,
             scoring,
@@ -150,7 +166,29 @@ impl<'a> Terrain<'a> {
             unprepared: Vec::with_capacity(64),
             indexes: vec![None; layout.partitions.len()],
             scratch,
+        };
+        for number in 0..terrain.scratch.spans.len() {
+            let site = terrain.site_of(terrain.scratch.numbering.shelves()[number]);
+            site.inspect(|site| site.shelf.prefetch_header());
+            terrain.sites.push(site);
         }
+        let Scratch { spans, seen, .. } = &mut *terrain.scratch;
+        for (number, (span, site)) in spans.iter_mut().zip(&terrain.sites).enumerate() {
+            let Some(Site { shelf, .. }) = *site else {
+                if span.is_here() {
+                    return None;
+                }
+                continue;
+            };
+            let new_slots = shelf.slots().checked_sub(span.slots as usize)?;
+            if !span.is_here() {
+                terrain.unprepared.push((number, shelf));
+            }
+            if !span.is_here() || new_slots > 0 {
+                *span = span.grow(shelf.slots(), seen);
+            }
+        }
+        Some(terrain)
     }
 
     /// The partition of a cell, if it is here.

@@ -20,9 +20,9 @@ pub struct View {
     pub loads: BTreeMap<ServerId, f32>,
     /// Servers that are up, but that this one has no link to. No baton of its own should go there.
     pub indirect: Vec<ServerId>,
-    /// A search thread enters before it reads the clock, and leaves when its walk is over. So the
-    /// walk sees all replicas as they were when their leases were checked, however long the thread
-    /// is kept from running.
+    /// A search thread enters before it reads the clock, and leaves after one slice of a walk. So
+    /// the slice sees all replicas as they were when their leases were checked, however long the
+    /// thread is kept from running.
     pub gate: Arc<Gate>,
 }
 

@@ -1,13 +1,14 @@
 //! One holder's turn with the baton: seed the beam, expand every local candidate, and note the edges
-//! that lead elsewhere. It works on codes in memory alone and never waits.
+//! that lead elsewhere. It works on codes in memory alone and never waits. A long walk is made in
+//! [slices](crate::slices), so every loop here that has no small bound checks `Walk::check_slice`.
 
 use trellis_graph::State;
+use trellis_store::Located;
 use trellis_types::{Address, CellId, Moment, PartitionId};
-use trellis_vector::{Scorer, Scoring, decode, fingerprint, prefetch};
+use trellis_vector::{Scorer, Scoring, Space, decode, fingerprint, prefetch};
 
 use crate::baton::{Baton, Lead, Purpose, Scored};
 use crate::beam::{Beam, Candidate, Origin};
-use crate::gain;
 use crate::layout::Layout;
 use crate::nearby::Nearby;
 use crate::rerank::Shortlist;
@@ -16,52 +17,77 @@ use crate::view::Collection;
 
 /// A cell is scanned whole up to this size. Of a larger one, this many slots are sampled.
 const SCAN_SLOTS: usize = 4096;
+/// Scanning reads memory in order, so this many slots take about as long as following one edge.
+const SLOTS_PER_EDGE: usize = 8;
 /// How many vertices are expanded together. A walk is bound by the wait for memory, and their
 /// cache misses overlap.
 const STRIDE: usize = 16;
 /// Only a neighbourhood made of little but tombstones takes this many.
 const MAX_STEPS: u32 = 100_000;
 
-/// Searches all that this server holds. Returns the vertices whose exact distances may be wanted.
+/// What a suspended walk keeps from one slice to the next, besides its baton and its [`Scratch`].
+pub(crate) struct Progress {
+    beam: Beam,
+    leads: Vec<(Vertex, f32)>,
+    twins: Vec<Vertex>,
+    shortlist: Shortlist,
+    scoured: Option<(PartitionId, CellId)>,
+}
+
+/// How one slice of a walk ended.
+pub(crate) enum Walked {
+    /// The walk is over. These are the vertices whose exact distances may be wanted.
+    Done(Shortlist),
+    Suspended(Box<Progress>),
+    /// A shelf that an earlier slice used has gone, or its replica has lost its lease.
+    Invalidated,
+}
+
+/// The walk has done a slice's worth of work.
+struct OutOfSlice;
+
+/// Searches all that this server holds, or goes on from `progress`, for about `slice_edges` of work.
+///
+/// Replicas change between two slices. A vertex in the beam may then have been dropped, and its slot
+/// even reused. So the beam only guides the walk: a vertex's state, record and epoch are all read
+/// together, in the slice that puts it in the results.
 pub(crate) fn walk(
     baton: &mut Baton,
     point: &[f32],
     collection: &Collection,
     scratch: &mut Scratch,
+    progress: Option<Progress>,
+    slice_edges: usize,
     now: Moment,
-) -> Shortlist {
+) -> Walked {
     let layout = &collection.layout;
     let scoring = baton.scoring(layout);
     let replicas = Replicas::leased(collection, now);
     let index_of = |partition| replicas.get(partition);
-    let terrain = Terrain::new(layout, &index_of, scoring, point, scratch);
-    let mut walk = Walk::resume(baton, terrain);
-
-    let twins = walk.visit_homes(layout, point, scoring);
-    walk.follow_leads();
-    walk.sow_seeds();
-    walk.drain();
-    if layout.former.is_some() && walk.beam.unfamiliar().is_some() {
-        walk.gather_movers(&replicas);
+    if progress.is_none() {
+        scratch.clear();
     }
-    if !walk.beam.is_full() {
-        walk.scour(&replicas);
+    let Some(terrain) = Terrain::new(layout, &index_of, scoring, point, scratch) else {
+        return Walked::Invalidated;
+    };
+    let mut walk = Walk::resume(baton, terrain, progress, slice_edges);
+
+    walk.visit_homes(layout, point, scoring);
+    if let Err(OutOfSlice) = walk.explore(layout, &replicas) {
+        let Walk { beam, leads, twins, shortlist, scoured, .. } = walk;
+        return Walked::Suspended(Box::new(Progress { beam, leads, twins, shortlist, scoured }));
     }
 
     if walk.beam.unfamiliar().is_some() {
         walk.baton.distrust_calibration();
     }
 
-    let shortlist = match walk.baton.purpose {
-        Purpose::Hits => walk.shortlist(&twins, collection),
-        Purpose::Wiring => {
-            walk.gather_neighbours(point);
-            Shortlist::default()
-        }
-    };
+    match walk.baton.purpose {
+        Purpose::Hits => walk.shortlist_beam(&layout.space),
+        Purpose::Wiring => walk.gather_neighbours(point),
+    }
     walk.pack();
-    gain::estimate(baton, layout, point);
-    shortlist
+    Walked::Done(walk.shortlist)
 }
 
 struct Walk<'a> {
@@ -76,23 +102,72 @@ struct Walk<'a> {
     /// Those that are here and new, on their way from memory.
     codes: Vec<(usize, &'a [u8])>,
     scores: Vec<f32>,
+    /// The vertices that may be the query itself. They are on the shortlist already.
+    twins: Vec<Vertex>,
+    shortlist: Shortlist,
+    /// The last cell that [`Self::scour`] has scanned.
+    scoured: Option<(PartitionId, CellId)>,
+    /// The work that is left in this slice, in edges.
+    slice_edges: usize,
 }
 
 impl<'a> Walk<'a> {
-    fn resume(baton: &'a mut Baton, mut terrain: Terrain<'a>) -> Self {
-        let beam = Beam::new(baton.k, baton.width, baton.beam.iter().map(|carried| carried.score));
-        let ignored = baton.ignore.and_then(|address| terrain.find(address));
-        let [edges, leads] = [512, 1024].map(Vec::with_capacity);
-        let (codes, scores) = (Vec::with_capacity(512), Vec::with_capacity(512));
-        Self { baton, terrain, beam, ignored, edges, leads, codes, scores }
+    fn resume(
+        baton: &'a mut Baton,
+        mut terrain: Terrain<'a>,
+        progress: Option<Progress>,
+        slice_edges: usize,
+    ) -> Self {
+        let Progress { beam, leads, twins, shortlist, scoured } =
+            progress.unwrap_or_else(|| Progress {
+                beam: Beam::new(baton.k, baton.width, baton.beam.iter().map(|old| old.score)),
+                leads: Vec::with_capacity(1024),
+                twins: Vec::new(),
+                shortlist: Shortlist::default(),
+                scoured: None,
+            });
+        Self {
+            ignored: baton.ignore.and_then(|address| terrain.find(address)),
+            edges: Vec::with_capacity(512),
+            codes: Vec::with_capacity(512),
+            scores: Vec::with_capacity(512),
+            baton,
+            terrain,
+            beam,
+            leads,
+            twins,
+            shortlist,
+            scoured,
+            slice_edges,
+        }
     }
 
-    /// Looks in those of the query's homes whose turn it is, if they are here. Returns the vertices
-    /// that may be the query itself.
+    /// Fills the beam and expands all of it. Every step uses up its own input, so a later slice
+    /// starts again from the top, and passes quickly over what has been done.
+    fn explore(&mut self, layout: &Layout, replicas: &Replicas) -> Result<(), OutOfSlice> {
+        self.follow_leads()?;
+        self.sow_seeds();
+        self.drain()?;
+        if layout.former.is_some() && self.beam.unfamiliar().is_some() {
+            self.gather_movers(replicas)?;
+        }
+        if !self.beam.is_full() {
+            self.scour(replicas)?;
+        }
+        Ok(())
+    }
+
+    /// Call this after a piece of work and not before, so that every slice makes progress.
+    fn check_slice(&self) -> Result<(), OutOfSlice> {
+        if self.slice_edges == 0 { Err(OutOfSlice) } else { Ok(()) }
+    }
+
+    /// Looks in those of the query's homes whose turn it is, if they are here. Shortlists the
+    /// vertices that may be the query itself at once, since they may have moved by a later slice.
     ///
     /// A replica that has reached a later generation than the baton may have sent the vector to a
     /// home that the baton does not know of. Only a server that knows that generation can go on.
-    fn visit_homes(&mut self, layout: &Layout, point: &[f32], scoring: Scoring) -> Vec<Vertex> {
+    fn visit_homes(&mut self, layout: &Layout, point: &[f32], scoring: Scoring) {
         let mut twins = Vec::new();
         while let Some(&home) = self.baton.homes.first()
             && let Some(reached) = self.terrain.generation_of(home)
@@ -108,7 +183,11 @@ impl<'a> Walk<'a> {
                 self.find_twins(home, point, &mut twins);
             }
         }
-        twins
+        for twin in twins {
+            let record = record_of(&self.terrain, twin);
+            self.shortlist.add(self.baton, &layout.space, f32::NEG_INFINITY, 0.0, record);
+            self.twins.push(twin);
+        }
     }
 
     /// A vertex's fingerprint gives it away whatever the state of its edges and however coarse its code.
@@ -133,18 +212,23 @@ impl<'a> Walk<'a> {
     }
 
     /// Scores the vertices that earlier holders saw edges to.
-    fn follow_leads(&mut self) {
-        for Lead { address, parent_score } in self.baton.leads.drain(..) {
-            self.edges.push((self.terrain.mention(address), parent_score));
-        }
-        self.terrain.look_up();
-        for position in 0..self.edges.len() {
-            let (vertex, _) = self.edges[position];
-            if self.terrain.is_here(vertex) {
-                self.mark_drained(self.terrain.site(vertex).partition);
+    fn follow_leads(&mut self) -> Result<(), OutOfSlice> {
+        while !self.baton.leads.is_empty() {
+            let batch = self.baton.leads.len().min(self.slice_edges);
+            for Lead { address, parent_score } in self.baton.leads.drain(..batch) {
+                self.edges.push((self.terrain.mention(address), parent_score));
             }
+            self.terrain.look_up();
+            for position in 0..self.edges.len() {
+                let (vertex, _) = self.edges[position];
+                if self.terrain.is_here(vertex) {
+                    self.mark_drained(self.terrain.site(vertex).partition);
+                }
+            }
+            self.follow_edges();
+            self.check_slice()?;
         }
-        self.follow_edges();
+        Ok(())
     }
 
     /// Takes up those of the query's nearest cells that are here. The nearest is scanned, so a
@@ -186,6 +270,7 @@ impl<'a> Walk<'a> {
                 self.admit_below(self.beam.bound(), site, &scores);
             }
             self.terrain.see_first(site, share);
+            self.slice_edges = self.slice_edges.saturating_sub(share.div_ceil(SLOTS_PER_EDGE));
         }
     }
 
@@ -208,12 +293,12 @@ impl<'a> Walk<'a> {
     }
 
     /// Expands candidates, best first, until every local one in the beam has been.
-    fn drain(&mut self) {
+    fn drain(&mut self) -> Result<(), OutOfSlice> {
         let mut stride = Vec::with_capacity(STRIDE);
         loop {
             stride.extend(std::iter::from_fn(|| self.beam.take_next()).take(STRIDE));
             if stride.is_empty() {
-                return;
+                return Ok(());
             }
             for &(vertex, _) in &stride {
                 self.terrain.site(vertex).shelf.prefetch_edges(vertex.index());
@@ -230,8 +315,9 @@ impl<'a> Walk<'a> {
             self.follow_edges();
             if self.baton.findings.trace.steps >= MAX_STEPS {
                 self.baton.findings.partial = true;
-                return;
+                return Ok(());
             }
+            self.check_slice()?;
         }
     }
 
@@ -244,6 +330,7 @@ impl<'a> Walk<'a> {
     /// Scores the far ends that are here and new. Those that are elsewhere become leads. Every load
     /// is asked for before the first is waited for.
     fn follow_edges(&mut self) {
+        self.slice_edges = self.slice_edges.saturating_sub(self.edges.len());
         let Self { terrain, edges, leads, codes, scores, .. } = self;
         terrain.look_up();
         terrain.sort_out(edges, leads);
@@ -271,7 +358,7 @@ impl<'a> Walk<'a> {
 
     /// While a collection changes its cells, much of a small one can be fresh in cells that are no
     /// search's seeds yet. Wiring's backlog is bounded, and so is this.
-    fn gather_movers(&mut self, replicas: &Replicas) {
+    fn gather_movers(&mut self, replicas: &Replicas) -> Result<(), OutOfSlice> {
         for partition in replicas.partitions() {
             let graph = &replicas.get(partition).expect("a leased replica").graph;
             if graph.counts().fresh > 0 {
@@ -281,7 +368,7 @@ impl<'a> Walk<'a> {
             }
         }
         self.follow_edges();
-        self.drain();
+        self.drain()
     }
 
     fn reach_fresh(&mut self, cell: CellId) {
@@ -295,17 +382,19 @@ impl<'a> Walk<'a> {
 
     /// A beam that is not full has run out of edges, in a collection that is tiny or nearly all
     /// deleted. Scanning cell after cell then finds what there is.
-    fn scour(&mut self, replicas: &Replicas) {
+    fn scour(&mut self, replicas: &Replicas) -> Result<(), OutOfSlice> {
         for partition in replicas.partitions() {
             self.mark_drained(partition);
             let cells = replicas.get(partition).expect("a leased replica").graph.cells();
             for cell in cells {
-                if !self.beam.is_full() {
+                if !self.beam.is_full() && self.scoured < Some((partition, cell)) {
+                    self.scoured = Some((partition, cell));
                     self.scan(cell);
+                    self.check_slice()?;
                 }
             }
         }
-        self.drain();
+        self.drain()
     }
 
     #[inline]
@@ -344,29 +433,19 @@ impl<'a> Walk<'a> {
 
     /// Finds the records now, under the same locks as the walk, so that the answer reflects one
     /// state of each replica however long the reads take.
-    fn shortlist(&mut self, twins: &[Vertex], collection: &Collection) -> Shortlist {
-        let mut shortlist = Shortlist::default();
-        let space = &collection.layout.space;
-        let record = |vertex: Vertex| {
-            let site = self.terrain.site(vertex);
-            let place = site.shelf.place(vertex.index());
-            (site.partition, site.index.records.locate(place).expect("a live vertex has a record"))
-        };
-        for &twin in twins {
-            shortlist.add(self.baton, space, f32::NEG_INFINITY, 0.0, record(twin));
-        }
+    fn shortlist_beam(&mut self, space: &Space) {
         // The lowest estimates are those that err the most on the low side.
         let kth = self.kth_score() + self.beam.unfamiliar().map_or(0.0, |rule| 2.0 * rule.sigma);
-        for (rank, candidate) in self.beam.live().iter().enumerate() {
+        for (rank, candidate) in still_live(&self.beam, &self.terrain).enumerate() {
             let Origin::Here(vertex) = candidate.origin else { continue };
             let sigma = self.terrain.sigma(vertex, candidate.score);
             if Shortlist::may_want(self.baton, rank, candidate.score, sigma, kth)
-                && !twins.contains(&vertex)
+                && !self.twins.contains(&vertex)
             {
-                shortlist.add(self.baton, space, candidate.score, sigma, record(vertex));
+                let record = record_of(&self.terrain, vertex);
+                self.shortlist.add(self.baton, space, candidate.score, sigma, record);
             }
         }
-        shortlist
     }
 
     /// The score of the last result, or of the tenth if fewer are wanted.
@@ -378,7 +457,7 @@ impl<'a> Walk<'a> {
     fn gather_neighbours(&mut self, point: &[f32]) {
         let mut nearby = Nearby::with_capacity(self.baton.k, point.len());
         let mut decoded = vec![0.0; point.len()];
-        for candidate in self.beam.live().iter().take(self.baton.k) {
+        for candidate in still_live(&self.beam, &self.terrain).take(self.baton.k) {
             let address = self.address(candidate);
             match candidate.origin {
                 Origin::Here(vertex) => {
@@ -395,7 +474,7 @@ impl<'a> Walk<'a> {
     }
 
     /// Puts the beam back into the baton.
-    fn pack(self) {
+    fn pack(&mut self) {
         let scored = |candidate: &Candidate| Scored {
             address: self.address(candidate),
             score: candidate.score,
@@ -417,6 +496,21 @@ impl<'a> Walk<'a> {
             Origin::Carried(position) => self.baton.beam[position as usize].address,
         }
     }
+}
+
+/// The beam's candidates, less those that were dropped after an earlier slice had admitted them.
+/// They stay in the beam, so that a search that they leave short of hits notices and begins again.
+fn still_live<'b>(beam: &'b Beam, terrain: &Terrain) -> impl Iterator<Item = &'b Candidate> {
+    beam.live().iter().filter(|candidate| match candidate.origin {
+        Origin::Here(vertex) => terrain.site(vertex).shelf.state(vertex.index()).is_live(),
+        Origin::Carried(_) => true,
+    })
+}
+
+fn record_of<'a>(terrain: &Terrain<'a>, vertex: Vertex) -> (PartitionId, Located<'a>) {
+    let site = terrain.site(vertex);
+    let place = site.shelf.place(vertex.index());
+    (site.partition, site.index.records.locate(place).expect("a live vertex has a record"))
 }
 
 /// A score that at least `count` of `scores` are below, ties apart, and not many more.

@@ -37,6 +37,8 @@ pub struct Scenario {
     pub require_witness: bool,
     /// The first episode rolls a volume back while every witness is down.
     pub unwitnessed_rollback: bool,
+    /// Walks are suspended after this many edges, so that replicas change in the middle of most.
+    pub slice_edges: Option<usize>,
 }
 
 impl Scenario {
@@ -69,6 +71,7 @@ impl Scenario {
             short_log: dice.chance(0.7),
             troubles,
             gentle,
+            slice_edges: seed.is_multiple_of(2).then_some(8 << (seed / 2 % 4)),
             readers: seed % 3 == 2,
             require_witness: seed % 5 == 4,
             unwitnessed_rollback: seed % 10 == 9 && !gentle,

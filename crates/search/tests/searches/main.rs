@@ -6,6 +6,7 @@ mod faults;
 mod generations;
 mod overwrites;
 mod rig;
+mod slices;
 mod walks;
 
 use std::sync::{Arc, LazyLock};

@@ -110,12 +110,30 @@ impl Rig {
         request: Request,
         meanwhile: impl FnOnce(&Self),
     ) -> Result<Answer, SearchError> {
+        let ticket = self.begin(via, request);
+        meanwhile(self);
+        self.finish(via, ticket)
+    }
+
+    /// Gives `via` a search, and lets it make the first slice of its walk.
+    pub fn begin(&mut self, via: ServerId, request: Request) -> Ticket {
         let engine = self.engines.get_mut(&via).expect("a server");
         let ticket = engine.search(&self.views[&via], request, self.now);
         self.carry_out(via);
-        meanwhile(self);
+        ticket
+    }
+
+    pub fn finish(&mut self, via: ServerId, ticket: Ticket) -> Result<Answer, SearchError> {
         self.run(via);
         self.answers.remove(&(via, ticket)).expect("every search is answered")
+    }
+
+    pub fn is_answered(&self, via: ServerId, ticket: Ticket) -> bool {
+        self.answers.contains_key(&(via, ticket))
+    }
+
+    pub fn engine(&self, server: ServerId) -> &Engine {
+        &self.engines[&server]
     }
 
     /// Begins all of the searches at once, on disks that answer nothing for a while.
@@ -127,9 +145,7 @@ impl Rig {
         self.stalled_reads = Some(Vec::new());
         for request in requests {
             let via = self.layout.first_server(&request.vector, |_| Some(0.0)).expect("a server");
-            let engine = self.engines.get_mut(&via).expect("a server");
-            engine.search(&self.views[&via], request, self.now);
-            self.carry_out(via);
+            self.begin(via, request);
         }
         self.now += stall;
         for server in Vec::from_iter(self.views.keys().copied()) {
@@ -171,18 +187,31 @@ impl Rig {
             let engine = self.engines.get_mut(&coordinator).expect("a server");
             match engine.poll_timeout() {
                 Moment::NEVER => return,
-                alarm => self.now = alarm,
+                alarm => self.now = self.now.max(alarm),
             }
             engine.handle_timeout(&self.views[&coordinator], self.now);
         }
     }
 
+    /// Delivers every message, and finishes every walk.
     fn deliver(&mut self) {
-        while let Some((server, message)) = self.in_flight.pop_front() {
-            let engine = self.engines.get_mut(&server).expect("a server");
-            engine.handle_message(&self.views[&server], message, self.now);
-            self.carry_out(server);
+        loop {
+            while let Some((server, message)) = self.in_flight.pop_front() {
+                let engine = self.engines.get_mut(&server).expect("a server");
+                engine.handle_message(&self.views[&server], message, self.now);
+                self.carry_out(server);
+            }
+            let walking = self.engines.iter().find(|(_, engine)| engine.has_suspended_walk());
+            let Some((&server, _)) = walking else { return };
+            self.resume_walk(server);
         }
+    }
+
+    pub fn resume_walk(&mut self, server: ServerId) {
+        let (engine, view) =
+            (self.engines.get_mut(&server).expect("a server"), &self.views[&server]);
+        engine.resume_walk(view, view.gate.enter(), self.now);
+        self.carry_out(server);
     }
 
     fn carry_out(&mut self, server: ServerId) {

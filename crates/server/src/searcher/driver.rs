@@ -92,7 +92,7 @@ impl Driver {
         let (mut timer, mut timer_at) = (pin!(sleep(MAX_SLEEP)), Moment::NEVER);
         let mut events = Vec::new();
         loop {
-            if self.queue.is_empty() && self.wiring_queue.is_empty() {
+            if self.queue.is_empty() && self.wiring_queue.is_empty() && !self.has_suspended_walk() {
                 tokio::select! {
                     biased;
                     _ = inbox.recv_many(&mut events, usize::MAX) => {}
@@ -152,6 +152,11 @@ impl Driver {
             self.reader.submit();
             time = now();
         }
+        // Long walks get one slice in each turn, so they neither starve nor hold up the others.
+        if self.has_suspended_walk() {
+            self.resume_walk(&view);
+            time = now();
+        }
         while let Some((event, arrived)) = self
             .wiring_queue
             .pop_front_if(|(_, arrived)| self.queue.is_empty() || time - *arrived > WIRING_WAIT)
@@ -175,6 +180,18 @@ impl Driver {
         self.searchers[usize::from(self.thread)].backlog.store(engine.backlog(), Relaxed);
         *self.report.lock() = Report { work: engine.work(), wait: engine.wait(time) };
         engine.poll_timeout()
+    }
+
+    fn has_suspended_walk(&self) -> bool {
+        self.joined.as_ref().is_some_and(|(engine, _)| engine.has_suspended_walk())
+    }
+
+    fn resume_walk(&mut self, view: &View) {
+        let Some((engine, _)) = &mut self.joined else { return };
+        let pass = view.gate.enter();
+        let now = now();
+        engine.resume_walk(view, pass, now);
+        self.carry_out(view, now);
     }
 
     fn join(&mut self) {

@@ -37,11 +37,16 @@ pub enum Control {
 
 /// What wakes a server's search thread.
 pub enum Search {
-    Request { operation: usize, request: Request },
+    Request {
+        operation: usize,
+        request: Request,
+    },
     Wire(WiringTicket, WiringRequest),
     Message(Bytes),
     Read(ReadId, RecordHandle),
     PeerLost(ServerId),
+    /// A suspended walk gets its next slice.
+    Resume,
     Alarm,
 }
 

@@ -98,6 +98,7 @@ pub struct Searcher {
     pub server: ServerId,
     pub engine: Engine,
     pub alarm: Time,
+    pub is_resume_scheduled: bool,
     pub searches: BTreeMap<Ticket, usize>,
     pub wirings: BTreeMap<Ticket, WiringTicket>,
 }

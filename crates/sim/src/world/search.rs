@@ -1,6 +1,7 @@
 //! The host of a server's search `Engine`: one search thread, with no cache.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use trellis_node::Input;
 use trellis_search::{Endpoint, Engine, Output, Read};
@@ -15,10 +16,19 @@ use crate::history::{Response, Time};
 impl World {
     pub(super) fn start_searcher(&mut self, machine: usize, server: ServerId) {
         if self.process(machine).searcher.as_ref().is_none_or(|old| old.server != server) {
-            let engine = Engine::new(Endpoint { server, thread: 0 }, self.dice.seed());
+            let mut engine = Engine::new(Endpoint { server, thread: 0 }, self.dice.seed());
+            if let Some(edges) = self.scenario.slice_edges {
+                engine = engine.with_slice(edges);
+            }
             let (searches, wirings) = (BTreeMap::new(), BTreeMap::new());
-            self.process(machine).searcher =
-                Some(Searcher { server, engine, alarm: Time::MAX, searches, wirings });
+            self.process(machine).searcher = Some(Searcher {
+                server,
+                engine,
+                alarm: Time::MAX,
+                is_resume_scheduled: false,
+                searches,
+                wirings,
+            });
         }
     }
 
@@ -54,6 +64,10 @@ impl World {
                 }
             },
             Search::PeerLost(peer) => engine.handle_peer_lost(view, peer, moment),
+            Search::Resume => {
+                searcher.is_resume_scheduled = false;
+                engine.resume_walk(view, view.gate.enter(), moment);
+            }
             Search::Alarm if now < searcher.alarm => return,
             Search::Alarm => {
                 searcher.alarm = Time::MAX;
@@ -62,6 +76,15 @@ impl World {
         }
         while let Some(output) = self.searcher(server).engine.poll_output() {
             self.carry_out_for_searcher(server, output);
+        }
+        let searcher = self.searcher(server);
+        if searcher.engine.has_suspended_walk() && !searcher.is_resume_scheduled {
+            searcher.is_resume_scheduled = true;
+            // Slices this small take microseconds. Some gaps are far longer, so that writes are
+            // applied in them, but not so many that the thread could not keep up with its load.
+            let gap_us = if self.dice.chance(0.125) { 1000 } else { 10 };
+            let delay = self.dice.delay(Duration::from_micros(gap_us));
+            self.schedule(server, delay, Happening::Search(Search::Resume));
         }
         let timeout = self.searcher(server).engine.poll_timeout();
         let delay = self.machines[server].clock.until(timeout, now);

@@ -1,0 +1,85 @@
+//! Walks that are too long to be made in one go.
+//!
+//! A walk holds the gate, which keeps the Raft thread from applying writes, and it occupies its
+//! search thread. So it does at most one *slice* of work at a time, and is then suspended here. An
+//! ordinary walk fits in one slice. A wide one resumes when its thread has served the others.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use trellis_types::Moment;
+
+use crate::admission::Admission;
+use crate::baton::Baton;
+use crate::terrain::Scratch;
+use crate::view::Collection;
+use crate::walk::Progress;
+
+/// The work in one slice, in edges followed. That is several ordinary walks.
+pub(crate) const SLICE_EDGES: usize = 8192;
+/// How many suspended walks keep their progress, which can take megabytes each.
+const MAX_SAVED: usize = 8;
+
+/// One holder's walk, from its first slice to its last.
+pub(crate) struct SlicedWalk {
+    pub arrived: Moment,
+    /// Its place among walks with the same deadline, which it keeps until it ends.
+    pub number: u64,
+    /// The baton as it arrived. The walk starts from this again if it loses its progress.
+    pub original: Box<Baton>,
+    pub saved: Option<Box<Saved>>,
+}
+
+/// All that a walk needs to go on where it stopped.
+pub(crate) struct Saved {
+    pub baton: Box<Baton>,
+    /// The layout and the replicas that the walk began with. Each slice checks their leases anew.
+    pub collection: Collection,
+    pub scratch: Scratch,
+    pub progress: Box<Progress>,
+}
+
+impl SlicedWalk {
+    fn deadline(&self) -> Moment {
+        self.arrived + self.original.time_left
+    }
+}
+
+/// The suspended walks of one thread. The earliest deadline goes first, so a search that is allowed
+/// minutes cannot hold up one that is allowed milliseconds.
+#[derive(Default)]
+pub(crate) struct Suspended {
+    walks: BTreeMap<(Moment, u64), SlicedWalk>,
+    /// Separate from the thread's own, so that too many long walks turn no short one away.
+    admission: Admission,
+}
+
+impl Suspended {
+    pub fn len(&self) -> usize {
+        self.walks.len()
+    }
+
+    /// Whether a new search that has turned out to be long can afford to wait behind the others.
+    pub fn admits(&mut self, walk: &SlicedWalk, now: Moment) -> bool {
+        let ahead = self.walks.values().next().filter(|first| first.deadline() <= walk.deadline());
+        let wait = ahead.map_or(Duration::ZERO, |first| now - first.arrived);
+        self.admission.admits(wait, walk.original.time_left, now)
+    }
+
+    pub fn push(&mut self, walk: SlicedWalk) {
+        let key = (walk.deadline(), walk.number);
+        self.walks.insert(key, walk);
+        // Only the first few keep their progress. Either the new walk is not among them, or it
+        // has displaced the last of them.
+        if let Some((&first_without, _)) = self.walks.iter().nth(MAX_SAVED) {
+            self.walks.entry(key.max(first_without)).and_modify(|walk| walk.saved = None);
+        }
+    }
+
+    /// Takes the walk that should have the next slice. Walks whose time is up are dropped without a
+    /// word, because their coordinators answer at the deadline anyway.
+    pub fn pop(&mut self, now: Moment) -> Option<SlicedWalk> {
+        let walks = std::iter::from_fn(|| self.walks.pop_first());
+        walks.map(|(_, walk)| walk).find(|walk| now < walk.deadline())
+    }
+}

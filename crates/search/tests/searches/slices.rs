@@ -1,0 +1,145 @@
+//! Walks that are too long for one slice, and what happens between their slices.
+
+use std::time::Duration;
+
+use trellis_build::{Options, build_in_process};
+use trellis_graph::State;
+use trellis_search::{Answer, Request, SearchError};
+use trellis_standin::{DIM, exact_neighbours};
+use trellis_store::SharedIndex;
+use trellis_types::{Address, Metric, Moment, ServerId};
+
+use crate::rig::{COLLECTION, Rig, request};
+use crate::{BASE, QUERIES, ROWS, SCHEMA, home_partition, ids, insert, queries, rig_of};
+
+const SERVER: ServerId = ServerId(1);
+
+/// Three servers, each of which holds everything.
+fn rig() -> Rig {
+    let ids: Vec<u64> = (0..ROWS).collect();
+    rig_of(&build_in_process(&Options::new(SCHEMA, 3), &ids, &BASE).unwrap())
+}
+
+fn wide(query: &[f32]) -> Request {
+    Request { beam: Some(4096), deadline: Duration::from_secs(600), ..request(query, 10) }
+}
+
+fn nearest(query: &[f32], count: usize) -> Vec<u64> {
+    exact_neighbours(Metric::L2, DIM, &BASE, query, count)[0].iter().map(|near| near.id).collect()
+}
+
+fn local_replicas(rig: &Rig) -> impl Iterator<Item = &SharedIndex> {
+    rig.views[&SERVER].collections[&COLLECTION].local.values().map(|shared| &**shared)
+}
+
+/// Drops the vertices of these ids from one server's replicas, and frees their slots.
+fn free(rig: &Rig, is_doomed: impl Fn(u64) -> bool) {
+    for shared in local_replicas(rig) {
+        let mut index = shared.write();
+        let addresses: Vec<Address> = index.graph.addresses(State::Wired).collect();
+        for address in addresses {
+            if is_doomed(index.locate(address).unwrap().read().unwrap().id) {
+                index.graph.tombstone(address);
+                index.graph.free(address);
+                index.graph.release_if_empty(address.cell);
+            }
+        }
+    }
+}
+
+/// Searches widely, with `meanwhile` happening after the first slice of the walk.
+fn search_around(rig: &mut Rig, query: &[f32], meanwhile: impl FnOnce(&Rig)) -> Answer {
+    let after_first_slice = |rig: &Rig| {
+        assert!(rig.engine(SERVER).has_suspended_walk());
+        meanwhile(rig);
+    };
+    rig.search_around(SERVER, wide(query), after_first_slice).unwrap()
+}
+
+#[test]
+fn a_wide_walk_holds_the_gate_for_a_few_hundred_steps_at_a_time() {
+    let (mut rig, query) = (rig(), &QUERIES[..DIM]);
+    let ticket = rig.begin(SERVER, wide(query));
+    let mut steps = 0;
+    loop {
+        let before = std::mem::replace(&mut steps, rig.engine(SERVER).work().steps);
+        assert!(steps - before < 600, "{} steps in one slice", steps - before);
+        if !rig.engine(SERVER).has_suspended_walk() {
+            break;
+        }
+        rig.resume_walk(SERVER);
+    }
+    let answer = rig.finish(SERVER, ticket).unwrap();
+    assert!(!answer.partial && answer.trace.steps >= 4096);
+    assert_eq!(ids(&answer), nearest(query, 10));
+}
+
+#[test]
+fn searches_that_have_less_time_overtake_a_crowd_of_wide_ones() {
+    let mut rig = rig();
+    let crowd: Vec<_> = queries().take(20).map(|query| rig.begin(SERVER, wide(query))).collect();
+    let ordinary = rig.begin(SERVER, Request { beam: Some(64), ..request(&QUERIES[..DIM], 10) });
+    assert!(rig.is_answered(SERVER, ordinary));
+    let urgent = rig.begin(SERVER, Request { beam: Some(1024), ..request(&QUERIES[..DIM], 10) });
+    while !rig.is_answered(SERVER, urgent) {
+        rig.resume_walk(SERVER);
+        assert!(crowd.iter().all(|&ticket| !rig.is_answered(SERVER, ticket)));
+    }
+    // Most of the crowd has had to give its progress up, and starts again.
+    for (ticket, query) in crowd.into_iter().zip(queries()) {
+        assert_eq!(ids(&rig.finish(SERVER, ticket).unwrap()), nearest(query, 10));
+    }
+}
+
+#[test]
+fn a_wide_walk_ends_at_its_deadline() {
+    let mut rig = rig();
+    let ticket = rig.begin(SERVER, wide(&QUERIES[..DIM]));
+    let steps = rig.engine(SERVER).work().steps;
+    rig.now += Duration::from_secs(600);
+    assert_eq!(rig.finish(SERVER, ticket), Err(SearchError::DeadlineExceeded));
+    assert_eq!(rig.engine(SERVER).work().steps, steps);
+}
+
+#[test]
+fn vertices_that_are_dropped_between_slices_are_not_returned_and_leave_no_gap() {
+    let query = &QUERIES[..DIM];
+    let nearest = nearest(query, 30);
+    let answer =
+        search_around(&mut rig(), query, |rig| free(rig, |id| nearest[..20].contains(&id)));
+    assert_eq!((&ids(&answer)[..], answer.partial), (&nearest[20..], false));
+}
+
+#[test]
+fn a_slot_that_is_reused_between_slices_is_ranked_by_its_new_vector() {
+    let query = &QUERIES[..DIM];
+    let nearest = nearest(query, 11);
+    let answer = search_around(&mut rig(), query, |rig| {
+        free(rig, |id| id == nearest[0]);
+        // These fill the free slot, and make the other shelves grow.
+        for (id, row) in (ROWS..).zip(BASE.chunks(DIM).step_by(8)) {
+            insert(rig, id, 1, &row.iter().map(|x| x * 3.0).collect::<Vec<_>>());
+        }
+    });
+    assert_eq!(ids(&answer), nearest[1..]);
+}
+
+#[test]
+fn a_walk_starts_again_if_its_shelves_are_released_between_slices() {
+    let answer = search_around(&mut rig(), &QUERIES[..DIM], |rig| free(rig, |_| true));
+    assert_eq!((answer.hits.len(), answer.partial), (0, false));
+}
+
+#[test]
+fn a_replica_that_loses_its_lease_between_slices_gives_no_hits() {
+    let (mut rig, query) = (rig(), &QUERIES[..DIM]);
+    // Only this server has the vector, as if it had missed a delete.
+    let (point, stored) = (rig.layout.space.point(query), rig.layout.space.store(query).unwrap());
+    let home = home_partition(&rig, query);
+    let stale = rig.views[&SERVER].collections[&COLLECTION].local[&home].clone();
+    let place = stale.write().records.append(ROWS, 1, &stored);
+    stale.write().graph.insert(rig.layout.router.home(&point), &point, place);
+
+    let answer = search_around(&mut rig, query, |_| stale.set_lease_until(Moment::ZERO));
+    assert_eq!((ids(&answer), answer.partial), (nearest(query, 10), false));
+}

@@ -58,6 +58,9 @@ enum Role {
 pub(crate) struct Membership {
     seats: BTreeMap<MemberId, Seat>,
     last_serial: u32,
+    /// The group has stopped serving for good: no member may hold a lease, and its leader takes no
+    /// proposal or read from its host.
+    is_closed: bool,
 }
 
 impl Format for Membership {
@@ -77,11 +80,13 @@ pub(crate) enum Change {
     Remove(MemberId),
     /// Swaps a member that has lost its state for a learner on the same server.
     Rebuild(MemberId, Life),
+    /// Ends every member's right to hold a lease.
+    Close,
 }
 
 impl Membership {
     pub fn founding(founders: &[(ServerId, Life)]) -> Self {
-        let mut membership = Self { seats: BTreeMap::new(), last_serial: 0 };
+        let mut membership = Self { seats: BTreeMap::new(), last_serial: 0, is_closed: false };
         for &(server, life) in founders {
             assert!(membership.on(server).is_none(), "two replicas on server {server}");
             membership.seat(server, Seat { life, role: Role::Voter });
@@ -135,7 +140,11 @@ impl Membership {
     }
 
     pub fn may_hold_lease(&self, id: MemberId) -> bool {
-        self.is_voter(id) || self.is_reader(id)
+        !self.is_closed && (self.is_voter(id) || self.is_reader(id))
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.is_closed
     }
 
     fn role(&self, id: MemberId) -> Option<Role> {
@@ -175,6 +184,7 @@ impl Membership {
                 next.seats.remove(&id);
                 next.seat(id.server, Seat { life, role: Role::Learner });
             }
+            Change::Close => next.is_closed = true,
         }
         next
     }

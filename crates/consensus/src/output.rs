@@ -75,6 +75,8 @@ pub enum NotTaken {
     NotLeader,
     #[error("the group is changing its leader, or has too much waiting to commit")]
     Busy,
+    #[error("the group has been closed")]
+    Closed,
 }
 
 /// Names a linearizable read. Later reads of a group have ids that are no smaller.

@@ -11,15 +11,19 @@ use super::Group;
 use crate::config::{LAG_BEATS, LEADER_SILENCE_TICKS};
 use crate::effects::Effects;
 use crate::lease::Stamp;
-use crate::membership::MemberId;
+use crate::membership::{Member, MemberId};
 use crate::output::Output;
 use crate::wire::{Commit, GroupBeat, MAX_COUNTER, Note, Stance};
+use crate::witness::Life;
 
 /// Voters stand for election one after another, this far apart, so that votes seldom split.
 const TURN_TICKS: u32 = 2;
 
 /// How long a new group waits for its preferred leader, whose server may be slower to create it.
 const FOUNDER_WAIT_TICKS: u32 = 30;
+
+/// How long a candidate that has had no answer waits before it stands again.
+const RETRY_TICKS: u32 = 3;
 
 /// Grants are asked only of members that were heard this recently. A replica that can speak but
 /// not hear would otherwise hold up writes with grants that never reach it.
@@ -149,6 +153,18 @@ impl Group {
         self.campaign_in(if self.is_first_founder() { 0 } else { FOUNDER_WAIT_TICKS });
     }
 
+    /// A new group does not wait for a preferred leader that is down or slow. `life_of` knows the
+    /// servers that are up.
+    pub fn give_up_on_first_founder(&mut self, life_of: impl Fn(ServerId) -> Option<Life>) {
+        let is_unfit = |Member { id, life }| {
+            id.serial == 1 && (life_of(id.server) != Some(life) || self.slow.contains(&id.server))
+        };
+        let is_new = self.node.raft.term == 1;
+        if is_new && self.others().filter_map(|id| self.membership.get(id)).any(is_unfit) {
+            self.timers.campaign_in_ticks = self.timers.campaign_in_ticks.min(RETRY_TICKS);
+        }
+    }
+
     fn is_first_founder(&self) -> bool {
         self.me.serial == 1 && self.node.raft.term == 1
     }
@@ -189,7 +205,7 @@ impl Group {
             // Voters that were all held back would otherwise stand at once, and split the vote.
             self.campaign_in(0);
         } else if due && self.may_campaign() {
-            self.campaign_in(if self.is_first_founder() { 1 } else { 3 });
+            self.campaign_in(if self.is_first_founder() { 1 } else { RETRY_TICKS });
             self.revolt_if_leader_is_slow();
             self.node.campaign().expect("standing for election cannot fail");
         }

@@ -68,8 +68,13 @@ impl Group {
         self.leading_term().and(self.leadership.as_mut()).ok_or(NotTaken::NotLeader)
     }
 
+    fn check_open(&self) -> Result<(), NotTaken> {
+        if self.membership.is_closed() { Err(NotTaken::Closed) } else { Ok(()) }
+    }
+
     pub fn propose(&mut self, data: Bytes, urgency: Urgency) -> Result<u64, NotTaken> {
         assert!(!data.is_empty(), "an empty entry would never be applied");
+        self.check_open()?;
         self.propose_entry(Entry { term: 0, is_membership: false, data }, urgency)
     }
 
@@ -93,6 +98,7 @@ impl Group {
     }
 
     pub fn read(&mut self) -> Result<ReadId, NotTaken> {
+        self.check_open()?;
         self.leadership_mut()?.read_wanted = true;
         self.stirred = true;
         Ok(ReadId(self.next_read))

@@ -2,7 +2,7 @@
 //!
 //! A replica moves by joining as a learner, catching up and being promoted; only then is the old
 //! one demoted, and later removed. A replica that has lost its state is swapped for a learner.
-//! A reader comes and goes as a learner too.
+//! A reader comes and goes as a learner too. Closing a group is a change of membership as well.
 
 use raft::StateRole;
 use trellis_types::ServerId;
@@ -24,11 +24,7 @@ const LINGER_TICKS: u32 = (GRANT.as_millis() / TICK.as_millis()) as u32 + 3;
 impl Group {
     /// Proposes the next step, if this replica leads. `life_of` knows the servers that are up.
     pub fn reconfigure(&mut self, life_of: impl Fn(ServerId) -> Option<Life>) {
-        let Some(leadership) = self.leading_term().and(self.leadership.as_ref()) else { return };
-        // Lease rule 6. A new leader's `pending_conf_index` covers all that it inherited.
-        if leadership.settlement.settled < self.node.raft.pending_conf_index {
-            return;
-        }
+        let Some(leadership) = self.leadership_free_to_change() else { return };
         let seated = |id: &MemberId| !self.membership.is_reader(*id);
         let seated = || self.membership.ids().filter(seated).map(|id| id.server).collect();
         let wanted = self.desired.clone().unwrap_or_else(seated);
@@ -50,6 +46,24 @@ impl Group {
             None if complete && !is_wanted(self.me.server) => self.hand_over(is_wanted),
             None => {}
         }
+    }
+
+    /// Proposes to close the group, if this replica leads. Returns whether that has settled.
+    pub fn close(&mut self) -> bool {
+        if self.leadership_free_to_change().is_none() {
+            return false;
+        }
+        if !self.membership.is_closed() {
+            self.propose_change(Change::Close);
+        }
+        self.membership.is_closed()
+    }
+
+    /// `None` unless this replica leads, and the last change of membership has settled.
+    fn leadership_free_to_change(&self) -> Option<&Leadership> {
+        let leadership = self.leading_term().and(self.leadership.as_ref())?;
+        // Lease rule 6. A new leader's `pending_conf_index` covers all that it inherited.
+        (leadership.settlement.settled >= self.node.raft.pending_conf_index).then_some(leadership)
     }
 
     fn repair(&self, leadership: &Leadership, wanted: impl Fn(ServerId) -> bool) -> Option<Change> {

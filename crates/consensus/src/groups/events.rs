@@ -198,6 +198,7 @@ impl Groups {
                 group.revive(&mut self.effects);
             }
             group.tick_caution(life_of);
+            group.give_up_on_first_founder(life_of);
             group.reconfigure(life_of);
             let its_turn = (self.ticks + u64::from(group.id().0)).is_multiple_of(TICKS_PER_SECOND);
             if its_turn || group.has_fresh_learner() {

@@ -190,6 +190,13 @@ impl Groups {
         self.groups.get_mut(&group).ok_or(NotTaken::NotLeader)?.read()
     }
 
+    /// Makes a group stop serving for good, if this replica leads it. Call it on every replica,
+    /// again and again, until one returns `true`. From then on no replica anywhere holds a lease,
+    /// and no proposal or read succeeds that had not been made already.
+    pub fn close(&mut self, group: GroupId) -> bool {
+        self.groups.get_mut(&group).is_some_and(Group::close)
+    }
+
     /// Says which servers should vote in a group, and which others should only answer reads.
     /// Whichever replica leads works towards that, so tell them all, and again after a restart.
     pub fn set_replicas(&mut self, group: GroupId, voters: &[ServerId], readers: &[ServerId]) {

@@ -105,3 +105,34 @@ fn a_reader_that_is_cut_off_stops_answering_before_a_write_settles_without_it() 
     assert!(cluster.write() < ms(1500));
     assert!(!cluster.answers(3) && cluster.answers(4));
 }
+
+/// Asks every replica to close the group until one says that it has, as a host does.
+fn close(cluster: &mut Cluster) {
+    cluster.wait_until("the group is closed", |c| {
+        let running: Vec<_> = (0..c.servers.len()).filter(|&s| c.is_running(s)).collect();
+        running.into_iter().any(|server| c.act(server, |process| process.groups.close(GROUP)))
+    });
+}
+
+#[test]
+fn once_a_group_is_closed_not_even_a_replica_that_was_cut_off_answers() {
+    for cut_off in 0..3 {
+        let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+        cluster.isolate(cut_off);
+        let began = cluster.now;
+        close(&mut cluster);
+        assert!(cluster.now - began < ms(2000));
+        cluster.keep("nobody answers", ms(3000), |c| (0..3).all(|server| !c.answers(server)));
+    }
+}
+
+#[test]
+fn a_closed_group_takes_no_write_and_gives_no_lease_after_a_power_cut() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    close(&mut cluster);
+    (0..3).for_each(|server| cluster.kill(server));
+    (0..3).for_each(|server| cluster.start(server));
+    cluster.keep("nobody answers", ms(3000), |c| (0..3).all(|server| !c.answers(server)));
+    assert_eq!(cluster.leaders(GROUP).len(), 1);
+    assert_eq!(cluster.try_write(GROUP, ms(1000)), None);
+}

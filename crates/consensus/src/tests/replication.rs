@@ -13,6 +13,16 @@ fn the_first_founder_leads_and_only_it_takes_proposals() {
 }
 
 #[test]
+fn a_new_group_does_not_wait_for_a_first_founder_that_is_cut_off() {
+    let mut cluster = Cluster::new(3, 1);
+    cluster.isolate(0);
+    let is_missed_by = |c: &Cluster, server| !c.groups(server).peer(ServerId(0)).unwrap().up;
+    cluster.wait_until("it is seen to be down", |c| is_missed_by(c, 1) && is_missed_by(c, 2));
+    cluster.create(GROUP, &[0, 1, 2]);
+    assert!(cluster.write() < ms(1000));
+}
+
+#[test]
 fn a_write_settles_one_round_trip_after_it_commits() {
     let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
     for _ in 0..50 {

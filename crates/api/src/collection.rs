@@ -81,6 +81,8 @@ pub struct Collection {
     /// Whether the settings of its searches were fitted to it as it is laid out now. Until they
     /// are, searches try harder than they need to. A very small collection is never calibrated.
     pub calibrated: bool,
+    /// Its deletion has begun, and has yet to finish. It takes no searches or writes.
+    pub deleting: bool,
 }
 
 impl Collection {
@@ -163,19 +165,18 @@ impl TryFrom<proto::CollectionSettings> for CollectionSettings {
 
 impl From<Collection> for proto::Collection {
     fn from(collection: Collection) -> Self {
-        let settings = Some(collection.settings().into());
-        let Collection {
-            name,
-            id,
-            count,
-            count_is_current,
-            partitions,
-            cells,
-            beam,
-            calibrated,
-            ..
-        } = collection;
-        Self { name, id, settings, count, count_is_current, partitions, cells, beam, calibrated }
+        Self {
+            settings: Some(collection.settings().into()),
+            name: collection.name,
+            id: collection.id,
+            count: collection.count,
+            count_is_current: collection.count_is_current,
+            partitions: collection.partitions,
+            cells: collection.cells,
+            beam: collection.beam,
+            calibrated: collection.calibrated,
+            deleting: collection.deleting,
+        }
     }
 }
 
@@ -183,32 +184,22 @@ impl TryFrom<proto::Collection> for Collection {
     type Error = Error;
 
     fn try_from(collection: proto::Collection) -> Result<Self, Error> {
-        let proto::Collection {
-            name,
-            id,
-            settings,
-            count,
-            count_is_current,
-            partitions,
-            cells,
-            beam,
-            calibrated,
-        } = collection;
         let CollectionSettings { dim, metric, datatype, target_recall } =
-            settings.unwrap_or_default().try_into()?;
+            collection.settings.unwrap_or_default().try_into()?;
         Ok(Self {
-            name,
-            id,
+            name: collection.name,
+            id: collection.id,
             dim,
             metric,
             datatype,
             target_recall,
-            count,
-            count_is_current,
-            partitions,
-            cells,
-            beam,
-            calibrated,
+            count: collection.count,
+            count_is_current: collection.count_is_current,
+            partitions: collection.partitions,
+            cells: collection.cells,
+            beam: collection.beam,
+            calibrated: collection.calibrated,
+            deleting: collection.deleting,
         })
     }
 }

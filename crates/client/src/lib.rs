@@ -134,13 +134,24 @@ impl Client {
         call.await?.collections.into_iter().map(Collection::try_from).collect()
     }
 
-    /// Deletes a collection with all its points, and returns what it was.
+    /// Deletes a collection with all its points, and returns what it was. If one of its partitions
+    /// has no majority this times out, and the deletion finishes by itself when that returns.
     pub async fn delete_collection(&self, name: &str) -> Result<Collection, Error> {
+        self.send_deletion(name, false).await
+    }
+
+    /// Deletes a collection even if one of its partitions has no majority. That partition's missing
+    /// servers must be stopped for good: were they merely cut off, they would go on answering.
+    pub async fn force_delete_collection(&self, name: &str) -> Result<Collection, Error> {
+        self.send_deletion(name, true).await
+    }
+
+    async fn send_deletion(&self, name: &str, force: bool) -> Result<Collection, Error> {
         let call = self.routes.call(
             Retry::IfNotTaken,
             CALL_TIMEOUT,
-            named(name),
-            |mut stub, name| async move { stub.delete_collection(name).await },
+            proto::DeleteCollectionRequest { collection: name.to_owned(), force },
+            |mut stub, request| async move { stub.delete_collection(request).await },
         );
         call.await?.try_into()
     }

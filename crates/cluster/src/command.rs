@@ -34,10 +34,13 @@ pub enum Command {
         placement: Vec<ServerId>,
         origin: Origin,
     },
-    /// Deletes a collection, visible or not.
-    Drop {
-        name: String,
-    },
+    /// Begins to delete a collection. Its partitions' leaders then close them.
+    Drop(CollectionId),
+    /// Removes partitions that have been closed. Their collection, and its name, go with the last.
+    Closed(Vec<PartitionId>),
+    /// Ends a drop without waiting for the partitions that are left, on an operator's word that
+    /// they will never serve again.
+    Forget(CollectionId),
     /// Begins an import by taking the collection's name.
     Reserve(Settings),
     /// Divides a collection that is being imported. `owners` has a position in `placements` for
@@ -88,6 +91,8 @@ pub enum Rejection {
     NoSuchCollection,
     #[error("the name is taken")]
     NameTaken,
+    #[error("the collection of that name is being deleted; try again when it is gone")]
+    BeingDropped,
     #[error("the step does not follow from those before it")]
     OutOfOrder,
     #[error("a placement is empty, or names a server twice or one that is unknown")]
@@ -112,8 +117,18 @@ impl Metadata {
             Command::Create { settings, placement, origin } => {
                 Some(self.create(settings, placement, origin)?)
             }
-            Command::Drop { name } => {
-                let id = self.holder_of(&name).ok_or(Rejection::NoSuchCollection)?;
+            Command::Drop(id) => {
+                self.visible_collection_mut(id)?.is_dropping = true;
+                Some(id)
+            }
+            Command::Closed(partitions) => {
+                partitions.into_iter().for_each(|partition| self.remove_closed(partition));
+                None
+            }
+            Command::Forget(id) => {
+                if !self.collection_mut(id)?.is_dropping {
+                    return Err(Rejection::OutOfOrder);
+                }
                 self.remove(id);
                 Some(id)
             }
@@ -236,22 +251,13 @@ impl Metadata {
         settings: Settings,
         importer: Option<Ticket>,
     ) -> Result<CollectionId, Rejection> {
-        if self.holder_of(&settings.name).is_some() {
-            return Err(Rejection::NameTaken);
+        match self.collections.values().find(|holder| holder.name == settings.name) {
+            Some(holder) if holder.is_dropping => return Err(Rejection::BeingDropped),
+            Some(_) => return Err(Rejection::NameTaken),
+            None => {}
         }
-        let Settings { name, schema, target_recall } = settings;
         let id = CollectionId(self.take_id());
-        let collection = Collection {
-            name,
-            schema,
-            target_recall,
-            tuning: Tuning::default(),
-            basis: Basis::default(),
-            reshapings: 0,
-            importer,
-            layout: None,
-        };
-        self.collections.insert(id, collection);
+        self.collections.insert(id, Collection { importer, ..Collection::new(settings) });
         Ok(id)
     }
 
@@ -333,6 +339,17 @@ impl Metadata {
         Ok(())
     }
 
+    fn remove_closed(&mut self, id: PartitionId) {
+        let owner = self.partitions.get(&id).map(|partition| partition.collection);
+        let Some(collection) = owner.filter(|owner| self.collections[owner].is_dropping) else {
+            return;
+        };
+        self.partitions.remove(&id);
+        if self.partitions_of(collection).next().is_none() {
+            self.collections.remove(&collection);
+        }
+    }
+
     fn remove(&mut self, id: CollectionId) {
         self.collections.remove(&id);
         self.partitions.retain(|_, partition| partition.collection != id);
@@ -347,8 +364,12 @@ impl Metadata {
         Ok(())
     }
 
-    fn holder_of(&self, name: &str) -> Option<CollectionId> {
-        self.collections.iter().find(|(_, collection)| collection.name == name).map(|(&id, _)| id)
+    pub(crate) fn visible_collection_mut(
+        &mut self,
+        id: CollectionId,
+    ) -> Result<&mut Collection, Rejection> {
+        let visible = self.collections.get_mut(&id).filter(|collection| collection.is_visible());
+        visible.ok_or(Rejection::NoSuchCollection)
     }
 
     pub(crate) fn collection_mut(

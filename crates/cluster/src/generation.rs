@@ -64,7 +64,7 @@ impl Metadata {
     }
 
     fn layout_at(&mut self, id: CollectionId, stage: Stage) -> Result<Layout, Rejection> {
-        let layout = self.collection_mut(id)?.layout.as_deref();
+        let layout = self.visible_collection_mut(id)?.layout.as_deref();
         layout.filter(|layout| layout.stage == stage).cloned().ok_or(Rejection::OutOfOrder)
     }
 }

@@ -92,8 +92,33 @@ pub struct Collection {
     /// The request that began its import. While this is set the collection holds its name, but
     /// clients cannot see it.
     pub importer: Option<Ticket>,
+    /// Set from the moment that a drop is asked for. The collection keeps its name until the last
+    /// of its partitions has been closed, because until then some server may answer from it.
+    pub is_dropping: bool,
     /// Absent until an import has divided the collection.
     pub layout: Option<Arc<Layout>>,
+}
+
+impl Collection {
+    /// A collection that has yet to be divided.
+    pub fn new(Settings { name, schema, target_recall }: Settings) -> Self {
+        Self {
+            name,
+            schema,
+            target_recall,
+            tuning: Tuning::default(),
+            basis: Basis::default(),
+            reshapings: 0,
+            importer: None,
+            is_dropping: false,
+            layout: None,
+        }
+    }
+
+    /// Whether it is in service: neither being imported nor being dropped.
+    pub fn is_visible(&self) -> bool {
+        self.importer.is_none() && !self.is_dropping
+    }
 }
 
 /// How a collection is divided.
@@ -179,13 +204,33 @@ impl Metadata {
         (metadata, id)
     }
 
-    /// The collection that clients know by this name.
+    /// The collection that is in service under this name.
     pub fn collection_named(&self, name: &str) -> Option<(CollectionId, &Collection)> {
         self.visible_collections().find(|(_, collection)| collection.name == name)
     }
 
     pub fn visible_collections(&self) -> impl Iterator<Item = (CollectionId, &Collection)> {
+        self.published_collections().filter(|(_, collection)| collection.is_visible())
+    }
+
+    /// The collection that this name stands for, even if it is being dropped.
+    pub fn published_as(&self, name: &str) -> Option<(CollectionId, &Collection)> {
+        self.published_collections().find(|(_, collection)| collection.name == name)
+    }
+
+    /// The collections that exist as far as clients are concerned, even those being dropped.
+    pub fn published_collections(&self) -> impl Iterator<Item = (CollectionId, &Collection)> {
         self.collections.iter().filter(|(_, c)| c.importer.is_none()).map(|(&id, c)| (id, c))
+    }
+
+    /// The partitions that a collection has. One that is being dropped has only those still open.
+    pub fn partitions_of(&self, collection: CollectionId) -> impl Iterator<Item = PartitionId> {
+        let own = self.partitions.iter().filter(move |(_, p)| p.collection == collection);
+        own.map(|(&id, _)| id)
+    }
+
+    pub fn dropping_collections(&self) -> impl Iterator<Item = (CollectionId, &Collection)> {
+        self.published_collections().filter(|(_, collection)| collection.is_dropping)
     }
 
     pub fn server_at(&self, endpoint: &str) -> Option<ServerId> {

@@ -108,7 +108,7 @@ pub(crate) fn begin(metadata: &Metadata, health: &impl Health) -> Vec<Command> {
 }
 
 fn is_current(metadata: &Metadata, goal: &Goal, servers: &[ServerId]) -> bool {
-    let is_visible = |id| metadata.collections.get(id).is_some_and(|c| c.importer.is_none());
+    let is_visible = |id| metadata.collections.get(id).is_some_and(|c| c.is_visible());
     let visible = metadata.partitions.iter().filter(|(_, p)| is_visible(&p.collection));
     goal.servers == servers && goal.placements.keys().eq(visible.map(|(id, _)| id))
 }

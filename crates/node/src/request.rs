@@ -1,9 +1,9 @@
 //! What clients, operators and imports ask of a node, and what it answers.
 
-use std::sync::Weak;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use trellis_cluster::{Command, Rejection, Settings};
+use trellis_cluster::{Command, Metadata, Rejection, Settings};
 use trellis_replica::{Found, IdPage, Report, Write, Written};
 use trellis_store::Manifest;
 use trellis_types::{CollectionId, PartitionId};
@@ -32,6 +32,11 @@ pub enum Request {
         collection: CollectionId,
         timeout: Duration,
     },
+    /// A linearizable read of what a name stands for, or with no name, of all the metadata.
+    Lookup {
+        name: Option<String>,
+        timeout: Duration,
+    },
     /// Asks every live server how it is.
     Status,
     /// Creates an empty collection. The same settings again are a success.
@@ -43,7 +48,8 @@ pub enum Request {
     },
     /// Gives a partition its first checkpoint, whose blobs are on this server.
     Attach(PartitionId, Manifest),
-    /// Any change to the metadata that needs nothing added by the node.
+    /// Any change to the metadata that needs nothing added by the node. A drop is answered only
+    /// once its collection is gone.
     Change(Command),
 }
 
@@ -56,6 +62,8 @@ pub enum Reply {
     Listed(IdPage),
     Report(Report),
     Status(Status),
+    /// What was looked up was as this shows it, at some moment between the request and the reply.
+    Metadata(Arc<Metadata>),
     /// The change is committed, and this server's metadata has it.
     Changed {
         collection: Option<CollectionId>,
@@ -88,6 +96,12 @@ impl Error {
     pub fn not_a_member() -> Self {
         Self::Unavailable("this server is joining or leaving its cluster; try another".into())
     }
+
+    pub fn not_served() -> Self {
+        let reason = "this server is starting or stopping, is still loading the collection, or \
+                      has just dropped it; try again, or try another";
+        Self::Unavailable(reason.into())
+    }
 }
 
 impl From<Rejection> for Error {
@@ -95,6 +109,7 @@ impl From<Rejection> for Error {
         match rejection {
             Rejection::NoSuchCollection => Self::NoSuchCollection,
             Rejection::NameTaken => Self::NameTaken,
+            Rejection::BeingDropped => Self::Unavailable(rejection.to_string()),
             Rejection::OutOfOrder
             | Rejection::BadPlacement
             | Rejection::NoSuchServer
@@ -112,7 +127,8 @@ impl From<trellis_replica::Reply> for Reply {
             Answer::Listed(page) => Self::Listed(page),
             Answer::Report(report) => Self::Report(report),
             Answer::Failed(failure) => Self::Failed(match failure {
-                Failure::NoSuchCollection => Error::NoSuchCollection,
+                // What this server lacks says nothing about what the collection's name means now.
+                Failure::NoSuchCollection => Error::not_served(),
                 Failure::Invalid(reason) => Error::Invalid(reason),
                 Failure::Overloaded => Error::Overloaded,
                 Failure::Unavailable(_) | Failure::NoMajority(_) | Failure::NotDrained => {

@@ -94,6 +94,17 @@ pub enum MetadataMessage {
         outcome: Outcome,
         version: u64,
     },
+    /// Asks the metadata's leader for the newest version, or a replica of `collection` whether that
+    /// still exists.
+    Confirm {
+        lookup: u64,
+        collection: Option<CollectionId>,
+    },
+    /// The answer: a copy of the metadata that has at least this version will do for the lookup.
+    Confirmed {
+        lookup: u64,
+        version: u64,
+    },
 }
 
 #[derive(Serialize, Deserialize)]

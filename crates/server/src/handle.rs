@@ -5,15 +5,15 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use tokio::sync::{Semaphore, oneshot, watch};
-use tokio::time::{Instant, sleep, timeout};
-use trellis_cluster::{ClusterSettings, Collection, Command, Endpoint, Metadata, Server, Settings};
+use tokio::time::{Instant, sleep};
+use trellis_cluster::{ClusterSettings, Command, Endpoint, Metadata, Server, Settings};
 use trellis_node::{
     Error, Found, Reply, Report, Request, ServerStatus, Standing, Status, Write, Written,
 };
 use trellis_replica::IdPage;
 use trellis_search::View;
 use trellis_store::Disk;
-use trellis_types::{CollectionId, Schema, ServerId};
+use trellis_types::{CollectionId, ServerId};
 
 use crate::Searchers;
 use crate::inbox::{Caller, Event, Inbox};
@@ -25,7 +25,8 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(600);
 /// How long a change that has been made waits to reach the last live server, before it is reported
 /// as made all the same.
 pub(crate) const SPREAD_TIMEOUT: Duration = Duration::from_secs(5);
-const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1);
+/// Long enough for the metadata to elect a leader twice, and shorter than clients wait for a read.
+pub(crate) const LOOKUP_TIMEOUT: Duration = Duration::from_secs(4);
 const SHORTEST_POLL: Duration = Duration::from_millis(10);
 const LONGEST_POLL: Duration = Duration::from_millis(200);
 
@@ -155,37 +156,44 @@ impl Handle {
 
 /// Requests.
 impl Handle {
-    /// Looks up a visible collection. Before it says that there is none, it asks the other servers.
-    pub async fn resolve(&self, name: &str) -> Result<(CollectionId, Collection), Error> {
-        let find = |metadata: Arc<Metadata>| {
-            metadata.collection_named(name).map(|(id, found)| (id, found.clone()))
-        };
-        if let Some(found) = find(self.metadata()?) {
-            return Ok(found);
-        }
-        self.catch_up().await?;
-        find(self.metadata()?).ok_or(Error::NoSuchCollection)
+    /// Metadata that is current as to what `name` stands for, or with no name, as to everything.
+    /// This server's own copy may be any way behind.
+    pub async fn look_up(
+        &self,
+        name: Option<&str>,
+        timeout: Duration,
+    ) -> Result<Arc<Metadata>, Error> {
+        let request = Request::Lookup { name: name.map(str::to_owned), timeout };
+        ask!(self, request, Reply::Metadata(metadata) => metadata)
     }
 
     /// Returns once every live server can search it and write to it. The same settings again are a
     /// success.
-    pub async fn create_collection(
-        &self,
-        name: &str,
-        schema: Schema,
-        target_recall: f32,
-    ) -> Result<CollectionId, Error> {
+    pub async fn create_collection(&self, settings: Settings) -> Result<CollectionId, Error> {
         // The replicas are placed by this server's metadata, which should list every server.
-        self.catch_up().await?;
-        let settings = Settings { name: name.to_owned(), schema, target_recall };
+        self.look_up(None, LOOKUP_TIMEOUT).await?;
         let (id, _) = self.change(Request::Create(settings)).await?;
         self.everywhere(SPREAD_TIMEOUT, |server| server.served.contains(&id)).await;
         Ok(id)
     }
 
-    /// Returns once no live server shows it.
-    pub async fn drop_collection(&self, name: &str) -> Result<(), Error> {
-        self.change_everywhere(Command::Drop { name: name.to_owned() }).await
+    /// Returns once no server can answer from it, and no live server shows it. With `force`, the
+    /// partitions that cannot be closed in time are taken to be lost for good.
+    pub async fn drop_collection(&self, id: CollectionId, force: bool) -> Result<(), Error> {
+        let has_begun = |metadata: Arc<Metadata>| {
+            metadata.collections.get(&id).is_some_and(|collection| collection.is_dropping)
+        };
+        match self.change_everywhere(Command::Drop(id)).await {
+            Err(Error::TimedOut(_)) if force && self.metadata().is_ok_and(has_begun) => {
+                let forgotten = self.change_everywhere(Command::Forget(id)).await;
+                forgotten.or_else(|error| match error {
+                    Error::NoSuchCollection => Ok(()),
+                    // Whatever became of this step, the drop has begun and may yet end.
+                    error => Err(Error::TimedOut(error.to_string())),
+                })
+            }
+            outcome => outcome,
+        }
     }
 
     /// Returns once the server is marked to be emptied and removed, which takes its own time.
@@ -250,13 +258,6 @@ impl Handle {
         ask!(self, Request::Status, Reply::Status(status) => status)
     }
 
-    /// Live vectors, and whether every partition's figure is current.
-    pub async fn count(&self, collection: CollectionId) -> Result<(u64, bool), Error> {
-        let partitions = self.status().await?.partitions;
-        let own = || partitions.iter().filter(|p| p.collection == collection);
-        Ok((own().map(|p| p.count).sum(), own().all(|p| p.count_is_current)))
-    }
-
     pub async fn check(&self, collection: CollectionId) -> Result<Report, Error> {
         let request = Request::Check { collection, timeout: CHECK_TIMEOUT };
         ask!(self, request, Reply::Report(report) => report)
@@ -288,21 +289,6 @@ impl Handle {
             sleep((started.elapsed() / 4).clamp(SHORTEST_POLL, LONGEST_POLL)).await;
         }
         false
-    }
-
-    /// Waits until this server's metadata is as new as any live server's was.
-    async fn catch_up(&self) -> Result<(), Error> {
-        let servers = self.status().await?.servers;
-        let is_alone = servers.len() > 1 && servers.iter().filter(|server| server.up).count() == 1;
-        let newest = servers.iter().map(|server| server.metadata_version).max().unwrap_or(0);
-        let caught_up =
-            self.standing_with(|standing| (standing.metadata.version >= newest).then_some(()));
-        if is_alone || timeout(CATCH_UP_TIMEOUT, caught_up).await.is_err() {
-            return Err(Error::Unavailable(
-                "this server is out of touch with its cluster; try another".into(),
-            ));
-        }
-        Ok(())
     }
 
     async fn request(&self, request: Request) -> Result<Reply, Error> {

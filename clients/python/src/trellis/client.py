@@ -111,9 +111,14 @@ class AsyncCollection:
         reply = await self._client._servers.read(self._path, self._client.timeout, None)
         return from_json(CollectionInfo, reply)
 
-    async def drop(self) -> None:
-        """Deletes the collection with all its points."""
-        await self._client._servers.change("DELETE", self._path, self._client.timeout, None)
+    async def drop(self, *, force: bool = False) -> None:
+        """Deletes the collection with all its points.
+
+        If a partition has no majority this times out, and the deletion finishes when that returns.
+        `force` finishes it anyway. Use it only if the missing servers are stopped for good.
+        """
+        path = f"{self._path}?force=true" if force else self._path
+        await self._client._servers.change("DELETE", path, self._client.timeout, None)
 
     async def upsert(self, ids: AnyIds, vectors: ArrayLike, *, progress: Progress = True) -> None:
         """Inserts or overwrites any number of points. An id that repeats ends with its last vector.

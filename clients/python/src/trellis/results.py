@@ -26,6 +26,8 @@ class CollectionInfo:
     count_is_current: bool
     partitions: int
     calibrated: bool
+    deleting: bool
+    id: int
 
 
 @dataclass(frozen=True)

@@ -13,6 +13,7 @@ fn servers(ids: &[u32]) -> Vec<ServerId> {
 fn golden_commands_give_the_same_metadata_as_ever() {
     let mut cluster = Cluster::in_zones("aabbcc");
     let (imported, first) = (CollectionId(1), PartitionId(2));
+    let (dropped, forced) = (CollectionId(7), CollectionId(9));
     cluster.apply(Command::Reserve(settings("imported"))).unwrap();
     cluster
         .lay_out(imported, [[0, 2, 4], [0, 3, 5], [0, 2, 5]].map(|ids| servers(&ids)).into())
@@ -36,7 +37,12 @@ fn golden_commands_give_the_same_metadata_as_ever() {
         create("kept"),
         create("dropped"),
         create("kept"),
-        Command::Drop { name: "dropped".into() },
+        Command::Drop(dropped),
+        create("dropped"),
+        Command::Closed(vec![first, PartitionId(dropped.0 + 1)]),
+        create("forced"),
+        Command::Drop(forced),
+        Command::Forget(forced),
         Command::Post(imported, Stage::default(), generation),
         Command::Advance(imported, Stage::default().next()),
         Command::Place { group: first, from: servers(&[0, 2, 4]), to: servers(&[0, 2, 4, 1]) },

@@ -85,6 +85,12 @@ impl Cluster {
         }
     }
 
+    fn drop_collection(&mut self, name: &str) {
+        let (id, _) = self.metadata().collection_named(name).unwrap();
+        self.apply(Command::Drop(id)).unwrap();
+        self.apply(Command::Closed(self.metadata().partitions_of(id).collect())).unwrap();
+    }
+
     fn create(&mut self, name: &str) -> PartitionId {
         let id = self.apply(self.creation(name)).unwrap().unwrap();
         self.metadata().collections[&id].layout.as_ref().unwrap().partitions[0]
@@ -148,9 +154,30 @@ fn a_late_repeat_of_a_creation_does_not_bring_a_deleted_collection_back() {
     let ticket = Ticket { server: ServerId(1), number: 1 };
     let creation = cluster.creation("photos");
     let first = cluster.registry.apply(ticket, creation.clone());
-    cluster.apply(Command::Drop { name: "photos".into() }).unwrap();
+    cluster.drop_collection("photos");
     assert_eq!(cluster.registry.apply(ticket, creation), first);
     assert!(cluster.metadata().collections.is_empty());
+}
+
+#[test]
+fn a_dropped_collection_keeps_its_name_until_its_last_partition_is_closed() {
+    let mut cluster = Cluster::in_zones("aaa");
+    let id = cluster.apply(Command::Reserve(settings("photos"))).unwrap().unwrap();
+    cluster.lay_out(id, vec![ids(&[0, 1, 2]); 2]).unwrap();
+    let partitions = Vec::from_iter(cluster.metadata().partitions_of(id));
+    for &partition in &partitions {
+        cluster.apply(Command::Attach(partition, origin())).unwrap();
+    }
+    cluster.apply(Command::Publish(id)).unwrap();
+    assert_eq!(cluster.apply(Command::Forget(id)), Err(Rejection::OutOfOrder));
+
+    cluster.apply(Command::Drop(id)).unwrap();
+    assert_eq!(cluster.apply(Command::Drop(id)), Err(Rejection::NoSuchCollection));
+    for partition in partitions {
+        assert_eq!(cluster.apply(cluster.creation("photos")), Err(Rejection::BeingDropped));
+        cluster.apply(Command::Closed(vec![partition])).unwrap();
+    }
+    assert!(cluster.apply(cluster.creation("photos")).is_ok_and(|new| new != Some(id)));
 }
 
 #[test]
@@ -196,7 +223,7 @@ fn stale_metadata_does_not_take_a_newer_partition_for_a_dropped_one() {
     let stale = cluster.metadata().clone();
     let partition = cluster.create("photos");
     assert!(!stale.is_dropped(partition) && !cluster.metadata().is_dropped(partition));
-    cluster.apply(Command::Drop { name: "photos".into() }).unwrap();
+    cluster.drop_collection("photos");
     assert!(
         cluster.metadata().is_dropped(partition) && !cluster.metadata().is_dropped(METADATA_GROUP)
     );

@@ -178,6 +178,12 @@ impl Member {
                     self.answer_decided_proposals();
                 }
             }
+            MetadataMessage::Confirm { lookup, collection } => {
+                self.handle_confirm(from, lookup, collection)
+            }
+            MetadataMessage::Confirmed { lookup, version } => {
+                self.handle_confirmed(lookup, version)
+            }
         }
     }
 
@@ -193,7 +199,12 @@ impl Member {
                 Ok(collection) => Reply::Changed { collection, version },
                 Err(rejection) => Reply::Failed(rejection.into()),
             };
-            self.end_proposal(&proposal, reply);
+            match (&proposal.command, proposal.request) {
+                (&Command::Drop(collection), Some(request)) => {
+                    self.reply_when_dropped(request, collection, reply, proposal.deadline)
+                }
+                _ => self.end_proposal(&proposal, reply),
+            }
         }
     }
 

@@ -6,6 +6,8 @@
 
 use std::time::Duration;
 
+use trellis_types::Moment;
+
 use super::{Ending, Member};
 use crate::{Error, Reply};
 
@@ -39,6 +41,8 @@ impl Member {
             self.partitions.remove_collection(id);
         }
         self.fail_all_proposals();
+        self.fail_drops(Moment::NEVER);
+        self.fail_lookups(Moment::NEVER);
         for id in self.surveys.take_requests() {
             self.cx.reply(id, Reply::Failed(Error::not_a_member()));
         }

@@ -13,16 +13,6 @@ impl Member {
         if self.leaving_since.is_some() {
             return self.cx.reply(id, Reply::Failed(Error::not_a_member()));
         }
-        if let Request::Write { collection, .. }
-        | Request::Get { collection, .. }
-        | Request::List { collection, .. }
-        | Request::Check { collection, .. } = request
-            && self.metadata.collections.contains_key(&collection)
-            && !self.collections.open.contains_key(&collection)
-        {
-            let reason = "this server is still loading the collection; try again, or try another";
-            return self.cx.reply(id, Reply::Failed(Error::Unavailable(reason.into())));
-        }
         match request {
             Request::Write { collection, writes, timeout } => {
                 self.partitions.write(id, collection, writes, timeout, now)
@@ -36,6 +26,7 @@ impl Member {
             Request::Check { collection, timeout } => {
                 self.partitions.check(id, collection, timeout, now)
             }
+            Request::Lookup { name, timeout } => self.look_up(id, name, timeout),
             Request::Status => self.surveys.request(id),
             Request::Create(settings) => self.create_collection(id, settings),
             Request::Reserve { settings, importer } => self.reserve(id, settings, importer),

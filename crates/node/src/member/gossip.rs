@@ -120,6 +120,8 @@ impl Member {
         }
         self.forget_dropped_collections();
         self.answer_decided_proposals();
+        self.answer_drops();
+        self.answer_lookups();
         self.is_stale = true;
     }
 }

@@ -52,6 +52,12 @@ impl Member {
                     self.halt_at_entry(METADATA_GROUP, index, &error);
                 }
             }
+            Event::Readable { read, .. } => {
+                if let Some(registry) = &self.keeper.registry {
+                    self.confirm_version(read, registry.metadata().version);
+                }
+            }
+            Event::Deposed { .. } => self.lookups.forget_reads(),
             Event::CheckpointWanted { .. } => self.keeper.is_checkpoint_wanted = true,
             Event::Fetch { snapshot, .. } => match format::decode(&snapshot.checkpoint.manifest) {
                 Ok(registry) if self.groups.install(snapshot) => self.set_registry(registry),

@@ -9,6 +9,7 @@
 //! | talking to peers | `dispatch`, `post`, `detours`, `roster` |
 //! | coming and going | `admission`, `witnesses`, `departure` |
 //! | the metadata | `changes`, `keeper`, `gossip`, `collections` |
+//! | what a collection's name means | `lookups`, `drops` |
 //! | a replica's life | `replicas`, `arrival`, `transfer`, `leadership` |
 //! | the disk | `log_writer`, `upkeep`, `scrub`, `repair`, `unreadable` |
 //! | what the metadata's leader decides | `balance`, `heat`, `growth` |
@@ -23,12 +24,14 @@ mod context;
 mod departure;
 mod detours;
 mod dispatch;
+mod drops;
 mod gossip;
 mod growth;
 mod heat;
 mod keeper;
 mod leadership;
 mod log_writer;
+mod lookups;
 mod post;
 mod publish;
 mod repair;
@@ -55,10 +58,12 @@ use trellis_types::Moment;
 use self::changes::Changes;
 use self::collections::Collections;
 use self::context::Context;
+use self::drops::PendingDrop;
 use self::gossip::Gossip;
 use self::growth::Grower;
 use self::keeper::Keeper;
 use self::log_writer::LogWriter;
+use self::lookups::Lookups;
 use self::post::Post;
 use self::publish::Published;
 use self::replicas::{Presence, Replicas};
@@ -94,6 +99,8 @@ pub struct Member {
     log: LogWriter,
     gossip: Gossip,
     changes: Changes,
+    drops: Vec<PendingDrop>,
+    lookups: Lookups,
     keeper: Keeper,
     roster: Roster,
     collections: Collections,
@@ -142,6 +149,8 @@ impl Member {
             log: LogWriter::new(log),
             gossip: Gossip::new(metadata.clone()),
             changes: Changes::new(me, seed),
+            drops: Vec::new(),
+            lookups: Lookups::new(seed),
             keeper: Keeper::default(),
             roster: Roster::new(now),
             collections: Collections::default(),
@@ -234,6 +243,7 @@ impl Member {
             then(self, result);
         }
         self.poll_surveys();
+        self.fail_lookups(now);
         self.partitions.gate().open();
         self.log.poll(&mut self.cx);
         outputs.append(&mut self.cx.outputs);
@@ -250,6 +260,7 @@ impl Member {
             .min(self.partitions.next_timeout())
             .min(self.transfers.next_timeout())
             .min(self.log.next_timeout())
+            .min(self.lookups.next_timeout())
     }
 
     /// In a large cluster, news from other servers waits for the next tick.
@@ -357,7 +368,10 @@ impl Member {
         self.collect_garbage();
         self.repair_replicas();
         self.abort_abandoned_imports();
+        self.close_dropped_partitions();
         self.tend_proposals();
+        self.fail_drops(now);
+        self.repeat_lookups();
         self.tend_growth();
         let is_handing_over = self.give_up_unfit_leads();
         self.leave_when_done(is_handing_over);

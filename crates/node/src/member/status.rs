@@ -40,6 +40,7 @@ impl Member {
         status.warnings = warnings(&status);
         status.warnings.extend(summaries.values().flat_map(|summary| summary.unreadable.clone()));
         status.warnings.extend(self.balance_warnings());
+        status.warnings.extend(self.drop_warnings());
         let indirect = self.cx.post.detours.indirect().filter(|&server| self.roster.is_up(server));
         status.warnings.extend(indirect.map(|server| {
             format!("server {} reaches server {server} only by way of another", self.cx.me)

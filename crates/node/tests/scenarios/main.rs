@@ -197,7 +197,7 @@ fn a_collection_can_be_deleted_when_every_disk_is_full() {
     let outcome = cluster.write("b", collection, upsert(1));
     assert!(matches!(outcome, Outcome::Refused(Refusal::DiskFull(_))), "{outcome:?}");
 
-    let reply = cluster.ask("b", Request::Change(Command::Drop { name: "c".into() }));
+    let reply = cluster.ask("b", Request::Change(Command::Drop(collection)));
     assert!(matches!(reply, Reply::Changed { .. }), "{reply:?}");
     cluster.until("all know", |cluster| cluster.metadata("c").collections.is_empty());
 }

@@ -47,9 +47,10 @@ impl Trellis for Grpc {
 
     async fn delete_collection(
         &self,
-        request: Request<proto::CollectionName>,
+        request: Request<proto::DeleteCollectionRequest>,
     ) -> Reply<proto::Collection> {
-        reply(self.0.delete_collection(&request.get_ref().collection).await)
+        let proto::DeleteCollectionRequest { collection, force } = request.into_inner();
+        reply(self.0.delete_collection(&collection, force).await)
     }
 
     async fn list_collections(&self, _: Request<proto::Empty>) -> Reply<proto::CollectionList> {

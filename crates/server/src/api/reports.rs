@@ -1,5 +1,7 @@
 //! What a server tells operators and clients about itself and its cluster.
 
+use std::time::Duration;
+
 use futures::future::join_all;
 use trellis_api::proto::{self, Usage};
 use trellis_api::{
@@ -10,6 +12,9 @@ use trellis_types::ServerId;
 use trellis_types::format;
 
 use super::service::{Service, from_node};
+
+/// Clients suspect a server that takes a second to give them routes.
+const ROUTES_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Service {
     pub fn health(&self) -> Health {
@@ -133,9 +138,12 @@ impl Service {
             return Ok(routes);
         }
 
-        let (id, collection) = self.resolve(&request.collection).await?;
+        // Routes are only advice, so those of a collection that has been dropped do no harm.
+        let id = self.resolve(&request.collection, ROUTES_TIMEOUT, |_| Ok(())).await?;
         let loading = || Error::unavailable("this server is still catching up; try another");
-        let layout = self.handle.view().collections.get(&id).ok_or_else(loading)?.layout.clone();
+        let view = self.handle.view();
+        let collection = view.collections.get(&id).ok_or_else(loading)?;
+        let layout = collection.layout.clone();
         let partitions = layout.partitions.iter().map(|partition| proto::PartitionRoute {
             id: partition.id.0,
             servers: numbers(&partition.servers),
@@ -145,7 +153,7 @@ impl Service {
         // Changes with the router, and when a collection is made again under the same name.
         let version = u64::from(generation) << 32 | u64::from(id.0);
         if request.map_version != Some(version) {
-            let trellis_types::Schema { dim, metric, datatype } = collection.schema;
+            let trellis_types::Schema { dim, metric, datatype } = layout.space.schema();
             let target_recall = collection.target_recall;
             let settings = CollectionSettings { dim: dim as u32, metric, datatype, target_recall };
             let encode = move || proto::CellMap {

@@ -8,23 +8,26 @@ use trellis_search::{Answer, Request, SearchError};
 use trellis_types::CollectionId;
 use trellis_vector::Space;
 
-use super::service::Service;
+use super::service::{Service, from_node};
 use crate::searcher::Searcher;
 
-/// A collection that this server can search now.
+const LOOKUP_SLACK: Duration = Duration::from_millis(100);
+
+/// The collection that a search is for.
 pub struct Target {
     id: CollectionId,
     space: Arc<Space>,
 }
 
 impl Target {
-    /// Checks a search. Its own `deadline_ms` gives way to `time_left`.
-    pub fn admit(&self, search: SearchRequest, time_left: Duration) -> Result<Request, Error> {
+    /// Checks a search, and takes its vector if it passes. Its own `deadline_ms` gives way to
+    /// `time_left`.
+    pub fn admit(&self, search: &mut SearchRequest, time_left: Duration) -> Result<Request, Error> {
         search.validate()?;
         self.space.check_query(&search.vector).map_err(|bad| Error::invalid(bad.to_string()))?;
         Ok(Request {
             collection: self.id,
-            vector: search.vector,
+            vector: std::mem::take(&mut search.vector),
             k: search.k as usize,
             deadline: time_left,
             beam: search.beam,
@@ -39,34 +42,38 @@ impl Service {
         &self,
         searcher: &Searcher,
         name: &str,
-        search: SearchRequest,
+        mut search: SearchRequest,
     ) -> Result<SearchReply, Error> {
         let began = Instant::now();
         search.validate()?;
         let budget = limits::search_time(Duration::from_millis(search.deadline_ms.into()));
-        let target = self.find_target(name, budget).await?;
-        let trace = search.trace;
-        let request = target.admit(search, budget.saturating_sub(began.elapsed()))?;
-        self.conclude(searcher.search(request).await, trace, began)
+        let mut admit =
+            |target: Target| target.admit(&mut search, budget.saturating_sub(began.elapsed()));
+        let request = match self.known_target(name).map(&mut admit) {
+            Some(Ok(request)) => request,
+            _ => admit(self.look_up_target(name, budget).await?)?,
+        };
+        self.conclude(searcher.search(request).await, search.trace, began)
     }
 
-    /// The collection `name`, if this server knows it without asking any other.
+    /// The collection `name` in this server's own copy of the metadata. That may be stale, so it is
+    /// ground for accepting a search, but not for rejecting one.
     pub fn known_target(&self, name: &str) -> Option<Target> {
         let (id, _) = self.handle.metadata().ok()?.collection_named(name)?;
         Some(Target { id, space: self.handle.view().collections.get(&id)?.layout.space.clone() })
     }
 
-    pub async fn find_target(&self, name: &str, patience: Duration) -> Result<Target, Error> {
-        if let Some(target) = self.known_target(name) {
-            return Ok(target);
-        }
-        match tokio::time::timeout(patience, self.resolve(name)).await {
-            Ok(Err(error)) => return Err(error),
-            // A collection is not announced until every ready server knows it.
-            Err(_) if self.handle.is_ready() => return Err(Error::no_such_collection(name)),
-            Ok(Ok(_)) | Err(_) => {}
-        }
-        self.known_target(name).ok_or_else(not_serving)
+    /// The collection that `name` is sure to stand for.
+    pub async fn look_up_target(&self, name: &str, patience: Duration) -> Result<Target, Error> {
+        // The lookup is given longer, so that this thread's timer is the one that ends it. A client
+        // would take "unavailable" for a fault of this server, and avoid it for other collections.
+        let lookup = self.look_up_in_service(name, patience + LOOKUP_SLACK);
+        let (id, collection) = tokio::time::timeout(patience, lookup).await.map_err(|_| {
+            let message = "the collection could not be looked up within the deadline; try again, \
+                           or raise `deadline_ms`";
+            Error::new(ErrorCode::DeadlineExceeded, message)
+        })??;
+        Ok(Target { id, space: Arc::new(Space::new(collection.schema)) })
     }
 
     /// Turns the engine's answer into the client's reply.
@@ -78,8 +85,7 @@ impl Service {
     ) -> Result<SearchReply, Error> {
         self.triage.count_search(matches!(answer, Err(SearchError::Overloaded)));
         self.metrics.count_search(answer.as_ref().ok(), began.elapsed());
-        let Answer { hits, partial, missing_partitions, trace: path } =
-            answer.map_err(|error| self.refusal(error))?;
+        let Answer { hits, partial, missing_partitions, trace: path } = answer.map_err(refusal)?;
         Ok(SearchReply {
             hits: hits.iter().map(|hit| Hit { id: hit.id, distance: hit.distance }).collect(),
             partial,
@@ -93,19 +99,14 @@ impl Service {
             }),
         })
     }
-
-    fn refusal(&self, error: SearchError) -> Error {
-        let code = match error {
-            // A server that is starting or stopping has no collections in its view.
-            SearchError::UnknownCollection if !self.handle.is_ready() => return not_serving(),
-            SearchError::UnknownCollection => ErrorCode::NotFound,
-            SearchError::Overloaded => ErrorCode::Overloaded,
-            SearchError::DeadlineExceeded => ErrorCode::DeadlineExceeded,
-        };
-        Error::new(code, error.to_string())
-    }
 }
 
-fn not_serving() -> Error {
-    Error::unavailable("this server is starting or stopping; try another")
+fn refusal(error: SearchError) -> Error {
+    let code = match error {
+        // Only a lookup can say that there is no such collection.
+        SearchError::UnknownCollection => return from_node(trellis_node::Error::not_served()),
+        SearchError::Overloaded => ErrorCode::Overloaded,
+        SearchError::DeadlineExceeded => ErrorCode::DeadlineExceeded,
+    };
+    Error::new(code, error.to_string())
 }

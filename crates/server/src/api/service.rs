@@ -1,22 +1,22 @@
-//! The calls on collections and points, whichever protocol brought them.
+//! The calls on points, whichever protocol brought them.
 //!
 //! Each checks its whole input before it changes anything, so that an error never means "partly".
 
 use std::time::{Duration, Instant};
 
-use futures::future::try_join_all;
 use trellis_api::{
-    CheckReport, Collection, CollectionList, CollectionSettings, Error, ErrorCode, GetReply,
-    IdPage, Outcome, Point, StoredPoint, WriteReply, WriteResult, limits, validate_name,
+    CheckReport, Error, ErrorCode, GetReply, IdPage, Outcome, Point, StoredPoint, WriteReply,
+    WriteResult, limits,
 };
 use trellis_replica::{Found, Write, Written};
-use trellis_types::CollectionId;
+use trellis_types::{CollectionId, Schema};
 use trellis_vector::Space;
 
 use super::metrics::Metrics;
 use super::triage::Triage;
 use super::usage::Peers;
 use crate::Handle;
+use crate::handle::LOOKUP_TIMEOUT;
 
 const GET_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -37,87 +37,38 @@ impl Service {
         }
     }
 
-    pub async fn create_collection(
-        &self,
-        name: &str,
-        settings: CollectionSettings,
-    ) -> Result<Collection, Error> {
-        validate_name(name)?;
-        settings.validate()?;
-        let created =
-            self.handle.create_collection(name, settings.schema(), settings.target_recall);
-        created.await.map_err(about(name))?;
-        self.collection(name).await
-    }
-
-    pub async fn collection(&self, name: &str) -> Result<Collection, Error> {
-        let (id, collection) = self.resolve(name).await?;
-        let (count, count_is_current) = self.handle.count(id).await.map_err(about(name))?;
-        let schema = collection.schema;
-        let cells = self.handle.view().collections.get(&id).map(|c| c.layout.router.cells_in_use());
-        Ok(Collection {
-            cells: cells.unwrap_or(0) as u32,
-            calibrated: collection.is_calibrated(),
-            name: collection.name,
-            id: id.0,
-            dim: schema.dim as u32,
-            metric: schema.metric,
-            datatype: schema.datatype,
-            target_recall: collection.target_recall,
-            count,
-            count_is_current,
-            partitions: collection.layout.map_or(0, |layout| layout.partitions.len() as u32),
-            beam: collection.tuning.beam,
-        })
-    }
-
-    pub async fn collections(&self) -> Result<CollectionList, Error> {
-        let metadata = self.handle.metadata().map_err(from_node)?;
-        let described = metadata.visible_collections().map(|(_, collection)| async {
-            match self.collection(&collection.name).await {
-                Err(error) if error.code == ErrorCode::NotFound => Ok(None),
-                described => described.map(Some),
-            }
-        });
-        let mut collections: Vec<_> =
-            try_join_all(described).await?.into_iter().flatten().collect();
-        collections.sort_by(|a, b| a.name.cmp(&b.name));
-        Ok(CollectionList { collections })
-    }
-
-    pub async fn delete_collection(&self, name: &str) -> Result<Collection, Error> {
-        let collection = self.collection(name).await?;
-        self.handle.drop_collection(name).await.map_err(about(name))?;
-        Ok(collection)
-    }
-
     pub async fn upsert(&self, name: &str, points: Vec<Point>) -> Result<WriteReply, Error> {
         limits::batch("points", points.len())?;
-        let (id, collection) = self.resolve(name).await?;
-        let space = Space::new(collection.schema);
-        for (index, point) in points.iter().enumerate() {
-            let place = |bad| Error::invalid(format!("`points[{index}]` (id {}): {bad}", point.id));
-            space.store(&point.vector).map_err(place)?;
-        }
+        let are_storable = |schema| {
+            let space = Space::new(schema);
+            points.iter().enumerate().try_for_each(|(index, Point { id, vector })| {
+                let place = |bad| Error::invalid(format!("`points[{index}]` (id {id}): {bad}"));
+                space.store(vector).map(drop).map_err(place)
+            })
+        };
+        let id = self.resolve_for(name, points.len(), are_storable).await?;
         let writes = points.into_iter().map(|Point { id, vector }| Write::Upsert { id, vector });
         self.write(name, id, writes.collect()).await
     }
 
     pub async fn delete(&self, name: &str, ids: Vec<u64>) -> Result<WriteReply, Error> {
         limits::batch("ids", ids.len())?;
-        let (id, _) = self.resolve(name).await?;
+        let id = self.resolve_for(name, ids.len(), |_| Ok(())).await?;
         self.write(name, id, ids.into_iter().map(|id| Write::Delete { id }).collect()).await
     }
 
     pub async fn get(&self, name: &str, ids: Vec<u64>) -> Result<GetReply, Error> {
         limits::batch("ids", ids.len())?;
-        let (id, collection) = self.resolve(name).await?;
-        let most = limits::MAX_BODY_BYTES / (size_of::<f32>() * collection.schema.dim);
-        if ids.len() > most {
-            let message =
-                format!("the reply could be too large; get at most {most} ids in one call");
-            return Err(Error::new(ErrorCode::TooLarge, message));
-        }
+        let reply_fits = |schema: Schema| {
+            let most = limits::MAX_BODY_BYTES / (size_of::<f32>() * schema.dim);
+            if ids.len() > most {
+                let message =
+                    format!("the reply could be too large; get at most {most} ids in one call");
+                return Err(Error::new(ErrorCode::TooLarge, message));
+            }
+            Ok(())
+        };
+        let id = self.resolve_for(name, ids.len(), reply_fits).await?;
         let found = self.handle.get(id, ids, GET_TIMEOUT).await.map_err(about(name))?;
         let point =
             |Found { id, vector, partition }| StoredPoint { id, vector, partition: partition.0 };
@@ -125,13 +76,13 @@ impl Service {
     }
 
     pub async fn list_ids(&self, name: &str, from: u64) -> Result<IdPage, Error> {
-        let (id, _) = self.resolve(name).await?;
+        let id = self.resolve(name, LOOKUP_TIMEOUT, |_| Ok(())).await?;
         let page = self.handle.list(id, from, GET_TIMEOUT).await.map_err(about(name))?;
         Ok(IdPage { ids: page.ids.into_iter().collect(), next: page.next })
     }
 
     pub async fn check(&self, name: &str) -> Result<CheckReport, Error> {
-        let (id, _) = self.resolve(name).await?;
+        let (id, _) = self.look_up_in_service(name, LOOKUP_TIMEOUT).await?;
         let report = self.handle.check(id).await.map_err(about(name))?;
         Ok(CheckReport {
             live: report.live,
@@ -142,14 +93,6 @@ impl Service {
             diverged_replicas: report.diverged_replicas,
             unlisted: report.unlisted,
         })
-    }
-
-    pub async fn resolve(
-        &self,
-        name: &str,
-    ) -> Result<(CollectionId, trellis_cluster::Collection), Error> {
-        validate_name(name)?;
-        self.handle.resolve(name).await.map_err(about(name))
     }
 
     async fn write(
@@ -190,7 +133,7 @@ fn result(Written { id, outcome, partition }: Written) -> WriteResult {
 }
 
 /// Like [`from_node`], for a call about the collection `name`.
-fn about(name: &str) -> impl Fn(trellis_node::Error) -> Error {
+pub fn about(name: &str) -> impl Fn(trellis_node::Error) -> Error {
     move |error| match error {
         trellis_node::Error::NoSuchCollection => Error::no_such_collection(name),
         error => from_node(error),

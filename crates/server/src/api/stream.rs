@@ -88,42 +88,39 @@ impl Stream for Answers {
 }
 
 impl Starter {
-    fn start_batch(&self, SearchBatch { collection, searches }: SearchBatch) {
+    fn start_batch(&self, SearchBatch { collection, mut searches }: SearchBatch) {
         let began = Instant::now();
         if let Some(target) = self.service.known_target(&collection) {
-            for search in searches {
-                self.start(&target, search, began);
-            }
-            return;
+            searches.retain(|search| self.start(&target, search, began).is_err());
         }
-        // Asking other servers must not hold up the stream's other collections.
+        // Any that are left need a lookup, which must not hold up the stream's other searches.
         let Some(patience) = searches.iter().map(time_left).min() else { return };
         let starter = self.clone();
         tokio::spawn(async move {
-            let target = starter.service.find_target(&collection, patience).await;
+            let target = starter.service.look_up_target(&collection, patience).await;
             for search in searches {
-                match &target {
-                    Ok(target) => starter.start(target, search, began),
-                    Err(error) => starter.refuse(search.tag, error.clone()),
+                let target = target.as_ref().map_err(Error::clone);
+                if let Err(error) = target.and_then(|target| starter.start(target, &search, began))
+                {
+                    starter.refuse(search.tag, error);
                 }
             }
         });
     }
 
-    fn start(&self, target: &Target, search: TaggedSearch, began: Instant) {
-        let TaggedSearch { tag, k, beam, trace, .. } = search;
-        let request = unpack_vector(&search.vector).and_then(|vector| {
-            let request = SearchRequest { k, beam, ..SearchRequest::new(vector) };
-            target.admit(request, time_left(&search).saturating_sub(began.elapsed()))
-        });
+    /// If this fails, the search has yet to be answered.
+    fn start(&self, target: &Target, search: &TaggedSearch, began: Instant) -> Result<(), Error> {
+        let TaggedSearch { tag, k, beam, trace, .. } = *search;
+        let mut request =
+            SearchRequest { k, beam, ..SearchRequest::new(unpack_vector(&search.vector)?) };
+        let request =
+            target.admit(&mut request, time_left(search).saturating_sub(began.elapsed()))?;
         let service = self.service.clone();
         let answers = self.answers.clone();
-        match request {
-            Ok(request) => self.searcher.submit(request, move |answer| {
-                answers.send(TaggedAnswer::new(tag, service.conclude(answer, trace, began))).ok();
-            }),
-            Err(error) => self.refuse(tag, error),
-        }
+        self.searcher.submit(request, move |answer| {
+            answers.send(TaggedAnswer::new(tag, service.conclude(answer, trace, began))).ok();
+        });
+        Ok(())
     }
 
     fn refuse(&self, tag: u64, error: Error) {

@@ -207,7 +207,11 @@ pub(super) fn relieve(world: &mut World, trouble: Trouble, server: usize) -> Res
             unborn.map_or(Ok(()), |new| restart(world, new))?;
         }
         Trouble::OtherCollection if world.dice.chance(0.7) => {
-            world.tell(server, Request::Change(Command::Drop { name: OTHER_COLLECTION.into() }));
+            let known = world.standing(server).map(|standing| standing.metadata.clone());
+            if let Some((id, _)) = known.as_ref().and_then(|m| m.collection_named(OTHER_COLLECTION))
+            {
+                world.tell(server, Request::Change(Command::Drop(id)));
+            }
         }
         Trouble::OtherCollection | Trouble::Drain | Trouble::Rot => {}
     }

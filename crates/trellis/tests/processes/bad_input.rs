@@ -5,7 +5,7 @@ use std::net::TcpListener;
 
 use serde_json::json;
 
-use crate::harness::{Cluster, Vectors, fail, hit_ids, scratch_dir, trellis};
+use crate::harness::{Cluster, PATIENT_MS, Vectors, fail, hit_ids, scratch_dir, trellis};
 
 #[test]
 fn one_bad_vector_stops_its_whole_batch() {
@@ -27,7 +27,7 @@ fn one_bad_vector_stops_its_whole_batch() {
             r#"{{"points": [{{"id": 1, "vector": [1, 2]}}, {{"id": 2, "vector": {vector}}}]}}"#
         );
         http.send("POST", "/v1/collections/c/upsert", &points).fails(400, reason);
-        let search = format!(r#"{{"vector": {vector}}}"#);
+        let search = format!(r#"{{"vector": {vector}, "deadline_ms": {PATIENT_MS}}}"#);
         http.send("POST", "/v1/collections/c/search", &search).fails(400, reason);
     }
     let beyond_f16 = json!({"points": [{"id": 3, "vector": [1, 70_000]}]});
@@ -92,7 +92,7 @@ fn a_request_that_is_not_understood_gets_the_same_shape_of_error() {
         ("upsert", json!({"points": []})),
         ("delete", json!({"ids": [1]})),
         ("get", json!({"ids": [1]})),
-        ("search", json!({"vector": [1]})),
+        ("search", json!({"vector": [1], "deadline_ms": PATIENT_MS})),
     ] {
         http.post("absent", call, body).fails(404, "no collection `absent`");
     }

@@ -10,7 +10,7 @@ use serde_json::json;
 use trellis_client::{Client, ImportOptions, Metric, RowSource, Rows, SourceError};
 use trellis_standin::{distance, exact_neighbours};
 
-use crate::harness::{Cluster, Vectors, eventually, fail, hit_ids, succeed};
+use crate::harness::{Cluster, PATIENT_MS, Vectors, eventually, fail, hit_ids, succeed};
 
 #[test]
 fn each_format_gives_a_collection_with_its_own_vectors_and_ids() {
@@ -196,8 +196,8 @@ fn an_interrupted_import_is_never_visible_and_can_be_done_again() {
     let invisible = || {
         for http in [0, 1, 2].map(|server| cluster.http(server)) {
             http.describe("c").fails(404, "no collection");
-            http.post("c", "search", json!({"vector": source.vectors.row(0)}))
-                .fails(404, "no collection");
+            let search = json!({"vector": source.vectors.row(0), "deadline_ms": PATIENT_MS});
+            http.post("c", "search", search).fails(404, "no collection");
             assert_eq!(http.get("/v1/cluster").ok()["partitions"], json!([]));
         }
     };

@@ -12,6 +12,7 @@ mod harness;
 mod http;
 mod import;
 mod import_failures;
+mod life_cycle;
 mod operate;
 mod recovery;
 mod resize;

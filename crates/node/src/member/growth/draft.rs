@@ -120,8 +120,8 @@ impl Member {
 
     pub(super) fn tend_draft(&mut self) {
         let Some(mut draft) = self.grower.draft.take() else { return };
-        let layout =
-            self.metadata.collections.get(&draft.collection).and_then(|c| c.layout.as_ref());
+        let collection = self.metadata.collections.get(&draft.collection);
+        let layout = collection.filter(|c| c.is_visible()).and_then(|c| c.layout.as_ref());
         if self.cx.now >= draft.deadline || layout.is_none_or(|layout| layout.stage != draft.from) {
             return;
         }

@@ -11,6 +11,7 @@ use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use futures::StreamExt;
 use hyper::body::Body as _;
+use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use trellis_api::limits::{self, MAX_BODY_BYTES};
 use trellis_api::{Error, ErrorBody, ErrorCode};
@@ -74,6 +75,15 @@ impl<S: Send + Sync> FromRequestParts<S> for Name {
             Err(_) => Err(Error::invalid("give the collection a name in ASCII").into()),
         }
     }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Deletion {
+    /// Finish even if a partition has no majority. Use it only if that partition's missing servers
+    /// are stopped for good: were they merely cut off, they would go on answering from it.
+    #[serde(default)]
+    pub force: bool,
 }
 
 /// A JSON body. The `Content-Type` is not looked at, so that plain `curl -d` works.

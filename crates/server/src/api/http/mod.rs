@@ -5,8 +5,8 @@ mod page;
 
 use std::sync::Arc;
 
-use axum::extract::rejection::PathRejection;
-use axum::extract::{Path, State};
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{Path, Query, State};
 use axum::http::header::{CONTENT_TYPE, WWW_AUTHENTICATE};
 use axum::http::{HeaderMap, Method, Uri};
 use axum::response::{IntoResponse, Response};
@@ -22,7 +22,7 @@ use utoipa::{Modify, OpenApi};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use self::json::{Body, Failed, Failures, Name};
+use self::json::{Body, Deletion, Failed, Failures, Name};
 use super::service::Service;
 use crate::searcher::Searcher;
 
@@ -103,10 +103,19 @@ async fn get_collection(State(service): Shared, name: Name) -> Reply<Collection>
 }
 
 /// Delete a collection with all its points
-#[utoipa::path(delete, path = "/v1/collections/{collection}", tag = "collections", params(Name),
+///
+/// It succeeds once no server can answer from the collection. If one of its partitions has no
+/// majority the call times out, and the deletion finishes by itself when that returns.
+#[utoipa::path(delete, path = "/v1/collections/{collection}", tag = "collections",
+    params(Name, Deletion),
     responses((status = OK, description = "What it was", body = Collection), Failures))]
-async fn delete_collection(State(service): Shared, name: Name) -> Reply<Collection> {
-    Ok(Json(service.delete_collection(&name.collection).await?))
+async fn delete_collection(
+    State(service): Shared,
+    name: Name,
+    deletion: Result<Query<Deletion>, QueryRejection>,
+) -> Reply<Collection> {
+    let Query(deletion) = deletion.map_err(|_| Error::invalid("`force` must be true or false"))?;
+    Ok(Json(service.delete_collection(&name.collection, deletion.force).await?))
 }
 
 /// Insert or overwrite points

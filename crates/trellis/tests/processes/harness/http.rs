@@ -33,6 +33,13 @@ impl Http {
         self.send("GET", path, "")
     }
 
+    /// Whether the server listens, and has read from its disk which cluster it belongs to.
+    pub fn is_member(&self) -> bool {
+        let health = self.agent.get(format!("{}/healthz", self.url)).call();
+        let health = health.and_then(|mut reply| reply.body_mut().read_to_string());
+        health.is_ok_and(|health| !super::json(&health)["server"].is_null())
+    }
+
     pub fn create(&self, collection: &str, settings: Value) -> Reply {
         self.send("PUT", &format!("/v1/collections/{collection}"), &settings.to_string())
     }

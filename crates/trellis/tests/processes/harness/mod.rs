@@ -14,7 +14,7 @@ use tempfile::TempDir;
 use trellis_local::{Credentials, LocalCluster, Options};
 
 pub use self::data::Vectors;
-pub use self::http::{Http, hit_ids};
+pub use self::http::{Http, Reply, hit_ids};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_trellis");
 /// For searches whose answer is under test and whose speed is not, on a machine of any speed.

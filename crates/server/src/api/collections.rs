@@ -1,0 +1,141 @@
+//! The calls on collections, and how every other call finds the collection that it names.
+//!
+//! This server's copy of the metadata may be stale, and one rule keeps that harmless: **the copy may
+//! accept a request, but never answers one.** An accepted request goes to the collection's
+//! partitions, which turn it away if the collection has been dropped. Any reply that would rest on
+//! the metadata alone, such as a 404 or a complaint about a vector's length, waits for a lookup.
+
+use std::time::Duration;
+
+use trellis_api::{Collection, CollectionList, CollectionSettings, Error, validate_name};
+use trellis_cluster::{Collection as Stored, Rejection, Settings};
+use trellis_node::{PartitionStatus, Status};
+use trellis_types::{CollectionId, Schema};
+
+use super::service::{Service, about, from_node};
+use crate::handle::LOOKUP_TIMEOUT;
+
+impl Service {
+    pub async fn create_collection(
+        &self,
+        name: &str,
+        settings: CollectionSettings,
+    ) -> Result<Collection, Error> {
+        validate_name(name)?;
+        settings.validate()?;
+        let (schema, target_recall) = (settings.schema(), settings.target_recall);
+        let settings = Settings { name: name.to_owned(), schema, target_recall };
+        let id = self.handle.create_collection(settings.clone()).await.map_err(about(name))?;
+        // The creation has succeeded, even if the collection has been dropped since or this server
+        // has begun to stop.
+        let metadata = self.handle.metadata().ok();
+        let stored = metadata.and_then(|metadata| metadata.collections.get(&id).cloned());
+        let status = self.handle.status().await.ok();
+        Ok(self.describe(id, &stored.unwrap_or_else(|| Stored::new(settings)), status.as_ref()))
+    }
+
+    pub async fn collection(&self, name: &str) -> Result<Collection, Error> {
+        let (id, stored) = self.look_up(name, LOOKUP_TIMEOUT).await?;
+        let status = self.handle.status().await.map_err(from_node)?;
+        Ok(self.describe(id, &stored, Some(&status)))
+    }
+
+    pub async fn collections(&self) -> Result<CollectionList, Error> {
+        let metadata = self.handle.look_up(None, LOOKUP_TIMEOUT).await.map_err(from_node)?;
+        let status = self.handle.status().await.map_err(from_node)?;
+        let describe = |(id, stored)| self.describe(id, stored, Some(&status));
+        let mut collections: Vec<_> = metadata.published_collections().map(describe).collect();
+        collections.sort_by(|a, b| a.name.cmp(&b.name));
+        Ok(CollectionList { collections })
+    }
+
+    pub async fn delete_collection(&self, name: &str, force: bool) -> Result<Collection, Error> {
+        let collection = self.collection(name).await?;
+        // By its id, so that a request that is delayed cannot drop a later collection of the name.
+        let dropped = self.handle.drop_collection(CollectionId(collection.id), force);
+        dropped.await.map_err(about(name))?;
+        Ok(collection)
+    }
+
+    fn describe(&self, id: CollectionId, stored: &Stored, status: Option<&Status>) -> Collection {
+        let all = status.iter().flat_map(|status| &status.partitions);
+        let own: Vec<&PartitionStatus> = all.filter(|p| p.collection == id).collect();
+        let partitions = stored.layout.as_ref().map_or(0, |layout| layout.partitions.len());
+        // A drop removes partitions one by one, so some may be missing from the status.
+        let is_complete = !own.is_empty() && own.len() >= partitions;
+        let cells = self.handle.view().collections.get(&id).map(|c| c.layout.router.cells_in_use());
+        Collection {
+            name: stored.name.clone(),
+            id: id.0,
+            dim: stored.schema.dim as u32,
+            metric: stored.schema.metric,
+            datatype: stored.schema.datatype,
+            target_recall: stored.target_recall,
+            count: own.iter().map(|partition| partition.count).sum(),
+            count_is_current: is_complete && own.iter().all(|p| p.count_is_current),
+            partitions: partitions as u32,
+            cells: cells.unwrap_or(0) as u32,
+            beam: stored.tuning.beam,
+            calibrated: stored.is_calibrated(),
+            deleting: stored.is_dropping,
+        }
+    }
+}
+
+/// Finding a collection by its name.
+impl Service {
+    /// The collection to send a request to, provided that the request passes `check` against its
+    /// schema. It asks no other server, unless it would otherwise fail.
+    pub async fn resolve(
+        &self,
+        name: &str,
+        patience: Duration,
+        check: impl Fn(Schema) -> Result<(), Error>,
+    ) -> Result<CollectionId, Error> {
+        let own_copy = self.handle.metadata().map_err(from_node)?;
+        if let Some((id, stored)) = own_copy.collection_named(name)
+            && check(stored.schema).is_ok()
+        {
+            return Ok(id);
+        }
+        let (id, stored) = self.look_up_in_service(name, patience).await?;
+        check(stored.schema).map(|()| id)
+    }
+
+    /// Like [`resolve`](Self::resolve), for a batch. An empty one would reach no partition.
+    pub async fn resolve_for(
+        &self,
+        name: &str,
+        items: usize,
+        check: impl Fn(Schema) -> Result<(), Error>,
+    ) -> Result<CollectionId, Error> {
+        match items {
+            0 => Ok(self.look_up_in_service(name, LOOKUP_TIMEOUT).await?.0),
+            _ => self.resolve(name, LOOKUP_TIMEOUT, check).await,
+        }
+    }
+
+    /// Like [`look_up`](Self::look_up), but a collection that is being dropped is an error.
+    pub async fn look_up_in_service(
+        &self,
+        name: &str,
+        patience: Duration,
+    ) -> Result<(CollectionId, Stored), Error> {
+        match self.look_up(name, patience).await? {
+            (_, stored) if stored.is_dropping => Err(from_node(Rejection::BeingDropped.into())),
+            found => Ok(found),
+        }
+    }
+
+    /// What a name stands for, as of some moment during this call.
+    async fn look_up(
+        &self,
+        name: &str,
+        patience: Duration,
+    ) -> Result<(CollectionId, Stored), Error> {
+        validate_name(name)?;
+        let metadata = self.handle.look_up(Some(name), patience).await.map_err(from_node)?;
+        let found = metadata.published_as(name).map(|(id, stored)| (id, stored.clone()));
+        found.ok_or_else(|| Error::no_such_collection(name))
+    }
+}

@@ -1,11 +1,13 @@
 //! All that clients sent and got back. The checks see nothing else of a run's workload.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use trellis_node::{Outcome, Write};
 use trellis_search::Answer;
-use trellis_types::PartitionId;
+use trellis_types::{CollectionId, PartitionId};
+
+use crate::nemesis::GRACE;
 
 /// True time since the run began, which no server can read.
 pub type Time = Duration;
@@ -35,6 +37,8 @@ pub enum Response {
 #[derive(Clone, Debug)]
 pub struct Operation {
     pub server: usize,
+    /// What the server took the collection's name to stand for.
+    pub collection: CollectionId,
     pub call: Call,
     pub sent: Time,
     pub deadline: Duration,
@@ -50,6 +54,35 @@ impl Operation {
     pub fn response(&self) -> Option<(Time, &Response)> {
         self.responses.first().map(|(at, response)| (*at, response))
     }
+}
+
+/// A request about the name under which collections come and go.
+#[derive(Clone, Debug)]
+pub struct NameOperation {
+    pub server: usize,
+    pub call: NameCall,
+    pub sent: Time,
+    /// `None` if the client cannot tell what became of it.
+    pub response: Option<(Time, NameResponse)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NameCall {
+    /// What a description rests on, and so do a 404 and a complaint about a vector's length.
+    Lookup,
+    Create,
+    Import,
+    /// With the collection that it is aimed at, once that has been looked up.
+    Drop(Option<CollectionId>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NameResponse {
+    /// The collection that was found, created, imported or dropped.
+    Done(CollectionId),
+    NoSuchCollection,
+    /// The server said that it did nothing.
+    Refused,
 }
 
 /// One write to one id. A delete has no vector.
@@ -77,6 +110,7 @@ pub struct Story<'a> {
 }
 
 /// A time when every write must be saved and every search full, except through a troubled server.
+#[derive(Clone)]
 pub struct Calm {
     pub from: Time,
     pub to: Time,
@@ -96,10 +130,42 @@ impl Calm {
 #[derive(Default)]
 pub struct History {
     pub operations: Vec<Operation>,
+    pub name_operations: Vec<NameOperation>,
     pub calm: Vec<Calm>,
 }
 
 impl History {
+    /// The part that concerns each collection. All but `lasting` have had the second name.
+    pub fn by_collection(&self, lasting: CollectionId) -> impl Iterator<Item = Self> {
+        let collections: BTreeSet<_> = self.operations.iter().map(|o| o.collection).collect();
+        collections.into_iter().map(move |id| Self {
+            operations: self.operations.iter().filter(|o| o.collection == id).cloned().collect(),
+            name_operations: Vec::new(),
+            calm: if id == lasting { self.calm.clone() } else { self.calm_within_life_of(id) },
+        })
+    }
+
+    /// A collection under the second name must serve from a grace period after it is first seen,
+    /// until a drop is sent. Which of its partitions a request needs is not recorded, so that is
+    /// asked only while one server at most is in trouble, and none of them can be lost.
+    fn calm_within_life_of(&self, collection: CollectionId) -> Vec<Calm> {
+        let shown_at = |operation: &NameOperation| match operation.response? {
+            (at, NameResponse::Done(shown)) if shown == collection => Some(at),
+            _ => None,
+        };
+        let Some(seen) = self.name_operations.iter().filter_map(shown_at).min() else {
+            return Vec::new();
+        };
+        let mut operations = self.name_operations.iter();
+        let first_drop = operations.find(|o| o.call == NameCall::Drop(Some(collection)));
+        let within_life = |calm: &Calm| Calm {
+            from: calm.from.max(seen + GRACE),
+            to: calm.to.min(first_drop.map_or(Time::MAX, |drop| drop.sent)),
+            ..calm.clone()
+        };
+        self.calm.iter().filter(|calm| calm.troubled.len() <= 1).map(within_life).collect()
+    }
+
     /// The calm time that holds an operation to account, if one does.
     pub fn calm_of(&self, operation: &Operation) -> Option<&Calm> {
         let (answered, _) = operation.response().filter(|_| !operation.stalled)?;
@@ -111,9 +177,9 @@ impl History {
     }
 
     /// The vectors that an id may have now: all but those refused, or replaced by a saved write.
-    pub fn possible_vectors(&self, id: u64) -> Vec<&[f32]> {
+    pub fn possible_vectors(&self, collection: CollectionId, id: u64) -> Vec<&[f32]> {
         let (mut vectors, mut replaced_before) = (Vec::new(), Time::ZERO);
-        for operation in self.operations.iter().rev() {
+        for operation in self.operations.iter().rev().filter(|o| o.collection == collection) {
             let Call::Write(writes) = &operation.call else { continue };
             let Some(item) = writes.iter().position(|write| write.id() == id) else { continue };
             let change = Change::of(&writes[item], item, operation.sent, operation.response());

@@ -1,25 +1,54 @@
-//! Gives a new cluster its collection, by the same requests as a real import. The graph is small
-//! enough to be built by comparing every pair.
+//! Imports a collection, by the same requests as a real import. The graph is small enough to be
+//! built by comparing every pair.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use trellis_cluster::{Basis, Command, Metadata, REPLICAS, Settings};
+use trellis_cluster::{Command, Metadata, REPLICAS, Settings};
 use trellis_graph::{Graph, Router, Vertex, build_cell, prune};
 use trellis_node::{Outcome, Reply, Request, Write};
 use trellis_replica::{IMPORTED_VERSION, complete_first_checkpoint};
 use trellis_store::{Blobs, Manifest, SegmentWriter, directory_share};
-use trellis_types::format;
-use trellis_types::{Address, CellId, CollectionId, PartitionId, ServerId};
+use trellis_types::{Address, CellId, CollectionId, PartitionId, format};
 use trellis_vector::{Scoring, Space};
 
-use crate::checks::{Breach, Rule};
 use crate::history::{Call, Operation, Response, Time};
 use crate::world::World;
 
 const CELLS_PER_PARTITION: usize = 3;
-/// The importer talks to this machine.
-const IMPORTER: usize = 0;
+
+/// An import that is under way. It is a state machine, so that faults can come between its steps.
+/// Dropping it aborts the import.
+pub struct Import {
+    /// The machine that the importer talks to.
+    machine: usize,
+    alive: Arc<()>,
+    vectors: Vec<Vec<f32>>,
+    partitions: usize,
+    collection: CollectionId,
+    rows: Vec<Row>,
+    /// The machine that builds each partition.
+    builders: Vec<usize>,
+    step: Step,
+}
+
+#[derive(Clone, Copy)]
+enum Step {
+    Reserving,
+    /// This many partitions have been built.
+    Building(usize),
+    Replicating,
+    Publishing,
+}
+
+/// What an import needs next.
+pub enum Next {
+    /// Make this request on that machine, and pass its reply to [`Import::advance`].
+    Ask(usize, Request),
+    /// Call [`Import::advance`] again a little later.
+    Wait,
+    /// The reply to its last request. It has succeeded only if that is [`Reply::Changed`].
+    End(Reply),
+}
 
 struct Row {
     id: u64,
@@ -28,92 +57,125 @@ struct Row {
     address: Address,
 }
 
-pub fn create_collection(world: &mut World) -> Result<(), Breach> {
-    let settings =
-        Settings { name: "c".into(), schema: world.scenario.schema, target_recall: 0.95 };
-    let collection = match world.scenario.partitions {
-        0 => change(world, IMPORTER, Request::Create(settings))?,
-        _ => import(world, settings)?,
-    };
-    world.workload.collection = collection;
-    let basis = Basis { rows: world.scenario.imported, ..Basis::default() };
-    let tune = Command::Tune(collection, world.scenario.tuning, basis);
-    change(world, IMPORTER, Request::Change(tune))?;
-    Ok(())
+impl Import {
+    /// The ids are the vectors' positions.
+    pub fn new(machine: usize, vectors: Vec<Vec<f32>>, partitions: usize) -> Self {
+        Self {
+            machine,
+            alive: Arc::new(()),
+            vectors,
+            partitions,
+            collection: CollectionId::default(),
+            rows: Vec::new(),
+            builders: Vec::new(),
+            step: Step::Reserving,
+        }
+    }
+
+    /// The first request, which takes the name.
+    pub fn reserve(&self, settings: Settings) -> Request {
+        Request::Reserve { settings, importer: Arc::downgrade(&self.alive) }
+    }
+
+    /// A step that cannot be taken, say on a failing disk, is waited for until the caller gives up.
+    pub fn advance(&mut self, world: &mut World, reply: Option<Reply>) -> Next {
+        let next = match (self.step, reply) {
+            (Step::Publishing, Some(reply)) | (_, Some(reply @ Reply::Failed(_))) => {
+                return Next::End(reply);
+            }
+            (Step::Reserving, Some(Reply::Changed { collection: Some(collection), .. })) => {
+                self.collection = collection;
+                self.lay_out(world)
+            }
+            (Step::Building(built), _) if built < self.partitions => self.attach(world, built),
+            (Step::Building(_) | Step::Replicating, None) | (Step::Building(_), Some(_)) => {
+                self.step = Step::Replicating;
+                Some((self.machine, Request::Status))
+            }
+            (Step::Replicating, Some(Reply::Status(status))) => {
+                let mut live = status.servers.iter().filter(|server| server.up);
+                live.all(|server| server.served.contains(&self.collection)).then(|| {
+                    self.step = Step::Publishing;
+                    (self.machine, Request::Change(Command::Publish(self.collection)))
+                })
+            }
+            _ => None,
+        };
+        next.map_or(Next::Wait, |(machine, request)| Next::Ask(machine, request))
+    }
+
+    fn lay_out(&mut self, world: &mut World) -> Option<(usize, Request)> {
+        let router = self.route(world);
+        let owners = (0..router.cell_count()).map(|cell| (cell % self.partitions) as u32).collect();
+        let id_of = |machine| Some((machine, world.standing(machine)?.server));
+        let mut members: Vec<_> = (0..world.scenario.servers).filter_map(id_of).collect();
+        let mut placements = Vec::new();
+        for _ in 0..self.partitions {
+            world.dice.shuffle(&mut members);
+            placements.push(members.get(..REPLICAS)?.iter().map(|&(_, id)| id).collect());
+            self.builders.push(members[0].0);
+        }
+        let collection = self.collection;
+        let router = format::encode(&router);
+        let blobs = blobs(world, self.machine, Metadata::router_owner(collection));
+        let router = blobs.write(&router).ok()?;
+        self.step = Step::Building(0);
+        let command = Command::LayOut { collection, router, owners, placements };
+        Some((self.machine, Request::Change(command)))
+    }
+
+    fn attach(&mut self, world: &World, share: usize) -> Option<(usize, Request)> {
+        let builder = self.builders[share];
+        let partition = world.standing(builder)?.layouts.get(&self.collection)?.partitions[share];
+        let blobs = blobs(world, builder, partition);
+        let manifest = build(world, &blobs, &self.rows, share, self.partitions).ok()?;
+        self.step = Step::Building(share + 1);
+        Some((builder, Request::Attach(partition, manifest)))
+    }
+
+    /// Enters the vectors in the history as saved, and gives each an address.
+    fn route(&mut self, world: &mut World) -> Router {
+        let space = Space::new(world.scenario.schema);
+        let mut writes = Vec::new();
+        for (id, vector) in (0..).zip(std::mem::take(&mut self.vectors)) {
+            let stored = space.store(&vector).expect("a valid vector");
+            let address = Address { cell: CellId(0), slot: 0 };
+            self.rows.push(Row { id, point: space.point_of_stored(&stored), stored, address });
+            writes.push(Write::Upsert { id, vector });
+        }
+        world.history.operations.push(Operation {
+            server: self.machine,
+            collection: self.collection,
+            responses: vec![(Time::ZERO, Response::Written(vec![Outcome::Saved; writes.len()]))],
+            call: Call::Write(writes),
+            sent: Time::ZERO,
+            deadline: Time::ZERO,
+            stalled: false,
+            involves: Vec::new(),
+        });
+
+        let points: Vec<f32> = self.rows.iter().flat_map(|row| row.point.clone()).collect();
+        let cells = CELLS_PER_PARTITION * self.partitions;
+        let router = Router::train(space.schema().dim, &points, cells);
+        let mut sizes = vec![0; router.cell_count()];
+        for row in &mut self.rows {
+            let cell = router.home(&row.point);
+            row.address = Address { cell, slot: sizes[cell.0 as usize] };
+            sizes[cell.0 as usize] += 1;
+        }
+        router
+    }
 }
 
-fn import(world: &mut World, settings: Settings) -> Result<CollectionId, Breach> {
-    let importer = Arc::new(());
-    let reserve = Request::Reserve { settings, importer: Arc::downgrade(&importer) };
-    let collection = change(world, IMPORTER, reserve)?;
-
-    let (router, rows) = route(world);
-    let count = world.scenario.partitions;
-    let owners: Vec<u32> = (0..router.cell_count()).map(|cell| (cell % count) as u32).collect();
-    let homes: Vec<Vec<usize>> = (0..count).map(|_| some_machines(world)).collect();
-    let id_of =
-        |&machine: &usize| -> ServerId { world.standing(machine).expect("a member").server };
-    let placements = homes.iter().map(|machines| machines.iter().map(id_of).collect()).collect();
-    let router = format::encode(&router);
-    let router = blobs(world, IMPORTER, Metadata::router_owner(collection)).write(&router);
-    let router = router.expect("the disk is sound");
-    change(
-        world,
-        IMPORTER,
-        Request::Change(Command::LayOut { collection, router, owners, placements }),
-    )?;
-
-    for (share, builder) in homes.iter().map(|machines| machines[0]).enumerate() {
-        let partition = world.wait_for("the layout", Duration::from_secs(10), |world| {
-            Some(world.standing(builder)?.layouts.get(&collection)?.partitions[share])
-        })?;
-        let manifest = build(world, &blobs(world, builder, partition), &rows, share);
-        change(world, builder, Request::Attach(partition, manifest.expect("the disk is sound")))?;
-    }
-    change(world, IMPORTER, Request::Change(Command::Publish(collection)))
-}
-
-/// Makes the vectors, enters them in the history as saved, and gives each an address.
-fn route(world: &mut World) -> (Router, Vec<Row>) {
-    let space = Space::new(world.scenario.schema);
-    let (mut rows, mut writes) = (Vec::new(), Vec::new());
-    for id in 0..world.scenario.imported {
-        let vector = world.workload.vector_for(id, &mut world.dice);
-        let stored = space.store(&vector).expect("a valid vector");
-        let address = Address { cell: CellId(0), slot: 0 };
-        rows.push(Row { id, point: space.point_of_stored(&stored), stored, address });
-        writes.push(Write::Upsert { id, vector });
-    }
-    world.history.operations.push(Operation {
-        server: IMPORTER,
-        responses: vec![(Time::ZERO, Response::Written(vec![Outcome::Saved; writes.len()]))],
-        call: Call::Write(writes),
-        sent: Time::ZERO,
-        deadline: Duration::ZERO,
-        stalled: false,
-        involves: Vec::new(),
-    });
-
-    let points: Vec<f32> = rows.iter().flat_map(|row| row.point.clone()).collect();
-    let cells = CELLS_PER_PARTITION * world.scenario.partitions;
-    let router = Router::train(space.schema().dim, &points, cells);
-    let mut sizes = vec![0; router.cell_count()];
-    for row in &mut rows {
-        let cell = router.home(&row.point);
-        row.address = Address { cell, slot: sizes[cell.0 as usize] };
-        sizes[cell.0 as usize] += 1;
-    }
-    (router, rows)
-}
-
-/// Writes the first checkpoint of the partition with this position in the layout.
+/// Writes the first checkpoint of the partition with position `share`, of `count`, in the layout.
 fn build(
     world: &World,
     blobs: &Blobs,
     rows: &[Row],
     share: usize,
+    count: usize,
 ) -> trellis_store::Result<Manifest> {
-    let (schema, count) = (world.scenario.schema, world.scenario.partitions);
+    let schema = world.scenario.schema;
     let max_degree = world.scenario.max_degree;
     let neighbours_of = |row: &Row| -> Vec<Address> {
         let others = rows.iter().filter(|other| other.id != row.id);
@@ -139,20 +201,6 @@ fn build(
     complete_first_checkpoint(blobs, manifest, listed.map(|row| (row.id, row.address)))
 }
 
-fn some_machines(world: &mut World) -> Vec<usize> {
-    let mut machines: Vec<usize> = (0..world.scenario.servers).collect();
-    world.dice.shuffle(&mut machines);
-    machines.truncate(REPLICAS);
-    machines
-}
-
 fn blobs(world: &World, machine: usize, owner: PartitionId) -> Blobs {
     Blobs::new(Arc::new(world.machines[machine].disk.clone()), owner)
-}
-
-fn change(world: &mut World, machine: usize, request: Request) -> Result<CollectionId, Breach> {
-    match world.ask(machine, request)? {
-        Reply::Changed { collection: Some(collection), .. } => Ok(collection),
-        other => Rule::Available.broken(format!("a step of the import ended in {other:?}")),
-    }
 }

@@ -14,6 +14,8 @@
 //!   every server that could tell is down.
 //! - **Servers** join and are drained amid all this, so replicas are often on the move. The disk of
 //!   one that is removed is thrown away at once.
+//! - **Collections** are created, imported and dropped under a second name in every other run,
+//!   while clients use that name too.
 //! - **Clocks** run up to 4% fast or slow, and start anywhere after a boot. They count through a
 //!   stall, so to the process they seem to jump. They never jump against true time: leases assume so.
 //!
@@ -34,4 +36,4 @@ mod world;
 
 pub use checks::{Breach, Rule};
 pub use run::{Summary, run};
-pub use world::Reshaping;
+pub use world::{LifeCycles, Reshaping};

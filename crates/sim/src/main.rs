@@ -62,6 +62,15 @@ fn main() -> ExitCode {
         total(|run| run.reshaping.moves),
     );
     println!(
+        "collections: {} creates, {} imports and {} drops succeeded; {} imports did not, \
+         and {} drops came while cells or replicas were moving",
+        total(|run| run.life_cycles.creates),
+        total(|run| run.life_cycles.imports),
+        total(|run| run.life_cycles.drops),
+        total(|run| run.life_cycles.failed_imports),
+        total(|run| run.life_cycles.drops_amid_moves),
+    );
+    println!(
         "writes: {} saved, {} refused, {} unknown",
         total(|run| run.saved_writes),
         total(|run| run.refused_writes),

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use trellis_cluster::{ClusterSettings, Command, REPLICAS};
 use trellis_node::{PartitionStatus, Reply, Request};
+use trellis_types::CollectionId;
 
 use crate::checks::{self, Breach, Rule};
 use crate::history::{Call, Calm, Response, Time};
-use crate::import::create_collection;
 use crate::nemesis::{GRACE, Nemesis};
-use crate::world::{Reshaping, World};
+use crate::world::{LifeCycles, Reshaping, SECOND_NAME, World};
 
 const TROUBLED_FOR: Duration = Duration::from_secs(15);
 /// How long a cluster with no fault left may take to become whole.
@@ -27,6 +27,7 @@ pub struct Summary {
     /// How often a replica without a vote was seen to hold a lease.
     pub readers_seen: u64,
     pub reshaping: Reshaping,
+    pub life_cycles: LifeCycles,
     pub saved_writes: u64,
     pub refused_writes: u64,
     pub unknown_writes: u64,
@@ -50,18 +51,20 @@ pub(crate) fn run_world(mut world: World) -> Result<Summary, Breach> {
     let mut nemesis = Nemesis::default();
     let played = catch_unwind(AssertUnwindSafe(|| play(&mut world, &mut nemesis)));
     // A wrong answer is the graver breach, and often the cause of whatever stopped the run.
-    let bound_to_find = checks::safety(&world.history, world.scenario.schema.metric)?;
+    let lasting = world.workload.collection;
+    let bound_to_find = checks::safety(&world.history, lasting, world.scenario.schema.metric)?;
     world.inspected.clone()?;
     played.unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str);
         let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a panic");
         Rule::Runs.broken(format!("at {:?}: {text}", world.now()))
     })?;
-    checks::timeliness(&world.history)?;
+    checks::timeliness(&world.history, lasting)?;
     Ok(Summary {
         faults: nemesis.faults,
         readers_seen: world.readers_seen,
         reshaping: world.reshaping,
+        life_cycles: world.owner.counts,
         bound_to_find,
         ..summarise(&world)
     })
@@ -70,7 +73,7 @@ pub(crate) fn run_world(mut world: World) -> Result<Summary, Breach> {
 fn play(world: &mut World, nemesis: &mut Nemesis) -> Result<(), Breach> {
     (0..world.scenario.servers).try_for_each(|server| world.start(server))?;
     wait_until_whole(world)?;
-    create_collection(world)?;
+    world.create_lasting_collection()?;
     if world.scenario.require_witness {
         let settings = ClusterSettings { require_witness: true };
         let reply = world.ask(0, Request::Change(Command::Configure(settings)))?;
@@ -80,23 +83,40 @@ fn play(world: &mut World, nemesis: &mut Nemesis) -> Result<(), Breach> {
 
     world.start_clients();
     if world.scenario.unwitnessed_rollback {
+        world.owner.is_active = true;
         nemesis.roll_back_unwitnessed(world)?;
     }
     let end = world.now() + TROUBLED_FOR;
     while world.now() < end {
+        world.owner.is_active = true;
         nemesis.episode(world)?;
     }
+    world.owner.is_active = false;
+    world.wait_for("the owner", RECOVERY, |world| {
+        world.owner.has_finished(&world.history.name_operations).then_some(())
+    })?;
     wait_until_whole(world)?;
     let from = world.now() + GRACE;
     world.history.calm.push(Calm { from, to: Time::MAX, troubled: Vec::new(), lost: Vec::new() });
     world.run_for(GRACE + Duration::from_millis(500));
     world.workload.is_running = false;
     world.run_for(LAST_REPLIES);
-    audit(world)
+    audit(world, world.workload.collection)?;
+
+    let lookup = Request::Lookup { name: Some(SECOND_NAME.into()), timeout: LAST_REPLIES };
+    match world.ask(0, lookup)? {
+        Reply::Metadata(metadata) => match metadata.published_as(SECOND_NAME) {
+            Some((collection, _)) => audit(world, collection),
+            None => Ok(()),
+        },
+        other => Rule::Recovers.broken(format!("a lookup ended in {other:?}")),
+    }
 }
 
 /// Waits until every server has been ready, every partition served thrice, and no warning given, for a second.
 pub(crate) fn wait_until_whole(world: &mut World) -> Result<(), Breach> {
+    // A collection that is being created or dropped would keep the cluster from looking whole.
+    world.owner.is_active = false;
     let (limit, mut whole_since) = (world.now() + RECOVERY, None);
     loop {
         let server = world.dice.below(world.scenario.servers);
@@ -131,8 +151,8 @@ fn defect(reply: &Reply, servers: usize) -> Option<String> {
 }
 
 /// Has the graph checked, and then reads every id and looks for every vector one last time.
-fn audit(world: &mut World) -> Result<(), Breach> {
-    let check = Request::Check { collection: world.workload.collection, timeout: RECOVERY };
+fn audit(world: &mut World, collection: CollectionId) -> Result<(), Breach> {
+    let check = Request::Check { collection, timeout: RECOVERY };
     let server = world.dice.below(world.scenario.servers);
     let report = match world.ask(server, check)? {
         Reply::Report(report) => report,
@@ -142,13 +162,13 @@ fn audit(world: &mut World) -> Result<(), Breach> {
     let mut live = 0;
     for ids in Vec::from_iter(0..world.workload.ids).chunks(32) {
         let gets: Vec<_> =
-            ids.iter().flat_map(|&id| world.call_any_server(Call::Get(id))).collect();
+            ids.iter().flat_map(|&id| world.call_about(collection, Call::Get(id))).collect();
         wait_for_replies(world)?;
         for get in gets {
             if let Some((_, Response::Got(Some(vector)))) = world.history.operations[get].response()
             {
                 live += 1;
-                world.call_any_server(Call::Search { vector: vector.clone(), k: 1 });
+                world.call_about(collection, Call::Search { vector: vector.clone(), k: 1 });
                 world.run_for(Duration::from_millis(2));
             }
         }

@@ -39,6 +39,8 @@ pub struct Scenario {
     pub unwitnessed_rollback: bool,
     /// Walks are suspended after this many edges, so that replicas change in the middle of most.
     pub slice_edges: Option<usize>,
+    /// If set, collections come and go under a second name, about this often.
+    pub life_cycle_gap: Option<Duration>,
 }
 
 impl Scenario {
@@ -75,6 +77,8 @@ impl Scenario {
             readers: seed % 3 == 2,
             require_witness: seed % 5 == 4,
             unwitnessed_rollback: seed % 10 == 9 && !gentle,
+            life_cycle_gap: (seed % 2 == 1)
+                .then(|| Duration::from_millis(dice.pick(&[150, 600, 1500]))),
             growth: dice.chance(0.5).then(|| Growth {
                 min_writes: dice.pick(&[10, 40]),
                 moves_per_s: dice.pick(&[100, 2000]),

@@ -73,7 +73,12 @@ impl Workload {
         Some(search(old.clone(), dice))
     }
 
-    pub fn vector_for(&mut self, id: u64, dice: &mut Dice) -> Vec<f32> {
+    /// The rows of an import, whose ids are their positions.
+    pub fn rows(&mut self, dice: &mut Dice) -> Vec<Vec<f32>> {
+        (0..self.ids / 2).map(|id| self.vector_for(id, dice)).collect()
+    }
+
+    fn vector_for(&mut self, id: u64, dice: &mut Dice) -> Vec<f32> {
         let vector = self.new_vector(dice);
         self.sent.entry(id).or_default().push(vector.clone());
         vector

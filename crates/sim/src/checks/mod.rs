@@ -2,6 +2,7 @@
 //! nothing of how the system works.
 
 mod edges;
+mod names;
 mod register;
 mod replies;
 mod searches;
@@ -10,7 +11,7 @@ mod tests;
 
 use std::fmt;
 
-use trellis_types::Metric;
+use trellis_types::{CollectionId, Metric};
 
 pub(crate) use self::edges::no_dangling_edge;
 use crate::history::History;
@@ -20,6 +21,9 @@ use crate::history::History;
 pub enum Rule {
     /// Each id is a linearizable register, to gets and to searches' hits. So a saved write survives.
     Linearizable,
+    /// A collection's name is a linearizable register too, which creates, imports and drops write,
+    /// and which every reply reads.
+    NameIsLinearizable,
     /// A vector that was refused, or never sent, is never returned.
     RefusedStaysOut,
     /// No search returns a vector after its delete or overwrite was saved.
@@ -63,7 +67,18 @@ impl fmt::Display for Breach {
 
 /// Checks all that must hold at every moment, and so of an unfinished run too.
 /// Returns how many searches had a saved vector that they were bound to find.
-pub(crate) fn safety(history: &History, metric: Metric) -> Result<u64, Breach> {
+///
+/// `lasting` is the collection that is never dropped. All others have had the second name.
+pub(crate) fn safety(
+    history: &History,
+    lasting: CollectionId,
+    metric: Metric,
+) -> Result<u64, Breach> {
+    names::check(history, lasting)?;
+    history.by_collection(lasting).map(|history| safety_of(&history, metric)).sum()
+}
+
+fn safety_of(history: &History, metric: Metric) -> Result<u64, Breach> {
     let stories = history.stories();
     let bound_to_find = searches::check(history, &stories, metric)?;
     let hits = searches::readings(history, &stories, metric);
@@ -74,7 +89,8 @@ pub(crate) fn safety(history: &History, metric: Metric) -> Result<u64, Breach> {
 }
 
 /// Checks what must hold once every request has had time to end.
-pub(crate) fn timeliness(history: &History) -> Result<(), Breach> {
+pub(crate) fn timeliness(history: &History, lasting: CollectionId) -> Result<(), Breach> {
     replies::one_in_time(history)?;
-    replies::available(history)
+    history.by_collection(lasting).try_for_each(|history| replies::available(&history))?;
+    names::available(history)
 }

@@ -2,11 +2,14 @@
 
 use trellis_node::{Outcome, Refusal, Write};
 use trellis_search::{Answer, Hit, Trace};
-use trellis_types::{Metric, PartitionId};
+use trellis_types::{CollectionId, Metric, PartitionId};
 
 use super::Rule;
-use crate::history::{Call, Calm, History, Operation, Response, Time};
+use crate::history::{
+    Call, Calm, History, NameCall, NameOperation, NameResponse, Operation, Response, Time,
+};
 
+const LASTING: CollectionId = CollectionId(0);
 const LOST: PartitionId = PartitionId(1);
 const SAVED: Outcome = Outcome::Saved;
 const UNKNOWN: Outcome = Outcome::Unknown;
@@ -16,7 +19,16 @@ const REFUSED: Outcome = Outcome::Refused(Refusal::Overloaded);
 fn operation(sent_s: f32, call: Call, response: Response) -> Operation {
     let (sent, deadline) = (Time::from_secs_f32(sent_s), Time::from_secs(1));
     let responses = vec![(sent + deadline, response)];
-    Operation { server: 0, call, sent, deadline, responses, stalled: false, involves: vec![] }
+    Operation {
+        server: 0,
+        collection: LASTING,
+        call,
+        sent,
+        deadline,
+        responses,
+        stalled: false,
+        involves: vec![],
+    }
 }
 
 fn put(sent_s: f32, value: f32, outcome: Outcome) -> Operation {
@@ -46,8 +58,9 @@ fn broken(operations: impl Into<Vec<Operation>>) -> Option<Rule> {
         troubled: vec![],
         lost: vec![LOST],
     }];
-    let history = History { operations: operations.into(), calm };
-    let verdict = super::safety(&history, Metric::L2).and_then(|_| super::timeliness(&history));
+    let history = History { operations: operations.into(), calm, ..History::default() };
+    let verdict = super::safety(&history, LASTING, Metric::L2)
+        .and_then(|_| super::timeliness(&history, LASTING));
     verdict.err().map(|breach| breach.rule)
 }
 
@@ -172,4 +185,73 @@ fn a_search_must_name_a_lost_home_and_find_what_is_in_a_healthy_one() {
     assert_eq!(broken([put(0., 1., SAVED), search_of(LOST, vec![LOST])]), None);
     let short = search_of(PartitionId(2), vec![LOST]);
     assert_eq!(broken([put(0., 1., SAVED), short]), Some(Rule::SavedIsFound));
+}
+
+const OLD: CollectionId = CollectionId(1);
+const NEW: CollectionId = CollectionId(2);
+
+/// A request about the second name that takes a second. With no response its outcome is unknown.
+fn about_name(sent_s: f32, call: NameCall, response: Option<NameResponse>) -> NameOperation {
+    let sent = Time::from_secs_f32(sent_s);
+    let response = response.map(|response| (sent + Time::from_secs(1), response));
+    NameOperation { server: 0, call, sent, response }
+}
+
+fn create(sent_s: f32, collection: CollectionId) -> NameOperation {
+    about_name(sent_s, NameCall::Create, Some(NameResponse::Done(collection)))
+}
+
+fn drop_old(sent_s: f32, is_acknowledged: bool) -> NameOperation {
+    let response = is_acknowledged.then_some(NameResponse::Done(OLD));
+    about_name(sent_s, NameCall::Drop(Some(OLD)), response)
+}
+
+fn not_found(sent_s: f32) -> NameOperation {
+    about_name(sent_s, NameCall::Lookup, Some(NameResponse::NoSuchCollection))
+}
+
+/// [`OLD`] is created at the start, and `served` is a request that it serves.
+fn name_is_broken(later: &[NameOperation], served: Option<Operation>) -> bool {
+    let operations = Vec::from_iter(served.map(|served| Operation { collection: OLD, ..served }));
+    let name_operations = [&[create(0., OLD)], later].concat();
+    let history = History { operations, name_operations, calm: Vec::new() };
+    let verdict = super::safety(&history, LASTING, Metric::L2);
+    verdict.is_err_and(|breach| breach.rule == Rule::NameIsLinearizable)
+}
+
+#[test]
+fn a_collection_serves_nothing_that_is_sent_after_its_drop_is_acknowledged() {
+    let dropped = [drop_old(10., true)];
+    assert!(!name_is_broken(&dropped, Some(put(10.5, 1., SAVED))));
+    assert!(name_is_broken(&dropped, Some(put(12., 1., SAVED))));
+    assert!(name_is_broken(&dropped, Some(get(12., None))));
+    assert!(name_is_broken(&dropped, Some(search(12., 0., &[], false))));
+    assert!(name_is_broken(&dropped, Some(search(12., 0., &[1.], true))));
+    assert!(!name_is_broken(&dropped, Some(search(12., 0., &[], true))));
+    assert!(name_is_broken(&[drop_old(10., true), drop_old(10., true)], None));
+}
+
+#[test]
+fn a_drop_that_ended_unknown_has_taken_effect_once_any_reply_shows_it() {
+    let served = || Some(get(20., None));
+    assert!(!name_is_broken(&[drop_old(10., false), not_found(19.5)], served()));
+    assert!(name_is_broken(&[drop_old(10., false), not_found(15.)], served()));
+    assert!(name_is_broken(&[drop_old(10., false), create(15., NEW)], served()));
+}
+
+#[test]
+fn a_collection_is_missed_only_before_its_create_is_acknowledged_or_once_a_drop_is_sent() {
+    assert!(!name_is_broken(&[not_found(0.5)], None));
+    assert!(name_is_broken(&[not_found(2.)], None));
+    assert!(name_is_broken(&[not_found(2.), drop_old(4., false)], None));
+    assert!(!name_is_broken(&[not_found(2.), drop_old(2.5, false)], None));
+}
+
+#[test]
+fn a_create_that_was_refused_makes_no_collection() {
+    let seen = about_name(20., NameCall::Lookup, Some(NameResponse::Done(NEW)));
+    let created = |response| about_name(15., NameCall::Create, response);
+    assert!(!name_is_broken(&[drop_old(10., true), created(None), seen.clone()], None));
+    let refused = created(Some(NameResponse::Refused));
+    assert!(name_is_broken(&[drop_old(10., true), refused, seen], None));
 }

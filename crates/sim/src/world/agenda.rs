@@ -18,6 +18,12 @@ pub enum Event {
     Inspection,
     /// Some client makes a request.
     Client,
+    /// The owner of the second name creates, imports or drops a collection.
+    Owner,
+    /// The requests about that name go on to their next steps.
+    NameSteps,
+    /// Clients check up on a change to that name, which has just been acknowledged.
+    NameChanged,
     /// A client checks up on a write that has just been acknowledged.
     FollowUp { operation: usize },
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use trellis_node::{Input, Outcome, Reply, Request, RequestId, Write};
 use trellis_store::directory_share;
-use trellis_types::{PartitionId, Phase};
+use trellis_types::{CollectionId, PartitionId, Phase};
 
 use super::World;
 use super::agenda::{Control, Event, Happening, Search};
@@ -25,6 +25,7 @@ impl World {
         self.workload.is_running = true;
         self.inspect();
         self.act_as_client();
+        self.act_as_owner();
     }
 
     pub(super) fn act_as_client(&mut self) {
@@ -34,6 +35,7 @@ impl World {
                 self.call_any_server(rival);
             }
             self.call_any_server(call);
+            self.act_as_client_of_second_name();
             self.agenda.add(self.dice.up_to(2 * self.scenario.request_gap), Event::Client);
         }
     }
@@ -42,20 +44,35 @@ impl World {
     pub(super) fn follow_up(&mut self, operation: usize) {
         let Call::Write(writes) = &self.history.operations[operation].call else { return };
         let id = writes[self.dice.below(writes.len())].id();
+        if self.history.operations[operation].collection != self.workload.collection {
+            return self.follow_up_under_second_name(id);
+        }
         for call in self.workload.probes(id, &mut self.dice) {
             self.call_any_server(call);
         }
     }
 
-    pub fn call_any_server(&mut self, call: Call) -> Option<usize> {
+    fn call_any_server(&mut self, call: Call) {
+        self.call_about(self.workload.collection, call);
+    }
+
+    pub fn call_about(&mut self, collection: CollectionId, call: Call) -> Option<usize> {
         let server = self.dice.below(self.machines.len());
+        self.call(server, collection, call)
+    }
+
+    pub(super) fn call(
+        &mut self,
+        server: usize,
+        collection: CollectionId,
+        call: Call,
+    ) -> Option<usize> {
         let operation = self.history.operations.len();
         let sent = self.now();
         let process = self.machines[server].process.as_mut()?;
         process.operations.insert(operation);
         let stalled = process.stall.is_some_and(|stall| stall != Stall::Disk);
 
-        let collection = self.workload.collection;
         let step = self.scenario.network_delay + self.scenario.disk_delay;
         // Only a write that is bound to succeed needs time enough. Others should time out half done.
         let least = if self.history.calm.is_empty() { Duration::ZERO } else { WRITE_STEPS * step };
@@ -84,9 +101,10 @@ impl World {
         };
         tracing::debug!(time = ?sent, operation, server, "{call:?}");
         let responses = Vec::new();
-        let involves = self.partitions_involved(&call);
+        let involves = self.partitions_involved(collection, &call);
         self.history.operations.push(Operation {
             server,
+            collection,
             call,
             sent,
             deadline,
@@ -99,7 +117,7 @@ impl World {
     }
 
     /// While vectors are being moved, they are in either of two homes. So are ids' listings.
-    fn partitions_involved(&self, call: &Call) -> Vec<Vec<PartitionId>> {
+    fn partitions_involved(&self, collection: CollectionId, call: &Call) -> Vec<Vec<PartitionId>> {
         let layout = self.layout.as_ref().expect("clients start after the import");
         let former = layout.former.as_ref().map(|former| &former.router);
         let latest = (layout.stage.phase >= Phase::Switched).then_some(&layout.router);
@@ -111,7 +129,8 @@ impl World {
         let of_id = |id| {
             let taker = layout.partitions[directory_share(id, layout.partitions.len())];
             let taker = (layout.stage.phase == Phase::Switched).then_some(taker);
-            let stored_in = self.history.possible_vectors(id).into_iter().flat_map(homes);
+            let stored_in =
+                self.history.possible_vectors(collection, id).into_iter().flat_map(homes);
             stored_in.chain([layout.registrar(id)]).chain(taker)
         };
         let of_write = |write: &Write| match write {
@@ -121,6 +140,7 @@ impl World {
         match call {
             // No other run has a calm time with a partition lost.
             _ if !self.scenario.gentle => Vec::new(),
+            _ if collection != self.workload.collection => Vec::new(),
             Call::Write(writes) => writes.iter().map(of_write).collect(),
             Call::Get(id) => vec![of_id(*id).collect()],
             Call::Search { vector, .. } => vec![homes(vector).collect()],

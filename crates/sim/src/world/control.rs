@@ -77,14 +77,16 @@ impl World {
             }
             Output::Reply(id, reply) if id.0 >= FIRST_OPERATOR_REQUEST => {
                 self.operator_replies.insert(id, reply);
+                self.wake_owner_for(id);
             }
             Output::Reply(id, reply) => self.respond(id.0 as usize, reply.into()),
             Output::View(view) => self.process(server).view = view,
             Output::Standing(standing) => {
                 if let Some(standing) = &standing {
                     self.start_searcher(server, standing.server);
-                    let layouts = standing.layouts.values().chain(&self.layout);
-                    let latest = layouts.max_by_key(|layout| layout.stage).cloned();
+                    let layouts = standing.layouts.get(&self.workload.collection).into_iter();
+                    let latest =
+                        layouts.chain(&self.layout).max_by_key(|layout| layout.stage).cloned();
                     let known = self.layout.as_ref().map_or(0, |known| known.stage.generation);
                     if let Some(new) = latest.as_ref().filter(|new| new.stage.generation > known) {
                         self.reshaping.count_cells(new);

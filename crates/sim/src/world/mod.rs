@@ -7,6 +7,7 @@ mod control;
 mod lifecycle;
 mod machine;
 mod network;
+mod owner;
 mod reshaping;
 mod search;
 
@@ -23,6 +24,8 @@ use self::agenda::{Agenda, Control, Event, Happening};
 pub use self::machine::Stall;
 use self::machine::{Clock, Machine, Process};
 use self::network::Network;
+use self::owner::Owner;
+pub use self::owner::{LifeCycles, SECOND_NAME};
 pub use self::reshaping::Reshaping;
 use crate::checks::{Breach, Rule, no_dangling_edge};
 use crate::dice::Dice;
@@ -42,6 +45,7 @@ pub struct World {
     pub machines: Vec<Machine>,
     pub network: Network,
     pub workload: Workload,
+    pub owner: Owner,
     pub history: History,
     /// A hash of every message and when it was sent. Two runs that differ at all differ here.
     pub fingerprint: u64,
@@ -66,6 +70,7 @@ impl World {
             machines: (0..scenario.servers).map(machine).collect(),
             network: Network::new(scenario.network_delay),
             workload: Workload::new(&scenario, &mut dice),
+            owner: Owner::new(Workload::new(&scenario, &mut dice)),
             history: History::default(),
             fingerprint: 0,
             events: 0,
@@ -97,6 +102,9 @@ impl World {
                 }
                 Event::Inspection => self.inspect(),
                 Event::Client => self.act_as_client(),
+                Event::Owner => self.act_as_owner(),
+                Event::NameSteps => self.take_name_steps(),
+                Event::NameChanged => self.follow_up_change(),
                 Event::FollowUp { operation } => self.follow_up(operation),
             }
         }

@@ -47,6 +47,7 @@ and [ARCHITECTURE.md](../ARCHITECTURE.md) says how the parts fit.
 - [slow-servers.md](slow-servers.md): doing without a server that is slow, half cut off, or starting.
 - [recovery.md](recovery.md): repairing damage, and surviving full disks, with no operator.
 - [metadata.md](metadata.md): what the cluster agrees on, and why nothing waits for it.
+- [collection-life-cycle.md](collection-life-cycle.md): dropping a collection that cut-off servers are serving, and being sure of a 404.
 
 ## Operating
 - [security.md](security.md): TLS on one port, who counts as a server, and what it costs.

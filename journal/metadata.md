@@ -7,7 +7,8 @@ its directory to find its way back.
 ## What the metadata does not hold
 It holds where replicas *should* be, never who votes or leads. Each partition's Raft group follows its placement one
 change at a time, and heartbeats say who leads and who may answer. So nothing on the path of a search or a write asks
-the metadata anything, and a stale copy costs a detour at worst.
+the metadata anything, and a stale copy costs a detour at worst. That was not true of dropped collections until
+[their partitions were closed first](collection-life-cycle.md).
 
 | Question | Choice | Why not otherwise |
 |---|---|---|
@@ -16,7 +17,7 @@ the metadata anything, and a stale copy costs a detour at worst.
 | When is a version used? | After it is on disk, in two copies | A server could otherwise acknowledge writes to a collection, lose power, and wait for the keepers to tell it again what the collection is. If the save fails the version is used anyway, since it may be the deletion that frees the disk. |
 | What if a command arrives twice? | It has a ticket, and the last 4,096 outcomes are kept | Making each command idempotent is not enough: a late repeat of a creation brings a deleted collection back. |
 | Figures for `status`? | Asked of every server when wanted | On heartbeats they would cost every pair of servers something ten times a second. |
-| When has a creation ended? | When every live server says that it can search and write the collection, or after 5 s | A client may use any server next. One that does not know a name asks the others before it says so. |
+| When has a creation ended? | When every live server says that it can search and write the collection, or after 5 s | A client may use any server next. One that does not know a name [looks it up](collection-life-cycle.md) before it says so. |
 
 ## Joining, and coming back with nothing
 A server is known by its address. One with an empty directory knocks at its `--join` addresses, and at any server that
@@ -62,4 +63,3 @@ with the cluster.
 ## Not done
 - A rebuilt replica is placed without regard to which partitions are adjacent. [rebalancing.md](rebalancing.md) is about
   the moves that do regard it.
-- Replicas that are cut off together from the keepers go on serving a deleted collection until they hear of it.

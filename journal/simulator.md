@@ -17,6 +17,8 @@ meet again. `crates/sim` runs the production `Node` and `Engine` of a whole clus
 - **Every vector is different,** so a get or a hit's distance names the write that it came from. That keeps the
   linearizability check to a page: unknown upserts that nobody saw drop out, and unknown deletes are interchangeable.
 - **Every acknowledgement is followed up** a nanosecond later, through any server, for the new vector and the old.
+- **Every other seed creates, imports and drops collections** under a second name, amid the faults. Its checker and planted bugs are in
+  [collection-life-cycle.md](collection-life-cycle.md).
 - **A fifth of the seeds have one fault at a time,** and there every request must succeed after the 2 s of grace unless it
   needs a partition that has lost its majority. This check found five of the bugs in [bugs-found.md](bugs-found.md).
 
@@ -75,5 +77,5 @@ is written to, and must be *refused*, naming such a partition. A search must nam
 one must still find a saved vector whose homes are not. That failed 4 seeds in 3,000: see [bugs-found.md](bugs-found.md).
 
 ## What it cannot see
-Processor time and so overload, the server's threads and sockets, the block cache, the API and the client library, faults
-during an import, the wider beam for unfamiliar queries, and two disks that lose data at once.
+Processor time and so overload, the server's threads and sockets, the block cache, the API and the client library, the bulk
+builder, the wider beam for unfamiliar queries, and two disks that lose data at once.

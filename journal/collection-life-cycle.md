@@ -1,0 +1,73 @@
+# Creating and dropping collections
+
+**Problem.** A drop removed the collection from the metadata, waited for the servers that looked alive, and was acknowledged.
+Searches and writes never ask the metadata, so a server that had not heard went on as before. An audit of 48edeca showed three results:
+
+- In a network split, the far side returned dropped ids in full replies, and saved upserts that were gone after healing (190 of 408).
+- A drained server that was restarted rejected vectors by the `dim` of an earlier collection of that name.
+- A create was followed by a 404. A search that could not resolve a name within its deadline assumed that there was none.
+
+All three have one cause: a server answered from its own copy of the metadata, which may be any way behind.
+Promise 9 rules out the plain cure of asking the metadata first.
+
+## Stopping the old collection
+None of the rejected options was built. Each fell to the argument beside it.
+
+| Option | Why not, or why |
+|---|---|
+| Every server holds a lease on the metadata | Searches would stop a second after the metadata lost its majority. |
+| Wait until every server has heard | One dead server would block every drop. |
+| Wait until enough servers have heard that no partition has a majority among the rest | The metadata does not know who votes, only who should. Servers would have to report memberships, committed or not, and keep them across restarts. That is a second safety argument about reconfiguration, beside Raft's. |
+| A fence command in each partition's state machine | It works, but only on replicas whose state is loaded, and it adds to the checkpoint's format. |
+| **Close each partition's Raft group, as a change of membership** | Memberships are already in the log and in checkpoints, and already decide who may hold a lease. |
+
+So a drop has three steps, which `node/src/member/drops.rs` lists. The metadata marks the collection, each partition's leader closes
+its group, and the metadata frees the name when the last has reported. Closing is an ordinary entry that has *settled*, so the
+[lease rules](read-leases.md) and the [witnesses](old-disks.md) already cover cut-off replicas, moves, power cuts and old disks. A search
+checks its replica's lease as before, and nothing else.
+
+The drop takes effect at the moment that the name is freed. Whatever the old collection answered was sent before that, and whatever
+shows it gone was answered after. In between, the servers that know say "unavailable", which promises nothing.
+
+- **Nobody drives it.** Leaders close whatever the metadata marks, at every tick, so there is no coordinator to crash.
+- **A generation** cannot be posted once the collection is marked. The partitions that one has already added are closed like the rest.
+- **A write is never moved** from the old collection to the new. One that a stale server sends to a closed partition ends refused or unknown.
+- **A drop names the collection's id**, so one that is delayed cannot hit a later collection of that name.
+- **A partition with no majority** holds the drop up. From outside, servers that are dead look like servers that are cut off and serving, so
+  only an operator can say which they are: `?force=true`. Even then the ordinary drop is tried first. Taking a drain as that
+  statement was considered, but draining two servers that were merely cut off would then have broken the promise silently.
+
+## Replies that no partition takes part in
+A 404, a description, a list, an empty batch's reply and a complaint about a vector's length rest on the metadata alone. One rule covers them:
+**a server's own copy may accept a request, but never answer one.** A request that the copy would reject is judged again after a
+linearizable lookup (`node/src/member/lookups.rs`), and goes ahead if it passes then. So no write has to be retried under another collection.
+
+A lookup is a Raft read at the metadata's leader. Alone, that would have made `GET` of a collection, and so every export, depend on the
+metadata's majority. But a replica that holds a lease proves that its collection has not been dropped, so any of them can confirm a name too,
+and most servers can confirm it for themselves. Only a 404 and the list need the metadata's majority.
+
+**What cannot be had.** A server that reaches no replica must reply "partial", by promise 9. It cannot tell whether the others have died, or
+have dropped the collection without it. So a partial reply with no hits says nothing about the name, and neither does a refused write.
+
+## How aliases can use this
+An alias switch must stop the *name* from reaching a collection that goes on living, so the group cannot simply be closed. The same three steps
+work with a number in place of the flag. The metadata marks the alias as switching, at version *v*. Each partition of the old target
+settles a membership entry that says "nothing that was resolved through an alias before *v*". Then the metadata completes the switch. Batons and
+write requests would carry the version by which their alias was resolved, and a replica would compare it where it checks its lease.
+Lookups carry over, with the same comparison added where a lease holder confirms a name.
+
+## In the simulator
+Every other seed creates, imports and drops collections under a second name, amid all the faults, while clients use that name. The first
+collection lasts, and is checked as before, which also shows that a drop disturbs no other collection. `checks/names.rs` is the checker.
+With one server in trouble, it also requires lookups and drops to be answered within a second of the grace period's end.
+
+## What went wrong
+- That last check failed 2 of the first 200 seeds. A new group waited 3 s for its preferred leader even when that server was known to be down,
+  and a group with no leader cannot be closed. It now waits only for one that is up.
+- One more of those seeds was the checker's mistake. It held the second name's searches to finding a vector during an outage, though it had not
+  recorded which partitions they needed. They are now held to that, and to the rest of the availability check, while one server at most is in trouble.
+- A search's 404 or 400 now costs a visit to the control thread, and perhaps a round trip. If the deadline passes first the reply is a 504.
+
+## Not done
+- The server's half of the rule, in `server/src/api/collections.rs`, is tested with real processes only. The simulator has no API, and imitates it.
+- `force` is not in the simulator, whose servers all come back.

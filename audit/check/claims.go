@@ -95,8 +95,8 @@ type sweep struct {
 	reads, changes uint64 // the slots in use
 }
 
-// unexplained returns the claims that no order makes true, up to a limit. Each is left out of the
-// orders for those after it.
+// unexplained returns the claims that no order makes true, up to a limit. Each is then left out, but an
+// acknowledged change of the name still takes effect, or all that follows it would be blamed too.
 func (events timeline) unexplained(claims []claim, limit int) (faulty []int) {
 	var s sweep
 	slotOf := make([]uint8, len(claims))
@@ -118,6 +118,11 @@ func (events timeline) unexplained(claims []claim, limit int) (faulty []int) {
 			prefixes = next
 		} else if faulty = append(faulty, e.claim); len(faulty) == limit {
 			break
+		} else if c.becomes != 0 {
+			for i := range prefixes {
+				prefixes[i].state, _ = c.apply(prefixes[i].state)
+				prefixes[i] = s.placeReads(prefixes[i])
+			}
 		}
 		s.reads, s.changes = s.reads&^bit, s.changes&^bit
 		for i := range prefixes {

@@ -116,12 +116,14 @@ func (h *nameHistory) check() (findings []finding) {
 		if call.Malformed {
 			findings = append(findings, finding{invalidReply, fmt.Sprint(call, ": ", call.Error)})
 		}
-		claims = append(claims, h.claimsOf(call)...)
+		if c := h.claimOf(call); c != nil {
+			claims = append(claims, *c)
+		}
 	}
 	timeline := newTimeline(claims)
 	for _, i := range timeline.unexplained(claims, len(claims)) {
 		findings = append(findings, finding{kindOf(claims[i]), h.evidence(claims[i].call, nil)})
-		claims[i].excused = true
+		claims[i].meant, claims[i].excused = anything, claims[i].becomes == 0
 	}
 	var ids []uint64
 	for id := range h.writes {
@@ -149,53 +151,48 @@ func (h *nameHistory) where(test func(maker *history.Call) bool) (set meanings) 
 	return set
 }
 
-// claimsOf says what a call shows about the name, with no regard to the ids that were written.
-func (h *nameHistory) claimsOf(call *history.Call) []claim {
+// claimOf says what a call shows about the name, if anything, with no regard to the ids that were written.
+func (h *nameHistory) claimOf(call *history.Call) *claim {
 	const anyCollection = anything &^ noCollection
 	sameDim := h.where(func(maker *history.Call) bool { return call.Dim == 0 || maker.Dim == call.Dim })
 	described := sameDim & h.where(func(maker *history.Call) bool { return maker.Tag == call.Tag })
 	creates := call.Kind == history.Create || call.Kind == history.Import
-	one := func(meant meanings) []claim { return []claim{{call: call, meant: meant}} }
+	meant := func(set meanings) *claim { return &claim{call: call, meant: set} }
 
 	switch ok := call.Status == http.StatusOK; {
 	case creates && (ok || call.Undecided()):
-		return []claim{{call: call, meant: noCollection, becomes: described}}
+		return &claim{call: call, meant: noCollection, becomes: described}
 	case call.Kind == history.Drop && call.Undecided():
-		return []claim{{call: call, meant: anyCollection, becomes: noCollection}}
-	case call.Kind == history.Drop && ok && !h.mayOverlap(call, history.Drop):
-		return []claim{{call: call, meant: described, becomes: noCollection}}
+		return &claim{call: call, meant: anyCollection, becomes: noCollection}
 	case call.Kind == history.Drop && ok:
-		// Two drops that race may both describe the collection, and both be acknowledged.
-		return append(one(described), claim{call: call, meant: anything, becomes: noCollection})
+		return &claim{call: call, meant: described, becomes: noCollection}
 	case call.Undecided():
-		return one(sameDim)
+		return meant(sameDim)
 	case creates && call.Status == http.StatusConflict:
-		if h.mayOverlap(call, history.Import) { // an import holds the name before its collection appears
+		if h.importMayHoldName(call) {
 			return nil
 		}
-		return one(anyCollection)
+		return meant(anyCollection)
 	case call.Status == http.StatusNotFound && !creates, ok && call.Kind == history.Catalog && call.Tag == 0:
-		return one(noCollection)
+		return meant(noCollection)
 	case call.Status == http.StatusBadRequest && (call.Kind == history.Upsert || call.Kind == history.Search):
-		return one(anyCollection &^ sameDim)
+		return meant(anyCollection &^ sameDim)
 	case call.Status/100 == 4 && call.Status != http.StatusTooManyRequests:
-		return one(0) // the request was valid
+		return meant(0) // the request was valid
 	case !ok || call.Outcome == history.Refused || call.Partial && len(call.Hits) == 0:
 		return nil
 	case call.Kind == history.Describe || call.Kind == history.Catalog:
-		return one(described)
+		return meant(described)
 	}
-	return one(sameDim & h.where(func(maker *history.Call) bool { return h.couldAnswer(maker, call) }))
+	return meant(sameDim & h.where(func(maker *history.Call) bool { return h.couldAnswer(maker, call) }))
 }
 
-// mayOverlap reports whether another call of some kind may have been under way during a call.
-func (h *nameHistory) mayOverlap(call *history.Call, kind history.Kind) bool {
-	for _, other := range h.calls {
-		if other != call && other.Kind == kind && underWay(other, call) {
-			return true
-		}
-	}
-	return false
+// importMayHoldName reports whether an import may have been under way during a call. An import holds
+// the name before its collection appears.
+func (h *nameHistory) importMayHoldName(call *history.Call) bool {
+	return 0 != h.where(func(maker *history.Call) bool {
+		return maker != call && maker.Kind == history.Import && underWay(maker, call)
+	})
 }
 
 func underWay(other, during *history.Call) bool {

@@ -150,10 +150,6 @@ var honestLifeCycles = map[string]func(*script){
 		s.create(3, 8, http.StatusConflict)
 		s.fail(Get, http.StatusNotFound)
 	},
-	"two drops of one collection at once": func(s *script) {
-		first := s.drop(1)
-		first.Done = s.drop(1).Done
-	},
 	"a server that cannot tell, and says so": func(s *script) {
 		s.drop(1)
 		s.search(anID, false).Partial = true
@@ -242,8 +238,12 @@ var doctoredLifeCycles = []struct {
 	{"a 400 by the earlier dim", staleSchema, func(s *script) { s.recreate(12); s.fail(Upsert, http.StatusBadRequest).Dim = 12 }},
 	{"a 400 by the dim of a dropped collection", staleSchema, func(s *script) { s.drop(1); s.fail(Search, http.StatusBadRequest).Dim = 12 }},
 
-	{"two creates of one name", wrongChange, func(s *script) { s.create(2, 8, 200) }},
+	{"two creates of one name", wrongChange, func(s *script) { s.create(2, 8, 200); s.describe(2) }},
 	{"a 409 for a name that is free", wrongChange, func(s *script) { s.drop(1); s.create(2, 8, http.StatusConflict) }},
+	{"two drops of one collection at once", wrongChange, func(s *script) {
+		first := s.drop(1)
+		first.Done = s.drop(1).Done
+	}},
 	{"a drop of the earlier collection", wrongChange, func(s *script) { s.recreate(8); s.drop(1) }},
 
 	{"a vector that nobody sent", invalidReply, func(s *script) { s.get(anID, 5) }},

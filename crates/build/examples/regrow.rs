@@ -64,6 +64,7 @@ fn servers(count: u32) -> Vec<(ServerId, Option<&'static str>)> {
 /// What the cluster would deal out, by counts alone.
 fn even_out(schema: Schema, plan: &Plan, from: u32, to: u32) -> Placement {
     let server = |id: u32| Server {
+        build: trellis_cluster::Build::current(""),
         endpoint: id.to_string().into(),
         zone: None,
         memory_bytes: 0,

@@ -189,7 +189,7 @@ impl Client {
         Ok(call.await?)
     }
 
-    /// Replaces the cluster's settings, which [`Self::cluster`] shows.
+    /// Changes those of the cluster's settings that are given, and returns them all.
     pub async fn configure(&self, settings: ClusterSettings) -> Result<ClusterSettings, Error> {
         let call = self.routes.call(
             Retry::IfNotTaken,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trellis_store::BlobId;
+use trellis_types::format::FormatVersion;
 use trellis_types::{CollectionId, PartitionId, ServerId, Stage, Tuning};
 
 use crate::balance::Goal;
@@ -79,6 +80,10 @@ pub enum Command {
     Remove(ServerId),
     /// Replaces the cluster's settings.
     Configure(ClusterSettings),
+    /// Raises the cluster's format version, if every member can read this one.
+    Finalize(FormatVersion),
+    /// Forbids finalizing, or allows it again.
+    HoldFormat(bool),
 }
 
 /// The collection that a command concerned, if any.
@@ -107,6 +112,9 @@ impl Metadata {
     pub(crate) fn apply(&mut self, ticket: Ticket, command: Command) -> Outcome {
         let collection = match command {
             Command::Admit(server) => {
+                if !server.build.reads(self.format) {
+                    return Err(Rejection::OutOfOrder);
+                }
                 self.admit(server);
                 None
             }
@@ -191,6 +199,14 @@ impl Metadata {
                     return Err(Rejection::OutOfOrder);
                 }
                 self.servers.remove(&server);
+                None
+            }
+            Command::Finalize(format) => {
+                self.finalize(format)?;
+                None
+            }
+            Command::HoldFormat(is_held) => {
+                self.is_format_held = is_held;
                 None
             }
             Command::Configure(settings) => {

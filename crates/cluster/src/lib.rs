@@ -13,6 +13,7 @@ pub mod planner;
 pub mod readers;
 mod registry;
 mod tuning;
+mod upgrade;
 
 pub use command::{Command, Outcome, Rejection, Ticket};
 pub use generation::Generation;
@@ -22,3 +23,4 @@ pub use metadata::{
 };
 pub use registry::Registry;
 pub use tuning::Basis;
+pub use upgrade::Build;

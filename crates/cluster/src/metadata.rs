@@ -8,10 +8,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trellis_consensus::Life;
 use trellis_store::BlobId;
+use trellis_types::format::FormatVersion;
 use trellis_types::{CollectionId, PartitionId, Schema, ServerId, Stage, Tuning};
 
 use crate::balance::Goal;
-use crate::{Basis, Ticket};
+use crate::{Basis, Build, Ticket};
 
 /// How many servers keep each partition, if the cluster has that many.
 pub const REPLICAS: usize = 3;
@@ -38,6 +39,10 @@ pub struct Metadata {
     pub cluster: ClusterId,
     /// Rises with every change, so of two copies the higher is the newer.
     pub version: u64,
+    /// The newest format that servers may write or send. Every member can read it.
+    pub format: FormatVersion,
+    /// An operator has asked that `format` stay as it is.
+    pub is_format_held: bool,
     pub settings: ClusterSettings,
     pub servers: BTreeMap<ServerId, Server>,
     /// The servers that are being emptied, and will then be removed.
@@ -70,6 +75,7 @@ pub struct Server {
     pub memory_bytes: u64,
     /// How many threads it searches on.
     pub threads: u32,
+    pub build: Build,
 }
 
 /// What a collection's owner chooses.
@@ -191,6 +197,8 @@ impl Metadata {
         let metadata = Self {
             cluster,
             version: 0,
+            format: founder.build.newest_format(),
+            is_format_held: false,
             settings: ClusterSettings::default(),
             servers: BTreeMap::from([(id, founder)]),
             draining: BTreeSet::new(),

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use trellis_types::ServerId;
+use trellis_types::format::FormatVersion;
 
 use crate::log::LogWriter;
 use crate::output::Output;
@@ -11,6 +12,8 @@ use crate::witness::Witness;
 
 pub(crate) struct Effects {
     pub outputs: VecDeque<Output>,
+    /// The cluster's format version. No packet or record may use anything newer.
+    pub format: FormatVersion,
     pub log: LogWriter,
     /// What this server knows of its peers' logs. Every batch saves it.
     pub witness: Witness,
@@ -20,7 +23,13 @@ pub(crate) struct Effects {
 
 impl Effects {
     pub fn new(log: LogWriter, witness: Witness) -> Self {
-        Self { outputs: VecDeque::new(), log, witness, outbox: BTreeMap::new() }
+        Self {
+            outputs: VecDeque::new(),
+            format: FormatVersion::OLDEST,
+            log,
+            witness,
+            outbox: BTreeMap::new(),
+        }
     }
 
     pub fn emit(&mut self, output: Output) {

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use trellis_cluster::{Endpoint, Server};
+use trellis_cluster::{Build, Endpoint, Server};
 use trellis_store::Log;
 use trellis_types::ServerId;
 
@@ -18,6 +18,9 @@ pub struct Config {
     pub shared_dir: Option<PathBuf>,
     /// A server that is silent for this long has its replicas rebuilt elsewhere.
     pub rebuild_after: Duration,
+    /// How long every member must have been able to read a newer format before this server, if it
+    /// leads the metadata, finalizes it. Until then servers can be rolled back.
+    pub finalize_after: Duration,
     /// A partition whose other voters have all lost their disks goes on from this server's replica.
     pub revive: bool,
     /// Servers that are gone for good. This one does not wait for them to vouch for its disk.
@@ -60,10 +63,12 @@ impl Config {
                 zone: None,
                 memory_bytes: 1 << 30,
                 threads: 1,
+                build: Build::current(env!("CARGO_PKG_VERSION")),
             },
             join: Vec::new(),
             shared_dir: None,
             rebuild_after: Duration::from_secs(300),
+            finalize_after: Duration::from_secs(600),
             revive: false,
             without_witnesses: Vec::new(),
             rebuild_bytes_per_s: 64 << 20,

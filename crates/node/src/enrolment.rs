@@ -4,10 +4,10 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trellis_cluster::{Metadata, REPLICAS};
+use trellis_cluster::{Build, Metadata, REPLICAS};
 use trellis_consensus::{BadLog, Groups, Recovery};
 use trellis_store::{Blobs, Disk, Error, Log, read_small_file, write_small_file};
-use trellis_types::format::{self, Format};
+use trellis_types::format::{self, Format, FormatVersion};
 use trellis_types::{Moment, ServerId};
 
 use crate::{Config, wire};
@@ -18,9 +18,8 @@ const FILES: [&str; 2] = ["enrolment-a", "enrolment-b"];
 /// Written once and never read. Its identity tells the data directory from a copy of it.
 const IDENTITY_FILE: &str = "identity";
 
-/// The version of all that a server keeps on disk. Raise it with any change to a file or to a log
-/// entry. It is kept in the name of a file, where damage to contents cannot alter it.
-const FORMAT: &str = "3";
+/// An empty file's name, which ends in the newest format version that the disk may hold. A build
+/// checks it before it reads anything else, since it might take a newer file for a damaged one.
 const FORMAT_PREFIX: &str = "format-";
 
 #[derive(Debug, thiserror::Error)]
@@ -32,11 +31,26 @@ pub enum OpenError {
          restore its data directory from a backup"
     )]
     Irreplaceable(String),
-    #[error(
-        "its files are in format {0}, and this version of Trellis reads only format {FORMAT}; \
-         start the version that wrote them, and move the data with `trellis export`"
-    )]
-    OtherFormat(String),
+    #[error(transparent)]
+    Incompatible(#[from] Incompatible),
+}
+
+/// This build cannot read the format that a disk or a cluster has reached.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error(
+    "{subject} in format {format}, and this is build {build}; run a build that reads format \
+     {format} (see \"Restarting and upgrading\" in docs/operations.md)"
+)]
+pub struct Incompatible {
+    subject: &'static str,
+    format: FormatVersion,
+    build: Build,
+}
+
+impl Incompatible {
+    pub(crate) fn with_cluster(config: &Config, format: FormatVersion) -> Self {
+        Self { subject: "the cluster is", format, build: config.server.build.clone() }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -59,6 +73,7 @@ pub struct Recovered {
 
 impl Enrolment {
     pub fn save(&self, disk: &Arc<dyn Disk>) -> Result<(), Error> {
+        mark_format(disk, self.metadata.format)?;
         let bytes = wire::encode(self);
         FILES.iter().try_for_each(|name| write_small_file(disk, name, &bytes))
     }
@@ -100,11 +115,11 @@ pub fn recover(
     seed: u64,
     now: Moment,
 ) -> Result<Option<Recovered>, OpenError> {
-    let is_marked = check_format(&**disk)?;
-    let Some(enrolment) = Enrolment::load(disk)? else { return Ok(None) };
-    if !is_marked {
-        write_small_file(disk, &format!("{FORMAT_PREFIX}{FORMAT}"), &[])?;
+    if let Some(format) = marked_formats(&**disk)?.into_iter().max() {
+        check_format(config, format)?;
     }
+    let Some(enrolment) = Enrolment::load(disk)? else { return Ok(None) };
+    check_format(config, enrolment.metadata.format)?;
     let open = || open_log(config, disk, enrolment.server, seed, now);
     let (log, groups) = match open() {
         Err(damage @ Error::Damaged { .. }) => {
@@ -125,13 +140,28 @@ pub fn recover(
     Ok(Some(Recovered { enrolment, log, groups, seed }))
 }
 
-/// Whether the disk names its format. Another's files would be taken for damaged ones, and erased.
-fn check_format(disk: &dyn Disk) -> Result<bool, OpenError> {
-    match disk.list()?.iter().find_map(|name| name.strip_prefix(FORMAT_PREFIX)) {
-        Some(FORMAT) => Ok(true),
-        Some(other) => Err(OpenError::OtherFormat(other.to_owned())),
-        None => Ok(false),
+fn check_format(config: &Config, format: FormatVersion) -> Result<(), Incompatible> {
+    let build = &config.server.build;
+    let refusal = || Incompatible { subject: "its files are", format, build: build.clone() };
+    build.reads(format).then_some(()).ok_or_else(refusal)
+}
+
+/// The versions that the disk is marked with. A crash in [`mark_format`] can leave two.
+fn marked_formats(disk: &dyn Disk) -> Result<Vec<FormatVersion>, Error> {
+    let version = |name: &String| name.strip_prefix(FORMAT_PREFIX)?.parse().ok();
+    Ok(disk.list()?.iter().filter_map(version).map(FormatVersion).collect())
+}
+
+fn mark_format(disk: &Arc<dyn Disk>, format: FormatVersion) -> Result<(), Error> {
+    let name = |format| format!("{FORMAT_PREFIX}{format}");
+    let marked = marked_formats(&**disk)?;
+    if !marked.contains(&format) {
+        write_small_file(disk, &name(format), &[])?;
     }
+    marked
+        .into_iter()
+        .filter(|&other| other != format)
+        .try_for_each(|other| disk.remove(&name(other)))
 }
 
 fn directory_identity(disk: &Arc<dyn Disk>) -> Result<u64, Error> {

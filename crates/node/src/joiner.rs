@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use trellis_cluster::{ClusterId, Endpoint, Metadata};
 use trellis_types::Moment;
-use trellis_types::format::{self, Unreadable};
+use trellis_types::format::{self, FormatVersion, Unreadable};
 
 use crate::enrolment::Enrolment;
 use crate::wire::Envelope;
@@ -33,6 +33,8 @@ pub struct Joiner {
     complain_at: Moment,
     pass: Option<u64>,
     welcome: Option<Enrolment>,
+    /// The format of a cluster that has turned this build away.
+    pub incompatible: Option<FormatVersion>,
     /// The last message that could not be decoded. It may be the welcome that is waited for.
     unreadable: Option<Unreadable>,
 }
@@ -48,6 +50,7 @@ impl Joiner {
             complain_at: now + COMPLAIN_EVERY,
             pass: None,
             welcome: None,
+            incompatible: None,
             unreadable: None,
             config,
         }
@@ -66,6 +69,7 @@ impl Joiner {
                 let server = metadata.server_at(&self.config.server.endpoint);
                 self.welcome = server.map(|server| Enrolment { server, metadata });
             }
+            Ok(Envelope::Incompatible(format)) => self.incompatible = Some(format),
             Ok(Envelope::Pass(pass)) if self.pass.replace(pass).is_none() => {
                 self.knock_at = Moment::ZERO
             }

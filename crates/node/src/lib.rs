@@ -16,7 +16,7 @@ mod status;
 mod wire;
 
 pub use config::{Config, Growth};
-pub use enrolment::OpenError;
+pub use enrolment::{Incompatible, OpenError};
 pub use io::{Channel, Input, Output, PROBES, Probe, Standing};
 pub use job::{Done, Job, Lane};
 pub use node::Node;

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use trellis_store::Disk;
 use trellis_types::Moment;
+use trellis_types::format::FormatVersion;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::enrolment::{self, Enrolment, OpenError, Recovered};
+use crate::enrolment::{self, Enrolment, Incompatible, OpenError, Recovered};
 use crate::job::Sequel;
 use crate::joiner::Joiner;
 use crate::member::{Ending, Member};
@@ -26,6 +27,7 @@ pub struct Node {
     /// Never once the disk has been seen to hold anything.
     may_found: bool,
     shutting_down: bool,
+    failure: Option<Incompatible>,
 }
 
 enum State {
@@ -58,6 +60,7 @@ impl Node {
             running_jobs: 0,
             may_found: false,
             shutting_down: false,
+            failure: None,
         };
         let seed = node.next_seed();
         let recovered = enrolment::recover(&node.config, &node.disk, seed, now)?;
@@ -96,7 +99,9 @@ impl Node {
         let is_idle = self.running_jobs == 0;
         match &mut self.state {
             State::Joining(joiner) => {
-                if let Some(enrolment) = joiner.poll(self.seed, now, &mut self.outputs) {
+                if let Some(format) = joiner.incompatible {
+                    self.state = self.fail(format);
+                } else if let Some(enrolment) = joiner.poll(self.seed, now, &mut self.outputs) {
                     self.recover(Some(enrolment), now);
                 }
             }
@@ -105,6 +110,7 @@ impl Node {
                     self.outputs.extend([Output::Standing(None), Output::View(Arc::default())]);
                     self.state = match ending {
                         Ending::Left => State::Stopping,
+                        Ending::Incompatible(format) => self.fail(format),
                         Ending::LogFailed => State::Resting { until: now + RETRY_DISK_AFTER },
                         Ending::Claimed => {
                             State::Joining(Joiner::new(self.config.clone(), false, now))
@@ -134,6 +140,18 @@ impl Node {
                 Moment::NEVER
             }
         }
+    }
+
+    /// Why the node has given [`Output::Stopped`], if it was neither asked to nor removed.
+    pub fn failure(&self) -> Option<&Incompatible> {
+        self.failure.as_ref()
+    }
+
+    fn fail(&mut self, format: FormatVersion) -> State {
+        let failure = Incompatible::with_cluster(&self.config, format);
+        tracing::error!("stopping: {failure}");
+        self.failure = Some(failure);
+        State::Stopping
     }
 
     fn start(&mut self, recovered: Option<Recovered>, now: Moment) {

@@ -1,10 +1,13 @@
 //! What a server can tell an operator about its cluster.
 
-use trellis_cluster::ClusterSettings;
+use trellis_cluster::{Build, ClusterSettings};
+use trellis_types::format::FormatVersion;
 use trellis_types::{CollectionId, PartitionId, ServerId};
 
 #[derive(Clone, Debug)]
 pub struct Status {
+    pub format: FormatVersion,
+    pub is_format_held: bool,
     pub settings: ClusterSettings,
     pub metadata_leader: Option<ServerId>,
     pub servers: Vec<ServerStatus>,
@@ -21,6 +24,8 @@ pub struct ServerStatus {
     pub endpoint: String,
     pub zone: Option<String>,
     pub threads: u32,
+    /// The one that it last ran, if it is down.
+    pub build: Build,
     pub up: bool,
     /// Whether every replica placed on it may answer searches.
     pub ready: bool,

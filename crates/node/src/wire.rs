@@ -12,7 +12,7 @@ use trellis_cluster::{ClusterId, Command, Endpoint, Metadata, Outcome, Server, T
 use trellis_consensus::Packet;
 use trellis_replica::{Figures, Progress};
 use trellis_store::BlobId;
-use trellis_types::format::{self, Format};
+use trellis_types::format::{self, Format, FormatVersion};
 use trellis_types::{CollectionId, PartitionId, ServerId, Stage};
 
 use crate::{Channel, Output, Probe};
@@ -34,6 +34,8 @@ pub enum Envelope {
     Relay(ServerId, Channel),
     /// Mail follows, which did not come straight from its sender.
     Relayed,
+    /// The answer to a knock from a build that cannot read the cluster's format, which is this.
+    Incompatible(FormatVersion),
 }
 
 impl Format for Envelope {
@@ -46,6 +48,7 @@ impl Envelope {
     }
 }
 
+/// It must never gain a field. It is how an outdated build learns that it must stop.
 #[derive(Serialize, Deserialize)]
 pub struct Header {
     pub cluster: ClusterId,
@@ -60,7 +63,9 @@ pub struct Header {
     pub sequence: u64,
     /// Whoever sees a version newer than its own asks for it. That is all the gossip there is.
     pub metadata_version: u64,
-    /// That version has the setting `require_witness`. An old disk may be from before it was set.
+    /// The cluster's format version, according to that metadata.
+    pub format: FormatVersion,
+    /// That metadata has the setting `require_witness`. An old disk may be from before it was set.
     pub requires_witness: bool,
     /// The servers from which nothing has lately come straight to the sender.
     pub unheard: Vec<ServerId>,
@@ -184,6 +189,8 @@ pub struct GrowthReport {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Pulse {
     pub load_percent: u8,
+    /// The newest format that its build reads. After a roll-back, the metadata is briefly wrong.
+    pub newest_format: FormatVersion,
     pub condition: Condition,
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use trellis_graph::{DEFAULT_MAX_DEGREE, Graph};
 use trellis_store::{BlobId, Blobs, Index, Manifest, Manner, Result};
-use trellis_types::format::{self, Format, Unreadable};
+use trellis_types::format::{self, Format, FormatVersion, Unreadable};
 use trellis_types::{Address, Moment};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -151,7 +151,12 @@ impl Saver {
         if self.is_idle() { entry_bytes + state.index.read().journal_bytes() as u64 } else { 0 }
     }
 
-    pub fn capture(&mut self, state: &State, afresh: bool) -> Option<Capture> {
+    pub fn capture(
+        &mut self,
+        state: &State,
+        afresh: bool,
+        format: FormatVersion,
+    ) -> Option<Capture> {
         if !self.is_idle() {
             return None;
         }
@@ -162,7 +167,7 @@ impl Saver {
         Some(Capture {
             incarnation: self.incarnation,
             patience,
-            index: state.index.capture(Manner { afresh, patience }),
+            index: state.index.capture(Manner { afresh, patience, format }),
             directory: state.directory.clone(),
             ledger: state.ledger.clone(),
         })

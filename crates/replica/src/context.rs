@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use trellis_search::WiringRequest;
 use trellis_store::Gate;
+use trellis_types::format::FormatVersion;
 use trellis_types::{Moment, PartitionId, ServerId};
 
 use crate::job::Work;
@@ -43,6 +44,9 @@ pub enum Output {
 pub(crate) struct Context {
     pub me: ServerId,
     pub now: Moment,
+    /// The cluster's format version. No command or message may use anything newer. Applying a
+    /// command must never depend on it, since replicas learn of a new version at different times.
+    pub format: FormatVersion,
     pub atlas: Atlas,
     pub gate: Arc<Gate>,
     /// Notes from this server to itself, which are handled within the turn.
@@ -66,6 +70,7 @@ impl Context {
         Self {
             me,
             now: Moment::ZERO,
+            format: FormatVersion::OLDEST,
             atlas: Atlas::default(),
             gate: Arc::default(),
             loopback: VecDeque::new(),

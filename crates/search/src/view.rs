@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use trellis_store::{Gate, SharedIndex};
+use trellis_types::format::FormatVersion;
 use trellis_types::{CellId, CollectionId, Moment, PartitionId, ServerId, Tuning};
 
 use crate::Layout;
@@ -14,6 +15,8 @@ use crate::Layout;
 /// own lease holds.
 #[derive(Clone, Default)]
 pub struct View {
+    /// The cluster's format version. No message may use anything newer.
+    pub format: FormatVersion,
     /// Includes collections that are still being calibrated, which clients cannot name yet.
     pub collections: BTreeMap<CollectionId, Collection>,
     /// The load of every server that is up, as the busy share of its search threads, from 0 to 1.

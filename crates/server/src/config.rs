@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use trellis_cluster::{Endpoint, Server};
+use trellis_cluster::{Build, Endpoint, Server};
 use trellis_node::Growth;
 use trellis_security::{Identity, Keys};
 use trellis_types::ServerId;
@@ -20,6 +20,8 @@ const MAX_THREADS: usize = 256;
 
 #[derive(Clone, Debug)]
 pub struct Config {
+    /// What `status` calls this build.
+    pub build_name: String,
     pub data_dir: PathBuf,
     /// The `host:port` that serves HTTP, gRPC and peers. Port 0 takes any free one.
     pub listen: String,
@@ -47,6 +49,8 @@ pub struct Config {
     pub share_files: bool,
     /// A server that is silent for this long has its replicas rebuilt elsewhere.
     pub rebuild_after: Duration,
+    /// How long every server must have been able to read a newer format before the cluster uses it.
+    pub finalize_after: Duration,
     /// A partition whose other voters have all lost their disks goes on from this server's replica.
     pub revive: bool,
     /// The ids of servers that are gone for good. This one does not wait for them to vouch for its disk.
@@ -65,6 +69,7 @@ pub struct Config {
 impl Config {
     pub fn new(data_dir: impl Into<PathBuf>, listen: impl Into<String>) -> Self {
         Self {
+            build_name: env!("CARGO_PKG_VERSION").into(),
             data_dir: data_dir.into(),
             listen: listen.into(),
             advertise: None,
@@ -79,6 +84,7 @@ impl Config {
             share_files: false,
             read_depth: None,
             rebuild_after: Duration::from_secs(300),
+            finalize_after: Duration::from_secs(600),
             revive: false,
             without_witnesses: Vec::new(),
             rebuild_bytes_per_s: 64 << 20,
@@ -131,6 +137,7 @@ impl Config {
                 zone: self.zone.clone(),
                 memory_bytes,
                 threads: threads as u32,
+                build: Build::current(&self.build_name),
             },
             join: self
                 .join
@@ -139,6 +146,7 @@ impl Config {
                 .collect::<Result<_, _>>()?,
             shared_dir: shared_dir.transpose().context("cannot resolve the data directory")?,
             rebuild_after: self.rebuild_after,
+            finalize_after: self.finalize_after,
             revive: self.revive,
             without_witnesses: self.without_witnesses.iter().copied().map(ServerId).collect(),
             rebuild_bytes_per_s: self.rebuild_bytes_per_s,

@@ -110,7 +110,7 @@ impl Control {
             let goes_on = self.finish_turn();
             spacing = turn_spacing(self.search_load, self.peers.flush());
             if !goes_on {
-                return Ok(());
+                return self.node.failure().cloned().map(io::Error::other).map_or(Ok(()), Err);
             }
         }
     }

@@ -224,6 +224,14 @@ impl Handle {
         }
     }
 
+    /// Forbids or allows finalizing. Once a hold has succeeded, the format cannot rise.
+    pub async fn hold_format(&self, is_held: bool) -> Result<(), Error> {
+        let request = Request::Change(Command::HoldFormat(is_held));
+        let version = ask!(self, request, Reply::Changed { version, .. } => version)?;
+        self.everywhere(SPREAD_TIMEOUT, |server| server.metadata_version >= version).await;
+        Ok(())
+    }
+
     /// One result for each write, in order. An error means that none was taken.
     pub async fn write(
         &self,

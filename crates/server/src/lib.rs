@@ -61,9 +61,10 @@ async fn run(config: Config) -> anyhow::Result<()> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let listener = listener::bind(&config.listen).await?;
     let max_clients = config.max_connections;
+    let build = config.build_name.clone();
     let (handle, mut stopped) = start(config, &listener)?;
     let memory_mib = handle.memory_bytes() >> 20;
-    tracing::info!(endpoint = %handle.endpoint(), memory_mib, "listening");
+    tracing::info!(endpoint = %handle.endpoint(), memory_mib, build, "listening");
 
     tokio::spawn(listener::accept_all(listener, handle.clone(), max_clients));
     let memory = handle.memory().clone();
@@ -72,7 +73,7 @@ async fn run(config: Config) -> anyhow::Result<()> {
         tokio::select! {
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
-            result = &mut stopped => return result?.context("the control thread failed"),
+            result = &mut stopped => return result?.context("the server cannot go on"),
         }
         tracing::info!("shutting down");
         handle.inbox().push(Event::Input(Input::Shutdown));

@@ -10,7 +10,7 @@ use trellis_types::CollectionId;
 use crate::checks::{self, Breach, Rule};
 use crate::history::{Call, Calm, Response, Time};
 use crate::nemesis::{GRACE, Nemesis};
-use crate::world::{LifeCycles, Reshaping, SECOND_NAME, World};
+use crate::world::{LifeCycles, Reshaping, SECOND_NAME, Upgrade, World};
 
 const TROUBLED_FOR: Duration = Duration::from_secs(15);
 /// How long a cluster with no fault left may take to become whole.
@@ -86,8 +86,12 @@ fn play(world: &mut World, nemesis: &mut Nemesis) -> Result<(), Breach> {
         world.owner.is_active = true;
         nemesis.roll_back_unwitnessed(world)?;
     }
+    world.advance_upgrade(Upgrade::Held)?;
     let end = world.now() + TROUBLED_FOR;
     while world.now() < end {
+        if world.now() + TROUBLED_FOR / 2 > end {
+            world.advance_upgrade(Upgrade::Released)?;
+        }
         world.owner.is_active = true;
         nemesis.episode(world)?;
     }
@@ -95,6 +99,8 @@ fn play(world: &mut World, nemesis: &mut Nemesis) -> Result<(), Breach> {
     world.wait_for("the owner", RECOVERY, |world| {
         world.owner.has_finished(&world.history.name_operations).then_some(())
     })?;
+    world.advance_upgrade(Upgrade::Released)?;
+    world.advance_upgrade(Upgrade::Finishing)?;
     wait_until_whole(world)?;
     let from = world.now() + GRACE;
     world.history.calm.push(Calm { from, to: Time::MAX, troubled: Vec::new(), lost: Vec::new() });

@@ -35,6 +35,8 @@ pub struct Scenario {
     pub readers: bool,
     /// The cluster's setting of that name is turned on before the faults begin.
     pub require_witness: bool,
+    /// Servers are upgraded and rolled back amid the faults, and in the end the format rises.
+    pub upgrades: bool,
     /// The first episode rolls a volume back while every witness is down.
     pub unwitnessed_rollback: bool,
     /// Walks are suspended after this many edges, so that replicas change in the middle of most.
@@ -75,6 +77,7 @@ impl Scenario {
             gentle,
             slice_edges: seed.is_multiple_of(2).then_some(8 << (seed / 2 % 4)),
             readers: seed % 3 == 2,
+            upgrades: seed % 8 == 5,
             require_witness: seed % 5 == 4,
             unwitnessed_rollback: seed % 10 == 9 && !gentle,
             life_cycle_gap: (seed % 2 == 1)

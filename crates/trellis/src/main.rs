@@ -17,12 +17,15 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Parser;
 
+/// The version and the commit, as `build.rs` finds them.
+const BUILD_NAME: &str = env!("TRELLIS_BUILD_NAME");
+
 #[global_allocator]
 static ALLOCATOR: trellis_allocator::Allocator = trellis_allocator::Allocator;
 
 /// Vector search over one graph on many servers. To see it work, run `trellis demo`.
 #[derive(Parser)]
-#[command(name = "trellis", version)]
+#[command(name = "trellis", version = BUILD_NAME)]
 enum Command {
     /// Start a local cluster, load it, search and write, kill a server, and clean up
     Demo(demo::Args),

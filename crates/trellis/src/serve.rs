@@ -77,6 +77,10 @@ struct Settings {
     /// How long a server may be silent before its replicas are rebuilt elsewhere [default: 300]
     #[arg(long, env = "TRELLIS_REBUILD_AFTER_S", value_name = "SECONDS")]
     rebuild_after_s: Option<u64>,
+    /// How long every server must be able to read a newer format before the cluster uses it, after
+    /// which no server can be rolled back [default: 600]
+    #[arg(long, env = "TRELLIS_FINALIZE_AFTER_S", value_name = "SECONDS")]
+    finalize_after_s: Option<u64>,
     /// Reads in flight for each search thread; raise it for a disk with a long latency [default: 8, and
     /// fewer with over 15 threads]
     #[arg(long, env = "TRELLIS_READ_DEPTH", value_name = "N")]
@@ -132,10 +136,13 @@ impl Settings {
             without_scheme.trim_end_matches('/').to_owned()
         };
         let rebuild_after = self.rebuild_after_s.or(file.rebuild_after_s).map(Duration::from_secs);
+        let finalize_after =
+            self.finalize_after_s.or(file.finalize_after_s).map(Duration::from_secs);
         let rebuild_rate = self.rebuild_rate.or(file.rebuild_rate).map(|size| size.as_u64());
         let max_connections = self.max_connections.or(file.max_connections);
         let defaults = Config::new(data, listen);
         Ok(Config {
+            build_name: crate::BUILD_NAME.to_owned(),
             advertise: self.advertise.or(file.advertise),
             join: join.iter().map(address).collect(),
             tls_dir: self.tls.or(file.tls),
@@ -147,6 +154,7 @@ impl Settings {
             threads: self.threads.or(file.threads).map(NonZeroUsize::get),
             share_files: self.share_files || file.share_files,
             rebuild_after: rebuild_after.unwrap_or(defaults.rebuild_after),
+            finalize_after: finalize_after.unwrap_or(defaults.finalize_after),
             rebuild_bytes_per_s: rebuild_rate.unwrap_or(defaults.rebuild_bytes_per_s),
             read_depth: self.read_depth.or(file.read_depth),
             moves_per_s: self.move_rate.or(file.move_rate).unwrap_or(defaults.moves_per_s),

@@ -12,13 +12,20 @@ pub struct Args {
     /// Whether a restarted server waits, with no time-out, until every other has confirmed that its disk is not old
     #[arg(long, value_name = "true|false", hide_possible_values = true)]
     require_witness: Option<bool>,
+    /// Whether the cluster keeps its format version after an upgrade, so that servers can be rolled back
+    #[arg(long, value_name = "true|false", hide_possible_values = true)]
+    hold_format: Option<bool>,
 }
 
 pub async fn run(args: Args) -> Result<()> {
     let client = args.remote.connect().await?;
-    let ClusterSettings { require_witness } = match args.require_witness {
-        Some(require_witness) => client.configure(ClusterSettings { require_witness }).await?,
-        None => client.cluster().await?.settings.unwrap_or_default(),
+    let change =
+        ClusterSettings { require_witness: args.require_witness, hold_format: args.hold_format };
+    let settings = if change == ClusterSettings::default() {
+        client.cluster().await?.settings.unwrap_or_default()
+    } else {
+        client.configure(change).await?
     };
-    print(&format!("require_witness = {require_witness}"))
+    let (require_witness, hold_format) = (settings.require_witness(), settings.hold_format());
+    print(&format!("require_witness = {require_witness}\nhold_format = {hold_format}"))
 }

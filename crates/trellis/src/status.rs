@@ -43,12 +43,37 @@ fn describe(status: &ClusterStatus) -> String {
         sections
             .push("A replica with a plus is a reader, added because searches are many.".to_owned());
     }
-    if status.settings.is_some_and(|settings| settings.require_witness) {
+    if status.settings.is_some_and(|settings| settings.require_witness()) {
         sections.push("require_witness is on: a restarted server waits for all others.".to_owned());
     }
+    sections.push(versions(status));
     sections.extend(recalls(status));
     sections.extend(status.warnings.iter().map(|warning| format!("warning: {warning}")));
     sections.join("\n\n")
+}
+
+/// The cluster's format, the builds that its servers run, and whether they can be rolled back.
+fn versions(status: &ClusterStatus) -> String {
+    let format = status.format;
+    let mut builds = BTreeMap::<_, Vec<String>>::new();
+    for ServerStatus { id, build, oldest_format, newest_format, .. } in &status.servers {
+        builds.entry((oldest_format, newest_format, build)).or_default().push(id.to_string());
+    }
+    let mut lines = vec![format!("The cluster is in format {format}.")];
+    for ((oldest, newest, build), ids) in &builds {
+        let servers = if builds.len() == 1 { "all".to_owned() } else { ids.join(", ") };
+        lines
+            .push(format!("Build {build} reads formats {oldest} to {newest}. Servers: {servers}."));
+    }
+    let common = status.servers.iter().map(|server| server.newest_format).min();
+    if status.settings.is_some_and(|settings| settings.hold_format()) {
+        lines.push("hold_format is on: the format will not rise.".to_owned());
+    } else if let Some(next) = common.filter(|&next| next > format) {
+        lines.push(format!(
+            "Format {next} is about to be finalized. After that there is no roll-back."
+        ));
+    }
+    lines.join("\n")
 }
 
 /// What the servers have measured of each collection's live searches.

@@ -1,6 +1,7 @@
 //! Keepers of different builds apply the same commands, so what each does is part of the format.
 
 use trellis_cluster::{Command, Generation};
+use trellis_types::format::FormatVersion;
 use trellis_types::{CollectionId, PartitionId, ServerId, Stage, Tuning, format};
 
 use crate::{Cluster, origin, server, settings};
@@ -51,6 +52,8 @@ fn golden_commands_give_the_same_metadata_as_ever() {
         Command::RetireReader(first, ServerId(3)),
         Command::Describe(ServerId(1), server(1, 'd')),
         Command::Admit(server(6, 'd')),
+        Command::HoldFormat(true),
+        Command::Finalize(FormatVersion(5)),
         Command::Drain(ServerId(6)),
         Command::Drain(ServerId(5)),
         Command::Remove(ServerId(5)),

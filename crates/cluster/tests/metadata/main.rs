@@ -10,10 +10,11 @@ use std::time::Duration;
 
 use trellis_cluster::planner::{self, Health};
 use trellis_cluster::{
-    ClusterId, Command, Generation, METADATA_GROUP, Metadata, Origin, Outcome, Registry, Rejection,
-    Server, Settings, Ticket,
+    Build, ClusterId, Command, Generation, METADATA_GROUP, Metadata, Origin, Outcome, Registry,
+    Rejection, Server, Settings, Ticket,
 };
 use trellis_store::{Blobs, MemoryDisk};
+use trellis_types::format::FormatVersion;
 use trellis_types::{CollectionId, PartitionId, Phase, Schema, ServerId, Stage};
 
 const REBUILD_AFTER: Duration = Duration::from_secs(60);
@@ -120,6 +121,7 @@ impl Cluster {
 
 fn server(number: usize, zone: char) -> Server {
     Server {
+        build: Build { name: "1.0".into(), formats: FormatVersion(3)..=FormatVersion(4) },
         endpoint: format!("host:{number}").into(),
         zone: Some(zone.into()),
         memory_bytes: 1 << 30,

@@ -5,6 +5,7 @@ mod events;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
+use trellis_types::format::FormatVersion;
 use trellis_types::{Moment, ServerId};
 
 use crate::GroupId;
@@ -296,6 +297,11 @@ impl Groups {
     /// they can, as if it were slow, and so no write has to wait for its leases to lapse.
     pub fn set_disk_full(&mut self, is_full: bool) {
         self.is_disk_full = is_full;
+    }
+
+    /// Allows packets and log records up to this format version.
+    pub fn set_format(&mut self, format: FormatVersion) {
+        self.effects.format = format;
     }
 
     /// Sets the few bytes that ride on every heartbeat.

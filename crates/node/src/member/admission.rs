@@ -16,6 +16,9 @@ impl Member {
     pub(super) fn handle_knock(&mut self, server: Server, pass: Option<u64>) {
         let right_pass = xxh3_64_with_seed(server.endpoint.as_bytes(), self.metadata.cluster.0);
         let answer = match self.metadata.server_at(&server.endpoint) {
+            _ if !server.build.reads(self.metadata.format) => {
+                Envelope::Incompatible(self.metadata.format)
+            }
             // The id's owner has moved, and the metadata is about to say so.
             Some(id)
                 if id == self.cx.me || self.cx.post.endpoint_of(id) != Some(&server.endpoint) =>

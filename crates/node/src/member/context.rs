@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use trellis_store::{Blobs, Disk};
+use trellis_types::format::FormatVersion;
 use trellis_types::{Moment, PartitionId, ServerId};
 
 use super::Member;
@@ -16,6 +17,8 @@ pub struct Context {
     pub config: Arc<Config>,
     pub disk: Arc<dyn Disk>,
     pub now: Moment,
+    /// The newest format that this server may write or send.
+    pub format: FormatVersion,
     pub post: Post,
     pub outputs: Vec<Output>,
 }

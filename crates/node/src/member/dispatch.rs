@@ -46,7 +46,7 @@ impl Member {
                 Ok(_) => {}
                 Err(error) => self.report_unreadable("a relayed message", &error),
             },
-            Ok(Envelope::Pass(_)) => {}
+            Ok(Envelope::Pass(_) | Envelope::Incompatible(_)) => {}
             Err(error) => self.report_unreadable("a message", &error),
         }
     }
@@ -55,7 +55,10 @@ impl Member {
         if header.cluster != self.metadata.cluster {
             return self.handle_stranger(header);
         }
-        if header.to == self.cx.me && header.from != self.cx.me {
+        if header.to == self.cx.me
+            && header.from != self.cx.me
+            && !self.stop_if_outdated(header.format)
+        {
             let is_new = self.cx.post.receive(header);
             self.cx.post.detours.hear(header.from, &header.unheard, is_direct, self.cx.now);
             self.hear_of_version(header.from, header.metadata_version);

@@ -66,6 +66,7 @@ impl Member {
     pub(super) fn offer_metadata(&mut self, metadata: Arc<Metadata>) {
         if metadata.version > self.gossip.newest.version
             && metadata.cluster == self.metadata.cluster
+            && !self.stop_if_outdated(metadata.format)
         {
             self.gossip.ask_at = self.cx.now + pause_after_copy(metadata.servers.len());
             self.gossip.newest = metadata;
@@ -91,6 +92,9 @@ impl Member {
             // A server with a full disk must still learn of the deletion that will make room.
             member.gossip.is_saving = false;
             member.gossip.is_unsaved = result.is_err();
+            if result.is_ok() {
+                member.use_format(metadata.format);
+            }
             if metadata.version > member.metadata.version {
                 member.adopt(metadata);
             }

@@ -7,7 +7,7 @@
 //! | For | Read |
 //! |---|---|
 //! | talking to peers | `dispatch`, `post`, `detours`, `roster` |
-//! | coming and going | `admission`, `witnesses`, `departure` |
+//! | coming and going | `admission`, `witnesses`, `departure`, `upgrade` |
 //! | the metadata | `changes`, `keeper`, `gossip`, `collections` |
 //! | what a collection's name means | `lookups`, `drops` |
 //! | a replica's life | `replicas`, `arrival`, `transfer`, `leadership` |
@@ -42,6 +42,7 @@ mod status;
 mod survey;
 mod transfer;
 mod unreadable;
+mod upgrade;
 mod upkeep;
 mod witnesses;
 
@@ -54,6 +55,7 @@ use trellis_consensus::{Groups, MAX_PROMPT_SERVERS, Output as Event};
 use trellis_replica::Partitions;
 use trellis_store::Disk;
 use trellis_types::Moment;
+use trellis_types::format::FormatVersion;
 
 use self::changes::Changes;
 use self::collections::Collections;
@@ -88,6 +90,8 @@ pub enum Ending {
     LogFailed,
     /// It founded a cluster by mistake, and its true one has turned up.
     Claimed,
+    /// Its cluster is in this format, which its build cannot read.
+    Incompatible(FormatVersion),
 }
 
 pub struct Member {
@@ -125,6 +129,8 @@ pub struct Member {
     witness_setting_version: u64,
     /// A goal for the replicas is being worked out.
     is_aiming: bool,
+    /// A newer format that every member can read, and since when that has been so.
+    upgradable: Option<(FormatVersion, Moment)>,
     rounds_at: Moment,
     complain_at: Moment,
     leaving_since: Option<Moment>,
@@ -142,8 +148,11 @@ impl Member {
             recovered;
         let post = Post::new(me, config.server.endpoint.clone(), seed, metadata.clone());
         let partitions = Partitions::new(me, seed);
+        let format = metadata.format;
+        let pulse =
+            Pulse { newest_format: config.server.build.newest_format(), ..Pulse::default() };
         let mut member = Self {
-            cx: Context { me, config, disk, now, post, outputs: Vec::new() },
+            cx: Context { me, config, disk, now, format, post, outputs: Vec::new() },
             metadata: metadata.clone(),
             partitions,
             log: LogWriter::new(log),
@@ -164,11 +173,12 @@ impl Member {
             heat: Heat::default(),
             search_load: 0.0,
             published: Published::default(),
-            pulse: Pulse::default(),
+            pulse,
             is_stale: true,
             seen_versions: (0, 0),
             witness_setting_version: 0,
             is_aiming: false,
+            upgradable: None,
             rounds_at: now,
             complain_at: now,
             leaving_since: None,
@@ -179,6 +189,7 @@ impl Member {
             member.groups.allow_revival();
         }
         member.pace_moves(0.0);
+        member.use_format(format);
         member.open_registry();
         member.adopt(metadata);
         member
@@ -385,6 +396,7 @@ impl Member {
             self.scrub();
             self.return_leads();
             self.plan();
+            self.finalize_when_due();
             self.report_usage(usage);
             // A group's voters can change with no news in the heartbeats.
             self.publish_topology();

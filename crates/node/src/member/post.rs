@@ -139,6 +139,7 @@ impl Post {
             to_run: peer.runs.front().map_or(0, |&(run, _)| run),
             sequence: peer.sent,
             metadata_version: self.metadata.version,
+            format: self.metadata.format,
             requires_witness: self.metadata.settings.require_witness,
             unheard: self.detours.unheard().to_vec(),
         };

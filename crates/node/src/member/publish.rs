@@ -38,7 +38,13 @@ impl Member {
             .collect();
         let gate = self.partitions.gate().clone();
         let indirect = self.cx.post.detours.indirect().collect();
-        self.set_view(View { collections, loads: self.loads(), indirect, gate });
+        self.set_view(View {
+            format: self.cx.format,
+            collections,
+            loads: self.loads(),
+            indirect,
+            gate,
+        });
     }
 
     pub(super) fn publish_loads(&mut self) {

@@ -35,8 +35,15 @@ impl Member {
 
         let metadata_leader = self.groups.leader(METADATA_GROUP);
         let settings = self.metadata.settings;
-        let mut status =
-            Status { settings, metadata_leader, servers, partitions, warnings: Vec::new() };
+        let mut status = Status {
+            format: self.metadata.format,
+            is_format_held: self.metadata.is_format_held,
+            settings,
+            metadata_leader,
+            servers,
+            partitions,
+            warnings: Vec::new(),
+        };
         status.warnings = warnings(&status);
         status.warnings.extend(summaries.values().flat_map(|summary| summary.unreadable.clone()));
         status.warnings.extend(self.balance_warnings());
@@ -75,6 +82,7 @@ impl Member {
             endpoint: server.endpoint.to_string(),
             zone: server.zone.clone(),
             threads: server.threads,
+            build: server.build.clone(),
             up: self.roster.is_up(id),
             ready: summary.ready,
             disk_full: self.roster.condition(id).is_some_and(|condition| condition.disk_full),

@@ -9,6 +9,7 @@ use trellis_cluster::{Metadata, Settings};
 use trellis_node::{
     Config, Input, Node, Outcome, Output, Reply, Request, RequestId, Standing, Write,
 };
+use trellis_search::View;
 use trellis_store::MemoryDisk;
 use trellis_types::{CollectionId, Moment, Schema};
 
@@ -35,6 +36,7 @@ pub struct Host {
     pub node: Node,
     pub disk: Arc<MemoryDisk>,
     pub standing: Option<Arc<Standing>>,
+    pub view: Arc<View>,
 }
 
 impl Cluster {
@@ -50,7 +52,8 @@ impl Cluster {
     pub fn start(&mut self, address: &str, config: Config, disk: Arc<MemoryDisk>) {
         self.counter += 1;
         let node = Node::open(config, disk.clone(), self.counter, self.now).unwrap();
-        self.hosts.insert(address.into(), Host { node, disk, standing: None });
+        self.hosts
+            .insert(address.into(), Host { node, disk, standing: None, view: Arc::default() });
     }
 
     pub fn kill(&mut self, address: &str) -> Arc<MemoryDisk> {
@@ -86,7 +89,8 @@ impl Cluster {
                     Output::Standing(standing) => {
                         self.hosts.get_mut(&address).unwrap().standing = standing
                     }
-                    Output::Calibrate(..) | Output::View(_) | Output::Stopped => {}
+                    Output::View(view) => self.hosts.get_mut(&address).unwrap().view = view,
+                    Output::Calibrate(..) | Output::Stopped => {}
                 }
             }
         }

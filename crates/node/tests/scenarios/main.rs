@@ -3,6 +3,7 @@
 mod cluster;
 mod golden;
 mod unreadable;
+mod upgrades;
 mod witnesses;
 
 use std::sync::Arc;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use trellis_consensus::{Groups, ReadId};
 use trellis_search::Neighbour;
 use trellis_store::{Gate, SharedIndex};
-use trellis_types::format::Unreadable;
+use trellis_types::format::{FormatVersion, Unreadable};
 use trellis_types::{CollectionId, Moment, PartitionId, ServerId};
 
 use crate::check::Check;
@@ -47,6 +47,11 @@ impl Partitions {
             gateway: Gateway::default(),
             checks: Vec::new(),
         }
+    }
+
+    /// Allows commands, messages and checkpoints up to this format version.
+    pub fn set_format(&mut self, format: FormatVersion) {
+        self.cx.format = format;
     }
 
     /// Limits how fast this server's leaders, together, move vectors to new homes.
@@ -154,7 +159,7 @@ impl Partitions {
     /// Begins a checkpoint, unless one is under way. `afresh`, it needs no earlier layer of the graph.
     pub fn capture(&mut self, partition: PartitionId, afresh: bool) -> Option<Capture> {
         let replica = self.replicas.get_mut(&partition)?;
-        replica.saver.capture(&replica.state, afresh)
+        replica.saver.capture(&replica.state, afresh, self.cx.format)
     }
 
     /// Begins to switch to the checkpoint's files, and free what it saved. `None` if it failed.

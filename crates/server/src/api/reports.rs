@@ -81,6 +81,9 @@ impl Service {
             memory_budget_bytes: server.memory_budget_bytes,
             index_bytes: server.index_bytes,
             stored_vectors: server.stored_vectors,
+            oldest_format: server.build.formats.start().0.into(),
+            newest_format: server.build.formats.end().0.into(),
+            build: server.build.name,
             ..Default::default()
         });
         let partitions = status.partitions.into_iter().map(|partition| PartitionStatus {
@@ -100,15 +103,23 @@ impl Service {
         });
         let servers = servers.collect();
         let partitions = partitions.collect();
-        let settings = Some(ClusterSettings { require_witness: status.settings.require_witness });
-        Ok(ClusterStatus { servers, partitions, settings, warnings: status.warnings })
+        let settings = Some(shown_settings(status.settings, status.is_format_held));
+        let format = status.format.0.into();
+        Ok(ClusterStatus { servers, partitions, settings, format, warnings: status.warnings })
     }
 
     pub async fn configure(&self, settings: ClusterSettings) -> Result<ClusterSettings, Error> {
-        let ClusterSettings { require_witness } = settings;
-        let change = self.handle.configure(trellis_cluster::ClusterSettings { require_witness });
-        change.await.map_err(from_node)?;
-        Ok(settings)
+        let ClusterSettings { require_witness, hold_format } = settings;
+        if let Some(is_held) = hold_format {
+            self.handle.hold_format(is_held).await.map_err(from_node)?;
+        }
+        if let Some(require_witness) = require_witness {
+            let change =
+                self.handle.configure(trellis_cluster::ClusterSettings { require_witness });
+            change.await.map_err(from_node)?;
+        }
+        let metadata = self.handle.metadata().map_err(from_node)?;
+        Ok(shown_settings(metadata.settings, metadata.is_format_held))
     }
 
     pub async fn drain(&self, server: u32) -> Result<DrainReport, Error> {
@@ -165,6 +176,16 @@ impl Service {
             routes.map = tokio::task::spawn_blocking(encode).await.ok();
         }
         Ok(routes)
+    }
+}
+
+fn shown_settings(
+    settings: trellis_cluster::ClusterSettings,
+    is_format_held: bool,
+) -> ClusterSettings {
+    ClusterSettings {
+        require_witness: Some(settings.require_witness),
+        hold_format: Some(is_format_held),
     }
 }
 

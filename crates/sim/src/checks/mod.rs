@@ -43,6 +43,9 @@ pub enum Rule {
     Recovers,
     /// No edge dangles, no vertex is unreachable, and no replica has diverged.
     GraphIsSound,
+    /// The cluster's format rises only when every member can read it, and no operator holds it.
+    /// Until then nothing is encoded in it.
+    FormatWaitsForAll,
     /// The production code neither panics nor spins.
     Runs,
 }

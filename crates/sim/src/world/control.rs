@@ -83,6 +83,7 @@ impl World {
             Output::View(view) => self.process(server).view = view,
             Output::Standing(standing) => {
                 if let Some(standing) = &standing {
+                    self.check_format(&standing.metadata);
                     self.start_searcher(server, standing.server);
                     let layouts = standing.layouts.get(&self.workload.collection).into_iter();
                     let latest =
@@ -98,6 +99,10 @@ impl World {
                 self.process(server).standing = standing;
             }
             Output::Stopped if self.process(server).is_removed => self.replace(server),
+            // It was removed while it was away, and the cluster has finalized without it.
+            Output::Stopped if self.process(server).node.failure().is_some() => {
+                self.replace(server)
+            }
             Output::Stopped => self.end_process(server),
         }
     }

@@ -16,6 +16,13 @@ use crate::history::Response;
 impl World {
     /// Starts a server that is not running, as its supervisor would.
     pub fn start(&mut self, server: usize) -> Result<(), Breach> {
+        if self.machines[server].process.is_none() {
+            self.choose_build(server);
+        }
+        self.start_same_build(server)
+    }
+
+    pub(super) fn start_same_build(&mut self, server: usize) -> Result<(), Breach> {
         let config = self.config(server);
         let seed = self.dice.seed();
         let now = self.now();
@@ -45,6 +52,7 @@ impl World {
     fn config(&self, server: usize) -> Config {
         let mut config = Config::new(server.to_string());
         config.join = (0..self.scenario.servers).map(|peer| peer.to_string().into()).collect();
+        self.set_build(server, &mut config);
         config.rebuild_after = self.scenario.rebuild_after;
         config.growth = self.scenario.growth;
         config.log_file_bytes = 16 * PAGE_BYTES;

@@ -22,12 +22,20 @@ pub struct Machine {
     pub clock: Clock,
     /// How many times its process has been started.
     pub runs: u32,
+    pub has_new_build: bool,
     pub process: Option<Process>,
 }
 
 impl Machine {
     pub fn new(disk_delay: Duration, clock: Clock) -> Self {
-        Self { disk: MemoryDisk::new(), disk_delay, clock, runs: 0, process: None }
+        Self {
+            disk: MemoryDisk::new(),
+            disk_delay,
+            clock,
+            runs: 0,
+            has_new_build: false,
+            process: None,
+        }
     }
 }
 

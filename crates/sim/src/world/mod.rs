@@ -2,6 +2,7 @@
 //! and disks; everything that decides anything is production code.
 
 mod agenda;
+mod builds;
 mod clients;
 mod control;
 mod lifecycle;
@@ -18,9 +19,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use trellis_node::{Input, Reply, Request, RequestId, Standing};
 use trellis_replica::Layout;
+use trellis_types::format::{FormatVersion, newest_encoded_by};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::agenda::{Agenda, Control, Event, Happening};
+pub use self::builds::Upgrade;
 pub use self::machine::Stall;
 use self::machine::{Clock, Machine, Process};
 use self::network::Network;
@@ -56,6 +59,9 @@ pub struct World {
     pub inspected: Result<(), Breach>,
     /// The latest layout of the clients' collection that any server has had.
     pub layout: Option<Arc<Layout>>,
+    upgrade: Upgrade,
+    /// The newest format in any server's metadata.
+    format: FormatVersion,
     agenda: Agenda,
     operator_replies: BTreeMap<RequestId, Reply>,
     next_number: u64,
@@ -78,6 +84,8 @@ impl World {
             reshaping: Reshaping::default(),
             inspected: Ok(()),
             layout: None,
+            upgrade: Upgrade::NotBegun,
+            format: FormatVersion::OLDEST,
             agenda: Agenda::default(),
             operator_replies: BTreeMap::new(),
             next_number: 0,
@@ -156,7 +164,7 @@ impl World {
                 }
             }
         }
-        self.inspected = no_dangling_edge(&replicas);
+        self.inspected = self.inspected.clone().and_then(|()| no_dangling_edge(&replicas));
         if self.inspected.is_ok() {
             self.agenda.add(INSPECT_EVERY, Event::Inspection);
         }
@@ -174,11 +182,12 @@ impl World {
         }
         let id = process.searcher.as_ref().map(|searcher| searcher.server.0);
         let _span = tracing::info_span!("at", time = ?now, machine = server, id).entered();
-        match happening {
+        let ((), used) = newest_encoded_by(|| match happening {
             Happening::Control(control) => self.control_turn(server, control),
             Happening::Search(search) => self.search_turn(server, search),
             Happening::Job(number) => self.run_job(server, number),
-        }
+        });
+        self.check_encoded(server, used);
     }
 
     fn process(&mut self, server: usize) -> &mut Process {

@@ -13,6 +13,7 @@ mod manifest;
 use std::sync::Arc;
 
 use trellis_graph::{Changes, Graph, Journal, ShelfId};
+use trellis_types::format::FormatVersion;
 use trellis_types::{Address, Schema};
 
 use self::layer::{Outline, Stack};
@@ -48,11 +49,13 @@ pub struct Manner {
     /// From 0 to 1: how near to their limits layers and garbage may come before they are compacted.
     /// Replicas that change alike should differ in this, or all would compact at once.
     pub patience: f64,
+    /// The cluster's format version. Peers copy the files, so none may use anything newer.
+    pub format: FormatVersion,
 }
 
 impl Default for Manner {
     fn default() -> Self {
-        Self { afresh: false, patience: 1.0 }
+        Self { afresh: false, patience: 1.0, format: FormatVersion::OLDEST }
     }
 }
 

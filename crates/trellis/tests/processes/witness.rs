@@ -37,9 +37,9 @@ fn with_a_witness_required_a_rolled_back_volume_loses_nothing() {
     let settings = |cluster: &Cluster, via, flags: &[&str]| {
         succeed(trellis(["settings", "--url", cluster.url(via)]).args(flags))
     };
-    assert_eq!(settings(&cluster, 0, &[]), "require_witness = false\n");
+    assert_eq!(settings(&cluster, 0, &[]), "require_witness = false\nhold_format = false\n");
     settings(&cluster, 0, &["--require-witness", "true"]);
-    assert_eq!(settings(&cluster, 2, &[]), "require_witness = true\n");
+    assert_eq!(settings(&cluster, 2, &[]), "require_witness = true\nhold_format = false\n");
 
     let (dir, snapshot) = (cluster.servers()[1].data_dir.clone(), cluster.path("snapshot"));
     // Server 2 goes before the snapshot is taken, so it will be no witness.
@@ -68,7 +68,7 @@ fn with_a_witness_required_an_operator_can_do_without_one_that_is_gone_for_good(
     cluster.kill(2).unwrap();
     let turn_on = || http.send("PUT", "/v1/cluster/settings", r#"{"require_witness": true}"#);
     turn_on().fails(504, "until server 2 has saved it");
-    assert_eq!(http.get("/v1/cluster").ok()["settings"], json!({"require_witness": true}));
+    assert_eq!(http.get("/v1/cluster").ok()["settings"]["require_witness"], json!(true));
 
     cluster.kill(1).unwrap();
     cluster.launch(1).unwrap();

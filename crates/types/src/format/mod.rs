@@ -7,6 +7,7 @@
 
 mod since;
 
+use std::cell::Cell;
 use std::fmt;
 use std::ops::RangeInclusive;
 
@@ -79,7 +80,20 @@ pub fn append(value: &impl Format, bytes: &mut Vec<u8>) {
     if needed > FormatVersion::OLDEST {
         bytes.truncate(start);
         append_in(needed, value, bytes);
+        NEWEST_ENCODED.set(NEWEST_ENCODED.get().max(needed));
     }
+}
+
+thread_local! {
+    static NEWEST_ENCODED: Cell<FormatVersion> = const { Cell::new(FormatVersion::OLDEST) };
+}
+
+/// Runs some code, and also returns the newest version of any value that it encoded on this thread.
+/// The simulator uses it to find a new field that is set before the cluster allows it.
+pub fn newest_encoded_by<T>(run: impl FnOnce() -> T) -> (T, FormatVersion) {
+    let outer = NEWEST_ENCODED.replace(FormatVersion::OLDEST);
+    let result = run();
+    (result, NEWEST_ENCODED.replace(outer))
 }
 
 /// Returns the version that the value needs. If that is above `version`, fields were left out.
@@ -186,7 +200,7 @@ mod tests {
     fn a_value_that_uses_a_new_field_keeps_it_and_is_refused_by_an_older_build() {
         let value = After(vec![Item(1, None), Item(2, Some(7))], 9);
         let mut bytes = vec![0xff];
-        append(&value, &mut bytes);
+        assert_eq!(newest_encoded_by(|| append(&value, &mut bytes)).1, FormatVersion(NEXT));
         assert_eq!(bytes, [0xff, NEXT as u8, 2, 1, 0, 2, 1, 7, 9]);
         assert_eq!(decode_in_later_build(&bytes[1..]), value);
         let error = decode::<Before>(&bytes[1..]).unwrap_err().to_string();

@@ -203,7 +203,8 @@ async fn cluster(State(service): Shared) -> Reply<ClusterStatus> {
 
 /// Change the cluster's settings
 ///
-/// `GET /v1/cluster` shows them. Turning `require_witness` on succeeds only once every server has
+/// A setting that is left out stays as it is. `GET /v1/cluster` shows them.
+/// Turning `require_witness` on succeeds only once every server has
 /// saved it; if one is down, repeat the call when it is back.
 #[utoipa::path(put, path = "/v1/cluster/settings", tag = "cluster", request_body = ClusterSettings,
     responses((status = OK, description = "They are in force", body = ClusterSettings), Failures))]

@@ -1,0 +1,67 @@
+//! The cluster's format version, and when it may rise.
+//!
+//! Each server's entry in the metadata names the formats that its build can read. Servers use
+//! nothing newer than the cluster's version, so until that rises any of them can go back to its
+//! previous build. Raising it is called **finalizing**, and cannot be undone.
+
+use std::fmt;
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+use trellis_types::format::FormatVersion;
+
+use crate::{Metadata, Rejection};
+
+/// The program that a server runs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Build {
+    /// For operators. No decision depends on it.
+    pub name: String,
+    /// The versions that it can read and write.
+    pub formats: RangeInclusive<FormatVersion>,
+}
+
+impl Build {
+    /// This very program.
+    pub fn current(name: impl Into<String>) -> Self {
+        Self { name: name.into(), formats: FormatVersion::SUPPORTED }
+    }
+
+    pub fn reads(&self, format: FormatVersion) -> bool {
+        self.formats.contains(&format)
+    }
+
+    pub fn newest_format(&self) -> FormatVersion {
+        *self.formats.end()
+    }
+}
+
+impl fmt::Display for Build {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            f,
+            "{}, which reads formats {} to {}",
+            self.name,
+            self.formats.start(),
+            self.formats.end()
+        )
+    }
+}
+
+impl Metadata {
+    /// The newest format that every member can read, if that is newer than the cluster's. A member
+    /// that is down counts with the build that it last ran.
+    pub fn next_format(&self) -> Option<FormatVersion> {
+        let common = self.servers.values().map(|server| server.build.newest_format()).min()?;
+        (common > self.format).then_some(common)
+    }
+
+    /// The leader has checked this too, but a hold or an older server may have been committed since.
+    pub(crate) fn finalize(&mut self, format: FormatVersion) -> Result<(), Rejection> {
+        if self.is_format_held || self.next_format() != Some(format) {
+            return Err(Rejection::OutOfOrder);
+        }
+        self.format = format;
+        Ok(())
+    }
+}

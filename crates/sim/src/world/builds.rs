@@ -1,0 +1,127 @@
+//! Which build each machine runs, in a run that upgrades its cluster amid the faults.
+//!
+//! Both builds are this program, but the old one claims to read one format fewer. The checks are
+//! that the format waits for every member, and that nothing is encoded in it before it has risen.
+
+use std::time::Duration;
+
+use trellis_cluster::{Command, Metadata};
+use trellis_node::{Config, Reply, Request};
+use trellis_types::format::FormatVersion;
+
+use super::{World, machine_at};
+use crate::checks::{Breach, Rule};
+use crate::run::wait_until_whole;
+
+/// While there is only one real version, the upgrade is to an imaginary one that changes nothing.
+const NEW_FORMAT: FormatVersion = match FormatVersion::NEWEST {
+    FormatVersion::OLDEST => FormatVersion(FormatVersion::OLDEST.0 + 1),
+    newest => newest,
+};
+const OLD_FORMAT: FormatVersion = FormatVersion(NEW_FORMAT.0 - 1);
+
+/// How far the operator has got with the upgrade.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Upgrade {
+    #[default]
+    NotBegun,
+    /// The format is held, and a server that restarts gets either build.
+    Held,
+    /// The hold is released. A server that restarts may be upgraded, but is not rolled back.
+    Released,
+    /// Every server that restarts gets the new build.
+    Finishing,
+}
+
+impl World {
+    /// Takes the operator's next step, if this run has an upgrade and it is time for one.
+    pub fn advance_upgrade(&mut self, to: Upgrade) -> Result<(), Breach> {
+        if !self.scenario.upgrades || self.upgrade == to {
+            return Ok(());
+        }
+        wait_until_whole(self)?;
+        if to == Upgrade::Released {
+            self.upgrade = to;
+        }
+        let hold = Command::HoldFormat(to == Upgrade::Held);
+        self.wait_for("the hold to change", Duration::from_secs(30), |world| {
+            let server = world.dice.below(world.scenario.servers);
+            let reply = world.ask(server, Request::Change(hold.clone()));
+            matches!(reply, Ok(Reply::Changed { .. })).then_some(())
+        })?;
+        self.upgrade = to;
+        match to {
+            // One time in two, nothing but the hold then keeps the format from rising.
+            Upgrade::Held if self.dice.chance(0.5) => self.roll_forward(),
+            Upgrade::Finishing => self.finish_upgrade(),
+            _ => Ok(()),
+        }
+    }
+
+    /// Restarts the servers that run the old build, one at a time, with the new.
+    fn roll_forward(&mut self) -> Result<(), Breach> {
+        for server in 0..self.scenario.servers {
+            if !self.machines[server].has_new_build {
+                self.crash(server);
+                self.machines[server].has_new_build = true;
+                self.start_same_build(server)?;
+                wait_until_whole(self)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn finish_upgrade(&mut self) -> Result<(), Breach> {
+        self.roll_forward()?;
+        self.wait_for("the new format", Duration::from_secs(30), |world| {
+            let mut processes = world.machines.iter().map(|machine| machine.process.as_ref());
+            processes.all(|p| p.is_some_and(|p| p.view.format == NEW_FORMAT)).then_some(())
+        })
+    }
+
+    /// Chooses the build for a server that is about to start.
+    pub(super) fn choose_build(&mut self, server: usize) {
+        let machine = &mut self.machines[server];
+        // One with an empty disk may be joining, and the cluster does not wait for those.
+        let is_empty = machine.disk.used_bytes() == 0;
+        machine.has_new_build = match self.upgrade {
+            Upgrade::NotBegun => false,
+            Upgrade::Held => self.dice.chance(0.6),
+            Upgrade::Released => machine.has_new_build || is_empty || self.dice.chance(0.6),
+            Upgrade::Finishing => true,
+        };
+    }
+
+    pub(super) fn set_build(&self, server: usize, config: &mut Config) {
+        if self.scenario.upgrades {
+            let newest = if self.machines[server].has_new_build { NEW_FORMAT } else { OLD_FORMAT };
+            config.server.build.formats = FormatVersion::OLDEST..=newest;
+            config.finalize_after = Duration::ZERO;
+        }
+    }
+
+    /// Checks the newest version in which a server has just encoded anything.
+    pub(super) fn check_encoded(&mut self, server: usize, used: FormatVersion) {
+        if self.scenario.upgrades && used > self.format.max(OLD_FORMAT) && self.inspected.is_ok() {
+            let now = self.now();
+            self.inspected = Rule::FormatWaitsForAll
+                .broken(format!("at {now:?}, {server} used format {used} too early"));
+        }
+    }
+
+    /// Checks metadata that some server has begun to use.
+    pub(super) fn check_format(&mut self, metadata: &Metadata) {
+        self.format = self.format.max(metadata.format);
+        if !self.scenario.upgrades || metadata.format == OLD_FORMAT || self.inspected.is_err() {
+            return;
+        }
+        let mut members = metadata.servers.values().map(|server| machine_at(&server.endpoint));
+        let outdated = members.find(|&member| !self.machines[member].has_new_build);
+        if outdated.is_some() || self.upgrade == Upgrade::Held {
+            let (now, upgrade) = (self.now(), self.upgrade);
+            self.inspected = Rule::FormatWaitsForAll.broken(format!(
+                "at {now:?} it rose while {upgrade:?}, with {outdated:?} outdated"
+            ));
+        }
+    }
+}

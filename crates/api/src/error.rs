@@ -21,7 +21,7 @@ pub enum ErrorCode {
     InvalidArgument,
     /// The call needs TLS and an API key.
     Unauthenticated,
-    /// The API key does not allow this call.
+    /// The API key does not allow this call, or a foreign web page made it.
     PermissionDenied,
     /// There is no such collection or route.
     NotFound,

@@ -1,14 +1,20 @@
 //! The bounds on what a request may ask for, and the defaults for what it leaves out.
 
-use std::fmt::Display;
+use std::fmt::{self, Display, Formatter};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use serde::de::{self, Deserialize, Deserializer, SeqAccess, Visitor};
 pub use trellis_types::{MAX_DIM, MAX_K};
 
 use crate::{Error, ErrorCode};
 
+/// The largest request that carries points, and the largest reply to a get.
 pub const MAX_BODY_BYTES: usize = 32 << 20;
+/// The largest request of any other kind. A search of 4,096 floats takes a tenth of this in JSON.
+pub const MAX_QUERY_BYTES: usize = 1 << 20;
+/// The largest batch in a stream of searches. It is gRPC's usual limit.
+pub const MAX_STREAM_MESSAGE_BYTES: usize = 4 << 20;
 /// The most points or ids in one call.
 pub const MAX_BATCH: usize = 10_000;
 pub const MAX_NAME_BYTES: usize = 128;
@@ -55,13 +61,57 @@ pub fn batch(name: &str, items: usize) -> Result<(), Error> {
     Err(Error::invalid(format!("`{name}` has {items} items; send at most {MAX_BATCH} in one call")))
 }
 
-/// Checks the size of a request.
-pub fn body(bytes: usize) -> Result<(), Error> {
-    if bytes <= MAX_BODY_BYTES { Ok(()) } else { Err(body_too_large()) }
+/// Checks the size of a request against its limit, which is a whole number of MiB.
+pub fn size(bytes: usize, most: usize) -> Result<(), Error> {
+    if bytes <= most {
+        return Ok(());
+    }
+    let message = format!("the request is larger than {} MiB; send smaller batches", most >> 20);
+    Err(Error::new(ErrorCode::TooLarge, message))
 }
 
-pub fn body_too_large() -> Error {
-    let most_mib = MAX_BODY_BYTES >> 20;
-    let message = format!("the request is larger than {most_mib} MiB; send smaller batches");
-    Error::new(ErrorCode::TooLarge, message)
+/// Counts the fields of a protobuf message before it is decoded. An empty item of a list takes two
+/// bytes to send and up to 64 to hold, so the size of a message does not bound its memory. Lists
+/// that are only a little too long are left to [`batch`], which can name them.
+pub fn fields(mut message: &[u8]) -> Result<(), Error> {
+    use prost::encoding::{DecodeContext, decode_key, skip_field};
+    for _ in 0..2 * MAX_BATCH {
+        let skipped = decode_key(&mut message)
+            .and_then(|(tag, kind)| skip_field(kind, tag, &mut message, DecodeContext::default()));
+        // This is the end, or damage that the decoder will report.
+        if message.is_empty() || skipped.is_err() {
+            return Ok(());
+        }
+    }
+    Err(Error::invalid(format!("a list has too many items; send at most {MAX_BATCH} in one call")))
+}
+
+/// Deserializes a list, and gives up as soon as it is longer than a batch may be.
+pub(crate) fn batch_of<'de, D, T>(deserializer: D) -> Result<Vec<T>, D::Error>
+where
+    D: Deserializer<'de>,
+    T: Deserialize<'de>,
+{
+    struct Batch<T>(Vec<T>);
+
+    impl<'de, T: Deserialize<'de>> Visitor<'de> for Batch<T> {
+        type Value = Vec<T>;
+
+        fn expecting(&self, formatter: &mut Formatter) -> fmt::Result {
+            formatter.write_str("a sequence")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(mut self, mut items: A) -> Result<Vec<T>, A::Error> {
+            while let Some(item) = items.next_element()? {
+                if self.0.len() == MAX_BATCH {
+                    let message = format!("too many items; send at most {MAX_BATCH} in one call");
+                    return Err(de::Error::custom(message));
+                }
+                self.0.push(item);
+            }
+            Ok(self.0)
+        }
+    }
+
+    deserializer.deserialize_seq(Batch(Vec::new()))
 }

@@ -22,6 +22,7 @@ pub struct Point {
 #[serde(deny_unknown_fields)]
 pub struct UpsertRequest {
     #[schema(max_items = 10_000)]
+    #[serde(deserialize_with = "crate::limits::batch_of")]
     pub points: Vec<Point>,
 }
 

@@ -21,7 +21,7 @@ impl Client {
             collection: collection.to_owned(),
             points: points.into_iter().map(Into::into).collect(),
         };
-        limits::body(prost::Message::encoded_len(&request))?;
+        limits::size(prost::Message::encoded_len(&request), limits::MAX_BODY_BYTES)?;
         let call = self.routes.call(
             Retry::IfNotTaken,
             timeout(&ids),

@@ -36,7 +36,9 @@ pub struct Config {
     pub keys_file: Option<PathBuf>,
     /// Listen beyond loopback even without both.
     pub insecure: bool,
-    /// The most connections that the API keeps open.
+    /// Further domain names by which browsers may reach a server that has no keys.
+    pub allow_hosts: Vec<String>,
+    /// The most connections that the API keeps open, if there are descriptors and memory for them.
     pub max_connections: u32,
     /// Replicas of a partition go to different zones where they can.
     pub zone: Option<String>,
@@ -77,6 +79,7 @@ impl Config {
             tls_dir: None,
             keys_file: None,
             insecure: false,
+            allow_hosts: Vec::new(),
             max_connections: 10_000,
             zone: None,
             memory_bytes: None,

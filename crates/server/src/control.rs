@@ -7,7 +7,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use mio::{Events, Poll};
 use trellis_node::{Input, Node, Output, RequestId};
@@ -102,6 +102,7 @@ impl Control {
             events.into_iter().for_each(|event| self.handle_event(event, turn));
             if turn >= self.measure_load_at {
                 self.measure_load_at = turn + MEASURE_LOAD_EVERY;
+                self.peers.close_silent_strangers(Instant::now());
                 let load = self.searchers.load();
                 self.node.handle(Input::Load(load), turn);
                 self.search_load = load * self.clients_share();
@@ -147,7 +148,7 @@ impl Control {
                 self.callers.insert(RequestId(self.last_request), caller);
                 self.node.handle(Input::Request(RequestId(self.last_request), request), turn);
             }
-            Event::Accepted(stream) => self.peers.accept(stream),
+            Event::Accepted(stream, _seat) => self.peers.accept(stream),
             Event::Dialed(token, stream) => self.peers.handle_dialed(token, stream),
         }
     }

@@ -41,6 +41,8 @@ struct Shared {
     inbox: Inbox,
     /// Set before any connection is accepted. The search threads need a handle to start.
     searchers: OnceLock<Searchers>,
+    /// Reads have their own, so that no flood of them can have a write turned away.
+    read_permits: Arc<Semaphore>,
     permits: Arc<Semaphore>,
     view: Arc<ArcSwap<View>>,
     standing: watch::Sender<Option<Arc<Standing>>>,
@@ -66,6 +68,7 @@ impl Handle {
     ) -> Self {
         Self(Arc::new(Shared {
             memory: Arc::new(Memory::new(server.memory_bytes)),
+            read_permits: Arc::new(Semaphore::new(MAX_REQUESTS)),
             permits: Arc::new(Semaphore::new(MAX_REQUESTS)),
             view: Arc::default(),
             searchers: OnceLock::new(),
@@ -300,7 +303,14 @@ impl Handle {
     }
 
     async fn request(&self, request: Request) -> Result<Reply, Error> {
-        let permit = self.0.permits.clone().try_acquire_owned().map_err(|_| Error::Overloaded)?;
+        let permits = match request {
+            Request::Get { .. }
+            | Request::List { .. }
+            | Request::Lookup { .. }
+            | Request::Status => &self.0.read_permits,
+            _ => &self.0.permits,
+        };
+        let permit = permits.clone().try_acquire_owned().map_err(|_| Error::Overloaded)?;
         let (reply, answer) = oneshot::channel();
         self.0.inbox.push(Event::Request(request, Caller { reply, _permit: permit }));
         match answer.await {

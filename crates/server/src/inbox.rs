@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use trellis_node::{Input, Reply, Request};
 
+use crate::connections::Seat;
 use crate::peers::Socket;
 
 pub const WAKE_TOKEN: Token = Token(0);
@@ -18,7 +19,8 @@ pub const WAKE_TOKEN: Token = Token(0);
 pub enum Event {
     Input(Input),
     Request(Request, Caller),
-    Accepted(Socket),
+    /// The seat is given up once the socket counts among the peers' connections.
+    Accepted(Socket, Seat),
     Dialed(Token, io::Result<Socket>),
 }
 

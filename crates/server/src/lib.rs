@@ -2,7 +2,7 @@
 //!
 //! | Threads | File | Work |
 //! |---|---|---|
-//! | the caller's | `listener`, `transport` | accepts connections and shakes hands |
+//! | the caller's | `listener`, `transport`, `connections` | accepts connections, shakes hands, and closes slow ones |
 //! | `memory` | `memory` | keeps the memory budget, and tends the block cache |
 //! | `control` | `control`, `peers` | drives the [`Node`]: Raft, writes, metadata, recovery |
 //! | `log`, `lookup`, `transfer`, `background` | `jobs` | the node's blocking jobs |
@@ -12,6 +12,7 @@
 mod api;
 mod calibrate;
 mod config;
+mod connections;
 mod control;
 mod handle;
 mod import;
@@ -25,26 +26,31 @@ mod priority;
 mod refusals;
 mod reservation;
 mod searcher;
+#[allow(unsafe_code)]
+mod signals;
 mod transport;
 
 use std::sync::Arc;
 
 use anyhow::Context;
+use futures::StreamExt;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 use trellis_node::{Input, Node};
 use trellis_security::Keys;
 use trellis_store::{Disk, RealDisk, read_depth};
 
-use crate::api::Api;
+use crate::api::{AllowedHosts, Api};
 pub use crate::config::Config;
+use crate::connections::{Budget, Connections};
 use crate::control::Control;
 use crate::handle::Handle;
 use crate::inbox::{Event, Inbox};
 use crate::memory::MemoryLoan;
 use crate::reservation::Reservation;
 use crate::searcher::Searchers;
+pub use crate::signals::log_fatal_signals;
 
 /// Runs a server until SIGTERM or SIGINT, and returns once it has handed over its leads. It takes
 /// charge of the process, which should exit afterwards.
@@ -57,25 +63,26 @@ pub fn serve(config: Config) -> anyhow::Result<()> {
 }
 
 async fn run(config: Config) -> anyhow::Result<()> {
-    let mut terminate = signal(SignalKind::terminate())?;
-    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut stop_signals = signals::listen()?;
     let listener = listener::bind(&config.listen).await?;
-    let max_clients = config.max_connections;
+    let max_connections = config.max_connections;
     let build = config.build_name.clone();
     let (handle, mut stopped) = start(config, &listener)?;
     let memory_mib = handle.memory_bytes() >> 20;
-    tracing::info!(endpoint = %handle.endpoint(), memory_mib, build, "listening");
+    let seats = connections::seats(max_connections, descriptors(), handle.memory_bytes());
+    let endpoint = handle.endpoint();
+    tracing::info!(%endpoint, memory_mib, max_connections = seats, build, "listening");
 
-    tokio::spawn(listener::accept_all(listener, handle.clone(), max_clients));
+    let connections = Connections::new(seats, Budget::new(handle.memory().clone()));
+    tokio::spawn(connections.clone().keep_time());
+    tokio::spawn(listener::accept_all(listener, handle.clone(), connections));
     let memory = handle.memory().clone();
     std::thread::Builder::new().name("memory".into()).spawn(move || memory.keep_budget())?;
     loop {
         tokio::select! {
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
+            signal = stop_signals.next() => tracing::info!(signal, "shutting down"),
             result = &mut stopped => return result?.context("the server cannot go on"),
         }
-        tracing::info!("shutting down");
         handle.inbox().push(Event::Input(Input::Shutdown));
     }
 }
@@ -113,7 +120,9 @@ fn spawn_searchers(
     let for_identity = handle.clone();
     let for_addresses = handle.clone();
     let inbox = handle.inbox().clone();
-    let api = Api::new(handle.clone(), keys);
+    let machine = rustix::system::uname();
+    let own_names = [&**handle.endpoint(), &config.listen, &machine.nodename().to_string_lossy()];
+    let api = Api::new(handle.clone(), keys, AllowedHosts::new(&own_names, &config.allow_hosts));
     let chosen_depth = config.read_depth.map(|depth| depth.get().into());
     Searchers::spawn(searcher::Setup {
         threads: handle.threads() as u16,
@@ -140,6 +149,11 @@ fn spawn_searchers(
     })
 }
 
+/// How many files and sockets the process may have open.
+fn descriptors() -> u64 {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
 fn prepare_process() {
     // A server that has lost a thread would look alive to its peers, which is worse than dying.
     let report = std::panic::take_hook();
@@ -148,7 +162,6 @@ fn prepare_process() {
         std::process::abort();
     }));
     // The usual soft limit of 1,024 is less than a large cluster's connections alone.
-    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
     let maximum = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     trellis_allocator::tune();

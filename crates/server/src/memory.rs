@@ -31,6 +31,7 @@ pub struct Memory {
     /// The cache grows until the process is this large.
     target_bytes: u64,
     cache: Arc<BlockCache>,
+    /// What imports have borrowed, and what requests in flight have been charged.
     lent_bytes: AtomicU64,
 }
 
@@ -52,17 +53,41 @@ impl Memory {
         &self.cache
     }
 
+    pub fn target_bytes(&self) -> u64 {
+        self.target_bytes
+    }
+
+    /// What the process would have left if the cache were emptied.
+    pub fn unused_bytes(&self) -> u64 {
+        let others = resident_bytes().saturating_sub(self.cache.used_bytes() as u64);
+        self.target_bytes.saturating_sub(others)
+    }
+
     /// What the cache holds or could grow to.
     pub fn spare_bytes(&self) -> u64 {
-        let others = resident_bytes().saturating_sub(self.cache.used_bytes() as u64);
-        self.target_bytes.saturating_sub(others + self.lent_bytes.load(Ordering::Relaxed))
+        self.unused_bytes().saturating_sub(self.lent_bytes.load(Ordering::Relaxed))
+    }
+
+    /// Keeps memory from the cache for requests in flight, which can allocate it faster than it is
+    /// measured. What they have already allocated is then counted twice, which errs on the safe side.
+    pub fn add_requests(&self, bytes: u64) {
+        self.lent_bytes.fetch_add(bytes, Ordering::Relaxed);
+    }
+
+    pub fn remove_requests(&self, bytes: u64) {
+        self.lent_bytes.fetch_sub(bytes, Ordering::Relaxed);
+    }
+
+    /// Shrinks the cache now, if it holds more than is spare.
+    pub fn fit_cache(&self) {
+        self.cache.set_budget(self.spare_bytes() as usize);
     }
 
     pub fn lend(self: &Arc<Self>, bytes: u64) -> MemoryLoan {
         self.lent_bytes.fetch_add(bytes, Ordering::Relaxed);
         release_holes(0);
         release_free_pages();
-        self.cache.set_budget(self.spare_bytes() as usize);
+        self.fit_cache();
         MemoryLoan { memory: self.clone(), bytes }
     }
 

@@ -89,6 +89,12 @@ impl Handle {
         }
     }
 
+    /// Whether any import is under way in the cluster.
+    pub fn is_importing(&self) -> bool {
+        let metadata = self.metadata();
+        metadata.is_ok_and(|metadata| metadata.collections.values().any(|c| c.importer.is_some()))
+    }
+
     /// Resolves when the collection has been published or aborted.
     pub async fn import_ended(&self, collection: CollectionId) {
         self.standing_with(|standing| has_ended(standing, collection).then_some(())).await;

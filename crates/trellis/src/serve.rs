@@ -56,7 +56,10 @@ struct Settings {
     /// Listen beyond loopback even without --tls and --keys
     #[arg(long, env = "TRELLIS_INSECURE")]
     insecure: bool,
-    /// The most connections that the API keeps open [default: 10000]
+    /// Domain names, such as a proxy's, by which browsers may reach a server that has no --keys
+    #[arg(long, env = "TRELLIS_ALLOW_HOST", value_name = "NAME", value_delimiter = ',')]
+    allow_host: Vec<String>,
+    /// The most connections that the API keeps open; a new one then displaces the slowest [default: 10000]
     #[arg(long, env = "TRELLIS_MAX_CONNECTIONS", value_name = "N")]
     max_connections: Option<u32>,
     /// Write each line of the log as a JSON object
@@ -105,6 +108,8 @@ pub fn run(args: Args) -> Result<()> {
     let config = Config { revive, without_witnesses, ..args.settings.over(file)? };
     let filter = EnvFilter::try_from_env("TRELLIS_LOG").unwrap_or_else(|_| "info".into());
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+    // A failed write would otherwise panic, and so a closed terminal would end the server.
+    let log = log.log_internal_errors(false);
     if log_json {
         log.json().flatten_event(true).init();
     } else {
@@ -116,6 +121,7 @@ pub fn run(args: Args) -> Result<()> {
             process::exit(0);
         });
     }
+    trellis_server::log_fatal_signals()?;
     trellis_server::serve(config)
 }
 
@@ -148,6 +154,7 @@ impl Settings {
             tls_dir: self.tls.or(file.tls),
             keys_file: self.keys.or(file.keys),
             insecure: self.insecure || file.insecure,
+            allow_hosts: if self.allow_host.is_empty() { file.allow_host } else { self.allow_host },
             max_connections: max_connections.unwrap_or(defaults.max_connections),
             zone: self.zone.or(file.zone),
             memory_bytes: self.memory.or(file.memory).map(|size| size.as_u64()),

@@ -6,7 +6,7 @@ mod source;
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::{StreamExt, future, stream};
 pub use trellis_api::proto::Imported as ImportSummary;
@@ -24,6 +24,8 @@ use crate::Client;
 use crate::access::Channel;
 
 const BATCH_BYTES: usize = 4 << 20;
+const OVERLOAD_PAUSE: Duration = Duration::from_millis(50);
+const OVERLOAD_PATIENCE: Duration = Duration::from_secs(300);
 const REACH_TIMEOUT: Duration = Duration::from_secs(5);
 
 type Stub = ImportClient<Channel>;
@@ -126,7 +128,7 @@ async fn send_rows(
         async move {
             let count = range.end - range.start;
             for rows in read(source, move |source| source.read(range)).await? {
-                server.send_rows(SendRowsRequest { import, rows: Some(rows) }).await?;
+                send_batch(&mut server, SendRowsRequest { import, rows: Some(rows) }).await?;
             }
             Ok::<_, Error>(count)
         }
@@ -140,6 +142,19 @@ async fn send_rows(
         progress(Progress { stage: "sending rows", done, total });
     }
     Ok(())
+}
+
+/// A server that has no memory for a batch refuses it unread, so it is safe to send it again.
+async fn send_batch(server: &mut Stub, batch: SendRowsRequest) -> Result<(), Error> {
+    let give_up_at = Instant::now() + OVERLOAD_PATIENCE;
+    loop {
+        match server.send_rows(batch.clone()).await.map_err(Error::from) {
+            Err(error) if error.code == ErrorCode::Overloaded && Instant::now() < give_up_at => {
+                tokio::time::sleep(OVERLOAD_PAUSE).await;
+            }
+            sent => return sent.map(drop),
+        }
+    }
 }
 
 /// Reads rows off the runtime's threads, and cuts them into messages.

@@ -39,6 +39,11 @@ fn bearer(headers: &HeaderMap) -> Option<&[u8]> {
     scheme.eq_ignore_ascii_case("bearer").then_some(key.trim().as_bytes())
 }
 
+/// Whether a read-only key is enough for a call.
+pub fn is_read(method: &Method, path: &str) -> bool {
+    needed(method, path) <= Trust::Reader
+}
+
 /// Whatever is not named here needs a read-write key, so a new call cannot be left open by mistake.
 fn needed(method: &Method, path: &str) -> Trust {
     let is_get = matches!(*method, Method::GET | Method::HEAD);

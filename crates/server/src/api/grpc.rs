@@ -7,6 +7,7 @@ use tonic::{Request, Response, Status, Streaming};
 use trellis_api::proto::trellis_server::{Trellis, TrellisServer};
 use trellis_api::{Error, limits, proto};
 
+use super::call::Call;
 use super::service::Service;
 use super::stream::Answers;
 use crate::searcher::Searcher;
@@ -23,9 +24,8 @@ fn reply<T>(result: Result<impl Into<T>, Error>) -> Reply<T> {
     Ok(Response::new(result?.into()))
 }
 
-fn with_searcher<T>(mut request: Request<T>) -> (Searcher, T) {
-    let searcher = request.extensions_mut().remove().expect("its connection adds one");
-    (searcher, request.into_inner())
+fn extension<E: Clone + Send + Sync + 'static, T>(request: &mut Request<T>) -> E {
+    request.extensions_mut().remove().expect("its connection adds one")
 }
 
 #[tonic::async_trait]
@@ -58,19 +58,22 @@ impl Trellis for Grpc {
         Ok(Response::new(proto::CollectionList { collections: collections.collect() }))
     }
 
-    async fn upsert(&self, request: Request<proto::UpsertRequest>) -> Reply<proto::WriteReply> {
+    async fn upsert(&self, mut request: Request<proto::UpsertRequest>) -> Reply<proto::WriteReply> {
+        let call: Call = extension(&mut request);
         let proto::UpsertRequest { collection, points } = request.into_inner();
-        reply(self.0.upsert(&collection, points.into_iter().map(Into::into).collect()).await)
+        reply(self.0.upsert(&call, &collection, points.into_iter().map(Into::into).collect()).await)
     }
 
-    async fn delete(&self, request: Request<proto::IdsRequest>) -> Reply<proto::WriteReply> {
+    async fn delete(&self, mut request: Request<proto::IdsRequest>) -> Reply<proto::WriteReply> {
+        let call: Call = extension(&mut request);
         let proto::IdsRequest { collection, ids } = request.into_inner();
-        reply(self.0.delete(&collection, ids).await)
+        reply(self.0.delete(&call, &collection, ids).await)
     }
 
-    async fn get(&self, request: Request<proto::IdsRequest>) -> Reply<proto::GetReply> {
+    async fn get(&self, mut request: Request<proto::IdsRequest>) -> Reply<proto::GetReply> {
+        let call: Call = extension(&mut request);
         let proto::IdsRequest { collection, ids } = request.into_inner();
-        reply(self.0.get(&collection, ids).await)
+        reply(self.0.get(&call, &collection, ids).await)
     }
 
     async fn list_ids(&self, request: Request<proto::ListIdsRequest>) -> Reply<proto::IdPage> {
@@ -78,18 +81,23 @@ impl Trellis for Grpc {
         reply(self.0.list_ids(&collection, from).await)
     }
 
-    async fn search(&self, request: Request<proto::SearchRequest>) -> Reply<proto::SearchReply> {
-        let (searcher, mut search) = with_searcher(request);
+    async fn search(
+        &self,
+        mut request: Request<proto::SearchRequest>,
+    ) -> Reply<proto::SearchReply> {
+        let (searcher, call): (Searcher, Call) = (extension(&mut request), extension(&mut request));
+        let mut search = request.into_inner();
         let collection = std::mem::take(&mut search.collection);
-        reply(self.0.search(&searcher, &collection, search.into()).await)
+        reply(self.0.search(&searcher, call, &collection, search.into()).await)
     }
 
     async fn search_stream(
         &self,
-        request: Request<Streaming<proto::SearchBatch>>,
+        mut request: Request<Streaming<proto::SearchBatch>>,
     ) -> Reply<BoxStream<proto::AnswerBatch>> {
-        let (searcher, searches) = with_searcher(request);
-        Ok(Response::new(Box::pin(Answers::new(self.0.clone(), searcher, searches))))
+        let (searcher, call) = (extension(&mut request), extension(&mut request));
+        let searches = request.into_inner();
+        Ok(Response::new(Box::pin(Answers::new(self.0.clone(), searcher, call, searches))))
     }
 
     async fn get_cluster(&self, _: Request<proto::Empty>) -> Reply<proto::ClusterStatus> {
@@ -116,7 +124,8 @@ impl Trellis for Grpc {
         reply(self.0.check(&request.get_ref().collection).await)
     }
 
-    async fn get_routes(&self, request: Request<proto::RoutesRequest>) -> Reply<proto::Routes> {
-        reply(self.0.routes(request.into_inner()).await)
+    async fn get_routes(&self, mut request: Request<proto::RoutesRequest>) -> Reply<proto::Routes> {
+        let call: Call = extension(&mut request);
+        reply(self.0.routes(&call, request.into_inner()).await)
     }
 }

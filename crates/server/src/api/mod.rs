@@ -1,6 +1,9 @@
 //! The public API. `http` and `grpc` only translate; `service` does the work for both.
 
 mod access;
+mod bodies;
+mod browsers;
+mod call;
 mod collections;
 mod grpc;
 mod http;
@@ -17,76 +20,136 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use futures::future::{Either, ok};
+use axum::body::Body;
 use hyper::body::Incoming;
 use hyper::service::{Service as _, service_fn};
+use hyper::{Request, Response, Version};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
-use tokio::sync::OwnedSemaphorePermit;
+use tokio_util::either::Either;
 use tonic::server::NamedService;
+use trellis_api::Error;
 use trellis_security::Keys;
 
+use self::bodies::Reply;
+pub use self::browsers::AllowedHosts;
+use self::call::{Call, Shape, Terms};
 use self::service::Service;
 pub use self::service::from_node;
 use crate::Handle;
+use crate::connections::{Connection, Seat, Watched};
 use crate::searcher::Searcher;
 use crate::transport::{self, Stream, Trust};
 
 const MAX_CALLS_PER_CONNECTION: u32 = 1024;
-/// A client whose host has vanished closes nothing, so silent connections are closed for it.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 const PING_INTERVAL: Duration = Duration::from_secs(60);
+/// How much an HTTP/2 client may send on a connection before the server has handled any of it.
+const WINDOW_BYTES: u32 = 1 << 20;
+/// The read buffer of an HTTP/1 connection, and so the largest head of a request.
+const HEAD_BYTES: usize = 64 << 10;
 
 /// One connection to the API.
 pub struct Client {
     pub stream: Stream,
     pub trust: Trust,
-    /// Its place among the server's `max_connections`.
-    pub seat: OwnedSemaphorePermit,
+    pub seat: Seat,
 }
 
 /// Every route of one server. Its search threads share it.
 #[derive(Clone)]
-pub struct Api {
+pub struct Api(Arc<Shared>);
+
+struct Shared {
+    handle: Handle,
     routes: TowerToHyperService<Router>,
-    keys: Option<Arc<Keys>>,
+    keys: Option<Keys>,
+    hosts: AllowedHosts,
+}
+
+/// What the requests of one connection have in common.
+struct Session {
+    api: Api,
+    connection: Arc<Connection>,
+    trust: Trust,
+    is_tls: bool,
+    searcher: Searcher,
 }
 
 impl Api {
-    pub fn new(handle: Handle, keys: Option<Keys>) -> Self {
+    pub fn new(handle: Handle, keys: Option<Keys>, hosts: AllowedHosts) -> Self {
         let import = crate::import::service(handle.clone());
-        let service = Arc::new(Service::new(handle));
+        let service = Arc::new(Service::new(handle.clone()));
         let grpc = grpc::server(service.clone());
         let routes = http::routes(service)
             .route_service(&grpc_path(&grpc), grpc)
             .route_service(&grpc_path(&import), import);
-        Self { routes: TowerToHyperService::new(routes), keys: keys.map(Arc::new) }
+        Self(Arc::new(Shared { handle, routes: TowerToHyperService::new(routes), keys, hosts }))
     }
 
-    /// Serves HTTP/1.1 or HTTP/2 until the client leaves. Searches run on `searcher`, which belongs
-    /// to the calling thread, so that they cross no thread on their way in or out.
+    /// Serves HTTP/1.1 or HTTP/2 until the client leaves, or is too slow. Searches run on `searcher`,
+    /// which belongs to the calling thread, so that they cross no thread on their way in or out.
     pub async fn serve_connection(self, client: Client, searcher: Searcher) {
-        let Client { stream, trust, seat: _seat } = client;
+        let Client { stream, trust, seat } = client;
         let Ok(stream) = transport::adopt(stream) else { return };
-        let service = service_fn(move |mut request: hyper::Request<Incoming>| {
-            if let Err(refusal) = access::admit(&request, trust, self.keys.as_deref()) {
-                return Either::Left(ok(http::refuse(request.headers(), refusal)));
-            }
-            request.extensions_mut().insert(searcher.clone());
-            Either::Right(self.routes.call(request))
-        });
+        let (connection, is_tls) = (seat.connection().clone(), matches!(stream, Either::Right(_)));
+        let socket = TokioIo::new(Watched::new(stream, connection.clone(), WINDOW_BYTES as usize));
+        let session = Arc::new(Session { api: self, connection, trust, is_tls, searcher });
+        let service = service_fn(move |request| session.clone().serve(request));
         let mut builder = auto::Builder::new(TokioExecutor::new());
-        builder.http1().timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
+        // Without vectored writes a reply would be copied to a buffer that nothing is charged for.
+        builder.http1().header_read_timeout(None).max_buf_size(HEAD_BYTES).writev(true);
         builder
             .http2()
             .timer(TokioTimer::new())
             .max_concurrent_streams(MAX_CALLS_PER_CONNECTION)
+            .initial_connection_window_size(WINDOW_BYTES)
             .keep_alive_interval(PING_INTERVAL)
             .keep_alive_timeout(PING_INTERVAL);
-        if let Err(error) = builder.serve_connection(TokioIo::new(stream), service).await {
+        let served = seat.connection().unless_closed(builder.serve_connection(socket, service));
+        if let Some(Err(error)) = served.await {
             tracing::debug!(%error, "an API connection failed");
         }
+    }
+}
+
+impl Session {
+    /// An error means that the connection is being closed.
+    async fn serve(self: Arc<Self>, request: Request<Incoming>) -> Result<Response<Reply>, Error> {
+        self.connection.note_request(request.version() == Version::HTTP_2);
+        let is_importing = || self.api.0.handle.is_importing();
+        let terms = Terms::of(request.method(), request.uri().path(), is_importing);
+        let call = Call::begin(&self.connection, terms)?;
+        let is_grpc = http::is_grpc(request.headers());
+        let (response, shape) = match self.admit(request, &call, terms).await {
+            Ok(request) => {
+                let Ok(response) = self.api.0.routes.call(request).await;
+                (response, terms.shape)
+            }
+            Err(refusal) => (http::refuse(is_grpc, refusal), Shape::Unary),
+        };
+        Ok(response.map(|body| Reply::new(body, call, shape)))
+    }
+
+    /// Decides from its head whether a request may be made, and then takes its body.
+    async fn admit(
+        &self,
+        request: Request<Incoming>,
+        call: &Call,
+        terms: Terms,
+    ) -> Result<Request<Body>, Error> {
+        let Shared { keys, hosts, .. } = &*self.api.0;
+        access::admit(&request, self.trust, keys.as_ref())?;
+        // A page has no key, unless its user has given it one.
+        if keys.is_none() {
+            hosts.admit(&request, self.is_tls)?;
+        }
+        call.admit(terms, request.headers())?;
+        let (mut head, body) = request.into_parts();
+        let body = bodies::receive(&head, Body::new(body), call, terms).await?;
+        head.extensions.insert(self.searcher.clone());
+        head.extensions.insert(call.clone());
+        Ok(Request::from_parts(head, body))
     }
 }
 

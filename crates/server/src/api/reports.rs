@@ -11,6 +11,7 @@ use trellis_api::{
 use trellis_types::ServerId;
 use trellis_types::format;
 
+use super::call::Call;
 use super::service::{Service, from_node};
 
 /// Clients suspect a server that takes a second to give them routes.
@@ -131,7 +132,11 @@ impl Service {
         Ok(DrainReport { server, replicas, removed })
     }
 
-    pub async fn routes(&self, request: proto::RoutesRequest) -> Result<proto::Routes, Error> {
+    pub async fn routes(
+        &self,
+        call: &Call,
+        request: proto::RoutesRequest,
+    ) -> Result<proto::Routes, Error> {
         let standing = self.handle.standing().map_err(from_node)?;
         let view = self.handle.view();
         let servers = standing.metadata.servers.iter().map(|(id, server)| proto::ServerRoute {
@@ -167,13 +172,16 @@ impl Service {
             let trellis_types::Schema { dim, metric, datatype } = layout.space.schema();
             let target_recall = collection.target_recall;
             let settings = CollectionSettings { dim: dim as u32, metric, datatype, target_recall };
+            // The router is encoded into a buffer that grows, and then copied into the reply.
+            let router_bytes = layout.starting_router().cell_count() * dim * size_of::<f32>();
+            call.reserve(3 * router_bytes).await?;
             let encode = move || proto::CellMap {
                 version,
                 settings: Some(settings.into()),
                 router: format::encode(&**layout.starting_router()).into(),
                 cells: layout.cells.to_vec(),
             };
-            routes.map = tokio::task::spawn_blocking(encode).await.ok();
+            routes.map = Some(call.offload(encode).await?);
         }
         Ok(routes)
     }

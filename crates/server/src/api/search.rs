@@ -3,11 +3,13 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use tokio::sync::oneshot;
 use trellis_api::{Error, ErrorCode, Hit, SearchReply, SearchRequest, Trace, limits};
 use trellis_search::{Answer, Request, SearchError};
 use trellis_types::CollectionId;
 use trellis_vector::Space;
 
+use super::call::Call;
 use super::service::{Service, from_node};
 use crate::searcher::Searcher;
 
@@ -37,10 +39,17 @@ impl Target {
     }
 }
 
+/// About what a search holds while it runs: copies of its baton, its reads, and then its answer.
+pub fn memory_bytes(request: &Request) -> usize {
+    let beam = request.beam.unwrap_or(0) as usize;
+    2048 + 16 * request.vector.len() + 256 * request.k + 32 * beam
+}
+
 impl Service {
     pub async fn search(
         &self,
         searcher: &Searcher,
+        call: Call,
         name: &str,
         mut search: SearchRequest,
     ) -> Result<SearchReply, Error> {
@@ -53,7 +62,12 @@ impl Service {
             Some(Ok(request)) => request,
             _ => admit(self.look_up_target(name, budget).await?)?,
         };
-        self.conclude(searcher.search(request).await, search.trace, began)
+        call.reserve_now(memory_bytes(&request))?;
+        // A search runs to its end even if its client leaves, so it keeps the call until then.
+        let (reply, answer) = oneshot::channel();
+        searcher.submit(request, move |answer| drop(reply.send((answer, call))));
+        let answer = answer.await.map_or(Err(SearchError::Overloaded), |(answer, _)| answer);
+        self.conclude(answer, search.trace, began)
     }
 
     /// The collection `name` in this server's own copy of the metadata. That may be stale, so it is

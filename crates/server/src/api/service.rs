@@ -2,6 +2,8 @@
 //!
 //! Each checks its whole input before it changes anything, so that an error never means "partly".
 
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use trellis_api::{
@@ -12,6 +14,7 @@ use trellis_replica::{Found, Write, Written};
 use trellis_types::{CollectionId, Schema};
 use trellis_vector::Space;
 
+use super::call::Call;
 use super::metrics::Metrics;
 use super::triage::Triage;
 use super::usage::Peers;
@@ -19,6 +22,10 @@ use crate::Handle;
 use crate::handle::LOOKUP_TIMEOUT;
 
 const GET_TIMEOUT: Duration = Duration::from_secs(5);
+/// What a get or a write holds for each id, on the control thread and in its reply.
+const BYTES_PER_ID: usize = 512;
+/// A float that a get returns takes four bytes, and up to sixteen more as JSON.
+const BYTES_PER_FLOAT: usize = 20;
 
 pub struct Service {
     pub handle: Handle,
@@ -37,8 +44,16 @@ impl Service {
         }
     }
 
-    pub async fn upsert(&self, name: &str, points: Vec<Point>) -> Result<WriteReply, Error> {
+    pub async fn upsert(
+        &self,
+        call: &Call,
+        name: &str,
+        points: Vec<Point>,
+    ) -> Result<WriteReply, Error> {
         limits::batch("points", points.len())?;
+        // The control thread makes a copy of each vector.
+        let point_bytes = |point: &Point| BYTES_PER_ID + 2 * size_of_val(&point.vector[..]);
+        call.reserve(points.iter().map(point_bytes).sum()).await?;
         let are_storable = |schema| {
             let space = Space::new(schema);
             points.iter().enumerate().try_for_each(|(index, Point { id, vector })| {
@@ -51,15 +66,23 @@ impl Service {
         self.write(name, id, writes.collect()).await
     }
 
-    pub async fn delete(&self, name: &str, ids: Vec<u64>) -> Result<WriteReply, Error> {
+    pub async fn delete(
+        &self,
+        call: &Call,
+        name: &str,
+        ids: Vec<u64>,
+    ) -> Result<WriteReply, Error> {
         limits::batch("ids", ids.len())?;
+        call.reserve(ids.len() * BYTES_PER_ID).await?;
         let id = self.resolve_for(name, ids.len(), |_| Ok(())).await?;
         self.write(name, id, ids.into_iter().map(|id| Write::Delete { id }).collect()).await
     }
 
-    pub async fn get(&self, name: &str, ids: Vec<u64>) -> Result<GetReply, Error> {
+    pub async fn get(&self, call: &Call, name: &str, ids: Vec<u64>) -> Result<GetReply, Error> {
         limits::batch("ids", ids.len())?;
+        let dim = AtomicUsize::new(0);
         let reply_fits = |schema: Schema| {
+            dim.store(schema.dim, Relaxed);
             let most = limits::MAX_BODY_BYTES / (size_of::<f32>() * schema.dim);
             if ids.len() > most {
                 let message =
@@ -69,7 +92,10 @@ impl Service {
             Ok(())
         };
         let id = self.resolve_for(name, ids.len(), reply_fits).await?;
-        let found = self.handle.get(id, ids, GET_TIMEOUT).await.map_err(about(name))?;
+        call.reserve(ids.len() * (BYTES_PER_ID + dim.into_inner() * BYTES_PER_FLOAT)).await?;
+        let handle = self.handle.clone();
+        let found = call.detach(async move { handle.get(id, ids, GET_TIMEOUT).await }).await?;
+        let found = found.map_err(about(name))?;
         let point =
             |Found { id, vector, partition }| StoredPoint { id, vector, partition: partition.0 };
         Ok(GetReply { points: found.into_iter().map(point).collect() })

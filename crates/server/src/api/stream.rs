@@ -14,42 +14,66 @@ use tonic::{Status, Streaming};
 use trellis_api::proto::{AnswerBatch, SearchBatch, TaggedAnswer, TaggedSearch};
 use trellis_api::{Error, SearchRequest, limits, unpack_vector};
 
-use super::search::Target;
+use super::call::Call;
+use super::search::{self, Target};
 use super::service::Service;
+use crate::connections::{Charge, Work};
 use crate::searcher::Searcher;
 
 /// Beyond this the stream is not read, and HTTP/2's flow control holds the client back.
 const MAX_UNANSWERED: usize = 8192;
 /// Keeps a message under gRPC's usual limit of 4 MB even if every `k` is 1,000.
 const MAX_BATCH_ANSWERS: usize = 192;
+/// What even a search that is refused holds, besides its vector.
+const REFUSAL_BYTES: usize = 512;
 const MAX_TIME_LEFT: Duration = Duration::from_millis(*limits::DEADLINE_MS.end() as u64);
 
 pub struct Answers {
     /// `None` once the client has sent its last.
     searches: Option<Streaming<SearchBatch>>,
-    starter: Starter,
-    ready: mpsc::UnboundedReceiver<TaggedAnswer>,
+    service: Arc<Service>,
+    searcher: Searcher,
+    call: Call,
+    answers: mpsc::UnboundedSender<Queued>,
+    ready: mpsc::UnboundedReceiver<Queued>,
     /// Also the bound on `ready`.
     unanswered: usize,
 }
 
-/// Starts searches, and sees that each puts exactly one answer in the queue.
-#[derive(Clone)]
+/// An answer, with the charges for its search and its batch, which it holds until it is sent.
+type Queued = (TaggedAnswer, Option<Charge>, Arc<Starter>);
+
+/// Starts the searches of one batch, and sees that each puts exactly one answer in the queue.
 struct Starter {
     service: Arc<Service>,
     searcher: Searcher,
-    answers: mpsc::UnboundedSender<TaggedAnswer>,
+    answers: mpsc::UnboundedSender<Queued>,
+    charge: Charge,
+    _work: Work,
 }
 
 impl Answers {
     pub fn new(
         service: Arc<Service>,
         searcher: Searcher,
+        call: Call,
         searches: Streaming<SearchBatch>,
     ) -> Self {
         let (answers, ready) = mpsc::unbounded_channel();
-        let starter = Starter { service, searcher, answers };
-        Self { searches: Some(searches), starter, ready, unanswered: 0 }
+        Self { searches: Some(searches), service, searcher, call, answers, ready, unanswered: 0 }
+    }
+
+    fn starter_for(&self, batch: &SearchBatch) -> Result<Arc<Starter>, Error> {
+        let mut charge = self.call.new_charge();
+        charge
+            .resize_or_close(batch.searches.iter().map(|s| REFUSAL_BYTES + s.vector.len()).sum())?;
+        Ok(Arc::new(Starter {
+            service: self.service.clone(),
+            searcher: self.searcher.clone(),
+            answers: self.answers.clone(),
+            charge,
+            _work: self.call.connection().begin_work(),
+        }))
     }
 
     fn start_searches(&mut self, context: &mut Context) -> Result<(), Status> {
@@ -61,7 +85,7 @@ impl Answers {
                 Some(batch) => {
                     limits::batch("searches", batch.searches.len())?;
                     self.unanswered += batch.searches.len();
-                    self.starter.start_batch(batch);
+                    self.starter_for(&batch)?.start_batch(batch);
                 }
                 None => self.searches = None,
             }
@@ -81,50 +105,58 @@ impl Stream for Answers {
         let mut answers = Vec::new();
         ready!(self.ready.poll_recv_many(context, &mut answers, MAX_BATCH_ANSWERS));
         self.unanswered -= answers.len();
-        let load = self.starter.service.load();
-        let backlog = self.starter.searcher.backlog();
+        let answers = answers.into_iter().map(|(answer, ..)| answer).collect();
+        let (load, backlog) = (self.service.load(), self.searcher.backlog());
         Poll::Ready(Some(Ok(AnswerBatch { answers, load, backlog })))
     }
 }
 
 impl Starter {
-    fn start_batch(&self, SearchBatch { collection, mut searches }: SearchBatch) {
+    fn start_batch(self: Arc<Self>, SearchBatch { collection, mut searches }: SearchBatch) {
         let began = Instant::now();
         if let Some(target) = self.service.known_target(&collection) {
             searches.retain(|search| self.start(&target, search, began).is_err());
         }
         // Any that are left need a lookup, which must not hold up the stream's other searches.
         let Some(patience) = searches.iter().map(time_left).min() else { return };
-        let starter = self.clone();
         tokio::spawn(async move {
-            let target = starter.service.look_up_target(&collection, patience).await;
+            let target = self.service.look_up_target(&collection, patience).await;
             for search in searches {
                 let target = target.as_ref().map_err(Error::clone);
-                if let Err(error) = target.and_then(|target| starter.start(target, &search, began))
-                {
-                    starter.refuse(search.tag, error);
+                if let Err(error) = target.and_then(|target| self.start(target, &search, began)) {
+                    self.refuse(search.tag, error);
                 }
             }
         });
     }
 
     /// If this fails, the search has yet to be answered.
-    fn start(&self, target: &Target, search: &TaggedSearch, began: Instant) -> Result<(), Error> {
+    fn start(
+        self: &Arc<Self>,
+        target: &Target,
+        search: &TaggedSearch,
+        began: Instant,
+    ) -> Result<(), Error> {
         let TaggedSearch { tag, k, beam, trace, .. } = *search;
         let mut request =
             SearchRequest { k, beam, ..SearchRequest::new(unpack_vector(&search.vector)?) };
         let request =
             target.admit(&mut request, time_left(search).saturating_sub(began.elapsed()))?;
-        let service = self.service.clone();
-        let answers = self.answers.clone();
+        let mut charge = self.charge.sibling();
+        if let Err(error) = charge.resize(search::memory_bytes(&request)) {
+            self.refuse(tag, error);
+            return Ok(());
+        }
+        let starter = self.clone();
         self.searcher.submit(request, move |answer| {
-            answers.send(TaggedAnswer::new(tag, service.conclude(answer, trace, began))).ok();
+            let answer = TaggedAnswer::new(tag, starter.service.conclude(answer, trace, began));
+            starter.answers.send((answer, Some(charge), starter.clone())).ok();
         });
         Ok(())
     }
 
-    fn refuse(&self, tag: u64, error: Error) {
-        self.answers.send(TaggedAnswer::new(tag, Err(error))).ok();
+    fn refuse(self: &Arc<Self>, tag: u64, error: Error) {
+        self.answers.send((TaggedAnswer::new(tag, Err(error)), None, self.clone())).ok();
     }
 }
 

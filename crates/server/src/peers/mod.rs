@@ -9,7 +9,7 @@ pub mod frame;
 mod link;
 mod socket;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::{Duration, Instant};
 
@@ -24,17 +24,28 @@ pub use self::frame::PEER_PREFIX;
 use self::link::{Badge, Link};
 pub use self::socket::Socket;
 use crate::inbox::{Event, Inbox, WAKE_TOKEN};
+use crate::refusals;
 use crate::transport::Transport;
 
 const READ_BYTES: usize = 256 << 10;
 /// Each way, two for each server of the largest cluster, and room for those that are dying.
 const MAX_CONNECTIONS: usize = 4096;
+/// An accepted connection is closed after this much silence, unless it is known to be a peer's.
+const STRANGER_TIMEOUT: Duration = Duration::from_secs(30);
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
 
 /// How things stand with an address that this server has dialled.
 enum Route {
     Linked(Token),
     Closed { dial_at: Instant },
+}
+
+/// When an accepted connection last brought a message, or else when it was accepted. Of two, the
+/// lesser is closed first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Silence {
+    has_spoken: bool,
+    since: Instant,
 }
 
 pub struct Peers {
@@ -45,7 +56,9 @@ pub struct Peers {
     last_token: usize,
     links: FxHashMap<Token, Link>,
     routes: FxHashMap<(Endpoint, Channel), Route>,
-    accepted: BTreeSet<Token>,
+    accepted: BTreeMap<Token, Silence>,
+    /// Without TLS anyone can connect as a peer, so these get only a quarter of the descriptors.
+    max_accepted: usize,
     /// The latest connection from each peer with a lower badge.
     shared: FxHashMap<Badge, Token>,
     unflushed: BTreeSet<Token>,
@@ -63,7 +76,8 @@ impl Peers {
             last_token: WAKE_TOKEN.0,
             links: FxHashMap::default(),
             routes: FxHashMap::default(),
-            accepted: BTreeSet::new(),
+            accepted: BTreeMap::new(),
+            max_accepted: (crate::descriptors() / 4).min(MAX_CONNECTIONS as u64) as usize,
             shared: FxHashMap::default(),
             unflushed: BTreeSet::new(),
             buffer: vec![0; READ_BYTES],
@@ -116,24 +130,56 @@ impl Peers {
         }
     }
 
+    /// If there are too many connections, the stranger that has said least makes room.
     pub fn accept(&mut self, socket: Socket) {
+        if self.accepted.len() >= self.max_accepted {
+            let quietest = self.strangers().min_by_key(|&(_, silence)| silence);
+            let Some((token, _)) = quietest else { return };
+            refusals::report(None, "too many connections claim to be from servers");
+            self.close(token);
+        }
         let token = self.new_token();
         let mut link = Link::new(Some(self.badge));
-        let has_room = self.accepted.len() < MAX_CONNECTIONS;
-        if has_room && link.open(socket, &self.registry, token).is_ok() {
-            self.accepted.insert(token);
+        if link.open(socket, &self.registry, token).is_ok() {
+            self.accepted.insert(token, Silence { has_spoken: false, since: Instant::now() });
             self.links.insert(token, link);
         }
     }
 
-    pub fn handle_ready(&mut self, ready: &Readiness, deliver: impl FnMut(Bytes)) {
+    /// A peer that only sends blobs, or asks to join, dials again when it next has something to say.
+    pub fn close_silent_strangers(&mut self, now: Instant) {
+        let silent = self.strangers().filter(|(_, silence)| silence.since + STRANGER_TIMEOUT < now);
+        for (token, _) in silent.collect::<Vec<_>>() {
+            self.close(token);
+        }
+    }
+
+    /// The accepted connections, less those that show the badge of a peer that this server has
+    /// dialled. Those may rightly be silent, since two servers write to only one of their two.
+    fn strangers(&self) -> impl Iterator<Item = (Token, Silence)> {
+        let dialled = self.links.iter().filter(|(token, _)| !self.accepted.contains_key(token));
+        let known: BTreeSet<Badge> = dialled.filter_map(|(_, link)| link.peer()).collect();
+        let accepted = self.accepted.iter().map(|(&token, &silence)| (token, silence));
+        accepted.filter(move |(token, _)| {
+            self.links[token].peer().is_none_or(|badge| !known.contains(&badge))
+        })
+    }
+
+    pub fn handle_ready(&mut self, ready: &Readiness, mut deliver: impl FnMut(Bytes)) {
         let token = ready.token();
         let Some(link) = self.links.get_mut(&token) else { return };
+        let mut silence = self.accepted.get_mut(&token);
+        let deliver = |message| {
+            if let Some(silence) = silence.take() {
+                *silence = Silence { has_spoken: true, since: Instant::now() };
+            }
+            deliver(message);
+        };
         let was_known = link.peer().is_some();
         if !link.read(ready, &mut self.buffer, deliver) || ready.is_error() || !link.flush() {
             self.close(token);
         } else if let Some(peer) = link.peer().filter(|&peer| !was_known && peer < self.badge)
-            && self.accepted.contains(&token)
+            && self.accepted.contains_key(&token)
         {
             self.shared.insert(peer, token);
         }

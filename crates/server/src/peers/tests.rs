@@ -48,7 +48,7 @@ impl End {
 
     /// Whether the last message came over a connection that this end dialled.
     fn heard_on_own(&self) -> Option<bool> {
-        Some(!self.peers.accepted.contains(&self.heard.last()?.0))
+        Some(!self.peers.accepted.contains_key(&self.heard.last()?.0))
     }
 }
 
@@ -74,4 +74,20 @@ fn two_servers_share_a_connection_and_share_another_when_it_breaks() {
     talk_until(&mut low, &mut high, Channel::Control, true);
     low.peers.close(low.heard.last().unwrap().0);
     talk_until(&mut low, &mut high, Channel::Control, true);
+}
+
+#[test]
+fn silent_strangers_are_bounded_in_number_and_time_and_displace_no_peer() {
+    let (mut low, mut high) = (End::new(1), End::new(2));
+    talk_until(&mut low, &mut high, Channel::Control, true);
+    let peers: Vec<Token> = low.peers.accepted.keys().copied().collect();
+    low.peers.max_accepted = 8;
+    let mut strangers = Vec::new();
+    for _ in 0..50 {
+        strangers.push(std::net::TcpStream::connect(low.listener.local_addr().unwrap()).unwrap());
+        low.turn();
+    }
+    assert_eq!(low.peers.accepted.len(), 8);
+    low.peers.close_silent_strangers(Instant::now() + 2 * STRANGER_TIMEOUT);
+    assert!(low.peers.accepted.keys().eq(&peers));
 }

@@ -236,13 +236,14 @@ impl Driver {
             (Event::Wire { reply, .. }, None) => reply(Vec::new()),
             (Event::Message(_) | Event::PeerLost(_), None) => {}
             (Event::ApiConnection(client), _) => drop(tokio::spawn((self.serve_api)(client))),
-            (Event::BatonConnection { stream, from: Some(from) }, _) => {
+            (Event::BatonConnection { stream, from }, _) => {
                 if let Some((_, links)) = &self.joined {
                     links.accept(stream, from);
                 }
             }
-            (Event::BatonConnection { stream, from: None }, _) => {
-                tokio::spawn(links::greet(stream, (self.setup.identity)(), self.searchers.clone()));
+            (Event::Ungreeted(stream, seat), _) => {
+                let greet = links::greet(stream, (self.setup.identity)(), self.searchers.clone());
+                tokio::spawn(async move { seat.connection().unless_closed(greet).await });
             }
         }
         drop(pass);

@@ -208,7 +208,7 @@ pub(super) async fn greet(
         let (thread, from) = timeout(STALL, rest).await??;
         // Servers may differ in their numbers of threads.
         let searcher = &searchers[usize::from(thread) % searchers.len()];
-        searcher.send(Event::BatonConnection { stream, from: Some(from) });
+        searcher.send(Event::BatonConnection { stream, from });
     }
     Ok(())
 }

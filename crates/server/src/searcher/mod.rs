@@ -26,6 +26,7 @@ use self::driver::Driver;
 pub use self::links::BATON_PREFIX;
 use self::recall::Watches;
 use crate::api::Client;
+use crate::connections::Seat;
 use crate::priority::Priority;
 use crate::transport::{Stream, Transport};
 
@@ -60,10 +61,12 @@ enum Event {
     Message(Message),
     PeerLost(ServerId),
     ApiConnection(Client),
-    /// `from` is known once its greeting has been read, and has named this thread.
+    /// A baton connection whose greeting has yet to be read. It keeps its seat until then.
+    Ungreeted(Stream, Seat),
+    /// One whose greeting has named this thread.
     BatonConnection {
         stream: Stream,
-        from: Option<Endpoint>,
+        from: Endpoint,
     },
 }
 
@@ -174,8 +177,8 @@ impl Searchers {
     }
 
     /// Takes a connection whose first byte, still unread, is [`BATON_PREFIX`].
-    pub fn accept_batons(&self, stream: Stream) {
-        self.any().send(Event::BatonConnection { stream, from: None });
+    pub fn accept_batons(&self, stream: Stream, seat: Seat) {
+        self.any().send(Event::Ungreeted(stream, seat));
     }
 
     pub fn wire(

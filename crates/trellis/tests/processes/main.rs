@@ -9,6 +9,7 @@ mod growth;
 mod grpc;
 mod guide;
 mod harness;
+mod hostile;
 mod http;
 mod import;
 mod import_failures;

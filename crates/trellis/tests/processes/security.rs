@@ -1,7 +1,7 @@
 //! Clusters with TLS and API keys: all of it works for those who have them, and none for the rest.
 
 use std::fs;
-use std::io::{self, Read, Write};
+use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -215,21 +215,17 @@ fn an_unprotected_server_does_not_listen_beyond_loopback() {
 }
 
 #[test]
-fn clients_beyond_the_limit_are_turned_away_until_one_leaves() {
+fn a_client_beyond_the_limit_displaces_the_one_that_has_been_idle_longest() {
     let cluster = Cluster::up_with(1, &["--max-connections=2", "--log-json"]);
-    let seat = || {
+    let [mut first, second, third] = [(); 3].map(|()| {
         let mut socket = tcp(&cluster);
-        socket.write_all(b"GET /healthz HTTP/1.1\r\nHost: t\r\n\r\n").ok()?;
-        socket.read_exact(&mut [0]).ok().map(|()| socket)
-    };
-    let mut seated = Vec::new();
-    eventually("two are seated", || {
-        seated.extend(seat());
-        seated.len() == 2
+        socket.write_all(b"HEAD /healthz HTTP/1.1\r\nHost: t\r\n\r\n").unwrap();
+        let head = BufReader::new(&socket).lines().map(Result::unwrap);
+        assert!(head.take_while(|line| !line.is_empty()).count() > 0);
+        socket
     });
-    assert!(seat().is_none());
-    seated.pop();
-    eventually("there is room again", || seat().is_some());
+    assert_eq!(first.read(&mut [0]).unwrap(), 0);
+    assert_eq!([second, third].map(|socket| status(socket, "GET /healthz", "")), [200; 2]);
 
     let log = fs::read_to_string(cluster.servers()[0].log_path()).unwrap();
     let is_refusal = |line| json(line)["message"].as_str().unwrap().contains("--max-connections");

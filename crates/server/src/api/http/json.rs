@@ -1,29 +1,26 @@
 //! Reading requests and writing errors, so that every failure has the one documented shape.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use axum::Json;
+use axum::body::to_bytes;
 use axum::extract::{FromRequest, FromRequestParts, Path, Request};
 use axum::http::StatusCode;
-use axum::http::header::EXPECT;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
-use futures::StreamExt;
-use hyper::body::Body as _;
+use memchr::memchr2;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use trellis_api::limits::{self, MAX_BODY_BYTES};
-use trellis_api::{Error, ErrorBody, ErrorCode};
+use trellis_api::{Error, ErrorBody};
 use utoipa::openapi::{self, Content, Ref, RefOr, ResponseBuilder};
 use utoipa::{IntoParams, IntoResponses};
 
-const BODY_TIMEOUT: Duration = Duration::from_secs(60);
-/// Most clients do not read a reply until they have sent the whole body, and would see only a
-/// broken connection. So one that is too large is still read, up to this size, and thrown away.
-const MAX_DISCARDED_BYTES: usize = 1 << 30;
+use crate::api::call::Call;
+
 /// Parsing more than this would hold up the thread's searches for over a millisecond.
 const MAX_INLINE_BYTES: usize = 128 << 10;
+/// The parser quotes an unexpected string whole in its error, at up to six times its length.
+const MAX_STRING_BYTES: usize = MAX_INLINE_BYTES;
 const MAX_MESSAGE_CHARS: usize = 300;
 
 /// An error on its way to an HTTP client.
@@ -93,37 +90,32 @@ impl<S: Sync, T: DeserializeOwned + Send + 'static> FromRequest<S> for Body<T> {
     type Rejection = Failed;
 
     async fn from_request(request: Request, _: &S) -> Result<Self, Failed> {
-        let too_slow = |_| Error::invalid(format!("send the whole body within {BODY_TIMEOUT:?}"));
-        let bytes = tokio::time::timeout(BODY_TIMEOUT, read(request)).await.map_err(too_slow)??;
+        let call: Call = request.extensions().get().cloned().expect("its connection adds one");
+        let bytes = to_bytes(request.into_body(), usize::MAX).await;
+        let bytes = bytes.expect("its connection has read it whole");
         if bytes.len() <= MAX_INLINE_BYTES {
             return Ok(Self(parse(&bytes)?));
         }
-        let parsed = tokio::task::spawn_blocking(move || parse(&bytes)).await;
-        Ok(Self(parsed.map_err(|error| Error::new(ErrorCode::Internal, error.to_string()))??))
+        Ok(Self(call.offload(move || check_strings(&bytes).and_then(|()| parse(&bytes))).await??))
     }
 }
 
-async fn read(request: Request) -> Result<Vec<u8>, Error> {
-    let announced = usize::try_from(request.body().size_hint().lower()).unwrap_or(usize::MAX);
-    let waits_for_leave = request.headers().contains_key(EXPECT);
-    if waits_for_leave || announced > MAX_DISCARDED_BYTES {
-        limits::body(announced)?;
-    }
-    let mut chunks = request.into_body().into_data_stream();
-    let (mut bytes, mut received) = (Vec::new(), 0);
-    while received <= MAX_DISCARDED_BYTES
-        && let Some(chunk) = chunks.next().await
-    {
-        let Ok(chunk) = chunk else {
-            limits::body(announced)?;
-            return Err(Error::invalid("the body was cut short; send it again"));
-        };
-        received += chunk.len();
-        if received.max(announced) <= MAX_BODY_BYTES {
-            bytes.extend_from_slice(&chunk);
+fn check_strings(json: &[u8]) -> Result<(), Error> {
+    let (mut opened_at, mut at) = (None, 0);
+    while let Some(skipped) = json.get(at..).and_then(|rest| memchr2(b'"', b'\\', rest)) {
+        at += skipped;
+        if opened_at.is_some_and(|start| at - start > MAX_STRING_BYTES) {
+            let most_kib = MAX_STRING_BYTES >> 10;
+            return Err(Error::invalid(format!("send no string longer than {most_kib} KiB")));
         }
+        if json[at] == b'"' {
+            opened_at = opened_at.xor(Some(at));
+        } else {
+            at += 1;
+        }
+        at += 1;
     }
-    limits::body(received).map(|()| bytes)
+    Ok(())
 }
 
 fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
@@ -167,6 +159,15 @@ mod tests {
         assert!(nan.starts_with("`points[0].vector[1]`") && nan.contains("NaN"), "{nan}");
         assert!(message(r#"{"points": [{"id": -1}]}"#).starts_with("`points[0].id`"));
         assert!(message("{}").contains("missing field `points`"));
+    }
+
+    #[test]
+    fn a_huge_string_or_list_is_refused_before_it_is_held() {
+        let quoted = |text: &str| format!(r#"{{"a\"": "{}"}}"#, text.repeat(100_000));
+        assert!(check_strings(quoted(r#"x\""#).as_bytes()).is_err());
+        assert!(check_strings(quoted(r#"", ""#).as_bytes()).is_ok());
+        let unfinished = format!(r#"{{"points": [{}"#, "[0, [0]],".repeat(10_001));
+        assert!(message(&unfinished).contains("at most 10000"));
     }
 
     #[test]

@@ -12,6 +12,7 @@ use axum::http::{HeaderMap, Method, Uri};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Json, Router};
+use bytes::Bytes;
 use trellis_api::{
     CheckReport, ClusterSettings, ClusterStatus, Collection, CollectionList, CollectionSettings,
     DrainReport, Error, ErrorBody, ErrorCode, GetReply, Health, IdPage, IdsRequest, ListIdsRequest,
@@ -23,12 +24,15 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use self::json::{Body, Deletion, Failed, Failures, Name};
+use super::call::Call;
 use super::service::Service;
 use crate::searcher::Searcher;
 
 type Shared = State<Arc<Service>>;
 type Reply<T> = Result<Json<T>, Failed>;
 
+/// Printing more than this would hold up the thread's searches for over a millisecond.
+const MAX_INLINE_FLOATS: usize = 16 << 10;
 const OPENMETRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 #[derive(OpenApi)]
@@ -65,10 +69,10 @@ pub fn routes(service: Arc<Service>) -> Router {
         .routes(routes!(readyz))
         .routes(routes!(metrics))
         .split_for_parts();
-    let document = Arc::new(document);
+    let document = Bytes::from(document.to_json().expect("the document is plain data"));
     router
         .merge(page::routes())
-        .route("/openapi.json", get(async move || Json(document)))
+        .route("/openapi.json", get(async move || ([(CONTENT_TYPE, "application/json")], document)))
         .fallback(no_such_route)
         .method_not_allowed_fallback(no_such_method)
         .with_state(service)
@@ -126,10 +130,11 @@ async fn delete_collection(
     responses((status = OK, description = "Each point's outcome", body = WriteReply), Failures))]
 async fn upsert(
     State(service): Shared,
+    Extension(call): Extension<Call>,
     name: Name,
     Body(request): Body<UpsertRequest>,
 ) -> Reply<WriteReply> {
-    Ok(Json(service.upsert(&name.collection, request.points).await?))
+    Ok(Json(service.upsert(&call, &name.collection, request.points).await?))
 }
 
 /// Delete points
@@ -140,10 +145,11 @@ async fn upsert(
     responses((status = OK, description = "Each id's outcome", body = WriteReply), Failures))]
 async fn delete(
     State(service): Shared,
+    Extension(call): Extension<Call>,
     name: Name,
     Body(request): Body<IdsRequest>,
 ) -> Reply<WriteReply> {
-    Ok(Json(service.delete(&name.collection, request.ids).await?))
+    Ok(Json(service.delete(&call, &name.collection, request.ids).await?))
 }
 
 /// Get points by id
@@ -152,10 +158,14 @@ async fn delete(
     responses((status = OK, description = "Those that exist", body = GetReply), Failures))]
 async fn get_points(
     State(service): Shared,
+    Extension(call): Extension<Call>,
     name: Name,
     Body(request): Body<IdsRequest>,
-) -> Reply<GetReply> {
-    Ok(Json(service.get(&name.collection, request.ids).await?))
+) -> Result<Response, Failed> {
+    let reply = service.get(&call, &name.collection, request.ids).await?;
+    let floats: usize = reply.points.iter().map(|point| point.vector.len()).sum();
+    let print = move || Json(reply).into_response();
+    Ok(if floats <= MAX_INLINE_FLOATS { print() } else { call.offload(print).await? })
 }
 
 /// List the ids, a page at a time
@@ -179,10 +189,11 @@ async fn list_ids(
 async fn search(
     State(service): Shared,
     Extension(searcher): Extension<Searcher>,
+    Extension(call): Extension<Call>,
     name: Name,
     Body(request): Body<SearchRequest>,
 ) -> Reply<SearchReply> {
-    Ok(Json(service.search(&searcher, &name.collection, request).await?))
+    Ok(Json(service.search(&searcher, call, &name.collection, request).await?))
 }
 
 /// Audit a collection's graph
@@ -259,16 +270,17 @@ async fn metrics(State(service): Shared) -> impl IntoResponse {
     ([(CONTENT_TYPE, OPENMETRICS)], service.render_metrics().await)
 }
 
-fn is_grpc(headers: &HeaderMap) -> bool {
+pub fn is_grpc(headers: &HeaderMap) -> bool {
     headers.get(CONTENT_TYPE).is_some_and(|kind| kind.as_bytes().starts_with(b"application/grpc"))
 }
 
 /// Turns a request away, in the protocol that it came in.
-pub fn refuse(headers: &HeaderMap, error: Error) -> Response {
-    if is_grpc(headers) {
+pub fn refuse(is_grpc: bool, error: Error) -> Response {
+    if is_grpc {
         return tonic::Status::from(error).into_http();
     }
-    ([(WWW_AUTHENTICATE, "Bearer")], Failed::from(error)).into_response()
+    let wants_key = matches!(error.code, ErrorCode::Unauthenticated | ErrorCode::PermissionDenied);
+    (wants_key.then_some([(WWW_AUTHENTICATE, "Bearer")]), Failed::from(error)).into_response()
 }
 
 async fn no_such_route(uri: Uri, headers: HeaderMap) -> Response {

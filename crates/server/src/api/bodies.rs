@@ -1,0 +1,237 @@
+//! Reads the bodies of requests and sends those of replies, within the memory budget. HTTP and gRPC
+//! both pass through here, so no handler can allocate for bytes that have not been charged for.
+
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use axum::body::{Body, BodyDataStream};
+use axum::http::Version;
+use axum::http::header::EXPECT;
+use axum::http::request::Parts;
+use bytes::{Bytes, BytesMut};
+use futures::{StreamExt, stream};
+use hyper::body::{Body as HttpBody, Frame, SizeHint};
+use tonic::Status;
+use trellis_api::{Error, limits};
+
+use super::call::{Call, Shape, Terms};
+use super::http::is_grpc;
+use crate::connections::{Charge, Direction, Transfer};
+
+/// A body is charged this many times its size: for itself, for the numbers that it is parsed into,
+/// which can be twice as large, and for the copy that a write makes of those.
+const EXPANSION: usize = 4;
+/// The rest of a body is reserved only once this much has arrived, so announcing one holds nothing.
+const FIRST_BYTES: usize = 12 << 10;
+/// A body of unknown length is given this much, and then as much as it is allowed.
+const UNKNOWN_LENGTH_BYTES: usize = 1 << 20;
+/// How long an upload waits for memory.
+const UPLOAD_PATIENCE: Duration = Duration::from_secs(10);
+/// Most clients do not read a reply until they have sent the whole body, and would see only a
+/// broken connection. So one that is refused is still read, up to this size, and thrown away.
+const MAX_DISCARDED_BYTES: usize = 1 << 30;
+/// A gRPC message begins with a flag and its length.
+const GRPC_PREFIX_BYTES: usize = 5;
+
+/// Gives a request a body that is charged to `call`. That of a unary call is read here.
+pub async fn receive(head: &Parts, body: Body, call: &Call, terms: Terms) -> Result<Body, Error> {
+    match terms.shape {
+        _ if body.is_end_stream() => Ok(body),
+        Shape::Build => Ok(body),
+        Shape::SearchStream | Shape::ImportStream => Ok(messages(body, call, terms)),
+        Shape::Unary => {
+            let announced = body.size_hint().exact().map(|bytes| bytes as usize);
+            let least = announced.unwrap_or(0);
+            if head.headers.contains_key(EXPECT) || least > MAX_DISCARDED_BYTES {
+                limits::size(least, terms.max_bytes)?;
+            }
+            let mut chunks = body.into_data_stream();
+            let whole = read_whole(head, &mut chunks, announced, call, terms.max_bytes).await;
+            if whole.is_err() {
+                discard(chunks, call).await;
+            }
+            Ok(whole?.into())
+        }
+    }
+}
+
+async fn read_whole(
+    head: &Parts,
+    chunks: &mut BodyDataStream,
+    mut announced: Option<usize>,
+    call: &Call,
+    max_bytes: usize,
+) -> Result<Bytes, Error> {
+    let is_grpc = is_grpc(&head.headers);
+    let max_bytes = max_bytes + if is_grpc { GRPC_PREFIX_BYTES } else { 0 };
+    // The streams of an HTTP/2 connection share one window, which a waiting one would use up.
+    let patience = if head.version == Version::HTTP_2 { Duration::ZERO } else { UPLOAD_PATIENCE };
+    let begin_transfer = |bytes| call.connection().begin_transfer(Direction::Request, bytes);
+    let (mut bytes, mut charge, mut reserved) = (Vec::new(), call.new_charge(), 0);
+    let mut transfer = begin_transfer(FIRST_BYTES);
+    while let Some(chunk) = chunks.next().await {
+        let chunk = chunk.map_err(|_| Error::invalid("the body was cut short; send it again"))?;
+        let needed = bytes.len() + chunk.len();
+        if is_grpc && announced.is_none() {
+            announced = grpc_length(if bytes.is_empty() { &chunk } else { &bytes });
+        }
+        limits::size(needed.max(announced.unwrap_or(0)), max_bytes)?;
+        if needed > reserved {
+            let sizes = [announced.unwrap_or(UNKNOWN_LENGTH_BYTES), max_bytes];
+            let whole = sizes.into_iter().find(|&size| size >= needed).expect("just checked");
+            if needed <= FIRST_BYTES {
+                reserved = needed;
+                charge.resize(EXPANSION * reserved)?;
+            } else {
+                // While the server keeps the client waiting, the client is not being slow.
+                drop(transfer);
+                reserved = whole;
+                charge.resize_waiting(EXPANSION * reserved, patience).await?;
+                bytes.reserve_exact(reserved - bytes.len());
+                transfer = begin_transfer(reserved);
+            }
+        }
+        bytes.extend_from_slice(&chunk);
+    }
+    drop(transfer);
+    if is_grpc {
+        limits::fields(bytes.get(GRPC_PREFIX_BYTES..).unwrap_or_default())?;
+    }
+    charge.resize(charge.bytes().min(EXPANSION * bytes.len()))?;
+    call.keep(charge);
+    Ok(bytes.into())
+}
+
+async fn discard(mut chunks: BodyDataStream, call: &Call) {
+    let _transfer = call.connection().begin_transfer(Direction::Request, limits::MAX_BODY_BYTES);
+    let mut discarded = 0;
+    while discarded <= MAX_DISCARDED_BYTES
+        && let Some(Ok(chunk)) = chunks.next().await
+    {
+        discarded += chunk.len();
+    }
+}
+
+/// The length of the gRPC message that `bytes` begin with, its prefix included.
+fn grpc_length(bytes: &[u8]) -> Option<usize> {
+    let &[_, length @ ..] = bytes.first_chunk::<GRPC_PREFIX_BYTES>()?;
+    Some(GRPC_PREFIX_BYTES + u32::from_be_bytes(length) as usize)
+}
+
+/// The requests of a gRPC stream, which are passed on as whole messages.
+struct Messages {
+    chunks: BodyDataStream,
+    pending: BytesMut,
+    terms: Terms,
+    /// It never shrinks, since the decoder keeps a buffer as large as the largest message.
+    charge: Charge,
+}
+
+fn messages(body: Body, call: &Call, terms: Terms) -> Body {
+    let (chunks, charge) = (body.into_data_stream(), call.new_charge());
+    let messages = Messages { chunks, pending: BytesMut::new(), terms, charge };
+    Body::from_stream(stream::unfold(messages, async |mut messages| {
+        let next = messages.next().await.map_err(Status::from).transpose()?;
+        Some((next, messages))
+    }))
+}
+
+impl Messages {
+    async fn next(&mut self) -> Result<Option<Bytes>, Error> {
+        let mut transfer = None;
+        loop {
+            if let Some(length) = grpc_length(&self.pending) {
+                limits::size(length - GRPC_PREFIX_BYTES, self.terms.max_bytes)?;
+                if self.pending.len() >= length {
+                    limits::fields(&self.pending[GRPC_PREFIX_BYTES..length])?;
+                    return Ok(Some(self.pending.split_to(length).freeze()));
+                }
+            }
+            if !self.pending.is_empty() && transfer.is_none() {
+                let connection = self.charge.connection();
+                transfer =
+                    Some(connection.begin_transfer(Direction::Request, self.terms.max_bytes));
+            }
+            let Some(chunk) = self.chunks.next().await else {
+                // The decoder reports a message that was cut short.
+                return Ok(Some(self.pending.split().freeze()).filter(|rest| !rest.is_empty()));
+            };
+            let chunk = chunk.map_err(|_| Error::unavailable("the stream was cut short"))?;
+            // This buffer and the decoder's each hold the message.
+            let needed = 2 * (self.pending.len() + chunk.len());
+            if needed > self.charge.bytes() {
+                // An import cannot be resumed, so it waits.
+                let waits = self.terms.shape == Shape::ImportStream;
+                let patience = if waits { UPLOAD_PATIENCE } else { Duration::ZERO };
+                self.charge.resize_waiting(needed, patience).await?;
+            }
+            self.pending.extend_from_slice(&chunk);
+        }
+    }
+}
+
+/// A reply's body. Each piece of it is charged for, and timed, until the socket has taken it.
+pub struct Reply {
+    body: Body,
+    call: Call,
+    shape: Shape,
+    /// A stream's encoder keeps a buffer as large as the largest piece.
+    encoder: Charge,
+}
+
+/// The owner of a piece of a reply.
+struct Unsent {
+    bytes: Bytes,
+    _held: (Call, Charge, Transfer),
+}
+
+impl Reply {
+    pub fn new(body: Body, call: Call, shape: Shape) -> Self {
+        Self { body, encoder: call.new_charge(), call, shape }
+    }
+
+    fn charge_for(&mut self, bytes: Bytes) -> Result<Bytes, Error> {
+        let mut charge = match self.shape {
+            Shape::Build => return Ok(bytes),
+            Shape::Unary => self.call.take_charge(),
+            Shape::SearchStream | Shape::ImportStream => {
+                self.encoder.resize_or_close(self.encoder.bytes().max(bytes.len()))?;
+                self.call.new_charge()
+            }
+        };
+        charge.resize_or_close(bytes.len())?;
+        let transfer = self.call.connection().begin_transfer(Direction::Reply, bytes.len());
+        Ok(Bytes::from_owner(Unsent { bytes, _held: (self.call.clone(), charge, transfer) }))
+    }
+}
+
+impl AsRef<[u8]> for Unsent {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl HttpBody for Reply {
+    type Data = Bytes;
+    type Error = axum::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+    ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+        let frame = ready!(Pin::new(&mut self.body).poll_frame(context));
+        Poll::Ready(frame.map(|frame| match frame?.into_data() {
+            Ok(bytes) => self.charge_for(bytes).map(Frame::data).map_err(axum::Error::new),
+            Err(trailers) => Ok(trailers),
+        }))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
+}

@@ -1,0 +1,171 @@
+//! One request in flight: what it may send, and the memory that it holds.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::http::{HeaderMap, Method};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use trellis_api::limits::{MAX_BODY_BYTES, MAX_QUERY_BYTES, MAX_STREAM_MESSAGE_BYTES};
+use trellis_api::{Error, ErrorCode};
+
+use super::access;
+use crate::connections::{Charge, Connection, Side, Work};
+
+/// What any call holds before its body: its head, its task and its buffers.
+const CALL_BYTES: usize = 8 << 10;
+/// A call that reports on the cluster also holds a copy of its status.
+const REPORT_BYTES: usize = 48 << 10;
+/// How long a call whose request has arrived waits for the memory for its reply.
+const REPLY_PATIENCE: Duration = Duration::from_secs(3);
+
+/// Parsing or printing a large message would hold up a search thread, so other threads do that,
+/// though only so many that they cannot crowd the server's own threads out.
+static OFFLOADED: Semaphore = Semaphore::const_new(4);
+
+/// How a call's request arrives.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Shape {
+    /// One body, which is read whole before the call is handled.
+    Unary,
+    /// Messages, for as long as the client likes. The call is idle between them.
+    SearchStream,
+    /// Messages, for as long as an import lasts.
+    ImportStream,
+    /// From another server of an import. Its memory was set aside when the import began.
+    Build,
+}
+
+/// What a route's calls are allowed.
+#[derive(Clone, Copy)]
+pub struct Terms {
+    pub shape: Shape,
+    /// The largest body, or the largest message of a stream.
+    pub max_bytes: usize,
+    side: Side,
+    base_bytes: usize,
+}
+
+impl Terms {
+    /// A route that is not named here gets a small body, so a new one is bounded by default.
+    pub fn of(method: &Method, path: &str, is_importing: impl Fn() -> bool) -> Self {
+        let side = if access::is_read(method, path) { Side::Reads } else { Side::Writes };
+        let (shape, max_bytes, base_bytes) = match path.rsplit_once('/').unwrap_or_default() {
+            ("/trellis.v1.Trellis", "SearchStream") => {
+                (Shape::SearchStream, MAX_STREAM_MESSAGE_BYTES, 2 * CALL_BYTES)
+            }
+            ("/trellis.v1.Import", "Run") => (Shape::ImportStream, MAX_BODY_BYTES, CALL_BYTES),
+            ("/trellis.v1.Import", "Build") if is_importing() => {
+                (Shape::Build, MAX_BODY_BYTES, CALL_BYTES)
+            }
+            (_, "upsert" | "Upsert" | "SendRows" | "Build") if side == Side::Writes => {
+                (Shape::Unary, MAX_BODY_BYTES, CALL_BYTES)
+            }
+            (_, "search" | "Search" | "get" | "Get" | "delete" | "Delete") => {
+                (Shape::Unary, MAX_QUERY_BYTES, CALL_BYTES)
+            }
+            _ => (Shape::Unary, MAX_QUERY_BYTES, REPORT_BYTES),
+        };
+        Self { shape, max_bytes, side, base_bytes }
+    }
+}
+
+/// Handlers find this among a request's extensions. Its memory counts against the budget until the
+/// last clone is dropped, so work that goes on after the client has left must keep one.
+#[derive(Clone)]
+pub struct Call(Arc<Shared>);
+
+struct Shared {
+    base: Charge,
+    /// For the request's body, and then for the work on it and for its reply.
+    data: Mutex<Vec<Charge>>,
+    _work: Option<Work>,
+}
+
+impl Call {
+    /// Fails, and closes the connection, if there is not even the memory to refuse the call.
+    pub fn begin(connection: &Arc<Connection>, terms: Terms) -> Result<Self, Error> {
+        let mut base = Charge::new(connection.clone(), terms.side);
+        base.resize_or_close(CALL_BYTES)?;
+        let _work = (terms.shape != Shape::SearchStream).then(|| connection.begin_work());
+        Ok(Self(Arc::new(Shared { base, data: Mutex::default(), _work })))
+    }
+
+    /// Takes the memory that a call on these terms needs, whatever its body.
+    pub fn admit(&self, terms: Terms, headers: &HeaderMap) -> Result<(), Error> {
+        let head_bytes: usize = headers.values().map(|value| value.len()).sum();
+        // The usual head is part of what every call holds.
+        self.reserve_now(
+            (terms.base_bytes + head_bytes).saturating_sub(CALL_BYTES + CALL_BYTES / 4),
+        )
+    }
+
+    pub fn connection(&self) -> &Arc<Connection> {
+        self.0.base.connection()
+    }
+
+    /// An empty charge on this call's connection and pool.
+    pub fn new_charge(&self) -> Charge {
+        self.0.base.sibling()
+    }
+
+    /// Keeps a charge for as long as the call.
+    pub fn keep(&self, charge: Charge) {
+        if charge.bytes() > 0 {
+            self.0.data.lock().push(charge);
+        }
+    }
+
+    /// Gives up all that the call has kept, but for the largest charge, which is returned. A reply
+    /// takes that over, so the memory that was reserved for it cannot go to another call meanwhile.
+    pub fn take_charge(&self) -> Charge {
+        let largest = self.0.data.lock().drain(..).max_by_key(Charge::bytes);
+        largest.unwrap_or_else(|| self.new_charge())
+    }
+
+    /// Takes `bytes` more, or fails at once.
+    pub fn reserve_now(&self, bytes: usize) -> Result<(), Error> {
+        if bytes == 0 {
+            return Ok(());
+        }
+        let mut charge = self.new_charge();
+        charge.resize(bytes)?;
+        self.keep(charge);
+        Ok(())
+    }
+
+    /// Exchanges the charge for the body, which has been parsed, for `bytes` that cover the work and
+    /// the reply. It waits a little for them if need be.
+    pub async fn reserve(&self, bytes: usize) -> Result<(), Error> {
+        let mut charge = self.take_charge();
+        charge.resize_waiting(bytes, REPLY_PATIENCE).await?;
+        self.keep(charge);
+        Ok(())
+    }
+
+    /// Runs `work` on another thread.
+    pub async fn offload<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        let held = (self.clone(), OFFLOADED.acquire().await);
+        let done = tokio::task::spawn_blocking(move || {
+            let _held = held;
+            work()
+        });
+        done.await.map_err(|error| Error::new(ErrorCode::Internal, error.to_string()))
+    }
+
+    /// Runs `work` to its end even if the client leaves, for work that cannot be called back.
+    pub async fn detach<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> Result<T, Error> {
+        let call = self.clone();
+        let done = tokio::spawn(async move {
+            let _call = call;
+            work.await
+        });
+        done.await.map_err(|error| Error::new(ErrorCode::Internal, error.to_string()))
+    }
+}

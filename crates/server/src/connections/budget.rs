@@ -1,0 +1,200 @@
+//! The memory that requests in flight may use.
+//!
+//! Reads and writes each have a [`Pool`], so that neither can starve the other. A request holds a
+//! [`Charge`] for what it has allocated or is about to. Small charges come first from an allowance
+//! of their own connection, so an ordinary request needs nothing from a pool, and no other client
+//! can lock it out.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use trellis_api::{Error, ErrorCode};
+
+use super::Connection;
+use crate::memory::Memory;
+
+/// What a connection may hold without drawing on a pool. A larger charge is a *large* one.
+pub(super) const ALLOWANCE_BYTES: usize = 64 << 10;
+/// Once a connection holds this much of a pool, even its small charges count as large.
+const FAIR_SHARE_BYTES: usize = 4 << 20;
+/// Each pool is this share of `--memory`, unless the data leaves less than that.
+const POOL_DIVISOR: u64 = 6;
+const MIN_POOL_BYTES: u64 = 8 << 20;
+/// A charge this large shrinks the block cache at once, and not at the next measurement.
+const URGENT_BYTES: usize = 2 << 20;
+const FIRST_PAUSE: Duration = Duration::from_millis(2);
+const LONGEST_PAUSE: Duration = Duration::from_millis(100);
+
+/// Which pool a request draws on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Side {
+    Reads,
+    Writes,
+}
+
+pub struct Budget {
+    memory: Arc<Memory>,
+    pools: [Pool; 2],
+}
+
+#[derive(Default)]
+struct Pool {
+    used_bytes: AtomicUsize,
+    limit_bytes: AtomicUsize,
+    /// A charge has been refused since the last call of [`Budget::take_shortages`].
+    is_short: AtomicBool,
+}
+
+/// How much of a pool may be in use after a charge, in quarters of its limit.
+#[derive(Clone, Copy)]
+enum Ceiling {
+    Large = 3,
+    Small = 4,
+    /// For memory that is already allocated, such as a reply's.
+    Overdraft = 5,
+}
+
+impl Budget {
+    pub fn new(memory: Arc<Memory>) -> Self {
+        let budget = Self { memory, pools: Default::default() };
+        budget.revise();
+        budget
+    }
+
+    /// Sets the pools' limits by what the data leaves of the server's memory.
+    pub(super) fn revise(&self) {
+        let most = self.memory.target_bytes() / POOL_DIVISOR;
+        let limit = (self.memory.unused_bytes() / 2).min(most).max(MIN_POOL_BYTES);
+        self.pools.iter().for_each(|pool| pool.limit_bytes.store(limit as usize, Relaxed));
+    }
+
+    /// For each [`Side`], whether a charge has been refused since the last call.
+    pub(super) fn take_shortages(&self) -> [bool; 2] {
+        self.pools.each_ref().map(|pool| pool.is_short.swap(false, Relaxed))
+    }
+
+    fn take(&self, side: Side, bytes: usize, ceiling: Ceiling) -> bool {
+        let pool = &self.pools[side as usize];
+        let most = pool.limit_bytes.load(Relaxed) / 4 * ceiling as usize;
+        let add = |used: usize| Some(used + bytes).filter(|&used| used <= most);
+        if pool.used_bytes.fetch_update(Relaxed, Relaxed, add).is_err() {
+            pool.is_short.store(true, Relaxed);
+            return false;
+        }
+        self.memory.add_requests(bytes as u64);
+        if bytes >= URGENT_BYTES {
+            self.memory.fit_cache();
+        }
+        true
+    }
+
+    fn give_back(&self, side: Side, bytes: usize) {
+        self.pools[side as usize].used_bytes.fetch_sub(bytes, Relaxed);
+        self.memory.remove_requests(bytes as u64);
+    }
+
+    /// No charge counts for more than this, so that the largest request that the API allows can be
+    /// served, one at a time, by a server with little memory.
+    fn largest_charge(&self, side: Side) -> usize {
+        self.pools[side as usize].limit_bytes.load(Relaxed) / 2
+    }
+}
+
+/// Memory that is counted against the budget until this is dropped.
+pub struct Charge {
+    connection: Arc<Connection>,
+    side: Side,
+    from_allowance: usize,
+    from_pool: usize,
+}
+
+impl Charge {
+    pub fn new(connection: Arc<Connection>, side: Side) -> Self {
+        Self { connection, side, from_allowance: 0, from_pool: 0 }
+    }
+
+    /// An empty charge on the same connection and pool.
+    pub fn sibling(&self) -> Self {
+        Self::new(self.connection.clone(), self.side)
+    }
+
+    pub fn connection(&self) -> &Arc<Connection> {
+        &self.connection
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.from_allowance + self.from_pool
+    }
+
+    /// Makes the charge `bytes` in all, or fails and leaves it as it was.
+    pub fn resize(&mut self, bytes: usize) -> Result<(), Error> {
+        self.resize_within(bytes, None)
+    }
+
+    /// Like [`Self::resize`], but waits for room. Smaller requests may get in meanwhile.
+    pub async fn resize_waiting(&mut self, bytes: usize, patience: Duration) -> Result<(), Error> {
+        let (mut give_up_at, mut pause) = (None, FIRST_PAUSE);
+        while let Err(error) = self.resize(bytes) {
+            let now = Instant::now();
+            if now + pause > *give_up_at.get_or_insert(now + patience) {
+                return Err(error);
+            }
+            sleep(pause).await;
+            pause = LONGEST_PAUSE.min(2 * pause);
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::resize`], for memory that refusing a request would not save. If even the
+    /// overdraft is used up, the connection is closed, which does free it.
+    pub fn resize_or_close(&mut self, bytes: usize) -> Result<(), Error> {
+        let resized = self.resize_within(bytes, Some(Ceiling::Overdraft));
+        resized.inspect_err(|_| self.connection.close("requests in flight have used all memory"))
+    }
+
+    fn resize_within(&mut self, bytes: usize, ceiling: Option<Ceiling>) -> Result<(), Error> {
+        let Connection { budget, allowance_used, pools_used, .. } = &*self.connection;
+        let bytes = bytes.min(budget.largest_charge(self.side).max(self.bytes()));
+        let Some(more) = bytes.checked_sub(self.bytes()) else {
+            self.shrink_to(bytes);
+            return Ok(());
+        };
+        let within_allowance = |used: usize| Some(used + more).filter(|&n| n <= ALLOWANCE_BYTES);
+        if allowance_used.fetch_update(Relaxed, Relaxed, within_allowance).is_ok() {
+            self.from_allowance += more;
+            return Ok(());
+        }
+        let held = &pools_used[self.side as usize];
+        let is_large = more > ALLOWANCE_BYTES || held.load(Relaxed) > FAIR_SHARE_BYTES;
+        let usual = if is_large { Ceiling::Large } else { Ceiling::Small };
+        if !budget.take(self.side, more, ceiling.unwrap_or(usual)) {
+            let message = "requests in flight have used the memory that this server has for them; \
+                           try again, send fewer or smaller ones, or raise --memory";
+            return Err(Error::new(ErrorCode::Overloaded, message));
+        }
+        held.fetch_add(more, Relaxed);
+        self.from_pool += more;
+        Ok(())
+    }
+
+    fn shrink_to(&mut self, bytes: usize) {
+        let Connection { budget, allowance_used, pools_used, .. } = &*self.connection;
+        let from_allowance = self.from_allowance.min(bytes);
+        allowance_used.fetch_sub(self.from_allowance - from_allowance, Relaxed);
+        let freed = self.from_pool - (bytes - from_allowance);
+        if freed > 0 {
+            pools_used[self.side as usize].fetch_sub(freed, Relaxed);
+            budget.give_back(self.side, freed);
+        }
+        (self.from_allowance, self.from_pool) = (from_allowance, bytes - from_allowance);
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.shrink_to(0);
+    }
+}

@@ -1,0 +1,195 @@
+//! What is known of one client's connection: whether the server is working for it, waiting for it,
+//! or neither, and how much memory it holds.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use trellis_store::now;
+use trellis_types::Moment;
+
+use super::Budget;
+use crate::refusals;
+
+pub struct Connection {
+    pub(super) client: SocketAddr,
+    pub(super) budget: Arc<Budget>,
+    pub(super) allowance_used: AtomicUsize,
+    /// By [`Side`](super::Side).
+    pub(super) pools_used: [AtomicUsize; 2],
+    state: Mutex<State>,
+    is_closing: AtomicBool,
+    closing: Notify,
+}
+
+struct State {
+    /// When the server began to wait for the head of a request. A new connection owes one.
+    head_due_since: Option<Moment>,
+    /// HTTP/2 has traffic between requests, so its bytes do not show that a request has begun.
+    is_http2: bool,
+    /// How many [`Work`] guards there are, and when the last one ended.
+    work: usize,
+    idle_since: Moment,
+    transfers: Vec<TransferState>,
+    next_transfer: u64,
+    /// The bytes read and written so far.
+    moved_bytes: u64,
+}
+
+struct TransferState {
+    number: u64,
+    direction: Direction,
+    began: Moment,
+    bytes: u64,
+    moved_before: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Direction {
+    Request,
+    Reply,
+}
+
+/// What a connection is doing. The earlier here, the sooner it is closed to make room.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Activity {
+    /// The server is waiting for the client to finish a request, or to read a reply.
+    Transferring,
+    Idle,
+    Working,
+}
+
+impl Connection {
+    pub(super) fn new(client: SocketAddr, budget: Arc<Budget>) -> Self {
+        let state = State {
+            head_due_since: Some(now()),
+            is_http2: false,
+            work: 0,
+            idle_since: now(),
+            transfers: Vec::new(),
+            next_transfer: 0,
+            moved_bytes: 0,
+        };
+        let (allowance_used, pools_used, is_closing, closing) = Default::default();
+        Self {
+            client,
+            budget,
+            allowance_used,
+            pools_used,
+            state: state.into(),
+            is_closing,
+            closing,
+        }
+    }
+
+    /// Notes bytes from the client. Returns whether a reply is waiting for it to read.
+    pub fn note_read(&self, bytes: usize) -> bool {
+        let mut state = self.state.lock();
+        state.moved_bytes += bytes as u64;
+        if !state.is_http2 && state.work == 0 {
+            state.head_due_since.get_or_insert_with(now);
+        }
+        state.transfers.iter().any(|transfer| transfer.direction == Direction::Reply)
+    }
+
+    pub fn note_written(&self, bytes: usize) {
+        self.state.lock().moved_bytes += bytes as u64;
+    }
+
+    /// Notes that the whole head of a request has arrived.
+    pub fn note_request(&self, is_http2: bool) {
+        let mut state = self.state.lock();
+        (state.head_due_since, state.is_http2) = (None, is_http2);
+    }
+
+    pub fn begin_work(self: &Arc<Self>) -> Work {
+        self.state.lock().work += 1;
+        Work(self.clone())
+    }
+
+    /// Starts the clock on up to `bytes` that the client has to send or to read.
+    pub fn begin_transfer(self: &Arc<Self>, direction: Direction, bytes: usize) -> Transfer {
+        let mut state = self.state.lock();
+        state.next_transfer += 1;
+        let (number, moved_before) = (state.next_transfer, state.moved_bytes);
+        let (began, bytes) = (now(), bytes as u64);
+        state.transfers.push(TransferState { number, direction, began, bytes, moved_before });
+        Transfer { connection: self.clone(), number }
+    }
+
+    /// What the connection is doing, and for how long it has kept the server waiting. A transfer is
+    /// forgiven a second for each `bytes_per_s` that has moved.
+    pub(super) fn activity(&self, now: Moment, bytes_per_s: u64) -> (Activity, Duration) {
+        let state = self.state.lock();
+        let lags = state.transfers.iter().map(|transfer| {
+            let moved = transfer.bytes.min(state.moved_bytes - transfer.moved_before);
+            (now - transfer.began).saturating_sub(Duration::from_millis(1000 * moved / bytes_per_s))
+        });
+        match lags.chain(state.head_due_since.map(|since| now - since)).max() {
+            Some(lag) => (Activity::Transferring, lag),
+            None if state.work == 0 => (Activity::Idle, now - state.idle_since),
+            None => (Activity::Working, now - state.idle_since),
+        }
+    }
+
+    /// Asks whoever serves the connection to drop it.
+    pub fn close(&self, why: &str) {
+        if !self.is_closing() {
+            refusals::report(Some(self.client), why);
+            self.close_quietly();
+        }
+    }
+
+    pub(super) fn close_quietly(&self) {
+        self.is_closing.store(true, Relaxed);
+        self.closing.notify_one();
+    }
+
+    pub(super) fn is_closing(&self) -> bool {
+        self.is_closing.load(Relaxed)
+    }
+
+    /// Runs `serve` until it ends, or until the connection is to be closed.
+    pub async fn unless_closed<T>(&self, serve: impl Future<Output = T>) -> Option<T> {
+        // The notification may have gone to the thread that had the connection before.
+        if self.is_closing() {
+            return None;
+        }
+        tokio::select! {
+            biased;
+            () = self.closing.notified() => None,
+            served = serve => Some(served),
+        }
+    }
+}
+
+/// The server is working for a connection, which is therefore not idle, until this is dropped.
+pub struct Work(Arc<Connection>);
+
+impl Drop for Work {
+    fn drop(&mut self) {
+        let mut state = self.0.state.lock();
+        state.work -= 1;
+        if state.work == 0 {
+            state.idle_since = now();
+        }
+    }
+}
+
+/// The server is waiting for a client until this is dropped.
+pub struct Transfer {
+    connection: Arc<Connection>,
+    number: u64,
+}
+
+impl Drop for Transfer {
+    fn drop(&mut self) {
+        let transfers = &mut self.connection.state.lock().transfers;
+        let position = transfers.iter().position(|transfer| transfer.number == self.number);
+        transfers.swap_remove(position.expect("a transfer ends once"));
+    }
+}

@@ -1,0 +1,178 @@
+//! Bounds what clients' connections can hold: descriptors, memory and time.
+//!
+//! Every accepted socket has a [`Seat`] until it closes, or shows that it is from another server.
+//! A newcomer is never refused. If all seats are taken, the connection that is least likely to be
+//! missed is closed for it. So no number of slow or idle sockets keeps a working client out, and
+//! they never take the descriptors that files and peers need. See journal/hostile-requests.md.
+
+mod budget;
+mod connection;
+mod watched;
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use trellis_store::now;
+use trellis_types::Moment;
+
+pub use self::budget::{Budget, Charge, Side};
+use self::connection::Activity;
+pub use self::connection::{Connection, Direction, Transfer, Work};
+pub use self::watched::Watched;
+
+/// How long a client may keep the server waiting for a request, or with a reply unread. A transfer
+/// gets another second for each [`SLOWEST_BYTES_PER_S`] that has moved.
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
+const SLOWEST_BYTES_PER_S: u64 = 32 << 10;
+/// The same, for a connection that holds memory that other requests are waiting for.
+const URGENT_TIMEOUT: Duration = Duration::from_secs(1);
+const URGENT_BYTES_PER_S: u64 = 1 << 20;
+/// A client whose host has vanished closes nothing, so idle connections are closed for it.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+const SWEEP_EVERY: Duration = Duration::from_millis(250);
+/// How many connections may be on their way to being closed before the listener waits for them.
+const CLOSING_SEATS: usize = 16;
+/// A connection's buffers and allowance come to about a quarter of this at most.
+const MEMORY_PER_SEAT: u64 = 512 << 10;
+
+/// All connections that have a seat.
+pub struct Connections {
+    seats: usize,
+    descriptors: Arc<Semaphore>,
+    budget: Arc<Budget>,
+    table: Mutex<Table>,
+}
+
+#[derive(Default)]
+struct Table {
+    by_address: FxHashMap<IpAddr, BTreeMap<u64, Arc<Connection>>>,
+    count: usize,
+    next_number: u64,
+}
+
+/// The right to keep one socket open. Drop it with the socket.
+pub struct Seat {
+    connection: Arc<Connection>,
+    connections: Arc<Connections>,
+    number: u64,
+    _descriptor: OwnedSemaphorePermit,
+}
+
+/// How many seats a server has. Half of its descriptors are left for files and peers.
+pub fn seats(max_connections: u32, descriptors: u64, memory_bytes: u64) -> usize {
+    u64::from(max_connections).min(descriptors / 2).min(memory_bytes / MEMORY_PER_SEAT).max(1) as _
+}
+
+impl Connections {
+    pub fn new(seats: usize, budget: Budget) -> Arc<Self> {
+        let descriptors = Arc::new(Semaphore::new(seats + CLOSING_SEATS));
+        Arc::new(Self { seats, descriptors, budget: Arc::new(budget), table: Mutex::default() })
+    }
+
+    /// Seats a connection that has just been accepted, and closes another if there are too many.
+    pub async fn seat(self: &Arc<Self>, client: SocketAddr) -> Seat {
+        let descriptor =
+            self.descriptors.clone().acquire_owned().await.expect("it is never closed");
+        let connection = Arc::new(Connection::new(client, self.budget.clone()));
+        let mut table = self.table.lock();
+        if table.count >= self.seats {
+            table.evict(now());
+        }
+        table.next_number += 1;
+        table.count += 1;
+        let number = table.next_number;
+        table.by_address.entry(client.ip()).or_default().insert(number, connection.clone());
+        Seat { connection, connections: self.clone(), number, _descriptor: descriptor }
+    }
+
+    /// Closes a connection because the process has run out of descriptors all the same.
+    pub fn free_a_descriptor(&self) {
+        self.table.lock().evict(now());
+    }
+
+    /// Runs for ever, and closes the connections that have had their time.
+    pub async fn keep_time(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(SWEEP_EVERY).await;
+            self.budget.revise();
+            self.sweep(now());
+        }
+    }
+
+    fn sweep(&self, now: Moment) {
+        let shortages = self.budget.take_shortages();
+        for connection in self.table.lock().by_address.values().flat_map(BTreeMap::values) {
+            match connection.activity(now, SLOWEST_BYTES_PER_S) {
+                (Activity::Transferring, lag) if lag > TRANSFER_TIMEOUT => {
+                    connection.close("it was too slow to send a request, or to read a reply");
+                }
+                (Activity::Idle, span) if span > IDLE_TIMEOUT => connection.close_quietly(),
+                (Activity::Working, _) => continue,
+                _ => {}
+            }
+            let mut held = connection.pools_used.iter().zip(shortages);
+            if held.any(|(bytes, is_short)| is_short && bytes.load(Relaxed) > 0)
+                && let (Activity::Transferring | Activity::Idle, lag) =
+                    connection.activity(now, URGENT_BYTES_PER_S)
+                && lag > URGENT_TIMEOUT
+            {
+                connection.close("it was slow, and held memory that other requests needed");
+            }
+        }
+    }
+}
+
+impl Table {
+    /// Closes a connection of the address that has the most, so that one client's flood displaces
+    /// only its own. Of those it takes the one that has kept the server waiting longest: one in the
+    /// middle of a transfer first, then an idle one, and last one that is being worked for.
+    ///
+    /// Every new connection begins as a transfer. So while transfers are few they are taken last, or
+    /// each newcomer to a table full of idle connections would only displace the one before it.
+    fn evict(&mut self, now: Moment) {
+        let Some(crowd) = self.by_address.values().max_by_key(|crowd| crowd.len()) else { return };
+        let activity = |connection: &Connection| connection.activity(now, SLOWEST_BYTES_PER_S);
+        let activities: Vec<_> = crowd.iter().map(|(&number, c)| (number, activity(c))).collect();
+        let transfers =
+            activities.iter().filter(|(_, (doing, _))| *doing == Activity::Transferring);
+        let spares_transfers = transfers.count() <= crowd.len().div_ceil(4);
+        let victim = activities.iter().min_by_key(|&&(_, (doing, span))| {
+            (spares_transfers && doing == Activity::Transferring, doing, Reverse(span))
+        });
+        if let Some(&(number, _)) = victim {
+            let connection = crowd[&number].clone();
+            connection.close("a newer connection needed its place; see --max-connections");
+            self.remove(connection.client.ip(), number);
+        }
+    }
+
+    fn remove(&mut self, address: IpAddr, number: u64) {
+        let Some(crowd) = self.by_address.get_mut(&address) else { return };
+        self.count -= usize::from(crowd.remove(&number).is_some());
+        if crowd.is_empty() {
+            self.by_address.remove(&address);
+        }
+    }
+}
+
+impl Seat {
+    pub fn connection(&self) -> &Arc<Connection> {
+        &self.connection
+    }
+}
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        self.connections.table.lock().remove(self.connection.client.ip(), self.number);
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,129 @@
+//! Which connections are closed, and when, and what they may hold. No time passes in these tests:
+//! the sweep is told what time it is.
+
+use futures::executor::block_on;
+
+use super::budget::ALLOWANCE_BYTES;
+use super::*;
+use crate::memory::Memory;
+
+const MIB: usize = 1 << 20;
+
+/// Each pool has about 160 MiB.
+fn connections(seats: usize) -> Arc<Connections> {
+    Connections::new(seats, Budget::new(Arc::new(Memory::new(1 << 30))))
+}
+
+fn connect(connections: &Arc<Connections>, host: u8) -> Seat {
+    block_on(connections.seat(([10, 0, 0, host], 1).into()))
+}
+
+/// A connection that has had a request answered.
+fn keep_alive(connections: &Arc<Connections>, host: u8) -> Seat {
+    let seat = connect(connections, host);
+    seat.connection.note_request(false);
+    drop(seat.connection.begin_work());
+    seat
+}
+
+/// Opens connections that never finish a request, and drops those that are closed.
+fn flood(connections: &Arc<Connections>, host: u8, count: usize) -> Vec<Seat> {
+    let mut open = Vec::<Seat>::new();
+    for _ in 0..count {
+        open.push(connect(connections, host));
+        open.retain(|seat| !seat.connection.is_closing());
+    }
+    open
+}
+
+fn is_closed_after(connections: &Connections, seat: &Seat, seconds: u64) -> bool {
+    connections.sweep(now() + Duration::from_secs(seconds));
+    seat.connection.is_closing()
+}
+
+fn charge(seat: &Seat, side: Side, bytes: usize) -> Option<Charge> {
+    let mut charge = Charge::new(seat.connection.clone(), side);
+    charge.resize(bytes).ok().map(|()| charge)
+}
+
+#[test]
+fn a_request_that_trickles_in_is_cut_off_but_an_idle_connection_is_kept() {
+    let connections = connections(10);
+    let (silent, idle) = (connect(&connections, 1), keep_alive(&connections, 1));
+    let slow_second_request = keep_alive(&connections, 1);
+    (0..3).for_each(|_| _ = slow_second_request.connection.note_read(20));
+    assert!(!is_closed_after(&connections, &silent, 20));
+    assert!(is_closed_after(&connections, &silent, 31));
+    assert!(slow_second_request.connection.is_closing());
+    assert!(!is_closed_after(&connections, &idle, 500));
+    assert!(is_closed_after(&connections, &idle, 601));
+}
+
+#[test]
+fn a_transfer_gets_time_for_its_own_bytes_and_work_gets_any_time() {
+    let connections = connections(10);
+    let (reading, working) = (keep_alive(&connections, 1), keep_alive(&connections, 1));
+    let _work = working.connection.begin_work();
+    let _reply = reading.connection.begin_transfer(Direction::Reply, MIB);
+    // Other traffic on the connection earns no more than the reply itself could.
+    reading.connection.note_written(100 * MIB);
+    assert!(!is_closed_after(&connections, &reading, 50));
+    assert!(is_closed_after(&connections, &reading, 63));
+    assert!(!is_closed_after(&connections, &working, 10_000));
+}
+
+#[test]
+fn a_flood_of_unfinished_requests_displaces_only_itself() {
+    let connections = connections(100);
+    let idle: Vec<_> = (0..50).map(|_| keep_alive(&connections, 1)).collect();
+    assert_eq!(flood(&connections, 1, 1000).len(), 50);
+    assert!(idle.iter().all(|seat| !seat.connection.is_closing()));
+}
+
+#[test]
+fn newcomers_to_a_table_full_of_idle_connections_do_not_displace_each_other() {
+    let connections = connections(40);
+    let idle: Vec<_> = (0..40).map(|_| keep_alive(&connections, 1)).collect();
+    assert_eq!(flood(&connections, 1, 10).len(), 10);
+    assert!(idle[..10].iter().all(|seat| seat.connection.is_closing()));
+}
+
+#[test]
+fn a_flood_from_one_address_spares_the_others() {
+    let connections = connections(100);
+    let newcomer = connect(&connections, 2);
+    flood(&connections, 1, 1000);
+    assert!(!newcomer.connection.is_closing());
+}
+
+#[test]
+fn large_requests_leave_room_for_small_ones_and_for_the_other_side() {
+    let connections = connections(1000);
+    let (hog, other) = (connect(&connections, 1), connect(&connections, 2));
+    let large: Vec<_> = std::iter::from_fn(|| charge(&hog, Side::Reads, MIB)).collect();
+    assert!((100..128).contains(&large.len()), "{} MiB were granted", large.len());
+    assert!(charge(&other, Side::Reads, MIB).is_none());
+    assert!(charge(&other, Side::Writes, 60 * MIB).is_some());
+    let small: Option<Vec<_>> = (0..100).map(|_| charge(&other, Side::Reads, 16 << 10)).collect();
+    assert!(small.is_some());
+
+    // Enough connections can use up even the room for small requests, but not another's allowance.
+    let hogs: Vec<_> = (0..100).map(|_| connect(&connections, 1)).collect();
+    let fill = |hog| std::iter::from_fn(move || charge(hog, Side::Reads, 1024));
+    let _rest: Vec<_> = hogs.iter().flat_map(fill).collect();
+    assert!(charge(&connect(&connections, 3), Side::Reads, ALLOWANCE_BYTES).is_some());
+    drop(large);
+    assert!(charge(&other, Side::Reads, MIB).is_some());
+}
+
+#[test]
+fn a_stalled_upload_is_closed_early_only_if_its_memory_is_wanted() {
+    let connections = connections(10);
+    let (stalled, other) = (keep_alive(&connections, 1), keep_alive(&connections, 2));
+    let _upload = stalled.connection.begin_transfer(Direction::Request, 32 * MIB);
+    let _held = charge(&stalled, Side::Writes, 128 * MIB).unwrap();
+    assert!(!is_closed_after(&connections, &stalled, 2));
+    assert!(charge(&other, Side::Writes, 128 * MIB).is_none());
+    assert!(is_closed_after(&connections, &stalled, 2));
+    assert!(!other.connection.is_closing());
+}

@@ -1,0 +1,167 @@
+//! Requests that would take many times the server's memory, if it took them all at once.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::thread::scope;
+
+use futures::future::join_all;
+use futures::{TryStreamExt, stream};
+use serde_json::json;
+use trellis_api::proto::trellis_client::TrellisClient;
+use trellis_api::{Error, ErrorCode, proto};
+
+use super::{MEMORY_MIB, Target, post, status_of};
+use crate::harness::{PATIENT_MS, eventually};
+
+const CLIENTS: usize = 48;
+const BODY_BYTES: usize = 30 << 20;
+
+impl Target {
+    #[track_caller]
+    fn has_kept_its_budget(&self) {
+        let status =
+            std::fs::read_to_string(format!("/proc/{}/status", self.process.id())).unwrap();
+        let peak = status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap();
+        let peak_mib = peak.parse::<u64>().unwrap() >> 10;
+        println!("the server took at most {peak_mib} MiB");
+        assert!(peak_mib <= MEMORY_MIB, "the server took {peak_mib} MiB");
+        self.serves_a_newcomer();
+    }
+
+    /// Has many clients send the same request at once. Returns the statuses.
+    fn crowd(&self, request: &[u8]) -> Vec<u16> {
+        scope(|scope| {
+            let clients = [(); CLIENTS].map(|()| scope.spawn(|| status_of(&self.send(request))));
+            self.serves_a_newcomer();
+            clients.map(|client| client.join().unwrap()).into()
+        })
+    }
+
+    /// Makes a collection `wide`. Returns a get whose reply is over 30 MB, though it is tiny itself.
+    fn large_get(&self) -> String {
+        self.http().create("wide", json!({"dim": 4096})).ok();
+        self.http().save("wide", [(1, &[-1.234_567_9e-20; 4096][..])]);
+        json!({"ids": vec![1; 600]}).to_string()
+    }
+}
+
+/// Each zero takes two bytes to send, and four to hold.
+fn zeros() -> String {
+    "0,".repeat(BODY_BYTES / 2) + "0"
+}
+
+#[test]
+fn huge_searches_are_refused_without_being_held() {
+    let target = Target::start(&[]);
+    let statuses = target.crowd(&post("c/search", &format!(r#"{{"vector": [{}]}}"#, zeros())));
+    target.has_kept_its_budget();
+    assert_eq!(statuses, [413; CLIENTS]);
+}
+
+#[test]
+fn huge_uploads_take_turns_or_are_told_to_try_again_even_if_they_give_no_length() {
+    let target = Target::start(&[]);
+    let body = format!(r#"{{"points": [{{"id": 1, "vector": [{}]}}]}}"#, zeros());
+    let head = "POST /v1/collections/c/upsert HTTP/1.1\r\nTransfer-Encoding: chunked";
+    let chunked = format!("{head}\r\n\r\n{:x}\r\n{body}\r\n0\r\n\r\n", body.len());
+    let statuses = target.crowd(chunked.as_bytes());
+    target.has_kept_its_budget();
+    // A 400, for the vector's length, shows that a request was parsed.
+    assert!(statuses.contains(&400) && statuses.iter().all(|s| [400, 429].contains(s)));
+}
+
+#[test]
+fn stalled_uploads_keep_out_neither_searches_nor_another_large_upload() {
+    let target = Target::start(&[]);
+    let upload = post("c/upsert", &format!(r#"{{"points": []{}}}"#, " ".repeat(BODY_BYTES)));
+    let _stalled = [(); 3].map(|()| target.send(&upload[..100_000]));
+    target.serves_a_newcomer();
+    assert_eq!(status_of(&target.send(&upload)), 200);
+}
+
+#[test]
+fn large_replies_that_nobody_reads_are_counted() {
+    let target = Target::start(&[]);
+    let get = post("wide/get", &target.large_get());
+    let unread = [(); CLIENTS].map(|()| target.send(&get));
+    let statuses = unread.each_ref().map(status_of);
+    target.has_kept_its_budget();
+    assert!(statuses.contains(&200) && statuses.iter().all(|s| [200, 429].contains(s)));
+    eventually("a client that reads is served", || status_of(&target.send(&get)) == 200);
+}
+
+fn http2_frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
+    let length = (payload.len() as u32).to_be_bytes();
+    [&length[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
+}
+
+/// Opens an HTTP/2 connection that lets the server send nothing, and posts `body` on many streams.
+fn http2_posts(target: &Target, path: &str, body: &[u8], streams: u32) -> TcpStream {
+    let no_window = http2_frame(4, 0, 0, &[0, 4, 0, 0, 0, 0]);
+    let mut socket = target.send(&[b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", &no_window[..]].concat());
+    // In HPACK: POST, http, and a literal path.
+    let headers = [&[0x83, 0x86, 4, path.len() as u8], path.as_bytes()].concat();
+    for stream in (1..2 * streams).step_by(2) {
+        let frames = [http2_frame(1, 4, stream, &headers), http2_frame(0, 1, stream, body)];
+        socket.write_all(&frames.concat()).ok();
+    }
+    socket
+}
+
+/// Reads until each stream has had the head of its reply, or the server has hung up.
+fn await_http2_replies(mut socket: &TcpStream, mut streams: u32) {
+    let mut head = [0; 9];
+    while streams > 0 && socket.read_exact(&mut head).is_ok() {
+        let length = u32::from_be_bytes([0, head[0], head[1], head[2]]);
+        socket.read_exact(&mut vec![0; length as usize]).ok();
+        streams -= u32::from(head[3] == 1);
+    }
+}
+
+#[test]
+fn many_http2_streams_with_no_window_are_counted() {
+    let target = Target::start(&[]);
+    let (get, streams) = (target.large_get(), CLIENTS as u32);
+    let socket = http2_posts(&target, "/v1/collections/wide/get", get.as_bytes(), streams);
+    await_http2_replies(&socket, streams);
+    target.has_kept_its_budget();
+    eventually("a client that reads is served", || {
+        status_of(&target.send(&post("wide/get", &get))) == 200
+    });
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn grpc_messages_are_counted_at_their_decoded_size() {
+    let target = Target::start(&[]);
+    let connect = async || TrellisClient::connect(format!("http://{}", target.address)).await;
+    let code = |status: tonic::Status| Error::sent_by_server(&status).map(|error| error.code);
+
+    // An empty search takes two bytes to send, and 64 to hold.
+    let empties = |_| async {
+        let searches = vec![proto::TaggedSearch::default(); 1 << 20];
+        let batch = proto::SearchBatch { collection: "c".into(), searches };
+        let answers = connect().await.unwrap().search_stream(stream::iter([batch])).await?;
+        answers.into_inner().try_next().await
+    };
+    for outcome in join_all((0..4).map(empties)).await {
+        assert_eq!(code(outcome.unwrap_err()), Some(ErrorCode::InvalidArgument));
+    }
+
+    let rows = proto::RowBatch { ids: Vec::new(), vectors: vec![0; BODY_BYTES].into() };
+    let upload = |_| async {
+        let url = format!("http://{}", target.address);
+        let mut stub = proto::import_client::ImportClient::connect(url).await.unwrap();
+        stub.send_rows(proto::SendRowsRequest { import: 9, rows: Some(rows.clone()) }).await
+    };
+    let outcomes = join_all((0..CLIENTS).map(upload)).await;
+    target.has_kept_its_budget();
+    for outcome in outcomes {
+        let code = code(outcome.unwrap_err());
+        assert!(matches!(code, Some(ErrorCode::Overloaded | ErrorCode::Unavailable)), "{code:?}");
+    }
+
+    let deadline_ms = Some(PATIENT_MS);
+    let (collection, vector) = ("c".into(), vec![1.0, 0.0]);
+    let search = proto::SearchRequest { collection, vector, deadline_ms, ..Default::default() };
+    assert_eq!(connect().await.unwrap().search(search).await.unwrap().get_ref().hits[0].id, 1);
+}

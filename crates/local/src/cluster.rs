@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::num::NonZeroUsize;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -37,6 +38,8 @@ pub struct Options {
     pub threads: Option<usize>,
     /// Replicas hard-link their files instead of copying them. Never for tests of faults.
     pub share_files: bool,
+    /// The servers are dealt into this many zones in turn. By default they have none.
+    pub zones: Option<NonZeroUsize>,
     /// Every connection needs TLS, and every client a key.
     pub tls: bool,
     /// More flags for every `trellis serve`.
@@ -55,6 +58,7 @@ impl Options {
             memory_bytes: None,
             threads: None,
             share_files: false,
+            zones: None,
             tls: false,
             flags: Vec::new(),
             detached: false,
@@ -98,6 +102,7 @@ impl LocalCluster {
             memory_bytes: options.memory_bytes.unwrap_or(host_bytes / 2 / count as u64),
             threads: options.threads.unwrap_or((available_parallelism()?.get() / count).max(1)),
             share_files: options.share_files,
+            zones: options.zones,
             flags: options.flags,
             credentials: None,
         };
@@ -269,6 +274,9 @@ impl LocalCluster {
         }
         if self.roster.share_files {
             command.arg("--share-files");
+        }
+        if let Some(zones) = self.roster.zones {
+            command.args(["--zone", &format!("zone-{}", index % zones)]);
         }
         command.args(&self.roster.flags);
         if self.detached {

@@ -55,6 +55,9 @@ pub struct Up {
     /// Let replicas hard-link their files: a third of the disk, but one copy
     #[arg(long)]
     share_files: bool,
+    /// Deal the servers into this many failure zones, in turn
+    #[arg(long, value_name = "N")]
+    zones: Option<NonZeroUsize>,
     /// Make certificates and an API key in the directory, and require them
     #[arg(long)]
     tls: bool,
@@ -68,6 +71,7 @@ pub fn run(command: Command) -> Result<()> {
                 memory_bytes: up.memory.map(|size| size.as_u64()),
                 threads: up.threads.map(NonZeroUsize::get),
                 share_files: up.share_files,
+                zones: up.zones,
                 tls: up.tls,
                 detached: true,
                 ..Options::new(current_exe()?, up.servers.get())

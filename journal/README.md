@@ -21,7 +21,7 @@ and [ARCHITECTURE.md](../ARCHITECTURE.md) says how the parts fit.
 - [bulk-build.md](bulk-build.md): building one graph on many servers.
 - [partitioning.md](partitioning.md): cutting cells into partitions, and placing their replicas.
 - [growth.md](growth.md): splitting and merging cells while a collection serves.
-- [rebalancing.md](rebalancing.md): moving replicas when servers join or are drained.
+- [rebalancing.md](rebalancing.md): moving replicas when servers join or are drained, and keeping their spread over zones.
 - [hot-regions.md](hot-regions.md): choosing among replicas, and adding more where searches crowd.
 
 ## Writing

@@ -93,7 +93,7 @@ groups, and so resume only 0.3 s sooner. What it does have is that it trusts no 
 ## The model
 `crates/consensus/src/tests/lease_model.rs` runs the production `Leases` under `stateright`, with Raft taken as given.
 It has up to four replicas and two entries, one late message at a time, and one moment at which grants lapse. Members
-are demoted, not removed. Every test run searches 2.2 million states, and `-- --ignored` about 27 million more, with two
+are demoted, not removed. Every test run searches 3.3 million states, and `-- --ignored` about 27 million more, with two
 restarts, or a restart during a change of membership. None has a stale read. Each rule is then taken out:
 
 | Taken out | The shortest stale read that the checker finds |
@@ -106,6 +106,7 @@ restarts, or a restart during a change of membership. None has a stale read. Eac
 | A restarted replica assumes its log | It vouches for a write, restarts, and grants with the floor of its checkpoint. |
 | A change waits for the last to settle | Two changes drop the reader and its grantor, and the third replica settles alone. |
 | One voter at a time | The same, in one step. |
+| A swap of voters goes through a joint configuration | The reader's grantor is replaced, and an entry settles on the newcomer and the third voter. |
 | A release names its run | It arrives after the holder has restarted and got a new grant. |
 
 The whole of `Groups` is also run under random loss, duplication, delay, cuts, freezes, drift, power cuts, moves and

@@ -10,7 +10,7 @@ import fitted its partitions to the servers that it had.
 | When do replicas move? | When one move would empty a draining server, reach another zone, or narrow a gap of two replicas of a collection | Sizes and loads change all the time, and need thresholds to keep replicas from going back and forth. Counts change only with the metadata, and an import leaves them even. |
 | Where to? | To a *goal*, chosen whole and kept in the metadata | Adjacency is a property of the whole placement. A goal also outlives its leader, and any server can say how much is left. |
 | What is adjacent? | The 16 nearest cells of made-up queries, one near each centroid | The import's sample would have to be stored, and would go stale as cells split. |
-| How does one move? | A fourth server is added, and one is dropped when all four serve | Naming the new server in place of the old takes one step, but searches would have two replicas for as long as the copy took. |
+| How does one move? | A fourth server is added with no vote, and takes an old one's vote when all four serve. See [Zones](#zones) | Naming the new server in place of the old takes one step, but searches would have two replicas for as long as the copy took. |
 | How many at once? | One for each receiver, and one for every four servers or two if that is more. None begins while a server with replicas is down, or a repair is due | |
 | When is a drained server removed? | When it says that it has no replica, or is dead, and every group is served by just its placement | A placement is only a wish, and the operator will throw the disk away. |
 
@@ -110,6 +110,54 @@ Three servers grew to six on one 8-core machine, with 1.5M vectors and `trellis 
 The machine's other tenants cause as much noise as that, so this proves little. A move can wait, so it now goes at a
 quarter of a rebuild's pace. At that, 60 replicas of 10M vectors moved between machines with the p99 going from 30 to 32 ms.
 
+## Zones
+**Problem.** An audit drained a server of a cluster with four healthy zones, and saw 6 of 128 partitions with two of their three
+replicas in one zone, for up to 6 s. Losing that zone then left one down. Every goal had three zones for every partition, but nothing
+looked at the steps towards it. There were four causes.
+
+1. **The wrong replica was dropped.** Annealing may change two replicas of a partition. When the first newcomer served, the planner
+   dropped the draining server, though the newcomer shared a zone with a third that was to leave later.
+2. **Four voters.** The newcomer was promoted before the old one was demoted. If two of the four share a zone, the other two are
+   no majority. With three zones *every* move is within a zone. On 32 real servers in four zones, three drains in a row had that state in
+   9, 15 and 16 of 128 partitions, and the first cause in one. On six servers in three zones, killing the zone at that moment left a partition down for the 90 s that the test waited.
+3. **A rebuild outlived its reason.** A replica of a dead zone was rebuilt in another zone, and took the vote even if the dead server
+   had returned during the copy.
+4. **A generation** that was planned while a zone was down put its new partitions in two zones, and moved vectors into them.
+
+For the second, these were the options. A, B and C are zones, and the vote is to pass from A1 to A2.
+
+| Option | |
+|---|---|
+| Promote and demote in quick succession | The window is shorter, but a zone that fails within it takes the partition down until it returns. |
+| Demote first | Two voters, B and C, survive the loss of neither. |
+| Go by way of a fourth zone | Most clusters have three, and it copies twice. |
+| Swap in one entry | {A1, B} and {A2, C} are both majorities. The lease model finds the stale read. |
+| **Joint consensus** | Chosen. A quorum is a majority of {A1, B, C} and of {A2, B, C}, so any two zones make one. Every majority of the four voters is such a quorum too, so nothing is lost. |
+
+It cost less than feared. The `raft` crate has joint configurations, and leases, witnesses and the check of quorum all ask one function,
+`Membership::majority_value`. The newcomer waits as a reader, so a partition still has three replicas to search throughout. Three
+things did have to be added:
+
+- The group goes to the whole wanted set of voters at once. It knows nothing of zones, and could otherwise pair the wrong servers.
+- Its membership records the version of the placement. A new leader with older metadata would otherwise swap the voters back.
+- "It serves" no longer implies "it votes". Heartbeats now say which replicas have no vote, and a drained server is removed only after its successors have theirs.
+
+The other three causes share one rule, in `cluster/src/zones.rs`: **a vote passes only within its zone, or to a zone that the partition
+lacks.** The balancer, the annealing and the planner all keep it. The planner begins only a move for which some unwanted replica can be dropped
+under the rule, and gives up a goal that has none left. Comparing numbers of zones, as annealing used to, is not enough: going from A, A, B to A, B, B
+keeps the number, but makes the loss of B fatal. The price is that a cluster with two zones is balanced only within each.
+
+A rebuild may break the rule, because a partition with a dead replica survives the loss of neither of its other zones. But the dead server
+keeps its vote until the copy serves, and if it is back by then the copy is dropped. A drain that could not keep the rule is refused.
+
+**Checks.** A property test runs the planner through joins, drains, failures and arbitrary goals. It found two ways in which my first
+version never finished: a rebuild onto a draining server that the replica could not leave again, and, once in 36,000 cases, a goal that
+waited for a server which had been removed. In three seeds of seven the simulator's servers have zones, and it checks every membership that
+any replica applies. That failed 19 of the first 100 seeds before the change. The same three drains on real processes now show no partition
+with two replicas of `/v1/cluster` in a zone, and took 6.3 to 7.6 s each, where they had taken 5.1 to 7.4 s. The planted bugs `fourth-voter` and
+`crowded-zone` put the second and the first cause back, and were caught at seeds 4 and 147. The audit's run that shows the defect now loses a zone in each of
+nine drains with no breach: `scripts/audit local -dir run -seed 1403 -for 4m -rate 60 -servers 8 -zones 4 -calm 1s -faults zone-loss-in-drain`.
+
 ## What the simulator found
 Its servers now join and are drained amid other faults, and a removed server's disk is thrown away at once. A cluster
 counts as whole only when nothing is left to move. Three seeds in 600 were not whole within the 30 s allowed, though
@@ -121,5 +169,7 @@ second. A new member is now offered one at once.
   large step: 1M vectors on 19 servers left the largest at 1.14 times the mean.
 - Partitions are not cut again for a cluster that has shrunk, or grown by less than half, unless writes call for a [generation](growth.md).
 - Voters do not move for load. A hot region gets extra replicas instead ([hot-regions.md](hot-regions.md)).
-- A drain cannot be taken back. It waits, with no limit, while another server is down or its receiver is full.
+- A drain cannot be taken back. It waits, with no limit, while another server is down or its receiver is full, or if a failure
+  since it began has left it no way to keep the spread over zones. `status` says so.
+- The metadata's voters are the first five servers, whatever their zones.
 - `trellis cluster start` still tries to start a server that was removed, and fails until its directory is emptied.

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use trellis_types::{PartitionId, ServerId};
 
-use crate::planner::{Health, crowding, replica_counts};
+use crate::planner::{Health, replica_counts};
 use crate::{Metadata, REPLICAS};
 
 /// Where replicas are to be once they have all moved.
@@ -101,9 +101,10 @@ fn best_move(
     });
 
     let worthwhile = |(&partition, placement): (&PartitionId, &Vec<ServerId>), from| {
-        let crowding = |server| crowding(metadata, placement, server, from);
+        let crowding = |server| metadata.crowding(placement, server, from);
         let free = emptiest_first.iter().copied().filter(|to| !placement.contains(to));
-        let to = free.min_by_key(|&to| crowding(to))?;
+        let allowed = free.filter(|&to| metadata.may_move(placement, from, to));
+        let to = allowed.min_by_key(|&to| crowding(to))?;
         let is_leaving = !servers.contains(&from);
         let is_better = (crowding(to), count(to) + 1) < (crowding(from), count(from));
         let urgency = (is_leaving, crowding(to) < crowding(from), fullness(from));

@@ -106,6 +106,11 @@ pub enum Rejection {
     NoSuchServer,
     #[error("fewer than three servers would be left to keep three copies; add a server first")]
     TooFewServers,
+    #[error(
+        "its replicas could not leave without weakening their spread over zones; add a server to \
+         its zone, or to a new one, first"
+    )]
+    TooFewZones,
 }
 
 impl Metadata {
@@ -237,8 +242,12 @@ impl Metadata {
         if !self.servers.contains_key(&server) {
             return Err(Rejection::NoSuchServer);
         }
-        if self.staying_servers().filter(|&other| other != server).count() < REPLICAS {
+        let staying: Vec<_> = self.staying_servers().filter(|&other| other != server).collect();
+        if staying.len() < REPLICAS {
             return Err(Rejection::TooFewServers);
+        }
+        if !self.draining.contains(&server) && !self.can_keep_spread_on(&staying) {
+            return Err(Rejection::TooFewZones);
         }
         self.draining.insert(server);
         Ok(())

@@ -14,6 +14,7 @@ pub mod readers;
 mod registry;
 mod tuning;
 mod upgrade;
+mod zones;
 
 pub use command::{Command, Outcome, Rejection, Ticket};
 pub use generation::Generation;

@@ -155,7 +155,7 @@ pub struct Former {
 pub struct Partition {
     pub collection: CollectionId,
     /// Where its replicas should be, with the one that should lead first. Its Raft group follows
-    /// this, one change at a time. There is one too many while a replica moves.
+    /// this. While a replica moves there is a fourth server, which is last and has no vote yet.
     pub placement: Vec<ServerId>,
     /// Servers with an extra replica that only answers searches, oldest first.
     pub readers: Vec<ServerId>,
@@ -170,6 +170,10 @@ impl Partition {
         origin: Option<Arc<Origin>>,
     ) -> Self {
         Self { collection, placement, readers: Vec::new(), origin }
+    }
+
+    pub(crate) fn voters(&self) -> &[ServerId] {
+        &self.placement[..self.placement.len().min(REPLICAS)]
     }
 
     /// Every server that should have a replica, with a vote or without.
@@ -287,6 +291,17 @@ impl Metadata {
             None if group == METADATA_GROUP => &self.keepers,
             None => &[],
         }
+    }
+
+    /// The servers that should vote in a group: its placement, without a replica that is arriving.
+    pub fn voters(&self, group: PartitionId) -> &[ServerId] {
+        self.partitions.get(&group).map_or_else(|| self.placement(group), Partition::voters)
+    }
+
+    /// The servers that should hold a replica without a vote: one that is arriving, and the readers.
+    pub fn non_voters(&self, group: PartitionId) -> Vec<ServerId> {
+        let holders = self.partitions.get(&group).into_iter().flat_map(Partition::holders);
+        holders.skip(self.voters(group).len()).collect()
     }
 
     pub fn readers(&self, group: PartitionId) -> &[ServerId] {

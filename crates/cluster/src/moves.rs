@@ -1,15 +1,16 @@
 //! Takes replicas towards the metadata's goal a few at a time, and sees drained servers out.
 //!
-//! A move is two changes of placement. The first adds a fourth server, and the second drops one
-//! once all four serve. So a partition never has fewer replicas to search than it had before, and a
-//! move whose receiver dies is simply undone.
+//! A move is two changes of placement. The first adds a fourth server, whose replica has no vote.
+//! The second drops an old one once the new one serves, and the vote passes in one step. So a
+//! partition never has fewer replicas to search than it had before, its spread over zones depends
+//! only on which server is dropped, and a move whose receiver dies is simply undone.
 
 use std::time::Duration;
 
 use trellis_types::{PartitionId, ServerId};
 
 use crate::balance::{Goal, sharers};
-use crate::planner::{Health, can_receive, crowding, is_catching_up, replica_counts};
+use crate::planner::{Health, can_receive, is_catching_up, replica_counts};
 use crate::{Command, METADATA_GROUP, Metadata, REPLICAS};
 
 /// One replica may be on its way for every so many servers, and always two.
@@ -42,22 +43,33 @@ fn surplus(
     group: PartitionId,
     rebuild_after: Duration,
 ) -> Option<ServerId> {
-    let placement = metadata.placement(group);
-    let idle: Vec<_> =
-        placement.iter().copied().filter(|&server| !health.serves(server, group)).collect();
-    match idle[..] {
-        [] => {
-            let counts = replica_counts(metadata);
-            let wanted = metadata.goal.as_ref().and_then(|goal| goal.placements.get(&group));
-            placement.iter().copied().max_by_key(|&server| {
-                let is_unwanted = wanted.is_some_and(|wanted| !wanted.contains(&server));
-                let crowding = crowding(metadata, placement, server, server);
-                (metadata.draining.contains(&server), is_unwanted, crowding, counts[&server])
-            })
-        }
-        [server] => (!can_receive(health, server)).then_some(server),
-        _ => idle.into_iter().find(|&server| is_gone(metadata, health, server, rebuild_after)),
+    let (placement, voters) = (metadata.placement(group), metadata.voters(group));
+    let receiver = placement[REPLICAS];
+    let keeps_spread = |&server: &ServerId| metadata.may_move(voters, server, receiver);
+    let mut replaceable = voters.iter().copied().filter(keeps_spread);
+    if !health.serves(receiver, group) {
+        return match can_receive(health, receiver) {
+            true => replaceable.find(|&server| is_gone(metadata, health, server, rebuild_after)),
+            false => Some(receiver),
+        };
     }
+    let is_idle = |server| !health.serves(server, group);
+    if voters.iter().any(|&server| is_idle(server)) {
+        let dead = voters.iter().copied().find(|&server| is_dead(health, server, rebuild_after));
+        return dead.or_else(|| replaceable.find(|&s| is_idle(s) && !can_receive(health, s)));
+    }
+    let counts = replica_counts(metadata);
+    let wanted = metadata.goal.as_ref().and_then(|goal| goal.placements.get(&group));
+    replaceable.chain([receiver]).max_by_key(|&server| {
+        let is_unwanted = wanted.is_some_and(|wanted| !wanted.contains(&server));
+        let crowding = metadata.crowding(placement, server, server);
+        (metadata.draining.contains(&server), is_unwanted, crowding, counts[&server])
+    })
+}
+
+/// Whether a server has been down for so long that its replicas are to be rebuilt.
+pub(crate) fn is_dead(health: &impl Health, server: ServerId, rebuild_after: Duration) -> bool {
+    health.down_for(server).is_some_and(|span| span >= rebuild_after)
 }
 
 /// Whether a server is down, and is not to be waited for.
@@ -67,8 +79,8 @@ pub(crate) fn is_gone(
     server: ServerId,
     rebuild_after: Duration,
 ) -> bool {
-    let down_for = health.down_for(server);
-    down_for.is_some_and(|span| span >= rebuild_after || metadata.draining.contains(&server))
+    is_dead(health, server, rebuild_after)
+        || (health.down_for(server).is_some() && metadata.draining.contains(&server))
 }
 
 /// The moves that may begin now, or else the end of a goal that is reached or out of date.
@@ -76,7 +88,12 @@ pub(crate) fn begin(metadata: &Metadata, health: &impl Health) -> Vec<Command> {
     let (Some(goal), Some(servers)) = (&metadata.goal, sharers(metadata, health)) else {
         return Vec::new();
     };
-    if !is_current(metadata, goal, &servers) || metadata.moves_left() == 0 {
+    // Zones and placements may have changed since the goal was set, and bar the rest of the way.
+    let has_way_on = |(&id, wanted): (&PartitionId, &Vec<ServerId>)| {
+        metadata.placement(id).len() != REPLICAS
+            || servers.iter().any(|&receiver| is_step_towards(metadata, id, wanted, receiver))
+    };
+    if !is_current(metadata, goal, &servers) || !goal.placements.iter().any(has_way_on) {
         return vec![Command::Aim(None)];
     }
     let is_free = |&server: &ServerId| {
@@ -94,9 +111,7 @@ pub(crate) fn begin(metadata: &Metadata, health: &impl Health) -> Vec<Command> {
         .collect();
     let begin = |receiver| {
         let next = waiting.iter().position(|&(&id, wanted)| {
-            wanted.contains(&receiver)
-                && !metadata.placement(id).contains(&receiver)
-                && is_at_rest(metadata, health, id)
+            is_step_towards(metadata, id, wanted, receiver) && is_at_rest(metadata, health, id)
         })?;
         let group = *waiting.remove(next).0;
         let from = metadata.placement(group).to_vec();
@@ -107,19 +122,33 @@ pub(crate) fn begin(metadata: &Metadata, health: &impl Health) -> Vec<Command> {
     receivers.into_iter().filter_map(begin).take(room).collect()
 }
 
+/// Whether `receiver` is wanted, and may take the place of a voter that is not.
+fn is_step_towards(
+    metadata: &Metadata,
+    id: PartitionId,
+    wanted: &[ServerId],
+    receiver: ServerId,
+) -> bool {
+    let voters = metadata.voters(id);
+    wanted.contains(&receiver)
+        && !voters.contains(&receiver)
+        && voters
+            .iter()
+            .any(|&old| !wanted.contains(&old) && metadata.may_move(voters, old, receiver))
+}
+
 fn is_current(metadata: &Metadata, goal: &Goal, servers: &[ServerId]) -> bool {
     let is_visible = |id| metadata.collections.get(id).is_some_and(|c| c.is_visible());
     let visible = metadata.partitions.iter().filter(|(_, p)| is_visible(&p.collection));
     goal.servers == servers && goal.placements.keys().eq(visible.map(|(id, _)| id))
 }
 
-/// Whether a group has a leader, and is served by all the servers of its placement and, readers
-/// apart, no other.
+/// Whether a group has a leader, all the servers of its placement vote and serve, and no other
+/// serves but its readers.
 fn is_at_rest(metadata: &Metadata, health: &impl Health, group: PartitionId) -> bool {
-    let placement = metadata.placement(group);
-    let is_as_placed = |server| {
-        health.serves(server, group) == placement.contains(&server)
-            || metadata.readers(group).contains(&server)
+    let is_as_placed = |server| match metadata.placement(group).contains(&server) {
+        true => health.votes(server, group),
+        false => !health.serves(server, group) || metadata.readers(group).contains(&server),
     };
     health.has_leader(group) && metadata.servers.keys().copied().all(is_as_placed)
 }

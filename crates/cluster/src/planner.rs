@@ -25,6 +25,8 @@ pub trait Health {
     fn is_empty(&self, server: ServerId) -> bool;
     /// Whether the server's replica of the group has caught up.
     fn serves(&self, server: ServerId, group: PartitionId) -> bool;
+    /// Whether it serves, and the group has also finished making it a voter.
+    fn votes(&self, server: ServerId, group: PartitionId) -> bool;
     fn has_leader(&self, group: PartitionId) -> bool;
 }
 
@@ -64,37 +66,46 @@ pub fn plan(metadata: &Metadata, health: &impl Health, rebuild_after: Duration) 
 /// A server is given one replica at a time, so that rebuilding never takes much of its disk or
 /// network, and the work of replacing a dead server is spread over all the others.
 fn repairs(metadata: &Metadata, health: &impl Health, rebuild_after: Duration) -> Vec<Command> {
-    let mut commands = Vec::new();
     let counts = replica_counts(metadata);
     let able = || metadata.servers.keys().copied().filter(|&server| can_receive(health, server));
     let mut busy: Vec<_> =
         able().filter(|&server| is_catching_up(metadata, health, server)).collect();
-    // A group without a leader could not follow its placement, and needs its old servers back.
-    for group in metadata.groups().filter(|&group| health.has_leader(group)) {
+    let is_draining = |server| metadata.draining.contains(&server);
+    let has_all_zones = metadata.spread(&Vec::from_iter(metadata.staying_servers())) == REPLICAS;
+    let repair = |group| {
         let from = metadata.placement(group).to_vec();
+        let is_partition = group != METADATA_GROUP;
+        let wanted = if is_partition { REPLICAS } else { MAX_KEEPERS };
         let is_gone = |&server: &ServerId| moves::is_gone(metadata, health, server, rebuild_after);
-        let dead = from.iter().copied().find(is_gone);
-        let wanted = if group == METADATA_GROUP { MAX_KEEPERS } else { REPLICAS };
-        let mut to = from.clone();
-        if from.len() >= wanted {
-            to.retain(|&server| Some(server) != dead);
+        let gone = from.iter().copied().find(is_gone).filter(|_| from.len() >= wanted);
+        let mut to: Vec<_> = from.iter().copied().filter(|&server| Some(server) != gone).collect();
+        if to.len() >= wanted {
+            return None;
         }
-        // A draining server is the last resort for a partition, and none at all for the metadata.
-        let is_draining = |server| metadata.draining.contains(&server);
+        // A draining server is a last resort, and only for a partition that could leave it again.
+        let could_leave =
+            |server| has_all_zones || gone.is_some_and(|gone| metadata.share_zone(gone, server));
         let others = able().filter(|server| !from.contains(server));
-        let others = others.filter(|&server| group != METADATA_GROUP || !is_draining(server));
+        let others = others.filter(|&s| !is_draining(s) || (is_partition && could_leave(s)));
+        let weakens = |server| gone.is_some_and(|gone| !metadata.may_move(&from, gone, server));
         let best = others.min_by_key(|&server| {
             let (in_same_zone, replicas) = preference(metadata, &counts, &to, server);
             // It is better to wait for a busy server than to put two replicas in one zone.
-            (is_draining(server), in_same_zone, busy.contains(&server), replicas)
+            (weakens(server), is_draining(server), in_same_zone, busy.contains(&server), replicas)
         });
-        if let Some(server) = best.filter(|server| to.len() < wanted && !busy.contains(server)) {
-            busy.push(server);
-            to.push(server);
-            commands.push(Command::Place { group, from, to });
+        let server = best.filter(|server| !busy.contains(server))?;
+        if is_partition && weakens(server) {
+            // Only a dead server's vote may go to a zone that has one already. It keeps the vote until
+            // the copy is done, as in a move, so that nothing is weakened if it returns meanwhile.
+            gone.filter(|&gone| moves::is_dead(health, gone, rebuild_after))?;
+            to.clone_from(&from);
         }
-    }
-    commands
+        busy.push(server);
+        to.push(server);
+        Some(Command::Place { group, from, to })
+    };
+    // A group without a leader could not follow its placement, and needs its old servers back.
+    metadata.groups().filter(|&group| health.has_leader(group)).filter_map(repair).collect()
 }
 
 /// Reorders placements until no partition's first server leads two more than another of its own.
@@ -106,7 +117,9 @@ pub(crate) fn spread_leaders(partitions: &mut BTreeMap<PartitionId, Partition>) 
     // Every swap lowers the sum of the squares of the counts, so this ends.
     let mut swapped = true;
     while std::mem::take(&mut swapped) {
-        for Partition { placement, .. } in partitions.values_mut() {
+        for partition in partitions.values_mut() {
+            let voters = partition.voters().len();
+            let placement = &mut partition.placement[..voters];
             let count = |position: usize| leads.get(&placement[position]).copied().unwrap_or(0);
             let least = (0..placement.len()).min_by_key(|&position| count(position)).unwrap_or(0);
             if count(least) + 2 <= count(0) {
@@ -136,19 +149,7 @@ fn preference(
     chosen: &[ServerId],
     server: ServerId,
 ) -> (usize, usize) {
-    (crowding(metadata, chosen, server, server), counts.get(&server).copied().unwrap_or(0))
-}
-
-/// How many servers of a placement, apart from `except`, are in the zone of `server`.
-pub(crate) fn crowding(
-    metadata: &Metadata,
-    placement: &[ServerId],
-    server: ServerId,
-    except: ServerId,
-) -> usize {
-    let zone = |server| metadata.servers.get(&server).and_then(|server| server.zone.as_ref());
-    let Some(own) = zone(server) else { return 0 };
-    placement.iter().filter(|&&other| other != except && zone(other) == Some(own)).count()
+    (metadata.crowding(chosen, server, server), counts.get(&server).copied().unwrap_or(0))
 }
 
 pub(crate) fn replica_counts(metadata: &Metadata) -> BTreeMap<ServerId, usize> {

@@ -16,7 +16,8 @@
 //! 3. A voter vouches for no more than the slowest holder of its grants has applied.
 //! 4. A restarted replica has forgotten its holders, so until they expire it assumes all members.
 //! 5. It has also forgotten how much it had applied, so it assumes its whole log.
-//! 6. The membership changes one voter at a time, and only when the last change has settled.
+//! 6. The membership changes one voter at a time or through a joint configuration, so that any two
+//!    majorities before and after a change share a voter, and only when the last change has settled.
 //! 7. A holder that stops may give its grants back, but only those of its own run.
 
 use std::collections::BTreeMap;

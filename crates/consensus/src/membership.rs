@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use raft::eraftpb::{ConfChange, ConfChangeType, ConfState};
+use raft::eraftpb::{
+    ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState,
+};
 use serde::{Deserialize, Serialize};
 use trellis_types::ServerId;
 use trellis_types::format::Format;
@@ -52,6 +54,10 @@ enum Role {
     /// It follows the log and may hold a lease, but counts towards no majority.
     Reader,
     Voter,
+    /// In a joint configuration, it is one of the new voters and not one of the old.
+    Incoming,
+    /// In a joint configuration, it is one of the old voters and not one of the new.
+    Outgoing,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,32 +67,44 @@ pub(crate) struct Membership {
     /// The group has stopped serving for good: no member may hold a lease, and its leader takes no
     /// proposal or read from its host.
     is_closed: bool,
+    /// The version of the host's placement that the last joint configuration was entered for.
+    placement_version: u64,
 }
 
 impl Format for Membership {
     const NAME: &'static str = "group membership";
 }
 
-/// A change of at most one voter, so that the majorities before and after it intersect.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// A change after which every quorum intersects every quorum before it. It either changes at most
+/// one voter, or enters or leaves a joint configuration.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Change {
     AddLearner(ServerId, Life),
     /// To a voter.
     Promote(MemberId),
     /// From a learner to a reader.
     License(MemberId),
-    /// To a learner.
+    /// From a reader to a learner.
     Demote(MemberId),
     Remove(MemberId),
     /// Swaps a member that has lost its state for a learner on the same server.
     Rebuild(MemberId, Life),
     /// Ends every member's right to hold a lease.
     Close,
+    /// Begins to make the members on these servers the only voters. Until it is left, a quorum is a
+    /// majority of the old voters together with a majority of the new.
+    EnterJoint {
+        voters: BTreeSet<ServerId>,
+        placement_version: u64,
+    },
+    /// The incoming members become voters, and the outgoing become learners.
+    LeaveJoint,
 }
 
 impl Membership {
     pub fn founding(founders: &[(ServerId, Life)]) -> Self {
-        let mut membership = Self { seats: BTreeMap::new(), last_serial: 0, is_closed: false };
+        let mut membership =
+            Self { seats: BTreeMap::new(), last_serial: 0, is_closed: false, placement_version: 0 };
         for &(server, life) in founders {
             assert!(membership.on(server).is_none(), "two replicas on server {server}");
             membership.seat(server, Seat { life, role: Role::Voter });
@@ -101,7 +119,8 @@ impl Membership {
 
     /// Whether Raft can run with it. To be asked of any that comes from the network or the disk.
     pub fn is_valid(&self) -> bool {
-        self.voters().next().is_some()
+        self.old_voters().next().is_some()
+            && self.new_voters().next().is_some()
             && self.last_serial < u32::MAX
             && self.ids().all(|id| (1..=self.last_serial).contains(&id.serial))
     }
@@ -110,8 +129,38 @@ impl Membership {
         self.seats.keys().copied()
     }
 
+    /// Every member that counts towards a quorum.
     pub fn voters(&self) -> impl Iterator<Item = MemberId> + Clone {
-        self.seats.iter().filter(|(_, seat)| seat.role == Role::Voter).map(|(&id, _)| id)
+        self.in_roles(&[Role::Voter, Role::Incoming, Role::Outgoing])
+    }
+
+    /// The voters before a joint configuration, or else simply the voters.
+    fn old_voters(&self) -> impl Iterator<Item = MemberId> + Clone {
+        self.in_roles(&[Role::Voter, Role::Outgoing])
+    }
+
+    /// The voters after a joint configuration, or else simply the voters.
+    pub fn new_voters(&self) -> impl Iterator<Item = MemberId> + Clone {
+        self.in_roles(&[Role::Voter, Role::Incoming])
+    }
+
+    fn in_roles(&self, roles: &'static [Role]) -> impl Iterator<Item = MemberId> + Clone {
+        self.seats.iter().filter(|(_, seat)| roles.contains(&seat.role)).map(|(&id, _)| id)
+    }
+
+    pub fn is_joint(&self) -> bool {
+        self.in_roles(&[Role::Incoming, Role::Outgoing]).next().is_some()
+    }
+
+    pub fn placement_version(&self) -> u64 {
+        self.placement_version
+    }
+
+    /// The servers of the old voters and, in a joint configuration, those of the new.
+    pub fn voter_sets(&self) -> Vec<BTreeSet<ServerId>> {
+        let mut sets = vec![self.old_voters().map(|id| id.server).collect()];
+        sets.extend(self.is_joint().then(|| self.new_voters().map(|id| id.server).collect()));
+        sets
     }
 
     /// Those that do not vote, readers included, as Raft sees it.
@@ -132,7 +181,16 @@ impl Membership {
     }
 
     pub fn is_voter(&self, id: MemberId) -> bool {
+        matches!(self.role(id), Some(Role::Voter | Role::Incoming | Role::Outgoing))
+    }
+
+    /// Whether it votes, and is neither on its way in nor on its way out.
+    pub fn is_full_voter(&self, id: MemberId) -> bool {
         self.role(id) == Some(Role::Voter)
+    }
+
+    pub fn is_outgoing(&self, id: MemberId) -> bool {
+        self.role(id) == Some(Role::Outgoing)
     }
 
     pub fn is_reader(&self, id: MemberId) -> bool {
@@ -160,12 +218,22 @@ impl Membership {
         id.serial <= self.last_serial && !self.seats.contains_key(&id)
     }
 
-    /// The highest value that a majority of the voters reach.
+    /// The highest value that a majority of the voters reach. In a joint configuration, a majority
+    /// of the old voters and a majority of the new must both reach it.
     pub fn majority_value<T: Ord + Copy>(&self, value: impl Fn(MemberId) -> T) -> T {
-        let values = self.voters().map(&value);
-        let majority = self.voters().count() / 2 + 1;
-        let reached = |low: &T| values.clone().filter(|value| value >= low).count() >= majority;
-        values.clone().filter(reached).max().expect("a group has a voter")
+        let of_new = reached_by_majority(self.new_voters().map(&value));
+        match self.is_joint() {
+            true => of_new.min(reached_by_majority(self.old_voters().map(&value))),
+            false => of_new,
+        }
+    }
+
+    /// The membership in which `id` is the only voter, and the other voters are learners.
+    pub fn with_sole_voter(&self, id: MemberId) -> Self {
+        let mut next = self.clone();
+        self.voters().for_each(|voter| next.set_role(voter, Role::Learner));
+        next.set_role(id, Role::Voter);
+        next
     }
 
     pub fn after(&self, change: Change) -> Self {
@@ -185,26 +253,73 @@ impl Membership {
                 next.seat(id.server, Seat { life, role: Role::Learner });
             }
             Change::Close => next.is_closed = true,
+            Change::EnterJoint { voters, placement_version } => {
+                next.placement_version = placement_version;
+                for id in self.ids() {
+                    match (self.is_voter(id), voters.contains(&id.server)) {
+                        (false, true) => next.set_role(id, Role::Incoming),
+                        (true, false) => next.set_role(id, Role::Outgoing),
+                        _ => {}
+                    }
+                }
+            }
+            Change::LeaveJoint => {
+                self.in_roles(&[Role::Incoming]).for_each(|id| next.set_role(id, Role::Voter));
+                self.in_roles(&[Role::Outgoing]).for_each(|id| next.set_role(id, Role::Learner));
+            }
         }
         next
     }
 
     pub fn to_raft(&self) -> ConfState {
-        let voters = self.voters().map(MemberId::to_raft);
-        ConfState::from((voters, self.learners().map(MemberId::to_raft)))
+        let voters = self.new_voters().map(MemberId::to_raft);
+        let mut state = ConfState::from((voters, self.learners().map(MemberId::to_raft)));
+        if self.is_joint() {
+            state.voters_outgoing = self.old_voters().map(MemberId::to_raft).collect();
+            state.learners_next = self.in_roles(&[Role::Outgoing]).map(MemberId::to_raft).collect();
+        }
+        state
     }
 
-    /// What to tell Raft so that it goes from this membership to `next`. The steps are separate
-    /// because Raft takes several at once as a request for joint consensus.
-    pub fn raft_steps_to(&self, next: &Self) -> impl Iterator<Item = ConfChange> {
-        let removed = self.ids().filter(|id| !next.seats.contains_key(id));
-        (next.voters().map(|id| (id, ConfChangeType::AddNode)))
-            .chain(next.learners().map(|id| (id, ConfChangeType::AddLearnerNode)))
-            .chain(removed.map(|id| (id, ConfChangeType::RemoveNode)))
-            .map(|(id, change_type)| ConfChange {
+    /// What to tell Raft so that it goes from this membership to `next`: to leave this one's joint
+    /// configuration, to change members one at a time, and to enter that of `next`.
+    pub fn raft_steps_to(&self, next: &Self) -> Vec<ConfChangeV2> {
+        use ConfChangeType::{AddLearnerNode, AddNode, RemoveNode};
+        // Raft may commit after each step, so a joint configuration that stays must not be left in passing.
+        if self.seats == next.seats {
+            return Vec::new();
+        }
+        let step = |transition, changes: &[(MemberId, ConfChangeType)]| {
+            let single = |&(id, change_type): &(MemberId, _)| ConfChangeSingle {
                 change_type,
                 node_id: id.to_raft(),
                 ..Default::default()
-            })
+            };
+            ConfChangeV2 {
+                transition,
+                changes: changes.iter().map(single).collect(),
+                ..Default::default()
+            }
+        };
+        // Raft takes a step with no changes as the request to leave.
+        let leave = self.is_joint().then(|| step(ConfChangeTransition::Auto, &[]));
+
+        let incoming = || next.in_roles(&[Role::Incoming]);
+        let removed = self.ids().filter(|id| !next.seats.contains_key(id));
+        let singles = (next.old_voters().map(|id| (id, AddNode)))
+            .chain(next.learners().chain(incoming()).map(|id| (id, AddLearnerNode)))
+            .chain(removed.map(|id| (id, RemoveNode)))
+            .map(|change| step(ConfChangeTransition::Auto, &[change]));
+
+        let outgoing = next.in_roles(&[Role::Outgoing]).map(|id| (id, AddLearnerNode));
+        let joint: Vec<_> = incoming().map(|id| (id, AddNode)).chain(outgoing).collect();
+        let enter = next.is_joint().then(|| step(ConfChangeTransition::Explicit, &joint));
+        leave.into_iter().chain(singles).chain(enter).collect()
     }
+}
+
+fn reached_by_majority<T: Ord + Copy>(values: impl Iterator<Item = T> + Clone) -> T {
+    let majority = values.clone().count() / 2 + 1;
+    let is_reached = |low: &T| values.clone().filter(|value| value >= low).count() >= majority;
+    values.clone().filter(is_reached).max().expect("a group has a voter")
 }

@@ -143,6 +143,7 @@ pub struct Status {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ReplicaStatus {
     pub server: ServerId,
+    /// While the group changes its voters, this is whether it is one of the new.
     pub voter: bool,
     /// How many entries fewer than the local replica it is known to have applied.
     pub lag: u64,

@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use trellis_cluster::planner::Health;
+use trellis_consensus::Groups;
 use trellis_store::Disk;
 use trellis_types::Moment;
 use trellis_types::format::FormatVersion;
@@ -152,6 +154,13 @@ impl Node {
         tracing::error!("stopping: {failure}");
         self.failure = Some(failure);
         State::Stopping
+    }
+
+    /// A member's Raft groups, and what its planner would be told of its peers. The simulator checks
+    /// invariants against these.
+    pub fn inspect(&self) -> Option<(&Groups, &impl Health)> {
+        let State::Member(member) = &self.state else { return None };
+        Some((member.groups(), &**member))
     }
 
     fn start(&mut self, recovered: Option<Recovered>, now: Moment) {

@@ -113,7 +113,8 @@ impl From<Rejection> for Error {
             Rejection::OutOfOrder
             | Rejection::BadPlacement
             | Rejection::NoSuchServer
-            | Rejection::TooFewServers => Self::Invalid(rejection.to_string()),
+            | Rejection::TooFewServers
+            | Rejection::TooFewZones => Self::Invalid(rejection.to_string()),
         }
     }
 }

@@ -46,10 +46,12 @@ pub struct PartitionStatus {
     pub id: PartitionId,
     pub collection: CollectionId,
     pub collection_name: String,
+    /// The servers that vote, or are about to.
     pub replicas: Vec<ServerId>,
-    /// The servers with an extra replica, which has no vote, because the partition is hot.
+    /// The servers with an extra replica that has no vote: one that is moving there, or that a hot
+    /// partition was given.
     pub readers: Vec<ServerId>,
-    /// Those of `replicas` that may answer searches now.
+    /// Those of `replicas` that may answer searches now, and a replica that is moving if it may.
     pub serving: Vec<ServerId>,
     pub leader: Option<ServerId>,
     /// Live vectors. Unless it is current, it is the last figure that this server heard, or zero.

@@ -208,6 +208,8 @@ pub struct Condition {
     pub empty: bool,
     /// Replicas that vote, but whose state is not in memory.
     pub unloaded: Vec<PartitionId>,
+    /// Replicas that have no vote, or are in the middle of gaining or losing it.
+    pub non_voting: Vec<PartitionId>,
     /// Replicas with a blob that cannot be read.
     pub damaged: Vec<PartitionId>,
     /// Replicas that have another history than their leaders.

@@ -13,7 +13,7 @@
 //!   with bits flipped. Only under the setting `require_witness` does one come back old while
 //!   every server that could tell is down.
 //! - **Servers** join and are drained amid all this, so replicas are often on the move. The disk of
-//!   one that is removed is thrown away at once.
+//!   one that is removed is thrown away at once. In some runs they are in three or four zones.
 //! - **Collections** are created, imported and dropped under a second name in every other run,
 //!   while clients use that name too.
 //! - **Clocks** run up to 4% fast or slow, and start anywhere after a boot. They count through a

@@ -28,6 +28,8 @@ pub struct Summary {
     pub readers_seen: u64,
     pub reshaping: Reshaping,
     pub life_cycles: LifeCycles,
+    /// How often a partition had four voters in three zones, in the middle of a move.
+    pub moves_within_zones: u64,
     pub saved_writes: u64,
     pub refused_writes: u64,
     pub unknown_writes: u64,
@@ -54,6 +56,7 @@ pub(crate) fn run_world(mut world: World) -> Result<Summary, Breach> {
     let lasting = world.workload.collection;
     let bound_to_find = checks::safety(&world.history, lasting, world.scenario.schema.metric)?;
     world.inspected.clone()?;
+    world.spread_kept.clone()?;
     played.unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str);
         let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a panic");
@@ -65,6 +68,7 @@ pub(crate) fn run_world(mut world: World) -> Result<Summary, Breach> {
         readers_seen: world.readers_seen,
         reshaping: world.reshaping,
         life_cycles: world.owner.counts,
+        moves_within_zones: world.spread.moves_within_zones,
         bound_to_find,
         ..summarise(&world)
     })

@@ -33,6 +33,8 @@ pub struct Scenario {
     pub growth: Option<Growth>,
     /// Readers are added and retired all through the run, as if the heat kept moving.
     pub readers: bool,
+    /// Machines are dealt into this many zones in turn. With `None` they have no zone.
+    pub zones: Option<usize>,
     /// The cluster's setting of that name is turned on before the faults begin.
     pub require_witness: bool,
     /// Servers are upgraded and rolled back amid the faults, and in the end the format rises.
@@ -78,6 +80,7 @@ impl Scenario {
             slice_edges: seed.is_multiple_of(2).then_some(8 << (seed / 2 % 4)),
             readers: seed % 3 == 2,
             upgrades: seed % 8 == 5,
+            zones: [Some(3), None, Some(3), None, Some(4), None, None][seed as usize % 7],
             require_witness: seed % 5 == 4,
             unwitnessed_rollback: seed % 10 == 9 && !gentle,
             life_cycle_gap: (seed % 2 == 1)

@@ -40,8 +40,8 @@ fn describe(status: &ClusterStatus) -> String {
         sections.push("A replica in parentheses is not answering searches.".to_owned());
     }
     if status.partitions.iter().any(|partition| !partition.readers.is_empty()) {
-        sections
-            .push("A replica with a plus is a reader, added because searches are many.".to_owned());
+        let note = "A replica with a plus has no vote: it is moving there, or searches are many.";
+        sections.push(note.to_owned());
     }
     if status.settings.is_some_and(|settings| settings.require_witness()) {
         sections.push("require_witness is on: a restarted server waits for all others.".to_owned());

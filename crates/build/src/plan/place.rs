@@ -166,12 +166,11 @@ pub fn choose_builders(placement: &mut Placement, servers: usize) {
     }
 }
 
-/// Whether a partition on `servers` stays on as many servers and zones if one replica moves.
+/// Whether a replica of a partition on `servers` may move: only within its zone, or to a zone that
+/// the partition lacks. The planner of moves keeps the same rule, so it can reach what this chooses.
 fn may_move(servers: &[u32], from: u32, to: u32, zones: &[u32]) -> bool {
-    let crowding = |moved: u32| {
-        servers.iter().filter(|&&other| other != from && same_zone(zones, other, moved)).count()
-    };
-    !servers.contains(&to) && crowding(to) <= crowding(from)
+    let is_new_zone = || !servers.iter().any(|&other| same_zone(zones, other, to));
+    !servers.contains(&to) && (same_zone(zones, from, to) || is_new_zone())
 }
 
 fn same_zone(zones: &[u32], a: u32, b: u32) -> bool {

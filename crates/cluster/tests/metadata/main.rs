@@ -3,6 +3,7 @@
 mod golden;
 mod moves;
 mod readers;
+mod zones;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -50,8 +51,12 @@ impl Health for Cluster {
             && !self.catching_up.contains(&server)
     }
 
+    fn votes(&self, server: ServerId, group: PartitionId) -> bool {
+        self.serves(server, group) && self.metadata().voters(group).contains(&server)
+    }
+
     fn has_leader(&self, group: PartitionId) -> bool {
-        let placement = self.metadata().placement(group);
+        let placement = self.metadata().voters(group);
         2 * placement.iter().filter(|server| !self.down.contains_key(server)).count()
             > placement.len()
     }

@@ -6,11 +6,15 @@ use super::*;
 
 impl Cluster {
     /// A visible collection whose partitions are dealt to consecutive servers.
-    fn import(&mut self, name: &str, partitions: u32) {
+    pub fn import(&mut self, name: &str, partitions: u32) {
         let servers = self.metadata().servers.len() as u32;
-        let id = self.apply(Command::Reserve(settings(name))).unwrap().unwrap();
         let deal = |n: u32| ids(&[0, 1, 2].map(|copy| (3 * n + copy) % servers));
-        self.lay_out(id, (0..partitions).map(deal).collect()).unwrap();
+        self.import_onto(name, (0..partitions).map(deal).collect());
+    }
+
+    pub fn import_onto(&mut self, name: &str, placements: Vec<Vec<ServerId>>) {
+        let id = self.apply(Command::Reserve(settings(name))).unwrap().unwrap();
+        self.lay_out(id, placements).unwrap();
         for partition in self.metadata().collections[&id].layout.clone().unwrap().partitions.iter()
         {
             self.apply(Command::Attach(*partition, origin())).unwrap();
@@ -18,14 +22,14 @@ impl Cluster {
         self.apply(Command::Publish(id)).unwrap();
     }
 
-    fn admit(&mut self, zones: &str) {
+    pub fn admit(&mut self, zones: &str) {
         for zone in zones.chars() {
             self.apply(Command::Admit(server(100 + self.tickets as usize, zone))).unwrap();
         }
     }
 
     /// Sets a goal, and says whether one was needed.
-    fn aim(&mut self) -> bool {
+    pub fn aim(&mut self) -> bool {
         let servers = balance::sharers(self.metadata(), self).unwrap();
         let goal = balance::even_out(self.metadata(), &servers);
         balance::is_uneven(self.metadata(), &servers)
@@ -33,7 +37,7 @@ impl Cluster {
     }
 
     /// Follows goals until none is needed, and returns how many replicas were copied.
-    fn settle(&mut self) -> usize {
+    pub fn settle(&mut self) -> usize {
         let mut copies = 0;
         while self.metadata().goal.is_some() || self.aim() || !self.plan().is_empty() {
             for command in self.plan() {

@@ -11,7 +11,7 @@ use trellis_types::Moment;
 use super::Group;
 use super::tail::checksum;
 use crate::effects::Effects;
-use crate::membership::{Change, MemberId, Membership};
+use crate::membership::MemberId;
 use crate::output::Output;
 use crate::witness::Life;
 
@@ -72,8 +72,7 @@ impl Group {
             return;
         }
         tracing::warn!(group = %self.id, "reviving the group from this replica alone");
-        let demote = |membership: Membership, id| membership.after(Change::Demote(id));
-        self.adopt_membership(others.into_iter().fold(self.membership.clone(), demote), effects);
+        self.adopt_membership(self.membership.with_sole_voter(self.me), effects);
         self.expect_leader_soon();
     }
 }

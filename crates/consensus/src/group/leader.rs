@@ -249,7 +249,7 @@ impl Group {
             |&id: &MemberId| self.leases.applied_by(id) >= self.node.raft.pending_conf_index;
         let heir = self
             .membership
-            .voters()
+            .new_voters()
             .filter(fit)
             .filter(may_stand)
             .max_by_key(|&id| self.matched(id));

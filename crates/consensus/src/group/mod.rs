@@ -49,6 +49,8 @@ pub(crate) struct Group {
     desired: Option<BTreeSet<ServerId>>,
     /// The servers that it wants as readers, unless they are wanted as voters.
     desired_readers: BTreeSet<ServerId>,
+    /// The version of the placement that those two come from.
+    desired_version: u64,
     /// The voters and readers that were much slower than a majority at the last tick.
     slow: Vec<ServerId>,
     /// Servers outside the group that were up at the last tick.
@@ -118,6 +120,7 @@ impl Group {
             slow: Vec::new(),
             bystanders: Vec::new(),
             desired_readers: BTreeSet::new(),
+            desired_version: 0,
             leases: Leases::new(durable.member, durable.checkpoint.index),
             wants_lease: true,
             published_lease: Moment::ZERO,
@@ -183,12 +186,13 @@ impl Group {
         self.published_lease
     }
 
-    pub fn set_desired(&mut self, voters: &[ServerId], readers: &[ServerId]) {
+    pub fn set_desired(&mut self, version: u64, voters: &[ServerId], readers: &[ServerId]) {
+        self.desired_version = version;
         self.desired = Some(voters.iter().copied().collect());
         self.desired_readers = readers.iter().copied().collect();
     }
 
-    fn applied(&self) -> u64 {
+    pub fn applied(&self) -> u64 {
         self.leases.applied()
     }
 
@@ -214,7 +218,7 @@ impl Group {
         let raft = &self.node.raft;
         let replica = |id: MemberId| ReplicaStatus {
             server: id.server,
-            voter: self.membership.is_voter(id),
+            voter: self.membership.is_voter(id) && !self.membership.is_outgoing(id),
             lag: self.applied().saturating_sub(self.leases.applied_by(id)),
         };
         Status {

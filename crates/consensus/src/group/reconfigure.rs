@@ -1,8 +1,14 @@
 //! Changing who belongs to a group, one safe step at a time.
 //!
-//! A replica moves by joining as a learner, catching up and being promoted; only then is the old
-//! one demoted, and later removed. A replica that has lost its state is swapped for a learner.
-//! A reader comes and goes as a learner too. Closing a group is a change of membership as well.
+//! A new replica joins as a learner and catches up. If the group is short of voters, it is then
+//! promoted. Otherwise it takes an old voter's place through a joint configuration, and the old one
+//! becomes a learner and is later removed. Promoting one before demoting the other would make four
+//! voters, two of which may share a zone, and losing that zone would then cost the majority.
+//!
+//! A replica that has lost its state is swapped for a learner. A reader comes and goes as a learner too.
+//! Closing a group is a change of membership as well.
+
+use std::collections::BTreeSet;
 
 use raft::StateRole;
 use trellis_types::ServerId;
@@ -12,7 +18,7 @@ use super::Group;
 use super::leader::Leadership;
 use crate::config::{GRANT, TICK, TICKS_PER_SECOND};
 use crate::effects::Effects;
-use crate::membership::{Change, MemberId, Membership};
+use crate::membership::{Change, Member, MemberId, Membership};
 use crate::output::Urgency;
 use crate::wire::Entry;
 use crate::witness::Life;
@@ -25,26 +31,28 @@ impl Group {
     /// Proposes the next step, if this replica leads. `life_of` knows the servers that are up.
     pub fn reconfigure(&mut self, life_of: impl Fn(ServerId) -> Option<Life>) {
         let Some(leadership) = self.leadership_free_to_change() else { return };
+        if self.membership.is_joint() {
+            // A leader that left would have to step down, and writes would wait for an election.
+            return match self.membership.is_outgoing(self.me) {
+                true => self.hand_over(|_| true),
+                false => self.propose_change(Change::LeaveJoint),
+            };
+        }
         let seated = |id: &MemberId| !self.membership.is_reader(*id);
         let seated = || self.membership.ids().filter(seated).map(|id| id.server).collect();
         let wanted = self.desired.clone().unwrap_or_else(seated);
-        let is_wanted = |server| wanted.contains(&server);
-        let is_kept = |server| is_wanted(server) || self.desired_readers.contains(&server);
+        let is_kept = |server| wanted.contains(&server) || self.desired_readers.contains(&server);
         let newcomer = (wanted.iter().chain(&self.desired_readers))
             .filter(|&&server| self.membership.on(server).is_none())
             .find_map(|&server| Some((server, life_of(server)?)));
-        let complete = !wanted.is_empty()
-            && wanted.iter().all(|&server| self.membership.voters().any(|id| id.server == server));
 
         let change = (self.repair(leadership, is_kept))
             .or(newcomer.map(|(server, life)| Change::AddLearner(server, life)))
-            .or_else(|| self.promotion(leadership, is_wanted))
-            .or_else(|| self.dismissal(leadership, is_wanted, complete))
+            .or_else(|| self.promotion(leadership, &wanted))
+            .or_else(|| self.replacement(leadership, &wanted))
             .or_else(|| self.farewell(leadership, is_kept));
-        match change {
-            Some(change) => self.propose_change(change),
-            None if complete && !is_wanted(self.me.server) => self.hand_over(is_wanted),
-            None => {}
+        if let Some(change) = change {
+            self.propose_change(change);
         }
     }
 
@@ -71,37 +79,42 @@ impl Group {
         Some(if wanted(id.server) { Change::Rebuild(id, life) } else { Change::Remove(id) })
     }
 
-    fn promotion(
-        &self,
-        leadership: &Leadership,
-        wanted: impl Fn(ServerId) -> bool,
-    ) -> Option<Change> {
-        let is_ready = |&id: &MemberId| {
-            leadership.is_responsive(id) && self.keeps_up(self.leases.applied_by(id))
-        };
-        let ready = || self.membership.learners().filter(is_ready);
+    fn has_caught_up(&self, leadership: &Leadership, id: MemberId) -> bool {
+        leadership.is_responsive(id) && self.keeps_up(self.leases.applied_by(id))
+    }
+
+    /// Makes a learner a voter if the group has too few, or a reader if it is wanted as one.
+    fn promotion(&self, leadership: &Leadership, wanted: &BTreeSet<ServerId>) -> Option<Change> {
+        let ready = || self.membership.learners().filter(|&id| self.has_caught_up(leadership, id));
+        let is_short = self.membership.voters().count() < wanted.len();
         let is_to_read = |&id: &MemberId| {
             self.desired_readers.contains(&id.server) && !self.membership.is_reader(id)
         };
-        (ready().find(|id| wanted(id.server)).map(Change::Promote))
+        (ready().find(|id| is_short && wanted.contains(&id.server)).map(Change::Promote))
             .or_else(|| ready().find(is_to_read).map(Change::License))
     }
 
-    /// Voters go only when every wanted server votes, and the dead go first.
-    fn dismissal(
-        &self,
-        leadership: &Leadership,
-        wanted: impl Fn(ServerId) -> bool,
-        complete: bool,
-    ) -> Option<Change> {
-        let unwanted = self.others().filter(|id| !wanted(id.server));
-        let voters = unwanted.filter(|&id| complete && self.membership.is_voter(id));
-        let keeps_majority = |&id: &MemberId| {
-            let after = self.membership.after(Change::Demote(id));
+    /// Replaces all unwanted voters at once, when every wanted server is ready to vote. The group so
+    /// passes through no set of voters that the host did not choose.
+    fn replacement(&self, leadership: &Leadership, wanted: &BTreeSet<ServerId>) -> Option<Change> {
+        let is_ready = |&server: &ServerId| {
+            self.membership.on(server).is_some_and(|Member { id, .. }| {
+                self.membership.is_voter(id) || self.has_caught_up(leadership, id)
+            })
+        };
+        // A new leader may not have heard of the placement that its predecessor moved the group to.
+        let placement_version = self.desired_version;
+        let is_due = placement_version >= self.membership.placement_version()
+            && self.membership.voters().any(|id| !wanted.contains(&id.server))
+            && !wanted.is_empty()
+            && wanted.iter().all(is_ready);
+        let keeps_quorum = |change: &Change| {
+            let after = self.membership.after(change.clone());
             after.majority_value(|id| id == self.me || leadership.is_responsive(id))
         };
-        let voter = voters.filter(keeps_majority).min_by_key(|&id| leadership.is_responsive(id));
-        voter.map(Change::Demote)
+        is_due
+            .then(|| Change::EnterJoint { voters: wanted.clone(), placement_version })
+            .filter(keeps_quorum)
     }
 
     /// Sees out a reader or a learner that is wanted in no role.
@@ -115,7 +128,7 @@ impl Group {
     }
 
     fn propose_change(&mut self, change: Change) {
-        let next = self.membership.after(change);
+        let next = self.membership.after(change.clone());
         let data = format::encode(&next).into();
         let entry = Entry { term: 0, is_membership: true, data };
         // If the group is busy, the next tick tries again.

@@ -200,9 +200,16 @@ impl Groups {
 
     /// Says which servers should vote in a group, and which others should only answer reads.
     /// Whichever replica leads works towards that, so tell them all, and again after a restart.
-    pub fn set_replicas(&mut self, group: GroupId, voters: &[ServerId], readers: &[ServerId]) {
+    /// A group never goes back to the voters of a lower `version`.
+    pub fn set_replicas(
+        &mut self,
+        group: GroupId,
+        version: u64,
+        voters: &[ServerId],
+        readers: &[ServerId],
+    ) {
         if let Some(group) = self.groups.get_mut(&group) {
-            group.set_desired(voters, readers);
+            group.set_desired(version, voters, readers);
         }
     }
 
@@ -238,6 +245,20 @@ impl Groups {
 
     pub fn status(&self, group: GroupId) -> Option<Status> {
         self.groups.get(&group).map(Group::status)
+    }
+
+    /// For each local replica, the index that it has applied and the voters as of that index. There
+    /// are two sets while the group changes its voters, and a quorum is a majority of each.
+    pub fn voter_sets(&self) -> impl Iterator<Item = (GroupId, u64, Vec<BTreeSet<ServerId>>)> {
+        self.groups
+            .iter()
+            .map(|(&id, group)| (id, group.applied(), group.membership().voter_sets()))
+    }
+
+    /// The local replicas that have no vote, or are in the middle of gaining or losing it.
+    pub fn non_voting(&self) -> impl Iterator<Item = GroupId> {
+        let groups = self.groups.values();
+        groups.filter(|group| !group.membership().is_full_voter(group.me())).map(Group::id)
     }
 
     /// The replicas that take no part, because their leaders have other histories than they have.

@@ -154,6 +154,17 @@ impl Scenario {
         Self::new(&[&[0, 1, 2], &[0, 1, 2, 3], &[0, 2, 3]], 2)
     }
 
+    /// A voter is replaced by a fourth member, which may hold a lease already, through a joint configuration.
+    fn swapping(new_voters: [u32; 3], reader: usize) -> Self {
+        let mut scenario = Self::new(&[&[0, 1, 2, 3], &[0, 1, 2]], reader);
+        let old = scenario.memberships[1].after(Change::License(member(3)));
+        let voters = new_voters.map(ServerId).into();
+        let joint = old.after(Change::EnterJoint { voters, placement_version: 1 });
+        let new = joint.after(Change::LeaveJoint);
+        scenario.memberships = vec![old, joint, new];
+        Self { delays: false, ..scenario }
+    }
+
     fn has(&self, flaw: Flaw) -> bool {
         self.flaw == Some(flaw)
     }
@@ -369,6 +380,20 @@ fn nobody_reads_stale_while_the_group_shrinks() {
 #[test]
 fn nobody_reads_stale_while_a_voter_is_replaced() {
     assert_safe(Scenario { delays: false, ..Scenario::replacing() });
+}
+
+#[test]
+fn nobody_reads_stale_while_a_voter_is_swapped_through_a_joint_configuration() {
+    assert_safe(Scenario::swapping([0, 2, 3], 2));
+    assert_safe(Scenario::swapping([0, 1, 3], 2));
+    assert_safe(Scenario::swapping([0, 1, 3], 3));
+}
+
+#[test]
+fn a_voter_must_not_be_swapped_without_a_joint_configuration() {
+    let mut scenario = Scenario::swapping([0, 2, 3], 2);
+    scenario.memberships.remove(1);
+    scenario.search().assert_any_discovery(FRESH);
 }
 
 #[test]

@@ -1,6 +1,10 @@
 //! Replicas that join, move and leave.
 
+use trellis_types::ServerId;
+
 use super::cluster::{Cluster, GROUP, ms};
+use crate::membership::{Change, Membership};
+use crate::witness::Life;
 
 /// Whether exactly `servers` hold replicas, and all of them answer.
 fn runs_on(cluster: &Cluster, servers: &[usize]) -> bool {
@@ -60,6 +64,59 @@ fn no_voter_leaves_until_its_successor_votes() {
     cluster.kill(3);
     cluster.set_replicas(GROUP, &[0, 1, 3]);
     cluster.keep("the old three answer", ms(5000), |c| runs_on(c, &[0, 1, 2]));
+}
+
+/// The voters as server 1 knows them.
+fn voter_sets(cluster: &Cluster) -> Vec<Vec<u32>> {
+    let (.., sets) = cluster.groups(1).voter_sets().next().unwrap();
+    sets.iter().map(|set| set.iter().map(|server| server.0).collect()).collect()
+}
+
+#[test]
+fn a_group_in_the_middle_of_a_swap_survives_losing_both_the_old_and_the_new_voter() {
+    // Server 0 leads at first, so replacing it also takes a transfer of leadership.
+    for (old, new_voters) in [(2, [0, 1, 3]), (0, [1, 2, 3])] {
+        let mut cluster = Cluster::with_group(4, &[0, 1, 2]);
+        cluster.set_replicas(GROUP, &new_voters);
+        cluster.wait_until("four servers vote", |c| voter_sets(c).concat().contains(&3));
+        assert!(voter_sets(&cluster).concat().contains(&(old as u32)));
+        cluster.kill(old);
+        cluster.kill(3);
+        assert!(cluster.try_write(GROUP, ms(5000)).is_some());
+    }
+}
+
+#[test]
+fn a_group_that_restarts_in_the_middle_of_a_swap_finishes_it() {
+    let mut cluster = Cluster::with_group(4, &[0, 1, 2]);
+    cluster.set_replicas(GROUP, &[1, 2, 3]);
+    cluster.wait_until("it is joint", |c| voter_sets(c).len() == 2);
+    (0..4).for_each(|server| cluster.kill(server));
+    (0..4).for_each(|server| cluster.start(server));
+    move_to(&mut cluster, &[1, 2, 3]);
+}
+
+#[test]
+fn closing_a_group_in_the_middle_of_a_swap_never_lets_raft_count_the_new_voters_alone() {
+    let old = Membership::founding(&[0, 1, 2].map(|server| (ServerId(server), Life(0))));
+    let voters = [0, 1, 3].map(ServerId).into();
+    let joint = (old.after(Change::AddLearner(ServerId(3), Life(0))))
+        .after(Change::EnterJoint { voters, placement_version: 1 });
+    assert_eq!(joint.raft_steps_to(&joint.after(Change::Close)), []);
+}
+
+#[test]
+fn a_leader_that_knows_only_an_older_placement_does_not_move_the_group_back() {
+    let mut cluster = Cluster::with_group(4, &[0, 1, 2]);
+    let [old, new] = [[0, 1, 2], [1, 2, 3]].map(|servers| servers.map(ServerId));
+    cluster.act(0, |process| process.groups.set_replicas(GROUP, 2, &new, &[]));
+    cluster.wait_until("it has moved", |c| {
+        for server in 1..4 {
+            c.act(server, |process| process.groups.set_replicas(GROUP, 1, &old, &new[2..]));
+        }
+        voter_sets(c) == [[1, 2, 3]]
+    });
+    cluster.keep("it stays", ms(5000), |c| voter_sets(c) == [[1, 2, 3]]);
 }
 
 #[test]

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use trellis_build::Plan;
 use trellis_cluster::balance::{self, Goal};
-use trellis_cluster::{Command, METADATA_GROUP, Metadata};
+use trellis_cluster::planner::Health;
+use trellis_cluster::{Command, METADATA_GROUP, Metadata, REPLICAS};
 use trellis_types::{PartitionId, ServerId};
 
 use super::Member;
@@ -13,6 +14,9 @@ use crate::Lane;
 
 /// Servers often come several together, and one that has just come back may not stay.
 const SHARE_AFTER: Duration = Duration::from_secs(3);
+
+const DRAIN_NEEDS_A_ZONE: &str =
+    "the drain waits, because it would weaken the spread over zones; add a server to the same zone";
 
 impl Member {
     /// For the leader of the metadata. Annealing can take seconds, so it is done as a job.
@@ -72,7 +76,18 @@ impl Member {
             format!("server {server} is being drained, and has {replicas} replicas left")
         };
         let mut warnings: Vec<_> = self.metadata.draining.iter().map(draining).collect();
-        let left = self.metadata.moves_left().max(self.metadata.moving_partitions().count());
+        let sharers = balance::sharers(&self.metadata, self).filter(|_| !warnings.is_empty());
+        if sharers.is_some_and(|servers| !self.metadata.can_keep_spread_on(&servers)) {
+            warnings.push(DRAIN_NEEDS_A_ZONE.into());
+        }
+        // A move is over only when the group has given the new replica its vote.
+        let is_moving = |&&id: &&PartitionId| {
+            let placement = self.metadata.placement(id);
+            placement.len() > REPLICAS
+                || placement.iter().any(|&s| self.serves(s, id) && !self.votes(s, id))
+        };
+        let moving = self.metadata.partitions.keys().filter(is_moving).count();
+        let left = self.metadata.moves_left().max(moving);
         if left > 0 {
             warnings.push(format!("replicas are moving between servers: {left} to go"));
         } else if self.servers_to_even_out().is_some() {

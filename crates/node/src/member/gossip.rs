@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_cluster::{METADATA_GROUP, Metadata};
-use trellis_types::{Moment, ServerId};
+use trellis_types::{Moment, PartitionId, ServerId};
 
 use super::Member;
 use crate::Lane;
@@ -104,20 +104,25 @@ impl Member {
         });
     }
 
+    /// Tells a group's local replica, if there is one, which members the metadata wants it to have.
+    pub(super) fn follow_placement(&mut self, group: PartitionId) {
+        let metadata = &self.metadata;
+        let (voters, non_voters) = (metadata.voters(group), metadata.non_voters(group));
+        self.groups.set_replicas(group, metadata.version, voters, &non_voters);
+    }
+
     /// Starts to act on a version.
     pub(super) fn adopt(&mut self, metadata: Arc<Metadata>) {
         let servers: Vec<_> = metadata.servers.keys().copied().collect();
         self.groups.set_servers(&servers);
-        for group in metadata.groups() {
-            self.groups.set_replicas(group, metadata.placement(group), metadata.readers(group));
-        }
         self.cx.post.set_metadata(metadata.clone());
         if self.groups.leader(METADATA_GROUP) == Some(self.cx.me) {
             // The header tells of the new version sooner than the next heartbeat would.
             let others = servers.iter().filter(|&&server| server != self.cx.me);
             others.for_each(|&server| self.cx.post.greet(server));
         }
-        self.metadata = metadata;
+        self.metadata = metadata.clone();
+        metadata.groups().for_each(|group| self.follow_placement(group));
         self.require_witnesses();
         if self.metadata.has_removed(self.cx.me) {
             self.leaving_since.get_or_insert(self.cx.now);

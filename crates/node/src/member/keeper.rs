@@ -83,7 +83,7 @@ impl Member {
 
     fn set_registry(&mut self, registry: Registry) {
         self.offer_metadata(Arc::clone(registry.metadata()));
-        self.groups.set_replicas(METADATA_GROUP, &self.metadata.keepers, &[]);
+        self.follow_placement(METADATA_GROUP);
         self.keeper.registry = Some(registry);
     }
 

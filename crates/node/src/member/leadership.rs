@@ -17,9 +17,9 @@ impl Member {
     pub(super) fn give_up_unfit_leads(&mut self) -> bool {
         let mut any = false;
         for group in self.led_groups() {
-            let mut placement = self.metadata.placement(group).iter().copied();
+            let mut voters = self.metadata.voters(group).iter().copied();
             if !self.is_fit_to_lead(self.cx.me, group)
-                && let Some(heir) = placement.find(|&server| self.is_fit_to_lead(server, group))
+                && let Some(heir) = voters.find(|&server| self.is_fit_to_lead(server, group))
             {
                 self.groups.transfer_leadership(group, heir);
                 any = true;

@@ -262,6 +262,10 @@ impl Member {
         self.ending
     }
 
+    pub fn groups(&self) -> &Groups {
+        &self.groups
+    }
+
     pub fn next_timeout(&self) -> Moment {
         if self.needs_refresh() || self.replicas.is_replaying() {
             return self.cx.now;
@@ -342,6 +346,7 @@ impl Member {
             empty: self.replicas.all.is_empty(),
             unloaded: self.replicas.those(|replica| replica.presence != Presence::Current),
             damaged: self.replicas.those(|replica| replica.damage.is_known()),
+            non_voting: self.groups.non_voting().collect(),
             forked: self.groups.forked().collect(),
             awaited_witnesses: self.groups.awaited_witnesses(),
         };
@@ -400,7 +405,8 @@ impl Member {
             self.report_usage(usage);
             // A group's voters can change with no news in the heartbeats.
             self.publish_topology();
-        } else if self.metadata.goal.is_some() {
+        } else if self.metadata.goal.is_some() || self.metadata.moving_partitions().next().is_some()
+        {
             // A small replica moves in a fraction of a round.
             self.follow_planner();
         }

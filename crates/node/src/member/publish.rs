@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use trellis_cluster::METADATA_GROUP;
 use trellis_cluster::planner::Health;
-use trellis_cluster::{METADATA_GROUP, REPLICAS};
 use trellis_replica::Topology;
 use trellis_search::{Collection, Layout, Placement, View};
 use trellis_types::{CollectionId, PartitionId, ServerId};
@@ -122,7 +122,7 @@ impl Member {
         // A replica with no lease may be catching up, and know only the voters of long ago.
         let voters = |id| self.voters(id).filter(|_| self.groups.holds_lease(self.cx.me, id));
         let placement = |id| trellis_replica::Placement {
-            replicas: voters(id).unwrap_or_else(|| self.metadata.placement(id).to_vec()),
+            replicas: voters(id).unwrap_or_else(|| self.metadata.voters(id).to_vec()),
             leader: self.groups.leader(id),
         };
         let up = || self.roster.pulses().map(|(server, _)| server);
@@ -177,9 +177,7 @@ impl Member {
         let serves_its_share = |id| {
             // A replica that is moving here is still served where it comes from.
             let is_served = |&partition: &PartitionId| {
-                let placement = self.metadata.placement(partition);
-                !placement.contains(&me)
-                    || placement.len() > REPLICAS
+                !self.metadata.voters(partition).contains(&me)
                     || self.serves(me, partition)
                     || has_only_stumbled(partition)
             };

@@ -285,7 +285,7 @@ impl Member {
         replica.presence = Presence::Replaying;
         replica.backlog_after = None;
         self.partitions.start(layout.collection, id, index, stored);
-        self.groups.set_replicas(id, self.metadata.placement(id), self.metadata.readers(id));
+        self.follow_placement(id);
         self.replicas.founded.insert(id);
     }
 

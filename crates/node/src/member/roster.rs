@@ -109,6 +109,11 @@ impl Health for Member {
             && self.roster.condition(server).is_some_and(is_loaded)
     }
 
+    fn votes(&self, server: ServerId, group: PartitionId) -> bool {
+        let has_vote = |condition: &Condition| !condition.non_voting.contains(&group);
+        self.serves(server, group) && self.roster.condition(server).is_some_and(has_vote)
+    }
+
     fn has_leader(&self, group: PartitionId) -> bool {
         self.groups.leader(group).is_some()
     }

@@ -175,15 +175,15 @@ impl Member {
 
     /// What is left of a replica may be the last copy, until all the others are known to be well.
     fn is_unneeded_here(&self, owner: PartitionId) -> bool {
-        let placement = self.metadata.placement(owner);
-        let is_well_elsewhere = |&server: &_| server != self.cx.me && self.serves(server, owner);
+        let voters = self.metadata.voters(owner);
+        let is_well_elsewhere = |&server: &_| server != self.cx.me && self.votes(server, owner);
         let is_current = self.metadata.version >= self.gossip.rumoured_version();
-        let is_reader = self.metadata.readers(owner).contains(&self.cx.me);
+        let is_reader = self.metadata.non_voters(owner).contains(&self.cx.me);
         self.metadata.is_dropped(owner)
             || (is_current
                 && !is_reader
-                && !placement.is_empty()
-                && placement.iter().all(is_well_elsewhere))
+                && !voters.is_empty()
+                && voters.iter().all(is_well_elsewhere))
     }
 
     /// Returns whether it could begin.

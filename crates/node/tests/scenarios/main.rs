@@ -118,6 +118,32 @@ fn a_server_that_has_not_heard_of_new_partitions_does_not_call_its_count_current
 }
 
 #[test]
+fn no_vector_moves_to_a_partition_in_fewer_zones_because_a_zone_is_down() {
+    let mut cluster = Cluster::default();
+    let zoned = |address: &str| {
+        let growth = Some(Growth { min_writes: 100, moves_per_s: 2000, magnification: 100 });
+        let mut config = Config { growth, ..config(address) };
+        config.server.zone = Some(address[..1].into());
+        config
+    };
+    for address in ["a", "a2", "b", "b2", "c"] {
+        cluster.start(address, zoned(address), Arc::default());
+        cluster.until_ready(address);
+    }
+    let collection = cluster.create();
+    let disk = cluster.kill("c");
+    cluster.run_for(3);
+    (0..100).for_each(|id| assert_eq!(cluster.write("a", collection, upsert(id)), Outcome::Saved));
+    cluster.run_for(20);
+
+    cluster.start("c", zoned("c"), disk);
+    cluster.until("it has new partitions", |cluster| cluster.metadata("a").partitions.len() > 1);
+    let metadata = cluster.metadata("a");
+    let only_server_in_c = metadata.server_at("c").unwrap();
+    assert!(metadata.partitions.values().all(|p| p.placement.contains(&only_server_in_c)));
+}
+
+#[test]
 fn a_replica_with_lost_blobs_is_repaired_and_keeps_voting_while_another_is_dead() {
     for is_restarted in [false, true] {
         let mut cluster = Cluster::default();

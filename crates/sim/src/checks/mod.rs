@@ -1,4 +1,4 @@
-//! One small checker for each promise. All but `edges` judge the clients' history, and know
+//! One small checker for each promise. All but `edges` and `zones` judge the clients' history, and know
 //! nothing of how the system works.
 
 mod edges;
@@ -8,12 +8,14 @@ mod replies;
 mod searches;
 #[cfg(test)]
 mod tests;
+mod zones;
 
 use std::fmt;
 
 use trellis_types::{CollectionId, Metric};
 
 pub(crate) use self::edges::no_dangling_edge;
+pub(crate) use self::zones::Spread;
 use crate::history::History;
 
 /// What a run can be caught at.
@@ -46,6 +48,8 @@ pub enum Rule {
     /// The cluster's format rises only when every member can read it, and no operator holds it.
     /// Until then nothing is encoded in it.
     FormatWaitsForAll,
+    /// No change of voters lets the loss of a zone cost a partition a majority that it would have kept.
+    ZonesStaySpread,
     /// The production code neither panics nor spins.
     Runs,
 }

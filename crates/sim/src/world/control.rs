@@ -32,6 +32,7 @@ impl World {
         for output in self.process(server).node.poll(moment) {
             self.carry_out(server, output);
         }
+        self.inspect_voters(server);
         let Some(process) = &mut self.machines[server].process else { return };
         let timeout = process.node.next_timeout();
         process.spins = if timeout <= moment { process.spins + 1 } else { 0 };
@@ -85,6 +86,7 @@ impl World {
                 if let Some(standing) = &standing {
                     self.check_format(&standing.metadata);
                     self.start_searcher(server, standing.server);
+                    self.spread.learn(&standing.metadata);
                     let layouts = standing.layouts.get(&self.workload.collection).into_iter();
                     let latest =
                         layouts.chain(&self.layout).max_by_key(|layout| layout.stage).cloned();

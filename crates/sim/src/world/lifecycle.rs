@@ -53,6 +53,7 @@ impl World {
         let mut config = Config::new(server.to_string());
         config.join = (0..self.scenario.servers).map(|peer| peer.to_string().into()).collect();
         self.set_build(server, &mut config);
+        config.server.zone = self.scenario.zones.map(|zones| (server % zones).to_string());
         config.rebuild_after = self.scenario.rebuild_after;
         config.growth = self.scenario.growth;
         config.log_file_bytes = 16 * PAGE_BYTES;

@@ -11,6 +11,7 @@ mod network;
 mod owner;
 mod reshaping;
 mod search;
+mod zones;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -30,7 +31,7 @@ use self::network::Network;
 use self::owner::Owner;
 pub use self::owner::{LifeCycles, SECOND_NAME};
 pub use self::reshaping::Reshaping;
-use crate::checks::{Breach, Rule, no_dangling_edge};
+use crate::checks::{Breach, Rule, Spread, no_dangling_edge};
 use crate::dice::Dice;
 use crate::history::{History, Time};
 use crate::scenario::Scenario;
@@ -57,6 +58,9 @@ pub struct World {
     pub reshaping: Reshaping,
     /// The first breach that an inspection has found.
     pub inspected: Result<(), Breach>,
+    pub spread: Spread,
+    /// The first change of voters that weakened a partition's spread over zones.
+    pub spread_kept: Result<(), Breach>,
     /// The latest layout of the clients' collection that any server has had.
     pub layout: Option<Arc<Layout>>,
     upgrade: Upgrade,
@@ -83,6 +87,8 @@ impl World {
             readers_seen: 0,
             reshaping: Reshaping::default(),
             inspected: Ok(()),
+            spread: Spread::default(),
+            spread_kept: Ok(()),
             layout: None,
             upgrade: Upgrade::NotBegun,
             format: FormatVersion::OLDEST,

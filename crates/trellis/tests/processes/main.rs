@@ -21,3 +21,4 @@ mod restart;
 mod security;
 mod witness;
 mod writes;
+mod zones;

@@ -230,7 +230,9 @@ impl Cluster {
         let (voters, readers) = (ids(voters), ids(readers));
         for server in 0..self.servers.len() {
             if self.is_running(server) {
-                self.act(server, |process| process.groups.set_replicas(group, &voters, &readers));
+                self.act(server, |process| {
+                    process.groups.set_replicas(group, 0, &voters, &readers)
+                });
             }
         }
     }

@@ -85,12 +85,13 @@ impl Member {
         if !self.can_store_router() || self.is_sharing_out() {
             return None;
         }
+        self.servers_for_new_partitions(collection)?;
         let (layout, dim) = (&open.layout, open.layout.router.dim());
         let mut sizes = vec![0; layout.owners.len()];
         for &(cell, rows) in progress.iter().flat_map(|progress| &progress.cells) {
             *sizes.get_mut(cell.0 as usize)? = rows;
         }
-        let placement = layout.partitions.iter().map(|&p| self.metadata.placement(p).to_vec());
+        let placement = layout.partitions.iter().map(|&p| self.metadata.voters(p).to_vec());
         let plan = Plan {
             router: layout.router.clone(),
             owners: open.cells.to_vec(),
@@ -116,6 +117,17 @@ impl Member {
         let from = layout.stage;
         let deadline = self.cx.now + GIVE_UP_AFTER;
         Some(Draft { collection, from, deadline, step: Step::Sampling(sampling) })
+    }
+
+    /// The servers that are up and staying. There are none to use while a zone of the collection has
+    /// no such server, because vectors would then move to partitions with a narrower spread.
+    fn servers_for_new_partitions(&self, collection: CollectionId) -> Option<Vec<ServerId>> {
+        let metadata = &self.metadata;
+        let mut able = self.live_servers();
+        able.retain(|server| !metadata.draining.contains(server));
+        let partitions = &metadata.collections.get(&collection)?.layout.as_ref()?.partitions;
+        let widest = partitions.iter().map(|&id| metadata.spread(metadata.voters(id))).max()?;
+        (metadata.spread(&able) >= widest.min(able.len())).then_some(able)
     }
 
     pub(super) fn tend_draft(&mut self) {
@@ -222,16 +234,13 @@ impl Member {
         let Draft { collection, from, .. } = *draft;
         draft.deadline = Moment::NEVER;
 
-        let mut able = self.live_servers();
-        able.retain(|server| !self.metadata.draining.contains(server));
+        let able = self.servers_for_new_partitions(collection);
         let metadata = self.metadata.clone();
         let blobs = self.cx.blobs(Metadata::router_owner(collection));
         let revise = move || {
+            let able = able.filter(|_| !points.is_empty())?;
             let zoned = |server: &ServerId| (*server, metadata.servers[server].zone.as_deref());
             let servers: Vec<_> = able.iter().map(zoned).collect();
-            if points.is_empty() {
-                return None;
-            }
             let revised = plan.revise(shape, &sizes, &points, &servers, tolerance);
             Some(Additions {
                 router: blobs.write(&wire::encode(&*revised.router)).ok()?,

@@ -41,6 +41,11 @@ impl Cluster {
         Self::up_as(Options { tls: true, ..Options::new(BINARY, servers) })
     }
 
+    /// Server `n` is in zone `n % zones`.
+    pub fn up_in_zones(servers: usize, zones: usize) -> Self {
+        Self::up_as(Options { zones: zones.try_into().ok(), ..Options::new(BINARY, servers) })
+    }
+
     fn up_as(options: Options) -> Self {
         let options = Options { memory_bytes: Some(1 << 30), threads: Some(2), ..options };
         let dir = scratch_dir();

@@ -1,0 +1,85 @@
+//! No change of a partition's voters lets the loss of one zone cost it a majority that it would have
+//! kept before. This follows the memberships that replicas really apply, and not the planned ones.
+//!
+//! Two changes are excused, because a voter was lost before them: removing one whose replica no
+//! longer exists, and replacing one in a partition that the planner has found a dead server in.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use trellis_cluster::{Metadata, REPLICAS};
+use trellis_types::{PartitionId, ServerId};
+
+use super::{Breach, Rule};
+
+/// A quorum is a majority of each set.
+type VoterSets = Vec<BTreeSet<ServerId>>;
+
+#[derive(Default)]
+pub struct Spread {
+    zones: BTreeMap<ServerId, Option<String>>,
+    partitions: BTreeMap<PartitionId, Partition>,
+    /// The servers that the leader of the metadata has ever found silent for `rebuild_after`.
+    pub given_up: BTreeSet<ServerId>,
+    /// How many times a voter was replaced by another in its own zone.
+    pub moves_within_zones: u64,
+}
+
+#[derive(Default)]
+struct Partition {
+    /// Every server that it has ever been placed on.
+    placed: BTreeSet<ServerId>,
+    /// The highest index that any replica has applied, and the voters as of that index.
+    applied: u64,
+    voters: VoterSets,
+}
+
+impl Spread {
+    pub fn learn(&mut self, metadata: &Metadata) {
+        self.zones.extend(metadata.servers.iter().map(|(&id, server)| (id, server.zone.clone())));
+        for (&id, partition) in &metadata.partitions {
+            self.partitions.entry(id).or_default().placed.extend(&partition.placement);
+        }
+    }
+
+    /// Takes a replica's `voters` as of the index `applied`. `has_replica` says whether a server
+    /// still has a replica of the partition.
+    pub fn observe(
+        &mut self,
+        id: PartitionId,
+        applied: u64,
+        voters: VoterSets,
+        has_replica: impl Fn(ServerId) -> bool,
+    ) -> Result<(), Breach> {
+        let Some(partition) = self.partitions.get_mut(&id).filter(|p| p.applied < applied) else {
+            return Ok(());
+        };
+        partition.applied = applied;
+        let before = std::mem::replace(&mut partition.voters, voters);
+        let Partition { placed, voters: after, .. } = &self.partitions[&id];
+        if before.is_empty() || before == *after {
+            return Ok(());
+        }
+        let [old, new] = [&before, after].map(|sets| BTreeSet::from_iter(sets.iter().flatten()));
+        let zone_count = BTreeSet::from_iter(new.iter().map(|server| &self.zones[server])).len();
+        self.moves_within_zones += u64::from(new.len() > REPLICAS && zone_count == REPLICAS);
+
+        let is_removal = new.len() < old.len() && old.difference(&new).all(|&&s| !has_replica(s));
+        let is_repair =
+            after.iter().all(|set| set.len() == REPLICAS) && !placed.is_disjoint(&self.given_up);
+        let is_newly_fatal =
+            |zone: &&_| self.survives(&before, zone) && !self.survives(after, zone);
+        match self.zones.values().find(is_newly_fatal) {
+            Some(zone) if !is_removal && !is_repair => Rule::ZonesStaySpread.broken(format!(
+                "at index {applied}, partition {id} went from {before:?} to {after:?}, and so \
+                 cannot survive the loss of zone {zone:?}; the zones are {:?}",
+                self.zones
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    fn survives(&self, voters: &VoterSets, lost: &Option<String>) -> bool {
+        let is_left = |server: &&ServerId| self.zones[server] != *lost;
+        voters.iter().all(|set| 2 * set.iter().filter(is_left).count() > set.len())
+    }
+}

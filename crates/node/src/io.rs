@@ -20,8 +20,8 @@ pub enum Input {
     Disconnected(Endpoint),
     Request(RequestId, Request),
     Done(Done),
-    /// The answer to [`Output::Wire`]. It is empty if the search failed.
-    Wired(WiringTicket, Vec<Neighbour>),
+    /// The answer to [`Output::Wire`]. It is `None` if the search failed.
+    Wired(WiringTicket, Option<Vec<Neighbour>>),
     /// The answer to [`Output::Calibrate`], which is `None` if that failed.
     Calibrated(CollectionId, Option<Tuning>),
     /// A search could not read this blob.

@@ -122,7 +122,7 @@ impl Engine {
             Some(collection) => {
                 self.start(view, Baton::for_wiring(ticket, self.me, request, collection), now);
             }
-            None => self.outputs.push_back(Output::Neighbours { ticket, neighbours: Vec::new() }),
+            None => self.outputs.push_back(Output::Neighbours { ticket, neighbours: None }),
         }
         ticket
     }
@@ -477,8 +477,8 @@ impl Engine {
                 Output::Answer { ticket, result: outcome.map(|found| found.into_answer(baton.k)) }
             }
             Purpose::Wiring => {
-                let unpacked = outcome.map(|findings| findings.neighbours.unpack(&baton.query));
-                Output::Neighbours { ticket, neighbours: unpacked.unwrap_or_default() }
+                let neighbours = outcome.ok().and_then(|found| found.into_neighbours(&baton.query));
+                Output::Neighbours { ticket, neighbours }
             }
         });
     }

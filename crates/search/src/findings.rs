@@ -5,7 +5,7 @@ use trellis_types::{CellId, PartitionId, ServerId};
 
 use crate::layout::Layout;
 use crate::nearby::Nearby;
-use crate::request::{Answer, Hit, Trace};
+use crate::request::{Answer, Hit, Neighbour, Trace};
 use crate::view::View;
 
 /// Hits kept beyond `k`, to stand in for one that turns out to have been overwritten.
@@ -71,6 +71,11 @@ impl Findings {
         let Self { hits, partial, missing_partitions, trace, .. } = self;
         let hits = hits.iter().take(k).map(|found| found.hit).collect();
         Answer { hits, partial, missing_partitions, trace }
+    }
+
+    /// The result of a wiring search for `point`. One that is partial and found nothing has failed.
+    pub fn into_neighbours(self, point: &[f32]) -> Option<Vec<Neighbour>> {
+        Some(self.neighbours.unpack(point)).filter(|found| !(self.partial && found.is_empty()))
     }
 
     pub fn add_ranked(&mut self, k: usize) {

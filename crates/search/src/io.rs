@@ -23,9 +23,10 @@ pub enum Output {
         result: Result<Answer, SearchError>,
     },
     /// The one answer to [`Engine::wire`](crate::Engine::wire): nearest first, and as many as could be found.
+    /// An empty list means that the collection has no other vertex. A search that failed gives `None`.
     Neighbours {
         ticket: Ticket,
-        neighbours: Vec<Neighbour>,
+        neighbours: Option<Vec<Neighbour>>,
     },
 }
 

@@ -83,7 +83,7 @@ impl Cluster {
                     Output::Job(_) if self.hung_disk == Some(&address) => {}
                     Output::Job(job) => self.give(&address, Input::Done(job.run())),
                     Output::Wire(ticket, _) => {
-                        self.give(&address, Input::Wired(ticket, Vec::new()))
+                        self.give(&address, Input::Wired(ticket, Some(Vec::new())))
                     }
                     Output::Reply(id, reply) => assert!(self.replies.insert(id, reply).is_none()),
                     Output::Standing(standing) => {

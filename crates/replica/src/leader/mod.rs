@@ -214,7 +214,7 @@ impl Leader {
         cx: &Context,
         state: &State,
         ticket: WiringTicket,
-        found: &[Neighbour],
+        found: Option<Vec<Neighbour>>,
     ) {
         self.wiring.handle_neighbours(cx, state, &mut self.proposals, ticket, found);
     }

@@ -21,10 +21,8 @@ const MIN_SEARCHES: usize = 4;
 const MAX_UNDER_WAY: usize = 512;
 /// Wiring must not outrun its back-edges, or it would search a graph that lacks them.
 const MAX_WAITING_OFFERS: usize = 2048;
-/// A search that finds nothing has probably been shed. It is repeated after a pause, but only so
-/// many times, because the vertex may really be alone.
-const FRUITLESS_PAUSE: Duration = Duration::from_millis(100);
-const MAX_FRUITLESS_SEARCHES: u32 = 30;
+/// How long wiring pauses after a search has failed, which usually means that it was shed.
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 /// Upserts are held back from when this many vertices are fresh, until half as many are.
 const CONGESTED_FRESH: usize = 1024;
 /// Moves make way much sooner, so that they are never what holds an upsert back.
@@ -46,7 +44,6 @@ pub(super) struct Wiring {
     frayed_next: bool,
     searches: BTreeMap<WiringTicket, (Address, Vec<f32>)>,
     proposed: BTreeSet<Address>,
-    fruitless_searches: u32,
     paused_until: Moment,
     /// What the other servers were last told, and when to tell them again.
     reported: Backlog,
@@ -77,23 +74,23 @@ impl Wiring {
         state: &State,
         proposals: &mut Proposals,
         ticket: WiringTicket,
-        found: &[Neighbour],
+        found: Option<Vec<Neighbour>>,
     ) {
         let Some((vertex, point)) = self.searches.remove(&ticket) else { return };
         let graph = &state.index.read().graph;
         if !graph.state(vertex).is_live() || graph.point(vertex).as_ref() != Some(&point) {
             return; // It was deleted during the search, and the slot may have a new tenant.
         }
-        if !found.is_empty() {
-            self.fruitless_searches = 0;
-        } else if graph.counts().live() > 1 && self.fruitless_searches < MAX_FRUITLESS_SEARCHES {
-            self.fruitless_searches += u32::from(cx.now >= self.paused_until);
-            self.paused_until = cx.now + FRUITLESS_PAUSE;
-            return self.fresh.push_back(vertex);
-        }
         // An edge into a cell that does not exist would stop every replica, at every restart.
         let is_known =
             |found: &&Neighbour| (found.address.cell.0 as usize) < state.layout.owners.len();
+        // Only a vertex that is alone in its collection may be wired with no edges.
+        let is_usable =
+            |found: &Vec<Neighbour>| found.is_empty() || found.iter().any(|n| is_known(&n));
+        let Some(found) = found.filter(is_usable) else {
+            self.paused_until = cx.now + PAUSE_AFTER_FAILURE;
+            return self.fresh.push_back(vertex);
+        };
         let candidates =
             found.iter().filter(is_known).map(|found| (found.address, found.point.as_slice()));
         let chosen = prune(&point, candidates, graph.max_degree(), state.layout.space.scoring());

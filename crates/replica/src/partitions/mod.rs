@@ -244,11 +244,16 @@ impl Partitions {
         }
     }
 
-    /// Every wiring search must end here, with no neighbours if it failed.
-    pub fn handle_neighbours(&mut self, ticket: WiringTicket, found: Vec<Neighbour>, now: Moment) {
+    /// Every wiring search must end here, with `None` if it failed.
+    pub fn handle_neighbours(
+        &mut self,
+        ticket: WiringTicket,
+        found: Option<Vec<Neighbour>>,
+        now: Moment,
+    ) {
         self.cx.note_event(now);
         if let Some((leader, state, cx)) = self.leading(ticket.partition) {
-            leader.handle_neighbours(cx, state, ticket, &found);
+            leader.handle_neighbours(cx, state, ticket, found);
         }
     }
 

@@ -27,12 +27,17 @@ impl State {
     /// Gives a vertex its edges, and offers each of their targets one back.
     pub(super) fn wire(&mut self, vertex: Address, edges: Vec<Sighting>) {
         self.events.push(Event::Wired(vertex));
-        self.ledger.frayed.remove(&vertex);
         for sighting in &edges {
             self.index.read().graph.prefetch_link(sighting.neighbour.address);
         }
-        let admitted = edges.into_iter().filter(|sighting| self.admits(sighting));
+        let admitted = edges.iter().filter(|sighting| self.admits(sighting));
         let chosen: Vec<_> = admitted.map(|sighting| sighting.neighbour).collect();
+        if chosen.is_empty() && !edges.is_empty() {
+            // Every neighbour may have gone since the search. The vertex stays fresh or frayed, and
+            // the leader searches again.
+            return self.events.push(Event::Frayed(vertex));
+        }
+        self.ledger.frayed.remove(&vertex);
         if !self.index.write().graph.wire(vertex, &chosen) {
             return;
         }

@@ -28,7 +28,7 @@ const STEP: Duration = Duration::from_millis(1);
 enum Arrival {
     Traffic(ServerId, Traffic),
     Done(Done),
-    Neighbours(WiringTicket, Vec<Neighbour>),
+    Neighbours(WiringTicket, Option<Vec<Neighbour>>),
 }
 
 pub struct Cluster {
@@ -43,6 +43,9 @@ pub struct Cluster {
     pub disk_full: BTreeSet<ServerId>,
     /// A wiring search answers with what it saw up to this long ago.
     pub search_time: Duration,
+    pub searches_fail: bool,
+    /// As real wiring searches may, since no edge leads to a fresh vertex.
+    pub searches_miss_fresh: bool,
     pub replies: BTreeMap<RequestId, Reply>,
     arrivals: BTreeMap<(Moment, u64), (ServerId, Arrival)>,
     counter: u64,
@@ -91,6 +94,8 @@ impl Cluster {
             loss: 0.0,
             disk_full: BTreeSet::new(),
             search_time: STEP,
+            searches_fail: false,
+            searches_miss_fresh: false,
             replies: BTreeMap::new(),
             arrivals: BTreeMap::new(),
             counter: 0,
@@ -262,11 +267,8 @@ impl Cluster {
                 self.schedule(id, 3 * STEP, Arrival::Done(job.run()))
             }
             Errand::Other(Output::Wire(ticket, request)) => {
-                self.schedule(
-                    id,
-                    self.search_time,
-                    Arrival::Neighbours(ticket, self.nearest(&request)),
-                );
+                let found = (!self.searches_fail).then(|| self.nearest(&request));
+                self.schedule(id, self.search_time, Arrival::Neighbours(ticket, found));
             }
             Errand::Other(Output::Reply(request, reply)) => {
                 assert!(self.replies.insert(request, reply).is_none(), "a second reply");
@@ -279,7 +281,8 @@ impl Cluster {
         let mut found = Vec::new();
         for index in self.placement.keys().filter_map(|&p| self.searchable(p).next()) {
             let graph = &index.read().graph;
-            let live = graph.addresses(State::Wired).chain(graph.addresses(State::Fresh));
+            let fresh = graph.addresses(State::Fresh).filter(|_| !self.searches_miss_fresh);
+            let live = graph.addresses(State::Wired).chain(fresh);
             found.extend(live.filter(|&address| address != request.vertex).map(|address| {
                 Neighbour { address, point: graph.point(address).unwrap(), epoch: graph.epoch }
             }));

@@ -4,6 +4,7 @@ mod cluster;
 mod faults;
 mod golden;
 mod server;
+mod wiring;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

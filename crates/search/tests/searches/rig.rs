@@ -30,7 +30,7 @@ pub struct Rig {
     stalled_reads: Option<Vec<(ServerId, ReadId, RecordHandle)>>,
     in_flight: VecDeque<(ServerId, Message)>,
     answers: BTreeMap<(ServerId, Ticket), Result<Answer, SearchError>>,
-    neighbours: Vec<Neighbour>,
+    neighbours: Option<Vec<Neighbour>>,
 }
 
 pub fn request(vector: &[f32], k: usize) -> Request {
@@ -88,7 +88,7 @@ impl Rig {
             stalled_reads: None,
             in_flight: VecDeque::new(),
             answers: BTreeMap::new(),
-            neighbours: Vec::new(),
+            neighbours: None,
         }
     }
 
@@ -173,7 +173,7 @@ impl Rig {
         self.engines.get_mut(&server).expect("a server").set_queue_len(walks);
     }
 
-    pub fn wire_via(&mut self, via: ServerId, request: WiringRequest) -> Vec<Neighbour> {
+    pub fn wire_via(&mut self, via: ServerId, request: WiringRequest) -> Option<Vec<Neighbour>> {
         self.engines.get_mut(&via).expect("a server").wire(&self.views[&via], request, self.now);
         self.run(via);
         std::mem::take(&mut self.neighbours)

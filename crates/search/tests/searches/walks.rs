@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 use trellis_graph::State;
 use trellis_search::{Request, WiringRequest};
 use trellis_standin::{DIM, exact_neighbours};
-use trellis_types::{Address, Metric, ServerId, Tuning};
+use trellis_types::{Address, Metric, Moment, ServerId, Tuning};
 
 use crate::rig::{COLLECTION, request};
 use crate::{
-    BASE, BUILT, QUERIES, ROWS, build, home_partition, ids, insert, queries, recall, replicas,
-    rig_of,
+    BASE, BUILT, QUERIES, ROWS, build, home_partition, ids, insert, partition_of, queries, recall,
+    replicas, rig_of,
 };
 
 #[test]
@@ -96,7 +96,7 @@ fn wiring_brings_back_near_points_from_several_partitions_but_not_the_vertex_its
     let query = &QUERIES[..DIM];
     let (vertex, point) = (insert(&rig, ROWS, 1, query), rig.layout.space.point(query));
     let wiring = WiringRequest { collection: COLLECTION, vertex, point: point.clone(), count: 64 };
-    let neighbours = rig.wire_via(ServerId(1), wiring);
+    let neighbours = rig.wire_via(ServerId(1), wiring).unwrap();
 
     assert_eq!(neighbours.len(), 64);
     assert!(neighbours.iter().all(|neighbour| neighbour.address != vertex));
@@ -105,4 +105,19 @@ fn wiring_brings_back_near_points_from_several_partitions_but_not_the_vertex_its
     let nearest = exact_neighbours(Metric::L2, DIM, &BASE, query, 1)[0][0].distance;
     let found = trellis_vector::squared_distance(&neighbours[0].point, &point);
     assert!((found / nearest - 1.0).abs() < 0.1, "{found} against {nearest}");
+}
+
+#[test]
+fn wiring_tells_a_vertex_that_is_alone_from_a_search_that_failed() {
+    let mut rig = rig_of(&build(&BASE[..DIM]));
+    let point = rig.layout.space.point(&BASE[..DIM]);
+    let vertex = Address { cell: rig.layout.router.home(&point), slot: 0 };
+    let wiring =
+        || WiringRequest { collection: COLLECTION, vertex, point: point.clone(), count: 8 };
+    let via = rig.layout.partitions[0].servers[0];
+    assert!(rig.wire_via(via, wiring()).is_some_and(|found| found.is_empty()));
+
+    let partition = partition_of(&rig, vertex.cell);
+    replicas(&rig, partition).for_each(|replica| replica.set_lease_until(Moment::ZERO));
+    assert!(rig.wire_via(via, wiring()).is_none());
 }

@@ -54,7 +54,7 @@ pub(super) struct Driver {
     /// would otherwise queue behind them, or be turned away for the wait.
     wiring_queue: VecDeque<(Event, Moment)>,
     answers: FxHashMap<Ticket, Callback<Result<Answer, SearchError>>>,
-    wirings: FxHashMap<Ticket, Callback<Vec<Neighbour>>>,
+    wirings: FxHashMap<Ticket, Callback<Option<Vec<Neighbour>>>>,
 }
 
 impl Driver {
@@ -233,7 +233,7 @@ impl Driver {
             }
             (Event::PeerLost(server), Some(engine)) => engine.handle_peer_lost(view, server, now),
             (Event::Search { reply, .. }, None) => reply(Err(SearchError::UnknownCollection)),
-            (Event::Wire { reply, .. }, None) => reply(Vec::new()),
+            (Event::Wire { reply, .. }, None) => reply(None),
             (Event::Message(_) | Event::PeerLost(_), None) => {}
             (Event::ApiConnection(client), _) => drop(tokio::spawn((self.serve_api)(client))),
             (Event::BatonConnection { stream, from }, _) => {

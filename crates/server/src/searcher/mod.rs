@@ -56,7 +56,7 @@ enum Event {
     },
     Wire {
         request: WiringRequest,
-        reply: Callback<Vec<Neighbour>>,
+        reply: Callback<Option<Vec<Neighbour>>>,
     },
     Message(Message),
     PeerLost(ServerId),
@@ -184,7 +184,7 @@ impl Searchers {
     pub fn wire(
         &self,
         request: WiringRequest,
-        reply: impl FnOnce(Vec<Neighbour>) + Send + 'static,
+        reply: impl FnOnce(Option<Vec<Neighbour>>) + Send + 'static,
     ) {
         self.any().send(Event::Wire { request, reply: Box::new(reply) });
     }

@@ -107,6 +107,7 @@ struct Measured {
     distance: f32,
     /// Which row of `points` is the target's.
     row: usize,
+    is_live: bool,
 }
 
 impl Survey {
@@ -129,7 +130,8 @@ impl Survey {
             let point = &mut points[row * dim..][..dim];
             decode(shelf.code(index), shelf.anchor(), point);
             let distance = squared_distance(&centre, point);
-            shortest_first.push(Measured { target, distance, row });
+            let is_live = shelf.state(index).is_live();
+            shortest_first.push(Measured { target, distance, row, is_live });
         }
         shortest_first.sort_by(|a, b| a.distance.total_cmp(&b.distance));
         Self { shortest_first, positions, points, dim }
@@ -157,12 +159,16 @@ impl Survey {
     }
 
     /// Whether the edge was measured, and a shorter one leads `factor` times nearer to its target.
+    ///
+    /// An edge to a tombstone covers nothing, because a tombstone is given no new edges. Otherwise
+    /// a vector that is overwritten with one beside it would keep all edges from reaching the new one.
     fn is_covered(&self, target: Address, factor: f32) -> bool {
         let edges = &self.shortest_first;
         let point = |edge: &Measured| &self.points[edge.row * self.dim..][..self.dim];
         edges.iter().position(|edge| edge.target == target).is_some_and(|rank| {
             let gap = |near| squared_distance(point(near), point(&edges[rank]));
-            edges[..rank].iter().any(|near| factor * gap(near) <= edges[rank].distance)
+            let mut shorter = edges[..rank].iter().filter(|near| near.is_live);
+            shorter.any(|near| factor * gap(near) <= edges[rank].distance)
         })
     }
 }

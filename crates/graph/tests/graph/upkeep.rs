@@ -98,3 +98,31 @@ fn edges_and_slots_level_off_when_every_vertex_is_replaced_again_and_again() {
     assert!(degrees.min() >= Some(12));
     assert_eq!((graph.counts().wired, graph.counts().free), (LIVE, 10));
 }
+
+#[test]
+fn a_vertex_that_replaces_one_right_beside_it_is_given_edges_from_its_neighbours() {
+    let rng = &mut StdRng::seed_from_u64(2);
+    let mut graph = Graph::new(8, 12);
+    let points: Vec<Vec<f32>> = (0..500).map(|_| near(&[0.0; 8], 1.0, rng)).collect();
+    let mut vertices = Vec::new();
+    for point in &points {
+        vertices.push(graph.insert(CELL, point, 0));
+        wire(&mut graph, vertices[vertices.len() - 1]);
+    }
+    let in_degree = |graph: &Graph, vertex| {
+        let sources = graph.addresses(State::Wired);
+        sources.filter(|&from| graph.neighbours(from).any(|to| to == vertex)).count()
+    };
+    let (mut before, mut after, mut cut_off) = (0, 0, 0);
+    for (&old, point) in vertices.iter().zip(&points) {
+        let mut graph = graph.clone();
+        let new = graph.insert(CELL, &near(point, 0.001, rng), 0);
+        graph.tombstone(old);
+        wire(&mut graph, new);
+        let (had, has) = (in_degree(&graph, old), in_degree(&graph, new));
+        before += had;
+        after += has;
+        cut_off += usize::from(had > 0 && has == 0);
+    }
+    assert!(cut_off == 0 && 2 * after > before, "{cut_off} cut off; {before} edges became {after}");
+}

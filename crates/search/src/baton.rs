@@ -15,7 +15,7 @@ use crate::message::{Endpoint, Ticket};
 use crate::provisional::{Doubt, Inquiry};
 use crate::request::{Request, WiringRequest};
 use crate::rerank::doubt_sigmas;
-use crate::trail::Trail;
+use crate::trail::Trails;
 use crate::view::Collection;
 
 /// The survey knows nothing of a second home. This keeps it in mind, should no search begin.
@@ -80,8 +80,8 @@ pub(crate) struct Baton {
 
     /// Hits that are set aside, because they are the new vectors of overwrites under way.
     pub doubts: Vec<Doubt>,
-    /// Would-be results that were overwritten while the search ran, nearest first.
-    pub trails: Vec<Trail>,
+    /// Would-be results that were overwritten while the search ran, or just before.
+    pub trails: Trails,
     /// Present while the walk is over, and the baton travels only for its doubts and trails.
     pub inquiry: Option<Inquiry>,
 

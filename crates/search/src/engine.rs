@@ -248,6 +248,7 @@ impl Engine {
             return self.turn_away(&baton, SearchError::UnknownCollection, now);
         };
         match self.next_step(view, &collection.layout, &mut baton, now) {
+            Some(Step::Stay) => self.hold(view, baton, now),
             Some(Step::Pause) => self.paused.push_back((now, baton)),
             Some(Step::Go(server)) if !baton.time_left.is_zero() => {
                 if server == self.me.server && turn == Turn::AtOnce {
@@ -313,7 +314,7 @@ impl Engine {
         }
         if baton.inquiry.is_some() {
             let point = baton.point(&collection.layout);
-            let shortlist = provisional::inquire(&mut baton, collection, now);
+            let shortlist = provisional::inquire(&mut baton, collection, self.me.server, now);
             return self.visit(view, baton, &point, shortlist, collection, now);
         }
         if baton.ignore.is_none() {

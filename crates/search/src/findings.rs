@@ -1,7 +1,7 @@
 //! What a search has to show so far. It travels in the baton, and goes home when the search ends.
 
 use serde::{Deserialize, Serialize};
-use trellis_types::{CellId, PartitionId, ServerId};
+use trellis_types::{CellId, PartitionId};
 
 use crate::layout::Layout;
 use crate::nearby::Nearby;
@@ -41,30 +41,28 @@ impl Findings {
         }
     }
 
-    /// Whether a vector at this distance would add its id to the `k` results.
-    pub fn would_gain(&self, id: u64, distance: f32, k: usize) -> bool {
+    /// Whether a vector at this distance would be among the `k` results.
+    pub fn has_room_at(&self, distance: f32, k: usize) -> bool {
         self.hits.get(k - 1).is_none_or(|kth| distance <= kth.hit.distance)
-            && self.hits.iter().all(|found| found.hit.id != id)
     }
 
-    /// The servers of a cell that the search cannot do without. If none is up, it is partial.
-    pub fn servers_to_ask<'a>(
-        &mut self,
-        cell: CellId,
-        layout: &'a Layout,
-        view: &View,
-    ) -> Option<&'a [ServerId]> {
+    /// Whether a vector at this distance would add its id to the `k` results.
+    pub fn would_gain(&self, id: u64, distance: f32, k: usize) -> bool {
+        self.has_room_at(distance, k) && self.hits.iter().all(|found| found.hit.id != id)
+    }
+
+    /// Whether any server is up for a cell that the search cannot do without. If not, it is partial.
+    pub fn can_reach(&mut self, cell: CellId, layout: &Layout, view: &View) -> bool {
         // A server that is a generation behind may not know the cell.
         let Some(partition) = layout.partition_of(cell) else {
             self.partial = true;
-            return None;
+            return false;
         };
-        let servers = layout.servers_of(partition);
-        if servers.iter().any(|server| view.loads.contains_key(server)) {
-            return Some(servers);
+        let is_up = layout.servers_of(partition).iter().any(|s| view.loads.contains_key(s));
+        if !is_up {
+            self.miss(partition);
         }
-        self.miss(partition);
-        None
+        is_up
     }
 
     pub fn into_answer(self, k: usize) -> Answer {

@@ -5,13 +5,17 @@
 //! go back to the old one. To leave it out could make the id vanish, if the old one has just gone.
 //! So a search sets it aside as a *doubt*, and when the walk is over it *inquires* at the old
 //! vector's partition. It only reads there, so it does not wait for the overwrite's next commit.
+//!
+//! Hand-offs are what an inquiry costs, so it makes few. Each server that it comes to is asked about
+//! all of its doubts and trails at once. A replica that has dropped a vector is not asked about it
+//! again. When all have dropped it, the search waits at their leader, which will hear so first.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use trellis_store::SharedIndex;
-use trellis_types::{Address, Moment, ServerId};
+use trellis_types::{Address, CellId, Moment, ServerId};
 use trellis_vector::fingerprint;
 
 use crate::baton::Baton;
@@ -21,8 +25,11 @@ use crate::rerank::Shortlist;
 use crate::trail;
 use crate::view::{Collection, View};
 
+/// Turns that are taken at once nest on the stack, so after this many the baton joins the queue.
+const MAX_STAYS: u8 = 4;
+
 /// A provisional vector that would otherwise be a hit.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Doubt {
     found: Found,
     replaces: Address,
@@ -33,28 +40,66 @@ pub(crate) struct Doubt {
     /// Set when a replica's record in the old vertex's slot is read, to that replica's last drop.
     /// If the doubt outlives the read, the slot had been reused, so that replica had made the drop.
     read_after_drop: Option<u64>,
+    lookup: Lookup,
 }
 
 impl Doubt {
     pub fn id(&self) -> u64 {
         self.found.hit.id
     }
+
+    /// Whether it is about this write of the id, or a later one.
+    pub fn is_about(&self, id: u64, version: u64) -> bool {
+        self.id() == id && self.found.version >= version
+    }
 }
 
-/// A search's round of the replicas that can resolve its doubts, or where its trails end.
+/// How far a search has got in asking the replicas of one cell about a doubt or a trail.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Inquiry {
-    /// The id that it travels for, and who has been asked about that in this round.
-    subject: u64,
+pub(crate) struct Lookup {
+    cell: CellId,
     asked: Vec<ServerId>,
+    /// The server whose replica led the partition when it was asked.
+    leader: Option<ServerId>,
+}
+
+impl Lookup {
+    pub fn at(cell: CellId) -> Self {
+        Self { cell, asked: Vec::new(), leader: None }
+    }
+
+    pub fn note_visit(&mut self, server: ServerId, leads: bool) {
+        if !self.asked.contains(&server) {
+            self.asked.push(server);
+        }
+        if leads || self.leader == Some(server) {
+            self.leader = leads.then_some(server);
+        }
+    }
+
+    fn unasked(&self, layout: &Layout) -> impl Iterator<Item = ServerId> {
+        let servers = layout.partition_of(self.cell).map_or(&[][..], |p| layout.servers_of(p));
+        servers.iter().copied().filter(|server| !self.asked.contains(server))
+    }
+}
+
+/// The limits on what a search spends on its doubts and trails, once its walk is over.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Inquiry {
+    /// While it has more than this much time left, it waits at a leader without asking the followers.
+    patience: Duration,
     /// It gives up with this much time left, so that what it does have gets home.
     reserve: Duration,
+    /// How many turns in a row it has taken by [`Step::Stay`].
+    stays: u8,
 }
 
 /// What a baton does next.
 pub(crate) enum Step {
     Go(ServerId),
-    /// Every replica has dropped a doubt's old vector, but their leader has yet to hear so.
+    /// It inquires on this server at once. That is a few lookups, and not worth a wait in the queue.
+    Stay,
+    /// No server can tell it more yet. Usually this is a leader that has yet to see a drop settle.
     Pause,
 }
 
@@ -79,6 +124,9 @@ impl Screen {
             let mark =
                 |replica: &Arc<SharedIndex>| replica.provisional(found.hit.id, found.version);
             let Some(mark) = self.replicas.iter().find_map(mark) else { return true };
+            if baton.doubts.iter().any(|doubt| doubt.is_about(found.hit.id, found.version)) {
+                return false;
+            }
             let replaces = mark.replaces;
             let is_query = mark.fingerprint == self.query_fingerprint;
             baton.doubts.push(Doubt {
@@ -87,6 +135,7 @@ impl Screen {
                 is_query,
                 dropped_by: u64::MAX,
                 read_after_drop: None,
+                lookup: Lookup::at(replaces.cell),
             });
             false
         });
@@ -101,67 +150,78 @@ pub(crate) fn next_step(
     view: &View,
     me: ServerId,
 ) -> Option<Step> {
-    let next =
-        next_servers(baton, layout, view).or_else(|| trail::next_servers(baton, layout, view));
-    let Baton { doubts, trails, findings, avoid, ruled_out, time_left, .. } = baton;
-    let is_usable = |server: &ServerId| view.loads.contains_key(server);
-    let is_shunned = |server: &ServerId| avoid.contains(server) || ruled_out.contains(server);
-    let earlier = baton.inquiry.take();
-    let (subject, servers) = next?;
-    let reserve = earlier.as_ref().map_or(*time_left / 4, |earlier| earlier.reserve);
-    let mut asked = earlier.filter(|e| e.subject == subject).map_or(Vec::new(), |e| e.asked);
-    if *time_left <= reserve {
-        findings.partial = true;
-        doubts.clear();
-        trails.clear();
+    prune(baton, layout, view);
+    trail::prune(baton, layout, view);
+    let Baton { doubts, trails, findings, avoid, ruled_out, time_left, inquiry, .. } = baton;
+    // A trail waits for any doubt about the same id.
+    let of_trails = trails.lookups().filter(|&(id, _)| doubts.iter().all(|doubt| doubt.id() != id));
+    let of_trails: Vec<_> = of_trails.map(|(_, lookup)| lookup).collect();
+    let mut lookups: Vec<_> = doubts.iter_mut().map(|d| &mut d.lookup).chain(of_trails).collect();
+    if lookups.is_empty() {
+        *inquiry = None;
         return None;
     }
+    let new = Inquiry { patience: *time_left - *time_left / 8, reserve: *time_left / 4, stays: 0 };
+    let Inquiry { patience, reserve, stays } = inquiry.unwrap_or(new);
+    if *time_left <= reserve {
+        findings.partial = true;
+        (*doubts, *trails, *inquiry) = Default::default();
+        return None;
+    }
+
     // Even a shunned server is asked in the end: a slow one is likeliest to have the old vector.
     // Of equals the first is asked, which usually leads, and so can resolve a doubt either way.
-    let unasked = servers.iter().copied().filter(|s| is_usable(s) && !asked.contains(s));
-    let best = unasked.min_by_key(|server| (*server != me, is_shunned(server)));
-    let step = best.map_or(Step::Pause, Step::Go);
-    match step {
-        Step::Go(server) => asked.push(server),
-        Step::Pause => asked.clear(),
+    let is_up = |server: &ServerId| view.loads.contains_key(server);
+    let is_shunned = |server: &ServerId| avoid.contains(server) || ruled_out.contains(server);
+    let waits = |lookup: &Lookup| lookup.leader == Some(me) && *time_left > patience;
+    let unasked = lookups
+        .iter()
+        .flat_map(|lookup| lookup.unasked(layout).filter(|&server| server == me || !waits(lookup)));
+    let best = unasked.filter(is_up).min_by_key(|server| (*server != me, is_shunned(server)));
+    let leaders = lookups.iter().filter_map(|lookup| lookup.leader).filter(is_up);
+    let other_leader = leaders.min_by_key(|&leader| leader != me).filter(|&leader| leader != me);
+    let may_stay = best == Some(me) && stays < MAX_STAYS;
+    *inquiry = Some(Inquiry { patience, reserve, stays: if may_stay { stays + 1 } else { 0 } });
+    if let Some(server) = best.or(other_leader) {
+        return Some(if may_stay { Step::Stay } else { Step::Go(server) });
     }
-    baton.inquiry = Some(Inquiry { subject, asked, reserve });
-    Some(step)
+    // After the pause, ask the leader again, or all replicas if none is known to lead.
+    for lookup in &mut lookups {
+        let leader = lookup.leader.filter(is_up);
+        lookup.asked.retain(|&server| leader.is_some() && server != me);
+    }
+    Some(Step::Pause)
 }
 
-/// Gives up the doubts that no longer matter. Returns the id of the first of the rest, and the
-/// servers that can resolve it.
-fn next_servers<'a>(
-    baton: &mut Baton,
-    layout: &'a Layout,
-    view: &View,
-) -> Option<(u64, &'a [ServerId])> {
+/// Gives up the doubts that no longer matter, and those that no server is up to resolve.
+fn prune(baton: &mut Baton, layout: &Layout, view: &View) {
     let Baton { doubts, trails, findings, drained, k, .. } = baton;
-    let mut next = None;
     doubts.retain(|doubt| {
         let (Found { hit, .. }, cell) = (doubt.found, doubt.replaces.cell);
-        let could_have_found_old = layout.partition_of(cell).is_none_or(|p| drained.contains(&p))
-            || trails.iter().any(|trail| trail.id == hit.id);
+        let could_have_found_old =
+            layout.partition_of(cell).is_none_or(|p| drained.contains(&p)) || trails.has(hit.id);
         // Otherwise the reply is what it would be if the overwrite had not begun.
-        if !findings.would_gain(hit.id, hit.distance, *k)
-            || !(doubt.is_query || could_have_found_old)
-        {
-            return false;
-        }
-        let servers = findings.servers_to_ask(cell, layout, view);
-        next = next.or(Some(hit.id).zip(servers));
-        servers.is_some()
+        findings.would_gain(hit.id, hit.distance, *k)
+            && (doubt.is_query || could_have_found_old)
+            && findings.can_reach(cell, layout, view)
     });
-    next
 }
 
 /// Resolves the doubts that this server's replicas can. Returns what is in the old vertices' slots,
 /// and at the ends of trails.
-pub(crate) fn inquire(baton: &mut Baton, collection: &Collection, now: Moment) -> Shortlist {
+pub(crate) fn inquire(
+    baton: &mut Baton,
+    collection: &Collection,
+    me: ServerId,
+    now: Moment,
+) -> Shortlist {
     let layout = &collection.layout;
     let mut shortlist = Shortlist::default();
     for mut doubt in std::mem::take(&mut baton.doubts) {
-        let Some((partition, replica)) = collection.leased(doubt.replaces.cell, now) else {
+        let leased = collection.leased(doubt.replaces.cell, now);
+        let was_asked = doubt.lookup.asked.contains(&me);
+        doubt.lookup.note_visit(me, leased.is_some_and(|(_, replica)| replica.settled() > 0));
+        let Some((partition, replica)) = leased else {
             baton.doubts.push(doubt);
             continue;
         };
@@ -175,13 +235,14 @@ pub(crate) fn inquire(baton: &mut Baton, collection: &Collection, now: Moment) -
             baton.findings.add_hit(doubt.found, baton.k);
             continue;
         }
-        if let Some(record) = occupant {
+        // A record that was read here before was another id's, or the doubt would have ended.
+        if let Some(record) = occupant.filter(|_| !was_asked) {
             shortlist.add(baton, &layout.space, f32::NEG_INFINITY, 0.0, (partition, record));
             doubt.read_after_drop = Some(index.last_drop);
         }
         baton.doubts.push(doubt);
     }
-    trail::follow(baton, collection, &mut shortlist, now);
+    trail::follow(baton, collection, &mut shortlist, me, now);
     shortlist
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_store::{RecordHandle, SharedIndex};
+use trellis_store::RecordHandle;
 use trellis_types::{Moment, PartitionId};
 use trellis_vector::Space;
 
@@ -11,7 +11,7 @@ use crate::baton::Baton;
 use crate::io::Read;
 use crate::provisional::{self, Screen};
 use crate::rerank::{self, Shortlist};
-use crate::trail;
+use crate::trail::Forwarders;
 use crate::view::Collection;
 
 pub(crate) struct Visit {
@@ -22,14 +22,14 @@ pub(crate) struct Visit {
     space: Arc<Space>,
     shortlist: Shortlist,
     screen: Option<Screen>,
-    with_forwards: Vec<Arc<SharedIndex>>,
+    forwarders: Option<Forwarders>,
     reads_out: usize,
 }
 
 impl Visit {
     /// The walk that made `shortlist` must be over.
     pub fn new(
-        baton: Box<Baton>,
+        mut baton: Box<Baton>,
         point: &[f32],
         shortlist: Shortlist,
         collection: &Collection,
@@ -41,7 +41,7 @@ impl Visit {
             space: collection.layout.space.clone(),
             shortlist,
             screen: Screen::after_turn(collection, point),
-            with_forwards: trail::with_forwards(&baton, collection),
+            forwarders: Forwarders::after_turn(&mut baton, collection, point),
             reads_out: 0,
             baton,
         }
@@ -88,8 +88,8 @@ impl Visit {
 
     /// Gives the baton back, charged with the time that it has spent here.
     pub fn end(mut self, now: Moment) -> Box<Baton> {
-        for replica in &self.with_forwards {
-            trail::take_up(&mut self.baton, &self.space, replica, self.arrived);
+        if let Some(forwarders) = &self.forwarders {
+            forwarders.take_up(&mut self.baton, &self.space, self.arrived);
         }
         self.baton.time_left = self.time_left(now);
         self.baton

@@ -1,27 +1,33 @@
 //! Where a replica's overwritten ids have lately gone.
 //!
-//! A search can pass an id's new place just before an overwrite, and its old place just after. So
-//! the old place keeps a *forward* for a moment, and the search follows that. Forwards are in RAM
-//! alone, and only say where to look: they never make a hit.
+//! A search can pass an id's new place just before an overwrite and its old place just after, or
+//! fail to come upon the new vertex at all. So the old place keeps a *forward* for a second, and the
+//! search follows that. Forwards are in RAM alone, and only say where to look: they never make a hit.
+//!
+//! Every search of the partition looks through them, so their codes are kept apart, side by side.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use bytes::Bytes;
 use parking_lot::RwLock;
 use trellis_types::{Address, Moment};
+use trellis_vector::{Scorer, Scoring, code_bytes, encode};
 
-/// Twenty times the usual deadline.
-const KEPT_FOR: Duration = Duration::from_secs(1);
-const MAX_BYTES: usize = 4 << 20;
+/// A second, even if this server's clock runs 10% fast.
+const KEPT_FOR: Duration = Duration::from_millis(1100);
+/// Room for the points of 4 MiB of vectors, even if those are stored as f16.
+const MAX_BYTES: usize = 8 << 20;
+/// A forward is passed over only if its code puts it this many standard deviations out of range.
+const SIGMAS: f32 = 8.0;
 
 #[derive(Clone, Debug)]
 pub struct Forward {
     pub id: u64,
     pub version: u64,
-    /// The new vector in its stored form, by which a search tells whether it matters.
-    pub vector: Bytes,
+    /// The new vector's point, by which a search tells whether it matters. A vector that has only
+    /// moved has none, since it matters only to a search that is already following the id.
+    pub point: Option<Box<[f32]>>,
     pub to: Address,
     /// A replica of that address has the new vertex if its [`last_drop`](crate::Index) is this late.
     pub there_by: u64,
@@ -29,32 +35,41 @@ pub struct Forward {
 
 impl Forward {
     fn bytes(&self) -> usize {
-        size_of::<Self>() + self.vector.len()
+        size_of::<Self>() + self.point.as_deref().map_or(0, size_of_val)
     }
 }
 
 /// Mostly empty, and searches can tell so without taking a lock.
-#[derive(Default)]
 pub struct Forwards {
     kept: RwLock<Kept>,
     has_any: AtomicBool,
+    /// The anchor of all codes.
+    origin: Vec<f32>,
 }
 
 #[derive(Default)]
 struct Kept {
     /// Oldest first, each with a moment that is no earlier than its old vertex's drop.
     forwards: VecDeque<(Moment, Forward)>,
+    /// It ends with one code for each forward. Before those are the codes of some forgotten ones.
+    codes: Vec<u8>,
     bytes: usize,
 }
 
 impl Forwards {
+    pub fn new(dim: usize) -> Self {
+        Self { kept: RwLock::default(), has_any: AtomicBool::new(false), origin: vec![0.0; dim] }
+    }
+
     /// To be called before the old vertex is dropped. The forward stays new until it is dated.
     pub fn leave(&self, forward: Forward) {
+        let mut code = vec![0; self.code_bytes()];
+        forward.point.iter().for_each(|point| encode(point, &self.origin, &mut code));
         let mut kept = self.kept.write();
+        kept.codes.extend(code);
         kept.bytes += forward.bytes();
         kept.forwards.push_back((Moment::NEVER, forward));
-        kept.forget_while(|_, bytes| bytes > MAX_BYTES);
-        self.has_any.store(true, Ordering::SeqCst);
+        self.forget_while(&mut kept, |_, bytes| bytes > MAX_BYTES);
     }
 
     /// Dates the new forwards, and forgets the old. `now` must have been read since the last drop.
@@ -65,28 +80,58 @@ impl Forwards {
         let mut kept = self.kept.write();
         let undated = kept.forwards.iter_mut().rev().take_while(|(at, _)| *at == Moment::NEVER);
         undated.for_each(|(at, _)| *at = now);
-        kept.forget_while(|at, _| at + KEPT_FOR < now);
-        self.has_any.store(!kept.forwards.is_empty(), Ordering::SeqCst);
+        self.forget_while(&mut kept, |at, _| at + KEPT_FOR < now);
     }
 
     pub fn is_empty(&self) -> bool {
         !self.has_any.load(Ordering::SeqCst)
     }
 
-    /// Shows `visit` every forward that may have been left in the last `span`.
-    pub fn for_each_within(&self, span: Duration, now: Moment, mut visit: impl FnMut(&Forward)) {
-        let kept = self.kept.read();
-        let recent = kept.forwards.iter().rev().take_while(|(at, _)| now - *at <= span);
-        recent.for_each(|(_, forward)| visit(forward));
+    /// Shows `visit` every forward, oldest first.
+    pub fn for_each(&self, visit: impl FnMut(&Forward)) {
+        self.kept.read().forwards.iter().map(|(_, forward)| forward).for_each(visit);
     }
-}
 
-impl Kept {
-    /// `is_due` is given the oldest forward's date, and the size of all.
-    fn forget_while(&mut self, is_due: impl Fn(Moment, usize) -> bool) {
-        while let Some((_, oldest)) = self.forwards.pop_front_if(|(at, _)| is_due(*at, self.bytes))
-        {
-            self.bytes -= oldest.bytes();
+    /// A scorer of `query` for [`Self::for_each_near`], on any replica of the collection.
+    pub fn scorer(&self, scoring: Scoring, query: &[f32]) -> Scorer {
+        Scorer::new(scoring, query, &self.origin)
+    }
+
+    /// Shows `visit` every forward that may have been left in the last `span`, and whose score may
+    /// be `bound` or better.
+    pub fn for_each_near(
+        &self,
+        (scorer, bound): (&Scorer, f32),
+        span: Duration,
+        now: Moment,
+        mut visit: impl FnMut(&Forward),
+    ) {
+        let Kept { forwards, codes, .. } = &*self.kept.read();
+        let first = forwards.partition_point(|(at, _)| now - *at > span);
+        let codes = &codes[codes.len() - (forwards.len() - first) * self.code_bytes()..];
+        let mut scores = Vec::new();
+        scorer.scan(codes, self.code_bytes(), &mut scores);
+        for (position, (code, score)) in codes.chunks(self.code_bytes()).zip(scores).enumerate() {
+            if score - SIGMAS * scorer.sigma(code, score) <= bound {
+                visit(&forwards[first + position].1);
+            }
         }
+    }
+
+    fn code_bytes(&self) -> usize {
+        code_bytes(self.origin.len())
+    }
+
+    /// `is_due` is given the oldest forward's date, and the size of all.
+    fn forget_while(&self, kept: &mut Kept, is_due: impl Fn(Moment, usize) -> bool) {
+        let Kept { forwards, codes, bytes } = kept;
+        while let Some((_, oldest)) = forwards.pop_front_if(|(at, _)| is_due(*at, *bytes)) {
+            *bytes -= oldest.bytes();
+        }
+        let needed = forwards.len() * self.code_bytes();
+        if codes.len() > 2 * needed {
+            *codes = codes.split_off(codes.len() - needed);
+        }
+        self.has_any.store(!forwards.is_empty(), Ordering::SeqCst);
     }
 }

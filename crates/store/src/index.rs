@@ -76,6 +76,7 @@ impl SharedIndex {
     /// It starts with no lease.
     pub fn new(index: Index) -> Self {
         Self {
+            forwards: Forwards::new(index.graph.dim()),
             index: RwLock::new(index),
             gate: Arc::default(),
             lease_until_nanos: AtomicU64::new(0),
@@ -83,7 +84,6 @@ impl SharedIndex {
             turns: AtomicU32::new(0),
             provisional: RwLock::default(),
             has_provisional: AtomicBool::new(false),
-            forwards: Forwards::default(),
         }
     }
 
@@ -127,13 +127,19 @@ impl SharedIndex {
         self.provisional.read().get(&id).copied().filter(|mark| mark.version == version)
     }
 
-    /// No replica will ever again answer a search without the log up to here. Only leaders find out.
+    /// No replica will ever again answer a search without the log up to here. Only a leader finds
+    /// out, so on any other replica this is zero.
     pub fn settled(&self) -> u64 {
         self.settled.load(Ordering::SeqCst)
     }
 
     pub fn raise_settled(&self, index: u64) {
         self.settled.fetch_max(index, Ordering::SeqCst);
+    }
+
+    /// For a replica that leads no more, so that searches do not wait there for news.
+    pub fn forget_settled(&self) {
+        self.settled.store(0, Ordering::SeqCst);
     }
 
     /// Notes that a baton has come to this server for the sake of this replica.

@@ -30,7 +30,8 @@ pub(crate) enum Letter {
     Condemn { epoch: u64, slots: Arc<[Address]> },
     /// I have no edge to the slots that you condemned in this epoch.
     Swept { epoch: u64 },
-    /// As `Drop`, for an overwrite. Searches that are under way are told where the id has gone.
+    /// As `Drop`, for an overwrite or a move. Searches that are under way are told where the id has gone.
+    /// A move leaves the vector empty.
     Supersede { id: u64, address: Address, new: Listing, vector: Bytes },
 }
 

@@ -175,7 +175,9 @@ impl State {
                 Letter::Supersede { id, address, new, vector } => {
                     // The new vertex has settled, so every replica that answers has it.
                     let (version, to, there_by) = (new.version, new.address, 0);
-                    self.supersede(address, Forward { id, version, vector, to, there_by });
+                    let space = &self.layout.space;
+                    let point = (!vector.is_empty()).then(|| space.point_of_stored(&vector).into());
+                    self.supersede(address, Forward { id, version, point, to, there_by });
                 }
                 Letter::Confirm { id } => self.confirm(id),
                 Letter::TakeOver { stretch, last_version } => {

@@ -5,6 +5,7 @@
 //! is *provisional*, so no search returns the old after another has returned the new. Each step is
 //! posted by applying the receipt for the one before, so a write finishes under any leader.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trellis_store::{Forward, Provisional};
 use trellis_types::{Address, PartitionId, Stage};
@@ -54,11 +55,8 @@ impl Intent {
         }
         Some(match (letter, self.old.map(|old| old.address).zip(self.new)) {
             (Letter::Put(Put { vector, .. }), Some((address, new))) if self.drops_apart => {
-                if self.confirms {
-                    Letter::Supersede { id, address, new, vector }
-                } else {
-                    Letter::Drop { id, address }
-                }
+                let vector = if self.confirms { vector } else { Bytes::new() };
+                Letter::Supersede { id, address, new, vector }
             }
             _ => Letter::Confirm { id },
         })
@@ -111,7 +109,7 @@ impl State {
             }
             let owner = intent.owner;
             match intent.step_after(id, letter) {
-                Some(next @ (Letter::Drop { address, .. } | Letter::Supersede { address, .. })) => {
+                Some(next @ Letter::Supersede { address, .. }) => {
                     self.post(self.owner(address.cell), next);
                 }
                 Some(next) => self.post(owner, next),
@@ -141,13 +139,9 @@ impl State {
         };
         self.ledger.totals.inserts += 1;
         self.events.push(Event::Inserted(address));
-        match replaces.filter(|old| self.owner(old.cell) == self.partition) {
-            Some(old) if is_provisional => {
-                let there_by = self.applied;
-                self.supersede(old, Forward { id, version, vector, to: address, there_by });
-            }
-            Some(old) => self.drop_vertex(old),
-            None => {}
+        if let Some(old) = replaces.filter(|old| self.owner(old.cell) == self.partition) {
+            let (point, there_by) = (is_provisional.then(|| point.into()), self.applied);
+            self.supersede(old, Forward { id, version, point, to: address, there_by });
         }
         address
     }

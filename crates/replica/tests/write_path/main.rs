@@ -90,9 +90,9 @@ fn a_list_of_ids_shows_every_insert_overwrite_and_delete_as_soon_as_it_is_saved(
 #[test]
 fn the_old_place_of_an_overwritten_id_says_for_a_second_where_it_has_gone() {
     let mut cluster = Cluster::new(1);
-    let forwards = |cluster: &Cluster, index: &SharedIndex| {
+    let forwards = |index: &SharedIndex| {
         let mut forwards = Vec::new();
-        index.forwards.for_each_within(Duration::MAX, cluster.now, |f| forwards.push(f.clone()));
+        index.forwards.for_each(|f| forwards.push(f.clone()));
         forwards
     };
     for id in 0..20 {
@@ -100,11 +100,12 @@ fn the_old_place_of_an_overwritten_id_says_for_a_second_where_it_has_gone() {
         save(&mut cluster, vec![Write::Upsert { id, vector: old.clone() }]);
         save(&mut cluster, vec![Write::Upsert { id, vector: new.clone() }]);
         for index in cluster.searchable(cluster.owner(&old)) {
-            let [forward] = &forwards(&cluster, index)[..] else { panic!("not one forward") };
+            let [forward] = &forwards(index)[..] else { panic!("not one forward") };
             let there = cluster.searchable(cluster.owner(&new)).next().unwrap().read();
             let record = there.locate(forward.to).unwrap().read().unwrap();
             assert_eq!((record.id, record.version), (id, forward.version));
-            assert!(record.vector == forward.vector && there.last_drop >= forward.there_by);
+            let point = cluster.layout.space.point_of_stored(&record.vector);
+            assert!(forward.point == Some(point.into()) && there.last_drop >= forward.there_by);
         }
         cluster.run_for(Duration::from_millis(1300));
         assert!(cluster.searchable(cluster.owner(&old)).all(|index| index.forwards.is_empty()));

@@ -1,6 +1,8 @@
 //! Searches that meet an id in the middle of an overwrite.
 
-use trellis_search::Request;
+use std::time::Duration;
+
+use trellis_search::{Answer, Request};
 use trellis_standin::{DIM, exact_neighbours};
 use trellis_store::{Forward, Provisional};
 use trellis_types::{Address, Metric, PartitionId, ServerId};
@@ -95,8 +97,8 @@ fn overwrite(rig: &Rig, id: u64, version: u64, replaces: Address, new: &[f32]) -
     let mark = Provisional { version, fingerprint: fingerprint(&space.point(new)), replaces };
     replicas(rig, home_partition(rig, new))
         .for_each(|shared| shared.set_provisional(id, Some(mark)));
-    let (to, vector) = (insert(rig, id, version, new), space.store(new).unwrap().into());
-    let forward = Forward { id, version, vector, to, there_by: 0 };
+    let (to, point) = (insert(rig, id, version, new), Some(space.point(new).into()));
+    let forward = Forward { id, version, point, to, there_by: 0 };
     for shared in replicas(rig, partition_of(rig, replaces.cell)) {
         shared.forwards.leave(forward.clone());
         assert!(shared.write().graph.tombstone(replaces));
@@ -171,5 +173,114 @@ fn an_id_that_is_met_on_two_servers_does_not_leave_the_reply_a_hit_short() {
         assert!(answer.partial || answer.hits.len() == 10);
         let answer = rig.search(request(query, 10)).unwrap();
         assert!(!answer.partial && answer.hits.len() == 10);
+    }
+}
+
+/// A finished overwrite of the id `ROWS`, from `query` to `new`. No edge leads to the new vertex.
+fn overwrite_and_wire(rig: &Rig, query: &[f32], new: &[f32]) -> Address {
+    let address = overwrite(rig, ROWS, 2, insert(rig, ROWS, 1, query), new);
+    for shared in replicas(rig, home_partition(rig, new)) {
+        shared.set_provisional(ROWS, None);
+        shared.write().graph.wire(address, &[]);
+    }
+    replicas(rig, home_partition(rig, query)).for_each(|shared| shared.forwards.date(rig.now));
+    address
+}
+
+#[test]
+fn a_search_for_an_old_vector_has_its_id_for_a_second_though_no_edge_leads_to_the_new_one() {
+    for (query, first, new) in searches_of_two_places() {
+        let mut rig = rig_of(&BUILT);
+        overwrite_and_wire(&rig, query, new);
+        rig.now += Duration::from_secs(1);
+        let answer = rig.search_via(first, request(query, 10)).unwrap();
+        assert!(!answer.partial && ids(&answer).contains(&ROWS));
+    }
+}
+
+#[test]
+fn a_search_follows_an_overwritten_id_that_has_since_moved_to_another_cell() {
+    for (query, first, new) in searches_of_two_places() {
+        let mut rig = rig_of(&BUILT);
+        let from = overwrite_and_wire(&rig, query, new);
+        let to = insert(&rig, ROWS, 3, new);
+        let forward = Forward { id: ROWS, version: 3, point: None, to, there_by: 0 };
+        for shared in replicas(&rig, home_partition(&rig, new)) {
+            shared.write().graph.wire(to, &[]);
+            shared.forwards.leave(forward.clone());
+            shared.write().graph.tombstone(from);
+        }
+        let answer = rig.search_via(first, request(query, 10)).unwrap();
+        assert!(!answer.partial && ids(&answer).contains(&ROWS));
+    }
+}
+
+#[test]
+fn a_search_that_meets_more_forwards_than_it_can_carry_is_partial() {
+    let (query, first, new) = searches_of_two_places()[0];
+    let mut rig = rig_of(&BUILT);
+    let deleted = insert(&rig, ROWS + 1, 1, query);
+    for shared in replicas(&rig, home_partition(&rig, query)) {
+        shared.write().graph.tombstone(deleted);
+        for id in ROWS + 1..ROWS + 1000 {
+            let point = Some(rig.layout.space.point(query).into());
+            shared.forwards.leave(Forward { id, version: 1, point, to: deleted, there_by: 0 });
+        }
+    }
+    overwrite_and_wire(&rig, query, new);
+    let answer = rig.search_via(first, request(query, 10)).unwrap();
+    assert!(answer.partial || ids(&answer).contains(&ROWS));
+}
+
+/// Three ids are being overwritten within the query's partition, from far away to the query
+/// itself. Only the first `dropped_on` replicas have applied that. The first is the leader, and
+/// has not seen it settle. Returns the replicas' servers.
+fn overwrite_unsettled(rig: &Rig, query: &[f32], dropped_on: usize) -> Vec<ServerId> {
+    let (space, home) = (&rig.layout.space, home_partition(rig, query));
+    let servers = rig.layout.partitions.iter().find(|p| p.id == home).unwrap().servers.clone();
+    let replica = |server| &rig.views[server].collections[&COLLECTION].local[&home];
+    let (point, stored) = (space.point(query), space.store(query).unwrap());
+    let far = BASE.chunks(DIM).map(|row| Vec::from_iter(row.iter().map(|x| 3.0 * x)));
+    let olds = (ROWS..ROWS + 3).zip(far.filter(|row| home_partition(rig, row) == home));
+    for (id, replaces) in Vec::from_iter(olds.map(|(id, old)| (id, insert(rig, id, 1, &old)))) {
+        for shared in servers[..dropped_on].iter().map(replica) {
+            let mark = Provisional { version: 2, fingerprint: fingerprint(&point), replaces };
+            shared.set_provisional(id, Some(mark));
+            let mut index = shared.write();
+            let place = index.records.append(id, 2, &stored);
+            let to = index.graph.insert(rig.layout.router.home(&point), &point, place);
+            let point = Some(point.clone().into());
+            shared.forwards.leave(Forward { id, version: 2, point, to, there_by: 7 });
+            index.graph.tombstone(replaces);
+            index.last_drop = 7;
+        }
+    }
+    replica(&servers[0]).raise_settled(3);
+    servers
+}
+
+/// How many times the baton came to any of these servers.
+fn visits(answer: &Answer, servers: &[ServerId]) -> usize {
+    answer.trace.servers.iter().filter(|server| servers.contains(server)).count()
+}
+
+#[test]
+fn a_replica_that_lags_is_asked_about_overwrites_once_and_for_all() {
+    for query in queries().take(10) {
+        let mut rig = rig_of(&BUILT);
+        let servers = overwrite_unsettled(&rig, query, 2);
+        let answer = rig.search_via(servers[0], request(query, 10)).unwrap();
+        assert!(!answer.partial && ids(&answer).iter().all(|&id| id < ROWS), "{answer:?}");
+        assert!(visits(&answer, &servers) <= 5, "{:?}", answer.trace.servers);
+    }
+}
+
+#[test]
+fn a_search_waits_at_the_leader_for_a_drop_to_settle_and_does_not_go_round_and_round() {
+    for query in queries().take(10) {
+        let mut rig = rig_of(&BUILT);
+        let servers = overwrite_unsettled(&rig, query, 3);
+        let answer = rig.search_via(servers[0], request(query, 10)).unwrap();
+        assert!(answer.partial && visits(&answer, &servers) <= 6, "{:?}", answer.trace.servers);
     }
 }

@@ -181,15 +181,19 @@ impl Rig {
 
     /// Runs until nothing is left to happen. Time passes only while everything waits.
     fn run(&mut self, coordinator: ServerId) {
+        let mut woken = coordinator;
         loop {
-            self.carry_out(coordinator);
+            self.carry_out(woken);
             self.deliver();
-            let engine = self.engines.get_mut(&coordinator).expect("a server");
+            let engines = self.engines.iter_mut();
+            let (&server, engine) =
+                engines.min_by_key(|(_, e)| e.poll_timeout()).expect("a server");
             match engine.poll_timeout() {
                 Moment::NEVER => return,
                 alarm => self.now = self.now.max(alarm),
             }
-            engine.handle_timeout(&self.views[&coordinator], self.now);
+            engine.handle_timeout(&self.views[&server], self.now);
+            woken = server;
         }
     }
 

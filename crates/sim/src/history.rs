@@ -132,6 +132,9 @@ pub struct History {
     pub operations: Vec<Operation>,
     pub name_operations: Vec<NameOperation>,
     pub calm: Vec<Calm>,
+    /// When a server loaded a replica, or went on to another stage of changing cells, in order. A
+    /// search may then miss the forwards that were left before.
+    pub reloads: Vec<(CollectionId, Time)>,
 }
 
 impl History {
@@ -141,6 +144,7 @@ impl History {
         collections.into_iter().map(move |id| Self {
             operations: self.operations.iter().filter(|o| o.collection == id).cloned().collect(),
             name_operations: Vec::new(),
+            reloads: self.reloads.iter().copied().filter(|&(of, _)| of == id).collect(),
             calm: if id == lasting { self.calm.clone() } else { self.calm_within_life_of(id) },
         })
     }
@@ -174,6 +178,11 @@ impl History {
                 && answered < calm.to
                 && !calm.troubled.contains(&operation.server)
         })
+    }
+
+    pub fn has_reload_between(&self, from: Time, to: Time) -> bool {
+        let next = self.reloads.partition_point(|&(_, at)| at < from);
+        self.reloads.get(next).is_some_and(|&(_, at)| at <= to)
     }
 
     /// The vectors that an id may have now: all but those refused, or replaced by a saved write.

@@ -112,6 +112,7 @@ fn play(world: &mut World, nemesis: &mut Nemesis) -> Result<(), Breach> {
     world.workload.is_running = false;
     world.run_for(LAST_REPLIES);
     audit(world, world.workload.collection)?;
+    checks::no_vertex_without_edges(&world.leased_graphs())?;
 
     let lookup = Request::Lookup { name: Some(SECOND_NAME.into()), timeout: LAST_REPLIES };
     match world.ask(0, lookup)? {

@@ -16,6 +16,11 @@ const VECTORS_PER_DRIFT: usize = 60;
 const GRID: f32 = 128.0;
 /// A fifth of all requests go to these many ids.
 const HOT_IDS: usize = 8;
+/// This share of overwrites put the new vector near the old one. It then belongs in the replies to
+/// searches for the old one, but is often in another partition.
+const STEP_ASIDE_SHARE: f64 = 0.3;
+/// No component is larger than this many steps of the grid.
+const MAX_STEPS: i32 = 2000;
 
 pub struct Workload {
     pub collection: CollectionId,
@@ -79,7 +84,11 @@ impl Workload {
     }
 
     fn vector_for(&mut self, id: u64, dice: &mut Dice) -> Vec<f32> {
-        let vector = self.new_vector(dice);
+        let last = self.latest_vectors(id).next().filter(|_| dice.chance(STEP_ASIDE_SHARE));
+        let vector = match last.cloned() {
+            Some(last) => self.vector_beside(&last, dice),
+            None => self.new_vector(dice),
+        };
         self.sent.entry(id).or_default().push(vector.clone());
         vector
     }
@@ -107,10 +116,26 @@ impl Workload {
             let drifted = self.used.len() / VECTORS_PER_DRIFT % CLUSTERS;
             let centre = &self.centres[if self.drifts { drifted } else { dice.below(CLUSTERS) }];
             let steps: Vec<i32> = centre.iter().map(|&at| around(at, spread, dice)).collect();
-            if steps.iter().any(|&step| step != 0) && self.used.insert(steps.clone()) {
-                return steps.into_iter().map(|step| step as f32 / GRID).collect();
+            if let Some(vector) = self.take_if_unused(steps) {
+                return vector;
             }
         }
+    }
+
+    fn vector_beside(&mut self, vector: &[f32], dice: &mut Dice) -> Vec<f32> {
+        loop {
+            let spread = dice.pick(&[30, 100, 200]);
+            let step =
+                |&x: &f32| around((x * GRID) as i32, spread, dice).clamp(-MAX_STEPS, MAX_STEPS);
+            if let Some(vector) = self.take_if_unused(vector.iter().map(step).collect()) {
+                return vector;
+            }
+        }
+    }
+
+    fn take_if_unused(&mut self, steps: Vec<i32>) -> Option<Vec<f32>> {
+        let is_new = steps.iter().any(|&step| step != 0) && self.used.insert(steps.clone());
+        is_new.then(|| steps.into_iter().map(|step| step as f32 / GRID).collect())
     }
 }
 

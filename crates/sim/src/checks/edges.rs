@@ -1,5 +1,6 @@
 //! No edge points at a slot that is free for reuse. Clients cannot see this, and `check` cannot once
-//! the slot has been taken again, so this looks inside the replicas while the run goes on.
+//! the slot has been taken again, so this looks inside the replicas while the run goes on. At its
+//! end, no vertex may be left without edges.
 
 use std::collections::BTreeMap;
 
@@ -28,4 +29,17 @@ pub fn no_dangling_edge(replicas: &BTreeMap<PartitionId, Vec<Graph>>) -> Result<
         }
     }
     Ok(())
+}
+
+/// Once no work is left, every vertex has an edge, unless it is the only one.
+pub fn no_vertex_without_edges(replicas: &BTreeMap<PartitionId, Vec<Graph>>) -> Result<(), Breach> {
+    let graphs = || replicas.values().map(|graphs| &graphs[0]);
+    let has_company = graphs().map(|graph| graph.counts().live()).sum::<usize>() > 1;
+    let edgeless = |graph: &Graph| {
+        graph.addresses(State::Wired).find(|&vertex| graph.neighbours(vertex).next().is_none())
+    };
+    match graphs().find_map(edgeless).filter(|_| has_company) {
+        Some(vertex) => Rule::GraphIsSound.broken(format!("{vertex:?} has no edges")),
+        None => Ok(()),
+    }
 }

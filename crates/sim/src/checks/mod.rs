@@ -14,7 +14,7 @@ use std::fmt;
 
 use trellis_types::{CollectionId, Metric};
 
-pub(crate) use self::edges::no_dangling_edge;
+pub(crate) use self::edges::{no_dangling_edge, no_vertex_without_edges};
 pub(crate) use self::zones::Spread;
 use crate::history::History;
 
@@ -31,7 +31,8 @@ pub enum Rule {
     /// No search returns a vector after its delete or overwrite was saved.
     DeletedStaysOut,
     /// A search for a saved vector returns it, if it is full or lacks only other partitions.
-    /// So it does if the id is overwritten meanwhile, with vectors near enough to be results.
+    /// So it does if the id is overwritten meanwhile, or was in the last second, with vectors near
+    /// enough to be results.
     SavedIsFound,
     /// A full search has as many hits as were asked for, if there are that many vectors.
     FullHasAllHits,
@@ -43,7 +44,7 @@ pub enum Rule {
     Available,
     /// When the faults end, the cluster becomes whole again with no operator.
     Recovers,
-    /// No edge dangles, no vertex is unreachable, and no replica has diverged.
+    /// No edge dangles, no vertex is unreachable or has no edges, and no replica has diverged.
     GraphIsSound,
     /// The cluster's format rises only when every member can read it, and no operator holds it.
     /// Until then nothing is encoded in it.

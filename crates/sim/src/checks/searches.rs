@@ -9,6 +9,9 @@ use trellis_types::Metric;
 use super::{Breach, Rule};
 use crate::history::{Call, Calm, Change, History, Operation, Reading, Story, Time};
 
+/// How long the place of an overwritten vector says where its id went.
+const FORWARDED_FOR: Time = Time::from_secs(1);
+
 type Stories<'a> = BTreeMap<u64, Story<'a>>;
 
 /// For an id and one of its changes, when a client first had proof that it had taken effect.
@@ -50,7 +53,10 @@ pub(super) fn check(history: &History, stories: &Stories, metric: Metric) -> Res
                 let last = answer.hits.last().map_or(f64::MAX, |hit| hit.distance.into());
                 distance(metric, query, vector) < last - tolerance(last)
             };
-            let is_watched = !answer.partial && !search.stalled && change.sent >= search.sent;
+            let has_forward = change.sent >= search.sent
+                || answered < change.sent + FORWARDED_FOR
+                    && !history.has_reload_between(change.sent, answered);
+            let is_watched = !answer.partial && !search.stalled && has_forward;
             is_watched && change.vector.is_some_and(is_near)
         };
         if let Some(&(id, number)) = upserts.get(&bits(query))

@@ -50,7 +50,7 @@ fn search(sent_s: f32, query: f32, found: &[f32], partial: bool) -> Operation {
     operation(sent_s, Call::Search { vector: vec![query], k: 10 }, Response::Hits(answer))
 }
 
-/// The history is calm from 100 s on, but for the loss of one partition.
+/// The history is calm from 100 s on, but for the loss of one partition. A replica is loaded at 50 s.
 fn broken(operations: impl Into<Vec<Operation>>) -> Option<Rule> {
     let calm = vec![Calm {
         from: Time::from_secs(100),
@@ -58,7 +58,8 @@ fn broken(operations: impl Into<Vec<Operation>>) -> Option<Rule> {
         troubled: vec![],
         lost: vec![LOST],
     }];
-    let history = History { operations: operations.into(), calm, ..History::default() };
+    let reloads = vec![(LASTING, Time::from_secs(50))];
+    let history = History { operations: operations.into(), calm, reloads, ..History::default() };
     let verdict = super::safety(&history, LASTING, Metric::L2)
         .and_then(|_| super::timeliness(&history, LASTING));
     verdict.err().map(|breach| breach.rule)
@@ -114,6 +115,18 @@ fn a_full_search_must_find_a_saved_vector() {
     assert_eq!(broken([put(0., 1., SAVED), search(2., 1., &[], true)]), None);
     assert_eq!(broken([put(0., 1., SAVED), search(2., 1., &[], false)]), Some(Rule::SavedIsFound));
     assert_eq!(broken([put(0., 1., SAVED), search(2., 1., &[], false), delete(2.5, SAVED)]), None);
+}
+
+#[test]
+fn an_overwrite_in_the_last_second_excuses_the_loss_of_its_id_only_across_a_reload() {
+    let history = |overwritten_s, searched_s| {
+        let mut quick = search(searched_s, 1., &[], false);
+        quick.responses[0].0 = quick.sent + Time::from_millis(100);
+        [put(0., 1., SAVED), put(overwritten_s, 2., UNKNOWN), quick]
+    };
+    assert_eq!(broken(history(10., 10.8)), Some(Rule::SavedIsFound));
+    assert_eq!(broken(history(10., 11.)), None);
+    assert_eq!(broken(history(49.5, 50.3)), None);
 }
 
 #[test]
@@ -214,7 +227,7 @@ fn not_found(sent_s: f32) -> NameOperation {
 fn name_is_broken(later: &[NameOperation], served: Option<Operation>) -> bool {
     let operations = Vec::from_iter(served.map(|served| Operation { collection: OLD, ..served }));
     let name_operations = [&[create(0., OLD)], later].concat();
-    let history = History { operations, name_operations, calm: Vec::new() };
+    let history = History { operations, name_operations, ..History::default() };
     let verdict = super::safety(&history, LASTING, Metric::L2);
     verdict.is_err_and(|breach| breach.rule == Rule::NameIsLinearizable)
 }

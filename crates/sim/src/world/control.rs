@@ -1,8 +1,10 @@
 //! The host of a server's `Node`: its control thread and its job pool.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_node::{Input, Lane, Output};
+use trellis_search::View;
 
 use super::agenda::{Control, Happening, Search};
 use super::{FIRST_OPERATOR_REQUEST, World, machine_at};
@@ -81,7 +83,7 @@ impl World {
                 self.wake_owner_for(id);
             }
             Output::Reply(id, reply) => self.respond(id.0 as usize, reply.into()),
-            Output::View(view) => self.process(server).view = view,
+            Output::View(view) => self.set_view(server, view),
             Output::Standing(standing) => {
                 if let Some(standing) = &standing {
                     self.check_format(&standing.metadata);
@@ -106,6 +108,21 @@ impl World {
                 self.replace(server)
             }
             Output::Stopped => self.end_process(server),
+        }
+    }
+
+    fn set_view(&mut self, server: usize, view: Arc<View>) {
+        let old = std::mem::replace(&mut self.process(server).view, view.clone());
+        for (&id, new) in &view.collections {
+            let is_as_before = old.collections.get(&id).is_some_and(|old| {
+                let is_kept = |(partition, replica)| {
+                    old.local.get(partition).is_some_and(|known| Arc::ptr_eq(known, replica))
+                };
+                old.layout.stage == new.layout.stage && new.local.iter().all(is_kept)
+            });
+            if !is_as_before {
+                self.history.reloads.push((id, self.now()));
+            }
         }
     }
 

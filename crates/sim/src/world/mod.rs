@@ -18,8 +18,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use trellis_graph::Graph;
 use trellis_node::{Input, Reply, Request, RequestId, Standing};
 use trellis_replica::Layout;
+use trellis_types::PartitionId;
 use trellis_types::format::{FormatVersion, newest_encoded_by};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -156,6 +158,15 @@ impl World {
     }
 
     fn inspect(&mut self) {
+        let replicas = self.leased_graphs();
+        self.inspected = self.inspected.clone().and_then(|()| no_dangling_edge(&replicas));
+        if self.inspected.is_ok() {
+            self.agenda.add(INSPECT_EVERY, Event::Inspection);
+        }
+    }
+
+    /// The graphs of the replicas that may answer searches now.
+    pub fn leased_graphs(&mut self) -> BTreeMap<PartitionId, Vec<Graph>> {
         let mut replicas = BTreeMap::<_, Vec<_>>::new();
         for Machine { process, clock, .. } in &self.machines {
             let collection =
@@ -170,10 +181,7 @@ impl World {
                 }
             }
         }
-        self.inspected = self.inspected.clone().and_then(|()| no_dangling_edge(&replicas));
-        if self.inspected.is_ok() {
-            self.agenda.add(INSPECT_EVERY, Event::Inspection);
-        }
+        replicas
     }
 
     pub fn standing(&self, server: usize) -> Option<&Standing> {

@@ -32,6 +32,8 @@ the run in which each was first seen.
 | **A committed entry was replaced** (1 in 6,000; the new check for forks showed it) | A volume went back by one entry that had not settled, and so had no witness. After a power cut to all it elected a replica that lacked the entry. | The longest log wins that election: [old-disks.md](old-disks.md). |
 | Replicas were still moving 30 s after the last fault (1 in 2,500) | Nothing was stuck. Two of five servers were drained, wiped and filled again, and a move waited up to a second for each offer of a snapshot. | Offers come at every tick for 5 s. Enough work in one seed could still outlast the limit. |
 | A search near an overwrite was partial in a calm cluster (2 in 3,000, once searches raced overwrites) | Its inquiry asked the leader last of six, and a second baton gave up at once. | [overwrites.md](overwrites.md) |
+| A search missed its deadline in a calm cluster (1 in 10,000) | Its inquiry went round the same four replicas again and again. | Each is asked once: [overwrites.md](overwrites.md#an-inquiry-that-went-round-and-round). |
+| **A full search for an old vector lacked its id** (3 in 100, once that was checked for a whole second) | It ignored forwards that were older than itself. | It takes them all. |
 
 No run showed a saved write lost, a refused one applied, or a deleted vector returned. The two rows about committed entries could have led there.
 
@@ -78,7 +80,7 @@ panic of the last row above: libFuzzer stops at any panic, even one that is caug
 | A search could name a healthy partition as missing (found by reading) | A server that could do nothing about one partition was passed over for all. | It is passed over for that one. |
 | A count that was called current was up to a sixth short, just after a restart | A replica that was replaying its log spoke for the partition, because Raft had handed it the most entries. | Only a replica that holds a lease is current. |
 | A count that was called current was 9% short, while a server stuttered | Probably vectors that moved between one server's figures and another's, 0.8 s later. | A slow survey of a changing collection is not current. |
-| A search for an id's old vector missed the new one, right beside it, once in 68,545 | The new vertex was already in place, and was missed as any may be by a query that is not exactly it. | The guarantee had claimed too much, and was corrected. |
+| A search for an id's old vector missed the new one, right beside it, once in 68,545 | The old vertex's tombstone kept its neighbours from taking edges to the new one, and the search ignored a forward that was older than itself. | Tombstones keep no edge out, and forwards count for their whole second: [overwrites.md](overwrites.md). The guarantee was at first weakened instead, and has been restored. |
 
 The test of real processes that loses every disk in turn found one that the audit had not. A keeper that was being rebuilt saw its former self
 among the metadata's voters, and said that it was ready. The next disk was then wiped a tenth of a second too soon, and the metadata had no majority for

@@ -102,6 +102,12 @@ neighbours are all shorter and cover each other, so pruning left them few edges.
 Such data still needs a far wider beam than data of one length. Live wiring fills its spare edges by the same rule, from
 candidates found by Euclidean distance. What that gains under churn has not been measured.
 
+## Vertices with no edges of their own
+A wiring search that had failed used to look like one that had found the vertex alone: both gave an empty list. So the leader guessed. It repeated such a
+search 30 times, or not at all if its partition had one vertex, and then marked the vertex as wired. Three seconds of overload were enough to leave vertices with no edges for good.
+Now a failed search says so, and is repeated without limit. A vertex whose chosen neighbours have all been deleted meanwhile is searched for again too.
+`replica/tests/write_path/wiring.rs` makes both cases, and every run of the simulator ends by looking for such vertices.
+
 ## Strays
 About one insert in 200 leaves a vertex that nothing in its partition leads to. A reachable neighbour adopts it. If
 that one is full, the stray is spliced into one of its edges, so nothing else is cut off and one pass ends with no

@@ -24,7 +24,7 @@ aside, and at the end of its walk (`search/src/provisional.rs`):
   A search for exactly the new vector is the exception.
 - Otherwise the baton goes round that partition's replicas. One that still has the old vector proves that nobody has
   returned the new. A leader that knows the drop to be settled proves that nobody will return the old. If neither is
-  found it goes round again each millisecond, and in the end it is partial.
+  found it waits at the leader, and in the end it is partial.
 
 A get waits for the whole write, as it always did. A move has the same vector in both places, and is never provisional.
 
@@ -52,22 +52,77 @@ inquire about. The audit missed an id in 8 of 47,000 replies that raced its over
 | **The old place keeps a forward** | Chosen. |
 
 The drop's letter carries the new vector and its address, and each replica keeps those for a second
-(`store/src/forwards.rs`). At the end of a turn a search measures the forwards of the partitions that it has looked in, as far
-back as its own deadline. If one would be a result, and the search still lacks that id when its walk is over, it goes and
+(`store/src/forwards.rs`). At the end of a turn a search measures the forwards of the partitions that it has looked in.
+If one would be a result, and the search still lacks that id when its walk is over, it goes and
 reads the new address (`search/src/trail.rs`). A forward never makes a hit by itself, since the id may have been deleted
 since. So it can cost a trip, but not a wrong answer.
 
 With no overwrites a search pays one more atomic load for each replica. An overwrite across partitions logs its vector a third time.
 
 `a_search_keeps_an_id_that_goes_from_where_it_has_yet_to_look_to_where_it_has_looked` makes the race, and fails without trails.
-The simulator now slows batons, starts a search for the old vector along with half of its overwrites, and requires the id in the reply if the
-new vector is near enough. That guards against a wrong fix, but **does not see the bug**: with no forwards 1,000 seeds passed. A search for
-the old vector looks in the old place first, and for any other query a checker cannot know that it should have looked there.
+The simulator slows batons, starts a search for the old vector along with half of its overwrites, and requires the id in the reply if the
+new vector is near enough. At first that **did not see the bug**: with no forwards 1,000 seeds passed. It held only overwrites that began
+during a search to account, and their new vectors were seldom near enough. Now three overwrites in ten step aside from the old vector, and the id
+is required for the whole second, unless a replica was loaded or the cells changed in that time. The planted bug `no-forwards` then fails 60 of seeds 0 to 199.
 
 Those searches also showed two weaknesses of inquiries, in 2 seeds of 3,000, both on the slowest network. With readers a partition has up to six replicas, and its
 leader was asked last. And a second baton inherited the first one's reserve of time, so a late one gave up at once and its
 partial reply won. The leader is now asked first, and a second baton sets its own reserve. One more seed in 2,000 ran out of time among
-several overwrites at once. Trails are now followed while doubts are still open, and each id begins a new round, with the server that has the baton.
+several overwrites at once. Trails are now followed while doubts are still open.
+
+## An inquiry that went round and round
+At c4f0a3e `trellis-sim 9263` failed: a search missed its deadline of 210 ms in a calm cluster, where a hop takes up to 10 ms and now and
+then 80. A trace of that search showed three ids being overwritten near its query, and a partition of four replicas of which one lagged.
+Its first baton took over 30 turns, where five would have done. There were four causes.
+
+| Cause | Fix |
+|---|---|
+| The lagging replica showed that the old vectors still stood, which ended the doubts. But the trails of the same ids were still open. Following one read the new vector, which raised the same doubt again. | A doubt ends the trail to the same vector. |
+| Who had been asked was kept for one id at a time, so each id began a new round. | Each doubt and trail has its own list, and every turn serves them all. |
+| When all replicas had dropped a vector, the baton went round them again, though only the leader could have news. | It waits at the leader. |
+| Every turn took up the newest forwards, so overwrites that began long after the walk kept the search going. | Once the walk is over, a forward only continues a trail. |
+
+A turn on the server that already has the baton no longer waits in the queue. Without a limit on that, the simulator overflowed its stack. An old slot had been reused
+for another provisional vector, which raised a new doubt each time that it was read. A slot is now read once on each replica, and at most four such turns nest.
+
+Any change to the protocol changes what a seed does, so seed 9263 passing shows nothing. Two scripted tests make the first three causes:
+`a_replica_that_lags_is_asked_about_overwrites_once_and_for_all` and `a_search_waits_at_the_leader_for_a_drop_to_settle_and_does_not_go_round_and_round`.
+A working copy of the simulator also ran that seed's conditions with no faults, for 150 seeds of 20 s: six servers, readers, 80 ids, and the slowest network and disks.
+
+| Of about 411,000 searches | Partial or failed | Over 150 ms | 8 or more hand-offs | Mean hand-offs |
+|---|---|---|---|---|
+| Before | 7 | 173 | 3,316 | 0.89 |
+| The four fixes | 0 | 2 | 329 | 0.88 |
+| **And waiting at the leader for an eighth of the time left, before asking followers** | 0 | 1 | 287 | 0.76 |
+
+## The id that a search missed, right beside its old vector
+The audit once saw two searches for an old vector lack its id, whose new vector was all but equal to it and in the same partition. It was put down to searches being
+approximate, and the guarantee was weakened. That was wrong twice over.
+
+One guess was a border. But 15,000 searches for a fresh vertex, with noise of up to half the way to its nearest neighbour, all found it, though 1,317
+began in another partition. Another was a coarse code on a shelf anchored at an outlier. A script then overwrote ids in place on one server, with
+the audit's kind of data, and searched for each old vector 70 ms later. With 600 vectors it missed none of 10,000, even when the first was an outlier. With 8,000 in one cell, which is
+more than a search scans, **it missed 57 of 30,000**. A search for the new vector found those that were tried, and for some a beam of 256 did not: no edge led to them.
+
+**The cause was in the write path.** A full vertex refuses a new edge if a shorter one already leads nearly as close to its target. Each neighbour of the new vertex had
+such an edge, to the old vertex. But that was a tombstone, which is given no edge onward. So the new vertex stayed cut off until the next search for strays, up to two minutes later. Now
+an edge to a tombstone covers nothing (`graph/src/link.rs`). With that change alone the script missed **none of 30,000**. In
+`a_vertex_that_replaces_one_right_beside_it_is_given_edges_from_its_neighbours`, 82 of 500 new vertices had no edge to them, and now none.
+The audit's history was not kept, so this is the one cause found that gives its symptoms, and not a replay of it.
+
+**The forward should have caught it anyway.** A search went only by forwards younger than its own deadline, trusting its walk for the rest. The promise says a second,
+so now it takes them all. Two more holes were closed for the same promise. A vector that moves to a new cell leaves a forward too, without the vector, so that a trail does not end at its
+tombstone. And a search that has no room for a trail that matters is partial. The room was at first `2k + 8`, which a replica overran after a restart: it
+has a forward for every overwrite that it replays. It is now `k + 256`.
+
+That is twenty times as many forwards to measure. This is the time for a search on the eight engines of the search tests, whose 32 partitions are tiny, so that a search looks in many.
+It is from a development build on a busy host.
+
+| Overwrites a second in each partition | 0 | 30 | 300 |
+|---|---|---|---|
+| Exact distances, at every holder | 234 µs | 325 µs | 1,107 µs |
+| Distances between points, and older forwards only at a partition's first holder | 243 µs | 318 µs | 642 µs |
+| **A scan of their codes first** | 245 µs | 266 µs | 360 µs |
 
 ## Wrong guesses
 - Waiting seemed cheap, since a write takes a few milliseconds. But it ties a search to the tail of four syncs.
@@ -82,9 +137,9 @@ several overwrites at once. Trails are now followed while doubts are still open,
 ## Limits
 - While a replica of the old vector's partition is dead and its lease has not run out, for about 1.1 s, searches that need
   to ask are partial. They are also while it is so slow that it answers neither them nor its leader.
-- With readers, an inquiry that finds the drop made but not settled goes round every replica before it asks the leader again. On the
-  simulator's slowest network, where a hop can take 80 ms, one search in 7,500 seeds missed its deadline in a calm cluster, amid such rounds.
-  To wait a little at the leader first would save those hops. That is not built.
+- A baton is charged for the time that it spends on servers, and not on the network. On a slow network an inquiry may therefore not give up in time,
+  and the search then ends in an error where it could have been partial.
+- A replica that has just caught up has a forward for every overwrite that it missed, so for a second its searches are slower.
 - Five of the audit's eight were in a collection of one partition, where one turn sees both places at once. They cannot have
-  been this race, and were probably walks that missed the nearby vector, as promise 2 allows.
+  been this race, and were probably the missing edges described above.
 - A vector that is overwritten without pause is never wired, so only searches that look in its cell find it.

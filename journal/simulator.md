@@ -27,12 +27,12 @@ At 4b7245b seeds 0 to 9,999 all pass, with 115,560 faults, 9.3 million saved wri
 among them. A thousand seeds take 82 s on eight cores.
 
 Since then searches race overwrites, batons can be slow, and the checks are stricter. Just before 294c234, with that commit's change,
-**one of seeds 0 to 7,499 fails**, on availability: see the limits in [overwrites.md](overwrites.md). They had 87,831 faults, 6.8 million saved
+**one of seeds 0 to 7,499 fails**, on availability. They had 87,831 faults, 6.8 million saved
 writes and 11.7 million searches, and no wrong answer.
 
 At c4f0a3e, `trellis-sim --count 10000` had 116,845 faults, 9.0 million saved writes and 15.6 million searches, and no wrong answer.
-**Seed 9263 fails**, again on availability and on the slowest network: one search, for a vector that was being overwritten, missed its
-deadline while nothing was wrong. It is not fixed. Seed 7343 passes there only because other changes have altered its run.
+Seed 9263 failed, again on availability and on the slowest network: one search, for a vector that was being overwritten, missed its
+deadline while nothing was wrong. Its causes, which [overwrites.md](overwrites.md#an-inquiry-that-went-round-and-round) describes, have been removed.
 
 Each planted bug is a patch in `crates/sim/planted`. This is the first seed that failed, and the check that failed it.
 All are from 3a413b8.
@@ -52,6 +52,8 @@ All are from 3a413b8.
 | `receipt-before-settled` | 0 | SavedIsFound | `unsettled-drop` | 10 | Linearizable |
 | `repeated-message` | 17 | RefusedStaysOut | `unsynced-blob` | 1 | Recovers |
 | `short-grant` | 2 | SavedIsFound | | | |
+
+`no-forwards` was added later, and is first caught at seed 6, by SavedIsFound.
 
 `duplicate-hits` used to return both vectors of an overwrite. No search meets both any more, so that got through 500 seeds,
 and it now returns both copies of a move.

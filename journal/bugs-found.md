@@ -33,6 +33,8 @@ the run in which each was first seen.
 | Replicas were still moving 30 s after the last fault (1 in 2,500) | Nothing was stuck. Two of five servers were drained, wiped and filled again, and a move waited up to a second for each offer of a snapshot. | Offers come at every tick for 5 s. Enough work in one seed could still outlast the limit. |
 | A search near an overwrite was partial in a calm cluster (2 in 3,000, once searches raced overwrites) | Its inquiry asked the leader last of six, and a second baton gave up at once. | [overwrites.md](overwrites.md) |
 | A search missed its deadline in a calm cluster (1 in 10,000) | Its inquiry went round the same four replicas again and again. | Each is asked once: [overwrites.md](overwrites.md#an-inquiry-that-went-round-and-round). |
+| A search near an overwrite was partial while a lead was handed over (1 in 2,000) | Only a leader could tell that the old vector had left every replica. | Any replica can: [overwrites.md](overwrites.md#an-inquiry-that-went-round-and-round). |
+| Replicas were again still moving 30 s after the last fault (1 in 2,000) | A server takes one checkpoint a tick, in turn. Each move's snapshot waited for the routine checkpoints of all its other replicas. | One that a member waits for goes first. Twelve moves then took 8 s instead of 24, in `a_replica_that_is_moving_does_not_wait_…`. |
 | **A full search for an old vector lacked its id** (3 in 100, once that was checked for a whole second) | It ignored forwards that were older than itself. | It takes them all. |
 
 No run showed a saved write lost, a refused one applied, or a deleted vector returned. The two rows about committed entries could have led there.

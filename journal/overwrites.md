@@ -23,7 +23,7 @@ aside, and at the end of its walk (`search/src/provisional.rs`):
   would have been before the overwrite. So an overwrite that is stuck on a lost partition spoils no search far from that.
   A search for exactly the new vector is the exception.
 - Otherwise the baton goes round that partition's replicas. One that still has the old vector proves that nobody has
-  returned the new. A leader that knows the drop to be settled proves that nobody will return the old. If neither is
+  returned the new. One that knows the drop to be settled, usually the leader, proves that nobody will return the old. If neither is
   found it waits at the leader, and in the end it is partial.
 
 A get waits for the whole write, as it always did. A move has the same vector in both places, and is never provisional.
@@ -94,6 +94,11 @@ A working copy of the simulator also ran that seed's conditions with no faults, 
 | Before | 7 | 173 | 3,316 | 0.89 |
 | The four fixes | 0 | 2 | 329 | 0.88 |
 | **And waiting at the leader for an eighth of the time left, before asking followers** | 0 | 1 | 287 | 0.76 |
+
+One seed in the next 2,000 had a partial reply for another reason. All three replicas had dropped the old vector, but only a leader could say so, and the lead was being
+handed over on slow disks, which took 165 ms. The rule for what has settled never mentions leaders, so now every replica applies it to the reports that it has
+(`observe_settlement` in `consensus/src/group/settle.rs`). It counts only entries that every voter has applied, since those need no witnesses.
+The old leader is still sent the reports that it asked for, so it finds out at once. See `an_entry_is_seen_to_settle_while_the_lead_is_being_handed_over`.
 
 ## The id that a search missed, right beside its old vector
 The audit once saw two searches for an old vector lack its id, whose new vector was all but equal to it and in the same partition. It was put down to searches being

@@ -31,12 +31,16 @@ pub enum Output {
     Overruled { group: GroupId, from: u64 },
     /// At the leader: no replica will ever again answer without the entries up to `index`.
     Settled { group: GroupId, index: u64 },
+    /// Like `Settled`, but at any other replica, which finds out later and only while all voters
+    /// keep up. It is the only such news while the group is changing its leader.
+    SeenSettled { group: GroupId, index: u64 },
     /// At the leader: this read and all earlier ones may be answered from the present state.
     Readable { group: GroupId, read: ReadId },
     /// The replica may answer until then. This replaces the last value, and may be earlier.
     Lease { group: GroupId, until: Moment },
     /// Take a checkpoint, unless one is under way. Repeated every second while it is needed.
-    CheckpointWanted { group: GroupId },
+    /// It `is_awaited` if a member cannot catch up until it has been taken.
+    CheckpointWanted { group: GroupId, is_awaited: bool },
     /// The log now names this checkpoint durably, so the files of earlier ones may go.
     CheckpointSaved { group: GroupId, index: u64 },
     /// Fetch and sync the snapshot's files, then call `install`. The group may be new to this

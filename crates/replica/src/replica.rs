@@ -89,7 +89,7 @@ impl Replica {
 
     pub fn step_down(&mut self, cx: &mut Context) {
         if let Some(leader) = self.leader.take() {
-            self.state.index.forget_settled();
+            self.state.index.set_leads(false);
             leader.abdicate(cx);
         }
     }

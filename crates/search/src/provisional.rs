@@ -220,7 +220,7 @@ pub(crate) fn inquire(
     for mut doubt in std::mem::take(&mut baton.doubts) {
         let leased = collection.leased(doubt.replaces.cell, now);
         let was_asked = doubt.lookup.asked.contains(&me);
-        doubt.lookup.note_visit(me, leased.is_some_and(|(_, replica)| replica.settled() > 0));
+        doubt.lookup.note_visit(me, leased.is_some_and(|(_, replica)| replica.leads()));
         let Some((partition, replica)) = leased else {
             baton.doubts.push(doubt);
             continue;

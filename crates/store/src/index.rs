@@ -65,6 +65,7 @@ pub struct SharedIndex {
     gate: Arc<Gate>,
     lease_until_nanos: AtomicU64,
     settled: AtomicU64,
+    leads: AtomicBool,
     turns: AtomicU32,
     /// By id. It is mostly empty, and searches can tell so without taking a lock.
     provisional: RwLock<BTreeMap<u64, Provisional>>,
@@ -81,6 +82,7 @@ impl SharedIndex {
             gate: Arc::default(),
             lease_until_nanos: AtomicU64::new(0),
             settled: AtomicU64::new(0),
+            leads: AtomicBool::new(false),
             turns: AtomicU32::new(0),
             provisional: RwLock::default(),
             has_provisional: AtomicBool::new(false),
@@ -127,8 +129,8 @@ impl SharedIndex {
         self.provisional.read().get(&id).copied().filter(|mark| mark.version == version)
     }
 
-    /// No replica will ever again answer a search without the log up to here. Only a leader finds
-    /// out, so on any other replica this is zero.
+    /// No replica will ever again answer a search without the log up to here. The leader finds
+    /// out first.
     pub fn settled(&self) -> u64 {
         self.settled.load(Ordering::SeqCst)
     }
@@ -137,9 +139,13 @@ impl SharedIndex {
         self.settled.fetch_max(index, Ordering::SeqCst);
     }
 
-    /// For a replica that leads no more, so that searches do not wait there for news.
-    pub fn forget_settled(&self) {
-        self.settled.store(0, Ordering::SeqCst);
+    /// Whether this replica leads its partition. Searches wait there for an index to settle.
+    pub fn leads(&self) -> bool {
+        self.leads.load(Ordering::Relaxed)
+    }
+
+    pub fn set_leads(&self, leads: bool) {
+        self.leads.store(leads, Ordering::Relaxed);
     }
 
     /// Notes that a baton has come to this server for the sake of this replica.

@@ -150,9 +150,9 @@ impl Group {
         // The tail must still reach back to the snapshot when the member has fetched it.
         let reachable = self.checkpoint().index + 1 >= self.node.raft.raft_log.first_index();
         let recent = reachable && self.bytes_since_checkpoint() < self.tail_bytes / 2;
-        let wanted = overdue || (!stranded.is_empty() && !recent);
-        if wanted && self.applied() > self.checkpoint().index {
-            effects.emit(Output::CheckpointWanted { group: self.id });
+        let is_awaited = !stranded.is_empty() && !recent;
+        if (overdue || is_awaited) && self.applied() > self.checkpoint().index {
+            effects.emit(Output::CheckpointWanted { group: self.id, is_awaited });
         }
         for to in stranded.into_iter().filter(|_| reachable).flat_map(|id| self.membership.get(id))
         {

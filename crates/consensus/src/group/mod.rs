@@ -76,6 +76,8 @@ pub(crate) struct Group {
     /// Messages that may leave once their batch is synced.
     held: VecDeque<(u64, Message)>,
     debts: Debts,
+    /// The last index that the host was told to be settled, while this replica did not lead.
+    seen_settled: u64,
     /// It has led, and has yet to hear how much of what it proposed still stands.
     has_led: bool,
     /// Members whose servers have begun new lives.
@@ -136,6 +138,7 @@ impl Group {
             vote_batch: None,
             held: VecDeque::new(),
             debts: Debts::default(),
+            seen_settled: 0,
             has_led: false,
             wiped: BTreeSet::new(),
             is_forked: false,
@@ -352,6 +355,7 @@ impl Group {
             effects.emit(Output::Lease { group: self.id, until });
         }
         if awake {
+            self.observe_settlement(effects);
             self.report_if_owed(effects);
             self.beat_if_due(now, effects);
         }

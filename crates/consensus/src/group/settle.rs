@@ -100,6 +100,23 @@ impl Group {
         }
     }
 
+    /// Tells the host what a replica that does not lead can see to be settled. An entry that every
+    /// voter has applied is on all of their disks, and so needs no witnesses.
+    pub(super) fn observe_settlement(&mut self, effects: &mut Effects) {
+        if self.leading_term().is_some() {
+            return;
+        }
+        let applied = self.membership.voters().map(|id| self.leases.applied_by(id));
+        let on_every_disk = applied.min().unwrap_or(0);
+        if on_every_disk > self.seen_settled {
+            let index = self.leases.settled(&self.membership).min(on_every_disk);
+            if index > self.seen_settled {
+                self.seen_settled = index;
+                effects.emit(Output::SeenSettled { group: self.id, index });
+            }
+        }
+    }
+
     /// Called at every tick too, in case a request or its answer was lost.
     pub(super) fn ask_for_witnesses(&self, effects: &mut Effects) {
         let Some(Settlement { settled, sought, attested, .. }) =

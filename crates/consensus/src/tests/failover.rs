@@ -316,3 +316,19 @@ fn a_slow_leader_learns_that_its_proposal_is_void_one_trip_after_it_is_replaced(
     let from = cluster.act(0, |process| process.replica(GROUP).overruled_from);
     assert!(from.is_some_and(|from| from <= index), "{from:?}");
 }
+
+#[test]
+fn an_entry_is_seen_to_settle_while_the_lead_is_being_handed_over() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    cluster.run_for(ms(1000));
+    // Server 2 is the last to apply the entry, and no vote for the heir is synced until later.
+    cluster.servers[2].sync_time = ms(30);
+    let index = cluster.propose(0, GROUP, Urgency::Prompt).unwrap();
+    cluster.run_for(ms(8));
+    cluster.servers[0].sync_time = ms(100);
+    cluster.act(0, |process| process.groups.transfer_leadership(GROUP, ServerId(1)));
+    cluster.run_for(ms(10));
+    assert!(cluster.leaders(GROUP).is_empty() && cluster.settled(GROUP) < index);
+    cluster.run_for(ms(20));
+    assert!(cluster.leaders(GROUP).is_empty() && cluster.settled(GROUP) >= index);
+}

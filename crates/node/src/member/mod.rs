@@ -300,9 +300,10 @@ impl Member {
                 | Event::Deposed { group }
                 | Event::Overruled { group, .. }
                 | Event::Settled { group, .. }
+                | Event::SeenSettled { group, .. }
                 | Event::Readable { group, .. }
                 | Event::Lease { group, .. }
-                | Event::CheckpointWanted { group }
+                | Event::CheckpointWanted { group, .. }
                 | Event::CheckpointSaved { group, .. }
                 | Event::Fetch { snapshot: trellis_consensus::Snapshot { group, .. }, .. }
                 | Event::Removed { group, .. } => {

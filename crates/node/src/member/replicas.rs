@@ -62,6 +62,8 @@ pub struct Replica {
     /// The latest that any of its leases was to last.
     pub last_leased: Moment,
     pub is_checkpoint_wanted: bool,
+    /// Another member of its group is waiting to be sent that checkpoint.
+    pub is_checkpoint_awaited: bool,
     pub checkpoint_at: Moment,
     pub has_garbage: bool,
     pub damage: Damage,
@@ -162,6 +164,7 @@ impl Member {
                 replica.settled = index;
                 self.partitions.handle_settled(id, index);
             }
+            Event::SeenSettled { index, .. } => self.partitions.handle_settled(id, index),
             Event::Readable { read, .. } => self.partitions.handle_readable(id, read),
             Event::Lease { until, .. } => {
                 replica.lease_until = until;
@@ -170,7 +173,10 @@ impl Member {
                     index.set_lease_until(until);
                 }
             }
-            Event::CheckpointWanted { .. } => replica.is_checkpoint_wanted = true,
+            Event::CheckpointWanted { is_awaited, .. } => {
+                replica.is_checkpoint_wanted = true;
+                replica.is_checkpoint_awaited = is_awaited;
+            }
             Event::CheckpointSaved { index, .. } => {
                 replica.checkpoints.retain(|&(of, _)| of >= index);
                 replica.has_garbage = true;

@@ -35,8 +35,9 @@ pub struct Upkeep {
 }
 
 impl Member {
-    /// Those that have a reason of their own take turns. Otherwise, when too much is unsaved, it is
-    /// the one with the most. That spreads the checkpoints of replicas that change alike.
+    /// Those that have a reason of their own take turns, and one that another server waits for goes
+    /// first. Otherwise, when too much is unsaved, it is the one with the most. That spreads the
+    /// checkpoints of replicas that change alike.
     fn next_to_checkpoint(&self) -> Option<PartitionId> {
         let ready = self.replicas.all.iter().filter(|&(id, replica)| {
             replica.presence == Presence::Current
@@ -46,7 +47,9 @@ impl Member {
         let due = ready.clone().filter(|&(&id, replica)| {
             replica.is_checkpoint_wanted || self.partitions.checkpoint_due(id)
         });
-        let in_turn = |&id: &PartitionId| (id <= self.upkeep.last_checkpointed, id);
+        let in_turn = |&id: &PartitionId| {
+            (!self.replicas.all[&id].is_checkpoint_awaited, id <= self.upkeep.last_checkpointed, id)
+        };
         due.map(|(&id, _)| id).min_by_key(in_turn).or_else(|| {
             let unsaved = ready.map(|(&id, _)| (self.partitions.unsaved_bytes(id), id));
             let total_bytes: u64 = unsaved.clone().map(|(bytes, _)| bytes).sum();
@@ -86,6 +89,7 @@ impl Member {
         self.replicas.chores.remove(&id);
         let Some(replica) = self.replicas.all.get_mut(&id) else { return };
         replica.is_checkpoint_wanted = written.is_err();
+        replica.is_checkpoint_awaited = false;
         replica.has_garbage = true;
         match written {
             Ok(checkpoint) => {

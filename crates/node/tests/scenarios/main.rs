@@ -1,5 +1,6 @@
 //! Short scripts for what random faults seldom reach.
 
+mod checkpoints;
 mod cluster;
 mod golden;
 mod unreadable;

@@ -192,6 +192,7 @@ impl Partitions {
         if let Some(replica) = self.replicas.get_mut(&partition) {
             replica.step_down(&mut self.cx);
             replica.leader = Some(Leader::new(&mut self.cx, &replica.state));
+            replica.state.index.set_leads(true);
             self.cx.atlas.learn_leader(partition, self.cx.me);
         }
     }
@@ -213,9 +214,10 @@ impl Partitions {
 
     /// No replica will ever again answer a search without the entries up to `index`.
     pub fn handle_settled(&mut self, partition: PartitionId, index: u64) {
-        self.cx.resume_soon();
-        if let Some((leader, state, _)) = self.leading(partition) {
-            state.index.raise_settled(index);
+        let Some(replica) = self.replicas.get_mut(&partition) else { return };
+        replica.state.index.raise_settled(index);
+        if let Some(leader) = &mut replica.leader {
+            self.cx.resume_soon();
             leader.handle_settled(index);
         }
     }

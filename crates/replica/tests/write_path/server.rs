@@ -152,12 +152,14 @@ impl Server {
                 Leading { group, .. } => self.partitions.handle_leading(group, now),
                 Deposed { group } => self.partitions.handle_deposed(group),
                 Overruled { group, from } => self.partitions.handle_overruled(group, from),
-                Settled { group, index } => self.partitions.handle_settled(group, index),
+                Settled { group, index } | SeenSettled { group, index } => {
+                    self.partitions.handle_settled(group, index)
+                }
                 Readable { group, read } => self.partitions.handle_readable(group, read),
                 Lease { group, until } => {
                     self.partitions.index(group).inspect(|index| index.set_lease_until(until));
                 }
-                CheckpointWanted { group } => wanted.push(group),
+                CheckpointWanted { group, .. } => wanted.push(group),
                 Fetch { from, snapshot } => errands.push(Errand::Fetch(from, snapshot)),
                 Removed { group, .. } => self.partitions.remove(group),
                 Halted { error, .. } => panic!("{error}"),

@@ -256,6 +256,7 @@ fn overwrite_unsettled(rig: &Rig, query: &[f32], dropped_on: usize) -> Vec<Serve
         }
     }
     replica(&servers[0]).raise_settled(3);
+    replica(&servers[0]).set_leads(true);
     servers
 }
 

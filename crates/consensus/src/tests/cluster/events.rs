@@ -91,7 +91,7 @@ impl Cluster {
         let mut checkpoints_wanted = Vec::new();
         while let Some(output) = self.process(server).groups.poll(now) {
             match output {
-                Output::CheckpointWanted { group } => checkpoints_wanted.push(group),
+                Output::CheckpointWanted { group, .. } => checkpoints_wanted.push(group),
                 output => self.carry_out(server, output),
             }
         }
@@ -163,6 +163,9 @@ impl Cluster {
                     self.process(server).replica(group).leading.expect("only leaders settle");
                 self.history(group).settled = self.settled(group).max(index);
                 self.history(group).settled_by_term.insert(term, index);
+            }
+            Output::SeenSettled { group, index } => {
+                self.history(group).settled = self.settled(group).max(index);
             }
             Output::Readable { group, read } => {
                 let reads = &mut self.history(group).reads;

@@ -133,6 +133,11 @@ impl LocalCluster {
         })
     }
 
+    /// Has servers that start from now on run another `trellis` program, as in an upgrade.
+    pub fn set_binary(&mut self, binary: impl Into<PathBuf>) {
+        self.binary = binary.into();
+    }
+
     pub fn dir(&self) -> &Path {
         &self.dir
     }

@@ -19,6 +19,7 @@ mod recovery;
 mod resize;
 mod restart;
 mod security;
+mod upgrade;
 mod witness;
 mod writes;
 mod zones;

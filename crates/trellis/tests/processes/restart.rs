@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use futures::future::join_all;
 use trellis_client::{Client, Outcome, Point, SearchRequest};
 
-use crate::harness::{Cluster, PATIENT_MS, Vectors, eventually};
+use crate::harness::{Cluster, PATIENT_MS, SetOnDrop, Vectors, eventually};
 
 const ROWS: u64 = 4000;
 const CLIENTS: u64 = 4;
@@ -48,13 +48,4 @@ fn a_rolling_restart_under_load_fails_no_search_and_no_write() {
         }
     });
     assert_eq!(cluster.check("c")["live"], ROWS);
-}
-
-/// Ends the load even if the test panics.
-struct SetOnDrop<'a>(&'a AtomicBool);
-
-impl Drop for SetOnDrop<'_> {
-    fn drop(&mut self) {
-        self.0.store(true, Relaxed);
-    }
 }

@@ -7,6 +7,7 @@ use std::ffi::OsStr;
 use std::ops::{Deref, DerefMut};
 use std::path::PathBuf;
 use std::process::{Command, Output};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
@@ -46,8 +47,12 @@ impl Cluster {
         Self::up_as(Options { zones: zones.try_into().ok(), ..Options::new(BINARY, servers) })
     }
 
-    fn up_as(options: Options) -> Self {
-        let options = Options { memory_bytes: Some(1 << 30), threads: Some(2), ..options };
+    pub fn up_as(options: Options) -> Self {
+        let options = Options {
+            memory_bytes: options.memory_bytes.or(Some(1 << 30)),
+            threads: Some(2),
+            ..options
+        };
         let dir = scratch_dir();
         Self { local: LocalCluster::up(dir.path(), options).unwrap(), dir }
     }
@@ -147,6 +152,15 @@ pub fn fail(command: &mut Command, reason: &str) {
 #[track_caller]
 pub fn json(text: &str) -> Value {
     serde_json::from_str(text).unwrap_or_else(|error| panic!("{error} in {text:?}"))
+}
+
+/// Ends a load even if the test panics.
+pub struct SetOnDrop<'a>(pub &'a AtomicBool);
+
+impl Drop for SetOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
 }
 
 /// Polls until `what` has happened.

@@ -58,5 +58,5 @@ the ids or to leave columns out. Row numbers need `--row-ids` whenever the file 
 Every file had a magic number or a checksum, but one of another version looked damaged, and a server repairs damage by
 erasing it and copying from its peers. An upgrade of all servers could have erased everything. Now a data directory has one
 version, which is checked before anything is read. It is in the *name* of a file, so that damage cannot change it and
-keep a server from repairing itself. Nothing is converted: [operations.md](../docs/operations.md#restarting-and-upgrading)
-has the policy. No test notices a change to a format whose version was not raised.
+keep a server from repairing itself. At first nothing was converted, and no test noticed a change to a format whose version was
+not raised. [upgrades.md](upgrades.md) has what replaced that.

@@ -19,6 +19,8 @@ meet again. `crates/sim` runs the production `Node` and `Engine` of a whole clus
 - **Every acknowledgement is followed up** a nanosecond later, through any server, for the new vector and the old.
 - **Every other seed creates, imports and drops collections** under a second name, amid the faults. Its checker and planted bugs are in
   [collection-life-cycle.md](collection-life-cycle.md).
+- **One seed in eight upgrades the cluster** amid the faults, and rolls servers back. Its checks and planted bugs are in
+  [upgrades.md](upgrades.md).
 - **A fifth of the seeds have one fault at a time,** and there every request must succeed after the 2 s of grace unless it
   needs a partition that has lost its majority. This check found five of the bugs in [bugs-found.md](bugs-found.md).
 

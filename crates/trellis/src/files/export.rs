@@ -149,6 +149,18 @@ mod tests {
         (0..sound.len()).filter(is_unnoticed).collect()
     }
 
+    /// A backup may be restored by a much later build than the one that made it.
+    #[test]
+    fn golden_export_can_still_be_restored() {
+        let record = || [("file".into(), std::fs::read(export(2)).unwrap())].into();
+        let file = NamedTempFile::new().unwrap();
+        std::fs::write(&file, &trellis_golden::recorded("export", record)["file"]).unwrap();
+        let opened = open(file.path(), &Options::default()).unwrap();
+        let Rows { ids, vectors } = opened.rows.read(0..opened.rows.len()).unwrap();
+        assert_eq!((ids, vectors), (vec![0, 7], vec![0.0, 0.5, -1.0, 1.0, 0.5, -1.0]));
+        assert_eq!(opened.settings, Some(CollectionSettings::new(3)));
+    }
+
     #[test]
     fn an_export_is_refused_whichever_bit_is_flipped() {
         for file in [export(20), export(0)] {

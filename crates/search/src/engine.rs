@@ -127,7 +127,10 @@ impl Engine {
         ticket
     }
 
-    pub fn handle_message(&mut self, view: &View, message: Message, now: Moment) {
+    pub fn handle_message(&mut self, view: &View, mut message: Message, now: Moment) {
+        if let Some(to) = message.forward_to.take() {
+            return self.outputs.push_back(Output::Send { to, message });
+        }
         if message.sender != self.me.server && view.loads.contains_key(&message.sender) {
             self.backlogs.hear(message.sender, message.backlog, now);
         }
@@ -245,7 +248,7 @@ impl Engine {
     /// Sends the baton to where it has the most to gain, or ends the search.
     fn pass(&mut self, view: &View, mut baton: Box<Baton>, turn: Turn, now: Moment) {
         let Some(collection) = view.collections.get(&baton.collection) else {
-            return self.turn_away(&baton, SearchError::UnknownCollection, now);
+            return self.turn_away(view, &baton, SearchError::UnknownCollection, now);
         };
         match self.next_step(view, &collection.layout, &mut baton, now) {
             Some(Step::Stay) => self.hold(view, baton, now),
@@ -254,13 +257,13 @@ impl Engine {
                 if server == self.me.server && turn == Turn::AtOnce {
                     self.hold(view, baton, now);
                 } else {
-                    self.hand_off(baton, server, now);
+                    self.hand_off(view, baton, server, now);
                 }
             }
             untaken => {
                 let mut findings = take(&mut baton.findings);
                 findings.partial |= untaken.is_some();
-                self.tell_coordinator(&baton, News::Finished(Ok(findings)), now);
+                self.tell_coordinator(view, &baton, News::Finished(Ok(findings)), now);
             }
         }
     }
@@ -274,8 +277,7 @@ impl Engine {
         baton: &mut Baton,
         now: Moment,
     ) -> Option<Step> {
-        let suspects = self.coordinator.health().suspected(now);
-        for server in suspects.chain(view.indirect.iter().copied()) {
+        for server in self.coordinator.health().suspected(now) {
             baton.shun(server);
         }
         let me = self.me.server;
@@ -293,24 +295,24 @@ impl Engine {
         None
     }
 
-    fn hand_off(&mut self, baton: Box<Baton>, server: ServerId, now: Moment) {
+    fn hand_off(&mut self, view: &View, baton: Box<Baton>, server: ServerId, now: Moment) {
         if baton.coordinator == self.me {
             self.coordinator.record_departure(&baton, server);
         } else if baton.report_moves {
-            self.tell_coordinator(&baton, News::Moved(server), now);
+            self.tell_coordinator(view, &baton, News::Moved(server), now);
         }
-        self.send(Endpoint { server, thread: self.me.thread }, Body::Baton(baton));
+        self.send(view, Endpoint { server, thread: self.me.thread }, Body::Baton(baton));
     }
 
     /// Takes this server's turn: walks, and then reads what the walk turned up.
     fn hold(&mut self, view: &View, mut baton: Box<Baton>, now: Moment) {
         let collection = match self.welcome(view, &baton, now) {
             Ok(collection) => collection,
-            Err(error) => return self.turn_away(&baton, error, now),
+            Err(error) => return self.turn_away(view, &baton, error, now),
         };
         baton.is_spare = false;
         if baton.generation > collection.layout.stage.generation {
-            return self.tell_coordinator(&baton, News::Dropped(self.me.server), now);
+            return self.tell_coordinator(view, &baton, News::Dropped(self.me.server), now);
         }
         if baton.inquiry.is_some() {
             let point = baton.point(&collection.layout);
@@ -341,7 +343,12 @@ impl Engine {
             None => match view.collections.get(&sliced.original.collection) {
                 Some(collection) => (sliced.original.clone(), Cow::Borrowed(collection), None),
                 None => {
-                    return self.turn_away(&sliced.original, SearchError::UnknownCollection, now);
+                    return self.turn_away(
+                        view,
+                        &sliced.original,
+                        SearchError::UnknownCollection,
+                        now,
+                    );
                 }
             },
         };
@@ -369,7 +376,7 @@ impl Engine {
             Walked::Suspended(progress) => {
                 let is_new = is_first_slice && sliced.original.is_new_search();
                 if is_new && !self.suspended.admits(&sliced, now) {
-                    return self.turn_away(&baton, SearchError::Overloaded, now);
+                    return self.turn_away(view, &baton, SearchError::Overloaded, now);
                 }
                 let (collection, scratch) = (collection.into_owned(), take(&mut self.scratch));
                 sliced.saved = Some(Box::new(Saved { baton, collection, scratch, progress }));
@@ -420,10 +427,10 @@ impl Engine {
 
     /// A server that is starting or stopping knows no collection, so only the coordinator may
     /// conclude that there is none. Any other holder just gives the baton up.
-    fn turn_away(&mut self, baton: &Baton, error: SearchError, now: Moment) {
+    fn turn_away(&mut self, view: &View, baton: &Baton, error: SearchError, now: Moment) {
         let is_lost = error == SearchError::UnknownCollection && baton.coordinator != self.me;
         let news = if is_lost { News::Dropped(self.me.server) } else { News::Finished(Err(error)) };
-        self.tell_coordinator(baton, news, now);
+        self.tell_coordinator(view, baton, news, now);
     }
 
     /// Asks for a visit's next round of records, or passes its baton on if it needs no more.
@@ -445,17 +452,17 @@ impl Engine {
         let is_spoiled = visit.is_spoiled;
         let baton = visit.end(now);
         if is_spoiled {
-            self.tell_coordinator(&baton, News::Dropped(self.me.server), now);
+            self.tell_coordinator(view, &baton, News::Dropped(self.me.server), now);
         } else {
             self.pass(view, baton, Turn::Queued, now);
         }
     }
 
-    fn tell_coordinator(&mut self, baton: &Baton, news: News, now: Moment) {
+    fn tell_coordinator(&mut self, view: &View, baton: &Baton, news: News, now: Moment) {
         if baton.coordinator == self.me {
             self.hear(baton.ticket, news, now);
         } else {
-            self.send(baton.coordinator, Body::News { ticket: baton.ticket, news });
+            self.send(view, baton.coordinator, Body::News { ticket: baton.ticket, news });
         }
     }
 
@@ -484,8 +491,13 @@ impl Engine {
         });
     }
 
-    fn send(&mut self, to: Endpoint, body: Body) {
-        let message = Message { body, sender: self.me.server, backlog: self.backlog() };
+    /// Sends a message, by way of a third server if the link to its receiver is broken.
+    fn send(&mut self, view: &View, to: Endpoint, body: Body) {
+        let (to, forward_to) = match view.relays.get(&to.server) {
+            Some(&server) => (Endpoint { server, thread: self.me.thread }, Some(to)),
+            None => (to, None),
+        };
+        let message = Message { body, sender: self.me.server, backlog: self.backlog(), forward_to };
         self.outputs.push_back(Output::Send { to, message });
     }
 }

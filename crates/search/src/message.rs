@@ -31,6 +31,8 @@ pub struct Message {
     pub(crate) sender: ServerId,
     /// The searches that the sending thread had in hand.
     pub(crate) backlog: u32,
+    /// Where the receiver should forward the message, because the sender has no link to there.
+    pub(crate) forward_to: Option<Endpoint>,
 }
 
 impl Format for Message {
@@ -54,16 +56,23 @@ pub(crate) enum News {
 }
 
 impl Message {
-    /// How long this can afford to wait for a busy thread. `None` for news, which takes no time to
-    /// handle. A search that is under way is more pressing than one that may yet be turned away.
+    /// How long this can afford to wait for a busy thread. `None` if it takes no time to handle.
+    /// A search that is under way is more pressing than one that may yet be turned away.
     pub fn affordable_wait(&self) -> Option<Duration> {
-        let Body::Baton(baton) = &self.body else { return None };
+        let baton = self.baton_to_walk()?;
         let wait = affordable_wait(baton.time_left);
         Some(if baton.is_new_search() { wait } else { wait / 8 })
     }
 
     pub fn is_for_wiring(&self) -> bool {
-        matches!(&self.body, Body::Baton(baton) if baton.purpose == Purpose::Wiring)
+        self.baton_to_walk().is_some_and(|baton| baton.purpose == Purpose::Wiring)
+    }
+
+    fn baton_to_walk(&self) -> Option<&Baton> {
+        match &self.body {
+            Body::Baton(baton) if self.forward_to.is_none() => Some(baton),
+            _ => None,
+        }
     }
 
     /// Charges a wait to the search's deadline.

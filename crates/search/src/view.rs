@@ -21,8 +21,8 @@ pub struct View {
     pub collections: BTreeMap<CollectionId, Collection>,
     /// The load of every server that is up, as the busy share of its search threads, from 0 to 1.
     pub loads: BTreeMap<ServerId, f32>,
-    /// Servers that are up, but that this one has no link to. No baton of its own should go there.
-    pub indirect: Vec<ServerId>,
+    /// For each server that is up but that this one has no link to, a server that reaches both.
+    pub relays: BTreeMap<ServerId, ServerId>,
     /// A search thread enters before it reads the clock, and leaves after one slice of a walk. So
     /// the slice sees all replicas as they were when their leases were checked, however long the
     /// thread is kept from running.

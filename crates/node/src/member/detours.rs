@@ -3,6 +3,7 @@
 //! Two servers that cannot reach each other may both reach a third. Every partition then has its
 //! majority, yet no write could pass between the leaders on those two. So every envelope says whom
 //! its sender does not hear, and what would be lost goes by way of a server that hears both.
+//! Search threads use the same relays for their batons.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -44,6 +45,11 @@ impl Detours {
     /// The server through which to send to `to`, unless that is best done directly.
     pub fn relay_for(&self, to: ServerId) -> Option<ServerId> {
         self.relays.get(&to).copied()
+    }
+
+    /// For each server that is reached only through another, that other.
+    pub fn relays(&self) -> &BTreeMap<ServerId, ServerId> {
+        &self.relays
     }
 
     /// The servers that are reached only through another.

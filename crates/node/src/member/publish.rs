@@ -37,12 +37,12 @@ impl Member {
             .map(|(&id, open)| (id, self.searchable(id, open)))
             .collect();
         let gate = self.partitions.gate().clone();
-        let indirect = self.cx.post.detours.indirect().collect();
+        let relays = self.cx.post.detours.relays().clone();
         self.set_view(View {
             format: self.cx.format,
             collections,
             loads: self.loads(),
-            indirect,
+            relays,
             gate,
         });
     }

@@ -4,8 +4,13 @@
 //! keeps its log waiting counts as part of the trip. Slowness is relative: a member is slow only if
 //! a majority of its group is far quicker, so a busy host or a long network loses nobody.
 //!
-//! On a starved host the servers **stumble** in turn. To do without each of them for a moment would
-//! only add elections to their troubles, so there a member must be slow for much longer.
+//! Under packet loss most trips are quick, but TCP keeps stalling to retransmit. Each such stall is
+//! a **stumble**. A server that two others find to keep stumbling, while the rest do not, is slow
+//! too, whatever its best trips take.
+//!
+//! On a starved host all servers stumble in turn. To do without each of them for a moment would
+//! only add elections to their troubles, so there stumbles count against nobody, and a member must
+//! be slow for much longer.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -20,11 +25,15 @@ const QUICK_WITHIN: Duration = Duration::from_millis(400);
 const CONFIRMED_AFTER: Duration = Duration::from_millis(150);
 /// As `QUICK_WITHIN`, while several servers keep stumbling.
 const QUICK_WITHIN_IF_UNSTEADY: Duration = Duration::from_millis(2500);
-/// A stumble is a trip that takes this long, and several times as long as the one before.
-const STUMBLE: Duration = Duration::from_millis(150);
-/// A peer keeps stumbling if it has done so this often, this lately.
-const STUMBLES: usize = 3;
-const STUMBLES_WITHIN: Duration = Duration::from_secs(10);
+/// A stumble begins when a trip takes this much longer than the best of the recent ones. A lost
+/// heartbeat is sent again when the next one reveals the gap, a tick later, or else after 200 ms.
+const STUMBLE: Duration = Duration::from_millis(75);
+/// A peer keeps stumbling once two stumbles have begun this close together.
+const STUMBLES_WITHIN: Duration = Duration::from_secs(2);
+/// From then on each stumble adds this much to the time until it counts as steady again, up to a
+/// limit. So a false alarm is soon over, and a lull in a long fault is not taken for its end.
+const PENALTY: Duration = Duration::from_secs(4);
+const MAX_PENALTY: Duration = Duration::from_secs(12);
 const MAX_TRIPS: usize = 32;
 /// A member is slow if its trips take twice those of the majority, and this much more.
 const SLACK: Duration = Duration::from_millis(30);
@@ -44,23 +53,42 @@ pub(crate) struct Pace {
     trips: VecDeque<(Moment, Duration)>,
     /// The longest trip, fading with each later one.
     peak: Option<Duration>,
-    /// When the latest stumbles were. The newest is first.
-    stumbles: VecDeque<Moment>,
+    /// When the latest stumble began.
+    stumbled_at: Option<Moment>,
+    /// Until when it counts as one that keeps stumbling.
+    steady_at: Moment,
+    /// The latest trip was part of a stumble, so one that is late next does not begin another.
+    is_stumbling: bool,
 }
 
 impl Pace {
     /// Times the heartbeat that left at `began`, and that the peer `held` before it echoed it.
     pub fn record(&mut self, began: Moment, held: Duration, disk_wait: Duration, now: Moment) {
         // The next heartbeat left a tick later, so if this was held for longer, that one is late.
-        let took = (now - began).saturating_sub(held.min(TICK)).saturating_add(undue(disk_wait));
-        let took = took.min(LONGEST_TRIP);
+        let trip = (now - began).saturating_sub(held.min(TICK));
+        // The wait for the disk is no part of a stumble, because searches do not wait for the log.
+        self.watch_for_stumble(trip, now);
+        let took = trip.saturating_add(undue(disk_wait)).min(LONGEST_TRIP);
         self.peak = Some(took.max(self.peak.unwrap_or_default() * 7 / 8));
-        if took >= STUMBLE && self.trips.front().is_some_and(|&(_, last)| took > 4 * last) {
-            self.stumbles.push_front(now);
-            self.stumbles.truncate(STUMBLES);
-        }
         self.trips.push_front((now, took));
         self.trips.truncate(MAX_TRIPS);
+    }
+
+    /// During one stall, trips grow longer or stay alike, and when it ends they shrink. So a new
+    /// stumble begins when they grow again, even if they were never quick in between.
+    fn watch_for_stumble(&mut self, trip: Duration, now: Moment) {
+        let mut earlier = self.trips.iter().map(|&(_, took)| took);
+        let Some(last) = earlier.next() else { return };
+        let is_late = trip >= earlier.fold(last, Duration::min) + STUMBLE;
+        if self.is_stumbling {
+            self.is_stumbling = is_late && trip + SLACK >= last;
+        } else if is_late && trip > last + SLACK {
+            self.is_stumbling = true;
+            let previous = self.stumbled_at.replace(now);
+            if self.keeps_stumbling(now) || previous.is_some_and(|at| now - at < STUMBLES_WITHIN) {
+                self.steady_at = (self.steady_at.max(now) + PENALTY).min(now + MAX_PENALTY);
+            }
+        }
     }
 
     /// How long a trip may take, if that is known yet.
@@ -69,7 +97,7 @@ impl Pace {
     }
 
     pub fn keeps_stumbling(&self, now: Moment) -> bool {
-        self.stumbles.get(STUMBLES - 1).is_some_and(|&at| now - at < STUMBLES_WITHIN)
+        now < self.steady_at
     }
 
     /// Whether its best is much worse than `peak`, the worst of some others.

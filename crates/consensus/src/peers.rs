@@ -21,6 +21,9 @@ use crate::witness::{Life, Verdict};
 const SLACK_TICKS: u32 = 6;
 /// One is enough, and a second saves waiting for one that has just failed.
 const BYSTANDERS: usize = 2;
+/// How many servers, this one included, must find that another keeps stumbling before it is done
+/// without. One such report may be due to one bad link, or to the reporter itself.
+const REPORTS: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PeerStatus<'a> {
@@ -70,12 +73,29 @@ pub(crate) struct Peers {
     version: u64,
     /// At the last tick, more than one peer kept stumbling.
     pub is_unsteady: bool,
+    /// The peer that kept stumbling at the last tick, if only one did. Heartbeats report it.
+    stumbler: Option<ServerId>,
+    /// The peers that enough servers report.
+    known_stumblers: BTreeSet<ServerId>,
 }
 
 impl Peers {
     pub fn new(me: ServerId) -> Self {
         let (peers, listed, beats_due, roles, payload, leaders, version) = Default::default();
-        Self { me, peers, listed, beats_due, roles, payload, leaders, version, is_unsteady: false }
+        let (is_unsteady, stumbler, known_stumblers) = Default::default();
+        Self {
+            me,
+            peers,
+            listed,
+            beats_due,
+            roles,
+            payload,
+            leaders,
+            version,
+            is_unsteady,
+            stumbler,
+            known_stumblers,
+        }
     }
 
     pub fn servers(&self) -> impl Iterator<Item = ServerId> {
@@ -123,9 +143,21 @@ impl Peers {
         }
     }
 
+    /// Works out which peers keep stumbling. One grant is enough to keep a lease, so all of a group
+    /// must agree, and a quiet link may take seconds to show a loss. So they share what they see.
     pub fn judge_steadiness(&mut self, now: Moment) {
-        let mut stumbling = self.peers.values().filter(|peer| peer.pace.keeps_stumbling(now));
-        self.is_unsteady = stumbling.nth(1).is_some();
+        let mut stumbling = self.peers.iter().filter(|(_, peer)| peer.pace.keeps_stumbling(now));
+        let first = stumbling.next().map(|(&server, _)| server);
+        self.is_unsteady = stumbling.next().is_some();
+        self.stumbler = first.filter(|_| !self.is_unsteady);
+
+        let mut reports = BTreeMap::<ServerId, usize>::new();
+        let reported = self.peers.values().filter_map(|peer| peer.live_beat()?.stumbler);
+        for server in reported.chain(self.stumbler) {
+            *reports.entry(server).or_default() += 1;
+        }
+        reports.retain(|&server, &mut count| count >= REPORTS && server != self.me);
+        self.known_stumblers = reports.into_keys().collect();
     }
 
     pub fn suspect(&mut self, server: ServerId) {
@@ -217,6 +249,7 @@ impl Peers {
                 },
                 echo: peer.recent_beat().map(|last| Echo { sent: last.sent, held }),
                 disk_wait,
+                stumbler: self.stumbler,
                 verdict: peer.verdict,
                 roles: self.roles.clone(),
                 payload: self.payload.clone(),
@@ -252,8 +285,17 @@ impl Peers {
             false => pace_of(voter.server).and_then(Pace::peak).unwrap_or(Duration::MAX),
         };
         let Reverse(of_majority) = membership.majority_value(|voter| Reverse(peak(voter)));
-        let is_slow = |&server: &_| {
-            pace_of(server).is_some_and(|p| p.is_slow_beside(of_majority, self.is_unsteady, now))
+        let is_steady = |voter: MemberId| {
+            let is_up = voter.server == self.me || pace_of(voter.server).is_some();
+            is_up && !self.known_stumblers.contains(&voter.server)
+        };
+        let has_steady_majority = !self.is_unsteady && membership.majority_value(is_steady);
+        // A server that is down stays slow. Otherwise each stall long enough to make it look down
+        // would end with a new lease for it.
+        let is_slow = |server: &_| {
+            let lags = |peer: &Peer| peer.pace.is_slow_beside(of_majority, self.is_unsteady, now);
+            has_steady_majority && self.known_stumblers.contains(server)
+                || self.peers.get(server).is_some_and(lags)
         };
         let holders = membership.ids().filter(|&id| membership.may_hold_lease(id));
         holders.map(|holder| holder.server).filter(is_slow).collect()

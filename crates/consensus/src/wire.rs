@@ -35,6 +35,8 @@ pub(crate) struct ServerBeat {
     pub echo: Option<Echo>,
     /// How long the sender's log has been waiting for its disk.
     pub disk_wait: Duration,
+    /// The one peer whose link to the sender keeps stalling. See [`crate::pace`].
+    pub stumbler: Option<ServerId>,
     pub verdict: Option<Verdict>,
     pub roles: Roles,
     pub payload: Bytes,

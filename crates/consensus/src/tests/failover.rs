@@ -58,6 +58,58 @@ fn a_slow_server_is_done_without_until_it_is_quick_again() {
     }
 }
 
+/// Stops these servers for 200 ms in every 500, one after another, until `span` has passed.
+fn stutter(cluster: &mut Cluster, servers: &[usize], span: Duration) {
+    for &server in servers.iter().cycle().take(span.as_millis() as usize / 500) {
+        cluster.freeze(server, ms(200));
+        cluster.run_for(ms(500));
+    }
+}
+
+#[test]
+fn a_server_that_keeps_stalling_is_done_without_until_it_is_steady_again() {
+    for victim in 0..3 {
+        let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+        cluster.run_for(ms(1000));
+        stutter(&mut cluster, &[victim], ms(3000));
+        for _ in 0..10 {
+            cluster.freeze(victim, ms(200));
+            assert!(cluster.write() < ms(20));
+            cluster.run_for(ms(500));
+            assert!((0..3).all(|server| cluster.answers(server) == (server != victim)));
+        }
+        cluster.run_for(ms(12_000));
+        assert!(cluster.answers(victim));
+    }
+}
+
+#[test]
+fn one_stall_costs_no_lease_and_nor_do_stalls_of_every_server() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    cluster.run_for(ms(1000));
+    let all_answer = |cluster: &mut Cluster| (0..3).all(|server| cluster.answers(server));
+    for (victim, stall) in [(0, ms(200)), (1, ms(400)), (2, ms(600))] {
+        cluster.freeze(victim, stall);
+        cluster.run_for(stall + ms(1));
+        cluster.keep("all answer", ms(3000), all_answer);
+    }
+    stutter(&mut cluster, &[0, 1, 2], ms(6000));
+    for server in (0..3).cycle().take(20) {
+        stutter(&mut cluster, &[server], ms(500));
+        assert!(all_answer(&mut cluster));
+    }
+}
+
+#[test]
+fn a_stalling_server_that_the_majority_needs_gets_its_lease_back() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    cluster.run_for(ms(1000));
+    stutter(&mut cluster, &[0], ms(3000));
+    cluster.kill(1);
+    stutter(&mut cluster, &[0], ms(3000));
+    assert!(cluster.write() < GRACE && cluster.answers(0) && cluster.answers(2));
+}
+
 #[test]
 fn a_slow_leader_is_voted_out_even_if_its_heartbeat_arrives_in_the_middle_of_every_election() {
     let mut cluster = Cluster::with_group(3, &[0, 1, 2]);

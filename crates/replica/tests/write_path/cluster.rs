@@ -231,7 +231,7 @@ impl Cluster {
             };
             match arrival {
                 Arrival::Traffic(from, Traffic::Raft(packet)) => {
-                    groups.handle_packet(from, packet, self.now)
+                    groups.handle_packet(from, *packet, self.now)
                 }
                 Arrival::Traffic(from, Traffic::Writes(message)) => {
                     partitions.handle_message(from, message, self.now)

@@ -9,7 +9,7 @@ use trellis_store::{Blobs, Manifest, MemoryDisk};
 use trellis_types::{Moment, PartitionId, ServerId};
 
 pub enum Traffic {
-    Raft(Packet),
+    Raft(Box<Packet>),
     Writes(Message),
 }
 
@@ -140,7 +140,7 @@ impl Server {
         let mut wanted = Vec::new();
         while let Some(output) = self.groups.poll(now) {
             match output {
-                Send { to, packet } => errands.push(Errand::Send(to, Traffic::Raft(packet))),
+                Send { to, packet } => errands.push(Errand::Send(to, Traffic::Raft(packet.into()))),
                 Write { batch, record } => {
                     self.log.push(record);
                     self.groups.handle_synced(batch);

@@ -5,7 +5,7 @@
 //!
 //! - **Network.** Messages are always delayed and reordered. In a fault they are also lost,
 //!   repeated, seconds late, or cut off in either direction. They are not altered. Batons may be
-//!   far slower than the rest.
+//!   far slower than the rest. Packet loss stalls a TCP connection and all that is queued on it.
 //! - **Processes** crash, in the middle of a job too, or are shut down. They stall as a whole, or
 //!   only in their control thread, or only on their disk.
 //! - **Power** fails on one server or on all at once. Unsynced sectors and names may be lost.
@@ -24,6 +24,8 @@
 //!
 //! `run` is the script of a run, `nemesis` brings the faults, and `checks` judges what the clients saw.
 
+#[cfg(test)]
+mod bad_networks;
 mod checks;
 mod dice;
 mod history;

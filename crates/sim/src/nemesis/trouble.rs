@@ -29,6 +29,8 @@ pub enum Trouble {
     BrokenLinks,
     /// Messages are lost, repeated and very late, and one server's connections are reset.
     Noise,
+    /// One server's links lose packets, so its TCP connections stall, and now and then close.
+    PacketLoss,
     /// Batons alone are slow, so that searches outlast whole writes.
     SlowBatons,
     SlowDisk,
@@ -64,6 +66,7 @@ impl Trouble {
         Self::Split,
         Self::BrokenLinks,
         Self::Noise,
+        Self::PacketLoss,
         Self::SlowBatons,
         Self::SlowDisk,
         Self::FullDisk,
@@ -131,6 +134,9 @@ impl Nemesis {
                 world.network.noise = world.dice.real(0.01..0.3);
                 world.break_connections(server, world.standing(server).map(|s| s.server));
             }
+            Trouble::PacketLoss => {
+                world.network.packet_loss.insert(server, world.dice.real(0.02..0.3));
+            }
             Trouble::SlowBatons => world.network.baton_delay = Duration::from_millis(30),
             Trouble::SlowDisk => world.machines[server].disk_delay = Duration::from_millis(200),
             Trouble::FullDisk => {
@@ -197,6 +203,7 @@ pub(super) fn relieve(world: &mut World, trouble: Trouble, server: usize) -> Res
         Trouble::Stall(_) => world.set_stall(server, None),
         Trouble::Isolation | Trouble::Split | Trouble::BrokenLinks => world.network.cuts.clear(),
         Trouble::Noise => world.network.noise = 0.0,
+        Trouble::PacketLoss => world.network.packet_loss.clear(),
         Trouble::SlowBatons => world.network.baton_delay = Duration::ZERO,
         Trouble::SlowDisk => world.machines[server].disk_delay = world.scenario.disk_delay,
         Trouble::FullDisk => disk.set_faults(Faults { full: false, ..disk.faults() }),

@@ -7,6 +7,7 @@ use trellis_node::{Input, Lane, Output};
 use trellis_search::View;
 
 use super::agenda::{Control, Happening, Search};
+use super::network::Connection;
 use super::{FIRST_OPERATOR_REQUEST, World, machine_at};
 use crate::history::Time;
 
@@ -54,8 +55,7 @@ impl World {
     fn carry_out(&mut self, server: usize, output: Output) {
         match output {
             Output::Send { to, message, .. } => {
-                let arrival = |bytes| Happening::Control(Control::Input(Input::Message(bytes)));
-                self.transmit(server, machine_at(&to), message, arrival);
+                self.transmit(server, machine_at(&to), Connection::Control, message);
             }
             Output::Job(job) => {
                 let accesses = match job.lane() {

@@ -25,11 +25,11 @@ use trellis_types::PartitionId;
 use trellis_types::format::{FormatVersion, newest_encoded_by};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use self::agenda::{Agenda, Control, Event, Happening};
+use self::agenda::{Agenda, Control, Event, Happening, Search};
 pub use self::builds::Upgrade;
 pub use self::machine::Stall;
 use self::machine::{Clock, Machine, Process};
-use self::network::Network;
+use self::network::{Connection, Network, Retransmission};
 use self::owner::Owner;
 pub use self::owner::{LifeCycles, SECOND_NAME};
 pub use self::reshaping::Reshaping;
@@ -76,7 +76,10 @@ pub struct World {
 impl World {
     pub fn new(seed: u64) -> Self {
         let mut dice = Dice::new(seed);
-        let scenario = Scenario::draw(seed, &mut dice);
+        Self::of(Scenario::draw(seed, &mut dice), dice)
+    }
+
+    pub fn of(scenario: Scenario, mut dice: Dice) -> Self {
         let machine = |_| Machine::new(scenario.disk_delay, Clock::boot(Time::ZERO, &mut dice));
         Self {
             machines: (0..scenario.servers).map(machine).collect(),
@@ -214,16 +217,38 @@ impl World {
         self.agenda.add(delay, Event::Server { server, run, happening });
     }
 
-    fn transmit(&mut self, from: usize, to: usize, bytes: Bytes, arrival: fn(Bytes) -> Happening) {
-        self.fingerprint =
-            xxh3_64_with_seed(&bytes, self.fingerprint ^ self.now().as_nanos() as u64);
+    fn transmit(&mut self, from: usize, to: usize, connection: Connection, bytes: Bytes) {
+        let now = self.now();
+        self.fingerprint = xxh3_64_with_seed(&bytes, self.fingerprint ^ now.as_nanos() as u64);
+        let stall = match self.network.retransmit((from, to, connection), now, &mut self.dice) {
+            Retransmission::Delays(stall) => stall,
+            Retransmission::TimesOut(after) => return self.close(from, to, connection, after),
+            Retransmission::Discards => return,
+        };
         for mut delay in self.network.carry(from, to, &mut self.dice).into_iter().flatten() {
-            let happening = arrival(bytes.clone());
-            if matches!(happening, Happening::Search(_)) && !self.network.baton_delay.is_zero() {
+            if connection == Connection::Batons && !self.network.baton_delay.is_zero() {
                 delay += self.dice.up_to(self.network.baton_delay);
             }
-            self.agenda.add(delay, Event::Server { server: to, run: None, happening });
+            let happening = match connection {
+                Connection::Control => {
+                    Happening::Control(Control::Input(Input::Message(bytes.clone())))
+                }
+                Connection::Batons => Happening::Search(Search::Message(bytes.clone())),
+            };
+            self.agenda.add(stall + delay, Event::Server { server: to, run: None, happening });
         }
+    }
+
+    /// Tells `server`, after a delay, that its connection to `peer` has closed.
+    fn close(&mut self, server: usize, peer: usize, connection: Connection, after: Duration) {
+        let happening = match (connection, self.standing(peer)) {
+            (Connection::Control, _) => {
+                Happening::Control(Control::Input(Input::Disconnected(peer.to_string().into())))
+            }
+            (Connection::Batons, Some(peer)) => Happening::Search(Search::PeerLost(peer.server)),
+            (Connection::Batons, None) => return,
+        };
+        self.schedule(server, after, happening);
     }
 
     fn take_number(&mut self) -> u64 {

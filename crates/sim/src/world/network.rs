@@ -1,12 +1,54 @@
 //! Decides the fate of each message.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::dice::Dice;
+use crate::history::Time;
 
 /// How late a straggler can be: longer than a lease, an election or a restart.
 const STRAGGLING: Duration = Duration::from_secs(3);
+/// Linux's shortest retransmission timeout. It doubles with each try that fails.
+const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
+/// The share of lost packets that TCP sends again as soon as the next packet reveals the gap.
+const FAST_RETRANSMITS: f64 = 0.6;
+
+/// The two TCP connections between a pair of servers.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Connection {
+    Control,
+    Batons,
+}
+
+impl Connection {
+    /// How long the real server lets data go unacknowledged before it closes the connection.
+    fn user_timeout(self) -> Duration {
+        match self {
+            Self::Control => Duration::from_millis(1500),
+            Self::Batons => Duration::from_secs(1),
+        }
+    }
+}
+
+/// What packet loss does to one message.
+pub enum Retransmission {
+    /// It arrives, this much later than it otherwise would.
+    Delays(Duration),
+    /// It is lost, and its sender closes the connection after this long.
+    TimesOut(Duration),
+    /// It is lost, because it is queued behind a message that times out.
+    Discards,
+}
+
+/// One direction of a connection.
+#[derive(Default)]
+struct Stream {
+    last_sent: Time,
+    /// Until then a packet is waiting to be retransmitted, and so is all that follows it.
+    stalled_until: Time,
+    /// That wait ends with the connection being closed.
+    times_out: bool,
+}
 
 pub struct Network {
     delay: Duration,
@@ -16,11 +58,15 @@ pub struct Network {
     pub noise: f64,
     /// Search threads' messages take up to this much longer.
     pub baton_delay: Duration,
+    /// For a server, the share of TCP packets that are lost on their way to it or from it.
+    pub packet_loss: BTreeMap<usize, f64>,
+    streams: BTreeMap<(usize, usize, Connection), Stream>,
 }
 
 impl Network {
     pub fn new(delay: Duration) -> Self {
-        Self { delay, cuts: BTreeSet::new(), noise: 0.0, baton_delay: Duration::ZERO }
+        let (cuts, noise, baton_delay, packet_loss, streams) = Default::default();
+        Self { delay, cuts, noise, baton_delay, packet_loss, streams }
     }
 
     /// The delay of each copy that arrives.
@@ -34,5 +80,39 @@ impl Network {
                 false => self.delay / 4 + dice.delay(self.delay),
             })
         })
+    }
+
+    /// Models TCP under packet loss: a lost packet stalls its connection until a retransmission
+    /// and the acknowledgement of it both get through.
+    pub fn retransmit(
+        &mut self,
+        (from, to, connection): (usize, usize, Connection),
+        now: Time,
+        dice: &mut Dice,
+    ) -> Retransmission {
+        let stream = self.streams.entry((from, to, connection)).or_default();
+        let gap = now - std::mem::replace(&mut stream.last_sent, now);
+        if now < stream.stalled_until {
+            return match stream.times_out {
+                true => Retransmission::Discards,
+                false => Retransmission::Delays(stream.stalled_until - now),
+            };
+        }
+        let ends = [from, to].into_iter().filter_map(|end| self.packet_loss.get(&end).copied());
+        let loss = ends.fold(0.0, f64::max);
+        if !dice.chance(loss) {
+            return Retransmission::Delays(Duration::ZERO);
+        }
+        let (mut wait, limit) = (RETRANSMISSION_TIMEOUT, connection.user_timeout());
+        if dice.chance(FAST_RETRANSMITS) {
+            // The gap before this packet stands in for the gap after it, which is not known yet.
+            wait = wait.min(gap);
+        } else {
+            while wait < limit && (dice.chance(loss) || dice.chance(loss)) {
+                wait = (2 * wait + RETRANSMISSION_TIMEOUT).min(limit);
+            }
+        }
+        (stream.stalled_until, stream.times_out) = (now + wait, wait == limit);
+        if stream.times_out { Retransmission::TimesOut(wait) } else { Retransmission::Delays(wait) }
     }
 }

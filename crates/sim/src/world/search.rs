@@ -10,6 +10,7 @@ use trellis_types::format;
 
 use super::agenda::{Happening, Search};
 use super::machine::Searcher;
+use super::network::Connection;
 use super::{World, machine_at};
 use crate::history::{Response, Time};
 
@@ -104,7 +105,7 @@ impl World {
                 let peer = self.standing(server).and_then(|s| s.metadata.servers.get(&to.server));
                 let Some(to) = peer.map(|peer| machine_at(&peer.endpoint)) else { return };
                 let bytes = format::encode(&message).into();
-                self.transmit(server, to, bytes, |bytes| Happening::Search(Search::Message(bytes)));
+                self.transmit(server, to, Connection::Batons, bytes);
             }
             Output::Read { id, record } => {
                 // A read is far quicker than a sync.

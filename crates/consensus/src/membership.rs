@@ -198,7 +198,11 @@ impl Membership {
     }
 
     pub fn may_hold_lease(&self, id: MemberId) -> bool {
-        !self.is_closed && (self.is_voter(id) || self.is_reader(id))
+        !self.is_closed && self.is_voter_or_reader(id)
+    }
+
+    pub fn is_voter_or_reader(&self, id: MemberId) -> bool {
+        self.is_voter(id) || self.is_reader(id)
     }
 
     pub fn is_closed(&self) -> bool {

@@ -297,7 +297,7 @@ impl Peers {
             has_steady_majority && self.known_stumblers.contains(server)
                 || self.peers.get(server).is_some_and(lags)
         };
-        let holders = membership.ids().filter(|&id| membership.may_hold_lease(id));
+        let holders = membership.ids().filter(|&id| membership.is_voter_or_reader(id));
         holders.map(|holder| holder.server).filter(is_slow).collect()
     }
 

@@ -3,6 +3,7 @@
 use trellis_types::ServerId;
 
 use super::cluster::{Cluster, GROUP, ms};
+use crate::NotTaken;
 use crate::membership::{Change, Membership};
 use crate::witness::Life;
 
@@ -184,12 +185,23 @@ fn once_a_group_is_closed_not_even_a_replica_that_was_cut_off_answers() {
 }
 
 #[test]
-fn a_closed_group_takes_no_write_and_gives_no_lease_after_a_power_cut() {
+fn a_closed_group_takes_no_write_or_read_and_gives_no_lease_after_a_power_cut() {
     let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
     close(&mut cluster);
     (0..3).for_each(|server| cluster.kill(server));
     (0..3).for_each(|server| cluster.start(server));
     cluster.keep("nobody answers", ms(3000), |c| (0..3).all(|server| !c.answers(server)));
-    assert_eq!(cluster.leaders(GROUP).len(), 1);
     assert_eq!(cluster.try_write(GROUP, ms(1000)), None);
+    let leader = cluster.leaders(GROUP)[0];
+    assert_eq!(cluster.act(leader, |process| process.groups.read(GROUP)), Err(NotTaken::Closed));
+}
+
+#[test]
+fn a_group_is_closed_even_if_its_leaders_disk_stalls_as_it_proposes_that() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    cluster.run_for(ms(1000));
+    cluster.servers[0].sync_time = ms(60_000);
+    let began = cluster.now;
+    close(&mut cluster);
+    assert!(cluster.now - began < ms(2000));
 }

@@ -6,8 +6,9 @@
 use std::ops::Range;
 
 use serde_json::{Value, json};
+use trellis_client::{Client, ErrorCode, SearchRequest};
 
-use crate::harness::{Cluster, Http, Reply, eventually, hit_ids};
+use crate::harness::{Cluster, Http, PATIENT_MS, Reply, eventually, hit_ids};
 
 /// The first five servers vote on the metadata, so the last two hear of changes only by asking.
 const SERVERS: usize = 7;
@@ -150,4 +151,24 @@ fn without_the_metadatas_majority_any_server_describes_a_collection_and_rejects_
         assert_eq!(count(http.describe(name).ok()), (json!(1), json!(true)));
         upsert(&http, name, &[0.0; 3]).fails(400, "components");
     }
+}
+
+#[tokio::test]
+async fn the_rust_client_rejects_nothing_by_the_router_of_a_collection_that_has_been_replaced() {
+    let cluster = Cluster::up(3);
+    let http = cluster.http(0);
+    http.create("c", json!({"dim": 2})).ok();
+    let client = Client::connect(cluster.url(1)).await.unwrap();
+    client.prepare("c").await.unwrap();
+
+    // These calls block the runtime's only thread, so the client cannot refresh its router meanwhile.
+    drop_collection(&http, "c").ok();
+    http.create("c", json!({"dim": 3})).ok();
+    http.save("c", [(7, &[0.0; 3][..])]);
+
+    let search =
+        |dim| SearchRequest { deadline_ms: PATIENT_MS, ..SearchRequest::new(vec![0.0; dim]) };
+    let (new, old) = tokio::join!(client.search("c", search(3)), client.search("c", search(2)));
+    assert_eq!(new.unwrap().hits[0].id, 7);
+    assert_eq!(old.unwrap_err().code, ErrorCode::InvalidArgument);
 }

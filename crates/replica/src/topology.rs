@@ -165,11 +165,37 @@ impl Atlas {
             return Err(Refusal::NoMajority(partition));
         }
         let has_room = |server: &ServerId| !self.topology.disk_full.contains(server);
-        let leader_has_room = self.leader(partition).as_ref().is_none_or(has_room);
+        // Between two leaders `leader` is only a guess, which is no ground for a refusal.
+        let leaders = [self.leader(partition), self.reported_leader(partition)];
+        let leader_has_room = leaders.iter().any(|leader| leader.as_ref().is_none_or(has_room));
         let with_room = self.live_replicas(partition).filter(has_room).count();
         if !leader_has_room || with_room < self.majority(partition) {
             return Err(Refusal::DiskFull(partition));
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_full_disk_refuses_writes_only_if_its_server_is_known_to_lead() {
+        let (partition, replicas) = (PartitionId(1), [0, 1, 2].map(ServerId));
+        let writable_under = |leader| {
+            let topology = Topology {
+                partitions: [(partition, Placement { replicas: replicas.into(), leader })].into(),
+                up: replicas.into(),
+                disk_full: [replicas[0]].into(),
+                ..Topology::default()
+            };
+            let mut atlas = Atlas::default();
+            atlas.set_topology(topology, Moment::ZERO);
+            atlas.writable(partition)
+        };
+        assert_eq!(writable_under(Some(replicas[0])), Err(Refusal::DiskFull(partition)));
+        assert_eq!(writable_under(Some(replicas[1])), Ok(()));
+        assert_eq!(writable_under(None), Ok(()));
     }
 }

@@ -49,6 +49,15 @@ and most servers can confirm it for themselves. Only a 404 and the list need the
 **What cannot be had.** A server that reaches no replica must reply "partial", by promise 9. It cannot tell whether the others have died, or
 have dropped the collection without it. So a partial reply with no hits says nothing about the name, and neither does a refused write.
 
+## What it costs
+`DELETE` of an empty collection on three local servers, timed by `curl`, four times each. It was the dev profile, on 32 cores at a load average of about 70.
+
+| | Seconds |
+|---|---|
+| All servers up | 0.14 to 0.19 |
+| One killed just before | 1.17 to 1.30 |
+| One frozen just before | 1.13 to 1.24 |
+
 ## How aliases can use this
 An alias switch must stop the *name* from reaching a collection that goes on living, so the group cannot simply be closed. The same three steps
 work with a number in place of the flag. The metadata marks the alias as switching, at version *v*. Each partition of the old target
@@ -61,13 +70,40 @@ Every other seed creates, imports and drops collections under a second name, ami
 collection lasts, and is checked as before, which also shows that a drop disturbs no other collection. `checks/names.rs` is the checker.
 With one server in trouble, it also requires lookups and drops to be answered within a second of the grace period's end.
 
+These are the planted bugs, and the first seed that failed at f16decb, always on `NameIsLinearizable`. The first is the old behaviour.
+
+| Bug | Seed | Bug | Seed |
+|---|---|---|---|
+| `unclosed-drop` | 1 | `stale-not-found` | 1 |
+| `unsettled-close` | 9 | `stale-description` | 1 |
+| `lease-when-closed` | 1 | `lookup-before-version` | 5 |
+
+One more was **missed** in 600 seeds, and is not kept: a closed group's leader that goes on taking writes. A majority would have to be cut off
+in the moment between reporting the close and hearing that the name is free. `a_closed_group_takes_no_write_or_read_and_gives_no_lease_after_a_power_cut` catches it.
+
+The audit's runs G and H ([docs/audit.md](../docs/audit.md)) had found breaches under 12 of 13 and 16 of 17 names. At f16decb they found none, under 12 and 15.
+
 ## What went wrong
 - That last check failed 2 of the first 200 seeds. A new group waited 3 s for its preferred leader even when that server was known to be down,
   and a group with no leader cannot be closed. It now waits only for one that is up.
 - One more of those seeds was the checker's mistake. It held the second name's searches to finding a vector during an outage, though it had not
   recorded which partitions they needed. They are now held to that, and to the rest of the availability check, while one server at most is in trouble.
+- Seven of seeds 0 to 3,999 failed at f16decb, none with a wrong answer. Only the first cause below was new. The others were older, and the new runs happened to meet them.
+
+  | Seeds | Cause | Fix |
+  |---|---|---|
+  | 2677 | Only members that may hold a lease were judged slow, and in a closed group none may. A leader whose disk filled as it closed the group was never voted out. | Voters and readers are judged, closed or not. |
+  | 2729 | Between two leaders, a gateway guessed that the replica with a full disk led, and refused a write. | Only a reported leader's full disk refuses writes. |
+  | 1557, 2255, 2517, 3741 | Replicas were still moving after 30 s. In 2517 the checkpoint that a new replica needed took its turn behind 17 others: 2.5 s of a 3.2 s move. | dd9788d: see [bugs-found.md](bugs-found.md). |
+  | 1046 | A leader handed over with an overwrite's drop applied but not settled. For 77 ms no replica could tell a search which vector stood, and it ended partial. | dd9788d: see [overwrites.md](overwrites.md). |
+
 - A search's 404 or 400 now costs a visit to the control thread, and perhaps a round trip. If the deadline passes first the reply is a 504.
 
 ## Not done
 - The server's half of the rule, in `server/src/api/collections.rs`, is tested with real processes only. The simulator has no API, and imitates it.
 - `force` is not in the simulator, whose servers all come back.
+- **One failure of `SavedIsFound` is open.** It has nothing to do with names, and was seen once, in a working copy, in the burst of writes that follows an import.
+  Two upserts of one id queued at its directory, and the later stood for the earlier, as `leader/registrar.rs` allows. Both were reported saved, but the earlier
+  vector was never stored, so nothing left a forward in its place. A full search for it missed the id, whose final vector was near but had no edges yet.
+  A client cannot tell that from an overwrite that made its id vanish, which promise 3 forbids. Either an overtaken upsert must leave a forward, or
+  it must be overtaken only by a write to the same cell.

@@ -189,7 +189,10 @@ impl Member {
         // These are asked only at first, so that trouble with the metadata's group later on does
         // not take every server out of a load balancer.
         let has_settled_in = || {
-            let votes = || self.groups.status(METADATA_GROUP).is_some_and(|status| status.votes);
+            let votes = || {
+                self.groups.status(METADATA_GROUP).is_some_and(|status| status.votes)
+                    && !self.is_halted(METADATA_GROUP)
+            };
             self.metadata.version >= self.gossip.rumoured_version()
                 && (!self.metadata.keepers.contains(&me) || votes())
         };

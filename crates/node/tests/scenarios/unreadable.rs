@@ -55,6 +55,8 @@ fn a_keeper_that_cannot_decode_a_change_to_the_metadata_stops_voting_on_it() {
     cluster.start("c", config("c"), disk);
     cluster.run_for(5);
     assert_warns(&mut cluster, "server 2 has stopped its replica of the metadata: log entry");
+    // Otherwise a rolling restart would go on to the next keeper.
+    assert!(!cluster.hosts["c"].standing.as_ref().unwrap().ready);
 
     cluster.kill("b");
     assert!(matches!(cluster.ask("a", named("fourth")), Reply::Failed(_)));

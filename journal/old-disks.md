@@ -87,6 +87,8 @@ server waits for its witnesses with no time-out (`node/src/member/witnesses.rs`)
 a restarted server that sees this is not admitted until it has metadata as new as the sender's. That also tells it of servers that
 joined after its disk was copied. It works only if the peer that it hears has the setting, so turning it on is acknowledged
 only when every server has saved it. Waiting for *any* newer metadata would have needed no flag, but would have slowed every restart.
+It at first waited for the highest version that it had ever heard of. In one seed of 3,000 that came in a late message from the very server whose volume had then been rolled
+back. Nobody had the version any more, and the metadata needed the waiting server's vote to commit it again. Now each peer's latest message counts.
 
 **The price** is that a server which restarts while another is down stays down with it: see
 [operations.md](../docs/operations.md#requiring-a-witness). The way out had to work with no majority, so it is a flag of the

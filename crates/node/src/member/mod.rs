@@ -46,6 +46,7 @@ mod upgrade;
 mod upkeep;
 mod witnesses;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -54,8 +55,8 @@ use trellis_cluster::{METADATA_GROUP, Metadata};
 use trellis_consensus::{Groups, MAX_PROMPT_SERVERS, Output as Event};
 use trellis_replica::Partitions;
 use trellis_store::Disk;
-use trellis_types::Moment;
 use trellis_types::format::FormatVersion;
+use trellis_types::{Moment, ServerId};
 
 use self::changes::Changes;
 use self::collections::Collections;
@@ -125,8 +126,8 @@ pub struct Member {
     is_stale: bool,
     /// The versions of Raft's and the roster's knowledge when the view was last made.
     seen_versions: (u64, u64),
-    /// The newest version of the metadata in which a peer has `require_witness` set, or zero.
-    witness_setting_version: u64,
+    /// The version of the metadata at each peer that has `require_witness` set.
+    witness_setting_versions: BTreeMap<ServerId, u64>,
     /// A goal for the replicas is being worked out.
     is_aiming: bool,
     /// A newer format that every member can read, and since when that has been so.
@@ -176,7 +177,7 @@ impl Member {
             pulse,
             is_stale: true,
             seen_versions: (0, 0),
-            witness_setting_version: 0,
+            witness_setting_versions: BTreeMap::new(),
             is_aiming: false,
             upgradable: None,
             rounds_at: now,

@@ -15,8 +15,10 @@ use crate::wire::Header;
 impl Member {
     /// Must be called before the messages behind `header` are handled, since one may vouch for the disk.
     pub(super) fn hear_of_witness_setting(&mut self, header: &Header) {
-        if header.requires_witness && header.metadata_version > self.witness_setting_version {
-            self.witness_setting_version = header.metadata_version;
+        // The latest word of each peer counts, and not the highest version ever heard. A peer may
+        // come back with an old disk itself, and then nobody may have that version.
+        if header.requires_witness && !self.groups.is_admitted() {
+            self.witness_setting_versions.insert(header.from, header.metadata_version);
             self.require_witnesses();
         }
     }
@@ -27,7 +29,10 @@ impl Member {
         let others = metadata.servers.keys().copied().filter(|&server| server != cx.me);
         let required = RequiredWitnesses {
             servers: others.filter(|_| metadata.settings.require_witness).collect(),
-            is_incomplete: metadata.version < self.witness_setting_version,
+            is_incomplete: self
+                .witness_setting_versions
+                .values()
+                .any(|&of_peer| of_peer > metadata.version),
         };
         let is_gone =
             |server| metadata.has_removed(server) || cx.config.without_witnesses.contains(&server);

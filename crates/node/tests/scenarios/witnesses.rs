@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use trellis_cluster::{ClusterSettings, Command, Settings};
-use trellis_node::{Config, Outcome, Reply, Request};
+use trellis_node::{Config, Input, Outcome, Reply, Request};
 use trellis_types::ServerId;
 
 use crate::cluster::{Cluster, config, settings, upsert};
@@ -96,4 +96,25 @@ fn a_dead_server_that_has_been_drained_is_not_waited_for() {
     cluster.until("it is removed", |cluster| cluster.metadata("a").has_removed(ServerId(3)));
     restart(&mut cluster, "b", config("b"));
     cluster.until_ready("b");
+}
+
+#[test]
+fn a_restarted_server_does_not_wait_for_metadata_that_its_only_holder_has_lost() {
+    let mut cluster = Cluster::of(&["a", "b", "c"]);
+    require_witness(&mut cluster, true);
+    let of_c = cluster.kill("c");
+    cluster.run_for(2);
+    let [of_a, of_b] = ["a", "b"].map(|address| Arc::new(cluster.hosts[address].disk.image()));
+    cluster.sent.clear();
+    require_witness(&mut cluster, true);
+
+    // Late messages tell b of a version that no disk has any more.
+    let late = std::mem::take(&mut cluster.sent);
+    for (address, disk) in [("a", of_a), ("b", of_b), ("c", of_c)] {
+        cluster.start(address, config(address), disk);
+    }
+    late.into_iter().for_each(|message| cluster.give("b", Input::Message(message)));
+    cluster.run_for(10);
+    // A change needs b's vote, since b has taken a's disk for an old one.
+    require_witness(&mut cluster, true);
 }

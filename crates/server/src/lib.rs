@@ -52,7 +52,7 @@ use crate::reservation::Reservation;
 use crate::searcher::Searchers;
 pub use crate::signals::log_fatal_signals;
 
-/// Runs a server until SIGTERM or SIGINT, and returns once it has handed over its leads. It takes
+/// Runs a server until a signal such as SIGTERM stops it, and returns once it has handed over its leads. It takes
 /// charge of the process, which should exit afterwards.
 pub fn serve(config: Config) -> anyhow::Result<()> {
     prepare_process();

@@ -102,7 +102,7 @@ impl Gateway {
         record: impl FnOnce(&mut Errand, &mut Results),
     ) {
         let mut errand = self.errands.remove(&number).expect("an errand ends once");
-        self.waiting_bytes -= errand.bytes();
+        self.waiting_bytes[errand.class() as usize] -= errand.bytes();
         self.lanes.entry(errand.registrar).or_default().window.remove(&number);
         let request = errand.request;
         let batch = self.batches.get_mut(&request).expect("an errand has a batch");

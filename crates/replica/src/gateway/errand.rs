@@ -44,7 +44,27 @@ pub(super) enum Task {
     },
 }
 
+/// Errands of each class queue apart, so that a flood of one class does not hold up the others.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Class {
+    Write,
+    Get,
+    List,
+}
+
+impl Class {
+    pub const ALL: [Self; 3] = [Self::Write, Self::Get, Self::List];
+}
+
 impl Errand {
+    pub fn class(&self) -> Class {
+        match self.task {
+            Task::Upsert { .. } | Task::Delete => Class::Write,
+            Task::Get => Class::Get,
+            Task::List { .. } => Class::List,
+        }
+    }
+
     pub fn set_layout(&mut self, layout: Arc<Layout>) {
         if let Task::Upsert { home, .. } = &mut self.task {
             *home = None;
@@ -57,7 +77,7 @@ impl Errand {
     }
 
     pub fn is_read(&self) -> bool {
-        matches!(self.task, Task::Get | Task::List { .. })
+        self.class() != Class::Write
     }
 
     /// What it adds to the gateway's memory.

@@ -20,14 +20,14 @@ use rustc_hash::FxHashMap;
 use trellis_types::{Moment, PartitionId};
 
 use self::batch::{Batch, Results};
-use self::errand::{Errand, Task};
+use self::errand::{Class, Errand, Task};
 use self::sending::{Congestion, Lane, fetch};
 use crate::context::Context;
 use crate::leader::{Misplaced, Shipment};
 use crate::message::Verdict;
 use crate::{Error, IdPage, Layout, Outcome, Refusal, RequestId, Write};
 
-/// Once errands take this much memory, new requests are turned away.
+/// Once the errands of one class take this much memory, new requests of it are turned away.
 const MAX_WAITING_BYTES: usize = 32 << 20;
 const SHIPMENT_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -36,7 +36,8 @@ const SHIPMENT_TIMEOUT: Duration = Duration::from_secs(4);
 pub(crate) struct Gateway {
     batches: BTreeMap<RequestId, Batch>,
     errands: BTreeMap<u64, Errand>,
-    waiting_bytes: usize,
+    /// By [`Class`].
+    waiting_bytes: [usize; Class::ALL.len()],
     lanes: BTreeMap<PartitionId, Lane>,
     congestion: BTreeMap<PartitionId, Congestion>,
     deadlines: BTreeSet<(Moment, RequestId)>,
@@ -69,7 +70,7 @@ impl Gateway {
         let tasks = writes.iter().map(task).collect::<Result<_, _>>()?;
         let ids = writes.iter().map(Write::id).collect();
         let batch = Batch::new(ids, Results::Written(FxHashMap::default()), deadline);
-        let overloaded = self.waiting_bytes >= MAX_WAITING_BYTES;
+        let overloaded = self.waiting_bytes[Class::Write as usize] >= MAX_WAITING_BYTES;
         self.start(cx, request, layout, batch, tasks);
         if overloaded {
             self.expire(cx, request);
@@ -85,7 +86,7 @@ impl Gateway {
         ids: Vec<u64>,
         deadline: Moment,
     ) -> Result<(), Error> {
-        if self.waiting_bytes >= MAX_WAITING_BYTES {
+        if self.waiting_bytes[Class::Get as usize] >= MAX_WAITING_BYTES {
             return Err(Error::Overloaded);
         }
         let tasks = ids.iter().map(|&id| (id, Task::Get)).collect();
@@ -163,8 +164,8 @@ impl Gateway {
                 awaited,
                 setback: None,
             };
-            self.waiting_bytes += errand.bytes();
-            self.lanes.entry(errand.registrar).or_default().waiting.push_back(number);
+            self.waiting_bytes[errand.class() as usize] += errand.bytes();
+            self.lanes.entry(errand.registrar).or_default().queue(errand.class()).push_back(number);
             self.errands.insert(number, errand);
             batch.errands.push(number);
         }

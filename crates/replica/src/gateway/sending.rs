@@ -7,7 +7,7 @@ use std::time::Duration;
 use trellis_types::{Moment, PartitionId, ServerId};
 
 use super::Gateway;
-use super::errand::Errand;
+use super::errand::{Class, Errand};
 use crate::Outcome;
 use crate::context::Context;
 use crate::message::{Backlog, Note, Order, Ticket};
@@ -27,7 +27,12 @@ const CONGESTION_LAPSES: Duration = Duration::from_secs(1);
 /// The errands for one directory.
 #[derive(Default)]
 pub(super) struct Lane {
-    pub waiting: VecDeque<u64>,
+    /// By [`Class`]. The queues take turns.
+    waiting: [VecDeque<u64>; Class::ALL.len()],
+    last_turn: usize,
+    /// The page of ids that was asked for last. A page costs the leader as much as thousands of
+    /// gets, on the thread that looks up the ids of writes, so it is asked for one at a time.
+    last_list: u64,
     /// The errands that the present leader holds.
     pub window: BTreeSet<u64>,
     leader: Option<ServerId>,
@@ -35,6 +40,27 @@ pub(super) struct Lane {
 }
 
 impl Lane {
+    pub fn queue(&mut self, class: Class) -> &mut VecDeque<u64> {
+        &mut self.waiting[class as usize]
+    }
+
+    fn is_busy(&self) -> bool {
+        !self.window.is_empty() || self.waiting.iter().any(|queue| !queue.is_empty())
+    }
+
+    /// Takes the errand whose turn it is.
+    fn pop(&mut self) -> Option<u64> {
+        Class::ALL.iter().find_map(|_| {
+            self.last_turn = (self.last_turn + 1) % Class::ALL.len();
+            if Class::ALL[self.last_turn] != Class::List {
+                return self.waiting[self.last_turn].pop_front();
+            }
+            let is_listing = self.window.contains(&self.last_list);
+            self.last_list = self.queue(Class::List).pop_front_if(|_| !is_listing)?;
+            Some(self.last_list)
+        })
+    }
+
     /// Whether an order has just come back untaken.
     pub fn is_between_leaders(&self, now: Moment) -> bool {
         now < self.paused_until + RETRY_PAUSE
@@ -68,11 +94,12 @@ impl Gateway {
         for (_, ended) in self.congestion.extract_if(.., |_, congestion| cx.due(congestion.until)) {
             for number in ended.held.into_iter().rev() {
                 if let Some(errand) = self.errands.get(&number) {
-                    self.lanes.entry(errand.registrar).or_default().waiting.push_front(number);
+                    let lane = self.lanes.entry(errand.registrar).or_default();
+                    lane.queue(errand.class()).push_front(number);
                 }
             }
         }
-        let busy = self.lanes.iter().filter(|(_, l)| !l.waiting.is_empty() || !l.window.is_empty());
+        let busy = self.lanes.iter().filter(|(_, lane)| lane.is_busy());
         let busy: Vec<_> = busy.map(|(&partition, _)| partition).collect();
         let share = ERRANDS_PER_TURN.div_ceil(busy.len().max(1));
         for partition in busy {
@@ -96,7 +123,7 @@ impl Gateway {
             if lane.window.len() >= WINDOW || !cx.due(lane.paused_until) {
                 return;
             }
-            let Some(number) = lane.waiting.pop_front() else { return };
+            let Some(number) = lane.pop() else { return };
             self.dispatch(cx, number);
         }
         cx.resume_soon();
@@ -144,7 +171,7 @@ impl Gateway {
         let lane = self.lanes.entry(errand.registrar).or_default();
         errand.holder = None;
         lane.window.remove(&number);
-        lane.waiting.push_front(number);
+        lane.queue(errand.class()).push_front(number);
         lane.paused_until = cx.now + RETRY_PAUSE;
     }
 
@@ -157,7 +184,7 @@ impl Gateway {
         errand.holder = None;
         self.lanes.entry(from).or_default().window.remove(&number);
         let lane = self.lanes.entry(to).or_default();
-        lane.waiting.push_back(number);
+        lane.queue(errand.class()).push_back(number);
         // Ids move only to later partitions. A leader that says otherwise may be out of date.
         if to <= from {
             lane.paused_until = cx.now + RETRY_PAUSE;

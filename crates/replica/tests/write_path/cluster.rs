@@ -161,13 +161,27 @@ impl Cluster {
         written
     }
 
+    pub fn begin_get(&mut self, via: ServerId, ids: Vec<u64>) -> RequestId {
+        let request = self.request();
+        let partitions = &mut self.servers.get_mut(&via).unwrap().partitions;
+        partitions.get(request, COLLECTION, ids, TIMEOUT, self.now);
+        request
+    }
+
+    pub fn begin_list(&mut self, via: ServerId) -> RequestId {
+        let request = self.request();
+        let partitions = &mut self.servers.get_mut(&via).unwrap().partitions;
+        partitions.list(request, COLLECTION, 0, TIMEOUT, self.now);
+        request
+    }
+
+    pub fn is_answered(&self, request: RequestId) -> bool {
+        self.replies.contains_key(&request)
+    }
+
     pub fn get(&mut self, ids: Vec<u64>) -> Vec<Found> {
-        let (request, via) = (self.request(), self.any_server());
-        self.servers
-            .get_mut(&via)
-            .unwrap()
-            .partitions
-            .get(request, COLLECTION, ids, TIMEOUT, self.now);
+        let via = self.any_server();
+        let request = self.begin_get(via, ids);
         match self.wait(request) {
             Reply::Found(found) => found,
             other => panic!("the get ended in {other:?}"),
@@ -176,9 +190,8 @@ impl Cluster {
 
     /// The ids of the first page, which holds all that any of these tests writes.
     pub fn list(&mut self) -> Option<BTreeSet<u64>> {
-        let (request, via) = (self.request(), self.any_server());
-        let partitions = &mut self.servers.get_mut(&via).unwrap().partitions;
-        partitions.list(request, COLLECTION, 0, TIMEOUT, self.now);
+        let via = self.any_server();
+        let request = self.begin_list(via);
         match self.wait(request) {
             Reply::Listed(page) => page.next.is_none().then_some(page.ids),
             _ => None,

@@ -310,3 +310,20 @@ fn check_names_a_partition_without_a_majority_long_before_its_time_out() {
     assert_eq!(cluster.try_check(), Reply::Failed(Error::NoMajority(PartitionId(1))));
     assert!(cluster.now - began < Duration::from_secs(20));
 }
+
+#[test]
+fn a_flood_of_reads_neither_turns_a_write_away_nor_goes_ahead_of_it() {
+    let mut cluster = Cluster::new(1);
+    insert(&mut cluster, [0]);
+    let via = cluster.any_server();
+    let lists: Vec<_> = (0..1000).map(|_| cluster.begin_list(via)).collect();
+    let gets: Vec<_> = (0..40).map(|_| cluster.begin_get(via, (0..10_000).collect())).collect();
+    let refused = cluster.wait(*gets.last().unwrap());
+    assert!(matches!(refused, Reply::Failed(Error::Overloaded)), "the flood is too small");
+
+    let writes = upserts(&mut cluster, [1]);
+    let write = cluster.begin_write(via, writes);
+    let Reply::Written(written) = cluster.wait(write) else { panic!("the write failed") };
+    assert_eq!(written[0].outcome, Outcome::Saved);
+    assert!(!cluster.is_answered(gets[5]) && !cluster.is_answered(lists[500]));
+}

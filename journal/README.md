@@ -51,6 +51,7 @@ and [ARCHITECTURE.md](../ARCHITECTURE.md) says how the parts fit.
 
 ## Operating
 - [security.md](security.md): TLS on one port, who counts as a server, and what it costs.
+- [hostile-requests.md](hostile-requests.md): bounding the memory, sockets and time that a client can take, and keeping web pages out.
 - [python-and-page.md](python-and-page.md): a client whose failures cannot be overlooked, and a page that is only a client.
 - [upgrades.md](upgrades.md): one format version for the cluster, golden bytes, and stopping at what cannot be read.
 - [export.md](export.md): a backup that misses nothing while ids move, finding damage in one, and refusing other versions.

@@ -20,7 +20,7 @@ the walks in progress. Meanwhile the other search threads queued behind it.
 
 With the gate, the control thread waits for the walks once in a turn, and then finds every lock free.
 Two other ways were weighed and not built. Walks could yield between strides, which shortens each wait
-but gives up the single state that a walk sees. Or edges could be atomics, written with no lock at all.
+but gives up the single state that a walk sees (long walks [now do](hostile-requests.md#long-walks)). Or edges could be atomics, written with no lock at all.
 Atomic edges would not do away with the gate, though. Nearly every turn also inserts a vertex, whose code
 goes into a row that a scan may be reading, and whose shelf may have to grow.
 
@@ -80,7 +80,7 @@ The gate was closed for 9 to 15% of the time and closing for as long again, and 
 its own. But where threads outnumber cores, others run meanwhile. So the gate costs about 0.7 ms of the median, and
 somewhere between nothing and a fifth of the throughput.
 
-It stays. Without it a walk would see many states of a replica, and the simulator, which runs each walk whole, could no
+It stays. Without it a walk would see many states of a replica, and the simulator, which runs each slice of a walk whole, could no
 longer check what overwrites and moves rely on. That is too much to give for a gain that is hard to tell from noise.
 
 ## An overloaded disk

@@ -17,7 +17,7 @@ HTTP, gRPC, Raft and batons, and each kind of connection ends up on a different 
   "Every GET is a read" would have been wrong: the gRPC services do not look at the method. A stream of searches shows its key once.
 - **`/healthz` and `/readyz` answer in the clear**, since load balancers ask them. `/metrics` names collections, and needs a key.
 - **Silent connections give way.** The listener used to stop accepting when 4,096 had said nothing, which would have let a
-  stranger keep peers out. Now the oldest is closed.
+  stranger keep peers out. Now [the slowest is closed](hostile-requests.md#sockets).
 - **`ring`, not `aws-lc-rs`.** A release build of the first took 16 s of CPU, and of the second 77 s. `rustls` deprecates it,
   because it has no post-quantum key exchange. Changing means one function, and the features of three dependencies.
 
@@ -43,7 +43,7 @@ RustSec database of 21 August 2026, it found one, which `deny.toml` explains.
 
 ## Not done
 - Keys and certificates are read only at the start. Nothing warns that a certificate is ending, and none can be revoked.
-- A stranger can hold all of the API's connections, which also stops imports. Connections for batons have no limit of their own.
+- Connections for batons have no limit of their own, once they have named the cluster.
 - The fuzzers run without TLS, and so does the fault audit unless it is given `-tls`.
 - The commands of `docs/operations.md` were run in network namespaces, with stand-ins for `ssh` and `systemctl`. The unit's
   command ran as its user, but never under systemd's sandbox.

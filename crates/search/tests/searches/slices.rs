@@ -79,7 +79,7 @@ fn searches_that_have_less_time_overtake_a_crowd_of_wide_ones() {
     let mut rig = rig();
     let crowd: Vec<_> = queries().take(20).map(|query| rig.begin(SERVER, wide(query))).collect();
     let ordinary = rig.begin(SERVER, Request { beam: Some(64), ..request(&QUERIES[..DIM], 10) });
-    assert!(rig.is_answered(SERVER, ordinary));
+    assert!(rig.is_answered(SERVER, ordinary) && !rig.is_answered(SERVER, crowd[0]));
     let urgent = rig.begin(SERVER, Request { beam: Some(1024), ..request(&QUERIES[..DIM], 10) });
     while !rig.is_answered(SERVER, urgent) {
         rig.resume_walk(SERVER);

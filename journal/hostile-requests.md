@@ -51,6 +51,8 @@ Every body and every reply passes through `server/src/api/bodies.rs`, and is cha
   none finish. Reserving at the head lets a client hold memory by announcing a length.
 - **Only HTTP/1.1 uploads wait.** The streams of an HTTP/2 connection share one window, so a waiting one would block those that
   had been let in. They are refused at once, and the importer sends its batch again.
+- **An import's long call gives its charge back after each message.** At first it kept it, as a stream of searches does. On a server of
+  128 MiB that left no room for even one batch of rows, and the import never ended.
 - **A reply is charged until the socket has taken it**, and a get or a search keeps its charge even if its client has left.
 - **A size does not bound what is parsed from it.** An empty search takes 2 bytes in protobuf and 64 in memory, and the JSON parser
   quotes an unexpected string at up to six times its length. So lists and strings are counted first. Only calls that carry points
@@ -62,8 +64,9 @@ The peak resident size of a server with `--memory 600MiB`, from `cargo test --te
 |---|---|---|
 | Searches of 30 MB | 1,712 MiB | 32 MiB |
 | Upserts of 30 MB with no length | 1,606 MiB | 122 MiB |
-| gRPC uploads of 30 MB | 1,368 MiB | 92 MiB or less |
-| Gets of 30 MB that are never read | 2,101 MiB | 92 MiB or less |
+| gRPC uploads of 30 MB | 1,368 MiB | 96 MiB |
+| Gets of 30 MB that are never read | 2,101 MiB | 70 MiB |
+| The same, as HTTP/2 streams with no window | 2,149 MiB | 71 MiB |
 
 ## Sockets
 Time limits alone cannot help, since 1,100 sockets are opened in far less than any fair limit. A limit on their number that refuses

@@ -124,7 +124,7 @@ struct Messages {
     chunks: BodyDataStream,
     pending: BytesMut,
     terms: Terms,
-    /// It never shrinks, since the decoder keeps a buffer as large as the largest message.
+    /// For searches it never shrinks, since the decoder keeps a buffer for the largest message.
     charge: Charge,
 }
 
@@ -145,6 +145,10 @@ impl Messages {
                 limits::size(length - GRPC_PREFIX_BYTES, self.terms.max_bytes)?;
                 if self.pending.len() >= length {
                     limits::fields(&self.pending[GRPC_PREFIX_BYTES..length])?;
+                    // An import's call lasts until its rows are in, so it must leave room for them.
+                    if self.terms.shape == Shape::ImportStream {
+                        self.charge.resize(0)?;
+                    }
                     return Ok(Some(self.pending.split_to(length).freeze()));
                 }
             }

@@ -11,7 +11,7 @@ use trellis_api::proto::trellis_client::TrellisClient;
 use trellis_api::{Error, ErrorCode, proto};
 
 use super::{MEMORY_MIB, Target, post, status_of};
-use crate::harness::{PATIENT_MS, eventually};
+use crate::harness::{PATIENT_MS, Vectors, eventually, succeed, trellis};
 
 const CLIENTS: usize = 48;
 const BODY_BYTES: usize = 30 << 20;
@@ -88,6 +88,16 @@ fn large_replies_that_nobody_reads_are_counted() {
     target.has_kept_its_budget();
     assert!(statuses.contains(&200) && statuses.iter().all(|s| [200, 429].contains(s)));
     eventually("a client that reads is served", || status_of(&target.send(&get)) == 200);
+}
+
+#[test]
+fn a_server_with_little_memory_takes_an_import_one_batch_at_a_time() {
+    let target = Target::start(&["--memory=128MiB"]);
+    let file = target.dir.path().join("rows.fbin");
+    std::fs::write(&file, Vectors::base(30_000, 96).fbin()).unwrap();
+    let url = format!("http://{}", target.address);
+    succeed(trellis(["import", "--url", &url, "--collection", "rows"]).arg(file));
+    assert_eq!(target.http().describe("rows").ok()["count"], 30_000);
 }
 
 fn http2_frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {

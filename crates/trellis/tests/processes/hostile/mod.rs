@@ -43,7 +43,8 @@ impl Target {
         let serve = "serve --listen 127.0.0.1:0 --threads 2 --data data --exit-with-stdin";
         let script = format!(r#"ulimit -c 0; ulimit -n 1024; exec "$0" {serve} "$@""#);
         let mut command = Command::new("sh");
-        command.args(["-c", &script, BINARY, &format!("--memory={MEMORY_MIB}MiB")]).args(flags);
+        command.args(["-c", &script, BINARY]).args(flags);
+        command.env("TRELLIS_MEMORY", format!("{MEMORY_MIB}MiB"));
         let log = File::create(dir.path().join("log")).unwrap();
         let process = command.current_dir(&dir).stdin(Stdio::piped()).stderr(log).spawn().unwrap();
         let mut target = Self { process, address: String::new(), dir };

@@ -52,7 +52,7 @@ With no fault it was 80 to 97 ms.
 With one link cut, every partition has its majority, but mail between the leaders at its two ends was lost. Writes waited
 5 s and ended unknown for as long as the cut lasted. Moving the leads away from one end would still have left that server's
 own clients stuck. So each envelope names the servers that its sender does not hear, and mail goes by way of one that hears
-both ends (`node/src/member/detours.rs`). Batons take no detour: they avoid that server.
+both ends (`node/src/member/detours.rs`). Batons at first only avoided that server, and now [take the same way](#batons-and-a-broken-link).
 
 ## A lost partition
 Writes that began before a majority was known to be lost cannot finish. They filled their gateways' windows, so that writes
@@ -94,9 +94,10 @@ With that VM to itself, a run of 36 faults missed no target of timeliness, and w
 On a host with a load average of 130, the audit saw every server found slow in turn, each for a tenth or two of a second. Leads
 moved and were handed back all the time, and `/readyz` failed for two minutes, because some lease was always missing.
 
-Now a server counts **stumbles**: trips that suddenly take 150 ms or more. While two of its peers have each had three in 10 s, a member must
-be slow for 2.5 s instead of 0.4, and no lead is handed back. The price is that a server which really becomes slow in those
-10 s holds writes up beyond the grace. And a server that was ready stays so for 3 s after a lease has lapsed.
+Now a server counts **stumbles**, which are trips that are suddenly late. While two of its peers keep stumbling, a member must
+be slow for 2.5 s instead of 0.4, and no lead is handed back. The figures below are from when that meant three trips of 150 ms in 10 s;
+[packet loss](#a-server-that-loses-packets) changed the definition. The price is that a server which really becomes slow
+meanwhile holds writes up beyond the grace. And a server that was ready stays so for 3 s after a lease has lapsed.
 
 Five servers were each stopped at random, in bursts of up to five pauses of 0.1 to 0.45 s, for 55 s under `audit local -faults none -rate 100`:
 
@@ -109,10 +110,75 @@ So the churn has gone, but it was not what made searches late. Nor does this res
 it can take. With five servers and their clients on one core, a restarted server did not have all its leases again until the
 load ended two minutes later, before or after the change.
 
+## A server that loses packets
+With 15% of one server's packets lost, up to 4.5% of the *other* servers' writes had been seen to end unknown. `scripts/bad-network`
+repeats that with five real servers in network namespaces, where nftables drops the packets. Half of its requests are about 40 ids,
+so that searches keep meeting overwrites.
+
+**Cause.** A trace of the heartbeats showed a sawtooth. TCP stalls for 200 to 700 ms to retransmit, about twice a second, and trips
+between the stalls take a millisecond. The rule for a slow server looks at its *best* trip, so the server was slow for a few tenths of a
+second at a time, and kept its leases and leads. Every write then waited for its retransmissions. Where it led, a stall of 0.8 s made it
+look dead, and gateways gave up the writes that it held as unknown. Overwrites stayed unfinished for so long that searches which met them
+ran out of time. Besides, a server that looked down did not count as slow, so each long stall ended with a new lease for it.
+
+**Fix.** Stumbles were already counted, to recognise a starved host. They now count against a server if it is the only one that has them
+(`consensus/src/pace.rs`). A stumble is a trip that is 75 ms later than the best recent one. Two within 2 s mark the server for 4 s, and
+each further one adds 4 s, up to 12. Heartbeats name the server that their sender has marked. One that two servers name is slow in every group
+that has a majority without it. A wait for the disk is no longer part of a stumble: a disk that stops for a quarter of a second, as ours
+does, should not cost a server its share of the searches.
+
+The simulator models the stalls (`sim/src/world/network.rs`), and `sim/src/bad_networks.rs` holds the fault for 20 s in each of 20 seeds.
+Half of its writes have only 400 ms. These are the failures after the grace, of about 39,000 searches and 26,000 written items. The first four rows
+used a model in which a fast retransmission took no time. Quiet links then stalled less often than in the real trace, so it now takes until the next packet.
+
+| Rule | Searches | Writes | |
+|---|---|---|---|
+| Before | 2,593 | 5,341 | |
+| Three stumbles in 10 s make a server slow, with a stumble as it was defined | 1,395 | 3,037 | Few stalls follow a trip that was four times as quick. |
+| A stumble is 100 ms over the best trip | 272 | 474 | Nearly all in the first seconds. |
+| Two in 2 s are enough, even with no quick trip between them | 155 | 237 | |
+| The same, in the final model, where "before" has 2,362 and 5,164 | 60 | 48 | One grant keeps a lease, so the quietest link decides. |
+| Servers share what they see, and a long fault is remembered for longer | 31 | 6 | |
+| 75 ms, and two servers must agree | 11 | 2 | |
+
+- At first a server also acted on its own word alone. In one simulated run jitter made it call a sound server slow, and a write ran out of time.
+- Sending searches elsewhere as soon as a server was marked, a second before its lease lapses, made things worse: 174 failures against 109,
+  in 80 seeds. Probably that server is the one that can tell a search that an id's old vector still stands.
+- To have the server give its lease back would save that second. It would also change the rules of leases, so it was not tried.
+
+On 4-core VMs, each figure is of `scripts/bad-network --rounds 5`, about 54,000 searches and 13,500 writes after the grace.
+"Before" is a release build, and "after" a build with the `dev` profile.
+
+| Fault | Searches that failed | Writes that ended unknown | Writes' p50 and p99 |
+|---|---|---|---|
+| 15% loss both ways | 2.33%, then 0.017% | 1.83%, then 0.007% | 422 and 2,949 ms, then 21 and 82 |
+| 15% of what it sends (`--fault outbound-loss`) | 2.15%, then 0.34% on a slow VM | 2.20%, then 0.022% | 278 and 2,035 ms, then 50 and 164 |
+| `--percent 5` | 0.50%, then 0.013% | 0.037%, then 0.007% | 40 and 731 ms, then 13 and 46 |
+
+That slow VM failed 0.24% of searches with no fault. Just before two servers had to agree, another had 0.022% with the fault.
+The one to five writes that still end unknown in such a run were not traced. The server is usually marked within a second, but its lease lasts
+for a second more, so some trouble can outlast the grace. Once the loss ends, it takes up to 12 s to come back.
+
+False alarms would cost a server's share of the searches. Six servers on eight cores raised none in 30 s at twice what they could answer.
+With five servers each paused at random for a minute, 30 leads were taken, against 29 before, and 2.4% of searches failed, against 2.1%.
+Both were measured before two servers had to agree, which can only make alarms rarer.
+
+## Batons and a broken link
+One broken link had been seen to fail 0.13% of searches, long after the grace. Batons avoided the server at the far end, which is
+enough for a walk, since every partition has other replicas. But a search that meets an unfinished overwrite may ask *every* replica of the old
+vector. Its baton was then sent over the broken link, or the reply to its coordinator was.
+
+Search threads now use the relay that mail uses, and the rule that avoided the server is gone. It costs a message one more trip, and only
+while a link is broken. In the simulator 13 of 50,000 searches failed before, and none does now. With `scripts/bad-network --fault cut --rounds 5`,
+15 of 54,000 were partial before, and none is now. There were also 20 errors before and 5 after; the 20 came within one second, as when a VM stalls.
+
 ## Not done
 - Writes that a slow leader already holds still wait for one trip to it and back, and may end after the grace. They could be reported
   as unknown at once, as a dead server's are. We think that a late `saved` is the better answer.
 - A server whose searches are slow but whose control thread is quick is avoided only by each coordinator's own count of
   overdue batons ([second-baton.md](second-baton.md)).
 - One slow link between two otherwise quick servers is not gone round.
-- A server that keeps pausing for just under a lease is granted a new one each time, and stalls writes each time.
+- A server that pauses for just under a lease, less often than every 2 s, is granted a new one each time, and stalls writes each time.
+- One lossy link is not gone round either. With 15% loss on it, about 1% of writes end unknown and 0.3 to 0.8% of searches fail, as before
+  (`scripts/bad-network --fault link-loss`). A detour needs a second of silence, and such a link is seldom silent for that long.
+- Two lossy servers that share neighbours look like a starved host, so they are waited for.

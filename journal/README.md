@@ -44,7 +44,7 @@ and [ARCHITECTURE.md](../ARCHITECTURE.md) says how the parts fit.
 ## Replication and faults
 - [read-leases.md](read-leases.md): how every replica answers searches and none is stale.
 - [old-disks.md](old-disks.md): noticing a disk that has come back empty or old.
-- [slow-servers.md](slow-servers.md): doing without a server that is slow, half cut off, or starting.
+- [slow-servers.md](slow-servers.md): doing without a server that is slow, losing packets, half cut off, or starting.
 - [recovery.md](recovery.md): repairing damage, and surviving full disks, with no operator.
 - [metadata.md](metadata.md): what the cluster agrees on, and why nothing waits for it.
 - [collection-life-cycle.md](collection-life-cycle.md): dropping a collection that cut-off servers are serving, and being sure of a 404.
@@ -58,6 +58,7 @@ and [ARCHITECTURE.md](../ARCHITECTURE.md) says how the parts fit.
 
 ## Testing and measuring
 - [simulator.md](simulator.md): a whole cluster on one thread, from a seed.
+- [unsafe-code.md](unsafe-code.md): what Miri and AddressSanitizer can and cannot see of each `unsafe` module.
 - [bugs-found.md](bugs-found.md): what the fault tests found.
 - [load-generator.md](load-generator.md): measuring a collection that changes under the measurement.
 

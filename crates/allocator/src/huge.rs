@@ -91,7 +91,15 @@ fn release_hole(heap: &mut Heap, kept_bytes: usize) -> Option<()> {
     let start = hole.start.next_multiple_of(page_bytes());
     let bytes = (hole.end / page_bytes() * page_bytes()).saturating_sub(start);
     // SAFETY: these pages lie within a hole, which nobody can take while the heap is locked.
-    unsafe { libc::madvise(with_exposed_provenance_mut(start), bytes, libc::MADV_DONTNEED) };
+    unsafe {
+        match cfg!(miri) {
+            // Miri has no `madvise`. Zeroing has the same effect on the contents.
+            true => with_exposed_provenance_mut::<u8>(start).write_bytes(0, bytes),
+            false => {
+                _ = libc::madvise(with_exposed_provenance_mut(start), bytes, libc::MADV_DONTNEED)
+            }
+        }
+    }
     Some(())
 }
 
@@ -123,6 +131,9 @@ pub(super) fn prefer_huge_pages(object: *mut u8, bytes: usize) {
 
 fn advise(pages: Range<usize>, advice: i32) {
     assert!(advice == libc::MADV_HUGEPAGE || advice == libc::MADV_NOHUGEPAGE);
+    if cfg!(miri) {
+        return;
+    }
     // SAFETY: advice about the size of pages changes no contents, and may fail with no harm.
     unsafe { libc::madvise(with_exposed_provenance_mut(pages.start), pages.len(), advice) };
 }

@@ -146,13 +146,41 @@ mod tests {
     fn freeing_most_columns_leaves_the_others_intact() {
         #[derive(Clone, Copy, PartialEq)]
         #[repr(align(64))]
-        struct Line([u8; 64]);
+        struct Lines([u8; 64 * 51]);
 
-        let column = |number: usize| vec![Line([number as u8; 64]); 1000 + number];
-        let mut columns: Vec<_> = (0..600).map(|number| (number, column(number))).collect();
+        let column = |number: usize| vec![Lines([number as u8; 64 * 51]); 20 + number % 20];
+        let count = if cfg!(miri) { 60 } else { 600 };
+        let mut columns: Vec<_> = (0..count).map(|number| (number, column(number))).collect();
         columns.retain(|(number, _)| number % 3 == 0);
         super::release_holes(0);
-        columns.extend((600..700).map(|number| (number, column(number))));
+        columns.extend((count..count + count / 6).map(|number| (number, column(number))));
         assert!(columns.iter().all(|(number, lines)| *lines == column(*number)));
+    }
+
+    #[test]
+    fn objects_of_every_kind_can_be_resized_and_freed_by_another_thread() {
+        use std::alloc::{GlobalAlloc, Layout};
+
+        let sizes = [1, 8, 17, 1024, 1025, 9000];
+        for (bytes, align) in
+            sizes.into_iter().flat_map(|bytes| [1, 16, 64, 4096].map(|a| (bytes, a)))
+        {
+            let (layout, new_bytes) = (Layout::from_size_align(bytes, align).unwrap(), 3 * bytes);
+            // SAFETY: the layout is not empty, and each access is within the object's size at the time.
+            let object = unsafe {
+                let object = ALLOCATOR.alloc_zeroed(layout);
+                assert!(object.addr().is_multiple_of(align));
+                assert_eq!(std::slice::from_raw_parts(object, bytes), vec![0; bytes]);
+                object.write_bytes(7, bytes);
+                let grown = ALLOCATOR.realloc(object, layout, new_bytes);
+                assert_eq!(std::slice::from_raw_parts(grown, bytes), vec![7; bytes]);
+                grown.write_bytes(9, new_bytes);
+                std::sync::atomic::AtomicPtr::new(grown)
+            };
+            let layout = Layout::from_size_align(new_bytes, align).unwrap();
+            // SAFETY: the object has this layout now, and is not used again.
+            let free = move || unsafe { ALLOCATOR.dealloc(object.into_inner(), layout) };
+            std::thread::spawn(free).join().unwrap();
+        }
     }
 }

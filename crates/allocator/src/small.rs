@@ -7,7 +7,12 @@ use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ptr::null_mut;
 
-use mimalloc::MiMalloc;
+// Miri cannot call mimalloc, and AddressSanitizer cannot see where its blocks end.
+#[cfg(check_unsafe)]
+use std::alloc::System as Blocks;
+
+#[cfg(not(check_unsafe))]
+use mimalloc::MiMalloc as Blocks;
 
 pub const MAX_BYTES: usize = 1024;
 /// Sizes are rounded up to a multiple of this, which is also every block's alignment.
@@ -50,7 +55,7 @@ pub fn alloc(bytes: usize) -> *mut u8 {
         let Stack { top, room } = &stacks[size];
         if top.get().is_null() {
             // SAFETY: the layout is not empty.
-            return unsafe { MiMalloc.alloc(layout) };
+            return unsafe { Blocks.alloc(layout) };
         }
         room.set(room.get() + 1);
         // SAFETY: a spare belongs to its stack, and `dealloc` wrote the pointer at its start.
@@ -67,7 +72,7 @@ pub unsafe fn dealloc(object: *mut u8, bytes: usize) {
         let Stack { top, room } = &stacks[size];
         match room.get().checked_sub(1) {
             // SAFETY: every block of this size came from mimalloc with this layout.
-            None => unsafe { MiMalloc.dealloc(object, layout) },
+            None => unsafe { Blocks.dealloc(object, layout) },
             Some(left) => {
                 room.set(left);
                 // SAFETY: the block is given up, and has the room and the alignment for a pointer.
@@ -92,5 +97,15 @@ mod tests {
         let boxes: Vec<_> = (0..3 * MAX_SPARES).map(filled).collect();
         assert_eq!(boxes[0].as_ptr(), last);
         assert!((0..).zip(&boxes).all(|(number, bytes)| **bytes == [number; 700]));
+    }
+
+    #[test]
+    fn the_block_of_a_shorter_object_can_hold_a_link_and_then_a_longer_object() {
+        keep_spares();
+        let short = std::hint::black_box(Box::new(1u8));
+        let address = std::ptr::from_ref(&*short).addr();
+        drop(short);
+        let long = Box::new([2u8; GRAIN_BYTES]);
+        assert_eq!((long.as_ptr().addr(), *long), (address, [2; GRAIN_BYTES]));
     }
 }

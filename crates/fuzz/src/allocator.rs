@@ -22,3 +22,21 @@ unsafe impl GlobalAlloc for Frugal {
         unsafe { System.dealloc(block, layout) }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_modest_request_is_met_and_a_huge_one_is_not() {
+        let [modest, huge] =
+            [100, MAX_ALLOCATION_BYTES + 1].map(|n| Layout::array::<u8>(n).unwrap());
+        // SAFETY: neither layout is empty, and the block goes back with the one that it came with.
+        unsafe {
+            assert!(Frugal.alloc(huge).is_null());
+            let block = Frugal.alloc_zeroed(modest);
+            assert_eq!(std::slice::from_raw_parts(block, 100), [0; 100]);
+            Frugal.dealloc(block, modest);
+        }
+    }
+}

@@ -83,10 +83,20 @@ pub fn normalise(vector: &mut [f32; DIM]) {
 
 #[cfg(test)]
 mod tests {
+    use super::*;
+
+    #[test]
+    fn the_widest_registers_give_the_same_vector_as_the_narrowest() {
+        let spread = [std::array::from_fn(|at| at as f32 / 500.0); LATENT];
+        let project = [std::array::from_fn(|at| at as f32 - 40.0); HIDDEN];
+        let (bend, latent) = (Bend { spread, project }, [0.1; LATENT]);
+        assert_eq!(bend.onto_sphere(&latent), bend.apply(&latent));
+    }
+
     #[test]
     fn the_fast_tanh_is_close_to_the_true_one() {
         for x in (-1000..1000).map(|step| step as f32 / 100.0) {
-            assert!((super::tanh(x) - x.tanh()).abs() < 2e-4, "at {x}");
+            assert!((tanh(x) - x.tanh()).abs() < 2e-4, "at {x}");
         }
     }
 }

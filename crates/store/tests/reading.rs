@@ -9,8 +9,8 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tempfile::TempDir;
 use trellis_graph::Graph;
 use trellis_store::{
-    Blobs, BlockCache, Error, Index, Located, Manifest, OwnedRecord, PAGE_BYTES, Reader, RealDisk,
-    RecordHandle, Result, SegmentWriter,
+    Blobs, BlockCache, Error, Index, Located, Manifest, OwnedRecord, PAGE_BYTES, Pages, Reader,
+    RealDisk, RecordHandle, Result, SegmentWriter,
 };
 use trellis_types::{Datatype, Metric, Moment, PartitionId, Schema};
 
@@ -106,6 +106,24 @@ fn every_request_is_answered_once_and_those_for_one_block_share_a_read() {
         let ids = read(&mut reader, &handles, 0..ROWS);
         assert_eq!(ids, (0..ROWS).map(|row| (row, Ok(row as u64))).collect());
         assert_eq!(reader.reads(), (ROWS / BLOCK_ROWS) as u64);
+    }
+}
+
+/// No sanitizer sees what the kernel writes, so this puts buffers where the reader's own just were.
+#[test]
+fn a_reader_that_is_dropped_with_reads_in_flight_leaves_the_kernel_no_freed_buffer_to_fill() {
+    let (_directory, handles) = segment();
+    let (cache, rows) = (cache_of(0), (0..ROWS).step_by(BLOCK_ROWS));
+    let mut later_reader = Reader::new(cache.clone(), DEPTH).unwrap();
+    for _ in 0..20 {
+        let mut reader = Reader::new(cache.clone(), 64).unwrap();
+        rows.clone().for_each(|row| reader.request(handles[row].clone(), Moment::ZERO, row));
+        reader.submit();
+        drop(reader);
+        let successors = vec![Pages::zeroed(PAGE_BYTES); 128];
+        // By the end of these reads, any that were left behind have ended too.
+        read(&mut later_reader, &handles, rows.clone());
+        assert!(successors.iter().all(|pages| **pages == [0; PAGE_BYTES]));
     }
 }
 

@@ -225,6 +225,19 @@ mod tests {
         }
     }
 
+    /// This one is small enough for Miri. Each length takes another path through the kernels' loops.
+    #[test]
+    fn every_kernel_stays_within_slices_of_each_length() {
+        for bytes in [16, 32, 48, 64, 80, 144] {
+            let pair = |seed: usize| {
+                let levels = (0..bytes).map(|at| (37 * at + seed) as u8).collect();
+                (levels, (0..2 * bytes).map(|at| (91 * at + seed) as i8).collect())
+            };
+            let sums = by_each_kernel(&Vec::from_iter((0..TOGETHER).map(pair)));
+            assert!(sums.iter().all(|other| *other == sums[0]), "{sums:?}");
+        }
+    }
+
     #[test]
     fn the_largest_products_do_not_overflow() {
         let sums = by_each_kernel(&vec![(vec![0xff; 2048], vec![-128; 4096]); TOGETHER]);

@@ -61,3 +61,21 @@ fn prefetch_line(_address: *const i8) {
         std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(_address);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    widest! {
+        fn sum(values: &[f32]) -> f32 { values.iter().sum() }
+    }
+
+    #[test]
+    fn the_widest_version_runs_and_a_prefetch_may_pass_the_end_of_its_value() {
+        let values = [0.5; 200];
+        prefetch(&values);
+        prefetch(&values[..0]);
+        prefetch_beyond(&[0], 4096);
+        assert_eq!(sum(&values), 100.0);
+    }
+}

@@ -279,6 +279,14 @@ mod tests {
     }
 
     #[test]
+    fn the_widest_registers_make_the_same_query_as_the_narrowest() {
+        let code = vec![0x3c; size_of::<f32>() + 6];
+        let (mut widest, mut narrowest, shift) = (Queries::new(6), Queries::new(6), [0.5; 6]);
+        assert_eq!(widest.set(1, &code, &shift), narrowest.set_portable(1, &code, &shift));
+        assert_eq!(widest.quads, narrowest.quads);
+    }
+
+    #[test]
     fn every_kernel_that_the_cpu_can_run_reports_the_same_hits() {
         let expected =
             hits(|queries, quads, factors, hit| scan_portable(queries, quads, factors, hit));

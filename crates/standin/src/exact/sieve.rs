@@ -152,3 +152,20 @@ fn bounds(
         from_fn(|row| rows.bases[row] - products[query][row] + queries.bases[query])
     }))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_widest_sieve_passes_the_near_rows_and_no_far_one() {
+        let rows: Vec<f32> = (0..ROWS + 3).flat_map(|row| [row as f32, 0.0]).collect();
+        let (query, mut found) = ([ROWS as f32, 0.0], Vec::new());
+        let (query, rows) = (Tiles::new(Metric::L2, 2, &query), Tiles::new(Metric::L2, 2, &rows));
+        sift(&query, &rows, &mut [2.0], &mut |_, row| {
+            found.push(row);
+            2.0
+        });
+        assert_eq!(found, [ROWS - 1, ROWS, ROWS + 1]);
+    }
+}

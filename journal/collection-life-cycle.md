@@ -70,6 +70,10 @@ Every other seed creates, imports and drops collections under a second name, ami
 collection lasts, and is checked as before, which also shows that a drop disturbs no other collection. `checks/names.rs` is the checker.
 With one server in trouble, it also requires lookups and drops to be answered within a second of the grace period's end.
 
+With the changes of 6da93af and 9d91d71 on top of dd9788d, `trellis-sim --count 4000` passes, with none excused. It had 46,224 faults, and 9,471 creates,
+6,773 imports and 12,714 drops succeeded. Of the drops that were sent, 494 came while cells or replicas were moving. Those seeds did not meet the
+[open failure](#not-done) again.
+
 These are the planted bugs, and the first seed that failed at f16decb, always on `NameIsLinearizable`. The first is the old behaviour.
 
 | Bug | Seed | Bug | Seed |

@@ -164,6 +164,12 @@ counts as whole only when nothing is left to move. Three seeds in 600 were not w
 they were making steady progress: each move took about 2 s, mostly waiting for snapshots that were offered once a
 second. A new member is now offered one at once.
 
+With zones there is more to move, since a returning zone needs its whole share. At ed54d79, seed 1043 was again not whole in time: on the
+slowest network and disks it was steadily working through two drains, two joins and some twenty moves. Its log showed two needless waits. With no
+goal left, the last steps of a drain were planned only once a second. And when two moves were under way, a third began a tick after one had ended.
+The planner now also runs at every tick of a drain, and as soon as its last commands are applied. That changes the seed's whole run, so its passing shows
+little, and the 30 s remain tight for such runs.
+
 ## Not done
 - Replicas are counted and not weighed, and all servers count as equal. With few replicas to a server, one more is a
   large step: 1M vectors on 19 servers left the largest at 1.14 times the mean.

@@ -233,7 +233,17 @@ impl Member {
         self.follow_planner();
     }
 
-    pub(super) fn follow_planner(&mut self) {
+    /// Plans the next step of a move or a drain. It is called at every tick and for every new version
+    /// of the metadata, since a small replica moves in a fraction of the time between rounds.
+    pub(super) fn continue_moves(&mut self) {
+        let metadata = &self.metadata;
+        let is_moving = metadata.goal.is_some() || metadata.moving_partitions().next().is_some();
+        if is_moving || !metadata.draining.is_empty() {
+            self.follow_planner();
+        }
+    }
+
+    fn follow_planner(&mut self) {
         let leads = self.groups.leader(METADATA_GROUP) == Some(self.cx.me);
         if leads && self.changes.proposals.is_empty() {
             self.propose_plan(planner::plan(&self.metadata, self, self.cx.config.rebuild_after));

@@ -131,6 +131,7 @@ impl Member {
         self.answer_decided_proposals();
         self.answer_drops();
         self.answer_lookups();
+        self.continue_moves();
         self.is_stale = true;
     }
 }

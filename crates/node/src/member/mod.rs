@@ -407,10 +407,8 @@ impl Member {
             self.report_usage(usage);
             // A group's voters can change with no news in the heartbeats.
             self.publish_topology();
-        } else if self.metadata.goal.is_some() || self.metadata.moving_partitions().next().is_some()
-        {
-            // A small replica moves in a fraction of a round.
-            self.follow_planner();
+        } else {
+            self.continue_moves();
         }
     }
 }

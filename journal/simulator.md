@@ -36,6 +36,10 @@ At c4f0a3e, `trellis-sim --count 10000` had 116,845 faults, 9.0 million saved wr
 Seed 9263 failed, again on availability and on the slowest network: one search, for a vector that was being overwritten, missed its
 deadline while nothing was wrong. Its causes, which [overwrites.md](overwrites.md#an-inquiry-that-went-round-and-round) describes, have been removed.
 
+At ea77063, `trellis-sim --count 3000` had 34,259 faults, 3.9 million saved writes and 6.6 million searches, and no wrong answer. Two seeds failed to recover in time.
+Seed 439 was a deadlock under `require_witness`, which 52f4c26 fixed. **Seed 1043 still fails there**, and nothing is stuck in it. On the slowest disks two of five servers are drained,
+and join again empty 10 and 13 s after the last fault. Refilling them ends half a second before the limit of 30 s, and a new generation begins before the cluster has been whole for a second.
+
 Each planted bug is a patch in `crates/sim/planted`. This is the first seed that failed, and the check that failed it.
 All are from 3a413b8.
 

@@ -71,8 +71,7 @@ collection lasts, and is checked as before, which also shows that a drop disturb
 With one server in trouble, it also requires lookups and drops to be answered within a second of the grace period's end.
 
 With the changes of 6da93af and 9d91d71 on top of dd9788d, `trellis-sim --count 4000` passes, with none excused. It had 46,224 faults, and 9,471 creates,
-6,773 imports and 12,714 drops succeeded. Of the drops that were sent, 494 came while cells or replicas were moving. Those seeds did not meet the
-[open failure](#not-done) again.
+6,773 imports and 12,714 drops succeeded. Of the drops that were sent, 494 came while cells or replicas were moving.
 
 These are the planted bugs, and the first seed that failed at f16decb, always on `NameIsLinearizable`. The first is the old behaviour.
 
@@ -101,13 +100,12 @@ The audit's runs G and H ([docs/audit.md](../docs/audit.md)) had found breaches 
   | 1557, 2255, 2517, 3741 | Replicas were still moving after 30 s. In 2517 the checkpoint that a new replica needed took its turn behind 17 others: 2.5 s of a 3.2 s move. | dd9788d: see [bugs-found.md](bugs-found.md). |
   | 1046 | A leader handed over with an overwrite's drop applied but not settled. For 77 ms no replica could tell a search which vector stood, and it ended partial. | dd9788d: see [overwrites.md](overwrites.md). |
 
+- Seed 31 of an intermediate tree, where a drop took 3.7 s, had the same cause as 2677. With that one fix added, the run is the same until
+  the leader is judged slow, 0.4 s into the drop, and then passes. `a_group_is_closed_even_if_its_leaders_disk_stalls_as_it_proposes_that` scripts it.
+- `SavedIsFound` failed once in a working copy, in the burst of writes that follows an import. It had nothing to do with names: see
+  [overwrites.md](overwrites.md#an-upsert-that-was-saved-but-never-stored).
 - A search's 404 or 400 now costs a visit to the control thread, and perhaps a round trip. If the deadline passes first the reply is a 504.
 
 ## Not done
 - The server's half of the rule, in `server/src/api/collections.rs`, is tested with real processes only. The simulator has no API, and imitates it.
 - `force` is not in the simulator, whose servers all come back.
-- **One failure of `SavedIsFound` is open.** It has nothing to do with names, and was seen once, in a working copy, in the burst of writes that follows an import.
-  Two upserts of one id queued at its directory, and the later stood for the earlier, as `leader/registrar.rs` allows. Both were reported saved, but the earlier
-  vector was never stored, so nothing left a forward in its place. A full search for it missed the id, whose final vector was near but had no edges yet.
-  A client cannot tell that from an overwrite that made its id vanish, which promise 3 forbids. Either an overtaken upsert must leave a forward, or
-  it must be overtaken only by a write to the same cell.

@@ -35,6 +35,7 @@ The planted bugs `early-overwrite` and `unsettled-drop` were caught at seeds 0 a
 A search pays one atomic load for each of its holder's replicas. An overwrite pays two more commits. That made a hot id's
 writes queue up until one was refused, in about one seed of 400. Now the last write that waits for an id stands for those
 ahead of it. Nobody can ever see those, so the leader alone remembers them, and hands them back if it is deposed.
+They [do leave forwards](#an-upsert-that-was-saved-but-never-stored).
 
 On six real servers (a development build, on a shared host), with 30,000 vectors in 24 partitions, eight ids were overwritten
 without pause for 20 s, 4,215 times in all. Their vectors lay at the border of two partitions, on either side by chance,
@@ -128,6 +129,24 @@ It is from a development build on a busy host.
 | Exact distances, at every holder | 234 µs | 325 µs | 1,107 µs |
 | Distances between points, and older forwards only at a partition's first holder | 243 µs | 318 µs | 642 µs |
 | **A scan of their codes first** | 245 µs | 266 µs | 360 µs |
+
+## An upsert that was saved but never stored
+The simulator failed `SavedIsFound` once. Two upserts of one id had queued at its directory, and the later had overtaken the earlier. Both were reported saved.
+The earlier vector was never stored, so it was never dropped, and nothing left a forward in its partition. A full search for it then missed the id, whose final
+vector was near but had no edges yet. To a client that is an overwrite that made its id vanish, which promise 3 forbids.
+
+| Option | Why not, or why |
+|---|---|
+| Make every write in turn | That is what had a hot id's writes refused as overload. |
+| Overtake only an upsert into the same cell | Not built. A search that looks in the partition, but starts in another cell, would still have no forward. |
+| Overtake only upserts into the old vector's partition, which gets a forward anyway | Not built. It is right, but a queue then needs one whole overwrite for each partition that it mentions, so a hot id's queue can grow again. |
+| **Leave a forward in the partition of each overtaken upsert** | Chosen. |
+
+The intent names those partitions. Once the new vector is stored, each is sent a `Forward` letter, at the same time as the old vector's drop, and the `Confirm`
+follows the last receipt. So the write has at most the three steps of any overwrite across partitions, however long the queue was. A write that overtakes nothing sends nothing more.
+
+The later write now needs the overtaken upsert's partition, as it would if that held its old vector. If the partition is known to take no writes, the overtaken upsert is
+refused and the later one goes ahead. If it loses its majority after that, both end unknown. The tests are in `replica/tests/write_path/hot_ids.rs`.
 
 ## Wrong guesses
 - Waiting seemed cheap, since a write takes a few milliseconds. But it ties a search to the tail of four syncs.

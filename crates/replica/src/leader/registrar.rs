@@ -4,20 +4,21 @@
 //! A write is then refused, or its intent is proposed. Once that commits, mail does the rest.
 //! Writes that have queued up for one id are not made in turn: the last stands for those
 //! ahead of it, as if it had overwritten them at once. So a hot id's line does not grow.
+//! The partitions that would have stored the overtaken vectors are told where the id has gone.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_consensus::{Groups, ReadId};
 use trellis_store::Result;
-use trellis_types::{Moment, PartitionId};
+use trellis_types::{CellId, Moment, PartitionId};
 
 use super::Proposals;
 use crate::context::Context;
 use crate::job::Work;
-use crate::message::{Action, Order, Ticket, Verdict};
+use crate::message::{Action, Order, Ticket, Upsert, Verdict};
 use crate::state::{Command, Custody, Listing, Lookup, State, Table};
 use crate::{Output, Refusal};
 
@@ -289,28 +290,53 @@ impl Registrar {
         if new.is_some() && generation < state.stage().written_generation() {
             return cx.verdict(ticket, Verdict::NotTaken);
         }
-        if let Some(upsert) = new.as_mut().filter(|upsert| upsert.generation != generation) {
-            upsert.cell = state.layout.home(&upsert.vector);
+        if let Some(upsert) = &mut new {
+            upsert.cell = present_home(state, upsert);
             upsert.generation = generation;
         }
         let cells = new.iter().map(|new| new.cell).chain(old.map(|old| old.address.cell));
         let mut needed = cells.map(|cell| state.owner(cell)).chain([state.partition]);
-        let has_room = |partition| {
-            cx.atlas.writable(partition)?;
-            let owed = state.ledger.mail.outboxes.get(&partition).map_or(0, |o| o.urgent_count());
-            if owed < MAX_OWED_WRITES { Ok(()) } else { Err(Refusal::Overloaded) }
-        };
-        if let Err(why) = needed.try_for_each(has_room) {
+        if let Err(why) = needed.try_for_each(|partition| has_room(cx, state, partition)) {
             return cx.verdict(ticket, Verdict::Refused(why));
         }
         if self.lines.len() > MAX_WAITING_ORDERS {
             return cx.verdict(ticket, Verdict::Refused(Refusal::Overloaded));
         }
+        // After a delete there is nowhere to forward searches to, and a move overtakes nothing.
+        let is_upsert = new.is_some() && !is_move;
+        let overtaken_in =
+            if is_upsert { self.admit_overtaken(cx, state, id) } else { BTreeSet::new() };
         let line = self.lines.entry(id).or_default();
         line.step = Step::Proposed;
         let cell = new.as_ref().map(|new| new.cell).or(old.map(|old| old.address.cell));
         line.overtaken_to = cell.filter(|_| !is_move).map(|cell| state.owner(cell));
-        proposals.push(Command::Intend { ticket, id, old, new, is_move });
+        proposals.push(Command::Intend { ticket, id, old, new, is_move, overtaken_in });
+    }
+
+    /// Returns the partitions of `id`'s overtaken upserts. An upsert whose partition takes no writes
+    /// is refused instead, as it would have been in its turn, so that it holds up no other.
+    fn admit_overtaken(
+        &mut self,
+        cx: &mut Context,
+        state: &State,
+        id: u64,
+    ) -> BTreeSet<PartitionId> {
+        let mut partitions = BTreeSet::new();
+        self.lines.entry(id).or_default().waiting.retain(|waiting| {
+            let (true, Action::Upsert(upsert)) = (waiting.is_overtaken, &waiting.order.action)
+            else {
+                return true;
+            };
+            let partition = state.owner(present_home(state, upsert));
+            if let Err(why) = has_room(cx, state, partition) {
+                self.waiting_orders -= 1;
+                cx.verdict(waiting.order.ticket, Verdict::Refused(why));
+                return false;
+            }
+            partitions.insert(partition);
+            true
+        });
+        partitions
     }
 
     /// A deposed leader may not know it yet, so an answer that skips the log is first confirmed.
@@ -340,9 +366,26 @@ impl Registrar {
                 let Some(why) = obstacle.or(late) else { return true };
                 self.waiting_orders -= 1;
                 self.ready.push(id);
-                cx.verdict(waiting.order.ticket, Verdict::Refused(why));
+                // An overtaken write began with the one that stands for it, and is stalled with that.
+                let has_begun = waiting.is_overtaken && line.overtaken_to.is_some();
+                let is_stalled = has_begun && matches!(why, Refusal::NoMajority(_));
+                let verdict = if is_stalled { Verdict::Stalled } else { Verdict::Refused(why) };
+                cx.verdict(waiting.order.ticket, verdict);
                 false
             });
         }
     }
+}
+
+/// The cell that an upsert belongs in. Its gateway may have chosen by another generation.
+fn present_home(state: &State, upsert: &Upsert) -> CellId {
+    let is_current = upsert.generation == state.layout.stage.written_generation();
+    if is_current { upsert.cell } else { state.layout.home(&upsert.vector) }
+}
+
+/// Whether a write that needs `partition` may begin.
+fn has_room(cx: &Context, state: &State, partition: PartitionId) -> Result<(), Refusal> {
+    cx.atlas.writable(partition)?;
+    let owed = state.ledger.mail.outboxes.get(&partition).map_or(0, |o| o.urgent_count());
+    if owed < MAX_OWED_WRITES { Ok(()) } else { Err(Refusal::Overloaded) }
 }

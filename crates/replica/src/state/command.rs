@@ -1,5 +1,7 @@
 //! The commands of a partition's log. An entry is a list of them.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use trellis_graph::{Adoption, Neighbour, Splice};
 use trellis_types::format::{self, Format, Unreadable};
@@ -11,7 +13,15 @@ use crate::message::{Ticket, Upsert};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
     /// Begin a write of `id`, whose present listing is `old`. Without `new`, it is a delete.
-    Intend { ticket: Ticket, id: u64, old: Option<Listing>, new: Option<Upsert>, is_move: bool },
+    Intend {
+        ticket: Ticket,
+        id: u64,
+        old: Option<Listing>,
+        new: Option<Upsert>,
+        is_move: bool,
+        /// The partitions that would have stored the upserts that this one has overtaken.
+        overtaken_in: BTreeSet<PartitionId>,
+    },
     /// Do what another partition's letters say.
     Deliver { from: PartitionId, parcel: Parcel },
     /// Forget the letters that a receipt covers, and take the next step of their writes.

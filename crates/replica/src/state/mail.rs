@@ -21,6 +21,7 @@ pub(crate) enum Letter {
     /// Make a tombstone of this id's vertex.
     Drop { id: u64, address: Address },
     /// No search can return this id's old vector any more, so let them return the new.
+    /// It is also the last step of an insert that sent `Forward`s, and then changes nothing.
     Confirm { id: u64 },
     /// Your share of these ids is yours from now on. No write of one has had a later version.
     TakeOver { stretch: Stretch, last_version: u64 },
@@ -33,6 +34,9 @@ pub(crate) enum Letter {
     /// As `Drop`, for an overwrite or a move. Searches that are under way are told where the id has gone.
     /// A move leaves the vector empty.
     Supersede { id: u64, address: Address, new: Listing, vector: Bytes },
+    /// An upsert of this id into your cells was overtaken, and so never stored. Tell searches
+    /// where the id is, as you would have on dropping that vector.
+    Forward { id: u64, new: Listing, vector: Bytes },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,6 +58,7 @@ impl Letter {
             Self::Put(Put { id, .. })
             | Self::Drop { id, .. }
             | Self::Supersede { id, .. }
+            | Self::Forward { id, .. }
             | Self::Confirm { id } => Some(id),
             _ => None,
         }
@@ -67,7 +72,9 @@ impl Letter {
     /// About how large it is once encoded.
     pub fn bytes(&self) -> usize {
         24 + match self {
-            Self::Put(Put { vector, .. }) | Self::Supersede { vector, .. } => vector.len(),
+            Self::Put(Put { vector, .. })
+            | Self::Supersede { vector, .. }
+            | Self::Forward { vector, .. } => vector.len(),
             Self::TakeOver { stretch, .. } => size_of_val(stretch.listings.as_slice()),
             Self::Link { from, .. } => size_of_val(from.as_slice()),
             Self::Condemn { slots, .. } => size_of_val::<[Address]>(slots),

@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trellis_store::{Forward, Provisional, SharedIndex};
+use trellis_store::{Provisional, SharedIndex};
 use trellis_types::format::{self, Format, Unreadable};
 use trellis_types::{Address, PartitionId};
 
@@ -145,11 +145,11 @@ impl State {
 
     fn obey(&mut self, command: Command) {
         match command {
-            Command::Intend { ticket, id, old, new, is_move } => {
+            Command::Intend { ticket, id, old, new, is_move, overtaken_in } => {
                 self.ledger.writes_in_generation += u64::from(!is_move);
                 self.ledger.totals.writes += u64::from(!is_move);
                 self.ledger.totals.moves += u64::from(is_move);
-                self.intend(ticket, id, old, new, is_move);
+                self.intend(ticket, id, old, new, is_move, overtaken_in);
             }
             Command::Deliver { from, parcel } => self.deliver(from, parcel),
             Command::Record { from, receipt } => self.record(from, &receipt),
@@ -173,11 +173,10 @@ impl State {
                 }
                 Letter::Drop { address, .. } => self.drop_vertex(address),
                 Letter::Supersede { id, address, new, vector } => {
-                    // The new vertex has settled, so every replica that answers has it.
-                    let (version, to, there_by) = (new.version, new.address, 0);
-                    let space = &self.layout.space;
-                    let point = (!vector.is_empty()).then(|| space.point_of_stored(&vector).into());
-                    self.supersede(address, Forward { id, version, point, to, there_by });
+                    self.supersede(address, self.forward_to_settled(id, new, &vector));
+                }
+                Letter::Forward { id, new, vector } => {
+                    self.index.forwards.leave(self.forward_to_settled(id, new, &vector));
                 }
                 Letter::Confirm { id } => self.confirm(id),
                 Letter::TakeOver { stretch, last_version } => {

@@ -4,6 +4,12 @@
 //! so an overwritten id is never absent. Until the old one is gone from every replica the new one
 //! is *provisional*, so no search returns the old after another has returned the new. Each step is
 //! posted by applying the receipt for the one before, so a write finishes under any leader.
+//!
+//! An upsert that stands for others, which it overtook in the directory's queue, also has a forward
+//! left in each of their partitions. Searches then find the id just as if those had been stored
+//! and overwritten.
+
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -26,9 +32,14 @@ pub(crate) struct Intent {
     /// The id's listing before the write, and after as much of it as has been recorded.
     old: Option<Listing>,
     new: Option<Listing>,
-    /// The old vertex is in another partition than the new, and so needs a letter of its own.
-    drops_apart: bool,
-    /// It is an overwrite. A move is not: whichever copy a search returns, the vector is the same.
+    /// The old vertex's partition, if that is not the new one's and so needs a letter of its own.
+    drops_in: Option<PartitionId>,
+    /// The partitions that are sent a `Forward`, at the same time as the old vertex's letter.
+    overtaken_in: BTreeSet<PartitionId>,
+    /// How many letters of the present step still lack a recorded receipt.
+    unreceipted: u32,
+    /// It overwrites a vector, whether stored or overtaken, and so ends with a `Confirm`. A move
+    /// does not: whichever copy a search returns, the vector is the same.
     confirms: bool,
     pub is_delete: bool,
 }
@@ -37,29 +48,33 @@ impl Intent {
     /// The partitions that it changes.
     pub fn needs(&self, state: &State) -> impl Iterator<Item = PartitionId> + use<> {
         let of_old = self.old.map(|old| state.owner(old.address.cell));
-        of_old.into_iter().chain([self.owner])
+        of_old.into_iter().chain([self.owner]).chain(self.overtaken_in.clone())
     }
 
     /// Whether the write is saved once this letter of it has been receipted.
     pub fn is_last_step(&self, letter: &Letter) -> bool {
         match letter {
-            Letter::Put(_) => !self.drops_apart && !self.confirms,
+            Letter::Put(_) => self.drops_in.is_none() && !self.confirms,
             Letter::Confirm { .. } => true,
             _ => !self.confirms,
         }
     }
 
-    fn step_after(&self, id: u64, letter: Letter) -> Option<Letter> {
-        if self.is_last_step(&letter) {
-            return None;
-        }
-        Some(match (letter, self.old.map(|old| old.address).zip(self.new)) {
-            (Letter::Put(Put { vector, .. }), Some((address, new))) if self.drops_apart => {
+    /// The letters of the next step, with their destinations. `letter` is one of the step before.
+    fn step_after(&self, id: u64, letter: Letter) -> Vec<(PartitionId, Letter)> {
+        let mut step = Vec::new();
+        if let (Letter::Put(Put { vector, .. }), Some(new)) = (letter, self.new) {
+            let forward = |&to| (to, Letter::Forward { id, new, vector: vector.clone() });
+            step.extend(self.overtaken_in.iter().map(forward));
+            if let Some((to, Listing { address, .. })) = self.drops_in.zip(self.old) {
                 let vector = if self.confirms { vector } else { Bytes::new() };
-                Letter::Supersede { id, address, new, vector }
+                step.push((to, Letter::Supersede { id, address, new, vector }));
             }
-            _ => Letter::Confirm { id },
-        })
+        }
+        if step.is_empty() {
+            step.push((self.owner, Letter::Confirm { id }));
+        }
+        step
     }
 }
 
@@ -72,24 +87,36 @@ impl State {
         old: Option<Listing>,
         new: Option<Upsert>,
         is_move: bool,
+        mut overtaken_in: BTreeSet<PartitionId>,
     ) {
         let replaces = old.map(|old| old.address);
-        let confirms = old.is_some() && new.is_some() && !is_move;
+        let is_provisional = old.is_some() && new.is_some() && !is_move;
         let is_delete = new.is_none();
         let (owner, letter) = match (new, replaces) {
             (Some(Upsert { cell, vector, .. }), _) => {
                 self.ledger.last_version += 1;
                 let version = self.ledger.last_version;
-                let put = Put { id, version, cell, vector, replaces, is_provisional: confirms };
+                let put = Put { id, version, cell, vector, replaces, is_provisional };
                 (self.owner(cell), Letter::Put(put))
             }
             (None, Some(address)) => (self.owner(address.cell), Letter::Drop { id, address }),
             (None, None) => unreachable!("deleting an absent id needs no intent"),
         };
-        let drops_apart = replaces.is_some_and(|old| self.owner(old.cell) != owner);
-        let stage = self.stage();
-        let intent =
-            Intent { ticket, owner, stage, old, new: None, drops_apart, confirms, is_delete };
+        let old_owner = replaces.map(|old| self.owner(old.cell));
+        // Dropping the old vertex leaves a forward in its partition anyway.
+        overtaken_in.retain(|&partition| Some(partition) != old_owner);
+        let intent = Intent {
+            ticket,
+            owner,
+            stage: self.stage(),
+            old,
+            new: None,
+            drops_in: old_owner.filter(|&old_owner| old_owner != owner),
+            confirms: is_provisional || !overtaken_in.is_empty(),
+            overtaken_in,
+            unreceipted: 1,
+            is_delete,
+        };
         let earlier = self.ledger.intents.insert(id, intent);
         assert!(earlier.is_none(), "an id has one write at a time");
         self.post(owner, letter);
@@ -107,17 +134,15 @@ impl State {
                 let address = answer.expect("an answer is kept until it has been recorded");
                 intent.new = Some(Listing { address, version });
             }
-            let owner = intent.owner;
-            match intent.step_after(id, letter) {
-                Some(next @ Letter::Supersede { address, .. }) => {
-                    self.post(self.owner(address.cell), next);
-                }
-                Some(next) => self.post(owner, next),
-                None => {
-                    self.directory.replace(id, intent.old, intent.new);
-                    self.ledger.intents.remove(&id);
-                    self.events.push(Event::Finished { id });
-                }
+            intent.unreceipted -= 1;
+            if intent.is_last_step(&letter) {
+                self.directory.replace(id, intent.old, intent.new);
+                self.ledger.intents.remove(&id);
+                self.events.push(Event::Finished { id });
+            } else if intent.unreceipted == 0 {
+                let step = intent.step_after(id, letter);
+                intent.unreceipted = step.len() as u32;
+                step.into_iter().for_each(|(to, letter)| self.post(to, letter));
             }
         }
     }
@@ -152,8 +177,15 @@ impl State {
         self.drop_vertex(old);
     }
 
+    /// A forward to a vertex that has settled, and which every replica that answers therefore has.
+    /// `vector` is empty for a move.
+    pub(super) fn forward_to_settled(&self, id: u64, new: Listing, vector: &[u8]) -> Forward {
+        let point = (!vector.is_empty()).then(|| self.layout.space.point_of_stored(vector).into());
+        Forward { id, version: new.version, point, to: new.address, there_by: 0 }
+    }
+
     pub(super) fn confirm(&mut self, id: u64) {
-        self.ledger.provisional.remove(&id).expect("only a provisional vertex is confirmed");
+        self.ledger.provisional.remove(&id);
         self.index.set_provisional(id, None);
     }
 

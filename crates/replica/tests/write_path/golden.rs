@@ -12,6 +12,7 @@ use trellis_store::{Blobs, Manifest, MemoryDisk};
 use trellis_types::{Moment, PartitionId, ServerId, format};
 
 use crate::cluster::Cluster;
+use crate::hot_ids::{begin_upserts, vector_in};
 use crate::{deletes, insert, save};
 
 const PARTITION: PartitionId = PartitionId(1);
@@ -28,6 +29,10 @@ fn record() -> Samples {
     save(&mut cluster, deletes(0..15));
     cluster.check();
     insert(&mut cluster, 50..60);
+    // Upserts that overtake others, of an id that the partition lists.
+    let id = (60..).find(|&id| cluster.layout.registrar(id) == PARTITION).unwrap();
+    let vectors = [1, 2, 3].map(|partition| vector_in(&mut cluster, partition));
+    begin_upserts(&mut cluster, id, &vectors).into_iter().for_each(|one| drop(cluster.wait(one)));
     cluster.check();
 
     let server = cluster.servers.get_mut(&SERVER).unwrap();

@@ -3,6 +3,7 @@
 mod cluster;
 mod faults;
 mod golden;
+mod hot_ids;
 mod server;
 mod wiring;
 

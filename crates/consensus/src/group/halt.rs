@@ -25,6 +25,7 @@ impl Group {
             Output::Apply { group, .. }
             | Output::Leading { group, .. }
             | Output::Settled { group, .. }
+            | Output::SeenSettled { group, .. }
             | Output::Readable { group, .. }
             | Output::Lease { group, .. } => *group != id,
             _ => true,

@@ -30,6 +30,16 @@ fn a_group_goes_on_without_one_replica_that_has_halted() {
 }
 
 #[test]
+fn a_replica_that_halts_at_an_entry_is_not_told_that_it_has_settled() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    cluster.servers[2].cannot_decode = ENTRY;
+    // It hears that the others have applied the entry before its own disk lets it try.
+    cluster.servers[2].sync_time = ms(300);
+    cluster.act(0, |p| p.groups.propose(GROUP, ENTRY.into(), Urgency::Prompt)).unwrap();
+    cluster.wait_until("it has halted", |c| c.groups(2).mark(GROUP).is_none());
+}
+
+#[test]
 fn an_entry_that_most_replicas_cannot_decode_never_settles() {
     for halted in [&[1, 2][..], &[0, 1], &[0, 1, 2]] {
         let (mut cluster, index) = commit_entry_unknown_to(halted);

@@ -165,6 +165,7 @@ impl Cluster {
                 self.history(group).settled_by_term.insert(term, index);
             }
             Output::SeenSettled { group, index } => {
+                self.assert_fresh(server, group, self.histories[&group].entry_at(index));
                 self.history(group).settled = self.settled(group).max(index);
             }
             Output::Readable { group, read } => {

@@ -154,11 +154,14 @@ impl Scenario {
         Self::new(&[&[0, 1, 2], &[0, 1, 2, 3], &[0, 2, 3]], 2)
     }
 
-    /// A voter is replaced by a fourth member, which may hold a lease already, through a joint configuration.
-    fn swapping(new_voters: [u32; 3], reader: usize) -> Self {
-        let mut scenario = Self::new(&[&[0, 1, 2, 3], &[0, 1, 2]], reader);
-        let old = scenario.memberships[1].after(Change::License(member(3)));
-        let voters = new_voters.map(ServerId).into();
+    /// The voters change through a joint configuration. The newcomers may hold leases already.
+    fn swapping(old_voters: &[usize], new_voters: &[usize], reader: usize) -> Self {
+        let everyone = Vec::from_iter(0..4);
+        let mut scenario = Self::new(&[&everyone, old_voters], reader);
+        let unlicensed = &scenario.memberships[1];
+        let old =
+            unlicensed.learners().fold(unlicensed.clone(), |m, id| m.after(Change::License(id)));
+        let voters = new_voters.iter().map(|&replica| member(replica).server).collect();
         let joint = old.after(Change::EnterJoint { voters, placement_version: 1 });
         let new = joint.after(Change::LeaveJoint);
         scenario.memberships = vec![old, joint, new];
@@ -384,14 +387,40 @@ fn nobody_reads_stale_while_a_voter_is_replaced() {
 
 #[test]
 fn nobody_reads_stale_while_a_voter_is_swapped_through_a_joint_configuration() {
-    assert_safe(Scenario::swapping([0, 2, 3], 2));
-    assert_safe(Scenario::swapping([0, 1, 3], 2));
-    assert_safe(Scenario::swapping([0, 1, 3], 3));
+    assert_safe(Scenario::swapping(&[0, 1, 2], &[0, 2, 3], 2));
+    assert_safe(Scenario::swapping(&[0, 1, 2], &[0, 1, 3], 2));
+    assert_safe(Scenario::swapping(&[0, 1, 2], &[0, 1, 3], 3));
+}
+
+#[test]
+fn nobody_reads_stale_when_the_judge_of_a_swap_is_itself_leaving_or_arriving() {
+    assert_safe(Scenario::swapping(&[0, 1, 2], &[1, 2, 3], 2));
+    assert_safe(Scenario::swapping(&[1, 2, 3], &[0, 1, 2], 2));
+}
+
+#[test]
+fn nobody_reads_stale_while_all_voters_are_swapped_at_once() {
+    assert_safe(Scenario::swapping(&[0, 1], &[2, 3], 2));
+    assert_safe(Scenario::swapping(&[2, 3], &[0, 1], 2));
+}
+
+#[test]
+fn leaving_a_joint_configuration_must_wait_for_entering_it_to_settle() {
+    let swapping = Scenario::swapping(&[0, 1, 2], &[0, 2, 3], 2);
+    assert_stale_read(swapping, Flaw::ChangesDoNotWaitToSettle);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn nobody_reads_stale_through_a_restart_or_a_late_message_during_a_swap() {
+    let swapping = || Scenario::swapping(&[0, 1, 2], &[0, 2, 3], 2);
+    assert_safe(Scenario { restarts: 1, lapses: 0, ..swapping() });
+    assert_safe(Scenario { delays: true, lapses: 0, ..swapping() });
 }
 
 #[test]
 fn a_voter_must_not_be_swapped_without_a_joint_configuration() {
-    let mut scenario = Scenario::swapping([0, 2, 3], 2);
+    let mut scenario = Scenario::swapping(&[0, 1, 2], &[0, 2, 3], 2);
     scenario.memberships.remove(1);
     scenario.search().assert_any_discovery(FRESH);
 }

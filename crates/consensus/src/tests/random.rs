@@ -58,6 +58,38 @@ impl Trial {
         }
     }
 
+    fn running(&self) -> Vec<usize> {
+        (0..SERVERS).filter(|&server| self.cluster.is_running(server)).collect()
+    }
+
+    /// Whether some replica is in a joint configuration.
+    fn is_swapping(&self) -> bool {
+        let is_joint =
+            |server| self.cluster.groups(server).voter_sets().any(|(.., sets)| sets.len() > 1);
+        self.running().into_iter().any(is_joint)
+    }
+
+    /// Moves every group to three random servers, and returns once one is in a joint configuration.
+    /// It gives up after a while, since the groups may be there already.
+    fn begin_swap(&mut self) {
+        for servers in self.placement.values_mut() {
+            *servers = Vec::from_iter(0..SERVERS);
+            servers.shuffle(&mut self.cluster.rng);
+            servers.truncate(3);
+        }
+        for _ in 0..100 {
+            if !self.is_swapping() {
+                self.load(1);
+            }
+        }
+    }
+
+    /// Asks every replica to close the group, and returns whether one says that it has.
+    fn close(&mut self, group: GroupId) -> bool {
+        let running = self.running();
+        running.into_iter().any(|server| self.cluster.act(server, |p| p.groups.close(group)))
+    }
+
     fn inject_fault(&mut self) {
         let cluster = &mut self.cluster;
         let [server, other] = [(); 2].map(|()| cluster.rng.random_range(0..SERVERS));
@@ -174,6 +206,50 @@ fn random_faults_allow_no_stale_answer_while_readers_come_and_go() {
     for seed in seeds().step_by(2) {
         println!("seed {seed}");
         run(seed, |cluster| cluster.rng.random_bool(0.8));
+    }
+}
+
+/// A joint configuration lasts about one tick, so faults at random times seldom begin in one.
+#[test]
+fn faults_in_the_middle_of_a_swap_never_lose_a_write_or_allow_a_stale_answer() {
+    for seed in seeds().step_by(2) {
+        println!("seed {seed}");
+        let mut trial = Trial::new(seed);
+        let mut swaps_struck = 0;
+        for _ in 0..12 {
+            trial.has_readers = trial.cluster.rng.random();
+            trial.recover();
+            trial.begin_swap();
+            swaps_struck += usize::from(trial.is_swapping());
+            (0..4).for_each(|_| trial.inject_fault());
+            trial.load(80);
+        }
+        trial.recover();
+        assert!(swaps_struck >= 6, "the trial did too little");
+    }
+}
+
+#[test]
+fn no_replica_answers_once_a_group_has_been_closed_amid_swaps_and_faults() {
+    for seed in seeds() {
+        println!("seed {seed}");
+        let mut trial = Trial::new(seed);
+        trial.has_readers = trial.cluster.rng.random();
+        trial.recover();
+        trial.begin_swap();
+        let mut is_closed = false;
+        for step in 0..600 {
+            match step {
+                400 => trial.heal(),
+                ..400 if step % 40 < 2 => trial.inject_fault(),
+                _ => {}
+            }
+            is_closed |= trial.close(GROUPS[0]);
+            let mut answering = (0..SERVERS).filter(|&s| trial.cluster.answers_for(s, GROUPS[0]));
+            assert!(!is_closed || answering.next().is_none());
+            trial.load(1);
+        }
+        assert!(is_closed);
     }
 }
 

@@ -2,7 +2,7 @@
 //! kept before. This follows the memberships that replicas really apply, and not the planned ones.
 //!
 //! Two changes are excused, because a voter was lost before them: removing one whose replica no
-//! longer exists, and replacing one in a partition that the planner has found a dead server in.
+//! longer exists, and replacing one whose server the planner has found dead.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -26,8 +26,6 @@ pub struct Spread {
 
 #[derive(Default)]
 struct Partition {
-    /// Every server that it has ever been placed on.
-    placed: BTreeSet<ServerId>,
     /// The highest index that any replica has applied, and the voters as of that index.
     applied: u64,
     voters: VoterSets,
@@ -36,8 +34,8 @@ struct Partition {
 impl Spread {
     pub fn learn(&mut self, metadata: &Metadata) {
         self.zones.extend(metadata.servers.iter().map(|(&id, server)| (id, server.zone.clone())));
-        for (&id, partition) in &metadata.partitions {
-            self.partitions.entry(id).or_default().placed.extend(&partition.placement);
+        for &id in metadata.partitions.keys() {
+            self.partitions.entry(id).or_default();
         }
     }
 
@@ -55,7 +53,7 @@ impl Spread {
         };
         partition.applied = applied;
         let before = std::mem::replace(&mut partition.voters, voters);
-        let Partition { placed, voters: after, .. } = &self.partitions[&id];
+        let after = &self.partitions[&id].voters;
         if before.is_empty() || before == *after {
             return Ok(());
         }
@@ -64,8 +62,9 @@ impl Spread {
         self.moves_within_zones += u64::from(new.len() > REPLICAS && zone_count == REPLICAS);
 
         let is_removal = new.len() < old.len() && old.difference(&new).all(|&&s| !has_replica(s));
-        let is_repair =
-            after.iter().all(|set| set.len() == REPLICAS) && !placed.is_disjoint(&self.given_up);
+        let mut replaced = old.iter().filter(|server| !after[after.len() - 1].contains(server));
+        let is_repair = after.iter().all(|set| set.len() == REPLICAS)
+            && replaced.any(|server| self.given_up.contains(server));
         let is_newly_fatal =
             |zone: &&_| self.survives(&before, zone) && !self.survives(after, zone);
         match self.zones.values().find(is_newly_fatal) {

@@ -109,6 +109,17 @@ impl World {
         }
     }
 
+    /// Checks a server that has stopped because it cannot read its cluster's format. That is right
+    /// only for an old build that was removed while it was away, and so was not waited for.
+    pub(super) fn check_left_behind(&mut self, server: usize) {
+        let is_outdated = self.scenario.upgrades && !self.machines[server].has_new_build;
+        if !(is_outdated && self.format == NEW_FORMAT) && self.inspected.is_ok() {
+            let now = self.now();
+            self.inspected = Rule::FormatWaitsForAll
+                .broken(format!("at {now:?}, {server} stopped at a format that it can read"));
+        }
+    }
+
     /// Checks metadata that some server has begun to use.
     pub(super) fn check_format(&mut self, metadata: &Metadata) {
         self.format = self.format.max(metadata.format);

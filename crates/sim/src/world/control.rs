@@ -103,8 +103,8 @@ impl World {
                 self.process(server).standing = standing;
             }
             Output::Stopped if self.process(server).is_removed => self.replace(server),
-            // It was removed while it was away, and the cluster has finalized without it.
             Output::Stopped if self.process(server).node.failure().is_some() => {
+                self.check_left_behind(server);
                 self.replace(server)
             }
             Output::Stopped => self.end_process(server),

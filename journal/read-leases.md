@@ -111,6 +111,9 @@ restarts, or a restart during a change of membership. None has a stale read. Eac
 
 The whole of `Groups` is also run under random loss, duplication, delay, cuts, freezes, drift, power cuts, moves and
 lost disks, checking every lease after every event (`TRELLIS_SEEDS=0..4000 cargo test -p trellis-consensus random_faults`).
+A joint configuration lasts about one tick, and that test still passed when leases counted only its old voters, or only its
+new ones. So `faults_in_the_middle_of_a_swap_never_lose_a_write_or_allow_a_stale_answer` waits for one before it strikes,
+and catches both mistakes.
 
 ## What went wrong
 - The `raft` crate takes a change with several steps as a request for joint consensus, even if all but one change nothing.

@@ -1,9 +1,11 @@
 # Data that Trellis was not tuned on
 
+*The rules here were replaced: see [stopping.md](stopping.md). They can be run at 48edeca.*
+
 The gain rule's constants, the codes and the default settings were all chosen on the stand-in.
-`scripts/other-data` tries other shapes of data as an outsider would: five real servers, HTTP, default
-settings, 300 queries, exact truth from numpy. Each set is imported, and also upserted into an empty
-collection, which at first was never calibrated. Then 95% of it is deleted.
+`scripts/other-data`, which `tests/hard` has since replaced, tried other shapes of data as an outsider would: five real servers, HTTP, default
+settings, 300 queries, exact truth from numpy. Each set was imported, and also upserted into an empty
+collection, which at first was never calibrated. Then 95% of it was deleted.
 
 ## What failed, and why
 20,000 rows, before collections could [grow](growth.md), with `--deadline-ms 5000`.

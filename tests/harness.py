@@ -16,6 +16,8 @@ ROOT = Path(__file__).parent.parent
 TRELLIS = Path(os.environ.get("TRELLIS", ROOT / "target/release/trellis")).resolve()
 # Long enough for a slow machine. No test waits this long unless it fails.
 PATIENCE_S = 60
+# What the commands print goes here, so that standard output is left for a caller's own results.
+STDERR = 2
 
 
 def eventually(condition):
@@ -31,9 +33,9 @@ def random_vectors(count, dim=8, seed=0):
 
 
 class Cluster(contextlib.AbstractContextManager):
-    def __init__(self, directory, servers, *flags):
+    def __init__(self, directory, servers, *flags, memory="512MiB", threads=1):
         self.directory = directory / "cluster"
-        sizes = ["--servers", str(servers), "--memory", "512MiB", "--threads", "1"]
+        sizes = ["--servers", str(servers), "--memory", memory, "--threads", str(threads)]
         self.command("up", *sizes, *flags)
         self.urls = [server["url"] for server in self.roster["servers"]]
         credentials = self.roster.get("credentials", {})
@@ -49,7 +51,8 @@ class Cluster(contextlib.AbstractContextManager):
         return json.loads((self.directory / "cluster.json").read_text())
 
     def command(self, *arguments):
-        subprocess.run([TRELLIS, "cluster", *arguments, "--dir", self.directory], check=True)
+        command = [TRELLIS, "cluster", *arguments, "--dir", self.directory]
+        subprocess.run(command, check=True, stdout=STDERR)
 
     def signal(self, server, number):
         os.kill(self.roster["servers"][server]["pid"], number)
@@ -57,12 +60,12 @@ class Cluster(contextlib.AbstractContextManager):
     def client(self, **options):
         return trellis.Client(self.urls[0], ca=self.ca, api_key=self.api_key, **options)
 
-    def load(self, name, vectors):
+    def load(self, name, vectors, *flags):
         file = self.directory / f"{name}.npy"
         np.save(file, vectors)
         access = ["--ca", self.ca, "--api-key", self.api_key] if self.ca else []
         command = [TRELLIS, "import", "--url", self.urls[0], *access, "--collection", name, file]
-        subprocess.run(command, check=True)
+        subprocess.run([*command, *flags], check=True, stdout=STDERR)
 
     def panics(self):
         logs = [log.read_text() for log in self.directory.glob("*.log")]

@@ -1,0 +1,78 @@
+"""Cases drawn at random, so that the stopping rule is fitted to more shapes than anyone lists."""
+
+import numpy as np
+
+from .cases import Case, midpoints
+
+QUERIES = 200
+
+
+def log_uniform(rng, low, high):
+    return np.exp(rng.uniform(np.log(low), np.log(high)))
+
+
+def distribution(rng, dim):
+    """Clusters of uneven weight and spread, in a stretched and perhaps bent latent space."""
+    latent = dim if rng.random() < 0.4 else min(dim, int(log_uniform(rng, 4, 100)))
+    clusters = int(log_uniform(rng, 1, 5000))
+    topics = rng.standard_normal((1 + clusters // 30, latent))
+    centres = rng.uniform(0, 1.5) * topics[rng.integers(len(topics), size=clusters)]
+    centres += rng.standard_normal((clusters, latent))
+    unevenness = rng.uniform(0, 0.5, 2)
+    spreads = log_uniform(rng, 0.15, 1.5) * rng.lognormal(0, unevenness[0], (clusters, 1))
+    spreads = spreads * rng.lognormal(0, unevenness[1], (clusters, latent))
+    weights = np.arange(1, clusters + 1) ** -rng.uniform(0, 1.2)
+    spectrum = np.arange(1, latent + 1) ** -rng.choice([0, 0.25, 0.5, 1])
+    spectrum /= np.sqrt(2 * (spectrum**2).sum())
+    lift = rng.standard_normal((latent, dim)).astype(np.float32)
+    bend = rng.choice([lambda x: x, np.tanh, lambda x: np.maximum(x, 0), np.sin])
+    noise, freedom = rng.choice([0, 0.02, 0.1]), rng.choice([4, 10, 1000, 1000])
+    mean = rng.choice([0, 0, 1]) * rng.standard_normal(dim)
+
+    def draw(count):
+        cluster = rng.choice(clusters, count, p=weights / weights.sum())
+        radius = np.sqrt(freedom / rng.chisquare(freedom, (count, 1)))
+        offsets = spreads[cluster] * radius * rng.standard_normal((count, latent))
+        points = ((centres[cluster] + offsets) * spectrum).astype(np.float32)
+        if latent < dim:
+            points = bend(points @ lift) + noise * rng.standard_normal((count, dim), np.float32)
+        return (points + mean * points.std()).astype(np.float32)
+
+    return draw
+
+
+def case(rng):
+    dim = int(log_uniform(rng, 4, 1024))
+    count = int(log_uniform(rng, 8000, min(400_000, 20_000_000 / dim)))
+    metric = rng.choice(["l2", "cosine", "dot"], p=[0.45, 0.3, 0.25])
+    draw = distribution(rng, dim)
+    rows, fresh = draw(count), draw(QUERIES)
+    if metric == "dot":
+        rows *= rng.lognormal(0, rng.choice([0, 0.1, 0.3, 0.6]), (count, 1))
+    centre, spread = rows.mean(axis=0), rows.std(axis=0)
+
+    def noise(share):
+        return share * spread * rng.standard_normal((QUERIES, dim))
+
+    queries = {
+        "ordinary": fresh,
+        "between": midpoints(rng, rows, QUERIES),
+        "perturbed": rows[rng.integers(count, size=QUERIES)] + noise(log_uniform(rng, 0.05, 1.5)),
+        "shifted": rng.uniform(0.3, 2) * (draw(QUERIES) - centre) + centre + noise(0.7)[0],
+    }
+    made = Case(rows, queries, str(metric))
+    history = rng.choice(["plain", "plain", "copies", "churn", "hole"])
+    if history == "copies":
+        originals = rows[: int(log_uniform(rng, 3, 300))]
+        made.later = originals[rng.integers(len(originals), size=min(count // 4, 8000))]
+        scale = log_uniform(rng, 0.001, 0.2)
+        made.later = made.later + scale * spread * rng.standard_normal(made.later.shape)
+        near = originals[rng.integers(len(originals), size=QUERIES)]
+        queries["by-copies"] = near + rng.uniform(0, 0.7, (QUERIES, 1)) * (fresh - near)
+    elif history == "churn":
+        made.later = draw(min(count // 2, 30_000))
+        made.deleted = np.arange(len(made.later))
+    elif history == "hole":
+        made.deleted = np.argsort(((rows - rows[0]) ** 2).sum(axis=1))[: min(count // 5, 20_000)]
+        queries["emptied"] = rows[rng.choice(made.deleted, QUERIES)]
+    return made

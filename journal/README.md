@@ -12,6 +12,9 @@ and [ARCHITECTURE.md](../ARCHITECTURE.md) says how the parts fit.
 - [remote-scoring.md](remote-scoring.md): judging a neighbour that is on another server.
 - [walk-speed.md](walk-speed.md): where a walk's time goes.
 - [reranking.md](reranking.md): which records to look at, and why the cache has a say.
+- [stopping.md](stopping.md): how a search judges for itself when it is done.
+- [near-duplicates.md](near-duplicates.md): codes that can rank within a clump, and a beam that copies cannot crowd.
+- [long-vectors.md](long-vectors.md): finding what wins by dot product from far away.
 - [recall-watch.md](recall-watch.md): holding recall as data and queries change.
 - [other-data.md](other-data.md): what failed on data that Trellis was not tuned on.
 - [second-baton.md](second-baton.md): when to start a search again, and who gives way in overload.

@@ -41,7 +41,7 @@ real search (`-p trellis-search --example handoffs`, 3 servers); recall@10, and 
 | 1/100 | 0.235 (31) | 0.619 (122) | 1.000 (405) |
 
 The sigmas are honest, so a wide beam recovers recall by reading the whole blob, at 10 to 30 times the
-usual reads. A search now [widens its own beam](other-data.md) for this. At 1/5 a beam of about 10 is enough. The remedy, not built, is a shelf for each blob.
+usual reads. A search now [widens its own beam](other-data.md) for this. At 1/5 a beam of about 10 is enough. The remedy is an anchor for each blob: see [near-duplicates.md](near-duplicates.md).
 The same happens in two dimensions to a collection that is still one cell: 20,000 vectors reached only
 0.81 with 20 reranked, where the imported collection needed a beam of 10. Dimensions 1 and 4,096 were fine.
 

@@ -1,5 +1,7 @@
 # When to pass the baton
 
+*The threshold and the slack here were calibrated for each collection, until [stopping.md](stopping.md) replaced them. The `handoffs` example is at 48edeca.*
+
 ## The problem
 A hand-off costs a message, a second round of reads, and on a real network most of a search's
 latency. Following every edge that leaves a server finds the most, and visits most of the cluster.

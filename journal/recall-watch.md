@@ -1,5 +1,7 @@
 # Holding recall as data and queries change
 
+*Calibration and this watch were removed. They can be run at 48edeca. [stopping.md](stopping.md) has what replaced them.*
+
 ## The problem
 An import's calibration sees the graph as it was built, and stored rows as queries. Neither lasts. A 50,000 vector
 collection that was replaced once over fell from recall 0.982 to 0.962 at the same beam. And a collection created empty

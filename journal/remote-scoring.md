@@ -1,5 +1,7 @@
 # Judging a neighbour that is on another server
 
+*The formula was since refitted, and is scaled by a model: see [stopping.md](stopping.md#hand-offs).*
+
 ## The problem
 To decide whether a hand-off is worth it, a holder must guess how good the vertices behind its
 outgoing edges are, and it has neither their vectors nor their codes.

@@ -1,5 +1,7 @@
 # Which records to look at
 
+*Reads now have their own part of a search's allowance, and the watch never lowers effort: see [stopping.md](stopping.md).*
+
 ## The problem
 A search loses recall in three ways: its beam is too narrow, it does not hand off, or it does not read a record whose
 estimate was just too high. One threshold governed the last two, as if a read always cost half a hand-off. At 100M, warm,

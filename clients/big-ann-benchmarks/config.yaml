@@ -8,7 +8,7 @@ any:
       base:
         args: |
           [{"target_recall": 0.95}]
-        # A null beam is the calibrated one. The streaming track replays its whole runbook for each
+        # A null beam is left to each search. The streaming track replays its whole runbook for each
         # entry, on the same collection, so give it only one.
         query-args: |
           [{"beam": null, "at_once": 16}]

@@ -34,7 +34,7 @@ pub struct CollectionSettings {
     #[serde(default)]
     #[schema(schema_with = datatype_schema)]
     pub datatype: Datatype,
-    /// The recall@10 that searches are calibrated to reach.
+    /// The share of its true nearest neighbours that each search aims to return.
     #[serde(default = "default_target_recall")]
     #[schema(minimum = 0.5, maximum = 1.0, default = 0.95)]
     pub target_recall: f32,
@@ -76,11 +76,11 @@ pub struct Collection {
     pub partitions: u32,
     /// The clusters that its vectors are stored by. They split and merge as it changes.
     pub cells: u32,
-    /// The beam of a search for the ten nearest that does not set its own.
-    pub beam: u32,
-    /// Whether the settings of its searches were fitted to it as it is laid out now. Until they
-    /// are, searches try harder than they need to. A very small collection is never calibrated.
-    pub calibrated: bool,
+    /// Its vectors are moving to new cells, or its replicas to other servers.
+    pub rebalancing: bool,
+    /// The recall of a sample of the searches that the answering server coordinated, against nearly
+    /// exact ones. It is null until twenty have been checked.
+    pub measured_recall: Option<f32>,
     /// Its deletion has begun, and has yet to finish. It takes no searches or writes.
     pub deleting: bool,
 }
@@ -173,8 +173,8 @@ impl From<Collection> for proto::Collection {
             count_is_current: collection.count_is_current,
             partitions: collection.partitions,
             cells: collection.cells,
-            beam: collection.beam,
-            calibrated: collection.calibrated,
+            rebalancing: collection.rebalancing,
+            measured_recall: collection.measured_recall,
             deleting: collection.deleting,
         }
     }
@@ -197,8 +197,8 @@ impl TryFrom<proto::Collection> for Collection {
             count_is_current: collection.count_is_current,
             partitions: collection.partitions,
             cells: collection.cells,
-            beam: collection.beam,
-            calibrated: collection.calibrated,
+            rebalancing: collection.rebalancing,
+            measured_recall: collection.measured_recall,
             deleting: collection.deleting,
         })
     }

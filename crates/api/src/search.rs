@@ -21,7 +21,7 @@ pub struct SearchRequest {
     #[serde(default = "default_deadline_ms")]
     #[schema(minimum = 1, maximum = 600_000, default = 50)]
     pub deadline_ms: u32,
-    /// How many candidates the walk keeps, in place of the collection's calibrated number.
+    /// Fixes how many candidates the walk keeps. Without it, each search decides that for itself.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(minimum = 1, maximum = 4096)]
     pub beam: Option<u32>,

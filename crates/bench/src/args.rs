@@ -109,7 +109,7 @@ pub struct Asking {
     #[arg(long, default_value_t = DEFAULT_DEADLINE_MS)]
     #[arg(value_parser = value_parser!(u32).range(1..=60_000))]
     pub deadline_ms: u32,
-    /// Override the collection's calibrated beam.
+    /// Fix the beam at this width, in place of each search's own stopping rule.
     #[arg(long, value_parser = value_parser!(u32).range(1..=4096))]
     pub beam: Option<u32>,
     /// Threads that send searches. [default: one for every 6,000 a second or 32 in flight]

@@ -23,7 +23,7 @@ mod pack;
 mod plan;
 mod seal;
 mod spool;
-mod truth;
+mod twins;
 
 pub use assemble::Assembled;
 pub use builder::{Builder, Delivery, Parcel, Peers, Wanted};
@@ -31,4 +31,3 @@ pub use error::{Error, Result};
 pub use local::{BuiltCollection, BuiltPartition, Options, build_in_process};
 pub use plan::{Plan, Shape, Tolerance};
 pub use seal::Sealed;
-pub use truth::{Probe, TRUTH_K, Truth};

@@ -14,7 +14,6 @@ use crate::builder::{Builder, Delivery, Peers, Wanted};
 use crate::error::{Result, expect};
 use crate::plan::{Plan, Shape};
 use crate::seal::Sealed;
-use crate::truth::{Probe, Truth};
 
 /// How to build. Start from [`Options::new`].
 pub struct Options {
@@ -27,8 +26,6 @@ pub struct Options {
     pub shape: Option<Shape>,
     /// What each server's builder may use.
     pub memory_bytes: usize,
-    /// Rows whose exact neighbours are wanted.
-    pub probes: Vec<Probe>,
 }
 
 impl Options {
@@ -41,7 +38,6 @@ impl Options {
             first_partition: PartitionId(1),
             shape: None,
             memory_bytes: 512 << 20,
-            probes: Vec::new(),
         }
     }
 }
@@ -50,8 +46,6 @@ pub struct BuiltCollection {
     pub plan: Arc<Plan>,
     /// In the order of the plan's placement.
     pub partitions: Vec<BuiltPartition>,
-    /// One for each probe.
-    pub truths: Vec<Truth>,
 }
 
 pub struct BuiltPartition {
@@ -90,7 +84,7 @@ pub fn build_in_process(
 
     let mut sealed = Sealed::default();
     for builder in builders.0.values() {
-        sealed.merge(builder.seal(&options.probes, &builders)?);
+        sealed.merge(builder.seal(&builders)?);
     }
     for builder in builders.0.values() {
         builder.link(&sealed.sizes, &builders)?;
@@ -104,7 +98,7 @@ pub fn build_in_process(
         Ok(BuiltPartition { id, schema, blobs, assembled })
     };
     let partitions = (0..plan.placement.len() as u32).map(assemble).collect::<Result<_>>()?;
-    Ok(BuiltCollection { plan, partitions, truths: sealed.truths })
+    Ok(BuiltCollection { plan, partitions })
 }
 
 fn plan(options: &Options, ids: &[u64], vectors: &[f32]) -> Result<Plan> {

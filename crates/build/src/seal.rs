@@ -1,10 +1,6 @@
 //! Once every row has reached its builder: gives each a slot, and makes each cell's codes.
-//!
-//! Rows with the same code are *twins*. Only the first takes part in linking, or else a thousand
-//! copies of one vector would be each other's only candidates, and cost a million comparisons.
 
 use rayon::prelude::*;
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use trellis_store::SegmentWriter;
 use trellis_types::format::Format;
@@ -15,7 +11,7 @@ use crate::builder::{Builder, Listing, Parcel, Peers, Workpiece, records, split_
 use crate::codes::{code_bytes, encode};
 use crate::error::{Error, Result};
 use crate::pack::pack;
-use crate::truth::{Finder, Probe, Row, Truth};
+use crate::twins;
 
 /// How many cells are sealed before their ids are sent to the directories.
 const CELLS_PER_POST: usize = 128;
@@ -26,8 +22,6 @@ pub struct Sealed {
     pub rows: u64,
     /// For each cell of the collection, how many distinct vertices it has here.
     pub sizes: Vec<u32>,
-    /// One for each probe.
-    pub truths: Vec<Truth>,
 }
 
 impl Format for Sealed {
@@ -38,9 +32,7 @@ impl Sealed {
     pub fn merge(&mut self, other: Self) {
         self.rows = self.rows.saturating_add(other.rows);
         self.sizes.resize(other.sizes.len(), 0);
-        self.truths.resize(other.truths.len(), Truth::default());
         self.sizes.iter_mut().zip(other.sizes).for_each(|(size, other)| *size = other.max(*size));
-        self.truths.iter_mut().zip(other.truths).for_each(|(truth, other)| truth.merge(other));
     }
 }
 
@@ -50,7 +42,7 @@ impl Sealed {
 pub(crate) struct Slot {
     /// The row's position in the cell's bucket.
     pub arrival: U32<LE>,
-    /// The slot of the first vertex with the same code, which may be this one.
+    /// The slot of the vertex that this is a twin of, or else its own.
     pub original: U32<LE>,
 }
 
@@ -65,8 +57,7 @@ struct Unsealed<'a> {
 
 impl Builder {
     /// Call once every [`Self::route`], on every builder, has returned.
-    pub fn seal(&self, probes: &[Probe], peers: &dyn Peers) -> Result<Sealed> {
-        let finder = Finder::new(&self.space, probes)?;
+    pub fn seal(&self, peers: &dyn Peers) -> Result<Sealed> {
         let workpieces: Vec<_> = self.workpieces.lock().values().cloned().collect();
         let mut cells = Vec::new();
         let mut rows = 0;
@@ -84,7 +75,7 @@ impl Builder {
         let cells_in_memory = cells.len() * (self.memory_bytes / 3 / size) / rows.max(1);
         let (spool, mut sizes) = (self.code_spool()?, vec![0; self.positions.len()]);
         let seal = |(number, unsealed): (usize, &Unsealed)| {
-            let (codes, listings) = self.seal_cell(unsealed, &finder)?;
+            let (codes, listings) = self.seal_cell(unsealed)?;
             let cell = unsealed.workpiece.cells[unsealed.position].0 as usize;
             let buffer_bytes = if number < cells_in_memory { codes.len() } else { 0 };
             spool.append(cell, &codes, buffer_bytes)?;
@@ -100,7 +91,7 @@ impl Builder {
             }
             self.post_listings(&listings, peers)?;
         }
-        Ok(Sealed { rows: rows as u64, sizes, truths: finder.finish() })
+        Ok(Sealed { rows: rows as u64, sizes })
     }
 
     /// The ids that a partition's directory lists, ascending. Complete once all builders have sealed.
@@ -119,7 +110,7 @@ impl Builder {
     }
 
     /// Returns the codes of the cell's distinct vertices, and the addresses of all its rows.
-    fn seal_cell(&self, unsealed: &Unsealed, finder: &Finder) -> Result<(Vec<u8>, Vec<Listing>)> {
+    fn seal_cell(&self, unsealed: &Unsealed) -> Result<(Vec<u8>, Vec<Listing>)> {
         let Unsealed { workpiece, position, first_row } = *unsealed;
         let cell = workpiece.cells[position];
         let centroid = self.plan.router.centroid(cell);
@@ -139,19 +130,13 @@ impl Builder {
         // Sorting by id makes the result the same in whatever order the rows arrived.
         let mut arrivals: Vec<u32> = (0..rows.len() as u32).collect();
         arrivals.sort_unstable_by_key(|&arrival| rows[arrival as usize].0);
-        let mut twins = FxHashMap::<&[u8], Vec<u32>>::default();
-        arrivals.retain(|&arrival| match twins.get_mut(code(arrival)) {
-            Some(twins) => {
-                twins.push(arrival);
-                false
-            }
-            None => twins.insert(code(arrival), Vec::new()).is_none(),
-        });
+        let groups = twins::group(&arrivals, &points, &codes, centroid);
+        let arrivals: Vec<u32> = groups.iter().map(|group| group.original).collect();
         let codes_of =
             |arrivals: &[u32]| arrivals.iter().map(|&a| code(a)).collect::<Vec<_>>().concat();
         let block_rows = SegmentWriter::rows_per_block(&self.space.schema());
         let order = pack(&codes_of(&arrivals), centroid, first_row, block_rows);
-        let originals: Vec<u32> = order.into_iter().map(|at| arrivals[at as usize]).collect();
+        let originals: Vec<u32> = order.iter().map(|&at| arrivals[at as usize]).collect();
 
         let slot = |arrival: u32, original: u32| Slot {
             arrival: arrival.into(),
@@ -159,23 +144,16 @@ impl Builder {
         };
         let mut slots: Vec<Slot> =
             (0..).zip(&originals).map(|(own, &arrival)| slot(arrival, own)).collect();
-        for (original, &arrival) in (0..).zip(&originals) {
-            slots.extend(twins[code(arrival)].iter().map(|&twin| slot(twin, original)));
+        for (original, &at) in (0..).zip(&order) {
+            slots.extend(groups[at as usize].twins.iter().map(|&twin| slot(twin, original)));
         }
         workpiece.slots.append(position, slots.as_bytes(), 0)?;
 
-        let row = |slot: &Slot| {
-            let arrival = slot.arrival.get() as usize;
-            let (id, stored) = rows[arrival];
-            Row { id, stored, point: &points[arrival * dim..][..dim] }
-        };
-        let rows: Vec<Row> = slots.iter().map(row).collect();
-        finder.visit(Address { cell, slot: 0 }, &rows);
-        let listing = |(slot, row): (u32, &Row)| Listing {
-            id: row.id.into(),
+        let listing = |(slot, Slot { arrival, .. }): (u32, &Slot)| Listing {
+            id: rows[arrival.get() as usize].0.into(),
             cell: cell.0.into(),
             slot: slot.into(),
         };
-        Ok((codes_of(&originals), (0..).zip(&rows).map(listing).collect()))
+        Ok((codes_of(&originals), (0..).zip(&slots).map(listing).collect()))
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use trellis_build::{BuiltCollection, Error, Options, Plan, Probe, Shape, build_in_process};
+use trellis_build::{BuiltCollection, Error, Options, Plan, Shape, build_in_process};
 use trellis_standin::{DIM, Standin, Stream, exact_neighbours};
 use trellis_store::{Index, Located, directory_share};
 use trellis_types::{Address, Datatype, Metric, Schema, ServerId};
@@ -216,25 +216,6 @@ fn a_failed_build_names_the_row_and_leaves_no_file() {
     assert_eq!(build_in_process(&options, &ids, &vectors).err(), Some(bad));
     assert_eq!(build_in_process(&options, &[], &[]).err(), Some(Error::NoRows));
     assert!(options.servers.values().all(|disk| disk.list().unwrap().is_empty()));
-}
-
-#[test]
-fn probes_learn_their_own_address_and_their_exact_neighbours() {
-    let vectors = standin(3000);
-    for metric in [Metric::L2, Metric::Cosine, Metric::Dot] {
-        let probes = (0..20).zip(vectors.chunks(DIM));
-        let probes = probes.map(|(id, vector)| Probe { id, vector: vector.to_vec() }).collect();
-        let options = Options { probes, ..Options::new(Schema { metric, ..l2(DIM) }, 3) };
-        let subject = Subject::new(&options, &vectors);
-        let exact = exact_neighbours(metric, DIM, &vectors, &vectors[..20 * DIM], 11);
-        for (row, (truth, exact)) in subject.built.truths.iter().zip(exact).enumerate() {
-            assert_eq!(truth.address, Some(subject.addresses[row]));
-            assert_eq!(truth.distances.len(), 10);
-            for (found, exact) in truth.distances.iter().zip(&exact[1..]) {
-                assert!((found - exact.distance).abs() < 1e-5, "{metric:?}: {found}, {exact:?}");
-            }
-        }
-    }
 }
 
 fn plan(servers: &[(ServerId, Option<&str>)]) -> Plan {

@@ -40,7 +40,7 @@ fn random_messages_and_stages_out_of_order_give_errors_and_no_panic() {
             let action = if rng.random_bool(0.15) { rng.random_range(0..8) } else { step };
             let outcome = match action {
                 0 => builder.route(&ids, &vectors, &alone),
-                2 => builder.seal(&[], &alone).map(|sealed| sizes = sealed.sizes),
+                2 => builder.seal(&alone).map(|sealed| sizes = sealed.sizes),
                 4 => builder.link(&sizes, &alone),
                 6 => {
                     let cell = CellId(rng.random_range(0..6));

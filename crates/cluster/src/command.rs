@@ -6,13 +6,13 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trellis_store::BlobId;
 use trellis_types::format::FormatVersion;
-use trellis_types::{CollectionId, PartitionId, ServerId, Stage, Tuning};
+use trellis_types::{CollectionId, PartitionId, ServerId, Stage};
 
 use crate::balance::Goal;
 use crate::planner::{MAX_KEEPERS, spread_leaders};
 use crate::{
-    Basis, ClusterSettings, Collection, Generation, Layout, METADATA_GROUP, Metadata, Origin,
-    Partition, REPLICAS, Server, Settings,
+    ClusterSettings, Collection, Generation, Layout, METADATA_GROUP, Metadata, Origin, Partition,
+    REPLICAS, Server, Settings,
 };
 
 /// Names one request for a change, however often it is sent.
@@ -54,7 +54,6 @@ pub enum Command {
     },
     /// Gives a partition its first state.
     Attach(PartitionId, Origin),
-    Tune(CollectionId, Tuning, Basis),
     /// Ends an import by showing its collection to clients.
     Publish(CollectionId),
     /// Ends an import by deleting its collection, unless it has been published.
@@ -151,12 +150,6 @@ impl Metadata {
                 Some(collection)
             }
             Command::Attach(partition, origin) => Some(self.attach(partition, origin)?),
-            Command::Tune(id, tuning, basis) => {
-                let collection = self.collection_mut(id)?;
-                collection.tuning = tuning;
-                collection.basis = basis;
-                Some(id)
-            }
             Command::Publish(id) => {
                 self.publish(id)?;
                 Some(id)
@@ -357,8 +350,6 @@ impl Metadata {
             let partition = self.partition_mut(group)?;
             partition.readers.retain(|reader| !to.contains(reader));
             partition.placement = to;
-            let collection = partition.collection;
-            self.collection_mut(collection)?.reshapings += 1;
             spread_leaders(&mut self.partitions);
         }
         Ok(())

@@ -57,9 +57,7 @@ impl Metadata {
         }
         layout.stage = from.next();
         layout.former.take_if(|_| from.next().is_settled());
-        let collection = self.collection_mut(id)?;
-        collection.layout = Some(Arc::new(layout));
-        collection.reshapings += 1;
+        self.collection_mut(id)?.layout = Some(Arc::new(layout));
         Ok(())
     }
 

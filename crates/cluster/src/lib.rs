@@ -12,7 +12,6 @@ mod moves;
 pub mod planner;
 pub mod readers;
 mod registry;
-mod tuning;
 mod upgrade;
 mod zones;
 
@@ -23,5 +22,4 @@ pub use metadata::{
     Origin, Partition, REPLICAS, Server, Settings,
 };
 pub use registry::Registry;
-pub use tuning::Basis;
 pub use upgrade::Build;

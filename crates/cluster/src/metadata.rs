@@ -9,10 +9,10 @@ use serde::{Deserialize, Serialize};
 use trellis_consensus::Life;
 use trellis_store::BlobId;
 use trellis_types::format::FormatVersion;
-use trellis_types::{CollectionId, PartitionId, Schema, ServerId, Stage, Tuning};
+use trellis_types::{CollectionId, PartitionId, Schema, ServerId, Stage};
 
 use crate::balance::Goal;
-use crate::{Basis, Build, Ticket};
+use crate::{Build, Ticket};
 
 /// How many servers keep each partition, if the cluster has that many.
 pub const REPLICAS: usize = 3;
@@ -91,10 +91,6 @@ pub struct Collection {
     pub name: String,
     pub schema: Schema,
     pub target_recall: f32,
-    pub tuning: Tuning,
-    pub basis: Basis,
-    /// Counts the changes to where its vectors and its replicas are.
-    pub reshapings: u64,
     /// The request that began its import. While this is set the collection holds its name, but
     /// clients cannot see it.
     pub importer: Option<Ticket>,
@@ -108,17 +104,7 @@ pub struct Collection {
 impl Collection {
     /// A collection that has yet to be divided.
     pub fn new(Settings { name, schema, target_recall }: Settings) -> Self {
-        Self {
-            name,
-            schema,
-            target_recall,
-            tuning: Tuning::default(),
-            basis: Basis::default(),
-            reshapings: 0,
-            importer: None,
-            is_dropping: false,
-            layout: None,
-        }
+        Self { name, schema, target_recall, importer: None, is_dropping: false, layout: None }
     }
 
     /// Whether it is in service: neither being imported nor being dropped.

@@ -129,7 +129,6 @@ impl Server {
                     let engine = self.engine.as_mut().expect("only a member wires");
                     self.wirings.insert(engine.wire(&self.view, request, now), ticket);
                 }
-                Output::Calibrate(id, _) => self.inputs.push(Input::Calibrated(id, None)),
                 Output::Reply(_, reply) => replies.push(reply),
                 Output::View(view) => self.view = view,
                 Output::Standing(standing) => {

@@ -32,7 +32,7 @@ fn import(script: &[u8], count: usize) -> Result<usize> {
     let line = Line { builder, script, count, sent: AtomicUsize::new(0) };
     let (ids, vectors) = rows();
     builder.route(&ids, &vectors, &line)?;
-    let sizes = builder.seal(&[], &line)?.sizes;
+    let sizes = builder.seal(&line)?.sizes;
     builder.link(&line.carry(sizes)?, &line)?;
     for partition in builder.partitions() {
         let blobs = Blobs::new(disk.clone(), PartitionId(1 + partition));

@@ -10,7 +10,7 @@ use trellis_node::{Reply, Request, Write};
 use trellis_replica::complete_first_checkpoint;
 use trellis_store::{Blobs, Disk, Manifest, MemoryDisk};
 use trellis_types::format;
-use trellis_types::{CollectionId, Datatype, Metric, Schema, ServerId, Tuning};
+use trellis_types::{CollectionId, Datatype, Metric, Schema, ServerId};
 
 use crate::cluster::Cluster;
 
@@ -57,9 +57,7 @@ pub fn go_on(cluster: &mut Cluster) {
         cluster.request(server, Request::Get { collection, ids: vec![1, 50, 89, 999], timeout });
         for k in [1, 10] {
             let (vector, deadline) = (vector(server as u64), SECOND / 4);
-            let (beam, tuning, ignore) = (None, None, None);
-            let search =
-                trellis_search::Request { collection, vector, k, deadline, beam, tuning, ignore };
+            let search = trellis_search::Request::new(collection, vector, k, deadline);
             cluster.search(server, search);
         }
     }
@@ -128,11 +126,7 @@ fn import(cluster: &mut Cluster, disks: &[MemoryDisk]) {
         let builder = servers.iter().position(|&id| id == placement[0]).expect("a member");
         cluster.request(builder, Request::Attach(partition.id, manifest.expect("a sound disk")));
     }
-    change(
-        cluster,
-        0,
-        Request::Change(Command::Tune(COLLECTION, Tuning::default(), Default::default())),
-    );
+    cluster.run_for(2 * SECOND);
     change(cluster, 0, Request::Change(Command::Publish(COLLECTION)));
 }
 

@@ -70,13 +70,13 @@ fn measure_codes(points: &[Vec<f32>]) {
         points.iter().cycle().take(1000).map(Vec::as_slice).map(vertex).collect();
     let shelf = &build_cell(CellId(0), DEFAULT_MAX_DEGREE, &vertices)[0];
     let (mut scorer, mut code) = (Scorer::default(), [0; code_bytes(DIM)]);
-    time("encode", points, |point| encode(point, shelf.anchor(), &mut code));
-    time("prepare", points, |point| scorer.prepare(Scoring::L2, point, shelf.anchor()));
+    time("encode", points, |point| encode(point, shelf.main_anchor(), &mut code));
+    time("prepare", points, |point| scorer.prepare(Scoring::L2, point, shelf.main_anchor()));
     time("score 1000", points, |_| (0..1000).map(|i| scorer.score(shelf.code(i))).sum::<f32>());
-    time("scan 1000", points, |_| drop(black_box(shelf.scan(&scorer, 1000))));
+    time("scan 1000", points, |point| drop(black_box(shelf.scan(Scoring::L2, point, 0..1000))));
 
     let error = |(index, point): (usize, &Vec<f32>)| {
-        squared_distance(point, &shelf.point(index)) / squared_distance(point, shelf.anchor())
+        squared_distance(point, &shelf.point(index)) / squared_distance(point, shelf.main_anchor())
     };
     let mean = points.iter().enumerate().map(error).sum::<f32>() / points.len() as f32;
     println!("a code's error is {:.3} of the distance to its anchor", mean.sqrt());

@@ -53,7 +53,7 @@ impl Graph {
     pub fn put_cell(&mut self, cell: CellId, shelves: Vec<Arc<Shelf>>) {
         for (number, shelf) in (0..).zip(&shelves) {
             assert_eq!(shelf.id(), ShelfId { cell, number });
-            assert_eq!((shelf.anchor().len(), shelf.max_degree()), (self.dim, self.max_degree));
+            assert_eq!((shelf.dim(), shelf.max_degree()), (self.dim, self.max_degree));
             self.mentions.add(shelf.palette());
         }
         self.counts = shelves.iter().map(|shelf| shelf.counts()).chain([self.counts]).sum();
@@ -173,10 +173,10 @@ impl Graph {
         let id = self.shelf_for(cell, point);
         let shelf = self.shelf_mut(id);
         let reused = shelf.has_free_slot();
-        let index = shelf.insert(point, place);
+        let (index, is_new_anchor) = shelf.insert(point, place);
         self.counts.free -= usize::from(reused);
         self.counts.fresh += 1;
-        self.note(id, |changes, shelf| changes.insert(shelf, index));
+        self.note(id, |changes, shelf| changes.insert(shelf, index, is_new_anchor));
         self.journal.iter_mut().for_each(|journal| journal.inserted.push(id.address(index)));
         id.address(index)
     }
@@ -283,15 +283,14 @@ impl Graph {
     fn shelf_for(&mut self, cell: CellId, point: &[f32]) -> ShelfId {
         let shelves = self.cells.entry(cell).or_default();
         let reusable = (shelves.iter().filter(|shelf| shelf.has_free_slot()))
-            .map(|shelf| (squared_distance(point, shelf.anchor()), shelf))
+            .map(|shelf| (squared_distance(point, shelf.main_anchor()), shelf))
             .min_by(|a, b| a.0.total_cmp(&b.0));
         if let Some((_, shelf)) = reusable {
             return shelf.id();
         }
         let anchor = match shelves.last() {
-            Some(last) if anchor::is_adrift(last, point) => point.to_vec(),
             Some(last) if !anchor::is_closed(last) => return last.id(),
-            Some(last) => anchor::after(last).unwrap_or_else(|| point.to_vec()),
+            Some(last) => anchor::after(last),
             None => point.to_vec(),
         };
         let id = ShelfId { cell, number: shelves.len() as u32 };

@@ -11,6 +11,7 @@ mod anchor;
 mod graph;
 mod journal;
 mod link;
+mod longest;
 mod mentions;
 mod reach;
 mod router;
@@ -21,6 +22,7 @@ mod wiring;
 pub use graph::Graph;
 pub use journal::Journal;
 pub use link::Splice;
+pub use longest::{LongVectors, Longest};
 pub use reach::{Adoption, StraySearch};
 pub use router::Router;
 pub use shelf::{

@@ -7,7 +7,7 @@
 use arrayvec::ArrayVec;
 use serde::{Deserialize, Serialize};
 use trellis_types::Address;
-use trellis_vector::{decode, squared_distance};
+use trellis_vector::squared_distance;
 
 use crate::graph::Graph;
 use crate::shelf::{DEGREE_LIMIT, Shelf, ShelfId};
@@ -128,7 +128,7 @@ impl Survey {
         let mut shortest_first = Overfull::new();
         for (row, (target, shelf, index)) in slots.into_iter().enumerate() {
             let point = &mut points[row * dim..][..dim];
-            decode(shelf.code(index), shelf.anchor(), point);
+            shelf.decode(index, point);
             let distance = squared_distance(&centre, point);
             let is_live = shelf.state(index).is_live();
             shortest_first.push(Measured { target, distance, row, is_live });

@@ -7,7 +7,7 @@
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use trellis_types::{Address, CellId};
-use trellis_vector::{Scorer, Scoring};
+use trellis_vector::Scoring;
 
 use crate::graph::Graph;
 use crate::shelf::{SHELF_SLOTS, ShelfId, State};
@@ -128,8 +128,7 @@ impl Graph {
         let point = self.point(stray).expect("a stray is a vertex");
         let mut nearest = (f32::INFINITY, self.entry(stray.cell).expect("a stray is wired"));
         for shelf in self.shelves(stray.cell) {
-            let scorer = Scorer::new(Scoring::L2, &point, shelf.anchor());
-            for (index, distance) in shelf.scan(&scorer, shelf.slots()).into_iter().enumerate() {
+            for (index, distance) in (0..).zip(shelf.scan(Scoring::L2, &point, 0..shelf.slots())) {
                 if distance < nearest.0 && eligible(shelf.id().address(index)) {
                     nearest = (distance, shelf.id().address(index));
                 }

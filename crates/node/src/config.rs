@@ -34,14 +34,14 @@ pub struct Config {
     pub log_bytes: u64,
     /// How much of each group's log its leader keeps in memory for a replica that is away.
     pub tail_bytes: u64,
-    /// With none, no collection's cells or tuning change while this server leads the metadata.
+    /// With none, no collection's cells change while this server leads the metadata.
     pub growth: Option<Growth>,
 }
 
 /// When and how fast a collection's cells and partitions change.
 #[derive(Clone, Copy, Debug)]
 pub struct Growth {
-    /// The fewest writes between two generations, or two calibrations.
+    /// The fewest writes between two generations.
     pub min_writes: u64,
     /// How many vectors this server may send to new homes, if it has no searches to serve.
     pub moves_per_s: u32,

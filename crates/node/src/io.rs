@@ -9,7 +9,7 @@ use trellis_cluster::{Endpoint, Metadata};
 use trellis_replica::{Layout, RequestId, WiringTicket};
 use trellis_search::{Neighbour, View, WiringRequest};
 use trellis_store::BlobId;
-use trellis_types::{Address, CollectionId, ServerId, Tuning};
+use trellis_types::{CollectionId, ServerId};
 
 use crate::{Done, Job, Reply, Request};
 
@@ -22,13 +22,11 @@ pub enum Input {
     Done(Done),
     /// The answer to [`Output::Wire`]. It is `None` if the search failed.
     Wired(WiringTicket, Option<Vec<Neighbour>>),
-    /// The answer to [`Output::Calibrate`], which is `None` if that failed.
-    Calibrated(CollectionId, Option<Tuning>),
     /// A search could not read this blob.
     Damaged(BlobId),
     /// The busy share of the search threads, from 0 to 1.
     Load(f32),
-    /// The part of that which is for clients, and not for wiring or calibration.
+    /// The part of that which is for clients, and not for wiring or trials.
     SearchLoad(f32),
     /// Hand over leadership, and then give [`Output::Stopped`].
     Shutdown,
@@ -44,8 +42,6 @@ pub enum Output {
     /// To be run on any thread, and answered with [`Input::Done`]. Jobs may end in any order.
     Job(Job),
     Wire(WiringTicket, WiringRequest),
-    /// Find the settings at which searches for these rows just meet the collection's target.
-    Calibrate(CollectionId, Vec<Probe>),
     /// Every request gets exactly one.
     Reply(RequestId, Reply),
     /// Searches should use this from now on.
@@ -54,17 +50,6 @@ pub enum Output {
     Standing(Option<Arc<Standing>>),
     /// The node has shut down, and has no job left running.
     Stopped,
-}
-
-/// How many probes measure a recall near 0.95 to about 0.002.
-pub const PROBES: usize = 1500;
-
-/// A row that serves as a query.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Probe {
-    pub id: u64,
-    pub address: Address,
-    pub vector: Vec<f32>,
 }
 
 /// Messages on different channels should not queue behind one another.

@@ -17,7 +17,7 @@ mod wire;
 
 pub use config::{Config, Growth};
 pub use enrolment::{Incompatible, OpenError};
-pub use io::{Channel, Input, Output, PROBES, Probe, Standing};
+pub use io::{Channel, Input, Output, Standing};
 pub use job::{Done, Job, Lane};
 pub use node::Node;
 pub use request::{Error, Reply, Request};

@@ -10,12 +10,13 @@ use serde::{Deserialize, Serialize};
 use trellis_cluster::readers::Usage;
 use trellis_cluster::{ClusterId, Command, Endpoint, Metadata, Outcome, Server, Ticket};
 use trellis_consensus::Packet;
+use trellis_graph::LongVectors;
 use trellis_replica::{Figures, Progress};
 use trellis_store::BlobId;
 use trellis_types::format::{self, Format, FormatVersion};
 use trellis_types::{CollectionId, PartitionId, ServerId, Stage};
 
-use crate::{Channel, Output, Probe};
+use crate::{Channel, Output};
 
 #[derive(Serialize, Deserialize)]
 pub enum Envelope {
@@ -82,6 +83,7 @@ pub enum Message {
     Usage(Usage),
     Survey { round: u64 },
     Summary { round: u64, summary: Summary },
+    LongVectors(PartitionId, LongVectorsMessage),
 }
 
 impl Format for Message {
@@ -165,15 +167,15 @@ pub enum GrowthMessage {
         one_in: u32,
         points: Vec<f32>,
     },
-    WantProbes {
-        collection: CollectionId,
-        partition: PartitionId,
-        one_in: u64,
-    },
-    Probes {
-        partition: PartitionId,
-        probes: Vec<Probe>,
-    },
+}
+
+/// About one partition's list of its longest vectors.
+#[derive(Serialize, Deserialize)]
+pub enum LongVectorsMessage {
+    /// From its leader: the digest of the current list.
+    Announce(u64),
+    Want,
+    List(Arc<LongVectors>),
 }
 
 /// How far a server has got with one collection.

@@ -26,6 +26,7 @@ mod gateway;
 mod job;
 mod layout;
 mod leader;
+mod long_vectors;
 mod message;
 mod partitions;
 mod replica;

@@ -15,6 +15,7 @@ use crate::checkpoint::{Saver, Stored};
 use crate::context::Context;
 use crate::job::{Asker, Audit, Product, Wanted, Work};
 use crate::leader::Leader;
+use crate::long_vectors::LongVectorTracker;
 use crate::message::{Note, Ticket, Verdict};
 use crate::state::{Event, Listing, State};
 use crate::{Figures, Layout, Output, Progress};
@@ -26,6 +27,7 @@ pub(crate) struct Replica {
     pub state: State,
     pub leader: Option<Leader>,
     pub saver: Saver,
+    pub long_vectors: Option<LongVectorTracker>,
     /// The writes that this replica has proposed and not seen applied, with their log index. It
     /// outlives leadership: when another entry is applied in a write's place, it was not taken.
     in_doubt: BTreeMap<Ticket, u64>,
@@ -54,6 +56,7 @@ impl Replica {
         state.index.write().generation = state.stage().generation;
         let saver = Saver::new(cx.number(), &state);
         Self {
+            long_vectors: LongVectorTracker::new(&state),
             state,
             leader: None,
             saver,
@@ -72,8 +75,10 @@ impl Replica {
             leader.handle_applied(&self.state, &events);
         }
         for event in events {
-            if let Event::Intended { ticket, .. } = event {
-                self.in_doubt.remove(&ticket);
+            match (event, &mut self.long_vectors) {
+                (Event::Intended { ticket, .. }, _) => _ = self.in_doubt.remove(&ticket),
+                (Event::Inserted(vertex), Some(long)) => long.handle_inserted(&self.state, vertex),
+                _ => {}
             }
         }
         self.hand_back(cx, ..=index);
@@ -97,6 +102,7 @@ impl Replica {
     pub fn poll(&mut self, cx: &mut Context, groups: &mut Groups) {
         self.note_turn(cx.now);
         self.saver.poll(cx, &self.state);
+        self.long_vectors.iter_mut().for_each(|long| long.poll(cx, &self.state));
         let Some(leader) = &mut self.leader else { return };
         if let Some((index, tickets)) = leader.poll(cx, groups, &self.state) {
             self.in_doubt.extend(tickets.into_iter().map(|ticket| (ticket, index)));

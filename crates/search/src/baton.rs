@@ -2,24 +2,27 @@
 
 use std::time::Duration;
 
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
-use trellis_types::{Address, CellId, CollectionId, MAX_K, PartitionId, ServerId, Tuning};
+use trellis_types::{Address, CellId, CollectionId, MAX_K, PartitionId, ServerId};
 use trellis_vector::Scoring;
 
-use crate::beam::Width;
-use crate::effort::{Effort, MAX_BEAM, gain_for};
+use crate::effort::{Effort, FEWEST_JUDGED, MAX_BEAM};
 use crate::findings::Findings;
 use crate::gain;
-use crate::layout::{Layout, Nearest};
+use crate::layout::{Layout, SPREAD_SEEDS};
 use crate::message::{Endpoint, Ticket};
 use crate::provisional::{Doubt, Inquiry};
 use crate::request::{Request, WiringRequest};
-use crate::rerank::doubt_sigmas;
+use crate::stopping::depth_for;
 use crate::trail::Trails;
 use crate::view::Collection;
 
 /// The survey knows nothing of a second home. This keeps it in mind, should no search begin.
 const SECOND_HOME_SHARE: f32 = 1e-3;
+/// A search stops asking for more seeds once it has this many, and a trial has this many from the start.
+const MOST_SEEDS: usize = 256;
+const TRIAL_SEEDS: usize = 1024;
 const WIRING_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -45,29 +48,30 @@ pub(crate) struct Baton {
     pub query: Vec<f32>,
     /// How many results are wanted.
     pub k: usize,
-    pub width: Width,
-    /// How many results another server must be expected to improve, to be worth a hand-off.
-    pub min_gain: f32,
-    /// A vertex is read if its estimate is within this many deviations of the k-th distance.
-    pub doubt_sigmas: f32,
-    /// The vertex that is being wired, or that stands in for a query. Clients set none.
+    pub effort: Effort,
+    /// It checks the answer of another search, and nobody waits for it.
+    pub is_trial: bool,
+    /// The vertex that is being wired.
     pub ignore: Option<Address>,
 
     /// The best live vertices so far, nearest first, all of them expanded. No visited set travels:
     /// a vertex that fell off the beam would only fall off again.
     pub beam: Vec<Scored>,
-    pub nearest: Nearest,
     /// The cells that may store the query itself and have yet to be looked in. The search is not
     /// complete without them. A vector that moves is put in its new home before it leaves the old,
     /// so they are taken in that order.
     pub homes: Vec<CellId>,
     /// The newest generation that `homes` allows for.
     pub generation: u32,
-    /// The query's nearest cells that no holder has had yet, nearest first.
+    /// The query's nearest cells, its homes first.
     pub seeds: Vec<Seed>,
+    /// Whether the router has no more seeds to give.
+    pub has_all_seeds: bool,
+    /// Under the dot product, the best of the collection's long vectors that no holder has had yet.
+    pub long: Vec<Scored>,
     /// Edges into partitions that no holder has had yet.
     pub leads: Vec<Lead>,
-    /// For each partition still worth a thought, how many results it is expected to improve.
+    /// For each partition still worth a thought, the share of the results that it is expected to hold.
     pub gains: Vec<(PartitionId, f32)>,
     /// The partitions that have been searched.
     pub drained: Vec<PartitionId>,
@@ -98,6 +102,10 @@ pub(crate) enum Purpose {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Seed {
     pub cell: CellId,
+    /// The score of its centroid.
+    pub score: f32,
+    /// How many live vertices it has. This is known once a holder has taken it up.
+    pub live: Option<u32>,
     /// It is home, or so nearly that a little noise could have told the two apart.
     pub is_close: bool,
 }
@@ -123,8 +131,8 @@ impl Baton {
         request: Request,
         collection: &Collection,
     ) -> Self {
-        let Effort { width, min_gain, doubt_sigmas } = Effort::for_hits(&request, collection);
-        let Request { vector, k, deadline, ignore, .. } = request;
+        let effort = Effort::for_hits(&request, collection.target_recall);
+        let Request { vector, k, deadline, is_trial, .. } = request;
         let mut baton = Self {
             ticket,
             coordinator,
@@ -134,13 +142,15 @@ impl Baton {
             time_left: deadline,
             lifetime: deadline + deadline / 8,
             k,
-            width,
-            min_gain,
-            doubt_sigmas,
-            ignore,
+            effort,
+            is_trial,
             ..Self::default()
         };
         baton.survey(&collection.layout);
+        baton.score_long_vectors(collection);
+        if is_trial {
+            baton.seed_for_trial(&collection.layout);
+        }
         baton
     }
 
@@ -151,7 +161,6 @@ impl Baton {
         collection: &Collection,
     ) -> Self {
         let WiringRequest { vertex, point, count, .. } = request;
-        let Effort { width, min_gain, .. } = Effort::for_wiring(count, collection.tuning);
         let mut baton = Self {
             ticket,
             coordinator,
@@ -160,8 +169,7 @@ impl Baton {
             query: point,
             time_left: WIRING_TIME,
             k: count,
-            width,
-            min_gain,
+            effort: Effort::for_wiring(count),
             ignore: Some(vertex),
             ..Self::default()
         };
@@ -173,25 +181,59 @@ impl Baton {
     fn survey(&mut self, layout: &Layout) {
         let point = self.point(layout);
         let survey = layout.survey(self.scoring(layout), &point);
-        self.nearest = survey.nearest;
         self.seeds = survey.seeds;
         self.gains = survey.shares;
-        self.set_homes(layout, self.seeds[0].cell, layout.stage.searched_generation(), &point);
+        self.set_homes(
+            layout,
+            (self.seeds[0].cell, self.seeds[0].score),
+            layout.stage.searched_generation(),
+            &point,
+        );
         for partition in self.homes[1..].iter().filter_map(|&home| layout.partition_of(home)) {
             gain::add(&mut self.gains, partition, SECOND_HOME_SHARE);
         }
     }
 
+    /// A trial must not share the walk's blind spots, so it also scans all of the nearest cells.
+    fn seed_for_trial(&mut self, layout: &Layout) {
+        let (scoring, point) = (self.scoring(layout), self.point(layout));
+        // While cells change, either router's may hold vectors. The partitions of a generation that
+        // is not searched yet may not be running.
+        let is_searched = layout.stage.searched_generation() == layout.stage.generation;
+        let latest = is_searched.then_some(&layout.router);
+        for router in [layout.starting_router()].into_iter().chain(latest) {
+            self.append_seeds(router.nearest_exactly(scoring, &point, TRIAL_SEEDS));
+        }
+        self.seeds.iter_mut().for_each(|seed| seed.is_close = true);
+        self.has_all_seeds = true;
+    }
+
+    fn score_long_vectors(&mut self, collection: &Collection) {
+        if collection.long.is_empty() {
+            return;
+        }
+        let point = self.point(&collection.layout);
+        let scores = collection.long.iter().flat_map(|list| list.scores(&point));
+        self.long = scores.map(|(address, score)| Scored { address, score }).collect();
+        let kept = depth_for(self.judged());
+        if self.long.len() > kept {
+            self.long.select_nth_unstable_by(kept, |a, b| a.score.total_cmp(&b.score));
+            self.long.truncate(kept);
+        }
+    }
+
     /// Starts again on the homes, with the newest generation that this server knows.
     pub fn renew_homes(&mut self, layout: &Layout, point: &[f32]) {
-        let first = layout.starting_router().nearest(self.scoring(layout), point, 1)[0].0;
+        let first = layout.starting_router().nearest(self.scoring(layout), point, 1)[0];
         self.set_homes(layout, first, layout.stage.generation, point);
     }
 
-    fn set_homes(&mut self, layout: &Layout, first: CellId, generation: u32, point: &[f32]) {
-        let next = layout.next_seeds(generation, self.scoring(layout), point, self.nearest.home);
-        let second = next.first().map(|seed| seed.cell).filter(|&second| second != first);
-        self.homes = [first].into_iter().chain(second).collect();
+    /// `first` is the home under the starting router, with its score.
+    fn set_homes(&mut self, layout: &Layout, first: (CellId, f32), generation: u32, point: &[f32]) {
+        let next = layout.next_seeds(generation, self.scoring(layout), point, first.1);
+        let second = next.first().map(|seed| (seed.cell, seed.score));
+        let homes = [first].into_iter().chain(second.filter(|second| second.0 != first.0));
+        self.homes = homes.clone().map(|(cell, _)| cell).collect();
         self.generation = generation;
         // Wiring has no need of fresh vertices, which will find this one when their turn comes.
         for seed in next.into_iter().filter(|_| self.purpose == Purpose::Hits) {
@@ -200,7 +242,50 @@ impl Baton {
             }
         }
         self.seeds.retain(|seed| !self.homes.contains(&seed.cell));
-        self.seeds.splice(..0, self.homes.iter().map(|&cell| Seed { cell, is_close: true }));
+        let seed = |(cell, score)| Seed { cell, score, live: None, is_close: true };
+        self.seeds.splice(..0, homes.map(seed));
+    }
+
+    /// Asks the router for more of the nearest cells, unless it has given all that it can.
+    pub fn add_seeds(&mut self, layout: &Layout, point: &[f32]) -> bool {
+        if self.has_all_seeds {
+            return false;
+        }
+        let wanted = 3 * self.seeds.len();
+        let nearest = layout.starting_router().nearest(self.scoring(layout), point, wanted);
+        self.has_all_seeds = nearest.len() < wanted || nearest.len() > MOST_SEEDS;
+        self.append_seeds(nearest);
+        true
+    }
+
+    fn append_seeds(&mut self, cells: Vec<(CellId, f32)>) {
+        let known: FxHashSet<CellId> = self.seeds.iter().map(|seed| seed.cell).collect();
+        let new = cells.into_iter().filter(|(cell, _)| !known.contains(cell));
+        self.seeds.extend(new.map(|(cell, score)| Seed {
+            cell,
+            score,
+            live: None,
+            is_close: false,
+        }));
+    }
+
+    /// How much worse the sixteenth nearest centroid scores than the nearest.
+    pub fn seed_spread(&self) -> f32 {
+        (self.seeds[self.seeds.len().min(SPREAD_SEEDS) - 1].score - self.home_score()).max(0.0)
+    }
+
+    /// The score of the nearest centroid.
+    pub fn home_score(&self) -> f32 {
+        self.seeds.iter().map(|seed| seed.score).fold(f32::INFINITY, f32::min)
+    }
+
+    /// How many of the best vertices the stopping rule and the gain rule take for the results.
+    pub fn judged(&self) -> usize {
+        match self.purpose {
+            Purpose::Hits => self.k.max(FEWEST_JUDGED),
+            // Most edges go to the nearest third of the candidates.
+            Purpose::Wiring => (self.k / 3).max(FEWEST_JUDGED),
+        }
     }
 
     /// Whether the walk found more vertices than there are hits to show. That happens when an id in
@@ -228,18 +313,10 @@ impl Baton {
         self.beam.clear();
         self.leads.clear();
         self.drained.clear();
-        self.width.least = self.width.least.max(self.ranks_to_list());
-        self.width.most = self.width.most.max(self.width.least);
+        self.effort.width = self.effort.width.max(self.ranks_to_list());
+        self.has_all_seeds = false;
         self.survey(layout);
         true
-    }
-
-    /// Gives up thresholds that were fitted to other queries, if they are less generous than those
-    /// of a collection that was never calibrated.
-    pub fn distrust_calibration(&mut self) {
-        let Tuning { min_gain, .. } = Tuning::default();
-        self.min_gain = self.min_gain.min(gain_for(self.k, min_gain));
-        self.doubt_sigmas = self.doubt_sigmas.max(doubt_sigmas(min_gain));
     }
 
     pub fn shun(&mut self, server: ServerId) {
@@ -263,13 +340,18 @@ impl Baton {
         }
     }
 
+    pub fn is_for_client(&self) -> bool {
+        self.purpose == Purpose::Hits && !self.is_trial
+    }
+
     pub fn has_begun(&self) -> bool {
         !self.drained.is_empty()
     }
 
     /// What changes when a turn has done some good. It can change only so many times.
     pub fn progress(&self) -> (usize, u32, usize, usize) {
-        (self.drained.len(), self.generation, self.homes.len(), self.seeds.len())
+        let untaken = self.seeds.iter().filter(|seed| seed.live.is_none()).count();
+        (self.drained.len(), self.generation, self.homes.len(), untaken + self.long.len())
     }
 
     /// How much of its time the search has spent.
@@ -288,10 +370,10 @@ impl Baton {
     pub fn is_well_formed(&self, dim: usize) -> bool {
         self.query.len() == dim
             && self.query.iter().all(|x| x.is_finite())
-            && [1, self.k, self.width.least, self.width.most].is_sorted()
-            && self.width.widest() <= MAX_BEAM as usize
+            && [1, self.k, self.effort.width, MAX_BEAM].is_sorted()
             && self.k <= MAX_K
-            && self.beam.len() <= self.width.widest()
+            && self.beam.len() <= MAX_BEAM
+            && !self.seeds.is_empty()
             && self.findings.trace.steps < u32::MAX / 2
     }
 }

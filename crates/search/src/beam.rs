@@ -1,52 +1,20 @@
 //! The beam: the best vertices that a walk has scored, in order.
 //!
-//! Tombstones are walked through but take up none of its width, so deletes cannot crowd the living
-//! out of a search.
+//! The first `width` of them are expanded. The beam holds more than that, because the stopping rule
+//! judges by them, and all others wait in an unsorted pool, so that the beam can widen at any time.
+//! Tombstones are walked through but take up none of its width, so deletes cannot crowd live
+//! vertices out of a search.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use serde::{Deserialize, Serialize};
+use rustc_hash::FxHashMap;
 
+use crate::effort::MAX_BEAM;
 use crate::terrain::Vertex;
 
-/// How wide a beam is. Between its limits it keeps what is nearly as good as the `k`-th best, so a
-/// query whose neighbours stand out stops early, and one among many near equals looks further.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Width {
-    pub least: usize,
-    pub most: usize,
-    /// The share by which a score may exceed the `k`-th.
-    pub slack: f32,
-    /// How it widens for a query that calibration says nothing about, unless its width was chosen.
-    pub unfamiliar: Option<Unfamiliar>,
-}
-
-/// A search is hard if many vertices score nearly as well as the results, or if their codes are too
-/// coarse to tell. Both show during the walk, so a beam that holds all of those needs no tuning.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Unfamiliar {
-    /// It applies while the tenth best score is above this.
-    pub beyond: f32,
-    pub most: usize,
-    pub slack: f32,
-    /// The standard deviation of the best scores, as far as the walk has seen.
-    pub sigma: f32,
-}
-
-/// Among a thousand equals the tenth best estimate is over two deviations too low, and the worst is
-/// three too high.
-const DOUBT_SIGMAS: f32 = 5.0;
-
-impl Width {
-    pub fn fixed(width: usize) -> Self {
-        Self { least: width, most: width, slack: 0.0, unfamiliar: None }
-    }
-
-    pub fn widest(&self) -> usize {
-        self.unfamiliar.map_or(self.most, |unfamiliar| unfamiliar.most.max(self.most))
-    }
-}
+/// The most vertices in the pool, which then takes a megabyte.
+const MAX_POOL: usize = 1 << 17;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Candidate {
@@ -56,9 +24,11 @@ pub(crate) struct Candidate {
 }
 
 impl Candidate {
-    fn here(&self) -> Option<(Vertex, f32)> {
+    /// The vertex, unless an earlier holder found it.
+    #[inline]
+    pub fn here(&self) -> Option<Vertex> {
         let Origin::Here(vertex) = self.origin else { return None };
-        Some((vertex, self.score))
+        Some(vertex)
     }
 }
 
@@ -69,9 +39,17 @@ pub(crate) enum Origin {
     Carried(u32),
 }
 
+/// What a vertex that scores well enough turns out to be.
+pub(crate) enum Entrant {
+    Live,
+    Tombstone,
+    Ignored,
+}
+
 pub(crate) struct Beam {
-    k: usize,
-    width: Width,
+    width: usize,
+    /// How many live vertices are kept in order. It is never less than the width.
+    depth: usize,
     live: Vec<Candidate>,
     /// Live vertices that have yet to be merged into the others, as [`sort_key`] packs them.
     arrivals: Vec<u64>,
@@ -79,65 +57,144 @@ pub(crate) struct Beam {
     cursor: usize,
     /// Those that have yet to be expanded, as [`sort_key`] packs them. There is no limit to how many.
     tombstones: BinaryHeap<Reverse<u64>>,
-    bound: f32,
+    /// Every vertex that has been scored. One that has left the pool has an infinite score here.
+    pool_scores: Vec<f32>,
+    pool_vertices: Vec<Vertex>,
+    /// How much of the pool [`Self::admit`] has looked through.
+    considered: usize,
+    /// For each vertex that has been in the beam, how many more edges have led to it since.
+    sightings: FxHashMap<Vertex, u8>,
 }
 
 impl Beam {
-    /// `carried` holds the scores of the vertices that earlier holders expanded, in order.
-    pub fn new(k: usize, width: Width, carried: impl Iterator<Item = f32>) -> Self {
-        assert!(1 <= k && k <= width.least && width.least <= width.most);
+    /// `carried` holds the scores of the vertices that earlier holders found, in order.
+    pub fn new(width: usize, depth: usize, carried: impl Iterator<Item = f32>) -> Self {
+        assert!(width >= 1);
+        let depth = depth.max(width);
         let candidate = |(position, score)| Candidate {
             score,
             origin: Origin::Carried(position),
             expanded: true,
         };
-        let mut live = Vec::with_capacity(2 * width.most);
-        live.extend((0..).zip(carried).map(candidate));
-        let (arrivals, tombstones) = (Vec::with_capacity(256), BinaryHeap::new());
-        let mut beam =
-            Self { k, width, live, arrivals, cursor: 0, tombstones, bound: f32::INFINITY };
-        beam.trim();
-        beam
+        let mut live = Vec::with_capacity(4 * depth);
+        live.extend((0..).zip(carried).map(candidate).take(depth));
+        Self {
+            width,
+            depth,
+            live,
+            arrivals: Vec::with_capacity(256),
+            cursor: 0,
+            tombstones: BinaryHeap::new(),
+            pool_scores: Vec::with_capacity(8192),
+            pool_vertices: Vec::with_capacity(8192),
+            considered: 0,
+            sightings: FxHashMap::with_capacity_and_hasher(400, Default::default()),
+        }
     }
 
-    /// The score that a vertex must beat to get in.
-    #[inline]
-    pub fn bound(&self) -> f32 {
-        self.bound
+    pub fn width(&self) -> usize {
+        self.width
     }
 
-    pub fn is_full(&self) -> bool {
-        self.live.len() >= self.width.least
+    pub fn depth(&self) -> usize {
+        self.depth
     }
 
     pub fn live(&self) -> &[Candidate] {
         &self.live
     }
 
-    pub fn width(&self) -> Width {
-        self.width
-    }
-
-    /// The rule for an unfamiliar query, if it applies.
+    /// The score at a rank that counts from 1, or infinity if there are fewer vertices.
     #[inline]
-    pub fn unfamiliar(&self) -> Option<Unfamiliar> {
-        let tenth = self.live.get(9).map_or(f32::INFINITY, |tenth| tenth.score);
-        self.width.unfamiliar.filter(|unfamiliar| tenth > unfamiliar.beyond)
+    pub fn score_at(&self, rank: usize) -> f32 {
+        self.live.get(rank - 1).map_or(f32::INFINITY, |candidate| candidate.score)
     }
 
-    /// Adds a live vertex, from the next [`Self::settle`] on.
+    /// The score that a vertex must beat to get in.
     #[inline]
-    pub fn insert(&mut self, vertex: Vertex, score: f32) {
-        self.arrivals.push(sort_key(vertex, score));
+    pub fn bound(&self) -> f32 {
+        self.score_at(self.depth)
     }
 
-    /// Takes in the vertices that have been inserted, which costs far less for all at once than for
-    /// each in turn. `sigma` gives the standard deviation of a vertex's score.
-    pub fn settle(&mut self, sigma: impl FnOnce(Vertex, f32) -> f32) {
-        self.arrivals.sort_unstable();
-        if self.arrivals.is_empty() {
-            return;
+    /// The vertices that have been scored and are not in the beam, in no order.
+    pub fn pool(&self) -> impl Iterator<Item = (Vertex, f32)> {
+        let all = self.pool_vertices.iter().copied().zip(self.pool_scores.iter().copied());
+        all.filter(|(_, score)| score.is_finite())
+    }
+
+    /// Adds newly scored vertices to the pool. Call [`Self::admit`] next.
+    #[inline]
+    pub fn offer(&mut self, vertices: impl Iterator<Item = Vertex>, scores: &[f32]) {
+        self.pool_vertices.extend(vertices);
+        self.pool_scores.extend_from_slice(scores);
+        debug_assert_eq!(self.pool_vertices.len(), self.pool_scores.len());
+    }
+
+    /// Lets more vertices be expanded. Call [`Self::admit`] next.
+    pub fn widen(&mut self, width: usize) {
+        self.width = width;
+        if width > self.depth {
+            self.depth = 2 * width;
+            self.considered = 0;
         }
+    }
+
+    /// Moves the vertices that are good enough from the pool into the beam.
+    pub fn admit(&mut self, mut examine: impl FnMut(Vertex, f32) -> Entrant) {
+        let new = self.considered..self.pool_scores.len();
+        // Of very many, the best go first, and the bound that they set spares most of the rest.
+        if self.bound() == f32::INFINITY || new.len() > 16 * self.depth {
+            let cut = likely_cut(&self.pool_scores[new.clone()], self.depth);
+            self.admit_below(cut.min(self.bound()), new.clone(), &mut examine);
+            if cut < self.bound() {
+                self.admit_below(self.bound(), new, &mut examine);
+            }
+        } else {
+            self.admit_below(self.bound(), new, &mut examine);
+        }
+        if self.pool_scores.len() > MAX_POOL {
+            self.thin_pool();
+        }
+        self.considered = self.pool_scores.len();
+    }
+
+    /// Keeps as much of the pool as the widest beam could want.
+    fn thin_pool(&mut self) {
+        let cut = likely_cut(&self.pool_scores, 2 * MAX_BEAM);
+        (self.pool_vertices, self.pool_scores) =
+            self.pool().filter(|&(_, score)| score < cut).unzip();
+    }
+
+    fn admit_below(
+        &mut self,
+        cut: f32,
+        positions: std::ops::Range<usize>,
+        examine: &mut impl FnMut(Vertex, f32) -> Entrant,
+    ) {
+        let vertices = &self.pool_vertices[positions.clone()];
+        for (run, vertices) in self.pool_scores[positions].chunks_mut(32).zip(vertices.chunks(32)) {
+            let mut below = 0u32;
+            for (at, &score) in run.iter().enumerate() {
+                below |= u32::from(score < cut) << at;
+            }
+            while below != 0 {
+                let at = below.trailing_zeros() as usize;
+                below &= below - 1;
+                let (vertex, score) =
+                    (vertices[at], std::mem::replace(&mut run[at], f32::INFINITY));
+                match examine(vertex, score) {
+                    Entrant::Live => self.arrivals.push(sort_key(vertex, score)),
+                    Entrant::Tombstone => self.tombstones.push(Reverse(sort_key(vertex, score))),
+                    Entrant::Ignored => {}
+                }
+            }
+        }
+        self.merge_arrivals();
+    }
+
+    /// Merging costs far less for many vertices at once than for each in turn.
+    fn merge_arrivals(&mut self) {
+        self.arrivals.sort_unstable();
         let arrival = |key| {
             let (vertex, score) = from_sort_key(key);
             Candidate { score, origin: Origin::Here(vertex), expanded: false }
@@ -153,56 +210,60 @@ impl Beam {
                 live[older + ahead + 1] = live[older];
             }
             live[older + ahead] = arrival;
+            if older + ahead < self.depth {
+                self.sightings.insert(from_sort_key(key).0, 0);
+            }
         }
         self.arrivals.clear();
         self.cursor = self.cursor.min(older);
 
-        if let Some(rule) = self.unfamiliar()
-            && let Some((vertex, score)) = self.live.iter().take(10).rev().find_map(Candidate::here)
-        {
-            self.width.unfamiliar = Some(Unfamiliar { sigma: sigma(vertex, score), ..rule });
-        }
-        self.trim();
-    }
-
-    /// Works out the bound, and drops what is beyond it.
-    fn trim(&mut self) {
-        if !self.is_full() {
-            return;
-        }
-        let Width { least, mut most, slack, .. } = self.width;
-        let kth = self.live[self.k - 1].score;
-        self.bound = (kth + slack * kth.abs()).max(self.live[least - 1].score);
-        if let Some(Unfamiliar { slack, sigma, .. }) = self.unfamiliar() {
-            let kth = self.live.get(9).map_or(kth, |tenth| tenth.score.max(kth));
-            self.bound = self.bound.max(kth + (slack * kth.abs()).max(DOUBT_SIGMAS * sigma));
-            most = self.width.widest();
-        }
-        let within = self.live.partition_point(|candidate| candidate.score <= self.bound);
-        self.live.truncate(within.min(most));
-        if self.live.len() == most {
-            self.bound = self.live[most - 1].score;
+        for candidate in self.live.drain(self.depth.min(self.live.len())..) {
+            if let Some(vertex) = candidate.here().filter(|_| !candidate.expanded) {
+                self.pool_vertices.push(vertex);
+                self.pool_scores.push(candidate.score);
+            }
         }
     }
 
-    pub fn insert_tombstone(&mut self, vertex: Vertex, score: f32) {
-        self.tombstones.push(Reverse(sort_key(vertex, score)));
+    /// Counts an edge that led to a vertex which had been scored already.
+    #[inline]
+    pub fn count_sighting(&mut self, vertex: Vertex) {
+        if let Some(count) = self.sightings.get_mut(&vertex) {
+            *count = count.saturating_add(1);
+        }
     }
 
-    /// Takes the best vertex that has yet to be expanded, with its score.
+    pub fn sightings(&self, vertex: Vertex) -> u8 {
+        self.sightings.get(&vertex).copied().unwrap_or(0)
+    }
+
+    /// Takes the best vertex within the width that has yet to be expanded, with its score.
     pub fn take_next(&mut self) -> Option<(Vertex, f32)> {
         while self.live.get(self.cursor).is_some_and(|candidate| candidate.expanded) {
             self.cursor += 1;
         }
-        let next = self.live.get_mut(self.cursor);
-        let to_beat = next.as_ref().map_or(self.bound, |candidate| candidate.score);
+        let to_beat = self.score_at(self.width.min(self.cursor + 1));
         if self.tombstones.peek().is_some_and(|best| from_sort_key(best.0).1 < to_beat) {
             return self.tombstones.pop().map(|best| from_sort_key(best.0));
         }
-        let next = next?;
+        let next = self.live.get_mut(self.cursor).filter(|_| self.cursor < self.width)?;
         next.expanded = true;
-        next.here()
+        Some((next.here()?, next.score))
     }
+}
+
+/// A score that at least `count` of `scores` are below, ties apart, and not many more.
+///
+/// The scores are dealt into groups, and only the lowest of each is looked at again.
+fn likely_cut(scores: &[f32], count: usize) -> f32 {
+    let Some((first, rest)) = scores.split_at_checked(2 * count) else { return f32::INFINITY };
+    let mut lowest = first.to_vec();
+    for run in rest.chunks(lowest.len()) {
+        for (lowest, &score) in lowest.iter_mut().zip(run) {
+            *lowest = if score < *lowest { score } else { *lowest };
+        }
+    }
+    *lowest.select_nth_unstable_by(count, f32::total_cmp).1
 }
 
 /// An integer that sorts as the score does, since integers sort several times as fast.
@@ -226,16 +287,33 @@ const SIGN: u32 = 1 << 31;
 mod tests {
     use super::*;
 
+    fn offer(beam: &mut Beam, scores: &[f32]) {
+        beam.offer(scores.iter().map(|_| Vertex(0)), scores);
+        beam.admit(|_, _| Entrant::Live);
+    }
+
+    fn expand_all(beam: &mut Beam) -> Vec<f32> {
+        std::iter::from_fn(|| Some(beam.take_next()?.1)).collect()
+    }
+
     #[test]
     fn batches_are_merged_in_order_of_score_whatever_its_sign() {
-        let mut beam = Beam::new(2, Width::fixed(6), [-1.0, 4.0].into_iter());
-        for batch in [&[3.0, -2.5, 9.0][..], &[0.0, 7.0, -0.5, 8.0]] {
-            batch.iter().for_each(|&score| beam.insert(Vertex(0), score));
-            beam.settle(|_, _| 0.0);
-        }
+        let mut beam = Beam::new(6, 6, [-1.0, 4.0].into_iter());
+        offer(&mut beam, &[3.0, -2.5, 9.0]);
+        offer(&mut beam, &[0.0, 7.0, -0.5, 8.0]);
         let scores: Vec<f32> = beam.live().iter().map(|candidate| candidate.score).collect();
         assert_eq!((&scores[..], beam.bound()), (&[-2.5, -1.0, -0.5, 0.0, 3.0, 4.0][..], 4.0));
-        let unexpanded = std::iter::from_fn(|| Some(beam.take_next()?.1));
-        assert_eq!(unexpanded.collect::<Vec<_>>(), [-2.5, -0.5, 0.0, 3.0]);
+        assert_eq!(expand_all(&mut beam), [-2.5, -0.5, 0.0, 3.0]);
+    }
+
+    #[test]
+    fn a_beam_that_widens_gets_back_what_it_had_no_room_for() {
+        let mut beam = Beam::new(1, 2, std::iter::empty());
+        offer(&mut beam, &[4.0, 6.0, 3.0]);
+        offer(&mut beam, &[1.0, 5.0, 2.0]);
+        assert_eq!(expand_all(&mut beam), [1.0]);
+        beam.widen(5);
+        beam.admit(|_, _| Entrant::Live);
+        assert_eq!(expand_all(&mut beam), [2.0, 3.0, 4.0, 5.0]);
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use trellis_types::{Moment, ServerId};
 
-use crate::baton::{Baton, Purpose};
+use crate::baton::Baton;
 use crate::findings::Findings;
 use crate::health::Health;
 use crate::message::Ticket;
@@ -114,7 +114,7 @@ impl Coordinator {
         }
         let search = self.searches.remove(&ticket)?;
         self.alarms.remove(&(search.alarm, ticket));
-        if let (Ok(findings), Purpose::Hits) = (outcome, search.baton.purpose) {
+        if let (Ok(findings), true) = (outcome, search.baton.is_for_client()) {
             self.health.record_latency(now - search.started);
             if search.restarts == 0 {
                 findings
@@ -218,13 +218,12 @@ impl Coordinator {
     }
 
     fn patience(&self, baton: &Baton) -> Duration {
-        match baton.purpose {
+        if baton.is_for_client() {
             // A wide search takes longer than the usual ones, and is not overdue for it.
-            Purpose::Hits => {
-                (self.health.patience() * (1 + baton.width.least as u32 / 64)).min(MAX_PATIENCE)
-            }
-            // Nobody waits for wiring, so it adds no second batons to a busy cluster.
-            Purpose::Wiring => Duration::from_millis(250),
+            (self.health.patience() * (1 + baton.effort.width as u32 / 64)).min(MAX_PATIENCE)
+        } else {
+            // Nobody waits for wiring or for a trial, so they add no second batons to a busy cluster.
+            Duration::from_millis(250)
         }
     }
 }

@@ -1,104 +1,92 @@
-//! How hard a search tries: the width of its beam, the gain that is worth a hand-off, and how many
-//! records it reads. All three follow from the collection's tuning and from what was asked for.
+//! How hard a search tries. Everything is measured in one currency: the share of the true results
+//! that the search expects to miss. The collection's target recall sets an allowance of those, and
+//! the walk, the reads and the hand-offs each go on until what they leave undone fits their part of it.
 
-use trellis_types::Tuning;
-use trellis_vector::Scoring;
+use serde::{Deserialize, Serialize};
 
-use crate::beam::{Unfamiliar, Width};
 use crate::request::Request;
-use crate::rerank::doubt_sigmas;
-use crate::view::Collection;
 
-/// A [`Tuning`] is for searches that want this many results.
-const TUNED_K: usize = 10;
 /// The widest beam. One that is asked to be wider gets this.
-pub(crate) const MAX_BEAM: u32 = 10_000;
-/// However much a query's neighbours stand out, its beam narrows only to this.
-const NARROWEST_SLACK_BEAM: usize = 24;
-/// How an unfamiliar query's beam widens. Random directions, the hardest data, need about this much
-/// slack (journal/other-data.md). Dot products vary more, for their size, than distances do.
-const UNFAMILIAR_SLACK: f32 = 0.27;
-const UNFAMILIAR_DOT_SLACK: f32 = 0.5;
-const UNFAMILIAR_BEAM: usize = 2048;
-/// Edges wired one vertex at a time follow Euclidean distance, and lead badly to the long vectors
-/// that win by dot product. Nothing in a walk's scores shows that.
-const UNCALIBRATED_DOT_FACTOR: usize = 4;
-/// Wiring does not go to another server for just one of its hundred candidates, however
-/// cautious the searches of a changing collection have to be.
-const LEAST_WIRING_GAIN: f32 = 0.15;
+pub(crate) const MAX_BEAM: usize = 10_000;
+/// The narrowest beam that a search chooses for itself, and the fewest results that it judges itself
+/// by. Fewer vertices say too little.
+pub(crate) const FEWEST_JUDGED: usize = 10;
 
-/// The baton's fields of the same names.
+/// The share of the misses that the target permits which a search allows itself.
+const MARGIN: f32 = 0.9;
+/// The parts of the allowance for vertices that walks do not reach, and for records that are not
+/// read. Hand-offs cost the most, so they get all that those two have not used, and at least their part.
+const WALK_PART: f32 = 0.45;
+const READS_PART: f32 = 0.2;
+const HANDOFFS_PART: f32 = 0.4;
+/// A search for one result scores all or nothing, so it allows itself this many times fewer misses.
+const STRICTER_FOR_ONE: f32 = 12.0;
+/// A trial's search allows itself this many times fewer.
+const STRICTER_FOR_TRIAL: f32 = 10.0;
+/// Wiring can do without this share of its nearest candidates.
+const WIRING_ALLOWANCE: f32 = 0.05;
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Effort {
-    pub width: Width,
-    pub min_gain: f32,
-    pub doubt_sigmas: f32,
+    /// How many of the best vertices are expanded. Unless it is fixed, each holder may widen it.
+    pub width: usize,
+    pub is_fixed: bool,
+    /// How many vertices make up the results, if near duplicates count as one.
+    pub distinct_results: usize,
+    /// The share of its results that the search may expect to miss.
+    allowance: f32,
+    /// How much of that its holders' walks have used so far.
+    used: f32,
 }
 
 impl Effort {
-    pub fn for_hits(request: &Request, collection: &Collection) -> Self {
-        let (k, tuning) = (request.k, request.tuning.unwrap_or(collection.tuning));
-        let is_dot = collection.layout.space.scoring() == Scoring::Dot;
-        let factor = if is_dot && !tuning.is_calibrated() { UNCALIBRATED_DOT_FACTOR } else { 1 };
-        // The calibrated beam says how hard the data is, and hard data needs more for each result.
-        let for_the_data = (tuning.beam as f32 * times_tuned(k).cbrt()) as usize;
-        let usual = factor * (for_the_data + 3 * k.saturating_sub(TUNED_K) / 2);
-        let (width, min_gain) = match request.beam {
-            None => (adaptive_width(k, usual, tuning, collection), tuning.min_gain),
-            Some(beam) => {
-                // Whoever asks for a wider beam wants recall, and must not lose it to the gain rule.
-                let widened = (beam as f32 / usual as f32).max(1.0);
-                let width = Width::fixed(within_limits(beam as usize, k));
-                (width, tuning.min_gain / (widened * widened))
-            }
-        };
-        Self { width, min_gain: gain_for(k, min_gain), doubt_sigmas: doubt_sigmas(min_gain) }
-    }
-
-    pub fn for_wiring(count: usize, tuning: Tuning) -> Self {
+    pub fn for_hits(request: &Request, target_recall: f32) -> Self {
+        let strictness = if request.is_trial { STRICTER_FOR_TRIAL } else { request.strictness };
         Self {
-            width: Width::fixed(count.max(tuning.beam as usize)),
-            min_gain: tuning.min_gain.max(LEAST_WIRING_GAIN) * count as f32 / TUNED_K as f32,
-            doubt_sigmas: 0.0,
+            width: request
+                .beam
+                .map_or(FEWEST_JUDGED, |beam| beam as usize)
+                .clamp(request.k, MAX_BEAM),
+            is_fixed: request.beam.is_some(),
+            distinct_results: request.k,
+            allowance: MARGIN * (1.0 - target_recall) / strictness,
+            used: 0.0,
         }
     }
-}
 
-/// A tuning's `min_gain`, scaled to a search for `k` results. More results lie on more servers, and
-/// each that is passed over may cost this many, so it grows more slowly than they do.
-pub(crate) fn gain_for(k: usize, min_gain: f32) -> f32 {
-    min_gain * times_tuned(k).sqrt()
-}
+    pub fn for_wiring(count: usize) -> Self {
+        let allowance = WIRING_ALLOWANCE;
+        Self { width: count, is_fixed: true, distinct_results: count, allowance, used: 0.0 }
+    }
 
-fn times_tuned(k: usize) -> f32 {
-    k.max(TUNED_K) as f32 / TUNED_K as f32
-}
+    /// What a holder's walk may miss, if the holder answers for `share` of the search.
+    pub fn for_walk(&self, share: f32) -> f32 {
+        WALK_PART * self.allowance * share
+    }
 
-/// A beam that is `usual` for a usual query, and narrows or widens with what the walk sees.
-fn adaptive_width(k: usize, usual: usize, tuning: Tuning, collection: &Collection) -> Width {
-    let space = &collection.layout.space;
-    let slack =
-        if space.scoring() == Scoring::Dot { UNFAMILIAR_DOT_SLACK } else { UNFAMILIAR_SLACK };
-    // When the recall watch asks for more than the collection's beam, this must grow too.
-    let raised = (tuning.beam as f32 / collection.tuning.beam as f32).max(1.0);
-    let unfamiliar = Some(Unfamiliar {
-        beyond: space.to_score(tuning.familiar_distance),
-        most: within_limits(UNFAMILIAR_BEAM + 4 * usual, k),
-        // Scores lie closer together at higher ranks.
-        slack: slack * raised.cbrt() / times_tuned(k).sqrt().sqrt(),
-        sigma: 0.0,
-    });
-    match tuning.slack {
-        // A calibrated slack would mean something else for any other number of results.
-        Some(slack) if k == TUNED_K => Width {
-            least: within_limits((usual / 4).max(NARROWEST_SLACK_BEAM).min(usual), k),
-            most: within_limits(3 * usual, k),
-            slack,
-            unfamiliar,
-        },
-        _ => Width { unfamiliar, ..Width::fixed(within_limits(usual, k)) },
+    /// What such a holder's unread records may cost a search for `k` results.
+    pub fn for_reads(&self, k: usize, share: f32) -> f32 {
+        READS_PART * self.allowance * share / all_or_nothing(k)
+    }
+
+    /// What the partitions that are never searched may cost.
+    pub fn for_handoffs(&self) -> f32 {
+        (self.allowance - self.used).max(HANDOFFS_PART * self.allowance)
+    }
+
+    /// Records what a holder's walk is expected to have missed.
+    ///
+    /// Whoever fixes a wide beam wants recall, and must not lose it to reads and hand-offs. So such a
+    /// search allows itself no more than is in proportion to what its walk has missed.
+    pub fn end_walk(&mut self, missed: f32, share: f32) {
+        if self.is_fixed {
+            self.allowance = self.allowance.min(missed / (WALK_PART * share));
+        }
+        self.used += missed;
     }
 }
 
-fn within_limits(width: usize, k: usize) -> usize {
-    width.clamp(k, MAX_BEAM as usize)
+/// How many times worse a miss is when there are so few results that one miss spoils the reply.
+pub(crate) fn all_or_nothing(results: usize) -> f32 {
+    (STRICTER_FOR_ONE / (results * results) as f32).max(1.0)
 }

@@ -23,10 +23,11 @@ use crate::request::{Request, SearchError, WiringRequest};
 use crate::rerank::Shortlist;
 use crate::route::next_stop;
 use crate::slices::{SLICE_EDGES, Saved, SlicedWalk, Suspended};
+use crate::stopping::Recorder;
 use crate::terrain::Scratch;
 use crate::view::{Collection, View};
 use crate::visit::Visit;
-use crate::walk::{Walked, walk};
+use crate::walk::{Tools, Walked, walk};
 
 /// The most searches that a thread coordinates, and the most batons that it holds, at once.
 const MAX_SEARCHES: usize = 8192;
@@ -56,6 +57,8 @@ pub struct Engine {
     work: Work,
     scratch: Scratch,
     outputs: VecDeque<Output>,
+    /// Set this to record what the stopping rule sees, for fitting its model.
+    pub recorder: Option<Recorder>,
 }
 
 /// When this thread takes its turn, if it is the best holder itself.
@@ -88,6 +91,7 @@ impl Engine {
             work: Work::default(),
             scratch: Scratch::default(),
             outputs: VecDeque::new(),
+            recorder: None,
         }
     }
 
@@ -319,7 +323,7 @@ impl Engine {
             let shortlist = provisional::inquire(&mut baton, collection, self.me.server, now);
             return self.visit(view, baton, &point, shortlist, collection, now);
         }
-        if baton.ignore.is_none() {
+        if baton.is_for_client() {
             if let Some(drawn_by) = baton.gains.iter().find_map(|(id, _)| collection.local.get(id))
             {
                 drawn_by.count_turn();
@@ -353,23 +357,25 @@ impl Engine {
             },
         };
         let (point, steps) = (baton.point(&collection.layout), baton.findings.trace.steps);
-        let (scratch, slice) = (&mut self.scratch, self.slice_edges);
-        let walked = walk(&mut baton, &point, &collection, scratch, progress, slice, now);
+        let (scratch, recorder) = (&mut self.scratch, self.recorder.as_mut());
+        let tools = Tools { scratch, slice_edges: self.slice_edges, recorder };
+        let walked = walk(&mut baton, &point, &collection, progress, tools, now);
         let is_first_slice = pass.is_none();
         drop(pass);
         let Work { steps: for_clients, upkeep_steps, .. } = &mut self.work;
-        let total = if baton.ignore.is_none() { for_clients } else { upkeep_steps };
+        let total = if baton.is_for_client() { for_clients } else { upkeep_steps };
         *total += u64::from(baton.findings.trace.steps - steps);
 
         match walked {
-            Walked::Done(shortlist) => {
+            Walked::Done(shortlist, evidence) => {
                 // Every walk makes progress or rules out what it came for, so every search ends.
                 // The server may still be the only way to some other partition.
                 if baton.progress() == sliced.original.progress() {
                     let sought = sliced.original.gains.iter();
                     baton.fruitless.extend(sought.map(|&(id, _)| (self.me.server, id)));
                 }
-                gain::estimate(&mut baton, &collection.layout, &point);
+                let recorder = self.recorder.as_mut();
+                gain::estimate(&mut baton, &collection.layout, &point, &evidence, recorder);
                 baton.time_left = baton.time_left.saturating_sub(now - sliced.arrived);
                 self.visit(view, baton, &point, shortlist, &collection, now);
             }

@@ -1,98 +1,152 @@
-//! How many of the results a partition that has not been searched is expected to improve.
+//! The gain of each partition that has not been searched: the share of the results that it is
+//! expected to hold.
 //!
-//! Nothing is stored about a remote vertex but its address. Two things still say a good deal: how
-//! well the vertex that points at it ranks, and how near its cell's centroid is to the query. The
-//! formula is a Poisson regression on those (journal/remote-scoring.md). Its scale need not be
-//! right for other data, because the threshold that it is compared with is calibrated.
+//! Nothing is stored about a remote vertex but its address. Two things still say a good deal: the
+//! edges that lead into its cell, and how near that cell's centroid is to the query. A formula in those
+//! compares the partitions with each other (journal/remote-scoring.md). What all of them hold together
+//! is estimated by the [stopping rule](crate::stopping)'s model, which also knows how the walk went.
 
 use rustc_hash::FxHashMap;
 use trellis_types::{CellId, PartitionId};
-use trellis_vector::{Scoring, prefetch};
+use trellis_vector::prefetch;
 
 use crate::baton::{Baton, Lead};
 use crate::layout::Layout;
+use crate::stopping::{Evidence, Prior, Question, Record, Recorder, Tail, depth_for, model};
 
 /// The gain of a partition that a search cannot be complete without.
-const CERTAIN: f32 = 1e4;
-/// The gain of an edge from the best vertex into a cell that is as near as home.
-const BEST_LEAD: f32 = 0.115;
-/// How fast that falls as the cell gets farther.
-const FALL: f32 = 6.2;
-/// A lead that is worth less than this is not worth its bytes in the baton.
+const CERTAIN: f32 = 100.0;
+/// The gain of a cell that is so nearly home that it is always looked in. It is more than is allowed.
+const CLOSE: f32 = 0.1;
+
+/// The results that an edge from the best vertex leads to, if its cell is as near as home.
+const BEST_LEAD: f32 = 0.17;
+/// A wider beam has more leads to the same results, so each counts less, by this power of the width.
+const WIDTH_POWER: f32 = -0.35;
+/// A lead's worth falls by e when its cell is as much farther than home as those of the best vertices
+/// are, plus this share of the spread of the nearest centroids.
+const SPREAD_SHARE: f32 = 0.2;
+/// A lead to fewer results than this is not worth its bytes in the baton.
 const NEGLIGIBLE: f32 = 5e-4;
+/// What the router's bold and cautious guesses count for beside the leads.
+const GUESS_WEIGHTS: [f32; 2] = [0.1, 0.05];
+/// The model may raise the formula's total at most this many times. Beyond that, nothing points to
+/// where the missing results would be.
+const MOST_RAISED: f32 = 30.0;
 
 /// Sets the baton's gains, best first, and drops the leads that no longer matter.
-pub(crate) fn estimate(baton: &mut Baton, layout: &Layout, point: &[f32]) {
-    let scoring = baton.scoring(layout);
-    // A search that came up short has counted some vertices that gave no hit.
-    let fewest = if baton.is_second_try { baton.ranks_to_list() } else { baton.k };
-    let Baton { beam, leads, drained, nearest, .. } = baton;
-    let k = baton.k.max(10);
-    let scale = match scoring {
-        Scoring::L2 => nearest.home + beam.get(k - 1).or(beam.last()).map_or(0.0, |kth| kth.score),
-        // A collection that is leaving its first and only cell has no spread to go by.
-        Scoring::Dot if nearest.farthest == nearest.home => f32::INFINITY,
-        // Dot products have no natural zero, so the spread of the nearest cells stands in.
-        Scoring::Dot => 4.5 * (nearest.farthest - nearest.home),
-    };
-    let weigh = |cell: CellId| {
-        let excess = scoring.score(point, layout.router.centroid(cell)) - nearest.home;
-        (-FALL * excess.max(0.0) / scale.max(f32::MIN_POSITIVE)).exp()
-    };
-
-    // Each cell that leads go into is weighed once, when all of their centroids are on their way.
-    let mut cells: Vec<(CellId, PartitionId)> = Vec::with_capacity(leads.len());
-    let mut numbers = FxHashMap::with_capacity_and_hasher(leads.len(), Default::default());
-    let number_cell = |lead: &Lead| {
-        *numbers.entry(lead.address.cell).or_insert_with_key(|&cell| {
-            cells.push((cell, layout.partition_of(cell)?));
-            prefetch(layout.router.centroid(cell));
-            Some(cells.len() as u32 - 1)
-        })
-    };
-    let mut cell_of_lead = leads.iter().map(number_cell).collect::<Vec<_>>().into_iter();
-    let weights: Vec<f32> = cells.iter().map(|&(cell, _)| weigh(cell)).collect();
-
-    let mut sums = vec![0.0; cells.len()];
-    let mut parent = (f32::NAN, 0.0);
-    leads.retain(|lead| {
-        // A vertex's leads are adjacent.
-        if parent.0 != lead.parent_score {
-            let rank = beam.partition_point(|parent| parent.score < lead.parent_score);
-            parent = (lead.parent_score, BEST_LEAD / (1.0 + rank as f32 / k as f32));
-        }
-        cell_of_lead.next().flatten().is_some_and(|cell| {
-            let gain = parent.1 * weights[cell as usize];
-            sums[cell as usize] += gain;
-            gain >= NEGLIGIBLE
-        })
-    });
-
+pub(crate) fn estimate(
+    baton: &mut Baton,
+    layout: &Layout,
+    point: &[f32],
+    evidence: &Evidence,
+    recorder: Option<&mut Recorder>,
+) {
+    let found = Tail::of(baton.judged(), baton.beam.len(), |rank| baton.beam[rank - 1].score);
+    let tail = found.unwrap_or(Tail::UNKNOWN);
     // A lead into a drained partition draws the baton nowhere, but a later holder that has the
     // partition anyway follows it.
-    let mut gains = Vec::with_capacity(32);
-    cells.iter().zip(sums).for_each(|(&(_, partition), sum)| add(&mut gains, partition, sum));
-    if beam.len() < fewest {
-        layout.partitions_in_use().iter().for_each(|used| add(&mut gains, used.id, CERTAIN));
+    let mut gains = weigh_leads(baton, layout, point);
+    gains.retain(|(partition, _)| !baton.drained.contains(partition));
+    let open = |cell| layout.partition_of(cell).filter(|found| !baton.drained.contains(found));
+
+    let mut guesses = [total(&gains), 0.0, 0.0];
+    let prior = Prior::new(baton, tail);
+    for seed in baton.seeds.iter().filter(|seed| seed.live.is_none()) {
+        let Some(partition) = open(seed.cell) else { continue };
+        let [bold, cautious] = prior.shares(seed.score, prior.usual_size);
+        guesses = [guesses[0], guesses[1] + bold, guesses[2] + cautious];
+        add(&mut gains, partition, GUESS_WEIGHTS[0] * bold + GUESS_WEIGHTS[1] * cautious);
     }
-    gains.retain(|(partition, _)| !drained.contains(partition));
-    let home = baton.homes.first().map(|home| (home, CERTAIN));
-    let close = baton.seeds.iter().filter(|seed| seed.is_close);
-    for (&cell, gain) in home.into_iter().chain(close.map(|seed| (&seed.cell, 4.0 * BEST_LEAD))) {
+    if let Some(recorder) = recorder {
+        recorder.records.push(Record {
+            holder: baton.findings.trace.servers.len(),
+            inputs: model::inputs_elsewhere(evidence, guesses).to_vec(),
+            question: Question::HandOff { searched: baton.drained.clone() },
+        });
+    }
+    if let Some(tail) = found {
+        let raised = model::missed_elsewhere(evidence, guesses) / total(&gains).max(1e-30);
+        let wanted = baton.effort.distinct_results.clamp(1, baton.beam.len());
+        let factor = raised.min(MOST_RAISED) * tail.for_fewer(wanted, baton.beam[wanted - 1].score);
+        gains.iter_mut().for_each(|(_, gain)| *gain *= factor);
+    }
+
+    // A search that came up short has counted some vertices that gave no hit.
+    let fewest = if baton.is_second_try { baton.ranks_to_list() } else { baton.k };
+    if baton.beam.len() < fewest {
+        let unsearched =
+            layout.partitions_in_use().iter().filter(|p| !baton.drained.contains(&p.id));
+        unsearched.for_each(|placement| add(&mut gains, placement.id, CERTAIN));
+    }
+    let kth = baton.beam.get(baton.k - 1).map_or(f32::INFINITY, |kth| kth.score);
+    let home = baton.homes.first().map(|&home| (home, CERTAIN));
+    let close = baton.seeds.iter().filter(|seed| seed.is_close && seed.live.is_none());
+    // A long vector's code is known, so it is a result if it scores well enough, and else hardly.
+    let long = baton
+        .long
+        .iter()
+        .map(|long| (long.address.cell, tail.fall(2.0 * (long.score - kth)) / baton.k as f32));
+    for (cell, gain) in home.into_iter().chain(close.map(|seed| (seed.cell, CLOSE))).chain(long) {
         if let Some(partition) = layout.partition_of(cell) {
             add(&mut gains, partition, gain);
         }
     }
-    let kth = beam.get(baton.k - 1).map_or(f32::INFINITY, |kth| kth.score);
-    for seed in &baton.seeds {
-        if let Some(partition) = layout.partition_of(seed.cell)
-            && nearest.is_mostly_within(scoring, point, layout.router.centroid(seed.cell), kth)
-        {
-            add(&mut gains, partition, k as f32);
-        }
-    }
     gains.sort_by(|a, b| b.1.total_cmp(&a.1));
     baton.gains = gains;
+}
+
+/// What the leads say of each partition. Drops those that say next to nothing.
+fn weigh_leads(baton: &mut Baton, layout: &Layout, point: &[f32]) -> Vec<(PartitionId, f32)> {
+    let (scoring, k, home) = (baton.scoring(layout), baton.judged(), baton.home_score());
+    let spread = baton.seed_spread();
+    let best_lead = BEST_LEAD * (baton.effort.width as f32 / k as f32).powf(WIDTH_POWER);
+    let Baton { beam, leads, .. } = baton;
+
+    // Each cell is measured once, when all of their centroids are on their way from memory.
+    let mut cells: Vec<(CellId, PartitionId)> = Vec::with_capacity(leads.len());
+    let mut numbers = FxHashMap::with_capacity_and_hasher(leads.len(), Default::default());
+    let mut number = |cell: CellId| {
+        *numbers.entry(cell).or_insert_with(|| {
+            cells.push((cell, layout.partition_of(cell)?));
+            prefetch(layout.router.centroid(cell));
+            Some(cells.len() - 1)
+        })
+    };
+    let best = beam.iter().take(depth_for(k));
+    let of_best: Vec<usize> = best.filter_map(|found| number(found.address.cell)).collect();
+    let mut of_leads =
+        Vec::from_iter(leads.iter().map(|lead| number(lead.address.cell))).into_iter();
+    let excess =
+        |&(cell, _): &_| (scoring.score(point, layout.router.centroid(cell)) - home).max(0.0);
+    let mut weights: Vec<f32> = cells.iter().map(excess).collect();
+    let found_excess =
+        of_best.iter().map(|&cell| weights[cell]).sum::<f32>() / of_best.len().max(1) as f32;
+    let scale = (found_excess + SPREAD_SHARE * spread).max(f32::MIN_POSITIVE);
+    weights.iter_mut().for_each(|weight| *weight = best_lead * (-*weight / scale).exp());
+
+    let mut sums = vec![0.0; cells.len()];
+    let mut parent = (f32::NAN, 0.0);
+    leads.retain(|&Lead { parent_score, .. }| {
+        // A vertex's leads are adjacent.
+        if parent.0 != parent_score {
+            let rank = beam.partition_point(|other| other.score < parent_score);
+            parent = (parent_score, 1.0 / (k + rank) as f32);
+        }
+        of_leads.next().flatten().is_some_and(|cell| {
+            let gain = parent.1 * weights[cell];
+            sums[cell] += gain;
+            gain * k as f32 >= NEGLIGIBLE
+        })
+    });
+    let mut gains = Vec::with_capacity(32);
+    let led_to = cells.iter().zip(sums).filter(|&(_, sum)| sum > 0.0);
+    led_to.for_each(|(&(_, partition), sum)| add(&mut gains, partition, sum));
+    gains
+}
+
+fn total(gains: &[(PartitionId, f32)]) -> f32 {
+    gains.iter().map(|(_, gain)| gain).sum()
 }
 
 /// Adds to an entry in a short list.

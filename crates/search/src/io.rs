@@ -63,7 +63,7 @@ pub struct Work {
     /// Turns with the baton of a client's search, and the vertices that those expanded.
     pub turns: u64,
     pub steps: u64,
-    /// Those expanded for wiring and for calibration.
+    /// Those expanded for wiring and for trials.
     pub upkeep_steps: u64,
     pub reads: u64,
     pub cache_hits: u64,

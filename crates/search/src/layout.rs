@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use trellis_graph::Router;
 use trellis_types::{CellId, PartitionId, Phase, ServerId, Stage};
 use trellis_vector::{Scoring, Space};
@@ -11,8 +10,10 @@ use crate::baton::Seed;
 use crate::gain;
 use crate::route::{self, Prospects};
 
-/// How many of its nearest cells a search knows.
-const SEEDS: usize = 16;
+/// How many of its nearest cells a search knows at first, and how many of those say where it begins
+/// and how far apart cells are.
+const SEEDS: usize = 32;
+pub(crate) const SPREAD_SEEDS: usize = 16;
 /// A cell is close if its centroid is no more than this much farther than home's.
 const CLOSE: f32 = 1.02;
 const CLOSE_NEW_CELLS: usize = 8;
@@ -47,33 +48,9 @@ pub struct Placement {
 
 /// What the router alone says about a point. Home, and its partition, come first in the lists.
 pub(crate) struct Survey {
-    pub nearest: Nearest,
     pub seeds: Vec<Seed>,
     /// A guess at each partition's share of the point's neighbours.
     pub shares: Vec<(PartitionId, f32)>,
-}
-
-/// The scores of the first and the last of a point's nearest cells.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Nearest {
-    pub home: f32,
-    pub farthest: f32,
-}
-
-impl Nearest {
-    /// Whether a typical vector of the cell with this centroid beats `score`. Such a cell is needed
-    /// even if no edge leads to it, as when the results span several clumps.
-    pub fn is_mostly_within(
-        self,
-        scoring: Scoring,
-        point: &[f32],
-        centroid: &[f32],
-        score: f32,
-    ) -> bool {
-        // Under L2 a cell's spread adds to that score, and home's distance is a guess at it.
-        let limit = if scoring == Scoring::L2 { score - self.home } else { score };
-        self.home < limit && scoring.score(point, centroid) < limit
-    }
 }
 
 impl Layout {
@@ -85,7 +62,8 @@ impl Layout {
         vector: &[f32],
         strain: impl Fn(ServerId) -> Option<f32>,
     ) -> Option<ServerId> {
-        let Survey { shares, .. } = self.survey(self.space.scoring(), &self.space.point(vector));
+        let point = self.space.point(vector);
+        let Survey { shares, .. } = self.survey_of(SPREAD_SEEDS, self.space.scoring(), &point);
         let appeal = |server| Some(route::appeal(strain(server)?));
         let prospects = Prospects::new(self, &shares);
         shares.iter().find_map(|&(first, _)| prospects.best_of(self.servers_of(first), appeal))
@@ -137,28 +115,39 @@ impl Layout {
             let is_new = cell.0 as usize >= former.router.cell_count();
             Seed {
                 cell,
+                score,
+                live: None,
                 is_close: is_new
                     && rank < CLOSE_NEW_CELLS
                     && score <= home + (CLOSE - 1.0) * home.abs(),
             }
         };
-        self.router.nearest(scoring, point, SEEDS).into_iter().enumerate().map(seed).collect()
+        self.router
+            .nearest(scoring, point, SPREAD_SEEDS)
+            .into_iter()
+            .enumerate()
+            .map(seed)
+            .collect()
     }
 
     pub(crate) fn survey(&self, scoring: Scoring, point: &[f32]) -> Survey {
-        let nearest = self.starting_router().nearest(scoring, point, SEEDS);
-        let (home, farthest) = (nearest[0].1, nearest[nearest.len() - 1].1);
+        self.survey_of(SEEDS, scoring, point)
+    }
+
+    fn survey_of(&self, count: usize, scoring: Scoring, point: &[f32]) -> Survey {
+        let nearest = self.starting_router().nearest(scoring, point, count);
+        let (home, farthest) = (nearest[0].1, nearest[nearest.len().min(SPREAD_SEEDS) - 1].1);
         let spread = (farthest - home).max(f32::MIN_POSITIVE);
         let mut seeds = Vec::with_capacity(nearest.len());
         let mut shares: Vec<(PartitionId, f32)> = Vec::new();
         for (rank, &(cell, score)) in nearest.iter().enumerate() {
             let is_close = rank == 0 || rank < 3 && score <= CLOSE * home;
-            seeds.push(Seed { cell, is_close });
+            seeds.push(Seed { cell, score, live: None, is_close });
             let share = (-3.0 * ((score - home) / spread).max(0.0)).exp();
-            if let Some(partition) = self.partition_of(cell) {
+            if let Some(partition) = self.partition_of(cell).filter(|_| rank < SPREAD_SEEDS) {
                 gain::add(&mut shares, partition, share);
             }
         }
-        Survey { nearest: Nearest { home, farthest }, seeds, shares }
+        Survey { seeds, shares }
     }
 }

@@ -10,20 +10,21 @@
 //! | Step | Read |
 //! |---|---|
 //! | It is taken, or turned away. | `admission`, `coordinator` |
-//! | The router says where to begin. | `baton`, `effort`, `layout` |
-//! | A holder walks its part of the graph. | `walk`, `beam`, `terrain`, `slices` |
+//! | The router says where to begin. | `baton`, `layout` |
+//! | A holder walks its part of the graph. | `walk`, `beam`, `copies`, `terrain`, `slices` |
+//! | It stops when it expects to have missed little enough. | `stopping`, `effort` |
 //! | It reads the best vertices' records. | `visit`, `rerank`, `findings` |
 //! | The baton moves on, or goes home. | `gain`, `route`, `backlog`, `health` |
 //! | Seldom, a hit is in the middle of an overwrite. | `provisional`, `trail` |
 //!
-//! `calibrate` and `watch` choose how hard searches try.
+//! `watch` measures the recall of live searches.
 
 mod admission;
 mod backlog;
 mod baton;
 mod beam;
-mod calibrate;
 mod coordinator;
+mod copies;
 mod effort;
 mod engine;
 mod findings;
@@ -39,6 +40,7 @@ mod request;
 mod rerank;
 mod route;
 mod slices;
+mod stopping;
 mod terrain;
 mod trail;
 mod view;
@@ -48,11 +50,11 @@ mod watch;
 
 pub use admission::affordable_wait;
 pub use backlog::strain;
-pub use calibrate::{Calibration, Measured};
 pub use engine::Engine;
 pub use io::{Output, Read, ReadId, Work};
 pub use layout::{Former, Layout, Placement};
 pub use message::{Endpoint, Message, Ticket};
 pub use request::{Answer, Hit, Neighbour, Request, SearchError, Trace, WiringRequest};
+pub use stopping::{Question, Record, Recorder};
 pub use view::{Collection, View};
-pub use watch::{RecallWatch, recall, thorough};
+pub use watch::{RecallWatch, recall};

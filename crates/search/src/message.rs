@@ -7,7 +7,7 @@ use trellis_types::ServerId;
 use trellis_types::format::Format;
 
 use crate::admission::affordable_wait;
-use crate::baton::{Baton, Purpose};
+use crate::baton::Baton;
 use crate::findings::Findings;
 use crate::request::SearchError;
 
@@ -64,8 +64,9 @@ impl Message {
         Some(if baton.is_new_search() { wait } else { wait / 8 })
     }
 
-    pub fn is_for_wiring(&self) -> bool {
-        self.baton_to_walk().is_some_and(|baton| baton.purpose == Purpose::Wiring)
+    /// Whether this is the baton of a wiring search or of a trial, for which no client waits.
+    pub fn is_upkeep(&self) -> bool {
+        self.baton_to_walk().is_some_and(|baton| !baton.is_for_client())
     }
 
     fn baton_to_walk(&self) -> Option<&Baton> {

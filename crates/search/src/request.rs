@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trellis_types::{Address, CollectionId, PartitionId, ServerId, Tuning};
+use trellis_types::{Address, CollectionId, PartitionId, ServerId};
 
 /// A search for the `k` nearest vectors.
 #[derive(Clone, Debug)]
@@ -16,10 +16,17 @@ pub struct Request {
     pub deadline: Duration,
     /// Fixes the beam at this width.
     pub beam: Option<u32>,
-    /// Replaces the collection's calibrated settings.
-    pub tuning: Option<Tuning>,
-    /// A vertex to treat as absent, so that a stored vector can stand in for an unseen query.
-    pub ignore: Option<Address>,
+    /// The search allows itself this many times fewer misses than the collection's target does.
+    pub strictness: f32,
+    /// Makes it a trial: a search that is nearly exact and slow, for checking the answer of another.
+    pub is_trial: bool,
+}
+
+impl Request {
+    /// A search at the collection's own settings.
+    pub fn new(collection: CollectionId, vector: Vec<f32>, k: usize, deadline: Duration) -> Self {
+        Self { collection, vector, k, deadline, beam: None, strictness: 1.0, is_trial: false }
+    }
 }
 
 /// A search for the vertices that `vertex` could have edges to. It reads nothing from disk.
@@ -67,6 +74,8 @@ pub struct Trace {
     pub servers: Vec<ServerId>,
     /// Vertices expanded.
     pub steps: u32,
+    /// Codes scored by scanning their cells, and not by following edges.
+    pub scanned: u32,
     /// Blocks read from disk.
     pub reads: u32,
     /// Blocks found in the cache.

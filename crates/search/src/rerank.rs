@@ -11,23 +11,17 @@ use crate::findings::Found;
 use crate::request::Hit;
 
 /// The k-th exact distance is not known when the shortlist is drawn up, so that casts wider.
-const SHORTLIST_SIGMAS: f32 = 3.0;
-/// The doubt for which a cached record is looked at. Beyond this there is next to nothing to find.
-const CACHED_SIGMAS: f32 = 2.0;
-
-/// How far beyond the k-th distance an estimate may lie and still be worth a read. A read costs
-/// about half of what a hand-off does, so it is made for half of the gain.
-pub(crate) fn doubt_sigmas(min_gain: f32) -> f32 {
-    let chance = (min_gain / 2.0).min(0.3);
-    // The logistic curve is within a hundredth of the normal distribution's.
-    ((1.0 / chance - 1.0).ln() / 1.7).min(SHORTLIST_SIGMAS)
-}
+pub(crate) const SHORTLIST_SIGMAS: f32 = 3.0;
+/// The chance of being a result for which a cached record is looked at.
+const CACHED_CHANCE: f32 = 0.03;
 
 /// The local vertices that may be results and are on disk, best first.
 #[derive(Default)]
 pub(crate) struct Shortlist {
     contenders: Vec<Contender>,
     begun: bool,
+    /// The share of the results that the records which are never read may be expected to hold.
+    pub allowance: f32,
 }
 
 struct Contender {
@@ -37,12 +31,18 @@ struct Contender {
     record: RecordHandle,
 }
 
-impl Shortlist {
-    /// Whether a vertex of this rank in the beam could be asked for, given the k-th estimate.
-    pub fn may_want(baton: &Baton, rank: usize, score: f32, sigma: f32, kth: f32) -> bool {
-        rank < baton.ranks_to_list() || score - SHORTLIST_SIGMAS * sigma < kth
+impl Contender {
+    /// The chance that its true score is below `limit`.
+    fn chance_below(&self, limit: f32) -> f32 {
+        if self.sigma == 0.0 {
+            return f32::from(self.score < limit);
+        }
+        // The logistic curve is within a hundredth of the normal distribution's.
+        1.0 / (1.0 + (1.7 * (self.score - limit) / self.sigma).exp())
     }
+}
 
+impl Shortlist {
     /// A record that is in memory is ranked at once.
     pub fn add(
         &mut self,
@@ -62,36 +62,53 @@ impl Shortlist {
 
     /// The records to read next, together. None are left when the ranking is settled.
     ///
-    /// First come those whose estimates put them among the results. Once those are exact, so is
-    /// the distance to beat, and the second round is of those that still might beat it. Cached
-    /// records go with the first round, and may spare some reads in the second. A calibration does
-    /// without those, since it must hold for a cold cache.
+    /// First come those whose estimates put them among the results. Once those are exact, the score
+    /// to beat is known much better, and later rounds are of those that still might beat it. The least
+    /// likely stay unread, as far as their chances fit the allowance. A cached record goes with any
+    /// round, and may spare some reads in the next.
     pub fn next_round(&mut self, baton: &Baton, space: &Space) -> Vec<(PartitionId, RecordHandle)> {
         let hits = &baton.findings.hits;
         let exact = |rank: usize| hits.get(rank).map(|found| space.to_score(found.hit.distance));
-        let kth = exact(baton.k - 1).unwrap_or(f32::INFINITY);
         // An inquiry draws conclusions from what it does not find, so it reads all that it asked for.
-        if kth == 0.0 && space.scoring() == Scoring::L2 && baton.inquiry.is_none() {
+        let is_perfect = exact(baton.k - 1) == Some(0.0) && space.scoring() == Scoring::L2;
+        if is_perfect && baton.inquiry.is_none() {
             return Vec::new();
         }
-        let mut round = Vec::new();
-        if !std::mem::replace(&mut self.begun, true) {
-            // With i contenders ahead of it, one is a result if it beats the (k - i)-th hit.
-            let is_likely = |&(i, contender): &(usize, &Contender)| {
-                exact(baton.k - 1 - i).is_none_or(|hit| contender.score < hit)
-            };
-            let best = self.contenders.iter().take(baton.k);
-            let likely = best.enumerate().take_while(is_likely).count();
-            round.extend(self.contenders.drain(..likely));
+        let is_first_round = !std::mem::replace(&mut self.begun, true);
+        if is_first_round {
+            self.contenders.sort_by(|a, b| a.score.total_cmp(&b.score));
         }
-        let to_beat = round.last().map_or(kth, |last| last.score);
-        let (is_last_round, takes_cached) = (round.is_empty(), baton.ignore.is_none());
+        // With i contenders ahead of it, one is a result if it beats the (k - i)-th hit.
+        let is_likely = |&(i, contender): &(usize, &Contender)| {
+            exact(baton.k - 1 - i).is_none_or(|hit| contender.score < hit)
+        };
+        let likely = self.contenders.iter().take(baton.k).enumerate().take_while(is_likely).count();
+        let mut round: Vec<_> = self.contenders.drain(..likely).collect();
+        let last_hit = (baton.k - likely).checked_sub(1).and_then(exact);
+        let last_scores = last_hit.into_iter().chain(round.last().map(|last| last.score));
+        let to_beat = last_scores.reduce(f32::max).unwrap_or(f32::INFINITY);
+
+        let least_chance = match is_first_round && likely > 0 {
+            true => f32::INFINITY,
+            false => self.least_chance_to_read(to_beat, baton.k),
+        };
         round.extend(self.contenders.extract_if(.., |contender| {
-            let is_within = |sigmas: f32| contender.score - sigmas * contender.sigma < to_beat;
-            is_last_round && is_within(baton.doubt_sigmas)
-                || takes_cached && is_within(CACHED_SIGMAS) && contender.record.is_cached()
+            let chance = contender.chance_below(to_beat);
+            chance >= least_chance || chance > CACHED_CHANCE && contender.record.is_cached()
         }));
         round.into_iter().map(|contender| (contender.partition, contender.record)).collect()
+    }
+
+    fn least_chance_to_read(&self, to_beat: f32, k: usize) -> f32 {
+        let mut chances: Vec<f32> =
+            self.contenders.iter().map(|c| c.chance_below(to_beat)).collect();
+        chances.sort_by(f32::total_cmp);
+        let mut room = self.allowance * k as f32;
+        let overflows = |chance: &f32| {
+            room -= chance;
+            room < 0.0
+        };
+        chances.into_iter().find(overflows).unwrap_or(f32::INFINITY)
     }
 }
 

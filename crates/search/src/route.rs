@@ -1,4 +1,5 @@
-//! The gain rule: where the baton goes next, if anywhere.
+//! The gain rule: the baton moves on while the partitions that it has not been to are expected to
+//! hold more of the results than the search allows itself to miss.
 
 use trellis_types::{PartitionId, ServerId};
 
@@ -6,7 +7,10 @@ use crate::baton::Baton;
 use crate::gain::add;
 use crate::layout::Layout;
 
-/// A partition that cannot be reached makes the reply partial at this share of the usual threshold.
+/// The baton moves if the gain that is left would still exceed the allowance with this share of the
+/// next server's gain taken off. Searches then end around the allowance, and not always far below it.
+const ROUNDING: f32 = 0.4;
+/// A partition that cannot be reached makes the reply partial at this share of the allowance.
 /// Were it healthy, a holder might have had it to hand and searched it for less than a trip is worth.
 const MISSED_SHARE: f32 = 0.5;
 /// Staying saves a trip, which is worth this share of the gain in sight.
@@ -29,20 +33,22 @@ pub(crate) fn next_stop(
         let avoided = if baton.avoid.contains(&server) { AVOIDED } else { 0.0 };
         Some(appeal(strain) + staying - avoided)
     };
-    // Before the first walk the gains are only shares, and some server must take the baton.
-    let min_gain = if baton.has_begun() { baton.min_gain } else { 0.0 };
+    // Before the first walk the gains are only guesses, and some server must take the baton.
+    let allowance = if baton.has_begun() { baton.effort.for_handoffs() } else { 0.0 };
     let prospects = Prospects::new(layout, &baton.gains);
-    let mut missing = Vec::new();
+    let (mut missing, mut left) = (Vec::new(), prospects.total);
     for &(partition, gain) in &baton.gains {
         let holders = layout.servers_of(partition);
         let appeal =
             |server| appeal(server).filter(|_| !baton.fruitless.contains(&(server, partition)));
-        let mut usable = holders.iter().filter(|&&server| appeal(server).is_some()).peekable();
-        if usable.peek().is_none() && gain > MISSED_SHARE * min_gain {
-            missing.push(partition);
-        } else if usable.any(|&server| prospects.gain_at(server) > min_gain) {
-            return prospects.best_of(holders, appeal);
+        if holders.iter().all(|&server| appeal(server).is_none()) {
+            missing.extend((left > MISSED_SHARE * allowance).then_some(partition));
+        } else if let Some(server) = prospects.best_of(holders, appeal)
+            && left - ROUNDING * prospects.gain_at(server).min(left) > allowance
+        {
+            return Some(server);
         }
+        left -= gain;
     }
     if !baton.has_begun() {
         // Nothing near the query is left, but farther partitions still have something to offer.

@@ -7,12 +7,13 @@ use std::hint::select_unpredictable;
 use std::sync::Arc;
 
 use parking_lot::RwLockReadGuard;
-use trellis_graph::{SHELF_SLOTS, Shelf, ShelfId};
-use trellis_store::{Index, SharedIndex};
+use rustc_hash::FxHashMap;
+use trellis_graph::{SHELF_SLOTS, Shelf, ShelfId, State};
+use trellis_store::{Index, Located, SharedIndex};
 use trellis_types::{Address, CellId, Moment, PartitionId};
 use trellis_vector::{Scorer, Scoring, prefetch};
 
-use crate::layout::{Layout, Nearest};
+use crate::layout::Layout;
 use crate::numbering::Numbering;
 use crate::view::Collection;
 
@@ -49,7 +50,7 @@ impl<'a> Replicas<'a> {
 }
 
 /// One of the shelves that the walk has heard of, here or elsewhere, and an index on it.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) struct Vertex(pub u32);
 
 impl Vertex {
@@ -115,7 +116,9 @@ impl Span {
 #[derive(Default)]
 pub(crate) struct Scratch {
     numbering: Numbering,
+    /// For the shelves' main anchors.
     scorers: Vec<Scorer>,
+    is_scanned: Vec<bool>,
     spans: Vec<Span>,
     seen: Vec<u64>,
 }
@@ -125,6 +128,7 @@ impl Scratch {
     pub fn clear(&mut self) {
         self.numbering.clear();
         self.spans.clear();
+        self.is_scanned.clear();
         self.seen.clear();
         self.seen.push(1);
     }
@@ -142,6 +146,11 @@ pub(crate) struct Terrain<'a> {
     sites: Vec<Option<Site<'a>>>,
     /// The sites that have no scorer yet.
     unprepared: Vec<(usize, &'a Shelf)>,
+    /// Whether any site has clumps, and the scorers for those that the walk has come to.
+    has_clumps: bool,
+    clump_scorers: FxHashMap<(usize, u8), Scorer>,
+    /// Room for [`Self::score_each`] to work in.
+    codes: Vec<(usize, &'a [u8])>,
     /// What `index_of` has said, by the partition's position in the layout.
     indexes: Vec<Option<Option<&'a Index>>>,
     scratch: &'a mut Scratch,
@@ -164,6 +173,9 @@ impl<'a> Terrain<'a> {
             point,
             sites: Vec::with_capacity(512),
             unprepared: Vec::with_capacity(64),
+            has_clumps: false,
+            clump_scorers: FxHashMap::default(),
+            codes: Vec::with_capacity(512),
             indexes: vec![None; layout.partitions.len()],
             scratch,
         };
@@ -180,6 +192,7 @@ impl<'a> Terrain<'a> {
                 }
                 continue;
             };
+            terrain.has_clumps |= shelf.has_clumps();
             let new_slots = shelf.slots().checked_sub(span.slots as usize)?;
             if !span.is_here() {
                 terrain.unprepared.push((number, shelf));
@@ -194,11 +207,6 @@ impl<'a> Terrain<'a> {
     /// The partition of a cell, if it is here.
     pub fn partition_here(&self, cell: CellId) -> Option<PartitionId> {
         self.layout.partition_of(cell).filter(|&partition| (self.index_of)(partition).is_some())
-    }
-
-    /// Whether a typical vector of a cell that is here beats `score`.
-    pub fn is_mostly_within(&self, cell: CellId, score: f32, nearest: Nearest) -> bool {
-        nearest.is_mostly_within(self.scoring, self.point, self.layout.router.centroid(cell), score)
     }
 
     /// The generation that a cell's partition has reached, if it is here.
@@ -249,7 +257,8 @@ impl<'a> Terrain<'a> {
         let mut words = seen.len();
         for (number, site) in self.sites.iter().enumerate().skip(first) {
             spans.push(site.map_or(ELSEWHERE, |Site { shelf, .. }| {
-                prefetch(shelf.anchor());
+                prefetch(shelf.main_anchor());
+                self.has_clumps |= shelf.has_clumps();
                 self.unprepared.push((number, shelf));
                 let first = 64 * words as u32;
                 words += shelf.slots().div_ceil(64);
@@ -257,6 +266,7 @@ impl<'a> Terrain<'a> {
             }));
         }
         seen.resize(words, 0);
+        self.scratch.is_scanned.resize(self.sites.len(), false);
     }
 
     #[inline]
@@ -281,19 +291,17 @@ impl<'a> Terrain<'a> {
     }
 
     /// Gives a scorer to each site that has none yet.
-    pub fn prepare(&mut self) {
+    fn prepare(&mut self) {
         let scorers = &mut self.scratch.scorers;
         scorers.resize_with(scorers.len().max(self.sites.len()), Scorer::default);
         for (number, shelf) in self.unprepared.drain(..) {
-            scorers[number].prepare(self.scoring, self.point, shelf.anchor());
+            scorers[number].prepare(self.scoring, self.point, shelf.main_anchor());
         }
     }
 
-    /// Enters a shelf that is known to be here, and prepares it at once.
+    /// The site of a shelf that is known to be here.
     pub fn open(&mut self, shelf: &Shelf) -> usize {
-        let site = self.find(shelf.id().address(0)).expect("the shelf is here").site();
-        self.prepare();
-        site
+        self.find(shelf.id().address(0)).expect("the shelf is here").site()
     }
 
     #[inline]
@@ -301,54 +309,142 @@ impl<'a> Terrain<'a> {
         self.sites[vertex.site()].expect("the vertex is here")
     }
 
+    pub fn layout(&self) -> &'a Layout {
+        self.layout
+    }
+
+    pub fn point(&self) -> &'a [f32] {
+        self.point
+    }
+
+    pub fn scoring(&self) -> Scoring {
+        self.scoring
+    }
+
+    /// How many shelves the walk has heard of, here or elsewhere.
+    pub fn sites(&self) -> usize {
+        self.sites.len()
+    }
+
+    pub fn slots(&self, site: usize) -> usize {
+        self.scratch.spans[site].slots as usize
+    }
+
     #[inline]
-    pub fn scorer(&self, site: usize) -> &Scorer {
-        debug_assert!(self.unprepared.is_empty());
-        &self.scratch.scorers[site]
+    pub fn is_scanned(&self, site: usize) -> bool {
+        self.scratch.is_scanned[site]
+    }
+
+    /// Whether the walk has scored a vertex. This is slow.
+    pub fn has_seen(&self, address: Address) -> bool {
+        let (id, index) = ShelfId::of(address);
+        let site = self.scratch.numbering.shelves().iter().position(|&known| known == id);
+        site.map(|site| self.scratch.spans[site]).is_some_and(|span| {
+            let at = span.first as usize + index;
+            index < span.slots as usize && self.scratch.seen[at / 64] >> (at % 64) & 1 == 1
+        })
     }
 
     pub fn address(&self, vertex: Vertex) -> Address {
         self.scratch.numbering.shelves()[vertex.site()].address(vertex.index())
     }
 
-    /// One standard deviation of the error in a vertex's score.
-    pub fn sigma(&self, vertex: Vertex, score: f32) -> f32 {
-        self.scorer(vertex.site()).sigma(self.site(vertex).shelf.code(vertex.index()), score)
-    }
-
-    pub fn scorers(&self) -> &[Scorer] {
-        debug_assert!(self.unprepared.is_empty());
-        &self.scratch.scorers
-    }
-
-    /// Marks a vertex as seen, and says whether it is here and new.
     #[inline]
-    pub fn see(&mut self, vertex: Vertex) -> bool {
-        self.scratch.spans[vertex.site()].see(vertex.index(), &mut self.scratch.seen)
+    pub fn state(&self, vertex: Vertex) -> State {
+        self.site(vertex).shelf.state(vertex.index())
     }
 
-    /// Keeps the edges whose far ends [`Self::see`] finds new, and adds those that end elsewhere to
-    /// `leads`. It has no branch on either verdict, which are a coin's toss.
-    pub fn sort_out(&mut self, edges: &mut Vec<(Vertex, f32)>, leads: &mut Vec<(Vertex, f32)>) {
+    /// The partition and the record of a live vertex.
+    pub fn record(&self, vertex: Vertex) -> (PartitionId, Located<'a>) {
+        let Site { shelf, index, partition } = self.site(vertex);
+        let record = index.records.locate(shelf.place(vertex.index()));
+        (partition, record.expect("a live vertex has a record"))
+    }
+
+    /// The scorer for a vertex's code.
+    #[inline]
+    pub fn scorer(&mut self, vertex: Vertex) -> &Scorer {
+        if !self.unprepared.is_empty() {
+            self.prepare();
+        }
+        let shelf = self.site(vertex).shelf;
+        match shelf.anchor_number(vertex.index()) {
+            0 => &self.scratch.scorers[vertex.site()],
+            clump => (self.clump_scorers.entry((vertex.site(), clump)))
+                .or_insert_with(|| Scorer::new(self.scoring, self.point, shelf.anchor(clump))),
+        }
+    }
+
+    /// One standard deviation of the error in a vertex's score.
+    pub fn sigma(&mut self, vertex: Vertex, score: f32) -> f32 {
+        let code = self.site(vertex).shelf.code(vertex.index());
+        self.scorer(vertex).sigma(code, score)
+    }
+
+    /// Sets `scores` to the estimates for the far ends of `edges`, which must be here. Every load is
+    /// asked for before the first is waited for.
+    pub fn score_each(&mut self, edges: &[(Vertex, f32)], scores: &mut Vec<f32>) {
+        let mut codes = std::mem::take(&mut self.codes);
+        codes.clear();
+        codes.extend(edges.iter().map(|&(vertex, _)| {
+            let code = self.site(vertex).shelf.code(vertex.index());
+            prefetch(code);
+            (vertex.site(), code)
+        }));
+        self.prepare();
+        Scorer::score_each(&self.scratch.scorers, &codes, scores);
+        if self.has_clumps {
+            for ((&(vertex, _), &(_, code)), score) in edges.iter().zip(&codes).zip(scores) {
+                if self.site(vertex).shelf.anchor_number(vertex.index()) != 0 {
+                    *score = self.scorer(vertex).score(code);
+                }
+            }
+        }
+        self.codes = codes;
+    }
+
+    /// The estimates for all of a site's slots, which count as seen from now on. Those that had been
+    /// seen before get an infinite score.
+    pub fn scan(&mut self, site: usize) -> Vec<f32> {
+        let Span { first, slots } = self.scratch.spans[site];
+        let shelf = self.site(Vertex::new(site, 0)).shelf;
+        let mut scores = shelf.scan(self.scoring, self.point, 0..slots as usize);
+        let words = &mut self.scratch.seen[first as usize / 64..];
+        for (word, scores) in words.iter_mut().zip(scores.chunks_mut(64)) {
+            let mut seen = std::mem::replace(word, u64::MAX >> (64 - scores.len()));
+            while seen != 0 {
+                scores[seen.trailing_zeros() as usize] = f32::INFINITY;
+                seen &= seen - 1;
+            }
+        }
+        self.scratch.is_scanned[site] = true;
+        scores
+    }
+
+    /// Keeps the edges whose far ends are here and new, and marks those as seen. Adds the edges that
+    /// end elsewhere to `leads`, and sets `repeats` to the far ends that had been seen before. It has
+    /// no branch on these verdicts, which are a coin's toss.
+    pub fn sort_out(
+        &mut self,
+        edges: &mut Vec<(Vertex, f32)>,
+        leads: &mut Vec<(Vertex, f32)>,
+        repeats: &mut Vec<Vertex>,
+    ) {
         let (spans, seen) = (&self.scratch.spans[..], &mut self.scratch.seen[..]);
         let known = leads.len();
         leads.extend(&*edges);
-        let (all, elsewhere) = (&mut edges[..], &mut leads[known..]);
+        repeats.resize(edges.len(), Vertex(0));
+        let (all, elsewhere, again) = (&mut edges[..], &mut leads[known..], &mut repeats[..]);
         let (mut kept, mut led) = (0, 0);
         for position in 0..all.len() {
             let edge @ (vertex, _) = all[position];
             let span = spans[vertex.site()];
-            (all[kept], elsewhere[led]) = (edge, edge);
+            (all[kept], elsewhere[led], again[position - kept - led]) = (edge, edge, vertex);
             kept += usize::from(span.see(vertex.index(), seen));
             led += usize::from(!span.is_here());
         }
+        repeats.truncate(edges.len() - kept - led);
         edges.truncate(kept);
         leads.truncate(known + led);
-    }
-
-    /// Marks the first `count` vertices of a site as seen, or nearly as many.
-    pub fn see_first(&mut self, site: usize, count: usize) {
-        let first = self.scratch.spans[site].first as usize;
-        self.scratch.seen[first / 64..][..count / 64].fill(u64::MAX);
     }
 }

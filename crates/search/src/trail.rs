@@ -80,7 +80,7 @@ pub(crate) struct Forwarders {
 impl Forwarders {
     /// `None` if there are none. The turn's walk or inquiry must be over.
     pub fn after_turn(baton: &mut Baton, collection: &Collection, point: &[f32]) -> Option<Self> {
-        if baton.purpose != Purpose::Hits || baton.ignore.is_some() {
+        if baton.purpose != Purpose::Hits {
             return None;
         }
         let seen_before = std::mem::replace(&mut baton.trails.partitions_seen, baton.drained.len());

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use trellis_graph::LongVectors;
 use trellis_store::{Gate, SharedIndex};
 use trellis_types::format::FormatVersion;
-use trellis_types::{CellId, CollectionId, Moment, PartitionId, ServerId, Tuning};
+use trellis_types::{CellId, CollectionId, Moment, PartitionId, ServerId};
 
 use crate::Layout;
 
@@ -17,7 +18,7 @@ use crate::Layout;
 pub struct View {
     /// The cluster's format version. No message may use anything newer.
     pub format: FormatVersion,
-    /// Includes collections that are still being calibrated, which clients cannot name yet.
+    /// Includes collections that are still being imported, which clients cannot name yet.
     pub collections: BTreeMap<CollectionId, Collection>,
     /// The load of every server that is up, as the busy share of its search threads, from 0 to 1.
     pub loads: BTreeMap<ServerId, f32>,
@@ -32,8 +33,9 @@ pub struct View {
 #[derive(Clone)]
 pub struct Collection {
     pub layout: Layout,
-    pub tuning: Tuning,
     pub target_recall: f32,
+    /// Under the dot product, the longest vectors of each partition that has told of any.
+    pub long: Vec<Arc<LongVectors>>,
     /// The replicas on this server.
     pub local: BTreeMap<PartitionId, Arc<SharedIndex>>,
 }

@@ -1,142 +1,98 @@
-//! Holds a collection's recall at its target for the queries that it really gets.
+//! Measures the recall of the searches that a collection really gets.
 //!
-//! Calibration has only stored rows to try. So now and then a live search is repeated far more
-//! thoroughly, and what it missed nudges the effort of later searches up or down. Each server
-//! watches the searches that it coordinates, so this needs no agreement, and a server whose part
-//! of the data is harder tries harder.
+//! Now and then a live search is repeated as a *trial*, which scans the thousand nearest cells and so
+//! does not depend on the graph. Up to about two million vectors, that is an exact search. If trials
+//! show that searches judge themselves too kindly on some data, later ones are made stricter. None is
+//! ever made less strict than its target asks, since easy queries say nothing about hard ones.
+//!
+//! Each server watches the searches that it coordinates, so this needs no agreement.
 
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use trellis_types::{Moment, Tuning};
+use trellis_types::Moment;
 
-use crate::request::{Answer, Hit, Request, Trace};
-use crate::view::Collection;
+use crate::request::{Answer, Hit, Request};
 
-/// A trial costs about five searches, so at most one search in this many has one, and few a second.
-/// On a busy server only the second limit matters. An idle one can afford to learn as quickly.
-const SEARCHES_PER_TRIAL: u32 = 5;
-const TRIAL_INTERVAL: Duration = Duration::from_millis(100);
-/// In a large cluster a trial goes to dozens of servers, and costs far more. So there must also be
-/// this many searches, and this long, for each holder that the last one had.
-const SEARCHES_PER_HOLDER: u32 = 2;
-const INTERVAL_PER_HOLDER: Duration = Duration::from_millis(20);
-const THOROUGH_EFFORT: f32 = 4.0;
-const THOROUGH_DEADLINE: Duration = Duration::from_secs(1);
+/// At most one search in this many has a trial.
+const SEARCHES_PER_TRIAL: u32 = 3;
+/// After a trial a busy server pauses for this long for each component of each code that was scanned,
+/// and for each holder. Trials then take about a fiftieth of one of its cores.
+const PAUSE_PER_COMPONENT: Duration = Duration::from_nanos(4);
+const PAUSE_PER_HOLDER: Duration = Duration::from_millis(20);
+/// A server whose search threads are less busy than this pauses less, down to a share of that time.
+const BUSY_LOAD: f32 = 0.5;
+const LEAST_PAUSE_SHARE: f32 = 0.05;
+const TRIAL_DEADLINE: Duration = Duration::from_secs(2);
 
-/// The share of the allowed misses to aim at. Even a thorough search misses a little, so the truth
-/// is nearer to three quarters.
-const MISSES_AIMED_AT: f32 = 0.68;
-/// Missing one whole allowance too many for this many trials multiplies the effort by e. The first
-/// trials count for more, as in any mean. With fewer, chance would carry recall below its target.
-const TRIALS_PER_FOLD: RangeInclusive<u32> = 150..=600;
-/// Little is taken off, because the next minute's queries may be harder than the last one's.
-const EFFORTS: RangeInclusive<f32> = 0.7..=8.0;
-/// Where every record is cached, reranking misses nothing, and the same recall takes this much less
-/// of a walk (journal/reranking.md). The least effort is lower by up to that share.
-const SAVED_BY_CACHE: f32 = 0.3;
-/// The cache's share of the records is a mean over about this many trials.
-const TRIALS_OF_CACHE: f32 = 20.0;
-/// Lowering the effort never makes the beam narrower than this.
-const NARROWEST_BEAM: f32 = 22.0;
+/// Searches are made stricter while they use more than this share of the misses that the target allows.
+const MISSES_AIMED_AT: f32 = 0.85;
+/// Missing one whole allowance too many for this many trials multiplies the strictness by e.
+const TRIALS_PER_FOLD: f32 = 100.0;
+const MOST_STRICTNESS: f32 = 16.0;
 /// The recall that is reported is a mean over about this many trials, once there have been a few.
 const TRIALS_REMEMBERED: u32 = 300;
 const TRIALS_TO_REPORT: u32 = 20;
 
+#[derive(Default)]
 pub struct RecallWatch {
-    /// What the trials have asked for, as a multiple of `tuning`, the collection's settings.
-    effort: f32,
-    tuning: Tuning,
+    /// The logarithm of the strictness that the trials have asked for.
+    log_strictness: f32,
     searches_since_trial: u32,
     last_trial: Moment,
-    /// How many times the last trial's baton was held.
-    holders: u32,
+    /// The pause that the last trial has earned. `None` while one is under way.
+    pause: Option<Duration>,
     trials: u32,
     recall: f32,
-    /// The share of their records that searches have lately found in the cache.
-    cached: f32,
-}
-
-impl Default for RecallWatch {
-    fn default() -> Self {
-        let (tuning, searches_since_trial, last_trial, holders) = Default::default();
-        let (effort, trials, recall, cached) = (1.0, 0, 0.0, 0.0);
-        Self { effort, tuning, searches_since_trial, last_trial, holders, trials, recall, cached }
-    }
 }
 
 impl RecallWatch {
-    /// Gives a search its settings. If it is to have a trial, returns the thorough search.
-    pub fn tune(
-        &mut self,
-        request: &mut Request,
-        collection: &Collection,
-        now: Moment,
-    ) -> Option<Request> {
-        if request.tuning.is_some() {
+    /// Sets a search's strictness. If the search is to have a trial, returns that. `load` is the busy
+    /// share of this server's search threads.
+    pub fn watch(&mut self, request: &mut Request, load: f32, now: Moment) -> Option<Request> {
+        if request.is_trial || request.beam.is_some() {
             return None;
         }
-        // The room that other settings had to spare may be just what these have taken away.
-        if std::mem::replace(&mut self.tuning, collection.tuning) != collection.tuning {
-            self.effort = self.effort.max(1.0);
-        }
-        // What the cache saves is taken from the walk alone, and not from hand-offs.
-        let min_gain = self.tuning.scaled(self.effort.max(*EFFORTS.start())).min_gain;
-        let tuning = Tuning { min_gain, ..self.tuning.scaled(self.effort) };
-        request.tuning = Some(tuning);
-
+        request.strictness = self.strictness();
         self.searches_since_trial = self.searches_since_trial.saturating_add(1);
-        if !self.is_trial_due(now) || request.k != 10 || request.beam.is_some() {
+        let share = (load / BUSY_LOAD).clamp(LEAST_PAUSE_SHARE, 1.0);
+        let pause = self.pause.map_or(TRIAL_DEADLINE, |pause| pause.mul_f32(share));
+        let is_first = self.last_trial == Moment::ZERO;
+        if self.searches_since_trial < SEARCHES_PER_TRIAL
+            || !is_first && now - self.last_trial < pause
+        {
             return None;
         }
-        (self.searches_since_trial, self.last_trial) = (0, now);
-        let tuning = Some(thorough(tuning));
-        Some(Request { tuning, deadline: THOROUGH_DEADLINE, ..request.clone() })
+        (self.searches_since_trial, self.last_trial, self.pause) = (0, now, None);
+        Some(Request { is_trial: true, deadline: TRIAL_DEADLINE, ..request.clone() })
     }
 
-    fn is_trial_due(&self, now: Moment) -> bool {
-        self.searches_since_trial >= SEARCHES_PER_TRIAL.max(SEARCHES_PER_HOLDER * self.holders)
-            && now - self.last_trial >= TRIAL_INTERVAL.max(INTERVAL_PER_HOLDER * self.holders)
-    }
-
-    /// Takes the two answers of a trial.
-    pub fn record(&mut self, usual: &Answer, thorough: &Answer, collection: &Collection) {
-        self.holders = thorough.trace.servers.len() as u32;
-        if usual.partial || thorough.partial {
+    /// Takes the answers of a search and of its trial, in a collection of `dim` dimensions.
+    pub fn record(&mut self, usual: &Answer, trial: &Answer, dim: usize, target_recall: f32) {
+        let scanning =
+            (PAUSE_PER_COMPONENT * dim.max(64) as u32).saturating_mul(trial.trace.scanned);
+        self.pause = Some(scanning + PAUSE_PER_HOLDER * trial.trace.servers.len() as u32);
+        if usual.partial || trial.partial {
             return;
         }
-        let truth: Vec<f32> = thorough.hits.iter().map(|hit| hit.distance).collect();
+        let truth: Vec<f32> = trial.hits.iter().map(|hit| hit.distance).collect();
         let recall = recall(&usual.hits, &truth);
         self.trials = self.trials.saturating_add(1);
         self.recall += (recall - self.recall) / self.trials.min(TRIALS_REMEMBERED) as f32;
 
-        let misses = (1.0 - recall) / (1.0 - collection.target_recall).max(1e-3);
-        let per_fold = self.trials.clamp(*TRIALS_PER_FOLD.start(), *TRIALS_PER_FOLD.end());
-        let effort = self.effort * ((misses - MISSES_AIMED_AT) / per_fold as f32).exp();
-        let Trace { reads, cache_hits, .. } = usual.trace;
-        let cached = cache_hits as f32 / (reads as f32 + cache_hits as f32).max(1.0);
-        self.cached += (cached - self.cached) / TRIALS_OF_CACHE;
-        self.effort = effort.clamp(self.least_effort(), *EFFORTS.end());
+        let misses = (1.0 - recall) / (1.0 - target_recall).max(1e-3);
+        self.log_strictness += (misses - MISSES_AIMED_AT) / TRIALS_PER_FOLD;
+        self.log_strictness = self.log_strictness.clamp(0.0, MOST_STRICTNESS.ln());
     }
 
-    fn least_effort(&self) -> f32 {
-        let with_cache = EFFORTS.start() * (1.0 - SAVED_BY_CACHE * self.cached);
-        with_cache.max(NARROWEST_BEAM / self.tuning.beam as f32).min(*EFFORTS.start())
-    }
-
-    /// The recall of recent trials, against the thorough searches.
+    /// The recall of recent searches that had trials.
     pub fn recall(&self) -> Option<f32> {
         (self.trials >= TRIALS_TO_REPORT).then_some(self.recall)
     }
 
-    pub fn effort(&self) -> f32 {
-        self.effort
+    /// How many times fewer misses searches allow themselves than the target does.
+    pub fn strictness(&self) -> f32 {
+        self.log_strictness.exp()
     }
-}
-
-/// Settings that find nearly all that `usual` would miss.
-pub fn thorough(usual: Tuning) -> Tuning {
-    Tuning { slack: None, min_gain: 0.002, ..usual.scaled(THOROUGH_EFFORT) }
 }
 
 /// The recall of `found`, given the true distances in ascending order. Ties count as hits.
@@ -160,21 +116,48 @@ pub fn recall(found: &[Hit], truth: &[f32]) -> f32 {
 
 #[cfg(test)]
 mod tests {
+    use trellis_types::CollectionId;
+
     use super::*;
+    use crate::Trace;
 
     fn recall_of(found: &[f32], truth: &[f32]) -> f32 {
         let found: Vec<_> = (0..).zip(found).map(|(id, &distance)| Hit { id, distance }).collect();
         recall(&found, truth)
     }
 
+    fn answer(distances: &[f32], scanned: u32) -> Answer {
+        let hits = (0..).zip(distances).map(|(id, &distance)| Hit { id, distance }).collect();
+        let trace = Trace { scanned, ..Trace::default() };
+        Answer { hits, partial: false, missing_partitions: Vec::new(), trace }
+    }
+
     #[test]
-    fn a_trial_that_went_to_many_servers_puts_off_the_next() {
-        let is_due = |holders, searches_since_trial, after_ms| {
-            let watch = RecallWatch { holders, searches_since_trial, ..RecallWatch::default() };
-            watch.is_trial_due(Moment::ZERO + Duration::from_millis(after_ms))
+    fn a_costly_trial_puts_off_the_next_but_less_so_on_an_idle_server() {
+        let is_due = |scanned, load, after_ms: u64| {
+            let at = |ms| Moment::ZERO + Duration::from_millis(ms);
+            let mut watch = RecallWatch::default();
+            let mut request = Request::new(CollectionId(1), vec![0.0; 100], 1, TRIAL_DEADLINE);
+            assert!(
+                (0..SEARCHES_PER_TRIAL).any(|_| watch.watch(&mut request, load, at(1)).is_some())
+            );
+            watch.record(&answer(&[1.0], 0), &answer(&[1.0], scanned), 100, 0.95);
+            (0..100).any(|_| watch.watch(&mut request, load, at(1 + after_ms)).is_some())
         };
-        assert!(is_due(2, 5, 100) && is_due(50, 100, 1000));
-        assert!(!is_due(50, 99, 1000) && !is_due(50, 100, 999));
+        assert!(
+            is_due(10_000, 1.0, 5) && is_due(1_000_000, 1.0, 401) && is_due(1_000_000, 0.0, 21)
+        );
+        assert!(!is_due(1_000_000, 1.0, 399) && !is_due(1_000_000, 0.0, 19));
+    }
+
+    #[test]
+    fn misses_make_searches_stricter_but_hits_never_make_them_lax() {
+        let mut watch = RecallWatch::default();
+        let truth = answer(&[1.0, 2.0], 0);
+        (0..20).for_each(|_| watch.record(&answer(&[1.0, 3.0], 0), &truth, 1, 0.95));
+        assert!(watch.strictness() > 2.0 && watch.recall() == Some(0.5));
+        (0..1000).for_each(|_| watch.record(&truth, &truth, 1, 0.95));
+        assert_eq!(watch.strictness(), 1.0);
     }
 
     #[test]

@@ -16,7 +16,6 @@ use trellis_store::now;
 use trellis_types::Moment;
 
 use crate::Handle;
-use crate::calibrate::recalibrate;
 use crate::inbox::{Caller, Event};
 use crate::jobs::Jobs;
 use crate::peers::Peers;
@@ -43,7 +42,6 @@ pub struct Control {
     jobs: Jobs,
     handle: Handle,
     searchers: Searchers,
-    runtime: tokio::runtime::Handle,
     callers: HashMap<RequestId, Caller>,
     last_request: u64,
     measure_load_at: Moment,
@@ -68,7 +66,6 @@ impl Control {
         Ok(Self {
             peers: Peers::new(poll.registry().try_clone()?, inbox, transport, badge),
             jobs: Jobs::spawn(handle.inbox(), handle.threads())?,
-            runtime: tokio::runtime::Handle::current(),
             callers: HashMap::new(),
             last_request: 0,
             measure_load_at: Moment::ZERO,
@@ -179,14 +176,6 @@ impl Control {
                 let inbox = self.handle.inbox().clone();
                 self.searchers.wire(request, move |found| {
                     inbox.push(Event::Input(Input::Wired(ticket, found)))
-                });
-            }
-            Output::Calibrate(collection, probes) => {
-                let handle = self.handle.clone();
-                self.runtime.spawn(async move {
-                    let tuning = recalibrate(&handle, collection, probes).await;
-                    let tuning = tuning.inspect_err(|error| tracing::info!(%collection, "{error}"));
-                    handle.inbox().push(Event::Input(Input::Calibrated(collection, tuning.ok())));
                 });
             }
             Output::Reply(id, reply) => {

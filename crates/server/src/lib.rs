@@ -10,7 +10,6 @@
 //! | `import`, `import-lines` | `import` | this server's part in a bulk import, while one lasts |
 
 mod api;
-mod calibrate;
 mod config;
 mod connections;
 mod control;

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::sleep;
-use trellis_cluster::{Basis, Command, Metadata, Settings};
+use trellis_cluster::{Command, Metadata, Settings};
 use trellis_graph::Router;
 use trellis_node::{Error, Request, Standing};
 use trellis_replica::Layout;
 use trellis_store::{Blobs, Manifest};
 use trellis_types::format;
-use trellis_types::{CollectionId, PartitionId, Schema, ServerId, Tuning};
+use trellis_types::{CollectionId, PartitionId, Schema, ServerId};
 
 use crate::{Handle, MemoryLoan};
 
@@ -148,11 +148,6 @@ impl Reservation {
             served = served => served.then_some(()).ok_or_else(too_slow),
             () = self.handle.import_ended(self.collection) => Err(Error::NoSuchCollection),
         }
-    }
-
-    pub async fn set_tuning(&self, tuning: Tuning, rows: u64) -> Result<(), Error> {
-        let tune = Command::Tune(self.collection, tuning, Basis { rows, ..Basis::default() });
-        self.handle.change(Request::Change(tune)).await.map(drop)
     }
 
     /// Returns once every live server shows the collection.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use trellis_cluster::{ClusterSettings, Command, REPLICAS};
 use trellis_node::{PartitionStatus, Reply, Request};
 use trellis_types::CollectionId;
+use trellis_types::Metric;
 
 use crate::checks::{self, Breach, Rule};
 use crate::history::{Call, Calm, Response, Time};
@@ -113,6 +114,11 @@ fn play(world: &mut World, nemesis: &mut Nemesis) -> Result<(), Breach> {
     world.run_for(LAST_REPLIES);
     audit(world, world.workload.collection)?;
     checks::no_vertex_without_edges(&world.leased_graphs())?;
+    if world.scenario.schema.metric == Metric::Dot {
+        world.wait_for("the lists of long vectors", RECOVERY, |world| {
+            world.long_vectors_are_known()
+        })?;
+    }
 
     let lookup = Request::Lookup { name: Some(SECOND_NAME.into()), timeout: LAST_REPLIES };
     match world.ask(0, lookup)? {

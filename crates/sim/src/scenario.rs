@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use trellis_node::Growth;
-use trellis_types::{Datatype, Metric, Schema, Tuning};
+use trellis_types::{Datatype, Metric, Schema};
 
 use crate::dice::Dice;
 use crate::nemesis::Trouble;
@@ -13,7 +13,9 @@ use crate::nemesis::Trouble;
 pub struct Scenario {
     pub servers: usize,
     pub schema: Schema,
-    pub tuning: Tuning,
+    /// Half of all searches fix their beam at this width. The rest judge for themselves.
+    pub beam: u32,
+    pub target_recall: f32,
     /// With none, the collection is created empty instead of imported.
     pub partitions: usize,
     pub max_degree: usize,
@@ -54,19 +56,15 @@ impl Scenario {
         let mut troubles: Vec<_> = possible.iter().copied().filter(|_| dice.chance(0.4)).collect();
         troubles.push(dice.pick(possible));
         let slowest_us = if gentle { 1000 } else { 8000 };
-        Self {
+        let mut scenario = Self {
             servers: dice.pick(&[3, 3, 4, 4, 5, 6]),
             schema: Schema {
                 dim: dice.pick(&[4, 8, 13]),
                 metric: dice.pick(&[Metric::L2, Metric::L2, Metric::Cosine]),
                 datatype: dice.pick(&[Datatype::F32, Datatype::F16]),
             },
-            tuning: Tuning {
-                beam: dice.pick(&[12, 24]),
-                slack: None,
-                min_gain: dice.pick(&[0.02, 0.1]),
-                familiar_distance: f32::MAX,
-            },
+            beam: dice.pick(&[12, 24]),
+            target_recall: dice.pick(&[0.99, 0.95]),
             partitions: dice.pick(&[0, 1, 2, 3, 3, 4, 4, 6]),
             max_degree: dice.pick(&[6, 12]),
             imported: dice.pick(&[40, 150]),
@@ -90,6 +88,11 @@ impl Scenario {
                 moves_per_s: dice.pick(&[100, 2000]),
                 magnification: dice.pick(&[4, 8, 12]),
             }),
+        };
+        // Few seeds rank by dot product, under which no search is bound to find its own vector.
+        if seed % 53 >= 48 {
+            scenario.schema.metric = Metric::Dot;
         }
+        scenario
     }
 }

@@ -29,6 +29,12 @@ fn every_promise_holds_through_faults_that_really_bite() {
 }
 
 #[test]
+fn every_server_learns_the_long_vectors_through_faults_under_the_dot_product() {
+    let runs: Vec<Summary> = (48..53).into_par_iter().map(pass).collect();
+    assert!(runs.iter().all(|run| run.faults > 0 && run.saved_writes > 0 && run.searches > 0));
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 100..104 {
         let (first, again) = rayon::join(|| pass(seed), || pass(seed));

@@ -32,7 +32,7 @@ pub struct Args {
     /// How vectors are stored [default: as exported, or f32]
     #[arg(long, value_parser = one_of::<Datatype>(&["f32", "f16"]))]
     datatype: Option<Datatype>,
-    /// The recall@10 that searches are calibrated to reach [default: as exported, or 0.95]
+    /// The recall that each search aims at [default: as exported, or 0.95]
     #[arg(long, value_name = "RECALL")]
     target_recall: Option<f32>,
     #[command(flatten)]

@@ -92,8 +92,8 @@ struct Settings {
     #[arg(long, env = "TRELLIS_REBUILD_RATE", value_name = "SIZE")]
     rebuild_rate: Option<ByteSize>,
     /// How many vectors an idle server may move each second, for each search thread, when a
-    /// collection's cells change; with 0 on every server they never change, and nothing is
-    /// calibrated again [default: 8000]
+    /// collection's cells change; with 0 on every server they never change
+    /// [default: 8000]
     #[arg(long, env = "TRELLIS_MOVE_RATE", value_name = "VECTORS")]
     move_rate: Option<u32>,
     /// Refuse writes once less than this is free [default: 2% of the disk, from 16MiB to 512MiB]

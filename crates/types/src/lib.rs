@@ -8,6 +8,6 @@ mod stage;
 mod time;
 
 pub use ids::{Address, CellId, CollectionId, PartitionId, ServerId};
-pub use schema::{Datatype, MAX_DIM, MAX_K, Metric, Schema, Tuning};
+pub use schema::{Datatype, MAX_DIM, MAX_K, Metric, Schema};
 pub use stage::{Phase, Stage};
 pub use time::Moment;

@@ -1,4 +1,4 @@
-//! A collection's settings: those that its owner chooses, and those that Trellis calibrates.
+//! A collection's settings, which its owner chooses.
 
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -48,43 +48,5 @@ impl Schema {
             Datatype::F32 => 4 * self.dim,
             Datatype::F16 => 2 * self.dim,
         }
-    }
-}
-
-/// How hard a search for the ten nearest tries. Calibration fits it to the target recall.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Tuning {
-    /// How many candidates the walk keeps.
-    pub beam: u32,
-    /// Lets the beam narrow or widen, to hold what scores within this share of the k-th best.
-    pub slack: Option<f32>,
-    /// The baton moves only to a server that is expected to improve this many results.
-    pub min_gain: f32,
-    /// These settings were fitted to queries whose tenth neighbour is within this distance. A
-    /// search that finds none so near works out for itself how far to look.
-    pub familiar_distance: f32,
-}
-
-impl Tuning {
-    pub fn is_calibrated(&self) -> bool {
-        self.familiar_distance > f32::NEG_INFINITY
-    }
-
-    /// Settings that expand about `effort` times as many vertices, and pass the baton more readily.
-    pub fn scaled(self, effort: f32) -> Self {
-        Self {
-            beam: (self.beam as f32 * effort).ceil() as u32,
-            // Steps grow about as the slack to the power of one and a half.
-            slack: self.slack.map(|slack| slack * effort.powf(2.0 / 3.0)),
-            min_gain: self.min_gain / effort,
-            ..self
-        }
-    }
-}
-
-impl Default for Tuning {
-    /// Generous, for a collection that has not been calibrated. No query is familiar to it.
-    fn default() -> Self {
-        Self { beam: 128, slack: None, min_gain: 0.02, familiar_distance: f32::NEG_INFINITY }
     }
 }

@@ -42,6 +42,21 @@ pub const fn code_bytes(dim: usize) -> usize {
     SCALAR_BYTES + dim.div_ceil(32) * 16
 }
 
+/// The squared distance from a code's anchor to its point.
+#[inline]
+pub fn squared_offset(code: &[u8]) -> f32 {
+    Scalars::of(code).squared_length
+}
+
+/// For 32 of the components, on which side of the anchor the point lies.
+#[inline]
+pub fn code_signs(code: &[u8]) -> u32 {
+    const HIGH_BITS: u128 = u128::from_ne_bytes([0x88; 16]);
+    let levels = code[SCALAR_BYTES..].first_chunk().expect("levels fill whole registers");
+    let signs = u128::from_le_bytes(*levels) & HIGH_BITS;
+    (0..4).fold(0, |all, word| all | (signs >> (32 * word)) as u32 >> word)
+}
+
 widest! {
     /// Writes the code of `point`, which must be [`code_bytes`] long.
     pub fn encode(point: &[f32], anchor: &[f32], code: &mut [u8]) {

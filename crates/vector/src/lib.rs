@@ -18,7 +18,7 @@ mod scorer;
 mod simd;
 mod space;
 
-pub use code::{code_bytes, decode, encode};
+pub use code::{code_bytes, code_signs, decode, encode, squared_offset};
 pub use columns::{COLUMNS, Columns, Table};
 pub use distance::{Scoring, dot, squared_distance};
 pub use kmeans::{Clustering, kmeans, mean};

@@ -179,7 +179,7 @@ class AsyncCollection:
         """The `k` nearest points.
 
         It ends within `deadline` seconds, whatever the servers do. If it had to stop early it
-        raises `PartialResult`, unless that is allowed. `beam` replaces the calibrated effort.
+        raises `PartialResult`, unless that is allowed. `beam` fixes the width of the walk.
         """
         request = {"vector": as_floats(vector, axes=1), "k": k, "beam": beam, "trace": trace}
         reply = await self._client._servers.read(

@@ -25,7 +25,8 @@ class CollectionInfo:
     count: int
     count_is_current: bool
     partitions: int
-    calibrated: bool
+    rebalancing: bool
+    measured_recall: float | None
     deleting: bool
     id: int
 
@@ -37,6 +38,7 @@ class Trace:
     servers: list[int]
     handoffs: int
     steps: int
+    scanned: int
     reads: int
     cache_hits: int
 

@@ -76,6 +76,7 @@ pub struct Searches {
     pub latency_ms: Latency,
     pub handoffs: Spread,
     pub steps: Spread,
+    pub scanned: Spread,
     pub reads: Spread,
 }
 
@@ -222,6 +223,7 @@ impl Observed {
             latency_ms: all.latencies.in_ms(),
             handoffs: tally.handoffs.spread(),
             steps: tally.steps.spread(),
+            scanned: tally.scanned.spread(),
             reads: tally.reads.spread(),
         }
     }

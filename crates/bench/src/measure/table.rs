@@ -44,6 +44,7 @@ impl Display for Report {
         row!(f, "search latency", "{}", searches.latency_ms)?;
         row!(f, "hand-offs", "{}", searches.handoffs)?;
         row!(f, "vertices expanded", "{}", searches.steps)?;
+        row!(f, "codes scanned", "{}", searches.scanned)?;
         row!(f, "SSD reads", "{}", searches.reads)?;
         if writes.saved + writes.refused + writes.unknown > 0 {
             let (inserts, deletes) = (writes.inserts_per_s, writes.deletes_per_s);

@@ -73,6 +73,7 @@ pub struct SearchTally {
     pub lateness: Latencies,
     pub handoffs: Counts,
     pub steps: Counts,
+    pub scanned: Counts,
     pub reads: Counts,
     /// The warm-up's too: it excuses slowness, but not a wrong answer.
     pub breaches: Breaches,
@@ -101,6 +102,7 @@ impl SearchTally {
             lateness: Latencies::default(),
             handoffs: Counts::default(),
             steps: Counts::default(),
+            scanned: Counts::default(),
             reads: Counts::default(),
             breaches: Breaches::default(),
             samples: Vec::new(),
@@ -125,6 +127,7 @@ impl SearchTally {
             Ending::Replied { trace, .. } => {
                 self.handoffs.record(trace.handoffs);
                 self.steps.record(trace.steps);
+                self.scanned.record(trace.scanned);
                 self.reads.record(trace.reads);
                 None
             }
@@ -175,6 +178,7 @@ impl SearchTally {
         self.lateness.merge(&other.lateness);
         self.handoffs.merge(&other.handoffs);
         self.steps.merge(&other.steps);
+        self.scanned.merge(&other.scanned);
         self.reads.merge(&other.reads);
         self.breaches.merge(other.breaches);
         self.samples.extend(other.samples);

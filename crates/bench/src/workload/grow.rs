@@ -21,7 +21,7 @@ use crate::target::{Connection, Target};
 
 const BATCH: usize = 100;
 const K: usize = 10;
-/// A smaller collection is never divided or calibrated.
+/// A smaller collection is never divided.
 const MIN_ROWS: u64 = 10_000;
 /// The collection is quizzed this many times on the way, whatever it is in the middle of.
 const LAPS: usize = 20;
@@ -213,7 +213,7 @@ fn wait_for_rest(target: &Target) -> Result<()> {
     let control = &target.control;
     let mut quiet_since = Instant::now();
     while quiet_since.elapsed() < QUIET {
-        if !control.runtime.block_on(control.client.collection(&target.name))?.calibrated {
+        if control.runtime.block_on(control.client.collection(&target.name))?.rebalancing {
             quiet_since = Instant::now();
         }
         std::thread::sleep(Duration::from_millis(250));

@@ -20,7 +20,6 @@ pub struct Imported {
     rows: u64,
     seconds: f64,
     partitions: u32,
-    beam: u32,
 }
 
 pub fn run(options: &Load) -> Result<Imported> {
@@ -52,7 +51,7 @@ pub fn import_live_rows(
     control.runtime.block_on(control.client.import(name, settings, source, announce))?;
     let seconds = started.elapsed().as_secs_f64();
     let made = control.runtime.block_on(control.client.collection(name))?;
-    Ok(Imported { rows: made.count, seconds, partitions: made.partitions, beam: made.beam })
+    Ok(Imported { rows: made.count, seconds, partitions: made.partitions })
 }
 
 impl Finding for Imported {}
@@ -60,7 +59,6 @@ impl Finding for Imported {}
 impl Display for Imported {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
         row!(f, "imported", "{} vectors in {:.1} s", self.rows, self.seconds)?;
-        row!(f, "partitions", "{}", self.partitions)?;
-        row!(f, "calibrated beam", "{}", self.beam)
+        row!(f, "partitions", "{}", self.partitions)
     }
 }

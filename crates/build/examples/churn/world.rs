@@ -47,7 +47,7 @@ impl World {
     }
 
     pub fn walk(&self, scoring: Scoring, query: &[f32], width: usize) -> Walk {
-        let mut scorers = FxHashMap::<ShelfId, Scorer>::default();
+        let mut scorers = FxHashMap::<(ShelfId, u8), Scorer>::default();
         let mut seen = FxHashSet::default();
         let mut found = Vec::new();
         // Each candidate's score, its address, and whether it has been expanded.
@@ -57,9 +57,10 @@ impl World {
         loop {
             for address in targets.drain(..).filter(|&address| seen.insert(address)) {
                 let Some((shelf, index)) = self.graph(address.cell).find(address) else { continue };
-                let prepare = || Scorer::new(scoring, query, shelf.anchor());
-                let score =
-                    scorers.entry(shelf.id()).or_insert_with(prepare).score(shelf.code(index));
+                let anchor = shelf.anchor_number(index);
+                let prepare = || Scorer::new(scoring, query, shelf.anchor(anchor));
+                let scorer = scorers.entry((shelf.id(), anchor)).or_insert_with(prepare);
+                let score = scorer.score(shelf.code(index));
                 let rank = beam.partition_point(|other| other.0 <= score);
                 if rank < width {
                     beam.truncate(width - 1);

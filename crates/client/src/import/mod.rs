@@ -188,7 +188,6 @@ fn describe(stage: ImportStage) -> &'static str {
         ImportStage::Linking => "linking the graph",
         ImportStage::Writing => "writing partitions",
         ImportStage::Replicating => "copying replicas",
-        ImportStage::Calibrating => "calibrating",
     }
 }
 

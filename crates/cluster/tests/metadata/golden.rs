@@ -2,7 +2,7 @@
 
 use trellis_cluster::{Command, Generation};
 use trellis_types::format::FormatVersion;
-use trellis_types::{CollectionId, PartitionId, ServerId, Stage, Tuning, format};
+use trellis_types::{CollectionId, PartitionId, ServerId, Stage, format};
 
 use crate::{Cluster, origin, server, settings};
 
@@ -22,7 +22,6 @@ fn golden_commands_give_the_same_metadata_as_ever() {
     let layout = cluster.metadata().collections[&imported].layout.clone().unwrap();
     let partitions = vec![(servers(&[1, 3, 5]), origin())];
     let generation = Generation { router: layout.router.unwrap(), owners: vec![3], partitions };
-    let tuning = Tuning { beam: 9, slack: Some(0.5), min_gain: 0.25, ..Tuning::default() };
     let create = |name| Command::Create {
         settings: settings(name),
         placement: servers(&[1, 2, 4]),
@@ -32,7 +31,6 @@ fn golden_commands_give_the_same_metadata_as_ever() {
     let mut commands =
         Vec::from_iter(layout.partitions.iter().map(|&id| Command::Attach(id, origin())));
     commands.extend([
-        Command::Tune(imported, tuning, Default::default()),
         Command::Publish(imported),
         Command::Abort(imported),
         create("kept"),

@@ -26,6 +26,7 @@ pub struct Router {
     centroids: Centroids,
     groups: Vec<Group>,
     group_centroids: Table,
+    spacing: f32,
 }
 
 impl Format for Router {
@@ -72,7 +73,25 @@ impl Router {
             groups[group as usize].cells.push(CellId(cell));
             groups[group as usize].codes.extend(&code);
         }
-        Self { group_centroids: Table::new(*dim, of_groups), centroids, groups }
+        let group_centroids = Table::new(*dim, of_groups);
+        let mut router = Self { group_centroids, centroids, groups, spacing: 0.0 };
+        router.spacing = router.measure_spacing();
+        router
+    }
+
+    fn measure_spacing(&self) -> f32 {
+        const SAMPLE_CELLS: usize = 63;
+        let sample =
+            (0..self.cell_count() as u32).step_by(self.cell_count().div_ceil(SAMPLE_CELLS));
+        let gap = |cell| Some(self.nearest(Scoring::L2, self.centroid(CellId(cell)), 2).get(1)?.1);
+        let mut gaps: Vec<f32> = sample.filter_map(gap).collect();
+        gaps.sort_by(f32::total_cmp);
+        gaps.get(gaps.len() / 2).copied().unwrap_or(0.0)
+    }
+
+    /// The usual squared distance from a centroid to the next, or zero if there is only one.
+    pub fn spacing(&self) -> f32 {
+        self.spacing
     }
 
     pub fn dim(&self) -> usize {
@@ -141,6 +160,24 @@ impl Router {
         ranked[..contenders].sort_by(|a, b| a.1.total_cmp(&b.1));
         ranked[1..].sort_by(|a, b| a.1.total_cmp(&b.1));
         ranked.truncate(count);
+        ranked
+    }
+
+    /// As [`Self::nearest`], but it measures every centroid, and so misses none however many it is asked for.
+    pub fn nearest_exactly(
+        &self,
+        scoring: Scoring,
+        point: &[f32],
+        count: usize,
+    ) -> Vec<(CellId, f32)> {
+        let cells = self.groups.iter().flat_map(|group| &group.cells);
+        let mut ranked: Vec<_> =
+            cells.map(|&cell| (cell, scoring.score(point, self.centroid(cell)))).collect();
+        if ranked.len() > count {
+            ranked.select_nth_unstable_by(count, |a, b| a.1.total_cmp(&b.1));
+            ranked.truncate(count);
+        }
+        ranked.sort_by(|a, b| a.1.total_cmp(&b.1));
         ranked
     }
 }

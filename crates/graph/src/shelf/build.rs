@@ -32,12 +32,18 @@ fn build_shelf(id: ShelfId, max_degree: usize, vertices: &[Vertex]) -> Shelf {
     shelf.set_palette(&most_used_shelves(vertices));
     let entries: FxHashMap<ShelfId, usize> = shelf.palette.iter().copied().zip(0..).collect();
     for vertex in vertices {
-        let index = shelf.insert(vertex.point, vertex.place);
+        let (index, _) = shelf.insert(vertex.point, vertex.place);
         let edges: Vec<Edge> = (vertex.neighbours.iter().map(|&target| ShelfId::of(target)))
             .filter_map(|(shelf, index)| Some(Edge::new(*entries.get(&shelf)?, index)))
             .collect();
         shelf.set_edges(index, &edges);
         shelf.set_state(index, State::Wired);
+    }
+    // A clump's first vertices were encoded before it had an anchor.
+    if shelf.has_clumps() {
+        for (index, vertex) in vertices.iter().enumerate() {
+            shelf.encode(index, vertex.point, shelf.nearest_anchor(vertex.point).0);
+        }
     }
     shelf
 }

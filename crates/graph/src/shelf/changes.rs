@@ -6,16 +6,17 @@
 
 use arrayvec::ArrayVec;
 use trellis_types::CellId;
-use trellis_vector::code_bytes;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::edges::PALETTE_ENTRIES;
-use super::format::CUT_SHORT;
-use super::{BadShelf, DEGREE_LIMIT, Edge, INDEX_BITS, SHELF_SLOTS, Shelf, ShelfId, State};
+use super::format::{CUT_SHORT, fill};
+use super::{
+    ANCHOR_AT, BadShelf, DEGREE_LIMIT, Edge, INDEX_BITS, SHELF_SLOTS, Shelf, ShelfId, State,
+};
 
 /// A length, and the whole shelf. Earlier changes are void.
 const IMAGE: u16 = 0;
-/// The fingerprint and the code of a fresh vertex.
+/// The fingerprint of a fresh vertex, the number of its anchor, and its code.
 const INSERT: u16 = 1;
 const SET_STATE: u16 = 2;
 const SET_PLACE: u16 = 3;
@@ -28,6 +29,8 @@ const ADD_EDGE: u16 = 6;
 /// A cell and the number of one of its shelves.
 const EXTEND_PALETTE: u16 = 7;
 const COMPACT_PALETTE: u16 = 8;
+/// The number of a clump's anchor, and its components.
+const SET_ANCHOR: u16 = 9;
 
 /// Adding more edges than this one by one takes longer to replay than setting them all.
 const MAX_SINGLE_EDITS: usize = 6;
@@ -54,8 +57,13 @@ impl Changes {
         self.begin(SET_PLACE, index).put(&place);
     }
 
-    pub(crate) fn insert(&mut self, shelf: &Shelf, index: usize) {
-        self.begin(INSERT, index).put(&shelf.fingerprints[index]).put(shelf.code(index));
+    pub(crate) fn insert(&mut self, shelf: &Shelf, index: usize, is_new_anchor: bool) {
+        if is_new_anchor {
+            let number = shelf.anchor_number(index);
+            self.begin(SET_ANCHOR, 0).put(&number).put(shelf.anchor(number));
+        }
+        self.begin(INSERT, index).put(&shelf.fingerprints[index]);
+        self.put(&shelf.row(index)[ANCHOR_AT..]);
     }
 
     pub(crate) fn set_state(&mut self, index: usize, state: State) {
@@ -144,10 +152,19 @@ impl Shelf {
                 self.extend_palette(ShelfId { cell: CellId(cell), number });
             }
             COMPACT_PALETTE => self.compact_palette(),
-            INSERT if index == self.free.first().map_or(self.slots(), |&free| free.into()) => {
-                let (fingerprint, code_bytes) = (take(rest)?, code_bytes(self.anchor.len()));
-                let code = take_bytes(rest, code_bytes)?;
-                self.insert_coded(fingerprint, |room, _| room.copy_from_slice(code));
+            SET_ANCHOR => {
+                let number: u8 = take(rest)?;
+                let mut point = vec![0.0f32; self.dim()];
+                fill(point.as_mut_bytes(), rest)?;
+                if usize::from(number) > self.anchors().len() {
+                    return Err(OUT_OF_RANGE);
+                }
+                self.set_anchor(number, &point);
+            }
+            INSERT if index == self.next_slot() => {
+                self.take_slot(take(rest)?);
+                fill(&mut self.row_mut(index)[ANCHOR_AT..], rest)?;
+                self.check_slot(index)?;
             }
             _ if index >= self.slots() => return Err(OUT_OF_RANGE),
             SET_STATE => {

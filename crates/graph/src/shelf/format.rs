@@ -1,4 +1,4 @@
-//! A shelf as bytes: a header, then the anchor, the palette and the columns as they lie in memory.
+//! A shelf as bytes: a header, then the anchors, the palette and the columns as they lie in memory.
 //! The store adds the version and the checksum.
 
 use trellis_types::{CellId, MAX_DIM};
@@ -6,7 +6,7 @@ use xxhash_rust::xxh3::Xxh3;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::edges::PALETTE_ENTRIES;
-use super::{DEGREE_LIMIT, SHELF_SLOTS, STATE_AT, Shelf, ShelfId, State};
+use super::{Aligned, DEGREE_LIMIT, LINE_BYTES, SHELF_SLOTS, STATE_AT, Shelf, ShelfId, State};
 
 const _: () = assert!(cfg!(target_endian = "little"), "columns are saved as they lie in memory");
 
@@ -21,7 +21,9 @@ struct Header {
     cell: u32,
     number: u32,
     dim: u16,
-    max_degree: u16,
+    max_degree: u8,
+    /// How many anchors there are besides the main one.
+    clumps: u8,
     slots: u16,
     palette_entries: u16,
 }
@@ -31,14 +33,15 @@ impl Shelf {
         let header = Header {
             cell: self.id.cell.0,
             number: self.id.number,
-            dim: self.anchor.len() as u16,
-            max_degree: self.max_degree as u16,
+            dim: self.dim() as u16,
+            max_degree: self.max_degree as u8,
+            clumps: (self.anchors().len() - 1) as u8,
             slots: self.slots() as u16,
             palette_entries: self.palette.len() as u16,
         };
         [
             header.as_bytes(),
-            self.anchor.as_bytes(),
+            self.anchors.as_bytes(),
             self.palette_words().as_bytes(),
             self.all_rows(),
             self.fingerprints.as_bytes(),
@@ -58,18 +61,21 @@ impl Shelf {
         {
             return Err(BadShelf("its header is out of range"));
         }
-        let mut anchor = vec![0.0; dim];
-        fill(anchor.as_mut_bytes(), &mut rest)?;
+        let mut anchors = vec![0.0; dim * (1 + usize::from(header.clumps))];
+        fill(anchors.as_mut_bytes(), &mut rest)?;
         let mut palette = vec![[0; 2]; header.palette_entries.into()];
         fill(palette.as_mut_bytes(), &mut rest)?;
 
         let id = |&[cell, number]: &[u32; 2]| ShelfId { cell: CellId(cell), number };
+        let main_anchor = anchors[..dim].to_vec();
         let mut shelf =
-            Self::new(id(&[header.cell, header.number]), anchor, header.max_degree.into());
+            Self::new(id(&[header.cell, header.number]), main_anchor, header.max_degree.into());
+        shelf.anchors = Aligned::from_slice(LINE_BYTES, &anchors);
         shelf.set_palette(&palette.iter().map(id).collect::<Vec<_>>());
         shelf.reserve(slots);
         shelf.resize(slots);
-        fill(&mut shelf.rows.as_mut_bytes()[..slots * shelf.row_bytes], &mut rest)?;
+        let row_bytes = slots * shelf.row_bytes();
+        fill(&mut shelf.rows.as_mut_bytes()[..row_bytes], &mut rest)?;
         fill(shelf.fingerprints.as_mut_bytes(), &mut rest)?;
         let list_bytes = slots * shelf.list_bytes();
         fill(&mut shelf.lists.as_mut_bytes()[..list_bytes], &mut rest)?;
@@ -86,9 +92,9 @@ impl Shelf {
     /// Hashes all that replicas must agree on, which is everything but places.
     pub(crate) fn digest(&self, hasher: &mut Xxh3) {
         hasher.update([self.id.cell.0, self.id.number, self.slots() as u32].as_bytes());
-        hasher.update(self.anchor.as_bytes());
+        hasher.update(self.anchors.as_bytes());
         hasher.update(self.palette_words().as_bytes());
-        for row in self.all_rows().chunks_exact(self.row_bytes) {
+        for row in self.all_rows().chunks_exact(self.row_bytes()) {
             hasher.update(&row[STATE_AT..]);
         }
         hasher.update(self.fingerprints.as_bytes());
@@ -99,10 +105,13 @@ impl Shelf {
         self.palette.iter().map(|shelf| [shelf.cell.0, shelf.number]).collect()
     }
 
-    fn check_slot(&self, index: usize) -> Result<(), BadShelf> {
+    pub(super) fn check_slot(&self, index: usize) -> Result<(), BadShelf> {
         let (state, degree) = (self.row(index)[STATE_AT], self.list(index)[0]);
         if state > State::Tombstone as u8 || usize::from(degree) > self.max_degree {
             return Err(BadShelf("a state or a degree is out of range"));
+        }
+        if usize::from(self.anchor_number(index)) >= self.anchors().len() {
+            return Err(BadShelf("a code's anchor is missing"));
         }
         if self.edges(index).iter().any(|edge| edge.entry() >= self.palette.len()) {
             return Err(BadShelf("an edge is not in the palette"));
@@ -113,7 +122,7 @@ impl Shelf {
 
 pub(super) const CUT_SHORT: BadShelf = BadShelf("it is cut short");
 
-fn fill(column: &mut [u8], rest: &mut &[u8]) -> Result<(), BadShelf> {
+pub(super) fn fill(column: &mut [u8], rest: &mut &[u8]) -> Result<(), BadShelf> {
     column.copy_from_slice(rest.split_off(..column.len()).ok_or(CUT_SHORT)?);
     Ok(())
 }

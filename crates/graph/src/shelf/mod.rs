@@ -1,19 +1,21 @@
-//! A shelf: up to 4,096 vertices of one cell, stored in columns, with codes that share one anchor.
+//! A shelf: up to 4,096 vertices of one cell, stored in columns, with the anchors of their codes.
 //!
 //! It is the unit of copy-on-write and of a checkpoint. A vertex's *index* is its position on its
 //! shelf. All that a search needs to score one is in its row, a single cache line at 96 dimensions,
 //! and all that it needs to expand one is in its list of edges, which is another.
 
+mod anchors;
 mod build;
 mod changes;
 mod edges;
 mod format;
 
 use std::iter::Sum;
+use std::ops::Range;
 
 use aligned_vec::{AVec, ConstAlign};
 use trellis_types::{Address, CellId};
-use trellis_vector::{Scorer, code_bytes, decode, encode, fingerprint, prefetch};
+use trellis_vector::{Scorer, Scoring, code_bytes, decode, encode, fingerprint, prefetch};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 pub use build::{Vertex, build_cell};
@@ -32,8 +34,9 @@ const GROWTH_SLOTS: usize = 32;
 
 const KEPT_LIST_ROOM: usize = 16;
 
-// A row is a little-endian place, a state, a byte of padding and then the code.
+// A row is a little-endian place, a state, the number of the code's anchor, and then the code.
 const STATE_AT: usize = 4;
+const ANCHOR_AT: usize = 5;
 const CODE_AT: usize = 6;
 
 /// Names a shelf, wherever it is held.
@@ -128,9 +131,11 @@ fn lines_for(bytes: usize) -> usize {
 #[derive(Clone, Debug)]
 #[repr(C, align(64))]
 pub struct Shelf {
-    anchor: Aligned<f32>,
+    /// The main anchor, followed by those of any clumps.
+    anchors: Aligned<f32>,
     rows: Vec<CacheLine>,
-    row_bytes: usize,
+    row_bytes: u32,
+    dim: u32,
     slots: usize,
     /// For each slot, its degree in one byte and then room for `max_degree` edges.
     lists: Vec<CacheLine>,
@@ -150,8 +155,9 @@ impl Shelf {
     pub(crate) fn new(id: ShelfId, anchor: Vec<f32>, max_degree: usize) -> Self {
         Self {
             id,
-            row_bytes: CODE_AT + code_bytes(anchor.len()),
-            anchor: Aligned::from_slice(LINE_BYTES, &anchor),
+            row_bytes: (CODE_AT + code_bytes(anchor.len())) as u32,
+            dim: anchor.len() as u32,
+            anchors: Aligned::from_slice(LINE_BYTES, &anchor),
             max_degree,
             rows: Vec::new(),
             slots: 0,
@@ -170,10 +176,9 @@ impl Shelf {
         self.id
     }
 
-    /// The point that a [`Scorer`] for this shelf must be prepared with.
     #[inline]
-    pub fn anchor(&self) -> &[f32] {
-        &self.anchor
+    pub fn dim(&self) -> usize {
+        self.dim as usize
     }
 
     pub fn max_degree(&self) -> usize {
@@ -206,13 +211,13 @@ impl Shelf {
         u32::from_le_bytes(*self.row(index).first_chunk().expect("a whole row"))
     }
 
-    /// What [`Scorer::score`] and [`Scorer::sigma`] take.
+    /// What a [`Scorer`] that was prepared for [the vertex's anchor](Self::anchor_number) takes.
     #[inline]
     pub fn code(&self, index: usize) -> &[u8] {
         &self.row(index)[CODE_AT..]
     }
 
-    /// Starts to load what [`Self::anchor`], [`Self::slots`] and [`Self::code`] read of the shelf itself.
+    /// Starts to load what [`Self::main_anchor`], [`Self::slots`] and [`Self::code`] read of the shelf itself.
     #[inline]
     pub fn prefetch_header(&self) {
         prefetch(&self.slots);
@@ -224,18 +229,34 @@ impl Shelf {
         prefetch(self.row(index));
     }
 
-    /// The estimated scores of the first `count` slots, whatever their states.
-    pub fn scan(&self, scorer: &Scorer, count: usize) -> Vec<f32> {
+    /// The estimated scores of these slots, whatever their states.
+    pub fn scan(&self, scoring: Scoring, point: &[f32], slots: Range<usize>) -> Vec<f32> {
+        let row_bytes = self.row_bytes();
+        let rows = &self.all_rows()[slots.start * row_bytes..slots.end * row_bytes];
         let mut scores = Vec::new();
-        scorer.scan(&self.all_rows()[..count * self.row_bytes], self.row_bytes, &mut scores);
+        if self.has_clumps() {
+            let scorers: Vec<_> =
+                self.anchors().map(|at| Scorer::new(scoring, point, at)).collect();
+            let rows = rows.chunks_exact(row_bytes);
+            let codes: Vec<_> = rows.map(|row| (row[ANCHOR_AT].into(), &row[CODE_AT..])).collect();
+            Scorer::score_each(&scorers, &codes, &mut scores);
+        } else {
+            Scorer::new(scoring, point, self.main_anchor()).scan(rows, row_bytes, &mut scores);
+        }
         scores
     }
 
     /// The point that the vertex's code stands for.
     pub fn point(&self, index: usize) -> Vec<f32> {
-        let mut point = vec![0.0; self.anchor.len()];
-        decode(self.code(index), &self.anchor, &mut point);
+        let mut point = vec![0.0; self.dim()];
+        self.decode(index, &mut point);
         point
+    }
+
+    /// As [`Self::point`], into a buffer.
+    #[inline]
+    pub fn decode(&self, index: usize, point: &mut [f32]) {
+        decode(self.code(index), self.anchor(self.anchor_number(index)), point);
     }
 
     /// The indexes of the fresh vertices.
@@ -269,7 +290,7 @@ impl Shelf {
         let palette = self.palette.capacity() * size_of::<ShelfId>();
         let rest = palette
             + [&self.fresh, &self.free, &self.tombstones].map(allocated).iter().sum::<usize>();
-        size_of::<Self>() + size_of_val(&*self.anchor) + columns + rest
+        size_of::<Self>() + size_of_val(&*self.anchors) + columns + rest
     }
 
     fn set_palette(&mut self, palette: &[ShelfId]) {
@@ -280,29 +301,37 @@ impl Shelf {
         !self.free.is_empty()
     }
 
-    /// Puts a fresh vertex in the lowest free slot, or else in a new one.
-    pub(crate) fn insert(&mut self, point: &[f32], place: u32) -> usize {
-        let index =
-            self.insert_coded(fingerprint(point), |code, anchor| encode(point, anchor, code));
+    /// Puts a fresh vertex in the lowest free slot, or else in a new one. Also returns whether it
+    /// was made the anchor of a clump.
+    pub(crate) fn insert(&mut self, point: &[f32], place: u32) -> (usize, bool) {
+        let (anchor, is_new_anchor) = self.anchor_for(point);
+        let index = self.take_slot(fingerprint(point));
+        self.encode(index, point, anchor);
         self.set_place(index, place);
+        (index, is_new_anchor)
+    }
+
+    /// The slot that the next insert will take.
+    fn next_slot(&self) -> usize {
+        self.free.first().map_or(self.slots(), |&free| free.into())
+    }
+
+    /// Makes the next slot fresh. The caller gives it a code.
+    fn take_slot(&mut self, fingerprint: u16) -> usize {
+        let index = self.next_slot();
+        if index == self.slots() {
+            self.add_slot();
+        }
+        self.fingerprints[index] = fingerprint;
+        self.set_state(index, State::Fresh);
         index
     }
 
-    /// `write_code` is given the room for the code, and the anchor.
-    fn insert_coded(
-        &mut self,
-        fingerprint: u16,
-        write_code: impl FnOnce(&mut [u8], &[f32]),
-    ) -> usize {
-        if self.free.is_empty() {
-            self.add_slot();
-        }
-        let index = self.free[0].into();
-        self.fingerprints[index] = fingerprint;
-        let row = &mut self.rows.as_mut_bytes()[index * self.row_bytes..][..self.row_bytes];
-        write_code(&mut row[CODE_AT..], &self.anchor);
-        self.set_state(index, State::Fresh);
-        index
+    fn encode(&mut self, index: usize, point: &[f32], anchor: u8) {
+        let (dim, row_bytes) = (self.dim(), self.row_bytes());
+        let row = &mut self.rows.as_mut_bytes()[index * row_bytes..][..row_bytes];
+        row[ANCHOR_AT] = anchor;
+        encode(point, &self.anchors[usize::from(anchor) * dim..][..dim], &mut row[CODE_AT..]);
     }
 
     pub(crate) fn set_place(&mut self, index: usize, place: u32) {
@@ -352,32 +381,38 @@ impl Shelf {
 
     fn reserve(&mut self, slots: usize) {
         let slots = slots.next_multiple_of(GROWTH_SLOTS);
-        self.rows.reserve_exact(lines_for(slots * self.row_bytes) - self.rows.len());
+        self.rows.reserve_exact(lines_for(slots * self.row_bytes()) - self.rows.len());
         self.fingerprints.reserve_exact(slots - self.fingerprints.len());
         self.lists.reserve_exact(lines_for(slots * self.list_bytes()) - self.lists.len());
     }
 
     fn resize(&mut self, slots: usize) {
         self.slots = slots;
-        self.rows.resize(lines_for(slots * self.row_bytes), CacheLine::new_zeroed());
+        self.rows.resize(lines_for(slots * self.row_bytes()), CacheLine::new_zeroed());
         self.fingerprints.resize(slots, 0);
         self.lists.resize(lines_for(slots * self.list_bytes()), CacheLine::new_zeroed());
     }
 
     #[inline]
+    fn row_bytes(&self) -> usize {
+        self.row_bytes as usize
+    }
+
+    #[inline]
     fn all_rows(&self) -> &[u8] {
-        &self.rows.as_bytes()[..self.slots() * self.row_bytes]
+        &self.rows.as_bytes()[..self.slots() * self.row_bytes()]
     }
 
     #[inline]
     fn row(&self, index: usize) -> &[u8] {
         assert!(index < self.slots);
-        let start = index * self.row_bytes;
-        &self.rows.as_bytes()[start..start + self.row_bytes]
+        let start = index * self.row_bytes();
+        &self.rows.as_bytes()[start..start + self.row_bytes()]
     }
 
     fn row_mut(&mut self, index: usize) -> &mut [u8] {
         assert!(index < self.slots());
-        &mut self.rows.as_mut_bytes()[index * self.row_bytes..][..self.row_bytes]
+        let row_bytes = self.row_bytes();
+        &mut self.rows.as_mut_bytes()[index * row_bytes..][..row_bytes]
     }
 }

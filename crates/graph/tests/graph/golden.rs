@@ -40,6 +40,49 @@ fn golden_shelf_and_its_changes_are_unchanged() {
     pin("graph-block", [("image", shelf.to_bytes()), ("changes", changes.0), ("digest", digest)]);
 }
 
+/// Replicas apply inserts by themselves, so every build must give clumps the same anchors.
+#[test]
+fn golden_clumps_get_the_same_anchors() {
+    let mut graph = Graph::new(DIM, 8);
+    graph.turn_journal();
+    graph.open_cell(CELL, points(1, 1));
+    let insert = |graph: &mut Graph, points: Vec<f32>| {
+        let mut place = 0..;
+        let insert = |point| graph.insert(CELL, point, place.next().unwrap());
+        Vec::from_iter(points.chunks(DIM).map(insert))
+    };
+    let clump = |seed: u32, spread: f32, count: usize| {
+        let centre = points(seed, 1).into_iter().cycle();
+        Vec::from_iter(centre.zip(points(seed + 1, count)).map(|(at, off)| at + spread * off))
+    };
+    // Young shelves and grown ones, with clumps on either side of the limits of size and spread.
+    insert(&mut graph, [clump(10, 0.01, 4), points(2, 260)].concat());
+    let freed = insert(&mut graph, clump(300, 0.001, 20));
+    insert(&mut graph, [clump(700, 0.01, 8), clump(1100, 0.1, 30), clump(1500, 0.3, 30)].concat());
+    // This clump's earlier members are no longer among the recent slots.
+    insert(&mut graph, [clump(1900, 0.01, 12), points(3, 140), clump(1900, 0.02, 3)].concat());
+    // The anchor of a clump that has been deleted is used again.
+    freed.into_iter().for_each(|address| _ = graph.tombstone(address));
+    reclaim(&mut graph);
+    insert(&mut graph, clump(2300, 0.001, 20));
+
+    let (journal, mut samples) = (graph.turn_journal(), Vec::new());
+    for (number, shelf) in graph.shelves(CELL).iter().enumerate() {
+        assert!(shelf.has_clumps());
+        let mut changes = Changes(journal.changes(shelf.id()).to_vec());
+        (0..shelf.slots()).for_each(|index| changes.set_place(index, shelf.place(index)));
+        assert_eq!(Shelf::replay(&changes.0).unwrap().to_bytes(), shelf.to_bytes());
+        let anchors = (0..shelf.slots()).map(|index| shelf.anchor_number(index)).collect();
+        samples.push((format!("anchor-numbers-{number}"), anchors));
+        // The first shelf is small, and enough to pin the bytes.
+        if number == 0 {
+            samples.extend([("image".into(), shelf.to_bytes()), ("changes".into(), changes.0)]);
+        }
+    }
+    samples.push(("digest".into(), graph.digest().to_le_bytes().to_vec()));
+    pin("graph-block-with-clumps", samples);
+}
+
 /// A vector is looked for in the cell that it was once stored in, so every build must choose alike.
 #[test]
 fn golden_router_chooses_the_same_homes() {

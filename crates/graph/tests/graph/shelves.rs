@@ -7,7 +7,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use trellis_graph::{DEFAULT_MAX_DEGREE, Graph, SHELF_SLOTS, Shelf, Vertex, build_cell};
 use trellis_types::{Address, CellId};
-use trellis_vector::{Scorer, Scoring, squared_distance};
+use trellis_vector::{Scoring, squared_distance};
 
 use crate::{CELL, near, reclaim};
 
@@ -76,6 +76,50 @@ fn an_outlier_that_comes_first_does_not_spoil_the_codes_of_the_rest() {
     assert!((0..5000).filter(&mut is_coded_badly).count() < 100);
 }
 
+/// Inserts 1,000 ordinary points, and between them so many near duplicates. Returns those.
+fn insert_clump(graph: &mut Graph, copies: usize, rng: &mut StdRng) -> Vec<(Address, Vec<f32>)> {
+    let original = near(&[0.0; 32], 1.0, rng);
+    let mut clump = Vec::new();
+    for nth in 0..1000 {
+        graph.insert(CELL, &near(&[0.0; 32], 1.0, rng), 0);
+        if nth >= 1000 - copies {
+            let point = near(&original, 1e-3, rng);
+            clump.push((graph.insert(CELL, &point, 0), point));
+        }
+    }
+    clump
+}
+
+#[test]
+fn near_duplicates_get_one_anchor_of_their_own_which_survives_a_checkpoint() {
+    let rng = &mut StdRng::seed_from_u64(3);
+    let mut graph = Graph::new(32, 4);
+    graph.turn_journal();
+    let clump = insert_clump(&mut graph, 500, rng);
+    let apart = squared_distance(&clump[0].1, &clump[1].1);
+    let error =
+        |(address, point): &(_, Vec<f32>)| squared_distance(point, &graph.point(*address).unwrap());
+    assert_eq!(clump.iter().filter(|copy| error(copy) > apart / 20.0).count(), 12);
+
+    let shelf = graph.shelves(CELL)[1].clone();
+    assert_eq!(shelf.anchors().len(), 2);
+    let replayed = Shelf::replay(graph.turn_journal().changes(shelf.id())).unwrap();
+    assert_eq!(replayed.to_bytes(), shelf.to_bytes());
+    assert_eq!(Shelf::from_bytes(&shelf.to_bytes()).unwrap().point(1400), shelf.point(1400));
+}
+
+#[test]
+fn the_anchor_of_a_clump_that_is_gone_is_used_for_the_next() {
+    let rng = &mut StdRng::seed_from_u64(4);
+    let mut graph = Graph::new(32, 4);
+    for _ in 0..3 {
+        let clump = insert_clump(&mut graph, 50, rng);
+        assert_eq!(graph.shelves(CELL)[1].anchors().len(), 2);
+        clump.iter().for_each(|&(address, _)| assert!(graph.tombstone(address)));
+        reclaim(&mut graph);
+    }
+}
+
 proptest! {
     #[test]
     fn damaged_bytes_are_refused_or_harmless(damage in vec(any::<(Index, u8)>(), 1..4), cut: Index) {
@@ -84,8 +128,7 @@ proptest! {
         prop_assert!(Shelf::from_bytes(&bytes[..cut.index(bytes.len())]).is_err());
         damage.iter().for_each(|(at, byte)| *at.get_mut(&mut bytes) = *byte);
         if let Ok(shelf) = Shelf::from_bytes(&bytes) {
-            let scorer = Scorer::new(Scoring::L2, shelf.anchor(), shelf.anchor());
-            shelf.scan(&scorer, shelf.slots());
+            shelf.scan(Scoring::L2, shelf.main_anchor(), 0..shelf.slots());
             (0..shelf.slots()).for_each(|index| shelf.neighbours(index).for_each(drop));
             prop_assert_eq!(shelf.to_bytes(), bytes);
         }

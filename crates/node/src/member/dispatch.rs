@@ -90,6 +90,9 @@ impl Member {
             }
             Message::Loan(message) => self.handle_loan_message(from, message),
             Message::Growth(message) => self.handle_growth_message(from, message),
+            Message::LongVectors(partition, message) => {
+                self.handle_long_vectors_message(from, partition, message)
+            }
             Message::Usage(usage) => self.handle_usage(from, usage),
             Message::Survey { round } => {
                 self.cx.send(from, Message::Summary { round, summary: self.summary() })

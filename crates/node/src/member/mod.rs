@@ -13,7 +13,7 @@
 //! | a replica's life | `replicas`, `arrival`, `transfer`, `leadership` |
 //! | the disk | `log_writer`, `upkeep`, `scrub`, `repair`, `unreadable` |
 //! | what the metadata's leader decides | `balance`, `heat`, `growth` |
-//! | what others see | `publish`, `survey`, `status` |
+//! | what others see | `publish`, `long_vectors`, `survey`, `status` |
 
 mod admission;
 mod arrival;
@@ -31,6 +31,7 @@ mod heat;
 mod keeper;
 mod leadership;
 mod log_writer;
+mod long_vectors;
 mod lookups;
 mod post;
 mod publish;
@@ -66,6 +67,7 @@ use self::gossip::Gossip;
 use self::growth::Grower;
 use self::keeper::Keeper;
 use self::log_writer::LogWriter;
+use self::long_vectors::LongVectorLists;
 use self::lookups::Lookups;
 use self::post::Post;
 use self::publish::Published;
@@ -116,6 +118,7 @@ pub struct Member {
     unreadables: Unreadables,
     surveys: Surveys,
     grower: Grower,
+    long_vectors: LongVectorLists,
     heat: Heat,
     /// The share of the search threads that clients take. Readers would not help with the rest.
     search_load: f32,
@@ -171,6 +174,7 @@ impl Member {
             unreadables: Unreadables::default(),
             surveys: Surveys::new(seed),
             grower: Grower::default(),
+            long_vectors: LongVectorLists::default(),
             heat: Heat::default(),
             search_load: 0.0,
             published: Published::default(),
@@ -214,7 +218,6 @@ impl Member {
                     post.servers_at(&endpoint).filter(|&to| post.detours.relay_for(to).is_none());
                 direct.for_each(|server| self.groups.suspect(server))
             }
-            Input::Calibrated(collection, tuning) => self.handle_calibrated(collection, tuning),
             Input::Damaged(blob) => self.handle_bad_blob(&blob),
             // Steps of 5% keep an idle cluster from making a new view at every heartbeat.
             Input::Load(load) => {
@@ -254,6 +257,7 @@ impl Member {
         for (then, result) in self.transfers.poll(&mut self.cx) {
             then(self, result);
         }
+        self.poll_long_vectors();
         self.poll_surveys();
         self.fail_lookups(now);
         self.partitions.gate().open();
@@ -365,6 +369,7 @@ impl Member {
         self.open_collections();
         self.start_replicas();
         self.ask_for_leases();
+        self.ask_for_missing_long_vectors();
 
         let versions = (self.groups.view_version(), self.roster.version());
         let is_news = std::mem::replace(&mut self.seen_versions, versions) != versions;

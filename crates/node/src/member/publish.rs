@@ -54,6 +54,16 @@ impl Member {
         }
     }
 
+    pub(super) fn publish_long_vectors(&mut self) {
+        let mut view = View::clone(&self.published.view);
+        for (id, collection) in &mut view.collections {
+            if let Some(open) = self.collections.open.get(id) {
+                collection.long = self.long_vectors.of(&open.layout.partitions);
+            }
+        }
+        self.set_view(view);
+    }
+
     fn set_view(&mut self, view: View) {
         self.published.view = Arc::new(view);
         self.cx.outputs.push(Output::View(self.published.view.clone()));
@@ -81,10 +91,13 @@ impl Member {
         };
         let local =
             partitions.iter().filter_map(|&id| Some((id, self.partitions.index(id)?.clone())));
-        let settings = &self.metadata.collections[&id];
-        let tuning = settings.tuning_in_force();
-        let target_recall = settings.target_recall;
-        Collection { layout, tuning, target_recall, local: local.collect() }
+        let target_recall = self.metadata.collections[&id].target_recall;
+        Collection {
+            layout,
+            target_recall,
+            long: self.long_vectors.of(partitions),
+            local: local.collect(),
+        }
     }
 
     /// The servers to send a partition's searches to. One that is leaving or has a bad block is a
@@ -193,7 +206,9 @@ impl Member {
                 self.groups.status(METADATA_GROUP).is_some_and(|status| status.votes)
                     && !self.is_halted(METADATA_GROUP)
             };
+            let lacks_hints = |(id, _)| self.missing_long_vectors(id).next().is_some();
             self.metadata.version >= self.gossip.rumoured_version()
+                && !self.metadata.visible_collections().any(lacks_hints)
                 && (!self.metadata.keepers.contains(&me) || votes())
         };
         self.groups.is_admitted()

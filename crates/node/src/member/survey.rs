@@ -123,7 +123,8 @@ impl Member {
             .collections
             .open
             .iter()
-            .filter(|(_, open)| open.layout.partitions.iter().all(is_served));
+            .filter(|(_, open)| open.layout.partitions.iter().all(is_served))
+            .filter(|&(&id, _)| self.missing_long_vectors(id).next().is_none());
         let replica = |partition| {
             let status = self.groups.status(partition)?;
             Some(ReplicaSummary {

@@ -90,7 +90,7 @@ impl Cluster {
                         self.hosts.get_mut(&address).unwrap().standing = standing
                     }
                     Output::View(view) => self.hosts.get_mut(&address).unwrap().view = view,
-                    Output::Calibrate(..) | Output::Stopped => {}
+                    Output::Stopped => {}
                 }
             }
         }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_consensus::{Groups, ReadId};
+use trellis_graph::LongVectors;
 use trellis_search::Neighbour;
 use trellis_store::{Gate, SharedIndex};
 use trellis_types::format::{FormatVersion, Unreadable};
@@ -143,6 +144,12 @@ impl Partitions {
     /// `None` unless the replica leads.
     pub fn progress(&self, partition: PartitionId) -> Option<Progress> {
         self.replicas.get(&partition)?.progress()
+    }
+
+    /// The longest vectors of each replica that ranks by dot product, once it has looked for them.
+    pub fn long_vectors(&self) -> impl Iterator<Item = (PartitionId, &Arc<LongVectors>)> {
+        let replicas = self.replicas.iter();
+        replicas.filter_map(|(&id, replica)| Some((id, replica.long_vectors.as_ref()?.list()?)))
     }
 
     /// Whether enough has changed for a checkpoint to be worth its cost.

@@ -1,16 +1,16 @@
-//! How hard searches try: the recall watch, the cache, and queries that are unfamiliar.
+//! How hard searches try: each by its own judgement, on easy data and on hard.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use trellis_graph::State;
-use trellis_search::{RecallWatch, Request};
+use trellis_build::{Options, build_in_process};
+use trellis_graph::{Link, Longest, State};
+use trellis_search::{Answer, Request};
 use trellis_standin::{DIM, exact_neighbours};
-use trellis_store::{BlockCache, Located, Reader};
-use trellis_types::{Address, CellId, Metric, Moment, ServerId, Tuning};
+use trellis_store::{BlockCache, Index, Located, Reader};
+use trellis_types::{Address, Metric, Moment, Schema};
 
-use crate::rig::{COLLECTION, Rig, request};
-use crate::{BUILT, QUERIES, build, ids, queries, recall, replicas, rig_of};
+use crate::rig::{Rig, request};
+use crate::{BASE, BUILT, QUERIES, ROWS, SCHEMA, build, ids, insert, recall, replicas, rig_of};
 
 /// Puts all of the rig's records in a cache.
 fn cache_records(rig: &Rig) -> Arc<BlockCache> {
@@ -33,73 +33,51 @@ fn cache_records(rig: &Rig) -> Arc<BlockCache> {
     cache
 }
 
+fn answers(rig: &mut Rig, queries: &[f32], adapt: impl Fn(Request) -> Request) -> Vec<Answer> {
+    queries.chunks(DIM).map(|query| rig.search(adapt(request(query, 10))).unwrap()).collect()
+}
+
+fn mean(answers: &[Answer], of: impl Fn(&Answer) -> u32) -> f64 {
+    answers.iter().map(|answer| f64::from(of(answer))).sum::<f64>() / answers.len() as f64
+}
+
+/// About how many codes a search scored.
+fn work(answer: &Answer) -> u32 {
+    20 * answer.trace.steps + answer.trace.scanned
+}
+
+/// The recall of searches for ten, among rows whose ids are their numbers.
+fn recall_among(metric: Metric, rows: &[f32], queries: &[f32], answers: &[Answer]) -> f64 {
+    let truths = exact_neighbours(metric, DIM, rows, queries, 10);
+    let found = answers
+        .iter()
+        .zip(&truths)
+        .map(|(answer, truth)| truth.iter().filter(|near| ids(answer).contains(&near.id)).count());
+    found.sum::<usize>() as f64 / (10 * answers.len()) as f64
+}
+
 #[test]
-fn cached_records_are_looked_at_on_a_smaller_chance_but_not_by_a_calibration() {
-    let thrifty = Tuning { min_gain: 0.6, familiar_distance: f32::MAX, ..Tuning::default() };
-    let answers = |rig: &mut Rig, ignore| {
-        let search =
-            |query| rig.search(Request { tuning: Some(thrifty), ignore, ..request(query, 10) });
-        queries().map(search).collect::<Result<Vec<_>, _>>().unwrap()
-    };
+fn cached_records_are_looked_at_on_a_smaller_chance() {
+    let thrifty = |request| Request { strictness: 0.1, ..request };
     let mut rig = rig_of(&BUILT);
-    let cold = recall(&answers(&mut rig, None), 10);
+    let cold = recall(&answers(&mut rig, &QUERIES, thrifty), 10);
     let _cache = cache_records(&rig);
-    let warm = recall(&answers(&mut rig, None), 10);
+    let warm = recall(&answers(&mut rig, &QUERIES, thrifty), 10);
     assert!(warm > cold + 0.005, "{warm} against {cold}");
-    let nowhere = Address { cell: CellId(u32::MAX), slot: 0 };
-    assert_eq!(recall(&answers(&mut rig, Some(nowhere)), 10), cold);
 }
 
 #[test]
-fn a_watch_goes_lower_only_while_records_come_from_the_cache() {
+fn a_higher_target_is_met_for_more_work() {
     let mut rig = rig_of(&BUILT);
-    let collection = rig.views[&ServerId(1)].collections[&COLLECTION].clone();
-    let mut perfect = rig.search(request(&QUERIES[..DIM], 10)).unwrap();
-    let mut watch = RecallWatch::default();
-    watch.tune(&mut request(&QUERIES[..DIM], 10), &collection, rig.now);
-    for (reads, cache_hits, least) in [(12, 0, 0.7), (0, 12, 0.49), (12, 0, 0.7)] {
-        (perfect.trace.reads, perfect.trace.cache_hits) = (reads, cache_hits);
-        (0..500).for_each(|_| watch.record(&perfect, &perfect, &collection));
-        assert!((watch.effort() - least).abs() < 0.01, "{} for {least}", watch.effort());
+    let mut last_work = 0.0;
+    for target in [0.8, 0.95, 0.995] {
+        let collections = rig.views.values_mut().flat_map(|view| view.collections.values_mut());
+        collections.for_each(|collection| collection.target_recall = target);
+        let answers = answers(&mut rig, &QUERIES, |request| request);
+        assert!(recall(&answers, 10) >= target.into(), "{} for {target}", recall(&answers, 10));
+        let before = std::mem::replace(&mut last_work, mean(&answers, work));
+        assert!(last_work > 1.2 * before, "{last_work} for {target}, after {before}");
     }
-}
-
-/// Has a watch try all of the queries `rounds` times, and returns the recall of each round.
-fn recalls_under(watch: &mut RecallWatch, tuning: Tuning, rounds: usize) -> Vec<f64> {
-    let mut rig = rig_of(&BUILT);
-    let mut collection = rig.views[&ServerId(1)].collections[&COLLECTION].clone();
-    collection.tuning = tuning;
-    let mut answer = |query| {
-        rig.now += Duration::from_secs(1);
-        let trial = |_| {
-            let mut usual = request(query, 10);
-            watch.tune(&mut usual, &collection, rig.now).map(|thorough| (usual, thorough))
-        };
-        let (usual, thorough) = (0..100).find_map(trial).unwrap();
-        let usual = rig.search(usual).unwrap();
-        watch.record(&usual, &rig.search(thorough).unwrap(), &collection);
-        usual
-    };
-    (0..rounds).map(|_| recall(&Vec::from_iter(queries().map(&mut answer)), 10)).collect()
-}
-
-#[test]
-fn a_watch_brings_recall_up_to_the_target_from_settings_that_are_too_cheap() {
-    let cheap = Tuning { beam: 10, slack: None, min_gain: 0.8, familiar_distance: f32::MAX };
-    let (mut rig, mut watch) = (rig_of(&BUILT), RecallWatch::default());
-    let unwatched = |query| rig.search(Request { tuning: Some(cheap), ..request(query, 10) });
-    assert!(recall(&queries().map(unwatched).collect::<Result<Vec<_>, _>>().unwrap(), 10) < 0.9);
-    let recalls = recalls_under(&mut watch, cheap, 6);
-    assert!((0.95..0.99).contains(&recalls[5]), "{recalls:?}");
-    assert!((f64::from(watch.recall().unwrap()) - recalls[5]).abs() < 0.02);
-}
-
-#[test]
-fn a_watch_takes_effort_off_settings_that_are_more_than_enough() {
-    let ample = Tuning { familiar_distance: f32::MAX, ..Tuning::default() };
-    let mut watch = RecallWatch::default();
-    let recalls = recalls_under(&mut watch, ample, 2);
-    assert!(watch.effort() < 0.8 && recalls[1] > 0.95, "{} for {recalls:?}", watch.effort());
 }
 
 /// Components that have nothing to do with each other, from -0.5 to 0.5.
@@ -111,22 +89,94 @@ fn noise(rows: std::ops::Range<u64>) -> Vec<f32> {
     (rows.start * DIM as u64..rows.end * DIM as u64).map(component).collect()
 }
 
-/// The recall of a narrow beam that was fitted to queries with neighbours within this distance.
-fn narrow_recall(base: &[f32], queries: &[f32], familiar_distance: f32) -> f64 {
-    let k = 10;
-    let mut rig = rig_of(&build(base));
-    let tuning = Some(Tuning { beam: 12, slack: None, min_gain: 0.3, familiar_distance });
-    let truths = exact_neighbours(Metric::L2, DIM, base, queries, k);
-    let found = queries.chunks(DIM).zip(&truths).map(|(query, truth)| {
-        let found = ids(&rig.search(Request { tuning, ..request(query, k) }).unwrap());
-        truth.iter().filter(|near| found.contains(&near.id)).count()
-    });
-    found.sum::<usize>() as f64 / (truths.len() * k) as f64
+/// Each of `rows` with noise of about this length added.
+fn perturbed(rows: &[f32], length: f32, first_noise: u64) -> Vec<f32> {
+    let noise = noise(first_noise..first_noise + (rows.len() / DIM) as u64);
+    let scale = length / (DIM as f32 / 12.0).sqrt();
+    rows.iter().zip(noise).map(|(x, noise)| x + scale * noise).collect()
+}
+
+/// Saves rows after those of `BASE`, and returns all of them.
+fn insert_all(rig: &Rig, rows: &[f32]) -> Vec<f32> {
+    (ROWS..).zip(rows.chunks(DIM)).for_each(|(id, row)| _ = insert(rig, id, 1, row));
+    [&BASE[..], rows].concat()
 }
 
 #[test]
-fn a_query_unlike_those_of_calibration_widens_its_own_beam() {
-    let (base, queries) = (noise(0..6000), noise(6000..6050));
-    assert!(narrow_recall(&base, &queries, f32::MAX) < 0.8);
-    assert!(narrow_recall(&base, &queries, 1.0) >= 0.95);
+fn a_hard_query_tries_harder_than_an_easy_one_in_the_same_collection() {
+    let strange = perturbed(&vec![0.0; 50 * DIM], 1.0, 0);
+    let mut rig = rig_of(&BUILT);
+    let [easy, hard] =
+        [&QUERIES[..], &strange].map(|kind| answers(&mut rig, kind, |request| request));
+    assert!(recall_among(Metric::L2, &BASE, &strange, &hard) >= 0.95);
+    assert!(mean(&hard, work) > 1.5 * mean(&easy, work));
+}
+
+#[test]
+fn near_duplicates_are_ranked_without_reading_them_all() {
+    let mut rig = rig_of(&BUILT);
+    let copies = perturbed(&QUERIES[..DIM].repeat(2000), 0.005, 0);
+    let rows = insert_all(&rig, &copies);
+    let among = perturbed(&copies[..100 * DIM], 0.0005, 5000);
+    let found = answers(&mut rig, &among, |request| request);
+    assert!(recall_among(Metric::L2, &rows, &among, &found) >= 0.95);
+    for (id, query) in (ROWS..).zip(among.chunks(DIM)) {
+        assert_eq!(ids(&rig.search(request(query, 1)).unwrap()), [id]);
+    }
+
+    let mut rig = rig_of(&build(&rows));
+    let found = answers(&mut rig, &among, |request| request);
+    assert!(recall_among(Metric::L2, &rows, &among, &found) >= 0.95);
+    assert!(mean(&found, |answer| answer.trace.reads) < 60.0);
+}
+
+#[test]
+fn copies_of_every_vector_do_not_hide_the_nearest_original() {
+    let rows = perturbed(&BASE[..1500 * DIM].repeat(20), 0.02, 0);
+    let found = answers(&mut rig_of(&build(&rows)), &QUERIES, |request| request);
+    assert!(recall_among(Metric::L2, &rows, &QUERIES, &found) >= 0.98);
+}
+
+#[test]
+fn a_new_region_far_from_all_cells_is_ranked_as_well_as_any() {
+    let mut rig = rig_of(&BUILT);
+    let shift = |rows: &[f32]| rows.iter().map(|x| x + 30.0).collect::<Vec<_>>();
+    let (rows, queries) = (insert_all(&rig, &shift(&BASE[..2000 * DIM])), shift(&QUERIES));
+    let found = answers(&mut rig, &queries, |request| request);
+    assert!(recall_among(Metric::L2, &rows, &queries, &found) >= 0.95);
+}
+
+#[test]
+fn long_vectors_are_found_from_anywhere_by_a_server_that_has_been_told_of_them() {
+    let schema = Schema { metric: Metric::Dot, ..SCHEMA };
+    let mut rows = BASE.clone();
+    rows[..60 * DIM].iter_mut().for_each(|x| *x *= 5.0);
+    let built =
+        build_in_process(&Options::new(schema, 8), &Vec::from_iter(0..ROWS), &rows).unwrap();
+    let indexes: Vec<Index> = built.partitions.iter().map(|p| p.index().unwrap()).collect();
+    let mut rig = Rig::new(schema, &built.plan, &indexes);
+    let untold = answers(&mut rig, &QUERIES, |request| request);
+    assert!(recall_among(Metric::Dot, &rows, &QUERIES, &untold) < 0.95);
+
+    let list = |index: &Index| Arc::new(Longest::of(&index.graph).list(&index.graph));
+    let collections = rig.views.values_mut().flat_map(|view| view.collections.values_mut());
+    collections.for_each(|collection| collection.long = indexes.iter().map(list).collect());
+    let told = answers(&mut rig, &QUERIES, |request| request);
+    assert!(recall_among(Metric::Dot, &rows, &QUERIES, &told) >= 0.95);
+}
+
+#[test]
+fn a_trial_is_exact_even_in_a_graph_with_no_edges() {
+    let mut rig = rig_of(&BUILT);
+    for shared in rig.layout.partitions.iter().flat_map(|placement| replicas(&rig, placement.id)) {
+        let graph = &mut shared.write().graph;
+        let vertices: Vec<Address> = graph.addresses(State::Wired).collect();
+        let links = vertices
+            .iter()
+            .flat_map(|&from| graph.neighbours(from).map(move |to| Link { from, to }));
+        graph.unlink(&links.collect::<Vec<_>>());
+    }
+    let trials = answers(&mut rig, &QUERIES, |request| Request { is_trial: true, ..request });
+    assert!(recall(&trials, 10) > 0.998, "{}", recall(&trials, 10));
+    assert!(trials.iter().all(|trial| u64::from(trial.trace.scanned) >= ROWS));
 }

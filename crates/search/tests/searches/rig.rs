@@ -11,7 +11,7 @@ use trellis_search::{
 };
 use trellis_store::{Index, RecordHandle, SharedIndex};
 use trellis_types::format;
-use trellis_types::{CollectionId, Moment, PartitionId, Schema, ServerId, Tuning};
+use trellis_types::{CollectionId, Moment, PartitionId, Schema, ServerId};
 use trellis_vector::Space;
 
 pub const COLLECTION: CollectionId = CollectionId(1);
@@ -25,7 +25,7 @@ pub struct Rig {
     /// These servers fail every read.
     pub unreadable: BTreeSet<ServerId>,
     pub bytes_sent: usize,
-    engines: BTreeMap<ServerId, Engine>,
+    pub engines: BTreeMap<ServerId, Engine>,
     /// The reads that wait, while every disk is stalled.
     stalled_reads: Option<Vec<(ServerId, ReadId, RecordHandle)>>,
     in_flight: VecDeque<(ServerId, Message)>,
@@ -34,14 +34,23 @@ pub struct Rig {
 }
 
 pub fn request(vector: &[f32], k: usize) -> Request {
-    let vector = vector.to_vec();
-    let deadline = Duration::from_millis(50);
-    Request { collection: COLLECTION, vector, k, deadline, beam: None, tuning: None, ignore: None }
+    Request::new(COLLECTION, vector.to_vec(), k, Duration::from_millis(50))
 }
 
 impl Rig {
     /// `indexes` has one for each of the plan's partitions, which are numbered from 1.
     pub fn new(schema: Schema, plan: &Plan, indexes: &[Index]) -> Self {
+        Self::sharing(schema, plan, |position| {
+            Arc::new(SharedIndex::new(indexes[position].clone()))
+        })
+    }
+
+    /// `replica` gives a server its replica of the partition at a position in the plan.
+    pub fn sharing(
+        schema: Schema,
+        plan: &Plan,
+        replica: impl Fn(usize) -> Arc<SharedIndex>,
+    ) -> Self {
         let placement = |(id, servers): (u32, &Vec<ServerId>)| Placement {
             id: PartitionId(id),
             servers: servers.clone(),
@@ -57,19 +66,15 @@ impl Rig {
         let servers: BTreeSet<ServerId> = plan.placement.iter().flatten().copied().collect();
         let view = |server| {
             let mut local = BTreeMap::new();
-            for (placement, index) in layout.partitions.iter().zip(indexes) {
+            for (position, placement) in layout.partitions.iter().enumerate() {
                 if placement.servers.contains(&server) {
-                    let shared = SharedIndex::new(index.clone());
+                    let shared = replica(position);
                     shared.set_lease_until(Moment::NEVER);
-                    local.insert(placement.id, Arc::new(shared));
+                    local.insert(placement.id, shared);
                 }
             }
-            let collection = Collection {
-                layout: layout.clone(),
-                tuning: Tuning::default(),
-                target_recall: 0.95,
-                local,
-            };
+            let collection =
+                Collection { layout: layout.clone(), target_recall: 0.95, long: Vec::new(), local };
             let loads = servers.iter().map(|&server| (server, 0.0)).collect();
             (
                 server,

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use trellis_graph::State;
 use trellis_search::{Request, WiringRequest};
 use trellis_standin::{DIM, exact_neighbours};
-use trellis_types::{Address, Metric, Moment, ServerId, Tuning};
+use trellis_types::{Address, Metric, Moment, ServerId};
 
 use crate::rig::{COLLECTION, request};
 use crate::{
@@ -25,10 +25,10 @@ fn passing_the_baton_finds_the_neighbours_that_one_server_lacks() {
             assert_eq!(ids(answer).into_iter().collect::<BTreeSet<_>>().len(), k);
         }
     }
-    let tuning =
-        Some(Tuning { min_gain: f32::MAX, familiar_distance: f32::MAX, ..Tuning::default() });
-    let stay = |query| Request { tuning, ..request(query, 10) };
-    let answers: Vec<_> = queries().map(|query| rig.search(stay(query)).unwrap()).collect();
+    for (server, view) in &mut rig.views {
+        view.loads.retain(|up, _| up == server);
+    }
+    let answers: Vec<_> = queries().map(|query| rig.search(request(query, 10)).unwrap()).collect();
     assert!(answers.iter().all(|answer| answer.trace.handoffs() == 0));
     assert!(recall(&answers, 10) < 0.9);
 }

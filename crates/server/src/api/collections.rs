@@ -64,6 +64,11 @@ impl Service {
         // A drop removes partitions one by one, so some may be missing from the status.
         let is_complete = !own.is_empty() && own.len() >= partitions;
         let cells = self.handle.view().collections.get(&id).map(|c| c.layout.router.cells_in_use());
+        let rebalancing =
+            self.handle.metadata().is_ok_and(|metadata| {
+                let is_own = |partition| own.iter().any(|status| status.id == partition);
+                metadata.moving_partitions().any(is_own)
+            }) || stored.layout.as_ref().is_some_and(|layout| !layout.stage.is_settled());
         Collection {
             name: stored.name.clone(),
             id: id.0,
@@ -75,8 +80,8 @@ impl Service {
             count_is_current: is_complete && own.iter().all(|p| p.count_is_current),
             partitions: partitions as u32,
             cells: cells.unwrap_or(0) as u32,
-            beam: stored.tuning.beam,
-            calibrated: stored.is_calibrated(),
+            rebalancing,
+            measured_recall: self.handle.searchers().watches().reading(id).and_then(|read| read.0),
             deleting: stored.is_dropping,
         }
     }

@@ -129,20 +129,24 @@ impl Service {
 
     fn register_recall(&self, registry: &mut Registry) {
         type ByCollection = Family<[(&'static str, String); 1], Gauge<f64, AtomicU64>>;
-        let (recalls, efforts) = (ByCollection::default(), ByCollection::default());
+        let (recalls, strictnesses) = (ByCollection::default(), ByCollection::default());
         let metadata = self.handle.metadata().ok();
         for (&id, collection) in metadata.iter().flat_map(|metadata| &metadata.collections) {
-            let Some((recall, effort)) = self.handle.searchers().watches().reading(id) else {
+            let Some((recall, strictness)) = self.handle.searchers().watches().reading(id) else {
                 continue;
             };
             let label = [("collection", collection.name.clone())];
-            efforts.get_or_create(&label).set(effort.into());
+            strictnesses.get_or_create(&label).set(strictness.into());
             if let Some(recall) = recall {
                 recalls.get_or_create(&label).set(recall.into());
             }
         }
-        registry.register("measured_recall", "Of sampled searches, against thorough ones", recalls);
-        registry.register("search_effort", "As a multiple of the calibrated effort", efforts);
+        registry.register("measured_recall", "Of sampled searches, against exact ones", recalls);
+        registry.register(
+            "search_strictness",
+            "How many times fewer misses searches allow themselves than the target does",
+            strictnesses,
+        );
     }
 }
 

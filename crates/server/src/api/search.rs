@@ -27,15 +27,8 @@ impl Target {
     pub fn admit(&self, search: &mut SearchRequest, time_left: Duration) -> Result<Request, Error> {
         search.validate()?;
         self.space.check_query(&search.vector).map_err(|bad| Error::invalid(bad.to_string()))?;
-        Ok(Request {
-            collection: self.id,
-            vector: std::mem::take(&mut search.vector),
-            k: search.k as usize,
-            deadline: time_left,
-            beam: search.beam,
-            tuning: None,
-            ignore: None,
-        })
+        let (vector, k) = (std::mem::take(&mut search.vector), search.k as usize);
+        Ok(Request { beam: search.beam, ..Request::new(self.id, vector, k, time_left) })
     }
 }
 
@@ -107,6 +100,7 @@ impl Service {
             trace: trace.then(|| Trace {
                 handoffs: path.handoffs() as u32,
                 steps: path.steps,
+                scanned: path.scanned,
                 reads: path.reads,
                 cache_hits: path.cache_hits,
                 servers: path.servers.iter().map(|server| server.0).collect(),

@@ -11,19 +11,15 @@ use trellis_api::proto::import_event::Event;
 use trellis_api::proto::import_step::Step;
 use trellis_api::proto::{ImportIntake, ImportStage, ImportStep, Imported};
 use trellis_api::{CollectionSettings, Error, validate_name};
-use trellis_build::{Plan, Probe, Sealed, Shape, Truth};
-use trellis_search::Measured;
-use trellis_types::{CollectionId, Schema, ServerId, Tuning};
+use trellis_build::{Plan, Sealed, Shape};
+use trellis_types::{CollectionId, Schema, ServerId};
 
 use super::importer::{Events, Importer, Sample, out_of_turn};
 use super::orders::{Brief, Line, Order, Task, WorkDone, decode};
-use super::probes::{take_probes, trials};
 use super::{build_failed, worker};
 use crate::api::from_node;
 use crate::{Handle, Reservation};
 
-/// About how many trials a calibration takes, for showing progress.
-const TRIALS: u64 = 20;
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 const LATECOMER_TIMEOUT: Duration = Duration::from_secs(3);
 const ABORT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -81,9 +77,8 @@ impl Conductor {
         let shape = Shape::new(rows, members.len());
         let memory_bytes = worker::memory_bytes(&self.handle);
         let loan = self.handle.borrow_memory(memory_bytes as u64);
-        let mut sample =
+        let sample =
             self.importer.sample(shape.sample_rows(schema.dim, memory_bytes), schema.dim).await?;
-        let probes = take_probes(&mut sample, schema.dim);
         let plan = plan(schema, shape, sample, &members).await?;
         drop(loan);
         let partitions = plan.placement.len() as u32;
@@ -94,21 +89,12 @@ impl Conductor {
         let Step::Finished(_) = self.importer.next().await? else { return Err(out_of_turn()) };
 
         let stages = Stages { importer: &self.importer, members: &members, rows };
-        let truths = stages.build(&probes).await?;
+        stages.build().await?;
         let served = async { reservation.served().await.map_err(from_node) };
         stages.watch(ImportStage::Replicating, served).await?;
-
-        let mut trials = trials(&self.handle, collection, probes, truths);
-        let show = |done| self.importer.show(ImportStage::Calibrating, done, TRIALS);
-        let tuning = trials.calibrate(settings.target_recall, show).await?;
-        let measured = trials.measure(tuning).await?;
-        show(TRIALS);
-        reservation.set_tuning(tuning, rows).await.map_err(from_node)?;
         reservation.publish().await.map_err(from_node)?;
-        tracing::info!(start.collection, rows, ?tuning, ?measured, "imported");
-        let Tuning { beam, min_gain, .. } = tuning;
-        let Measured { recall, handoffs, .. } = measured;
-        Ok(Imported { rows, partitions, beam, min_gain, recall, handoffs })
+        tracing::info!(start.collection, rows, "imported");
+        Ok(Imported { rows, partitions })
     }
 
     /// The servers that are up. They must be enough to keep each partition as often as is promised.
@@ -174,10 +160,10 @@ struct Stages<'a> {
 }
 
 impl Stages<'_> {
-    /// Makes a graph of the rows that the workers have taken in. Returns the probes' true neighbours.
-    async fn build(&self, probes: &[Probe]) -> Result<Vec<Truth>, Error> {
+    /// Makes a graph of the rows that the workers have taken in.
+    async fn build(&self) -> Result<(), Error> {
         let mut sealed = Sealed::default();
-        for answer in self.run(ImportStage::Sealing, Task::Seal(probes.to_vec())).await? {
+        for answer in self.run(ImportStage::Sealing, Task::Seal).await? {
             sealed.merge(decode(&answer)?);
         }
         if sealed.rows != self.rows {
@@ -186,7 +172,7 @@ impl Stages<'_> {
         }
         self.run(ImportStage::Linking, Task::Link { sizes: sealed.sizes }).await?;
         self.run(ImportStage::Writing, Task::Write).await?;
-        Ok(sealed.truths)
+        Ok(())
     }
 
     /// Has every worker do one stage, and returns their answers.

@@ -1,5 +1,5 @@
 //! Bulk import. The server that the importer calls is the `conductor`: it plans the collection,
-//! takes every server's `worker` through the stages of the build, calibrates, and publishes.
+//! takes every server's `worker` through the stages of the build, and publishes.
 //!
 //! Nothing is resumed. If any server that takes part fails, or the importer does, the collection
 //! is dropped from the metadata, and each server clears up when it sees that.
@@ -7,7 +7,6 @@
 mod conductor;
 mod importer;
 mod orders;
-mod probes;
 mod worker;
 
 use std::collections::BTreeMap;

@@ -8,13 +8,13 @@ use tonic::transport::Channel;
 use trellis_api::Error;
 use trellis_api::proto::BuildMessage;
 use trellis_api::proto::import_client::ImportClient;
-use trellis_build::{Parcel, Probe, Wanted};
+use trellis_build::{Parcel, Wanted};
 use trellis_types::format::{self, Format};
 use trellis_types::{CollectionId, ServerId};
 
 use crate::Handle;
 
-/// The largest is the order to seal, with its probes.
+/// Leaves ample room for a batch of rows, or for the sizes of all cells.
 pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A stage may take any time, so only unanswered pings tell that a server is frozen or gone.
@@ -45,7 +45,7 @@ pub struct Brief {
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Task {
     /// Answered with a [`trellis_build::Sealed`].
-    Seal(Vec<Probe>),
+    Seal,
     Link {
         sizes: Vec<u32>,
     },

@@ -132,9 +132,7 @@ impl Worker {
     pub async fn perform(&self, task: Task, body: Bytes) -> Result<Vec<u8>, Error> {
         let nothing = |()| Vec::new();
         match task {
-            Task::Seal(probes) => {
-                Ok(encode(&self.stage(move |crew| crew.builder.seal(&probes, crew)).await?))
-            }
+            Task::Seal => Ok(encode(&self.stage(move |crew| crew.builder.seal(crew)).await?)),
             Task::Link { sizes } => {
                 self.stage(move |crew| crew.builder.link(&sizes, crew)).await.map(nothing)
             }

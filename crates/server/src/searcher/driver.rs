@@ -27,8 +27,8 @@ use super::{Callback, Event, Report, Searcher, ServeApi, Setup};
 /// How long the driver works before it lets the thread's sockets be served.
 const TURN: Duration = Duration::from_micros(400);
 const MAX_QUEUED: usize = 16_384;
-/// Wiring gives way to searches for this long, and then gets at least one walk in each turn.
-const WIRING_WAIT: Duration = Duration::from_millis(20);
+/// Wiring and trials give way to clients' searches for this long, and then get at least one walk in each turn.
+const UPKEEP_WAIT: Duration = Duration::from_millis(20);
 const MAX_SLEEP: Duration = Duration::from_secs(60);
 
 /// A read, and whether it was the one to ask the disk for its block.
@@ -50,9 +50,9 @@ pub(super) struct Driver {
     /// Walks to be made, with when each arrived. The one that can wait the least comes first.
     queue: BTreeMap<(Moment, u64), (Event, Moment)>,
     enqueued: u64,
-    /// Wiring's walks wait apart. A bulk load sends as many as the thread can make, and searches
-    /// would otherwise queue behind them, or be turned away for the wait.
-    wiring_queue: VecDeque<(Event, Moment)>,
+    /// The walks of wiring and of trials wait apart. A bulk load sends as many as the thread can make,
+    /// and clients' searches would otherwise queue behind them, or be turned away for the wait.
+    upkeep_queue: VecDeque<(Event, Moment)>,
     answers: FxHashMap<Ticket, Callback<Result<Answer, SearchError>>>,
     wirings: FxHashMap<Ticket, Callback<Option<Vec<Neighbour>>>>,
 }
@@ -81,7 +81,7 @@ impl Driver {
             joined,
             queue,
             enqueued,
-            wiring_queue: VecDeque::new(),
+            upkeep_queue: VecDeque::new(),
             answers,
             wirings,
         }
@@ -92,7 +92,7 @@ impl Driver {
         let (mut timer, mut timer_at) = (pin!(sleep(MAX_SLEEP)), Moment::NEVER);
         let mut events = Vec::new();
         loop {
-            if self.queue.is_empty() && self.wiring_queue.is_empty() && !self.has_suspended_walk() {
+            if self.queue.is_empty() && self.upkeep_queue.is_empty() && !self.has_suspended_walk() {
                 tokio::select! {
                     biased;
                     _ = inbox.recv_many(&mut events, usize::MAX) => {}
@@ -123,10 +123,13 @@ impl Driver {
                 _ => None,
             };
             match (event, affordable) {
-                (event @ Event::Wire { .. }, _) => self.wiring_queue.push_back((event, arrived)),
-                (Event::Message(message), _) if message.is_for_wiring() => {
-                    if self.wiring_queue.len() < MAX_QUEUED {
-                        self.wiring_queue.push_back((Event::Message(message), arrived));
+                (event @ Event::Wire { .. }, _) => self.upkeep_queue.push_back((event, arrived)),
+                (Event::Search { request, reply }, _) if request.is_trial => {
+                    self.upkeep_queue.push_back((Event::Search { request, reply }, arrived));
+                }
+                (Event::Message(message), _) if message.is_upkeep() => {
+                    if self.upkeep_queue.len() < MAX_QUEUED {
+                        self.upkeep_queue.push_back((Event::Message(message), arrived));
                     }
                 }
                 (event, None) => self.handle(&view, event, None),
@@ -158,8 +161,8 @@ impl Driver {
             time = now();
         }
         while let Some((event, arrived)) = self
-            .wiring_queue
-            .pop_front_if(|(_, arrived)| self.queue.is_empty() || time - *arrived > WIRING_WAIT)
+            .upkeep_queue
+            .pop_front_if(|(_, arrived)| self.queue.is_empty() || time - *arrived > UPKEEP_WAIT)
         {
             self.handle(&view, event, Some(arrived));
             time = now();
@@ -217,10 +220,14 @@ impl Driver {
         }
         match (event, self.joined.as_mut().map(|(engine, _)| engine)) {
             (Event::Search { mut request, reply }, Some(engine)) => {
-                engine.set_queue_wait(waited);
+                // Upkeep is made to wait, so its wait is no sign of overload.
+                if !request.is_trial {
+                    engine.set_queue_wait(waited);
+                }
                 request.deadline = request.deadline.saturating_sub(waited);
                 let searcher = &self.searchers[usize::from(self.thread)];
-                let reply = self.watches.tune(&mut request, reply, (view, now), searcher);
+                let me = engine.endpoint().server;
+                let reply = self.watches.watch(&mut request, reply, (view, me, now), searcher);
                 self.answers.insert(engine.search(view, request, now), reply);
             }
             (Event::Wire { request, reply }, Some(engine)) => {
@@ -228,7 +235,9 @@ impl Driver {
             }
             (Event::Message(mut message), Some(engine)) => {
                 message.spend(waited);
-                engine.set_queue_wait(waited);
+                if !message.is_upkeep() {
+                    engine.set_queue_wait(waited);
+                }
                 engine.handle_message(view, message, now);
             }
             (Event::PeerLost(server), Some(engine)) => engine.handle_peer_lost(view, server, now),

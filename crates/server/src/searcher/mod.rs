@@ -14,7 +14,7 @@ use std::{io, thread};
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::mpsc;
 use tokio::task::LocalSet;
 use trellis_search::{
     Answer, Endpoint, Message, Neighbour, Request, SearchError, View, WiringRequest, Work,
@@ -86,12 +86,6 @@ impl Searcher {
         reply: impl FnOnce(Result<Answer, SearchError>) + Send + 'static,
     ) {
         self.send(Event::Search { request, reply: Box::new(reply) });
-    }
-
-    pub async fn search(&self, request: Request) -> Result<Answer, SearchError> {
-        let (reply, answer) = oneshot::channel();
-        self.submit(request, |result| drop(reply.send(result)));
-        answer.await.unwrap_or(Err(SearchError::Overloaded))
     }
 
     /// The searches that the thread had in hand at the end of its last turn.

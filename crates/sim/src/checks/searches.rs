@@ -59,7 +59,9 @@ pub(super) fn check(history: &History, stories: &Stories, metric: Metric) -> Res
             let is_watched = !answer.partial && !search.stalled && has_forward;
             is_watched && change.vector.is_some_and(is_near)
         };
+        // Under the dot product a vector need not be its own nearest.
         if let Some(&(id, number)) = upserts.get(&bits(query))
+            && metric != Metric::Dot
             && (!answer.partial || history.calm_of(search).is_some_and(has_its_homes))
             && proofs.is_current(
                 id,

@@ -15,6 +15,8 @@ use super::machine::Stall;
 use crate::history::{Call, Operation, Response};
 
 const SEARCH_DEADLINE: Duration = Duration::from_millis(50);
+/// This share of searches are trials, which are held to the same promises as the others.
+const TRIAL_SHARE: f64 = 0.05;
 /// Shorter and longer than an election.
 const WRITE_DEADLINES: [Duration; 2] = [Duration::from_millis(400), Duration::from_secs(3)];
 /// A write is some twenty messages and syncs in a row, and may queue behind others of its id.
@@ -86,16 +88,11 @@ impl World {
             Call::Get(id) => to_node(Request::Get { collection, ids: vec![id], timeout }),
             Call::Search { vector, k } => {
                 let deadline = SEARCH_DEADLINE + 20 * self.scenario.network_delay;
-                let (beam, tuning, ignore) = (None, None, None);
-                let request = trellis_search::Request {
-                    collection,
-                    vector,
-                    k,
-                    deadline,
-                    beam,
-                    tuning,
-                    ignore,
-                };
+                let mut request = trellis_search::Request::new(collection, vector, k, deadline);
+                request.is_trial = self.dice.chance(TRIAL_SHARE);
+                if !request.is_trial && self.dice.chance(0.5) {
+                    request.beam = Some(self.scenario.beam);
+                }
                 (deadline, Happening::Search(Search::Request { operation, request }))
             }
         };

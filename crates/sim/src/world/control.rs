@@ -71,13 +71,6 @@ impl World {
                 let delay = self.dice.delay(HANDOVER);
                 self.schedule(server, delay, Happening::Search(Search::Wire(ticket, request)));
             }
-            // The real searches are left out: so few rows would say nothing.
-            Output::Calibrate(collection, _) => {
-                let tuning = self.dice.chance(0.8).then_some(self.scenario.tuning);
-                let input = Control::Input(Input::Calibrated(collection, tuning));
-                let delay = self.dice.up_to(Duration::from_secs(1));
-                self.schedule(server, delay, Happening::Control(input));
-            }
             Output::Reply(id, reply) if id.0 >= FIRST_OPERATOR_REQUEST => {
                 self.operator_replies.insert(id, reply);
                 self.wake_owner_for(id);

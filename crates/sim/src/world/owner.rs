@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use trellis_cluster::{Basis, Command, Metadata, REPLICAS, Settings};
+use trellis_cluster::{Command, Metadata, REPLICAS, Settings};
 use trellis_node::{Error, Reply, Request, RequestId};
 use trellis_types::CollectionId;
 
@@ -78,7 +78,10 @@ impl World {
             return Rule::Available.broken(format!("the first collection ended in {reply:?}"));
         };
         self.workload.collection = collection;
-        self.ask(0, self.tuning_for(collection)).map(drop)
+        // The servers that have the layout already may never publish their standing again.
+        let layout_at = |server| self.standing(server)?.layouts.get(&collection).cloned();
+        self.layout = (0..self.machines.len()).find_map(layout_at);
+        Ok(())
     }
 
     fn import_now(&mut self, settings: Settings, partitions: usize) -> Result<Reply, Breach> {
@@ -100,12 +103,8 @@ impl World {
     }
 
     fn settings(&self, name: &str) -> Settings {
-        Settings { name: name.into(), schema: self.scenario.schema, target_recall: 0.95 }
-    }
-
-    fn tuning_for(&self, collection: CollectionId) -> Request {
-        let basis = Basis { rows: self.scenario.imported, ..Basis::default() };
-        Request::Change(Command::Tune(collection, self.scenario.tuning, basis))
+        let (schema, target_recall) = (self.scenario.schema, self.scenario.target_recall);
+        Settings { name: name.into(), schema, target_recall }
     }
 }
 
@@ -259,22 +258,18 @@ impl World {
         let now = self.now();
         let record = &mut self.history.name_operations[operation];
         record.response = response.map(|response| (now, response));
-        let (server, call, counts) = (record.server, record.call, &mut self.owner.counts);
+        let (call, counts) = (record.call, &mut self.owner.counts);
         if call == NameCall::Lookup {
             return tracing::debug!(time = ?now, "{record:?}");
         }
         tracing::info!(time = ?now, "{record:?}");
-        let Some(NameResponse::Done(collection)) = response else {
+        let Some(NameResponse::Done(_)) = response else {
             counts.failed_imports += u64::from(call == NameCall::Import);
             return;
         };
         counts.creates += u64::from(call == NameCall::Create);
         counts.imports += u64::from(call == NameCall::Import);
-        if matches!(call, NameCall::Drop(_)) {
-            counts.drops += 1;
-        } else {
-            self.tell(server, self.tuning_for(collection));
-        }
+        counts.drops += u64::from(matches!(call, NameCall::Drop(_)));
         self.agenda.add(Duration::from_nanos(1), Event::NameChanged);
     }
 }

@@ -1,10 +1,11 @@
 //! The host of a server's search `Engine`: one search thread, with no cache.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use trellis_graph::State;
 use trellis_node::Input;
-use trellis_search::{Endpoint, Engine, Output, Read};
+use trellis_search::{Collection, Endpoint, Engine, Output, Read};
 use trellis_types::ServerId;
 use trellis_types::format;
 
@@ -93,6 +94,34 @@ impl World {
             self.searcher(server).alarm = now + delay;
             self.schedule(server, delay, Happening::Search(Search::Alarm));
         }
+    }
+
+    /// `Some` if every server's view lists each partition's longest vector, where that is clearly long,
+    /// and lists no vertex that is gone.
+    pub fn long_vectors_are_known(&self) -> Option<()> {
+        let views =
+            self.machines.iter().filter_map(|machine| Some(&machine.process.as_ref()?.view));
+        let collections = Vec::from_iter(
+            views.filter_map(|view| view.collections.get(&self.workload.collection)),
+        );
+        let (mut live, mut longest) = (BTreeSet::new(), BTreeSet::new());
+        for replica in collections.iter().flat_map(|collection| collection.local.values()) {
+            let graph = &replica.read().graph;
+            let addresses = graph.addresses(State::Wired).chain(graph.addresses(State::Fresh));
+            let squared_length = |at| Some((graph.point(at)?.iter().map(|x| x * x).sum(), at));
+            let lengths: Vec<(f32, _)> = addresses.filter_map(squared_length).collect();
+            let mean = lengths.iter().map(|length| length.0).sum::<f32>() / lengths.len() as f32;
+            let greatest = lengths.iter().max_by(|a, b| a.0.total_cmp(&b.0));
+            longest.extend(greatest.filter(|length| length.0 > 4.0 * mean).map(|length| length.1));
+            live.extend(lengths.into_iter().map(|(_, address)| address));
+        }
+        let origin = vec![0.0; self.scenario.schema.dim];
+        let is_informed = |collection: &&Collection| {
+            let listed = collection.long.iter().flat_map(|list| list.scores(&origin));
+            let listed = BTreeSet::from_iter(listed.map(|(address, _)| address));
+            listed.is_superset(&longest) && listed.is_subset(&live)
+        };
+        collections.iter().all(is_informed).then_some(())
     }
 
     fn searcher(&mut self, server: usize) -> &mut Searcher {

@@ -60,7 +60,7 @@ impl Outline {
     /// Replays a shelf's changes. If they make no sense, the error names `blamed`.
     pub fn replay(&self, id: ShelfId, changes: &Changes, blamed: &BlobId) -> Result<Shelf> {
         let shelf = Shelf::replay(&changes.0).map_err(|error| unreadable(blamed, error))?;
-        let shape = (shelf.id(), shelf.anchor().len(), shelf.max_degree());
+        let shape = (shelf.id(), shelf.dim(), shelf.max_degree());
         let fits = shape == (id, self.dim, self.max_degree.into());
         fits.then_some(shelf).ok_or_else(|| malformed(blamed))
     }

@@ -1,6 +1,6 @@
 //! Collections whose cells split and merge as they are written to.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::json;
 
@@ -8,6 +8,10 @@ use crate::harness::{Cluster, Vectors, eventually, hit_ids};
 
 const SERVERS: usize = 5;
 const ROWS: u64 = 12_000;
+
+fn squared_distance(a: &[f32], b: &[f32]) -> f32 {
+    a.iter().zip(b).map(|(a, b)| (a - b) * (a - b)).sum()
+}
 
 #[test]
 fn an_empty_collection_spreads_over_all_servers_and_loses_nothing_while_its_vectors_move() {
@@ -54,30 +58,26 @@ fn an_empty_collection_spreads_over_all_servers_and_loses_nothing_while_its_vect
 }
 
 #[test]
-fn a_collection_that_began_empty_is_calibrated_and_then_meets_its_target_for_less_work() {
-    const QUERIES: u64 = 200;
+fn a_collection_that_began_empty_meets_its_target_at_once_and_after_it_has_been_divided() {
     let cluster = Cluster::up(3);
     let http = cluster.http(0);
     let vectors = Vectors::base(ROWS, 16);
     http.create("photos", json!({"dim": 16})).ok();
     let describe = || http.describe("photos").ok();
-    let generous = describe();
-    assert_eq!(generous["calibrated"], false);
+    assert!(describe()["measured_recall"].is_null());
     let rows: Vec<_> = vectors.rows().collect();
     rows.chunks(250).for_each(|batch| http.save("photos", batch.iter().copied()));
-    eventually("it is calibrated", || describe()["calibrated"] == true);
-    assert!(describe()["beam"].as_u64() < generous["beam"].as_u64(), "{}", describe());
+    let queries = Vectors::queries(200, 16);
+    http.assert_recall("photos", &rows, &queries, squared_distance);
 
-    let found = |query: &[f32]| {
-        let distance = |row: &[f32]| row.iter().zip(query).map(|(a, b)| (a - b) * (a - b)).sum();
-        let mut nearest: Vec<(f32, u64)> = rows.iter().map(|&(id, v)| (distance(v), id)).collect();
-        nearest.sort_by(|a, b| a.0.total_cmp(&b.0));
-        let hits = hit_ids(&http.search("photos", query, 10));
-        nearest[..10].iter().filter(|(_, id)| hits.contains(id)).count()
-    };
-    let found: usize = Vectors::queries(QUERIES, 16).rows().map(|(_, query)| found(query)).sum();
-    // The target, less three times the standard error of so few queries.
-    assert!(found as f64 >= 0.935 * (10 * QUERIES) as f64, "{found} were found");
+    eventually("it has been divided", || {
+        let collection = describe();
+        collection["partitions"] != 1 && collection["rebalancing"] == false
+    });
+    eventually("its recall has been measured", || {
+        http.assert_recall("photos", &rows, &queries, squared_distance);
+        describe()["measured_recall"].is_number()
+    });
 }
 
 #[test]
@@ -117,28 +117,32 @@ fn cells_merge_as_a_collection_empties_though_a_server_dies_and_is_replaced_mean
 }
 
 #[test]
-fn rows_that_are_deleted_while_a_collection_is_calibrated_are_not_taken_for_misses() {
+fn searches_meet_their_target_while_rows_come_and_go_and_the_service_measures_that() {
     const ROWS: u64 = 16_000;
     let cluster = Cluster::up(3);
     let http = cluster.http(0);
     let vectors = Vectors::base(ROWS, 16);
     http.create("photos", json!({"dim": 16})).ok();
-    let generous = http.describe("photos").ok()["beam"].as_u64().unwrap();
     let rows: Vec<_> = vectors.rows().collect();
     rows.chunks(250).for_each(|batch| http.save("photos", batch.iter().copied()));
 
     // A seventh of the rows come and go, so half of those are absent at any time.
     let leaving = Vec::from_iter(rows[..2400].chunks(300));
+    let (queries, mut live) = (Vectors::queries(200, 16), BTreeMap::from_iter(rows.clone()));
+    let measured = || http.describe("photos").ok()["measured_recall"].as_f64();
     let mut turn = 0;
-    eventually("it is calibrated", || {
+    eventually("each of them has left, and the recall has been measured", || {
         let ids: Vec<u64> = leaving[turn % 8].iter().map(|&(id, _)| id).collect();
         http.post("photos", "delete", json!({"ids": ids})).ok();
         http.save("photos", leaving[(turn + 4) % 8].iter().copied());
+        live.retain(|id, _| !ids.contains(id));
+        live.extend(leaving[(turn + 4) % 8].iter().copied());
+        http.assert_recall("photos", &Vec::from_iter(live.clone()), &queries, squared_distance);
         turn += 1;
-        http.describe("photos").ok()["beam"] != generous
+        turn >= 8 && measured().is_some()
     });
-    let beam = http.describe("photos").ok()["beam"].as_u64().unwrap();
-    assert!(beam < generous / 2, "it was given a beam of {beam}");
+    // The target, less three times the standard error of the fewest trials that are reported.
+    assert!(measured() >= Some(0.9), "{:?} was measured", measured());
 }
 
 #[test]

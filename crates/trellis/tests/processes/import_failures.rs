@@ -133,7 +133,8 @@ fn the_death_of_a_builder_or_of_the_conductor_leaves_nothing_and_the_import_can_
 #[test]
 fn a_death_in_any_later_stage_gives_the_whole_collection_or_nothing() {
     let mut cluster = Cluster::up(4);
-    let stages = ["linking the graph", "writing partitions", "copying replicas", "calibrating"];
+    let stages =
+        ["linking the graph", "writing partitions", "copying replicas", "copying replicas"];
     for (stage, victim) in stages.into_iter().zip([1, 2, 3, 1]) {
         // The servers do not wait for the importer to hear of a stage, so they may get past it.
         if import_and_kill(&mut cluster, victim, stage).is_ok() {

@@ -14,6 +14,7 @@ mod http;
 mod import;
 mod import_failures;
 mod life_cycle;
+mod long_vectors;
 mod operate;
 mod recovery;
 mod resize;

@@ -4,7 +4,6 @@
 //! finished it. It keeps nothing that its successor could not ask for again. While a server that is
 //! up, or any partition, does not answer, the collection stays as it is and goes on serving.
 
-mod calibration;
 mod draft;
 
 use std::collections::BTreeMap;
@@ -16,7 +15,6 @@ use trellis_cluster::{Command, METADATA_GROUP};
 use trellis_replica::Progress;
 use trellis_types::{CollectionId, Moment, PartitionId, Phase, ServerId};
 
-use self::calibration::Calibrator;
 use self::draft::Draft;
 use super::Member;
 use crate::Channel;
@@ -41,18 +39,17 @@ pub struct Grower {
     /// One at a time, because each holds a sample in memory.
     draft: Option<Draft>,
     is_sampling: bool,
-    calibrator: Calibrator,
 }
 
 /// The side of the metadata's leader.
 impl Member {
     pub(super) fn tend_growth(&mut self) {
         let is_leader = self.groups.leader(METADATA_GROUP) == Some(self.cx.me);
-        let Some(growth) = self.cx.config.growth.filter(|_| is_leader) else {
+        if !is_leader || self.cx.config.growth.is_none() {
             self.grower.reports.clear();
             self.grower.draft = None;
             return;
-        };
+        }
         self.grower.writes.retain(|id, _| self.metadata.collections.contains_key(id));
         let mut is_busy = false;
         for (id, collection) in self.metadata.clone().visible_collections() {
@@ -70,7 +67,6 @@ impl Member {
             }
         }
         self.tend_draft();
-        self.tend_calibration(growth.min_writes);
         if self.cx.now >= self.grower.ask_at {
             let is_busy = is_busy || self.grower.draft.is_some();
             self.grower.ask_at =
@@ -82,12 +78,20 @@ impl Member {
     }
 
     fn is_idle(&mut self, id: CollectionId) -> bool {
-        let Some(writes) = self.basis_of(id).map(|basis| basis.writes) else { return false };
+        let Some(writes) = self.writes_ever(id) else { return false };
         let (last_writes, since) = self.grower.writes.entry(id).or_insert((writes, self.cx.now));
         if std::mem::replace(last_writes, writes) != writes {
             *since = self.cx.now;
         }
         self.cx.now - *since >= IDLE_AFTER
+    }
+
+    /// How many writes clients have made to a collection, if every partition's leader has reported.
+    fn writes_ever(&self, id: CollectionId) -> Option<u64> {
+        let reports = self.live_servers().into_iter().filter_map(|s| self.report_of(s, id));
+        let led: BTreeMap<_, _> = reports.flat_map(|r| &r.led).map(|(p, led)| (p, led)).collect();
+        let add = |sum: u64, partition| Some(sum.saturating_add(led.get(partition)?.writes_ever));
+        self.collections.open.get(&id)?.layout.partitions.iter().try_fold(0, add)
     }
 
     /// Every partition's progress, if all have finished the stage and all live servers are at it.
@@ -147,10 +151,6 @@ impl Member {
             GrowthMessage::Sample { partition, one_in, points } => {
                 self.handle_sample(partition, one_in, points)
             }
-            GrowthMessage::WantProbes { collection, partition, one_in } => {
-                self.read_probes(from, collection, partition, one_in)
-            }
-            GrowthMessage::Probes { partition, probes } => self.handle_probes(partition, probes),
         }
     }
 
@@ -167,7 +167,7 @@ impl Member {
     fn send_growth(&mut self, to: ServerId, message: GrowthMessage) {
         if to == self.cx.me {
             self.handle_growth_message(to, message);
-        } else if matches!(message, GrowthMessage::Sample { .. } | GrowthMessage::Probes { .. }) {
+        } else if matches!(message, GrowthMessage::Sample { .. }) {
             self.cx.post.send(to, Channel::Bulk, &Message::Growth(message));
         } else {
             self.cx.send(to, Message::Growth(message));

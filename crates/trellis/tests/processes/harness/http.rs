@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 use ureq::Agent;
 use ureq::http::Request;
 
-use super::{PATIENCE, PATIENT_MS};
+use super::{PATIENCE, PATIENT_MS, Vectors};
 
 pub struct Http {
     url: String,
@@ -70,6 +70,26 @@ impl Http {
         let reply = self.post(collection, "search", search).ok();
         assert_eq!(reply["partial"], false, "{reply}");
         reply
+    }
+
+    /// Asserts that searches find 95% of the ten nearest of `rows`, which are all that is stored.
+    #[track_caller]
+    pub fn assert_recall(
+        &self,
+        collection: &str,
+        rows: &[(u64, &[f32])],
+        queries: &Vectors,
+        distance: impl Fn(&[f32], &[f32]) -> f32,
+    ) {
+        let (mut found, mut sought) = (0, 0);
+        for (_, query) in queries.rows() {
+            let mut all = Vec::from_iter(rows.iter().map(|&(id, row)| (distance(query, row), id)));
+            let (nearest, ..) = all.select_nth_unstable_by(10, |a, b| a.0.total_cmp(&b.0));
+            let hits = hit_ids(&self.search(collection, query, 10));
+            found += nearest.iter().filter(|(_, id)| hits.contains(id)).count();
+            sought += nearest.len();
+        }
+        assert!(100 * found >= 95 * sought, "{} found {found} of {sought}", self.url);
     }
 }
 

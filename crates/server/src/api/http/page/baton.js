@@ -46,6 +46,7 @@ export async function showSearch({ id, trace, hits, partial }) {
   const work = [
     counted(trace.handoffs, "hand-off"),
     counted(trace.steps, "step"),
+    counted(trace.scanned, "scanned code"),
     counted(trace.reads, "disk read"),
     counted(hits.length, "hit") + (partial ? " (partial)" : ""),
   ];

@@ -1,0 +1,163 @@
+//! A partition's longest vectors, for collections that rank by dot product.
+//!
+//! There a long vector wins far from its own direction, where no edge and no centroid leads to it.
+//! So every server is told the codes of each partition's longest few, and every search scores them.
+//! They are only hints: the vertices themselves are looked at by their own partitions.
+
+use serde::{Deserialize, Serialize};
+use trellis_types::Address;
+use trellis_vector::{Scorer, Scoring, code_bytes, encode, mean};
+use xxhash_rust::xxh3::Xxh3;
+use zerocopy::IntoBytes;
+
+use crate::graph::Graph;
+use crate::shelf::{Shelf, ShelfId};
+
+/// How many vectors a partition lists.
+const LISTED: usize = 64;
+/// How many it keeps track of. The spares stand in for listed vectors that are deleted.
+const TRACKED: usize = 2 * LISTED;
+/// A vector is listed only if its squared length is this many times the partition's mean.
+const LONGER: f32 = 1.25;
+/// The mean is out of date once this share of the vectors that it was taken over have been deleted.
+const STALE_SHARE: f64 = 0.2;
+
+/// What the other servers are told.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LongVectors {
+    digest: u64,
+    addresses: Vec<Address>,
+    anchor: Vec<f32>,
+    #[serde(with = "serde_bytes")]
+    codes: Vec<u8>,
+}
+
+impl LongVectors {
+    /// Equal for two lists of the same vertices.
+    pub fn digest(&self) -> u64 {
+        self.digest
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.addresses.is_empty()
+    }
+
+    /// Each vector's address and estimated score. A list of another dimension has none.
+    pub fn scores(&self, query: &[f32]) -> impl Iterator<Item = (Address, f32)> {
+        let mut scores = Vec::new();
+        if self.anchor.len() == query.len() {
+            let scorer = Scorer::new(Scoring::Dot, query, &self.anchor);
+            scorer.scan(&self.codes, code_bytes(query.len()), &mut scores);
+        }
+        self.addresses.iter().copied().zip(scores)
+    }
+}
+
+/// Keeps track of a graph's longest vectors. It makes one pass over the shelves, a slice at a time,
+/// and must be shown every insert from its creation on.
+pub struct Longest {
+    /// The shelves that the pass has yet to look at.
+    unseen: Vec<ShelfId>,
+    /// Squared lengths, the greatest first. Some of these vertices may since have been deleted.
+    best: Vec<(f32, Address)>,
+    /// No vertex outside `best` has a greater squared length than this.
+    longest_untracked: f32,
+    squared_lengths: f64,
+    vectors: u64,
+}
+
+impl Longest {
+    /// Begins a pass.
+    pub fn new(graph: &Graph) -> Self {
+        let unseen = graph.all_shelves().map(|shelf| shelf.id()).collect();
+        Self { unseen, best: Vec::new(), longest_untracked: 0.0, squared_lengths: 0.0, vectors: 0 }
+    }
+
+    /// Makes the whole pass at once.
+    pub fn of(graph: &Graph) -> Self {
+        let mut longest = Self::new(graph);
+        longest.advance(graph, usize::MAX);
+        longest
+    }
+
+    /// Looks at about this many more slots. Returns whether the pass is over.
+    pub fn advance(&mut self, graph: &Graph, mut slots: usize) -> bool {
+        while slots > 0
+            && let Some(id) = self.unseen.pop()
+        {
+            let Some(shelf) = graph.shelf(id) else { continue };
+            self.look_at_slots(shelf, 0..shelf.slots());
+            slots = slots.saturating_sub(shelf.slots());
+        }
+        self.unseen.is_empty()
+    }
+
+    /// Takes note of a vertex that has been inserted, perhaps in the slot of a tracked one.
+    pub fn look_at_vertex(&mut self, graph: &Graph, address: Address) {
+        self.best.retain(|&(_, tracked)| tracked != address);
+        // `unseen` is in order of address, and the pass will come to such a vertex anyway.
+        let is_ahead = self.unseen.binary_search(&ShelfId::of(address).0).is_ok();
+        if let Some((shelf, index)) = graph.find(address).filter(|_| !is_ahead) {
+            self.look_at_slots(shelf, index..index + 1);
+        }
+    }
+
+    fn look_at_slots(&mut self, shelf: &Shelf, slots: std::ops::Range<usize>) {
+        let from_origin = shelf.scan(Scoring::L2, &vec![0.0; shelf.dim()], slots.clone());
+        for (index, length) in slots.zip(from_origin).filter(|&(at, _)| shelf.state(at).is_live()) {
+            self.squared_lengths += f64::from(length);
+            self.vectors += 1;
+            if length > self.longest_untracked {
+                let rank = self.best.partition_point(|other| other.0 >= length);
+                self.best.insert(rank, (length, shelf.id().address(index)));
+                if let Some((dropped, _)) = self.best.drain(TRACKED.min(self.best.len())..).next() {
+                    self.longest_untracked = dropped;
+                }
+            }
+        }
+    }
+
+    /// Whether a new pass is needed, because deletes have used up the spares or may have moved the mean.
+    pub fn is_stale(&self, graph: &Graph) -> bool {
+        let deleted = self.vectors.saturating_sub(graph.counts().live() as u64);
+        deleted as f64 > STALE_SHARE * self.vectors as f64
+            || self.longest_untracked > self.threshold() && self.listed(graph).count() < LISTED
+    }
+
+    /// The digest that [`Self::list`] would have, at a small part of its cost.
+    pub fn digest(&self, graph: &Graph) -> u64 {
+        let mut hasher = Xxh3::new();
+        for (length, Address { cell, slot }) in self.listed(graph) {
+            hasher.update([length.to_bits(), cell.0, slot].as_bytes());
+        }
+        hasher.digest()
+    }
+
+    pub fn list(&self, graph: &Graph) -> LongVectors {
+        let digest = self.digest(graph);
+        let addresses: Vec<_> = self.listed(graph).map(|(_, address)| address).collect();
+        if addresses.is_empty() {
+            return LongVectors { digest, ..LongVectors::default() };
+        }
+        let points: Vec<_> = addresses.iter().filter_map(|&address| graph.point(address)).collect();
+        let anchor = mean(graph.dim(), points.iter().map(Vec::as_slice));
+        let mut codes = vec![0; points.len() * code_bytes(graph.dim())];
+        for (point, code) in points.iter().zip(codes.chunks_mut(code_bytes(graph.dim()))) {
+            encode(point, &anchor, code);
+        }
+        LongVectors { digest, addresses, anchor, codes }
+    }
+
+    /// The squared length that a vector must exceed to be listed.
+    fn threshold(&self) -> f32 {
+        LONGER * (self.squared_lengths / self.vectors.max(1) as f64) as f32
+    }
+
+    /// The vertices to list and their squared lengths, the longest first.
+    fn listed(&self, graph: &Graph) -> impl Iterator<Item = (f32, Address)> {
+        // A partition of a few vectors has no mean worth the name: all of them may be long.
+        let threshold = if graph.counts().live() <= 2 * LISTED { 0.0 } else { self.threshold() };
+        let long = self.best.iter().copied().take_while(move |&(length, _)| length > threshold);
+        long.filter(|&(_, address)| graph.state(address).is_live()).take(LISTED)
+    }
+}

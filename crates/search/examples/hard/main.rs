@@ -1,0 +1,182 @@
+//! Runs cases of the hard suite over a cluster that is held in one process, with a cold cache.
+//!
+//!     python -m hard export CASES
+//!     cargo run --release -p trellis-search --example hard -- CASES/*
+//!
+//! For each kind of query it prints recall and work at default settings, beside the steps of the
+//! narrowest fixed beam that reaches the target.
+
+mod case;
+#[allow(dead_code)]
+#[path = "../../tests/searches/rig.rs"]
+mod rig;
+mod traces;
+mod world;
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::Parser;
+use rayon::prelude::*;
+use trellis_search::{Answer, Request};
+
+use self::case::{Case, Kind};
+use self::rig::request;
+use self::world::World;
+
+#[global_allocator]
+static ALLOCATOR: trellis_allocator::Allocator = trellis_allocator::Allocator;
+
+const TARGET: f64 = 0.95;
+/// The share of a kind's searches that may score under a half.
+const POOR_SHARE: f64 = 0.005;
+
+#[derive(Parser)]
+struct Args {
+    cases: Vec<PathBuf>,
+    #[arg(long, default_value_t = 10)]
+    servers: u32,
+    /// Upsert the first rows too, instead of importing them.
+    #[arg(long)]
+    upserted: bool,
+    /// Let one server hold all partitions, so that there are no hand-offs.
+    #[arg(long)]
+    one_server: bool,
+    #[arg(short, value_delimiter = ',', default_value = "1,10,100")]
+    k: Vec<usize>,
+    /// Also find the narrowest fixed beam, which takes several times as long.
+    #[arg(long)]
+    fixed: bool,
+    /// Write what the stopping rule is fitted to into this folder, and score nothing.
+    #[arg(long)]
+    traces: Option<PathBuf>,
+}
+
+fn main() -> Result<()> {
+    trellis_allocator::tune();
+    let args = Args::parse();
+    println!(
+        "{:38}   k recall  poor% steps scanned reads hand-offs p99    us first%  fixed",
+        "kind"
+    );
+    for folder in &args.cases {
+        let case = Case::open(folder)?;
+        let mut world = World::open(&case, args.servers, args.upserted)?;
+        if args.one_server {
+            world.plan.placement.fill(vec![trellis_types::ServerId(1)]);
+        }
+        for kind in case.kinds()? {
+            let folder = folder.file_name().unwrap_or_default().to_string_lossy();
+            let name = format!("{folder}{} {}", if args.upserted { "+" } else { "" }, kind.name);
+            if let Some(traces) = &args.traces {
+                let path = traces.join(format!("{name} {}", args.servers));
+                traces::write(&world, &kind, &path)?;
+                let [ten, hundred] = [10, 100].map(|k| Score::of(&world, &kind, k, None));
+                let (recall, poor) = (ten.recall.min(hundred.recall), ten.poor.max(hundred.poor));
+                std::fs::write(format!("{}.score", path.display()), format!("{recall} {poor}"))?;
+                continue;
+            }
+            for &k in &args.k {
+                let score = Score::of(&world, &kind, k, None);
+                let fixed = args.fixed.then(|| narrowest_fixed(&world, &kind, k)).flatten();
+                let Score {
+                    recall,
+                    poor,
+                    steps,
+                    scanned,
+                    reads,
+                    handoffs,
+                    handoffs_p99,
+                    micros,
+                    ..
+                } = score;
+                let overpays = fixed.is_some_and(|fixed| steps > 2.0 * fixed);
+                println!(
+                    "{name:38} {k:3} {recall:.4} {:6.1} {steps:5.0} {scanned:7.0} {reads:5.1} {handoffs:9.2} \
+                     {handoffs_p99:3} {micros:5.0} {:5.1} {:>6}{}{}",
+                    100.0 * poor,
+                    100.0 * score.nearest,
+                    fixed.map_or("-".to_owned(), |fixed| format!("{fixed:.0}")),
+                    if score.suffices() { "" } else { " MISSES" },
+                    if overpays { " OVERPAYS" } else { "" },
+                );
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Means over a kind's searches.
+#[derive(Clone, Copy)]
+struct Score {
+    recall: f64,
+    poor: f64,
+    /// The share of searches that found the nearest vector of all.
+    nearest: f64,
+    steps: f64,
+    scanned: f64,
+    reads: f64,
+    handoffs: f64,
+    handoffs_p99: usize,
+    micros: f64,
+}
+
+impl Score {
+    fn of(world: &World, kind: &Kind, k: usize, beam: Option<u32>) -> Self {
+        let search = |rig: &mut rig::Rig, query| {
+            let began = std::time::Instant::now();
+            let answer = rig.search(Request { beam, ..request(query, k) }).expect("an answer");
+            (answer, began.elapsed().as_secs_f64() * 1e6)
+        };
+        let queries = kind.queries.par_chunks(world.schema.dim).with_min_len(32);
+        let (answers, micros): (Vec<Answer>, Vec<f64>) =
+            queries.map_init(|| world.rig(), search).unzip();
+        let recalls = answers.iter().zip(&kind.truth).map(|(answer, truth)| {
+            let kth = truth[k - 1].distance;
+            answer.hits.iter().filter(|hit| is_within(hit.distance, kth)).count() as f64 / k as f64
+        });
+        let nearest = answers.iter().zip(&kind.truth).filter(|(answer, truth)| {
+            answer.hits.first().is_some_and(|hit| is_within(hit.distance, truth[0].distance))
+        });
+        let count = answers.len() as f64;
+        let mean = |of: fn(&Answer) -> usize| answers.iter().map(of).sum::<usize>() as f64 / count;
+        let mut handoffs: Vec<usize> = answers.iter().map(|a| a.trace.handoffs()).collect();
+        handoffs.sort_unstable();
+        Self {
+            recall: recalls.clone().sum::<f64>() / count,
+            nearest: nearest.count() as f64 / count,
+            poor: recalls.filter(|&recall| recall < 0.5).count() as f64 / count,
+            steps: mean(|answer| answer.trace.steps as usize),
+            scanned: mean(|answer| answer.trace.scanned as usize),
+            reads: mean(|answer| answer.trace.reads as usize),
+            handoffs: mean(|answer| answer.trace.handoffs()),
+            handoffs_p99: handoffs[handoffs.len() * 99 / 100],
+            micros: micros.iter().sum::<f64>() / count,
+        }
+    }
+
+    fn suffices(&self) -> bool {
+        self.recall >= TARGET && self.poor <= POOR_SHARE
+    }
+}
+
+/// Ties count as hits.
+fn is_within(distance: f32, limit: f32) -> bool {
+    distance <= limit + 1e-6 * limit.abs() + 1e-14
+}
+
+/// The steps of the narrowest beam that suffices, to within a tenth, if one up to 4,096 does.
+fn narrowest_fixed(world: &World, kind: &Kind, k: usize) -> Option<f64> {
+    let steps_if_enough = |beam: f64| {
+        let score = Score::of(world, kind, k, Some(beam.round() as u32));
+        score.suffices().then_some(score.steps)
+    };
+    let mut widths = (0..).map(|doublings| (k << doublings) as f64).take_while(|&w| w <= 4096.0);
+    let (mut wide, mut steps) = widths.find_map(|wide| Some((wide, steps_if_enough(wide)?)))?;
+    for step in [0.71, 0.84, 0.92] {
+        if let Some(fewer) = steps_if_enough(wide * step) {
+            (wide, steps) = (wide * step, fewer);
+        }
+    }
+    Some(steps)
+}

@@ -1,0 +1,106 @@
+//! Records what the stopping rule's model is asked in real searches, with the true answers, for
+//! `python -m hard.fit`.
+//!
+//! A file is rows of f32: the query's number, its k, the holder's number, the share of the search that
+//! the holder answers for, how many true results were missing, and then the model's inputs.
+
+use std::path::Path;
+
+use anyhow::Result;
+use rayon::prelude::*;
+use trellis_search::{Question, Record, Recorder, Request};
+use trellis_standin::Neighbour;
+use trellis_types::{Address, PartitionId};
+
+use crate::case::Kind;
+use crate::rig::{Rig, request};
+use crate::world::World;
+
+/// Of the queries of a kind, this share is recorded.
+const QUERIES_PERCENT: usize = 50;
+const FEWEST_QUERIES: usize = 200;
+/// A search has about this many rows at most. The last of each holder is always among them.
+const ROWS_PER_SEARCH: usize = 60;
+/// Successive queries take these in turn. Stricter searches show what lies beyond the usual end.
+const KS: [usize; 8] = [10, 10, 10, 10, 30, 10, 10, 100];
+const STRICTNESS: [f32; 3] = [1.0, 1.7, 5.0];
+
+pub fn write(world: &World, kind: &Kind, path: &Path) -> Result<()> {
+    let count = FEWEST_QUERIES.max(kind.truth.len() * QUERIES_PERCENT / 100);
+    let queries = kind.queries.par_chunks(world.schema.dim).zip(&kind.truth).take(count);
+    let each = queries.enumerate().with_min_len(16);
+    let (here, elsewhere): (Vec<_>, Vec<_>) = each
+        .map_init(
+            || world.rig(),
+            |rig, (number, (query, truth))| record(world, rig, number, query, truth),
+        )
+        .unzip();
+    for (end, rows) in [("here", here), ("elsewhere", elsewhere)] {
+        let bytes: Vec<u8> = rows.into_iter().flatten().flat_map(f32::to_le_bytes).collect();
+        std::fs::write(format!("{}.{end}", path.display()), bytes)?;
+    }
+    Ok(())
+}
+
+/// Makes one search. Returns the rows about walking on, and those about handing off.
+fn record(
+    world: &World,
+    rig: &mut Rig,
+    number: usize,
+    query: &[f32],
+    truth: &[Neighbour],
+) -> (Vec<f32>, Vec<f32>) {
+    let (k, strictness) = (KS[number % KS.len()], STRICTNESS[number % STRICTNESS.len()]);
+    let truth = results(world, truth, k);
+    for engine in rig.engines.values_mut() {
+        engine.recorder = Some(Recorder { truth: truth.clone(), records: Vec::new() });
+    }
+    let answer = rig.search(Request { strictness, ..request(query, k) }).expect("an answer");
+    let recorders = rig.engines.values_mut().filter_map(|engine| engine.recorder.take());
+    let mut records: Vec<Record> = recorders.flat_map(|recorder| recorder.records).collect();
+    records.sort_by_key(|record| record.holder);
+
+    let owner = |at: &Address| world.plan.owners[at.cell.0 as usize];
+    let first_holder = |at: &Address| {
+        let servers = &world.plan.placement[owner(at) as usize];
+        answer.trace.servers.iter().position(|holder| servers.contains(holder))
+    };
+    let (mut here, mut elsewhere) = (Vec::new(), Vec::new());
+    let every = records.len().div_ceil(ROWS_PER_SEARCH);
+    for (position, Record { holder, inputs, question }) in records.iter().enumerate() {
+        let is_last = matches!(
+            records.get(position + 1),
+            Some(Record { question: Question::HandOff { .. }, .. })
+        );
+        let (rows, share, missing) = match question {
+            Question::Walk { .. } if !is_last && !(position + number).is_multiple_of(every) => {
+                continue;
+            }
+            Question::Walk { share, is_unseen } => {
+                let own =
+                    truth.iter().zip(is_unseen).filter(|(at, _)| first_holder(at) == Some(*holder));
+                (&mut here, *share, own.filter(|&(_, &is_unseen)| is_unseen).count())
+            }
+            Question::HandOff { searched } => {
+                // The gain of a listed long vector is known, and is no business of the model's.
+                let is_far = |at: &&Address| {
+                    !searched.contains(&PartitionId(1 + owner(at))) && !world.is_listed(**at)
+                };
+                (&mut elsewhere, 1.0, truth.iter().filter(is_far).count())
+            }
+        };
+        rows.extend([number as f32, k as f32, *holder as f32, share, missing as f32]);
+        rows.extend(inputs);
+    }
+    (here, elsewhere)
+}
+
+/// The vertices of the `k` true results. If the last is tied, any of its equals will do, so those
+/// are left out.
+fn results(world: &World, truth: &[Neighbour], k: usize) -> Vec<Address> {
+    let last = truth[k - 1].distance;
+    let is_equal = |near: &Neighbour| (near.distance - last).abs() <= 1e-6 * last.abs();
+    let is_tied = is_equal(&truth[k - 2]) || truth.get(k).is_some_and(is_equal);
+    let needed = truth[..k].iter().filter(|near| !(is_tied && is_equal(near)));
+    needed.map(|near| world.addresses[near.id as usize]).collect()
+}

@@ -1,0 +1,232 @@
+//! A case's collection in one process. It is built by the real import, and changed as partitions'
+//! leaders change it: new vertices get their edges from real wiring searches.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::Result;
+use rayon::prelude::*;
+use trellis_build::{Options, Plan, Shape, build_in_process};
+use trellis_graph::{DEFAULT_MAX_DEGREE, Graph, Neighbour, Shelf, ShelfId, State};
+use trellis_graph::{LongVectors, Longest, WIRING_CANDIDATES, prune};
+use trellis_search::WiringRequest;
+use trellis_store::{Blobs, Index, Manifest, MemoryDisk, SegmentWriter, SharedIndex};
+use trellis_types::{Address, CellId, Metric, PartitionId, Schema, ServerId};
+use trellis_vector::Space;
+
+use crate::case::Case;
+use crate::rig::{COLLECTION, Rig};
+
+/// How many vertices are wired at once, unseen by each other's searches but as fresh vertices.
+const WIRED_TOGETHER: usize = 128;
+/// Tombstones are reclaimed when they are one vertex in this many, and the last are left.
+const RECLAIMED_AT: usize = 25;
+
+pub struct World {
+    pub schema: Schema,
+    pub plan: Plan,
+    /// One for each partition, which all of its servers share.
+    pub replicas: Vec<Arc<SharedIndex>>,
+    /// The vertex of each id.
+    pub addresses: Vec<Address>,
+    long: Vec<Arc<LongVectors>>,
+}
+
+/// A world's plan, and each partition's shelves with ids for places.
+type Saved = (Plan, Vec<Vec<serde_bytes::ByteBuf>>);
+
+impl World {
+    /// Builds the collection, unless an earlier run has left it in the case's folder.
+    pub fn open(case: &Case, servers: u32, is_upserted: bool) -> Result<Self> {
+        let way = if is_upserted { "upserted" } else { "imported" };
+        let path = case.folder.join(format!("{way}-{servers}.world"));
+        if !path.exists() {
+            let mut world = match is_upserted {
+                true => Self::empty(case, servers)?,
+                false => Self::imported(case, servers)?,
+            };
+            world.upsert(case)?;
+            world.delete(&case.deleted);
+            std::fs::write(&path, postcard::to_stdvec(&world.save())?)?;
+        }
+        Self::load(case, postcard::from_bytes(&std::fs::read(path)?)?)
+    }
+
+    /// Engines for all servers. Any number of rigs can search at once.
+    pub fn rig(&self) -> Rig {
+        let mut rig = Rig::sharing(self.schema, &self.plan, |at| self.replicas[at].clone());
+        let collections = rig.views.values_mut().flat_map(|view| view.collections.values_mut());
+        collections.for_each(|collection| collection.long = self.long.clone());
+        rig
+    }
+
+    /// Whether a vertex is among the long vectors that every server is told of.
+    pub fn is_listed(&self, vertex: Address) -> bool {
+        let origin = vec![0.0; self.schema.dim];
+        self.long.iter().any(|list| list.scores(&origin).any(|(listed, _)| listed == vertex))
+    }
+
+    fn replica(&self, cell: CellId) -> &SharedIndex {
+        &self.replicas[self.plan.owners[cell.0 as usize] as usize]
+    }
+
+    fn new(schema: Schema, plan: Plan, indexes: Vec<Index>, addresses: Vec<Address>) -> Self {
+        let ranked_by_dot = indexes.iter().filter(|_| schema.metric == Metric::Dot);
+        let long = ranked_by_dot
+            .map(|index| Arc::new(Longest::of(&index.graph).list(&index.graph)))
+            .collect();
+        let replicas = indexes.into_iter().map(|index| Arc::new(SharedIndex::new(index))).collect();
+        Self { schema, plan, replicas, addresses, long }
+    }
+
+    fn imported(case: &Case, servers: u32) -> Result<Self> {
+        let ids: Vec<u64> = (0..case.first_rows as u64).collect();
+        let vectors = &case.vectors[..ids.len() * case.schema.dim];
+        let built = build_in_process(&Options::new(case.schema, servers), &ids, vectors)?;
+        let partitions = built.partitions.iter();
+        let mut listed: Vec<_> = partitions.flat_map(|p| p.assembled.directory.clone()).collect();
+        listed.par_sort_unstable();
+        let index = |graph: &Graph| Index::new(case.schema, graph.clone());
+        let indexes = built.partitions.iter().map(|p| index(&p.assembled.graph)).collect();
+        let addresses = listed.into_iter().map(|(_, address)| address).collect();
+        Ok(Self::new(case.schema, Plan::clone(&built.plan), indexes, addresses))
+    }
+
+    /// Empty cells that suit the first rows, as those of a collection that has grown to hold them.
+    fn empty(case: &Case, servers: u32) -> Result<Self> {
+        let Schema { dim, .. } = case.schema;
+        let shape = Shape::new(case.first_rows as u64, servers as usize);
+        let count = case.first_rows.min(shape.sample_rows(dim, 512 << 20) as usize);
+        let ids: Vec<u64> = (0..count).map(|nth| (nth * case.first_rows / count) as u64).collect();
+        let sample: Vec<f32> =
+            ids.iter().flat_map(|&id| case.vector(id as usize)).copied().collect();
+        let servers: Vec<_> = (1..=servers).map(|id| (ServerId(id), None)).collect();
+        let plan = Plan::new(case.schema, shape, &ids, &sample, &servers)?;
+        let mut graphs = vec![Graph::new(dim, DEFAULT_MAX_DEGREE); plan.placement.len()];
+        for (cell, &owner) in (0..).map(CellId).zip(&plan.owners) {
+            graphs[owner as usize].open_cell(cell, plan.router.centroid(cell).to_vec());
+        }
+        let indexes = graphs.into_iter().map(|graph| Index::new(case.schema, graph)).collect();
+        Ok(Self::new(case.schema, plan, indexes, Vec::new()))
+    }
+
+    /// Inserts and wires all rows that it lacks.
+    fn upsert(&mut self, case: &Case) -> Result<()> {
+        let space = Space::new(self.schema);
+        while self.addresses.len() < case.rows() {
+            let first = self.addresses.len();
+            for id in first..case.rows().min(first + WIRED_TOGETHER) {
+                let point = space.point_of_stored(&space.store(case.vector(id))?);
+                let home = self.plan.router.home(&point);
+                let address = self.replica(home).write().graph.insert(home, &point, 0);
+                self.addresses.push(address);
+            }
+            self.wire(&self.addresses[first..]);
+        }
+        self.adopt_strays();
+        Ok(())
+    }
+
+    fn wire(&self, vertices: &[Address]) {
+        let scoring = Space::new(self.schema).scoring();
+        let choose = |rig: &mut Rig, &vertex: &Address| {
+            let point = self.replica(vertex.cell).read().graph.point(vertex).expect("a vertex");
+            let leader = self.plan.builder(self.plan.owners[vertex.cell.0 as usize]);
+            let (collection, count) = (COLLECTION, WIRING_CANDIDATES);
+            let request = WiringRequest { collection, vertex, point: point.clone(), count };
+            let found = rig.wire_via(leader, request).expect("all servers are up");
+            let candidates = found.iter().map(|found| (found.address, &found.point[..]));
+            prune(&point, candidates, DEFAULT_MAX_DEGREE, scoring)
+        };
+        for vertices in vertices.chunks(WIRED_TOGETHER) {
+            let each = vertices.par_iter().with_min_len(32);
+            let chosen: Vec<_> = each.map_init(|| self.rig(), choose).collect();
+            let mut offers = vec![Vec::new(); self.replicas.len()];
+            for (&address, chosen) in vertices.iter().zip(chosen) {
+                self.replica(address.cell).write().graph.wire(address, &chosen);
+                for Neighbour { address: from, distance } in chosen {
+                    let owner = self.plan.owners[from.cell.0 as usize] as usize;
+                    offers[owner].push((from, Neighbour { address, distance }));
+                }
+            }
+            self.replicas.par_iter().zip(offers).for_each(|(replica, offers)| {
+                offers.into_iter().for_each(|(from, to)| replica.write().graph.link(from, to));
+            });
+        }
+    }
+
+    fn delete(&self, ids: &[u64]) {
+        let mut live = self.addresses.len();
+        let mut condemned = BTreeMap::<ShelfId, Vec<Address>>::new();
+        let mut count = 0;
+        for &id in ids {
+            let address = self.addresses[id as usize];
+            self.replica(address.cell).write().graph.tombstone(address);
+            condemned.entry(ShelfId::of(address).0).or_default().push(address);
+            (live, count) = (live - 1, count + 1);
+            if count * RECLAIMED_AT > live {
+                self.reclaim(&std::mem::take(&mut condemned));
+                count = 0;
+            }
+        }
+        self.adopt_strays();
+    }
+
+    fn reclaim(&self, condemned: &BTreeMap<ShelfId, Vec<Address>>) {
+        let on_shelf = |shelf| condemned.get(&shelf).map_or(&[][..], Vec::as_slice);
+        let sweep = |replica: &Arc<SharedIndex>| {
+            let graph = &mut replica.write().graph;
+            let links: Vec<_> = graph.all_shelves().flat_map(|s| s.links_to(on_shelf)).collect();
+            graph.unlink(&links)
+        };
+        let frayed: Vec<Address> = self.replicas.par_iter().flat_map_iter(sweep).collect();
+        for &address in condemned.values().flatten() {
+            self.replica(address.cell).write().graph.free(address);
+        }
+        self.wire(&frayed);
+    }
+
+    fn adopt_strays(&self) {
+        self.replicas.par_iter().for_each(|replica| drop(replica.write().graph.adopt_strays()));
+    }
+
+    fn save(self) -> Saved {
+        for (id, &address) in (0..).zip(&self.addresses) {
+            self.replica(address.cell).write().graph.set_place(address, id);
+        }
+        let shelves = |replica: &Arc<SharedIndex>| {
+            replica.read().graph.all_shelves().map(|shelf| shelf.to_bytes().into()).collect()
+        };
+        (self.plan, self.replicas.iter().map(shelves).collect())
+    }
+
+    /// Puts every record on disk, so that searches count their reads as with a cold cache.
+    fn load(case: &Case, (plan, partitions): Saved) -> Result<Self> {
+        let space = Space::new(case.schema);
+        let load = |(position, saved): (usize, Vec<serde_bytes::ByteBuf>)| {
+            let shelves = saved.into_iter().map(|bytes| Shelf::from_bytes(&bytes).map(Arc::new));
+            let shelves = shelves.collect::<Result<Vec<_>, _>>()?;
+            let mut graph = Graph::new(case.schema.dim, DEFAULT_MAX_DEGREE);
+            for shelves in shelves.chunk_by(|a, b| a.id().cell == b.id().cell) {
+                graph.put_cell(shelves[0].id().cell, shelves.to_vec());
+            }
+            drop(shelves);
+            let blobs = Blobs::new(Arc::new(MemoryDisk::default()), PartitionId(position as u32));
+            let mut writer = SegmentWriter::new(&blobs, &case.schema)?;
+            let mut listed = Vec::new();
+            for (row, address) in (0..).zip(Vec::from_iter(graph.addresses(State::Wired))) {
+                let id = graph.place(address).expect("a vertex") as usize;
+                writer.push(id as u64, 0, &space.store(case.vector(id))?)?;
+                graph.set_place(address, SegmentWriter::place_of_row(row));
+                listed.push((id, address));
+            }
+            let manifest = Manifest::first(&blobs, &graph, writer.finish()?)?;
+            Ok((Index::load(&blobs, case.schema, &manifest)?, listed))
+        };
+        let loaded = partitions.into_par_iter().enumerate().map(load);
+        let (indexes, listed): (Vec<_>, Vec<_>) = loaded.collect::<Result<_>>()?;
+        let mut addresses = vec![Address { cell: CellId(u32::MAX), slot: 0 }; case.rows()];
+        listed.into_iter().flatten().for_each(|(id, address)| addresses[id] = address);
+        Ok(Self::new(case.schema, plan, indexes, addresses))
+    }
+}

@@ -1,0 +1,87 @@
+//! Keeps near duplicates from crowding the beam.
+//!
+//! A hundred copies of one photo all score alike and all lead to the same places. In the beam they
+//! would leave no room for anything else, and would make the walk look finished. So only the first
+//! to arrive, the *original*, goes into the beam. Its copies are listed here, and can still be results.
+
+use rustc_hash::FxHashMap;
+use trellis_vector::{code_signs, squared_distance, squared_offset};
+
+use crate::terrain::{Terrain, Vertex};
+
+/// Two vertices are copies if their squared distance is under this share of the scale that matters.
+/// The error of two codes alone makes up 0.02 of a cell's scale.
+const COPY_SHARE: f32 = 0.05;
+/// The signs of two copies' codes differ in at most this many of 32 components.
+const DIFFERING_SIGNS: u32 = 5;
+/// Buckets for each half of the signs.
+const BUCKETS: usize = 512;
+const VACANT: (Vertex, u32) = (Vertex(u32::MAX), 0);
+
+pub(crate) struct Copies {
+    /// Originals with their codes' signs, by a hash of each half of those. Copies nearly always
+    /// share a half, and other vertices seldom do. A collision only lets a copy into the beam.
+    originals: Vec<[(Vertex, u32); 2]>,
+    counts: FxHashMap<Vertex, u32>,
+    /// The copies, with their scores.
+    pub all: Vec<(Vertex, f32)>,
+    /// The squared distance between neighbouring centroids.
+    spacing: f32,
+}
+
+impl Copies {
+    /// `depth` is that of the beam.
+    pub fn new(depth: usize, spacing: f32) -> Self {
+        let originals = vec![[VACANT; 2]; (8 * depth).next_power_of_two().max(BUCKETS)];
+        Self { originals, counts: FxHashMap::default(), all: Vec::new(), spacing }
+    }
+
+    /// How many vertices one in the beam stands for.
+    pub fn count(&self, original: Vertex) -> usize {
+        1 + self.counts.get(&original).map_or(0, |&copies| copies as usize)
+    }
+
+    /// Lists a vertex if it is a copy of an earlier one, and says whether it is. `distance` is its
+    /// squared distance from the query: from among them, copies do not look alike.
+    #[inline]
+    pub fn take(&mut self, terrain: &Terrain, vertex: Vertex, score: f32, distance: f32) -> bool {
+        let shelf = terrain.site(vertex).shelf;
+        let (code, anchor) = (shelf.code(vertex.index()), shelf.anchor_number(vertex.index()));
+        let offset = squared_offset(code);
+        let scale = match anchor {
+            0 => self.spacing.max(offset),
+            clump => self.spacing.max(squared_distance(shelf.anchor(clump), shelf.main_anchor())),
+        };
+        let reach = COPY_SHARE * scale.min(distance);
+        // All that lie close around one anchor are copies, on whichever side of it.
+        let signs = if 4.0 * offset < reach { 0 } else { code_signs(code) };
+
+        let group = (vertex.site() as u32) << 8 | u32::from(anchor);
+        let mask = self.originals.len() - 1;
+        let bucket = |half: u32| {
+            ((u64::from(group) << 16 | u64::from(half)).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40)
+                as usize
+                & mask
+        };
+        let buckets = [bucket(signs & 0xffff), bucket(signs >> 16)];
+        for (half, bucket) in buckets.into_iter().enumerate() {
+            let (original, its_signs) = self.originals[bucket][half];
+            if original.site() == vertex.site()
+                && (signs ^ its_signs).count_ones() <= DIFFERING_SIGNS
+                && squared_distance(&shelf.point(vertex.index()), &shelf.point(original.index()))
+                    <= reach
+            {
+                // A vertex comes again when the beam widens, after having been pushed out.
+                if original != vertex {
+                    *self.counts.entry(original).or_default() += 1;
+                    self.all.push((vertex, score));
+                }
+                return original != vertex;
+            }
+        }
+        for (half, bucket) in buckets.into_iter().enumerate() {
+            self.originals[bucket][half] = (vertex, signs);
+        }
+        false
+    }
+}

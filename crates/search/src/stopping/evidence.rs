@@ -1,0 +1,170 @@
+//! Sums up a holder's walk in a few numbers. All are shares or ratios, so none depends on the data's
+//! units or on the size of the collection.
+
+use trellis_vector::{Scoring, squared_distance};
+
+use super::geometry::{Prior, Tail, depth_for};
+use crate::baton::Baton;
+use crate::beam::{Beam, Candidate};
+use crate::terrain::Terrain;
+
+/// What scanning a shelf costs beyond its slots, in slots.
+const SCAN_OVERHEAD: usize = 100;
+
+/// *The best* are the vertices that the search [looks at](depth_for), and *the results* are the first
+/// of those. A shelf is *open* until it has been scanned. The *scale* is that of the [`Tail`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Evidence {
+    /// How many results are judged, and how many times as wide as that the beam is.
+    pub k: f32,
+    pub width: f32,
+
+    /// The mean number of edges that have led to each result, counting three at most.
+    pub sightings_of_results: f32,
+    /// The same for all of the best, counting ten at most.
+    pub sightings_of_best: f32,
+    /// The share of the best that are on open shelves and were sighted only once.
+    pub sighted_once: f32,
+    /// The share of the results that are on open shelves.
+    pub open_results: f32,
+
+    /// The cautious guess at the share of the results in this holder's near cells, and in the open ones.
+    pub near_here: f32,
+    pub near_and_open: f32,
+    /// The bold guess for the open ones, less what the walk has found in each.
+    pub unreached: f32,
+    /// The cautious guess for the last of the nearest cells, over their mean. If it is not small,
+    /// cells beyond those matter too.
+    pub beyond: f32,
+
+    /// The share of the best that this holder found, and of its edges that stayed on this server.
+    pub own: f32,
+    pub local_edges: f32,
+
+    /// In scales: from the first result to the last, from the last to the nearest centroid, and from
+    /// that to the sixteenth.
+    pub spread_of_results: f32,
+    pub to_home: f32,
+    pub spread_of_cells: f32,
+    /// The scale over the last result's squared distance, which is 2 over the intrinsic dimension.
+    pub contrast: f32,
+    /// That distance over the squared distance between results. It is large outside a cluster.
+    pub outlier: f32,
+    pub is_dot: bool,
+}
+
+/// A shelf of one of the query's nearest cells, which this holder was the first to have.
+pub(crate) struct NearShelf {
+    pub site: usize,
+    /// The score of its cell's centroid.
+    pub score: f32,
+    pub live: u32,
+}
+
+/// The parts of a walk that the stopping rule looks at.
+pub(crate) struct Seen<'a, 'b> {
+    pub baton: &'a Baton,
+    pub beam: &'a Beam,
+    pub terrain: &'a Terrain<'b>,
+    pub near: &'a [NearShelf],
+    pub distinct_results: usize,
+    pub local_edges: f32,
+}
+
+impl Seen<'_, '_> {
+    /// Also returns the open shelf that promises the most for its size, and its share of all promise.
+    pub(super) fn weigh(&self, tail: Tail) -> (Evidence, Option<(usize, f32)>) {
+        let Self { baton, beam, .. } = *self;
+        let k = baton.judged();
+        let (distance, scale, between_results) = self.distances(tail);
+        let mut evidence = Evidence {
+            k: k as f32,
+            width: beam.width() as f32 / k as f32,
+            local_edges: self.local_edges,
+            spread_of_results: (tail.kth - beam.score_at(1).min(tail.kth)) / tail.scale,
+            to_home: (baton.home_score() - tail.kth) / tail.scale,
+            spread_of_cells: baton.seed_spread() / tail.scale,
+            contrast: scale / distance.max(1e-30),
+            outlier: distance / between_results.max(1e-30),
+            is_dot: self.terrain.scoring() == Scoring::Dot,
+            ..Evidence::default()
+        };
+        self.count_sightings(&mut evidence);
+        let best_scan = self.weigh_cells(tail, &mut evidence);
+        (evidence, best_scan)
+    }
+
+    fn count_sightings(&self, evidence: &mut Evidence) {
+        let (k, live) = (self.baton.judged(), self.beam.live());
+        let best = &live[..depth_for(k).min(live.len())];
+        // Each mean starts from one vertex that was sighted once, since a holder may have found none.
+        let (mut results, mut of_results, mut own, mut of_best) = (1, 1, 1, 1);
+        let (mut once, mut open_results) = (0, 0);
+        for (rank, candidate) in best.iter().enumerate() {
+            let Some(vertex) = candidate.here() else { continue };
+            // A vertex on an open shelf was found by an edge, which is its first sighting.
+            let open = u32::from(!self.terrain.is_scanned(vertex.site()));
+            let sightings = open + u32::from(self.beam.sightings(vertex));
+            own += 1;
+            of_best += sightings.min(10);
+            once += open * u32::from(sightings == 1);
+            if rank < k {
+                results += 1;
+                of_results += sightings.min(3);
+                open_results += open;
+            }
+        }
+        let count = best.len().max(1) as f32;
+        evidence.sightings_of_results = of_results as f32 / results as f32;
+        evidence.sightings_of_best = of_best as f32 / own as f32;
+        evidence.sighted_once = once as f32 / count;
+        evidence.open_results = open_results as f32 / k as f32;
+        evidence.own = (own - 1) as f32 / count;
+    }
+
+    /// A shelf's promise is the share of the beam that was found on it, plus what the router guesses.
+    fn weigh_cells(&self, tail: Tail, evidence: &mut Evidence) -> Option<(usize, f32)> {
+        let Self { baton, beam, terrain, .. } = *self;
+        let mut promise = vec![0.0; terrain.sites()];
+        let each = 1.0 / beam.live().len() as f32;
+        let found = beam.live().iter().filter_map(Candidate::here).map(|vertex| vertex.site());
+        found.filter(|&site| !terrain.is_scanned(site)).for_each(|site| promise[site] += each);
+
+        let prior = Prior::new(baton, tail);
+        for &NearShelf { site, score, live } in self.near {
+            let [bold, cautious] = prior.shares(score, live as f32);
+            evidence.near_here += cautious;
+            if !terrain.is_scanned(site) {
+                evidence.near_and_open += cautious;
+                evidence.unreached += (bold - promise[site]).max(0.0);
+                promise[site] += bold.midpoint(cautious);
+            }
+        }
+        let last = baton.seeds.last().expect("a search has seeds");
+        evidence.beyond = prior.shares(last.score, prior.usual_size)[1] * baton.seeds.len() as f32;
+
+        let promising = (0..).zip(&promise).filter(|&(_, &promise)| promise > 0.0);
+        let worth =
+            |(site, promise)| (promise / (terrain.slots(site) + SCAN_OVERHEAD) as f32, site);
+        let (_, best) = promising.map(worth).max_by(|a: &(f32, _), b| a.0.total_cmp(&b.0))?;
+        Some((best, promise[best] / promise.iter().sum::<f32>()))
+    }
+
+    /// The last result's score and the tail's scale as squared distances, and the mean squared
+    /// distance between three of the results. Under the dot product the query is taken to be as long
+    /// as they are.
+    fn distances(&self, tail: Tail) -> (f32, f32, f32) {
+        let some = self.beam.live().iter().filter_map(Candidate::here).step_by(3).take(3);
+        let points: Vec<_> = some.map(|at| self.terrain.site(at).shelf.point(at.index())).collect();
+        let [a, b, c] = &points[..] else { return (tail.kth.abs(), tail.scale, tail.kth.abs()) };
+        let between =
+            (squared_distance(a, b) + squared_distance(a, c) + squared_distance(b, c)) / 3.0;
+        if self.terrain.scoring() == Scoring::L2 {
+            return (tail.kth.abs(), tail.scale, between);
+        }
+        let length = |point: &[f32]| (-Scoring::Dot.score(point, point)).sqrt();
+        let long = (length(a) + length(b) + length(c)) / 3.0;
+        let stretch = 2.0 * long / length(self.terrain.point()).max(1e-30);
+        ((2.0 * long * long + stretch * tail.kth).abs(), stretch * tail.scale, between)
+    }
+}

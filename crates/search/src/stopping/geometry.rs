@@ -1,0 +1,85 @@
+//! What scores alone say about where a query's results lie. Only differences between scores are
+//! used, so it holds under every metric and at any scale.
+
+use crate::baton::{Baton, Seed};
+use crate::effort::all_or_nothing;
+
+/// A cell may hold several clusters, and then its centroid says less. The cautious guess allows for
+/// that with a scale that is wider by this share of the spread of the nearest centroids' scores.
+const CAUTIOUS_SPREAD: f32 = 0.3;
+/// The first few results are missed at most this many times as often as the ones that are judged.
+const MOST_FOR_FEWER: f32 = 1.5;
+
+/// How many of the best vertices a search looks at to judge `k` results.
+pub(crate) fn depth_for(k: usize) -> usize {
+    2 * k + 20
+}
+
+/// How the best scores are spread. Near a query the number of vectors within a score grows about
+/// exponentially, and `scale` is the rise in score that multiplies it by e.
+#[derive(Clone, Copy)]
+pub(crate) struct Tail {
+    k: usize,
+    pub kth: f32,
+    pub scale: f32,
+}
+
+impl Tail {
+    /// Stands in while too few vertices have been found. It takes every score to be as good as any other.
+    pub const UNKNOWN: Self = Self { k: 0, kth: 0.0, scale: 1e30 };
+
+    /// `score_at` gives the score at each rank from 1 to `count`. `None` if there are too few.
+    pub fn of(k: usize, count: usize, score_at: impl Fn(usize) -> f32) -> Option<Self> {
+        let last = count.min(depth_for(k));
+        (last > k).then(|| {
+            let scale = (score_at(last) - score_at(k)) / (last as f32 / k as f32).ln();
+            Self { k, kth: score_at(k), scale: scale.max(1e-30) }
+        })
+    }
+
+    /// The number of vectors within a score, as a share of that within one that is higher by `gap`.
+    pub fn fall(self, gap: f32) -> f32 {
+        (-gap.max(0.0) / self.scale).exp()
+    }
+
+    /// Turns the share missed of the results that are judged into that of the first `wanted`, of which
+    /// the last scores `last_score`. If those stand out, little that is unfound can beat them.
+    pub fn for_fewer(self, wanted: usize, last_score: f32) -> f32 {
+        if wanted >= self.k {
+            return 1.0;
+        }
+        let beaten = self.fall(self.kth - last_score) * self.k as f32 / wanted as f32;
+        beaten.min(MOST_FOR_FEWER) * all_or_nothing(wanted)
+    }
+}
+
+/// Guesses from their centroids and sizes at the share of the results in each of the nearest cells.
+pub(crate) struct Prior {
+    /// The score of the nearest cell that is not known to be empty.
+    nearest: f32,
+    /// What a cell is taken to hold until a holder has had it: as much as the largest that one has.
+    pub usual_size: f32,
+    scales: [f32; 2],
+    totals: [f32; 2],
+}
+
+impl Prior {
+    pub fn new(baton: &Baton, tail: Tail) -> Self {
+        let usual_size = baton.seeds.iter().filter_map(|seed| seed.live).fold(1, u32::max) as f32;
+        let size = |seed: &Seed| seed.live.map_or(usual_size, |live| live as f32);
+        let occupied = baton.seeds.iter().filter(|seed| size(seed) > 0.0);
+        let nearest = occupied.map(|seed| seed.score).fold(f32::MAX, f32::min);
+        let scales = [tail.scale, tail.scale + CAUTIOUS_SPREAD * baton.seed_spread()];
+        let unscaled = Self { nearest, usual_size, scales, totals: [1.0; 2] };
+        let weights = baton.seeds.iter().map(|seed| unscaled.shares(seed.score, size(seed)));
+        let totals =
+            weights.fold([1e-30; 2], |sum, weight| [sum[0] + weight[0], sum[1] + weight[1]]);
+        Self { totals, ..unscaled }
+    }
+
+    /// A bold and a cautious guess for `size` vertices of a cell whose centroid has this score.
+    pub fn shares(&self, score: f32, size: f32) -> [f32; 2] {
+        let worse = (self.nearest - score).min(0.0);
+        [0, 1].map(|i| size * (worse / self.scales[i]).exp() / self.totals[i])
+    }
+}

@@ -1,0 +1,88 @@
+//! The stopping rule: a search estimates for itself what share of its results it has yet to find.
+//!
+//! After each round of a walk, [`assess`] sums up what the walk has seen as [`Evidence`], and a small
+//! fitted [`model`] turns that into the estimate. Two kinds of evidence matter most:
+//!
+//! - **Sightings**, as in capture and recapture. If edges keep leading back to the same best vertices,
+//!   few can be left that no edge has led to.
+//! - **Cells.** The router guesses how the results are spread over the nearest cells. A cell that
+//!   should hold some, and that the walk has hardly entered, may hide a whole cluster.
+//!
+//! journal/stopping.md has the rules that were tried, and how to fit the model again.
+
+mod evidence;
+mod geometry;
+pub(crate) mod model;
+mod weights;
+
+use trellis_types::{Address, PartitionId};
+
+pub use self::evidence::Evidence;
+pub(crate) use self::evidence::{NearShelf, Seen};
+pub(crate) use self::geometry::{Prior, Tail, depth_for};
+
+/// The model is fitted down to about this share of the results, for a holder that answers for a
+/// whole search. Below it, the data is too thin to trust the model to keep falling.
+const SUREST: f32 = 0.02;
+/// From there on, misses are taken to fall at least with this power of the beam's width.
+const FALL_WITH_WIDTH: f32 = 2.5;
+/// However small the first holder's share of the results, it answers for this much of the search,
+/// since digging deep for a few results costs more than it is worth. Later holders answer for less.
+const LEAST_SHARE: f32 = 0.6;
+const LESS_FOR_EACH_HOLDER: f32 = 0.4;
+
+/// What a holder makes of its walk so far.
+pub(crate) struct Assessment {
+    pub evidence: Evidence,
+    /// The share of the results that is expected to be here and unfound.
+    pub missed: f32,
+    /// The share of the whole search that this holder answers for.
+    pub share: f32,
+    /// The unscanned shelf that promises the most for its size, and its share of all promise.
+    pub best_scan: Option<(usize, f32)>,
+}
+
+/// `sure_since` is the beam's width when the estimate last fell to [`SUREST`], and is kept up to date.
+pub(crate) fn assess(seen: &Seen, sure_since: &mut Option<usize>) -> Assessment {
+    let Seen { baton, beam, distinct_results, .. } = *seen;
+    let tail = Tail::of(baton.judged(), beam.live().len(), |rank| beam.score_at(rank));
+    let (evidence, best_scan) = seen.weigh(tail.unwrap_or(Tail::UNKNOWN));
+    let earlier_holders = baton.findings.trace.servers.len() as f32;
+    let least_share = LEAST_SHARE / (1.0 + LESS_FOR_EACH_HOLDER * earlier_holders);
+    let share = (evidence.own * evidence.local_edges).max(least_share);
+    let Some(tail) = tail else { return Assessment { evidence, missed: 1.0, share, best_scan } };
+
+    let (mut missed, surest) = (model::missed_here(&evidence), SUREST * share);
+    if missed <= surest {
+        sure_since.get_or_insert(beam.width());
+    } else if missed > 2.0 * surest {
+        *sure_since = None;
+    }
+    if let Some(since) = *sure_since {
+        missed = missed.min(surest * (since as f32 / beam.width() as f32).powf(FALL_WITH_WIDTH));
+    }
+    missed *= tail.for_fewer(distinct_results, beam.score_at(distinct_results));
+    Assessment { evidence, missed, share, best_scan }
+}
+
+/// Keeps what the model was asked and what the truth was, so that it can be fitted.
+#[derive(Default)]
+pub struct Recorder {
+    /// The true results of the search that is being recorded.
+    pub truth: Vec<Address>,
+    pub records: Vec<Record>,
+}
+
+pub struct Record {
+    /// How many holders came before this one.
+    pub holder: usize,
+    pub inputs: Vec<f32>,
+    pub question: Question,
+}
+
+pub enum Question {
+    /// Whether to walk on. For each true result, `is_unseen` says whether this holder has yet to score it.
+    Walk { share: f32, is_unseen: Vec<bool> },
+    /// Whether to hand off, when these partitions have been searched.
+    HandOff { searched: Vec<PartitionId> },
+}

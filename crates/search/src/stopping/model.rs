@@ -1,0 +1,74 @@
+//! Turns [`Evidence`] into the share of the results that is still missing: two Poisson regressions,
+//! each with one hidden layer. Their weights ship with Trellis, and no collection changes them.
+//! `python -m hard.fit` makes them, from searches of some 140 data sets.
+
+use super::evidence::Evidence;
+use super::weights::{ELSEWHERE, HERE};
+
+pub(super) const UNITS: usize = 32;
+pub(super) const INPUTS_HERE: usize = 18;
+pub(super) const INPUTS_ELSEWHERE: usize = INPUTS_HERE + 3;
+
+pub(super) struct Network<const INPUTS: usize> {
+    /// For each input, its weight in every hidden unit.
+    pub inputs: [[f32; UNITS]; INPUTS],
+    pub biases: [f32; UNITS],
+    pub outputs: [f32; UNITS],
+    pub intercept: f32,
+}
+
+impl<const INPUTS: usize> Network<INPUTS> {
+    fn predict(&self, inputs: [f32; INPUTS]) -> f32 {
+        let mut units = self.biases;
+        for (weights, input) in self.inputs.iter().zip(inputs) {
+            units.iter_mut().zip(weights).for_each(|(unit, weight)| *unit += weight * input);
+        }
+        let terms = units.iter().zip(self.outputs).map(|(unit, weight)| unit.max(0.0) * weight);
+        (self.intercept + terms.sum::<f32>()).exp().min(1.0)
+    }
+}
+
+/// The share of the results that is in this holder's partitions, and that its walk has not scored.
+pub(crate) fn missed_here(evidence: &Evidence) -> f32 {
+    HERE.predict(inputs_here(evidence))
+}
+
+/// The share of the results that is in partitions that no holder has searched. `guesses` are what the
+/// leads say that share is, and the router's bold and cautious guesses.
+pub(crate) fn missed_elsewhere(evidence: &Evidence, guesses: [f32; 3]) -> f32 {
+    ELSEWHERE.predict(inputs_elsewhere(evidence, guesses))
+}
+
+/// Ratios become logarithms, and all are kept within the range that the model was fitted to.
+pub(crate) fn inputs_here(evidence: &Evidence) -> [f32; INPUTS_HERE] {
+    // Unlike `clamp`, `max` and `min` also turn a NaN into a limit.
+    let within = |value: f32, least: f32, most: f32| value.max(least).min(most);
+    let log = |value: f32, least: f32, most: f32| (within(value, 0.0, most) + least).ln();
+    [
+        log(evidence.k, 0.0, 100.0),
+        log(evidence.width, 0.01, 200.0),
+        evidence.sightings_of_results,
+        evidence.sightings_of_best,
+        log(evidence.sighted_once, 0.01, 1.0),
+        log(evidence.open_results, 0.03, 1.0),
+        within(evidence.near_here, 0.0, 1.0),
+        log(evidence.near_and_open, 0.01, 1.0),
+        log(evidence.unreached, 0.01, 1.0),
+        log(evidence.beyond, 0.003, 3.0),
+        log(evidence.own, 0.02, 1.0),
+        evidence.local_edges,
+        log(evidence.spread_of_results, 0.3, 30.0),
+        within(evidence.to_home, -30.0, 30.0).asinh(),
+        log(evidence.spread_of_cells, 0.1, 150.0),
+        log(evidence.contrast, 0.001, 1.0),
+        log(evidence.outlier, 0.1, 20.0),
+        f32::from(evidence.is_dot),
+    ]
+}
+
+pub(crate) fn inputs_elsewhere(evidence: &Evidence, guesses: [f32; 3]) -> [f32; INPUTS_ELSEWHERE] {
+    let mut inputs = [0.0; INPUTS_ELSEWHERE];
+    inputs[..INPUTS_HERE].copy_from_slice(&inputs_here(evidence));
+    inputs[INPUTS_HERE..].copy_from_slice(&guesses.map(|guess| (guess.min(3.0) + 0.001).ln()));
+    inputs
+}

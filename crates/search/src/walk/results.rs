@@ -1,0 +1,172 @@
+//! The end of a holder's walk: what it takes out of the beam, and what it leaves in the baton.
+//!
+//! This runs under the same locks as the walk's last slice, so the results reflect one state of each
+//! replica however long their reads take.
+
+use trellis_types::Address;
+use trellis_vector::Space;
+
+use super::Walk;
+use crate::baton::{Lead, Purpose, Scored};
+use crate::beam::{Candidate, Origin};
+use crate::nearby::Nearby;
+use crate::rerank::SHORTLIST_SIGMAS;
+use crate::stopping::{Assessment, depth_for};
+use crate::terrain::Vertex;
+
+/// Copies are left out of the beam, but a vertex among them needs edges to a few.
+const COPIES_FOR_WIRING: usize = 12;
+/// A code counts as coarse if its error is this many times that of the finest among the best. The
+/// first vertices of a clump have such codes, and all of them err the same way.
+const COARSE: f32 = 1.5;
+const COARSE_SIGMAS: f32 = 5.0;
+
+impl Walk<'_> {
+    pub(super) fn finish(&mut self, assessment: &Assessment) {
+        match self.baton.purpose {
+            Purpose::Hits => {
+                self.baton.effort.end_walk(assessment.missed, assessment.share);
+                self.progress.shortlist.allowance =
+                    self.baton.effort.for_reads(self.baton.k, assessment.share);
+                self.baton.effort.distinct_results = self.distinct_results();
+                self.shortlist(&self.terrain.layout().space);
+            }
+            Purpose::Wiring => self.gather_neighbours(self.terrain.point()),
+        }
+        self.pack();
+    }
+
+    /// Lists the vertices whose codes leave it open that they are among the results.
+    fn shortlist(&mut self, space: &Space) {
+        let listed = self.baton.ranks_to_list();
+        let mut doubtful = self.doubtful(listed);
+        doubtful.retain(|&(vertex, _)| self.terrain.state(vertex).is_live());
+        if !self.progress.copies.all.is_empty() {
+            doubtful.sort_by(|a, b| a.1.total_cmp(&b.1));
+        }
+        let sigmas: Vec<_> =
+            doubtful.iter().map(|&(at, score)| self.terrain.sigma(at, score)).collect();
+        let to_beat = self.score_to_beat(&doubtful, &sigmas, space);
+        // An id can have two vertices, so a few more than k are listed whatever their scores.
+        let last_listed =
+            self.still_live().nth(listed - 1).map_or(f32::INFINITY, |last| last.score);
+        let mut ties = 0;
+        for (rank, (&(vertex, score), sigma)) in doubtful.iter().zip(sigmas).enumerate() {
+            // Any number of exact duplicates may tie, and a few of them are as good as all.
+            ties += usize::from(score == to_beat);
+            let is_wanted = rank < listed && score <= last_listed
+                || score - SHORTLIST_SIGMAS * sigma < to_beat
+                || score == to_beat && ties <= listed;
+            if is_wanted && !self.progress.twins.contains(&vertex) {
+                let record = self.terrain.record(vertex);
+                self.progress.shortlist.add(self.baton, space, score, sigma, record);
+            }
+        }
+    }
+
+    /// The best `count` vertices here, and after them all others that may really be as good.
+    fn doubtful(&mut self, count: usize) -> Vec<(Vertex, f32)> {
+        let mut found: Vec<_> =
+            self.still_live().filter_map(|c| Some((c.here()?, c.score))).collect();
+        let best = &found[..count.min(found.len())];
+        let sigma =
+            best.iter().map(|&(at, score)| self.terrain.sigma(at, score)).fold(0.0, f32::max);
+        let limit = self.progress.beam.score_at(self.baton.k) + SHORTLIST_SIGMAS * sigma;
+        // The first vertices of a clump have far coarser codes than the rest, and so may score far
+        // worse. Every vertex that shares a shelf with a clump is judged by its own error.
+        let has_clumps = |&&(at, _): &&(Vertex, f32)| self.terrain.site(at).shelf.has_clumps();
+        let mut clumped: Vec<usize> = best.iter().filter(has_clumps).map(|f| f.0.site()).collect();
+        clumped.sort_unstable();
+        clumped.dedup();
+        let is_doubtful =
+            |&(at, score): &(Vertex, f32)| score <= limit || clumped.contains(&at.site());
+
+        let rest = found.split_off(best.len());
+        found.extend(
+            rest.into_iter().chain(self.progress.copies.all.iter().copied()).filter(is_doubtful),
+        );
+        if self.progress.beam.bound() < limit || !clumped.is_empty() {
+            let pool = self.progress.beam.pool().filter(is_doubtful);
+            found.extend(pool.filter(|&(at, _)| Some(at) != self.ignored));
+        }
+        found
+    }
+
+    /// What the last result is expected to score, given the best vertices here with their errors.
+    /// A code that is coarser than the others may have scored well by luck, so it counts for less.
+    fn score_to_beat(&self, found: &[(Vertex, f32)], sigmas: &[f32], space: &Space) -> f32 {
+        let finest = sigmas.iter().copied().fold(f32::INFINITY, f32::min);
+        let cautious = found
+            .iter()
+            .zip(sigmas)
+            .map(|(&(_, score), sigma)| score + COARSE_SIGMAS * (sigma - COARSE * finest).max(0.0));
+        let exact = self.baton.findings.hits.iter().map(|found| space.to_score(found.hit.distance));
+        let mut scores: Vec<f32> = cautious.chain(exact).collect();
+        if scores.len() < self.baton.k {
+            return f32::INFINITY;
+        }
+        *scores.select_nth_unstable_by(self.baton.k - 1, f32::total_cmp).1
+    }
+
+    /// Keeps the decoded points of the best `k` vertices, wherever they were found.
+    fn gather_neighbours(&mut self, point: &[f32]) {
+        let mut nearby = Nearby::with_capacity(self.baton.k, point.len());
+        let mut decoded = vec![0.0; point.len()];
+        let mut copies = self.progress.copies.all.clone();
+        copies.retain(|&(vertex, _)| self.terrain.state(vertex).is_live());
+        copies.sort_by(|a, b| a.1.total_cmp(&b.1));
+        let copies = copies.into_iter().take(COPIES_FOR_WIRING);
+        let copy =
+            |(vertex, score)| Candidate { score, origin: Origin::Here(vertex), expanded: false };
+        let mut best: Vec<_> =
+            self.still_live().take(self.baton.k).copied().chain(copies.map(copy)).collect();
+        best.sort_by(|a, b| a.score.total_cmp(&b.score));
+        for candidate in best.iter().take(self.baton.k) {
+            let address = self.address(candidate);
+            match candidate.origin {
+                Origin::Here(vertex) => {
+                    let site = self.terrain.site(vertex);
+                    site.shelf.decode(vertex.index(), &mut decoded);
+                    nearby.push(address, site.index.graph.epoch, &decoded, point);
+                }
+                Origin::Carried(_) => {
+                    nearby.carry(address, &self.baton.findings.neighbours, point.len());
+                }
+            }
+        }
+        self.baton.findings.neighbours = nearby;
+    }
+
+    /// The beam's candidates, less those that were dropped after an earlier slice had admitted them.
+    /// They stay in the beam, so that a search that they leave short of hits notices and begins again.
+    fn still_live(&self) -> impl Iterator<Item = &Candidate> {
+        let is_live = |vertex| self.terrain.state(vertex).is_live();
+        self.progress.beam.live().iter().filter(move |found| found.here().is_none_or(is_live))
+    }
+
+    /// Puts the beam back into the baton.
+    fn pack(&mut self) {
+        let beam = &self.progress.beam;
+        let scored = |candidate: &Candidate| Scored {
+            address: self.address(candidate),
+            score: candidate.score,
+        };
+        let carried = beam.live().iter().take(depth_for(self.baton.judged()).max(beam.width()));
+        self.baton.beam = carried.map(scored).collect();
+        self.baton.effort.width = beam.width();
+        // A lead from a vertex that has fallen off the beam no longer matters.
+        let worst = self.baton.beam.last().map_or(f32::INFINITY, |last| last.score);
+        let leads = self.progress.leads.iter().filter(|&&(_, parent_score)| parent_score <= worst);
+        let lead =
+            |&(vertex, parent_score)| Lead { address: self.terrain.address(vertex), parent_score };
+        self.baton.leads.reserve(self.progress.leads.len());
+        self.baton.leads.extend(leads.map(lead));
+    }
+
+    fn address(&self, candidate: &Candidate) -> Address {
+        match candidate.origin {
+            Origin::Here(vertex) => self.terrain.address(vertex),
+            Origin::Carried(position) => self.baton.beam[position as usize].address,
+        }
+    }
+}

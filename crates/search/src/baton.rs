@@ -57,6 +57,8 @@ pub(crate) struct Baton {
     /// The best live vertices so far, nearest first, all of them expanded. No visited set travels:
     /// a vertex that fell off the beam would only fall off again.
     pub beam: Vec<Scored>,
+    /// The most near duplicates of those that any one holder has found.
+    pub copies: usize,
     /// The cells that may store the query itself and have yet to be looked in. The search is not
     /// complete without them. A vector that moves is put in its new home before it leaves the old,
     /// so they are taken in that order.
@@ -202,7 +204,7 @@ impl Baton {
         let is_searched = layout.stage.searched_generation() == layout.stage.generation;
         let latest = is_searched.then_some(&layout.router);
         for router in [layout.starting_router()].into_iter().chain(latest) {
-            self.append_seeds(router.nearest_exactly(scoring, &point, TRIAL_SEEDS));
+            self.append_seeds(router.nearest_widely(scoring, &point, TRIAL_SEEDS));
         }
         self.seeds.iter_mut().for_each(|seed| seed.is_close = true);
         self.has_all_seeds = true;
@@ -291,10 +293,14 @@ impl Baton {
     /// Whether the walk found more vertices than there are hits to show. That happens when an id in
     /// the middle of an overwrite counted twice, and the next best lies unread on an earlier holder.
     pub fn is_short_of_hits(&self) -> bool {
-        let expected = self.k.min(self.beam.len());
+        let expected = self.k.min(self.vertices_found());
         self.purpose == Purpose::Hits
             && self.findings.hits.len() < expected
             && !self.findings.partial
+    }
+
+    fn vertices_found(&self) -> usize {
+        self.beam.len().saturating_add(self.copies)
     }
 
     /// How many of the best vertices may have to be read for `k` distinct ids, whatever their scores.
@@ -307,10 +313,11 @@ impl Baton {
     pub fn begin_again(&mut self, layout: &Layout) -> bool {
         if std::mem::replace(&mut self.is_second_try, true) {
             // If there are fewer vertices than that, all were read, and there are no more.
-            self.findings.partial = self.beam.len() >= self.ranks_to_list();
+            self.findings.partial = self.vertices_found() >= self.ranks_to_list();
             return false;
         }
         self.beam.clear();
+        self.copies = 0;
         self.leads.clear();
         self.drained.clear();
         self.effort.width = self.effort.width.max(self.ranks_to_list());

@@ -5,6 +5,7 @@
 //! to arrive, the *original*, goes into the beam. Its copies are listed here, and can still be results.
 
 use rustc_hash::FxHashMap;
+use trellis_types::MAX_K;
 use trellis_vector::{code_signs, squared_distance, squared_offset};
 
 use crate::terrain::{Terrain, Vertex};
@@ -16,6 +17,8 @@ const COPY_SHARE: f32 = 0.05;
 const DIFFERING_SIGNS: u32 = 5;
 /// Buckets for each half of the signs.
 const BUCKETS: usize = 512;
+/// The best this many copies are always kept, which is enough for the most results and their doubt.
+const COPIES_KEPT: usize = 4 * MAX_K;
 const VACANT: (Vertex, u32) = (Vertex(u32::MAX), 0);
 
 pub(crate) struct Copies {
@@ -23,7 +26,7 @@ pub(crate) struct Copies {
     /// share a half, and other vertices seldom do. A collision only lets a copy into the beam.
     originals: Vec<[(Vertex, u32); 2]>,
     counts: FxHashMap<Vertex, u32>,
-    /// The copies, with their scores.
+    /// The best of the copies, with their scores.
     pub all: Vec<(Vertex, f32)>,
     /// The squared distance between neighbouring centroids.
     spacing: f32,
@@ -74,7 +77,7 @@ impl Copies {
                 // A vertex comes again when the beam widens, after having been pushed out.
                 if original != vertex {
                     *self.counts.entry(original).or_default() += 1;
-                    self.all.push((vertex, score));
+                    self.list(vertex, score);
                 }
                 return original != vertex;
             }
@@ -83,5 +86,13 @@ impl Copies {
             self.originals[bucket][half] = (vertex, signs);
         }
         false
+    }
+
+    fn list(&mut self, copy: Vertex, score: f32) {
+        if self.all.len() == 2 * COPIES_KEPT {
+            self.all.select_nth_unstable_by(COPIES_KEPT, |a, b| a.1.total_cmp(&b.1));
+            self.all.truncate(COPIES_KEPT);
+        }
+        self.all.push((copy, score));
     }
 }

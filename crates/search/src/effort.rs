@@ -14,6 +14,8 @@ pub(crate) const FEWEST_JUDGED: usize = 10;
 
 /// The share of the misses that the target permits which a search allows itself.
 const MARGIN: f32 = 0.9;
+/// No estimate ever falls to zero, so a target of 1 is taken to permit this share of misses.
+const FEWEST_MISSES: f32 = 1e-4;
 /// The parts of the allowance for vertices that walks do not reach, and for records that are not
 /// read. Hand-offs cost the most, so they get all that those two have not used, and at least their part.
 const WALK_PART: f32 = 0.45;
@@ -49,7 +51,7 @@ impl Effort {
                 .clamp(request.k, MAX_BEAM),
             is_fixed: request.beam.is_some(),
             distinct_results: request.k,
-            allowance: MARGIN * (1.0 - target_recall) / strictness,
+            allowance: MARGIN * (1.0 - target_recall).max(FEWEST_MISSES) / strictness,
             used: 0.0,
         }
     }

@@ -291,7 +291,7 @@ impl<'a> Terrain<'a> {
     }
 
     /// Gives a scorer to each site that has none yet.
-    fn prepare(&mut self) {
+    pub fn prepare(&mut self) {
         let scorers = &mut self.scratch.scorers;
         scorers.resize_with(scorers.len().max(self.sites.len()), Scorer::default);
         for (number, shelf) in self.unprepared.drain(..) {

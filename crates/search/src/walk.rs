@@ -107,6 +107,8 @@ pub(crate) fn walk(
     };
     let mut walk = Walk::resume(baton, terrain, progress, slice_edges);
     let Ok(assessment) = walk.explore(&replicas, &mut recorder) else {
+        // The next slice takes every shelf that this one has looked up to have its scorer.
+        walk.terrain.prepare();
         return Walked::Suspended(Box::new(walk.progress));
     };
     walk.finish(&assessment);

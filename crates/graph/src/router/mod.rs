@@ -163,14 +163,18 @@ impl Router {
         ranked
     }
 
-    /// As [`Self::nearest`], but it measures every centroid, and so misses none however many it is asked for.
-    pub fn nearest_exactly(
+    /// As [`Self::nearest`], but for many cells. It measures exactly eight times as many as it is asked
+    /// for, from the nearest groups, so it misses none in a collection that has no more than that.
+    pub fn nearest_widely(
         &self,
         scoring: Scoring,
         point: &[f32],
         count: usize,
     ) -> Vec<(CellId, f32)> {
-        let cells = self.groups.iter().flat_map(|group| &group.cells);
+        let mut groups: Vec<_> =
+            self.group_centroids.scores(scoring, point).into_iter().zip(&self.groups).collect();
+        groups.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let cells = groups.iter().flat_map(|(_, group)| &group.cells).take(8 * count);
         let mut ranked: Vec<_> =
             cells.map(|&cell| (cell, scoring.score(point, self.centroid(cell)))).collect();
         if ranked.len() > count {

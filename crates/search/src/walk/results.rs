@@ -6,7 +6,7 @@
 use trellis_types::Address;
 use trellis_vector::Space;
 
-use super::Walk;
+use super::{Progress, Walk};
 use crate::baton::{Lead, Purpose, Scored};
 use crate::beam::{Candidate, Origin};
 use crate::nearby::Nearby;
@@ -40,7 +40,6 @@ impl Walk<'_> {
     fn shortlist(&mut self, space: &Space) {
         let listed = self.baton.ranks_to_list();
         let mut doubtful = self.doubtful(listed);
-        doubtful.retain(|&(vertex, _)| self.terrain.state(vertex).is_live());
         if !self.progress.copies.all.is_empty() {
             doubtful.sort_by(|a, b| a.1.total_cmp(&b.1));
         }
@@ -82,13 +81,12 @@ impl Walk<'_> {
             |&(at, score): &(Vertex, f32)| score <= limit || clumped.contains(&at.site());
 
         let rest = found.split_off(best.len());
-        found.extend(
-            rest.into_iter().chain(self.progress.copies.all.iter().copied()).filter(is_doubtful),
-        );
-        if self.progress.beam.bound() < limit || !clumped.is_empty() {
-            let pool = self.progress.beam.pool().filter(is_doubtful);
-            found.extend(pool.filter(|&(at, _)| Some(at) != self.ignored));
-        }
+        found.extend(rest.into_iter().filter(is_doubtful));
+        let Progress { beam, copies, .. } = &self.progress;
+        let pool = (beam.bound() < limit || !clumped.is_empty()).then(|| beam.pool());
+        let others =
+            copies.all.iter().copied().chain(pool.into_iter().flatten()).filter(is_doubtful);
+        found.extend(others.filter(|&(at, _)| self.terrain.state(at).is_live()));
         found
     }
 
@@ -154,6 +152,7 @@ impl Walk<'_> {
         let carried = beam.live().iter().take(depth_for(self.baton.judged()).max(beam.width()));
         self.baton.beam = carried.map(scored).collect();
         self.baton.effort.width = beam.width();
+        self.baton.copies = self.baton.copies.max(self.progress.copies.all.len());
         // A lead from a vertex that has fallen off the beam no longer matters.
         let worst = self.baton.beam.last().map_or(f32::INFINITY, |last| last.score);
         let leads = self.progress.leads.iter().filter(|&&(_, parent_score)| parent_score <= worst);

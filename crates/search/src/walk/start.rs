@@ -9,9 +9,9 @@ use crate::baton::{Lead, Purpose};
 use crate::stopping::NearShelf;
 use crate::terrain::{Replicas, Vertex};
 
-/// A cell that must be scanned is scanned up to this size. The rest of its shelves are only if they
-/// turn out to be promising.
-const FIRST_SCAN_SLOTS: usize = 16_384;
+/// A cell that must be scanned is scanned up to this many live vertices. The rest of its shelves are only if
+/// they turn out to be promising.
+const FIRST_SCAN_VERTICES: usize = 16_384;
 /// How many vertices of each other near shelf are scored. Edges seldom lead from one cluster into the
 /// next, although all of that may be nearer than anything that the walk has found.
 const PROBES: usize = 3;
@@ -142,11 +142,11 @@ impl Walk<'_> {
     }
 
     pub(super) fn list_for_scanning(&mut self, cell: CellId) {
-        let mut slots = 0;
+        let mut live = 0;
         for shelf in self.terrain.shelves(cell) {
-            if slots < FIRST_SCAN_SLOTS || self.baton.is_trial {
+            if live < FIRST_SCAN_VERTICES || self.baton.is_trial {
                 self.progress.to_scan.push(self.terrain.open(shelf));
-                slots += shelf.slots();
+                live += shelf.counts().live();
             }
         }
     }

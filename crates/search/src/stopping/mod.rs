@@ -13,6 +13,7 @@
 mod evidence;
 mod geometry;
 pub(crate) mod model;
+pub(crate) mod rivals;
 mod weights;
 
 use trellis_types::{Address, PartitionId};
@@ -52,7 +53,9 @@ pub(crate) fn assess(seen: &Seen, sure_since: &mut Option<usize>) -> Assessment 
     let share = (evidence.own * evidence.local_edges).max(least_share);
     let Some(tail) = tail else { return Assessment { evidence, missed: 1.0, share, best_scan } };
 
-    let (mut missed, surest) = (model::missed_here(&evidence), SUREST * share);
+    let rival = rivals::missed_here(&evidence, tail, beam);
+    let mut missed = rival.unwrap_or_else(|| model::missed_here(&evidence));
+    let surest = SUREST * share;
     if missed <= surest {
         sure_since.get_or_insert(beam.width());
     } else if missed > 2.0 * surest {

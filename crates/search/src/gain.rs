@@ -67,7 +67,6 @@ pub(crate) fn estimate(
     }
     if let Some(tail) = found {
         let raised = model::missed_elsewhere(evidence, guesses) / total(&gains).max(1e-30);
-        let raised = if crate::stopping::rivals::trusts_the_gain_formula() { 1.0 } else { raised };
         let wanted = baton.effort.distinct_results.clamp(1, baton.beam.len());
         let factor = raised.min(MOST_RAISED) * tail.for_fewer(wanted, baton.beam[wanted - 1].score);
         gains.iter_mut().for_each(|(_, gain)| *gain *= factor);

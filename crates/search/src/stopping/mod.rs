@@ -13,7 +13,6 @@
 mod evidence;
 mod geometry;
 pub(crate) mod model;
-pub(crate) mod rivals;
 mod weights;
 
 use trellis_types::{Address, PartitionId};
@@ -53,9 +52,7 @@ pub(crate) fn assess(seen: &Seen, sure_since: &mut Option<usize>) -> Assessment 
     let share = (evidence.own * evidence.local_edges).max(least_share);
     let Some(tail) = tail else { return Assessment { evidence, missed: 1.0, share, best_scan } };
 
-    let rival = rivals::missed_here(&evidence, tail, beam);
-    let mut missed = rival.unwrap_or_else(|| model::missed_here(&evidence));
-    let surest = SUREST * share;
+    let (mut missed, surest) = (model::missed_here(&evidence), SUREST * share);
     if missed <= surest {
         sure_since.get_or_insert(beam.width());
     } else if missed > 2.0 * surest {

@@ -14,7 +14,7 @@ At 10M that is 76 cells for each vertex, and the kernel is 47% of the servers' C
 between servers is about 9%, so fetching a cell again for each partition that needs it was left alone at that size.
 
 ## Which edges
-`cargo run --release -p trellis-build --example quality -- DIR` builds in one process, then walks with
+`cargo run --release -p trellis-import --example quality -- DIR` builds in one process, then walks with
 exact distances from the best of the query's home cell. The figure is vertices expanded for recall@10
 0.95, on 1M stand-in vectors with degree 28. Each row changes one thing.
 

@@ -5,7 +5,7 @@ of its neighbours in other partitions (over 40% of them). A sweep takes edges aw
 churn a search needs at most 1.2 times the work that it needs on a fresh import.
 
 ## The experiment
-`cargo run --release -p trellis-build --example churn -- base.fbin` imports 100,000 stand-in vectors into 12
+`cargo run --release -p trellis-import --example churn -- base.fbin` imports 100,000 stand-in vectors into 12
 partitions, replaces the oldest vector again and again, and reclaims at 2%. It reports the steps, and the codes
 scored after the scan of the home cell, that recall@10 0.95 takes over 4,000 queries. Each figure is one run, so
 differences of about 3% mean little. The walk is a plain beam search, with no hand-offs.

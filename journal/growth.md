@@ -48,7 +48,7 @@ It runs when a thirty-second of the rows have been written (10,000 at least), an
 cells that fit badly or a server holds 1.2 times the mean. It also runs once the
 [cluster has grown by half](rebalancing.md#cutting-the-partitions-again). When writes pause it is fussier, and moves cells more readily.
 
-`cargo run -p trellis-build --example drift -- --rows 10000000` plays the planner alone, with the stand-in's 64 regions
+`cargo run -p trellis-import --example drift -- --rows 10000000` plays the planner alone, with the stand-in's 64 regions
 arriving one after another, or all at once with `--even`.
 
 | On 10 servers | 10M, drifting | imported | 4M, even | imported |

@@ -14,7 +14,7 @@ The plan alone, for 10M stand-in vectors (5,714 cells, a sample of 366k), agains
 - **busiest**: how often the most favoured server is the best one, over the mean. A query with several
   best servers is shared among them.
 
-`cargo run --release -p trellis-build --example quality -- DIR --servers N` prints these after a whole
+`cargo run --release -p trellis-import --example quality -- DIR --servers N` prints these after a whole
 build. The variants below came from the same calculation with one constant changed, one run each.
 
 ## The three steps

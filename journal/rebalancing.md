@@ -17,7 +17,7 @@ import fitted its partitions to the servers that it had.
 ## Which replicas move
 Counts alone say how many replicas each server gives and takes. The import's annealing then swaps them about, with a
 *toll* on each one that would have to be copied. These are plans only, for 10M stand-in vectors, one run each:
-`cargo run -p trellis-build --example regrow -- DATA 10 20 11 9`. *Further* and *busiest* are as in
+`cargo run -p trellis-import --example regrow -- DATA 10 20 11 9`. *Further* and *busiest* are as in
 [partitioning.md](partitioning.md), and *largest* is the fullest server over the mean.
 
 | From 10 servers, where further is 0.267 | Copied, of 120 | Further | Largest | Busiest |

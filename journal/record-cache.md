@@ -22,7 +22,7 @@ recorder and the replay were throwaway programs. The figure is reads a search, o
 | **Block** | **The most used** | 6.73 | 49% |
 
 We expected records to beat blocks by far, since nine tenths of a block are not asked for. They gain 3%. The import
-already packs a hub with its company (`build/src/pack.rs`), a block's count is learnt ten times as fast as a record's, and
+already packs a hub with its company (`import/src/pack.rs`), a block's count is learnt ten times as fast as a record's, and
 a record that is cached saves nothing if its neighbour has to be read. A table of blocks also costs a tenth as much.
 
 Counts must fade, or the cache stays with yesterday's heat. With skewed traffic whose hottest region moves every

@@ -7,7 +7,7 @@ use std::sync::{Arc, LazyLock};
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use trellis_build::{Builder, Delivery, Error, Peers, Plan, Result, Wanted};
+use trellis_import::{Builder, Delivery, Error, Peers, Plan, Result, Wanted};
 use trellis_store::{Blobs, Disk, Manifest, MemoryDisk};
 use trellis_types::{PartitionId, ServerId};
 

@@ -4,8 +4,8 @@
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use trellis_build::{Options, Shape, build_in_process};
 use trellis_cluster::{Command, Metadata, Settings};
+use trellis_import::{Options, Shape, build_in_process};
 use trellis_node::{Reply, Request, Write};
 use trellis_replica::complete_first_checkpoint;
 use trellis_store::{Blobs, Disk, Manifest, MemoryDisk};

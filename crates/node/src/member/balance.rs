@@ -3,10 +3,10 @@
 
 use std::time::Duration;
 
-use trellis_build::Plan;
 use trellis_cluster::balance::{self, Goal};
 use trellis_cluster::planner::Health;
 use trellis_cluster::{Command, METADATA_GROUP, Metadata, REPLICAS};
+use trellis_import::Plan;
 use trellis_types::{PartitionId, ServerId};
 
 use super::Member;

@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use rayon::prelude::*;
-use trellis_build::{Options, Plan, Shape, build_in_process};
 use trellis_graph::{DEFAULT_MAX_DEGREE, Graph, Neighbour, Shelf, ShelfId, State};
 use trellis_graph::{LongVectors, Longest, WIRING_CANDIDATES, prune};
+use trellis_import::{Options, Plan, Shape, build_in_process};
 use trellis_search::WiringRequest;
 use trellis_store::{Blobs, Index, Manifest, MemoryDisk, SegmentWriter, SharedIndex};
 use trellis_types::{Address, CellId, Metric, PartitionId, Schema, ServerId};

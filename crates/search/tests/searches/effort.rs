@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_build::{Options, build_in_process};
 use trellis_graph::{Link, Longest, State};
+use trellis_import::{Options, build_in_process};
 use trellis_search::{Answer, RecallWatch, Request};
 use trellis_standin::{DIM, exact_neighbours};
 use trellis_store::{BlockCache, Index, Located, Reader};

@@ -11,8 +11,8 @@ mod walks;
 
 use std::sync::{Arc, LazyLock};
 
-use trellis_build::{BuiltCollection, Options, Plan, build_in_process};
 use trellis_graph::{Graph, Router};
+use trellis_import::{BuiltCollection, Options, Plan, build_in_process};
 use trellis_search::{Answer, Former};
 use trellis_standin::{DIM, Standin, Stream, exact_neighbours};
 use trellis_store::{Index, SharedIndex};

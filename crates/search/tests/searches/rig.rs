@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_build::Plan;
+use trellis_import::Plan;
 use trellis_search::{
     Answer, Collection, Endpoint, Engine, Layout, Message, Neighbour, Output, Placement, Read,
     ReadId, Request, SearchError, Ticket, View, WiringRequest,

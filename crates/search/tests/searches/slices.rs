@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use trellis_build::{Options, build_in_process};
 use trellis_graph::State;
+use trellis_import::{Options, build_in_process};
 use trellis_search::{Answer, Request, SearchError};
 use trellis_standin::{DIM, exact_neighbours};
 use trellis_store::SharedIndex;

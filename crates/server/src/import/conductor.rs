@@ -11,7 +11,7 @@ use trellis_api::proto::import_event::Event;
 use trellis_api::proto::import_step::Step;
 use trellis_api::proto::{ImportIntake, ImportStage, ImportStep, Imported};
 use trellis_api::{CollectionSettings, Error, validate_name};
-use trellis_build::{Plan, Sealed, Shape};
+use trellis_import::{Plan, Sealed, Shape};
 use trellis_types::{CollectionId, Schema, ServerId};
 
 use super::importer::{Events, Importer, Sample, out_of_turn};
@@ -66,7 +66,7 @@ impl Conductor {
         settings.validate()?;
         let (rows, schema) = (start.rows, settings.schema());
         if rows > u32::MAX.into() {
-            return Err(build_failed(trellis_build::Error::TooManyRows));
+            return Err(build_failed(trellis_import::Error::TooManyRows));
         }
         let reserved = self.handle.reserve(&start.collection, schema, settings.target_recall);
         let reservation = reserved.await.map_err(from_node)?;

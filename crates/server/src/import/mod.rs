@@ -97,8 +97,8 @@ impl Imports {
     }
 }
 
-fn build_failed(error: trellis_build::Error) -> Error {
-    use trellis_build::Error::*;
+fn build_failed(error: trellis_import::Error) -> Error {
+    use trellis_import::Error::*;
     let code = match error {
         BadRow { .. } | RepeatedId(_) | NoRows | TooManyRows | Malformed(_) => {
             ErrorCode::InvalidArgument

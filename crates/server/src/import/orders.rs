@@ -8,7 +8,7 @@ use tonic::transport::Channel;
 use trellis_api::Error;
 use trellis_api::proto::BuildMessage;
 use trellis_api::proto::import_client::ImportClient;
-use trellis_build::{Parcel, Wanted};
+use trellis_import::{Parcel, Wanted};
 use trellis_types::format::{self, Format};
 use trellis_types::{CollectionId, ServerId};
 
@@ -44,7 +44,7 @@ pub struct Brief {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Task {
-    /// Answered with a [`trellis_build::Sealed`].
+    /// Answered with a [`trellis_import::Sealed`].
     Seal,
     Link {
         sizes: Vec<u32>,
@@ -121,6 +121,6 @@ mod tests {
     fn golden_bytes_are_unchanged() {
         trellis_golden::check::<Order>();
         trellis_golden::check::<WorkDone>();
-        trellis_golden::check::<trellis_build::Sealed>();
+        trellis_golden::check::<trellis_import::Sealed>();
     }
 }

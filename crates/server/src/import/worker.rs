@@ -11,7 +11,7 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::sync::{Semaphore, oneshot};
 use trellis_api::proto::RowBatch;
 use trellis_api::{Error, ErrorCode, unpack_vector};
-use trellis_build::{Builder, Delivery, Peers, Plan, Wanted};
+use trellis_import::{Builder, Delivery, Peers, Plan, Wanted};
 use trellis_replica::{Layout, complete_first_checkpoint};
 use trellis_store::Manifest;
 use trellis_types::format::encode;
@@ -71,7 +71,7 @@ pub fn pool(most: usize) -> Result<ThreadPool, Error> {
 /// Runs `work` on the pool, and waits without blocking.
 pub async fn on_pool<T: Send + 'static>(
     pool: &ThreadPool,
-    work: impl FnOnce() -> trellis_build::Result<T> + Send + 'static,
+    work: impl FnOnce() -> trellis_import::Result<T> + Send + 'static,
 ) -> Result<T, Error> {
     let (sender, receiver) = oneshot::channel();
     pool.spawn(move || drop(sender.send(work())));
@@ -168,7 +168,7 @@ impl Worker {
 
     async fn stage<T: Send + 'static>(
         &self,
-        work: impl FnOnce(&Crew) -> trellis_build::Result<T> + Send + 'static,
+        work: impl FnOnce(&Crew) -> trellis_import::Result<T> + Send + 'static,
     ) -> Result<T, Error> {
         let crew = self.crew.clone();
         on_pool(&self.pool, move || work(&crew)).await
@@ -177,7 +177,7 @@ impl Worker {
     /// Answers another builder. The pool cannot, since all of it may be waiting for that builder.
     async fn serve<T: Send + 'static>(
         &self,
-        work: impl FnOnce(&Builder) -> trellis_build::Result<T> + Send + 'static,
+        work: impl FnOnce(&Builder) -> trellis_import::Result<T> + Send + 'static,
     ) -> Result<T, Error> {
         let _turn = self.requests.acquire().await;
         let crew = self.crew.clone();
@@ -187,8 +187,8 @@ impl Worker {
 }
 
 impl Crew {
-    fn ask(&self, server: ServerId, task: Task, body: Bytes) -> trellis_build::Result<Bytes> {
-        let failed = |reason: String| trellis_build::Error::Peer { server, reason };
+    fn ask(&self, server: ServerId, task: Task, body: Bytes) -> trellis_import::Result<Bytes> {
+        let failed = |reason: String| trellis_import::Error::Peer { server, reason };
         let line = self.lines.get(&server).ok_or_else(|| failed("it takes no part".into()))?;
         let answer = self.runtime.block_on(line.call(&Order::Work(task), body));
         answer.map_err(|error| failed(error.message))
@@ -196,7 +196,7 @@ impl Crew {
 }
 
 impl Peers for Crew {
-    fn deliver(&self, server: ServerId, delivery: Delivery) -> trellis_build::Result<()> {
+    fn deliver(&self, server: ServerId, delivery: Delivery) -> trellis_import::Result<()> {
         if server == self.me {
             return self.builder.accept(&delivery);
         }
@@ -204,7 +204,7 @@ impl Peers for Crew {
         self.ask(server, Task::Accept { parcel, runs }, bytes).map(drop)
     }
 
-    fn fetch(&self, server: ServerId, wanted: &[Wanted]) -> trellis_build::Result<Bytes> {
+    fn fetch(&self, server: ServerId, wanted: &[Wanted]) -> trellis_import::Result<Bytes> {
         if server == self.me {
             return self.builder.codes(wanted).map(Bytes::from);
         }

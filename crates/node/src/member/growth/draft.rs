@@ -4,10 +4,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use trellis_build::{Plan, Shape, Tolerance};
 use trellis_cluster::planner::Health;
 use trellis_cluster::{Command, Generation, Metadata, REPLICAS};
 use trellis_graph::State;
+use trellis_import::{Plan, Shape, Tolerance};
 use trellis_replica::Progress;
 use trellis_store::BlobId;
 use trellis_types::{CollectionId, Moment, PartitionId, ServerId, Stage};

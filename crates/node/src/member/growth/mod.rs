@@ -9,9 +9,9 @@ mod draft;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use trellis_build::Tolerance;
 use trellis_cluster::planner::Health;
 use trellis_cluster::{Command, METADATA_GROUP};
+use trellis_import::Tolerance;
 use trellis_replica::Progress;
 use trellis_types::{CollectionId, Moment, PartitionId, Phase, ServerId};
 

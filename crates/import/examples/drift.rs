@@ -1,14 +1,14 @@
 //! Plays a collection's growth through the planner alone, one region of the stand-in after another,
 //! and compares the last plan with an import's. It takes seconds, where real servers take minutes.
 //!
-//! `cargo run -p trellis-build --example drift -- --rows 1000000 --servers 10`
+//! `cargo run -p trellis-import --example drift -- --rows 1000000 --servers 10`
 
 use std::sync::Arc;
 
 use clap::Parser;
 use rayon::prelude::*;
-use trellis_build::{Plan, Shape, Tolerance};
 use trellis_graph::Router;
+use trellis_import::{Plan, Shape, Tolerance};
 use trellis_standin::{DIM, Standin, Stream, exact_neighbours};
 use trellis_types::{CellId, Datatype, Metric, Schema, ServerId};
 use trellis_vector::Space;

@@ -1,6 +1,6 @@
 //! Builds a data set in one process, and measures the graph and the plan apart from the real search.
 //!
-//!     cargo run --release -p trellis-build --example quality -- DIR --servers 10
+//!     cargo run --release -p trellis-import --example quality -- DIR --servers 10
 //!
 //! `DIR` holds `base.fbin`, `queries.fbin` and `truth.ibin`. The walk here starts from the best of
 //! the query's home cell, uses exact distances, and widens its beam until recall is 0.95, then 0.98.
@@ -13,7 +13,7 @@ use std::time::Instant;
 use clap::Parser;
 use rayon::prelude::*;
 use rustc_hash::FxHashSet;
-use trellis_build::{BuiltCollection, Options, build_in_process};
+use trellis_import::{BuiltCollection, Options, build_in_process};
 use trellis_standin::{Fbin, read_truth};
 use trellis_store::SegmentWriter;
 use trellis_types::{Address, CellId, Datatype, Metric, Schema, ServerId};

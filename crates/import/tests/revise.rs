@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use trellis_build::{Plan, Shape, Tolerance};
 use trellis_graph::Router;
+use trellis_import::{Plan, Shape, Tolerance};
 use trellis_standin::{DIM, Standin, Stream};
 use trellis_types::{CellId, ServerId};
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use trellis_build::{BuiltCollection, Error, Options, Plan, Shape, build_in_process};
+use trellis_import::{BuiltCollection, Error, Options, Plan, Shape, build_in_process};
 use trellis_standin::{DIM, Standin, Stream, exact_neighbours};
 use trellis_store::{Index, Located, directory_share};
 use trellis_types::{Address, Datatype, Metric, Schema, ServerId};

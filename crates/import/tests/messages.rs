@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use trellis_build::{Builder, Delivery, Error, Parcel, Peers, Plan, Result, Shape, Wanted};
+use trellis_import::{Builder, Delivery, Error, Parcel, Peers, Plan, Result, Shape, Wanted};
 use trellis_store::{Blobs, Disk, MemoryDisk};
 use trellis_types::{CellId, Datatype, Metric, PartitionId, Schema, ServerId};
 

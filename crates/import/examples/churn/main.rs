@@ -2,7 +2,7 @@
 //! on a graph built in bulk, after every vector has been replaced three times, and on one grown
 //! from nothing. All three end up holding the same vectors.
 //!
-//!     cargo run --release -p trellis-build --example churn -- FILE.fbin
+//!     cargo run --release -p trellis-import --example churn -- FILE.fbin
 
 mod world;
 
@@ -12,8 +12,8 @@ use std::path::PathBuf;
 
 use clap::Parser;
 use rayon::prelude::*;
-use trellis_build::{Options, Shape, build_in_process};
 use trellis_graph::{DEFAULT_MAX_DEGREE, Graph, Router, State};
+use trellis_import::{Options, Shape, build_in_process};
 use trellis_standin::Fbin;
 use trellis_types::{Address, Datatype, Metric, Schema};
 use trellis_vector::{Scoring, Space};

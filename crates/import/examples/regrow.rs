@@ -1,7 +1,7 @@
 //! Compares a placement that has followed its cluster to a new size with one planned for that size.
 //! It makes plans only, and judges them by where each query's true top 10 would be.
 //!
-//!     cargo run --release -p trellis-build --example regrow -- DATA FROM TO...
+//!     cargo run --release -p trellis-import --example regrow -- DATA FROM TO...
 //!
 //! `DATA` holds `base.fbin` and `truth.ibin`. The other arguments are numbers of servers.
 
@@ -10,8 +10,8 @@ use std::error::Error;
 use std::path::Path;
 use std::sync::Arc;
 
-use trellis_build::{Plan, Shape};
 use trellis_cluster::{ClusterId, Command, Metadata, Origin, Registry, Server, Settings, Ticket};
+use trellis_import::{Plan, Shape};
 use trellis_standin::{Fbin, read_truth};
 use trellis_store::{Blobs, MemoryDisk};
 use trellis_types::{PartitionId, Schema, ServerId};

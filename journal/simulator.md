@@ -8,6 +8,9 @@ meet again. `crates/sim` runs the production `Node` and `Engine` of a whole clus
     cargo run -p trellis-sim -- 498 --log info     # one seed, with its faults and elections
     scripts/planted-bugs
 
+To show that a change keeps behaviour as it was, run `cargo run -p trellis-sim -- --count 100` before and after it. The last line is a
+digest of the seeds' traces: the bytes of every message between servers, when each was sent, and the number of events.
+
 ## Choices
 - **Storage is real too.** Only the `Disk` is in memory, so the log's recovery, checkpoints, merges and blob transfer all
   run under torn writes. A crash runs each pending job for a random number of writes, and then stops the disk.

@@ -7,6 +7,7 @@ use std::time::Instant;
 use clap::Parser;
 use rayon::iter::{ParallelBridge, ParallelIterator};
 use trellis_sim::Summary;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Simulates a Trellis cluster through faults, and checks its promises.
 #[derive(Parser)]
@@ -82,5 +83,9 @@ fn main() -> ExitCode {
         total(|run| run.bound_to_find),
         total(|run| run.handoffs),
     );
+    // A sum does not depend on the order in which the seeds ended.
+    let hash = |run: &Summary| xxh3_64_with_seed(&run.events.to_le_bytes(), run.fingerprint);
+    let digest = passed.iter().map(hash).fold(0, u64::wrapping_add);
+    println!("digest of the passing seeds' traces: {digest:016x}");
     if failures == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

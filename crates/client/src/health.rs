@@ -44,7 +44,7 @@ impl Health {
     /// Its load, raised by its backlog.
     pub fn strain(&self, now: Instant) -> Option<f32> {
         let (backlog, heard) = self.backlog.lock().unwrap_or((0, now));
-        Some(trellis_search::strain(self.load()?, backlog, now - heard))
+        Some(trellis_routing::strain(self.load()?, backlog, now - heard))
     }
 
     pub fn set_backlog(&self, backlog: u32, now: Instant) {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arc_swap::ArcSwap;
 use trellis_api::{CollectionSettings, Error, proto};
 use trellis_graph::Router;
-use trellis_search::{Layout, Placement};
+use trellis_routing::{Layout, Placement};
 use trellis_types::format;
 use trellis_types::{PartitionId, ServerId, Stage};
 use trellis_vector::Space;

@@ -4,13 +4,12 @@ use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
+use trellis_routing::{Layout, SPREAD_SEEDS, Seed, add};
 use trellis_types::{Address, CellId, CollectionId, MAX_K, PartitionId, ServerId};
 use trellis_vector::Scoring;
 
 use crate::effort::{Effort, FEWEST_JUDGED, MAX_BEAM};
 use crate::findings::Findings;
-use crate::gain;
-use crate::layout::{Layout, SPREAD_SEEDS};
 use crate::message::{Endpoint, Ticket};
 use crate::provisional::{Doubt, Inquiry};
 use crate::request::{Request, WiringRequest};
@@ -101,17 +100,6 @@ pub(crate) enum Purpose {
     Wiring,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Seed {
-    pub cell: CellId,
-    /// The score of its centroid.
-    pub score: f32,
-    /// How many live vertices it has. This is known once a holder has taken it up.
-    pub live: Option<u32>,
-    /// It is home, or so nearly that a little noise could have told the two apart.
-    pub is_close: bool,
-}
-
 /// A vertex with the score that its code gave.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Scored {
@@ -192,7 +180,7 @@ impl Baton {
             &point,
         );
         for partition in self.homes[1..].iter().filter_map(|&home| layout.partition_of(home)) {
-            gain::add(&mut self.gains, partition, SECOND_HOME_SHARE);
+            add(&mut self.gains, partition, SECOND_HOME_SHARE);
         }
     }
 

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::mem::take;
 use std::time::Duration;
 
+use trellis_routing::Layout;
 use trellis_store::Pass;
 use trellis_types::{Moment, ServerId};
 
@@ -16,7 +17,6 @@ use crate::coordinator::{Coordinator, Overdue};
 use crate::findings::Findings;
 use crate::gain;
 use crate::io::{Output, Read, ReadId, Work};
-use crate::layout::Layout;
 use crate::message::{Body, Endpoint, Message, News, Ticket};
 use crate::provisional::{self, Step};
 use crate::request::{Request, SearchError, WiringRequest};

@@ -1,9 +1,9 @@
 //! What a search has to show so far. It travels in the baton, and goes home when the search ends.
 
 use serde::{Deserialize, Serialize};
+use trellis_routing::Layout;
 use trellis_types::{CellId, PartitionId};
 
-use crate::layout::Layout;
 use crate::nearby::Nearby;
 use crate::request::{Answer, Hit, Neighbour, Trace};
 use crate::view::View;

@@ -7,11 +7,11 @@
 //! is estimated by the [stopping rule](crate::stopping)'s model, which also knows how the walk went.
 
 use rustc_hash::FxHashMap;
+use trellis_routing::{Layout, add};
 use trellis_types::{CellId, PartitionId};
 use trellis_vector::prefetch;
 
 use crate::baton::{Baton, Lead};
-use crate::layout::Layout;
 use crate::stopping::{Evidence, Prior, Question, Record, Recorder, Tail, depth_for, model};
 
 /// The gain of a partition that a search cannot be complete without.
@@ -147,12 +147,4 @@ fn weigh_leads(baton: &mut Baton, layout: &Layout, point: &[f32]) -> Vec<(Partit
 
 fn total(gains: &[(PartitionId, f32)]) -> f32 {
     gains.iter().map(|(_, gain)| gain).sum()
-}
-
-/// Adds to an entry in a short list.
-pub(crate) fn add<K: PartialEq>(gains: &mut Vec<(K, f32)>, key: K, gain: f32) {
-    match gains.iter_mut().find(|(known, _)| *known == key) {
-        Some((_, sum)) => *sum += gain,
-        None => gains.push((key, gain)),
-    }
 }

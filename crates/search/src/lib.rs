@@ -10,7 +10,7 @@
 //! | Step | Read |
 //! |---|---|
 //! | It is taken, or turned away. | `admission`, `coordinator` |
-//! | The router says where to begin. | `baton`, `layout` |
+//! | The router says where to begin. | `baton`, and the crate `routing` |
 //! | A holder walks its part of the graph. | `walk`, `beam`, `copies`, `terrain`, `slices` |
 //! | It stops when it expects to have missed little enough. | `stopping`, `effort` |
 //! | It reads the best vertices' records. | `visit`, `rerank`, `findings` |
@@ -31,7 +31,6 @@ mod findings;
 mod gain;
 mod health;
 mod io;
-mod layout;
 mod message;
 mod nearby;
 mod numbering;
@@ -49,12 +48,11 @@ mod walk;
 mod watch;
 
 pub use admission::affordable_wait;
-pub use backlog::strain;
 pub use engine::Engine;
 pub use io::{Output, Read, ReadId, Work};
-pub use layout::{Former, Layout, Placement};
 pub use message::{Endpoint, Message, Ticket};
 pub use request::{Answer, Hit, Neighbour, Request, SearchError, Trace, WiringRequest};
 pub use stopping::{Question, Record, Recorder};
+pub use trellis_routing::{Former, Layout, Placement};
 pub use view::{Collection, View};
 pub use watch::{RecallWatch, recall};

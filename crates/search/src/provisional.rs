@@ -14,13 +14,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use trellis_routing::Layout;
 use trellis_store::SharedIndex;
 use trellis_types::{Address, CellId, Moment, ServerId};
 use trellis_vector::fingerprint;
 
 use crate::baton::Baton;
 use crate::findings::Found;
-use crate::layout::Layout;
 use crate::rerank::Shortlist;
 use crate::trail;
 use crate::view::{Collection, View};

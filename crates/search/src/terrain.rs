@@ -9,11 +9,11 @@ use std::sync::Arc;
 use parking_lot::RwLockReadGuard;
 use rustc_hash::FxHashMap;
 use trellis_graph::{SHELF_SLOTS, Shelf, ShelfId, State};
+use trellis_routing::Layout;
 use trellis_store::{Index, Located, SharedIndex};
 use trellis_types::{Address, CellId, Moment, PartitionId};
 use trellis_vector::{Scorer, Scoring, prefetch};
 
-use crate::layout::Layout;
 use crate::numbering::Numbering;
 use crate::view::Collection;
 

@@ -10,12 +10,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use trellis_routing::Layout;
 use trellis_store::{Forward, SharedIndex};
 use trellis_types::{Address, Moment, ServerId};
 use trellis_vector::Space;
 
 use crate::baton::{Baton, Purpose};
-use crate::layout::Layout;
 use crate::provisional::Lookup;
 use crate::rerank::Shortlist;
 use crate::view::{Collection, View};

@@ -4,11 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use trellis_graph::LongVectors;
+use trellis_routing::Layout;
 use trellis_store::{Gate, SharedIndex};
 use trellis_types::format::FormatVersion;
 use trellis_types::{CellId, CollectionId, Moment, PartitionId, ServerId};
-
-use crate::Layout;
 
 /// The cluster as one server sees it.
 ///

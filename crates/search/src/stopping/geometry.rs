@@ -1,7 +1,9 @@
 //! What scores alone say about where a query's results lie. Only differences between scores are
 //! used, so it holds under every metric and at any scale.
 
-use crate::baton::{Baton, Seed};
+use trellis_routing::Seed;
+
+use crate::baton::Baton;
 use crate::effort::all_or_nothing;
 
 /// A cell may hold several clusters, and then its centroid says less. The cautious guess allows for

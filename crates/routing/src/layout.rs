@@ -2,18 +2,17 @@
 
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use trellis_graph::Router;
 use trellis_types::{CellId, PartitionId, Phase, ServerId, Stage};
 use trellis_vector::{Scoring, Space};
 
-use crate::baton::Seed;
-use crate::gain;
-use crate::route::{self, Prospects};
+use crate::{Prospects, add, appeal};
 
 /// How many of its nearest cells a search knows at first, and how many of those say where it begins
 /// and how far apart cells are.
 const SEEDS: usize = 32;
-pub(crate) const SPREAD_SEEDS: usize = 16;
+pub const SPREAD_SEEDS: usize = 16;
 /// A cell is close if its centroid is no more than this much farther than home's.
 const CLOSE: f32 = 1.02;
 const CLOSE_NEW_CELLS: usize = 8;
@@ -46,8 +45,20 @@ pub struct Placement {
     pub servers: Vec<ServerId>,
 }
 
+/// One of the cells that are nearest to a query.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Seed {
+    pub cell: CellId,
+    /// The score of its centroid.
+    pub score: f32,
+    /// How many live vertices it has. This is known once a holder has taken it up.
+    pub live: Option<u32>,
+    /// It is home, or so nearly that a little noise could have told the two apart.
+    pub is_close: bool,
+}
+
 /// What the router alone says about a point. Home, and its partition, come first in the lists.
-pub(crate) struct Survey {
+pub struct Survey {
     pub seeds: Vec<Seed>,
     /// A guess at each partition's share of the point's neighbours.
     pub shares: Vec<(PartitionId, f32)>,
@@ -64,18 +75,19 @@ impl Layout {
     ) -> Option<ServerId> {
         let point = self.space.point(vector);
         let Survey { shares, .. } = self.survey_of(SPREAD_SEEDS, self.space.scoring(), &point);
-        let appeal = |server| Some(route::appeal(strain(server)?));
+        let appeal = |server| Some(appeal(strain(server)?));
         let prospects = Prospects::new(self, &shares);
         shares.iter().find_map(|&(first, _)| prospects.best_of(self.servers_of(first), appeal))
     }
 
     #[inline]
-    pub(crate) fn partition_of(&self, cell: CellId) -> Option<PartitionId> {
+    pub fn partition_of(&self, cell: CellId) -> Option<PartitionId> {
         let position = *self.cells.get(cell.0 as usize)?;
         Some(self.partitions.get(position as usize)?.id)
     }
 
-    pub(crate) fn servers_of(&self, partition: PartitionId) -> &[ServerId] {
+    #[inline]
+    pub fn servers_of(&self, partition: PartitionId) -> &[ServerId] {
         let position = self.partitions.binary_search_by_key(&partition, |placement| placement.id);
         position.map_or(&[], |position| &self.partitions[position].servers)
     }
@@ -100,7 +112,7 @@ impl Layout {
     ///
     /// A vector that has just moved has no edges yet, and a new cell may have no others. So a few
     /// new cells count as close, if they are as near as the former home, whose score is `home`.
-    pub(crate) fn next_seeds(
+    pub fn next_seeds(
         &self,
         generation: u32,
         scoring: Scoring,
@@ -130,7 +142,7 @@ impl Layout {
             .collect()
     }
 
-    pub(crate) fn survey(&self, scoring: Scoring, point: &[f32]) -> Survey {
+    pub fn survey(&self, scoring: Scoring, point: &[f32]) -> Survey {
         self.survey_of(SEEDS, scoring, point)
     }
 
@@ -145,7 +157,7 @@ impl Layout {
             seeds.push(Seed { cell, score, live: None, is_close });
             let share = (-3.0 * ((score - home) / spread).max(0.0)).exp();
             if let Some(partition) = self.partition_of(cell).filter(|_| rank < SPREAD_SEEDS) {
-                gain::add(&mut shares, partition, share);
+                add(&mut shares, partition, share);
             }
         }
         Survey { seeds, shares }

@@ -147,7 +147,7 @@ impl Server {
     fn search_turn(&mut self, now: Moment, network: &mut Network) -> usize {
         use trellis_search::Output;
         let (Some(engine), view) = (&mut self.engine, &self.view) else { return 0 };
-        engine.resume_walk(view, view.gate.enter(), now);
+        engine.resume_walk(view, (), now);
         engine.handle_timeout(view, now);
         let mut full_answers = 0;
         while let Some(output) = engine.poll_output() {

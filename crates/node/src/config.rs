@@ -1,10 +1,11 @@
 //! A node's settings.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_cluster::{Build, Endpoint, Server};
-use trellis_store::Log;
+use trellis_store::{Gate, Log, NoGate};
 use trellis_types::ServerId;
 
 #[derive(Clone, Debug)]
@@ -36,6 +37,8 @@ pub struct Config {
     pub tail_bytes: u64,
     /// With none, no collection's cells change while this server leads the metadata.
     pub growth: Option<Growth>,
+    /// Keeps walks out while replicas change. A host that searches on other threads must set it.
+    pub gate: Arc<dyn Gate>,
 }
 
 /// When and how fast a collection's cells and partitions change.
@@ -77,6 +80,7 @@ impl Config {
             log_bytes: 256 << 20,
             tail_bytes: 16 << 20,
             growth: Some(Growth::default()),
+            gate: Arc::new(NoGate),
         }
     }
 

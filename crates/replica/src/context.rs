@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_search::WiringRequest;
-use trellis_store::Gate;
+use trellis_store::{Gate, NoGate};
 use trellis_types::format::FormatVersion;
 use trellis_types::{Moment, PartitionId, ServerId};
 
@@ -48,7 +48,7 @@ pub(crate) struct Context {
     /// command must never depend on it, since replicas learn of a new version at different times.
     pub format: FormatVersion,
     pub atlas: Atlas,
-    pub gate: Arc<Gate>,
+    pub gate: Arc<dyn Gate>,
     /// Notes from this server to itself, which are handled within the turn.
     pub loopback: VecDeque<Note>,
     /// How many vertices this server's leaders have to wire.
@@ -72,7 +72,7 @@ impl Context {
             now: Moment::ZERO,
             format: FormatVersion::OLDEST,
             atlas: Atlas::default(),
-            gate: Arc::default(),
+            gate: Arc::new(NoGate),
             loopback: VecDeque::new(),
             wiring_backlog: 0,
             shipments: Vec::new(),

@@ -7,7 +7,6 @@ use std::mem::take;
 use std::time::Duration;
 
 use trellis_routing::Layout;
-use trellis_store::Pass;
 use trellis_types::{Moment, ServerId};
 
 use crate::admission::Admission;
@@ -158,9 +157,10 @@ impl Engine {
         self.suspended.len() > 0
     }
 
-    /// Makes one more slice of a long walk. `now` must have been read after `pass` was taken. The
-    /// pass is given up before the walk's results are ranked, which takes long if there are many.
-    pub fn resume_walk(&mut self, view: &View, pass: Pass, now: Moment) {
+    /// Makes one more slice of a long walk. `pass` is the host's guard against changes to the
+    /// replicas, and `now` must have been read after it was taken. The pass is dropped before the
+    /// walk's results are ranked, which takes long if there are many.
+    pub fn resume_walk<P>(&mut self, view: &View, pass: P, now: Moment) {
         if let Some(walk) = self.suspended.pop(now) {
             self.walk_slice(view, walk, Some(pass), now);
         }
@@ -333,12 +333,12 @@ impl Engine {
         self.next_walk += 1;
         let walk =
             SlicedWalk { arrived: now, number: self.next_walk, original: baton, saved: None };
-        self.walk_slice(view, walk, None, now);
+        self.walk_slice(view, walk, None::<()>, now);
     }
 
     /// Makes one slice of a walk. Most walks end in their first, and go on to read their records.
     /// `pass` is `None` in the first slice, for which the host holds the gate.
-    fn walk_slice(&mut self, view: &View, mut sliced: SlicedWalk, pass: Option<Pass>, now: Moment) {
+    fn walk_slice<P>(&mut self, view: &View, mut sliced: SlicedWalk, pass: Option<P>, now: Moment) {
         let (mut baton, collection, progress) = match sliced.saved.take() {
             Some(saved) => {
                 self.scratch = saved.scratch;

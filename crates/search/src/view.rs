@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use trellis_graph::LongVectors;
 use trellis_routing::Layout;
-use trellis_store::{Gate, SharedIndex};
+use trellis_store::SharedIndex;
 use trellis_types::format::FormatVersion;
 use trellis_types::{CellId, CollectionId, Moment, PartitionId, ServerId};
 
@@ -23,10 +23,6 @@ pub struct View {
     pub loads: BTreeMap<ServerId, f32>,
     /// For each server that is up but that this one has no link to, a server that reaches both.
     pub relays: BTreeMap<ServerId, ServerId>,
-    /// A search thread enters before it reads the clock, and leaves after one slice of a walk. So
-    /// the slice sees all replicas as they were when their leases were checked, however long the
-    /// thread is kept from running.
-    pub gate: Arc<Gate>,
 }
 
 #[derive(Clone)]

@@ -12,10 +12,10 @@ use std::time::{Duration, Instant};
 use mio::{Events, Poll};
 use trellis_node::{Input, Node, Output, RequestId};
 use trellis_search::Work;
-use trellis_store::now;
 use trellis_types::Moment;
 
 use crate::Handle;
+use crate::clock::now;
 use crate::inbox::{Caller, Event};
 use crate::jobs::Jobs;
 use crate::peers::Peers;

@@ -10,9 +10,11 @@
 //! | `import`, `import-lines` | `import` | this server's part in a bulk import, while one lasts |
 
 mod api;
+mod clock;
 mod config;
 mod connections;
 mod control;
+mod gate;
 mod handle;
 mod import;
 mod inbox;
@@ -44,6 +46,7 @@ use crate::api::{AllowedHosts, Api};
 pub use crate::config::Config;
 use crate::connections::{Budget, Connections};
 use crate::control::Control;
+use crate::gate::WalkGate;
 use crate::handle::Handle;
 use crate::inbox::{Event, Inbox};
 use crate::memory::MemoryLoan;
@@ -91,19 +94,21 @@ type Stopped = oneshot::Receiver<std::io::Result<()>>;
 fn start(config: Config, listener: &TcpListener) -> anyhow::Result<(Handle, Stopped)> {
     let (transport, keys) = config.protection(listener.local_addr()?)?;
     let disk: Arc<dyn Disk> = Arc::new(RealDisk::open(&config.data_dir)?);
-    let node_config = config.resolve(listener.local_addr()?)?;
+    let gate = Arc::new(WalkGate::default());
+    let node_config =
+        trellis_node::Config { gate: gate.clone(), ..config.resolve(listener.local_addr()?)? };
     let server = node_config.server.clone();
     let seed = getrandom::u64().map_err(|error| anyhow::anyhow!("no randomness: {error}"))?;
     // The log's entries are freed as they are applied. mimalloc hands them back to the thread that
     // read them, and one that lived on and allocated no more would keep that memory for ever.
-    let open = || Node::open(node_config, disk.clone(), seed, trellis_store::now());
+    let open = || Node::open(node_config, disk.clone(), seed, clock::now());
     let node = std::thread::scope(|scope| scope.spawn(open).join())
         .expect("a panic ends the process")
         .with_context(|| format!("cannot start from {}", config.data_dir.display()))?;
 
     let poll = mio::Poll::new()?;
     let handle = Handle::new(server, disk, transport, Inbox::new(poll.registry())?);
-    let searchers = spawn_searchers(&config, &handle, keys)?;
+    let searchers = spawn_searchers(&config, &handle, gate, keys)?;
     handle.set_searchers(searchers.clone());
     let control = Control::new(node, poll, handle.clone(), searchers)?;
     let (report, stopped) = oneshot::channel();
@@ -114,6 +119,7 @@ fn start(config: Config, listener: &TcpListener) -> anyhow::Result<(Handle, Stop
 fn spawn_searchers(
     config: &Config,
     handle: &Handle,
+    gate: Arc<WalkGate>,
     keys: Option<Keys>,
 ) -> std::io::Result<Searchers> {
     let for_identity = handle.clone();
@@ -127,6 +133,7 @@ fn spawn_searchers(
         threads: handle.threads() as u16,
         read_depth: chosen_depth.unwrap_or(read_depth(handle.threads())),
         view: handle.shared_view().clone(),
+        gate,
         cache: handle.memory().cache().clone(),
         transport: handle.transport().clone(),
         identity: Box::new(move || {

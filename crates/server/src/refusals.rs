@@ -12,7 +12,7 @@ static LOGGED_IN_SECOND: AtomicU64 = AtomicU64::new(u64::MAX);
 
 pub fn report(other_end: Option<SocketAddr>, why: impl Display) {
     let total = COUNT.fetch_add(1, Relaxed) + 1;
-    let second = trellis_store::now().as_nanos() / 1_000_000_000;
+    let second = crate::clock::now().as_nanos() / 1_000_000_000;
     if LOGGED_IN_SECOND.swap(second, Relaxed) != second {
         let other_end = other_end.map(tracing::field::display);
         tracing::warn!(other_end, total, "a connection was refused: {why}");

@@ -1,173 +1,27 @@
-//! The gate keeps a server's walks apart from changes to its replicas, and is the only place where
-//! a search waits for a write.
+//! How the thread that changes a server's replicas keeps walks out meanwhile.
 //!
-//! The control thread closes it at the first change of a turn, so it waits for the walks under way
-//! once and not for every change. Unlike a plain lock, the gate never stays closed for long: not
-//! behind a walk whose thread has lost its core, and not for a backlog of changes.
+//! Waiting for other threads takes a clock, which the state machines must not read. So their host
+//! supplies the gate, as it does the disk.
 
-use std::sync::{Condvar, Mutex, MutexGuard};
-use std::time::{Duration, Instant};
+/// Only the thread that writes the replicas may call these.
+pub trait Gate: std::fmt::Debug + Send + Sync {
+    /// Returns once there is no walk, and keeps them out until [`open`](Self::open) or the next call.
+    fn close(&self);
 
-/// How long new walks are kept out for the sake of one that has not ended. Each further try waits
-/// four times as long, since all of a collection's walks may be slow.
-const PATIENCE: Duration = Duration::from_micros(500);
-/// After changes have taken this long, the walks that wait get as long for themselves.
-const SPELL: Duration = Duration::from_micros(500);
-/// Changes may go on for as long as they had to wait, up to this. Otherwise they would all but stop
-/// on an overloaded machine, where every closing meets a straggler.
-const MAX_SPELL: Duration = Duration::from_millis(4);
-
-#[derive(Default)]
-pub struct Gate {
-    state: Mutex<State>,
-    opened: Condvar,
-    emptied: Condvar,
-}
-
-#[derive(Default)]
-struct State {
-    closed_since: Option<Instant>,
-    /// How long the gate last took to close.
-    delay: Duration,
-    waiting: usize,
-    /// The walks under way, in two shifts: the present one, and the stragglers of the last.
-    walks: [usize; 2],
-    shift: usize,
-    is_keeper_waiting: bool,
-}
-
-/// No replica changes while this lasts.
-pub struct Pass<'a> {
-    gate: &'a Gate,
-    shift: usize,
-}
-
-impl Gate {
-    /// A thread that already has a pass must not ask for another.
-    pub fn enter(&self) -> Pass<'_> {
-        let mut state = self.lock();
-        state.waiting += 1;
-        state = self.opened.wait_while(state, |state| state.closed_since.is_some()).expect(SOUND);
-        state.waiting -= 1;
-        let shift = state.shift;
-        state.walks[shift] += 1;
-        Pass { gate: self, shift }
-    }
-
-    /// Returns once there is no walk, and keeps them out until [`open`](Self::open) or the next
-    /// call. Only one thread may keep a gate.
-    pub fn close(&self) {
-        let mut state = self.lock();
-        if let Some(since) = state.closed_since {
-            if state.waiting == 0 || since.elapsed() < state.delay.clamp(SPELL, MAX_SPELL) {
-                return;
-            }
-            self.admit(state);
-            std::thread::sleep(SPELL);
-            state = self.lock();
-        }
-        let mut patience = PATIENCE;
-        let asked = Instant::now();
-        state.is_keeper_waiting = true;
-        loop {
-            let shift = state.shift;
-            let has_walks = |state: &mut State| state.walks[shift] > 0;
-            state.closed_since = Some(Instant::now());
-            state = self.emptied.wait_timeout_while(state, patience, has_walks).expect(SOUND).0;
-            if !has_walks(&mut state) {
-                break;
-            }
-            state.shift = 1 - shift;
-            self.admit(state);
-            state = self.emptied.wait_while(self.lock(), has_walks).expect(SOUND);
-            patience *= 4;
-        }
-        state.delay = asked.elapsed();
-        (state.closed_since, state.is_keeper_waiting) = (Some(Instant::now()), false);
-    }
-
-    pub fn open(&self) {
-        self.admit(self.lock());
-    }
+    fn open(&self);
 
     /// Opens the gate for a moment's work that changes nothing, unless it is too hard to close.
-    pub fn ease(&self) {
-        let state = self.lock();
-        if state.delay < PATIENCE {
-            self.admit(state);
-        }
-    }
-
-    fn admit(&self, mut state: MutexGuard<State>) {
-        let is_awaited = state.closed_since.take().is_some() && state.waiting > 0;
-        drop(state);
-        if is_awaited {
-            self.opened.notify_all();
-        }
-    }
-
-    fn lock(&self) -> MutexGuard<'_, State> {
-        self.state.lock().expect(SOUND)
-    }
+    fn ease(&self);
 }
 
-const SOUND: &str = "nothing panics with the gate's state locked";
+/// The gate of a host that searches and writes on one thread, such as the simulator.
+#[derive(Debug)]
+pub struct NoGate;
 
-impl Drop for Pass<'_> {
-    fn drop(&mut self) {
-        let mut state = self.gate.lock();
-        state.walks[self.shift] -= 1;
-        let is_awaited = state.is_keeper_waiting && state.walks[self.shift] == 0;
-        drop(state);
-        if is_awaited {
-            self.gate.emptied.notify_one();
-        }
-    }
-}
+impl Gate for NoGate {
+    fn close(&self) {}
 
-#[cfg(test)]
-mod tests {
-    use std::sync::atomic::Ordering::SeqCst;
-    use std::sync::atomic::{AtomicBool, AtomicU64};
-    use std::thread::{scope, yield_now};
+    fn open(&self) {}
 
-    use super::*;
-
-    #[test]
-    fn walks_go_on_behind_a_straggler_which_still_holds_changes_up() {
-        let (gate, changed) = (Gate::default(), AtomicBool::new(false));
-        scope(|scope| {
-            let straggler = gate.enter();
-            scope.spawn(|| {
-                gate.close();
-                changed.store(true, SeqCst);
-            });
-            while !gate.lock().is_keeper_waiting {
-                yield_now();
-            }
-            (0..100).for_each(|_| drop(gate.enter()));
-            assert!(!changed.load(SeqCst));
-            drop(straggler);
-        });
-        assert!(changed.load(SeqCst));
-    }
-
-    #[test]
-    fn walks_get_through_endless_changes_and_never_see_one() {
-        let (gate, changes) = (Gate::default(), AtomicU64::new(0));
-        let walk = || {
-            let _pass = gate.enter();
-            let before = changes.load(SeqCst);
-            yield_now();
-            assert_eq!(changes.load(SeqCst), before);
-        };
-        gate.close();
-        scope(|scope| {
-            let walkers = [(); 3].map(|()| scope.spawn(|| (0..100).for_each(|_| walk())));
-            while !walkers.iter().all(|walker| walker.is_finished()) {
-                gate.close();
-                changes.fetch_add(1, SeqCst);
-            }
-        });
-    }
+    fn ease(&self) {}
 }

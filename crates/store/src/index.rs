@@ -10,7 +10,7 @@ use trellis_graph::Graph;
 use trellis_types::{Address, Moment, Schema};
 
 use crate::checkpoint::Saved;
-use crate::{Forwards, Gate, Located, Records};
+use crate::{Forwards, Gate, Located, NoGate, Records};
 
 /// A clone is cheap, and is not affected by later changes.
 #[derive(Clone)]
@@ -62,7 +62,7 @@ pub struct Provisional {
 /// Search threads read the index. Only the control thread writes it, and only briefly.
 pub struct SharedIndex {
     index: RwLock<Index>,
-    gate: Arc<Gate>,
+    gate: Arc<dyn Gate>,
     lease_until_nanos: AtomicU64,
     settled: AtomicU64,
     leads: AtomicBool,
@@ -79,7 +79,7 @@ impl SharedIndex {
         Self {
             forwards: Forwards::new(index.graph.dim()),
             index: RwLock::new(index),
-            gate: Arc::default(),
+            gate: Arc::new(NoGate),
             lease_until_nanos: AtomicU64::new(0),
             settled: AtomicU64::new(0),
             leads: AtomicBool::new(false),
@@ -90,7 +90,7 @@ impl SharedIndex {
     }
 
     /// Puts the index behind the gate that its server's walks go through.
-    pub fn behind(self, gate: Arc<Gate>) -> Self {
+    pub fn behind(self, gate: Arc<dyn Gate>) -> Self {
         Self { gate, ..self }
     }
 

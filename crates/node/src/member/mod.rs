@@ -151,7 +151,7 @@ impl Member {
         let Recovered { enrolment: Enrolment { server: me, metadata }, log, groups, seed } =
             recovered;
         let post = Post::new(me, config.server.endpoint.clone(), seed, metadata.clone());
-        let partitions = Partitions::new(me, seed);
+        let partitions = Partitions::new(me, seed).behind(config.gate.clone());
         let format = metadata.format;
         let pulse =
             Pulse { newest_format: config.server.build.newest_format(), ..Pulse::default() };
@@ -232,7 +232,7 @@ impl Member {
                 self.is_stale = true;
             }
         }
-        self.partitions.gate().open();
+        self.cx.config.gate.open();
     }
 
     /// Ends a turn. After an [`Ending`] the member has answered every request, and must be dropped.
@@ -251,7 +251,7 @@ impl Member {
         if self.ending.is_some() {
             self.close();
         }
-        self.partitions.gate().open();
+        self.cx.config.gate.open();
         self.poll_partitions();
         self.drain_groups();
         for (then, result) in self.transfers.poll(&mut self.cx) {
@@ -260,7 +260,7 @@ impl Member {
         self.poll_long_vectors();
         self.poll_surveys();
         self.fail_lookups(now);
-        self.partitions.gate().open();
+        self.cx.config.gate.open();
         self.log.poll(&mut self.cx);
         outputs.append(&mut self.cx.outputs);
         self.cx.post.flush(outputs);
@@ -293,7 +293,7 @@ impl Member {
         while let Some(event) = self.groups.poll(self.cx.now) {
             // Packets come after the entries, and searches need not wait while they are encoded.
             if matches!(event, Event::Send { .. }) {
-                self.partitions.gate().open();
+                self.cx.config.gate.open();
             }
             match event {
                 Event::Send { to, packet } => self.cx.send(to, Message::Consensus(packet)),
@@ -320,7 +320,7 @@ impl Member {
                 }
             }
         }
-        self.partitions.gate().open();
+        self.cx.config.gate.open();
     }
 
     fn poll_partitions(&mut self) {

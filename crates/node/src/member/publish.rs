@@ -36,15 +36,8 @@ impl Member {
         let collections = (self.collections.open.iter())
             .map(|(&id, open)| (id, self.searchable(id, open)))
             .collect();
-        let gate = self.partitions.gate().clone();
         let relays = self.cx.post.detours.relays().clone();
-        self.set_view(View {
-            format: self.cx.format,
-            collections,
-            loads: self.loads(),
-            relays,
-            gate,
-        });
+        self.set_view(View { format: self.cx.format, collections, loads: self.loads(), relays });
     }
 
     pub(super) fn publish_loads(&mut self) {

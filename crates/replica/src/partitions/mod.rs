@@ -50,6 +50,12 @@ impl Partitions {
         }
     }
 
+    /// Any call that changes an index closes `gate`. The host opens it again, once for many calls.
+    pub fn behind(mut self, gate: Arc<dyn Gate>) -> Self {
+        self.cx.gate = gate;
+        self
+    }
+
     /// Allows commands, messages and checkpoints up to this format version.
     pub fn set_format(&mut self, format: FormatVersion) {
         self.cx.format = format;
@@ -125,11 +131,6 @@ impl Partitions {
     /// What searches read. It is a new one after each [`start`](Self::start).
     pub fn index(&self, partition: PartitionId) -> Option<&Arc<SharedIndex>> {
         self.replicas.get(&partition).map(|replica| &replica.state.index)
-    }
-
-    /// Any call that changes an index closes this. The host opens it again, once for many calls.
-    pub fn gate(&self) -> &Arc<Gate> {
-        &self.cx.gate
     }
 
     pub fn figures(&self, partition: PartitionId) -> Option<Figures> {

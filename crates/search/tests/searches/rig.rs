@@ -219,7 +219,7 @@ impl Rig {
     pub fn resume_walk(&mut self, server: ServerId) {
         let (engine, view) =
             (self.engines.get_mut(&server).expect("a server"), &self.views[&server]);
-        engine.resume_walk(view, view.gate.enter(), self.now);
+        engine.resume_walk(view, (), self.now);
         self.carry_out(server);
     }
 

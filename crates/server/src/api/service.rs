@@ -127,7 +127,7 @@ impl Service {
         id: CollectionId,
         writes: Vec<Write>,
     ) -> Result<WriteReply, Error> {
-        let results: Vec<_> = if self.triage.admits_write(trellis_store::now()) {
+        let results: Vec<_> = if self.triage.admits_write(crate::clock::now()) {
             let timeout = limits::write_timeout(writes.len());
             let began = Instant::now();
             let written = self.handle.write(id, writes, timeout).await;

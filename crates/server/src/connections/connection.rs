@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use trellis_store::now;
 use trellis_types::Moment;
 
 use super::Budget;
+use crate::clock::now;
 use crate::refusals;
 
 pub struct Connection {

@@ -19,13 +19,13 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use trellis_store::now;
 use trellis_types::Moment;
 
 pub use self::budget::{Budget, Charge, Side};
 use self::connection::Activity;
 pub use self::connection::{Connection, Direction, Transfer, Work};
 pub use self::watched::Watched;
+use crate::clock::now;
 
 /// How long a client may keep the server waiting for a request, or with a reply unread. A transfer
 /// gets another second for each [`SLOWEST_BYTES_PER_S`] that has moved.

@@ -17,12 +17,13 @@ use trellis_search::{
     Answer, Endpoint, Engine, Neighbour, Output, Read, ReadId, SearchError, Ticket, View,
     affordable_wait,
 };
-use trellis_store::{Reader, RecordHandle, now};
+use trellis_store::{Reader, RecordHandle};
 use trellis_types::Moment;
 
 use super::links::{self, Links};
 use super::recall::Watches;
 use super::{Callback, Event, Report, Searcher, ServeApi, Setup};
+use crate::clock::now;
 
 /// How long the driver works before it lets the thread's sockets be served.
 const TURN: Duration = Duration::from_micros(400);
@@ -191,7 +192,7 @@ impl Driver {
 
     fn resume_walk(&mut self, view: &View) {
         let Some((engine, _)) = &mut self.joined else { return };
-        let pass = view.gate.enter();
+        let pass = self.setup.gate.enter();
         let now = now();
         engine.resume_walk(view, pass, now);
         self.carry_out(view, now);
@@ -211,7 +212,7 @@ impl Driver {
 
     /// An event that may lead to a walk has been in the queue, since `queued`.
     fn handle(&mut self, view: &View, event: Event, queued: Option<Moment>) {
-        let pass = queued.map(|_| view.gate.enter());
+        let pass = queued.map(|_| self.setup.gate.enter());
         // Read afresh for each event: a lease is checked against a time after the search arrived.
         let now = now();
         let waited = now - queued.unwrap_or(now);

@@ -19,14 +19,16 @@ use tokio::task::LocalSet;
 use trellis_search::{
     Answer, Endpoint, Message, Neighbour, Request, SearchError, View, WiringRequest, Work,
 };
-use trellis_store::{BlockCache, Reader, now};
+use trellis_store::{BlockCache, Reader};
 use trellis_types::{Moment, ServerId};
 
 use self::driver::Driver;
 pub use self::links::BATON_PREFIX;
 use self::recall::Watches;
 use crate::api::Client;
+use crate::clock::now;
 use crate::connections::Seat;
+use crate::gate::WalkGate;
 use crate::priority::Priority;
 use crate::transport::{Stream, Transport};
 
@@ -39,6 +41,7 @@ pub struct Setup {
     pub threads: u16,
     pub read_depth: usize,
     pub view: Arc<ArcSwap<View>>,
+    pub gate: Arc<WalkGate>,
     pub cache: Arc<BlockCache>,
     pub transport: Transport,
     /// The cluster's id and this server's, once it has joined.

@@ -68,7 +68,7 @@ impl World {
             Search::PeerLost(peer) => engine.handle_peer_lost(view, peer, moment),
             Search::Resume => {
                 searcher.is_resume_scheduled = false;
-                engine.resume_walk(view, view.gate.enter(), moment);
+                engine.resume_walk(view, (), moment);
             }
             Search::Alarm if now < searcher.alarm => return,
             Search::Alarm => {

@@ -3,9 +3,11 @@
 //! It promises no more than a file system does. Written bytes survive a power cut only after
 //! [`File::sync`], and a file's name only after [`Disk::sync_names`].
 
+#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "part of `RealDisk`")]
 mod freeing;
 mod memory;
 mod pages;
+#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "only a host opens one")]
 mod real;
 
 use std::os::fd::BorrowedFd;

@@ -160,7 +160,7 @@ impl Node {
     /// invariants against these.
     pub fn inspect(&self) -> Option<(&Groups, &impl Health)> {
         let State::Member(member) = &self.state else { return None };
-        Some((member.groups(), &**member))
+        Some(member.inspect())
     }
 
     fn start(&mut self, recovered: Option<Recovered>, now: Moment) {

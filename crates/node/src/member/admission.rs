@@ -14,10 +14,10 @@ impl Member {
     /// Takes a server in: under its old id if its endpoint is known, and otherwise under a new one.
     /// The first needs no majority, since it changes nothing.
     pub(super) fn handle_knock(&mut self, server: Server, pass: Option<u64>) {
-        let right_pass = xxh3_64_with_seed(server.endpoint.as_bytes(), self.metadata.cluster.0);
-        let answer = match self.metadata.server_at(&server.endpoint) {
-            _ if !server.build.reads(self.metadata.format) => {
-                Envelope::Incompatible(self.metadata.format)
+        let right_pass = xxh3_64_with_seed(server.endpoint.as_bytes(), self.cx.metadata.cluster.0);
+        let answer = match self.cx.metadata.server_at(&server.endpoint) {
+            _ if !server.build.reads(self.cx.metadata.format) => {
+                Envelope::Incompatible(self.cx.metadata.format)
             }
             // The id's owner has moved, and the metadata is about to say so.
             Some(id)
@@ -25,7 +25,7 @@ impl Member {
             {
                 return;
             }
-            Some(_) => Envelope::Welcome(self.metadata.clone()),
+            Some(_) => Envelope::Welcome(self.cx.metadata.clone()),
             None if pass == Some(right_pass) => {
                 return self.propose_unasked(Command::Admit(server));
             }
@@ -46,7 +46,7 @@ impl Member {
                  cluster {}; empty the directory to rejoin that cluster, or use another address",
                 header.endpoint,
                 header.cluster,
-                self.metadata.cluster,
+                self.cx.metadata.cluster,
             );
         }
     }
@@ -55,7 +55,7 @@ impl Member {
     /// cluster. The mistake can be undone for as long as nothing has been put in that.
     pub(super) fn handle_welcome(&mut self, metadata: &Metadata) {
         let is_listed = metadata.server_at(&self.cx.config.server.endpoint).is_some();
-        if is_listed && metadata.cluster != self.metadata.cluster && self.is_unused_cluster() {
+        if is_listed && metadata.cluster != self.cx.metadata.cluster && self.is_unused_cluster() {
             let cluster = metadata.cluster;
             tracing::warn!(%cluster, "a cluster claims this server; going back to it");
             self.ending = Some(Ending::Claimed);
@@ -63,6 +63,6 @@ impl Member {
     }
 
     fn is_unused_cluster(&self) -> bool {
-        self.metadata.servers.len() == 1 && self.metadata.collections.is_empty()
+        self.cx.metadata.servers.len() == 1 && self.cx.metadata.collections.is_empty()
     }
 }

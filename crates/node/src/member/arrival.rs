@@ -43,10 +43,10 @@ impl Arrival {
 impl Member {
     /// Does nothing if it cannot begin now. Every kind of arrival is offered again.
     pub(super) fn receive(&mut self, id: PartitionId, from: ServerId, arrival: Arrival) {
-        let placement = self.metadata.placement(id);
+        let placement = self.cx.metadata.placement(id);
         let purpose = match arrival {
             Arrival::First(_) => Purpose::Start,
-            _ if self.servers_serving(id).count() >= REPLICAS && placement.len() > REPLICAS => {
+            _ if self.cx.servers_serving(id).count() >= REPLICAS && placement.len() > REPLICAS => {
                 Purpose::Move
             }
             _ => Purpose::Repair,
@@ -55,19 +55,19 @@ impl Member {
         // founder that was away when an empty partition began.
         let is_needed = match &arrival {
             Arrival::First(origin) => {
-                origin.manifest.is_empty() && self.groups.leader(id).is_none()
+                origin.manifest.is_empty() && self.cx.groups.leader(id).is_none()
             }
             Arrival::Snapshot(_) | Arrival::Loan { .. } => true,
         };
         let can_begin = (placement.contains(&self.cx.me) || is_needed)
             && self.layout_of(id).is_some()
-            && !self.pulse.condition.disk_full
+            && !self.cx.roster.is_own_disk_full()
             && self.replicas.doing(Chore::Arrive) < MAX_ARRIVALS;
         if !(can_begin && self.replicas.begin(id, Chore::Arrive)) {
             return;
         }
-        let others = placement.iter().copied().filter(|&server| self.roster.is_up(server));
-        let sources = std::iter::once(from).chain(others);
+        let others = placement.iter().copied().filter(|&server| self.cx.roster.is_up(server));
+        let sources = std::iter::once(from).chain(others).collect();
         let mut wanted = blobs_of(&arrival.checkpoint().1);
         // A replica that has only fallen behind shares its largest blobs with its peers. They need
         // no more reading through than at any restart.
@@ -104,7 +104,8 @@ impl Member {
             return;
         }
         // A loan's blobs are needed until the log names a checkpoint that is taken after now.
-        let kept_until = self.groups.status(id).map_or(index, |status| status.applied.max(index));
+        let kept_until =
+            self.cx.groups.status(id).map_or(index, |status| status.applied.max(index));
         let replica = self.replicas.all.entry(id).or_default();
         replica.checkpoints.push((kept_until, manifest));
         replica.damage = Damage::default();
@@ -116,12 +117,12 @@ impl Member {
         match arrival {
             Arrival::First(origin) => {
                 self.replicas.founded.insert(id);
-                self.groups.create(id, &origin.founders, origin.manifest.clone())
+                self.cx.groups.create(id, &origin.founders, origin.manifest.clone())
             }
             Arrival::Snapshot(snapshot) => {
                 let index = snapshot.checkpoint.index;
                 tracing::info!(partition = %id, index, "installing a snapshot");
-                self.groups.install(snapshot)
+                self.cx.groups.install(snapshot)
             }
             Arrival::Loan { index, .. } => {
                 tracing::info!(partition = %id, index, "starting again from a peer's checkpoint");

@@ -23,16 +23,16 @@ impl Member {
     pub(super) fn aim(&mut self) {
         let Some(servers) = self.servers_to_even_out().filter(|_| !self.is_aiming) else { return };
         let is_steady =
-            |&server: &ServerId| self.cx.now - self.roster.up_since(server) >= SHARE_AFTER;
+            |&server: &ServerId| self.cx.now - self.cx.roster.up_since(server) >= SHARE_AFTER;
         let Some(plans) = self.plans().filter(|_| servers.iter().all(is_steady)) else { return };
         self.is_aiming = true;
-        let metadata = self.metadata.clone();
+        let metadata = self.cx.metadata.clone();
         self.cx.spawn(
             Lane::Plan,
             move || choose_goal(&metadata, &servers, &plans),
             |member, goal| {
                 member.is_aiming = false;
-                if member.groups.leader(METADATA_GROUP) == Some(member.cx.me)
+                if member.cx.leads(METADATA_GROUP)
                     && member.servers_to_even_out().as_ref() == Some(&goal.servers)
                 {
                     tracing::info!(servers = ?goal.servers, "sharing the replicas out again");
@@ -44,16 +44,17 @@ impl Member {
 
     /// Whether replicas are moving, or are about to.
     pub(super) fn is_sharing_out(&self) -> bool {
-        self.metadata.goal.is_some() || self.servers_to_even_out().is_some()
+        self.cx.metadata.goal.is_some() || self.servers_to_even_out().is_some()
     }
 
     /// The servers to make a goal for, if one is needed and nothing is left of the last.
     fn servers_to_even_out(&self) -> Option<Vec<ServerId>> {
-        if self.metadata.goal.is_some() || self.metadata.moving_partitions().next().is_some() {
+        if self.cx.metadata.goal.is_some() || self.cx.metadata.moving_partitions().next().is_some()
+        {
             return None;
         }
-        balance::sharers(&self.metadata, self)
-            .filter(|servers| balance::is_uneven(&self.metadata, servers))
+        balance::sharers(&self.cx.metadata, &self.cx)
+            .filter(|servers| balance::is_uneven(&self.cx.metadata, servers))
     }
 
     /// Each collection's partitions and its plan as it stands, once all of them are open here.
@@ -62,32 +63,33 @@ impl Member {
             let open = self.collections.open.get(&id)?;
             let partitions = open.layout.partitions.clone();
             let placement =
-                partitions.iter().map(|&id| self.metadata.placement(id).to_vec()).collect();
+                partitions.iter().map(|&id| self.cx.metadata.placement(id).to_vec()).collect();
             let router = open.layout.router.clone();
             let owners = open.cells.to_vec();
             Some((partitions, Plan { router, owners, placement }))
         };
-        self.metadata.visible_collections().map(plan).collect()
+        self.cx.metadata.visible_collections().map(plan).collect()
     }
 
     pub(super) fn balance_warnings(&self) -> Vec<String> {
         let draining = |&server: &ServerId| {
-            let replicas = self.metadata.replicas_on(server);
+            let replicas = self.cx.metadata.replicas_on(server);
             format!("server {server} is being drained, and has {replicas} replicas left")
         };
-        let mut warnings: Vec<_> = self.metadata.draining.iter().map(draining).collect();
-        let sharers = balance::sharers(&self.metadata, self).filter(|_| !warnings.is_empty());
-        if sharers.is_some_and(|servers| !self.metadata.can_keep_spread_on(&servers)) {
+        let mut warnings: Vec<_> = self.cx.metadata.draining.iter().map(draining).collect();
+        let sharers =
+            balance::sharers(&self.cx.metadata, &self.cx).filter(|_| !warnings.is_empty());
+        if sharers.is_some_and(|servers| !self.cx.metadata.can_keep_spread_on(&servers)) {
             warnings.push(DRAIN_NEEDS_A_ZONE.into());
         }
         // A move is over only when the group has given the new replica its vote.
         let is_moving = |&&id: &&PartitionId| {
-            let placement = self.metadata.placement(id);
+            let placement = self.cx.metadata.placement(id);
             placement.len() > REPLICAS
-                || placement.iter().any(|&s| self.serves(s, id) && !self.votes(s, id))
+                || placement.iter().any(|&s| self.cx.serves(s, id) && !self.cx.votes(s, id))
         };
-        let moving = self.metadata.partitions.keys().filter(is_moving).count();
-        let left = self.metadata.moves_left().max(moving);
+        let moving = self.cx.metadata.partitions.keys().filter(is_moving).count();
+        let left = self.cx.metadata.moves_left().max(moving);
         if left > 0 {
             warnings.push(format!("replicas are moving between servers: {left} to go"));
         } else if self.servers_to_even_out().is_some() {

@@ -48,7 +48,7 @@ impl Changes {
 
 impl Member {
     pub(super) fn create_collection(&mut self, request: RequestId, settings: Settings) {
-        let placement = planner::place_new(&self.metadata, self);
+        let placement = planner::place_new(&self.cx.metadata, &self.cx);
         match self.origin(&placement, Bytes::new()) {
             Ok(origin) => {
                 self.propose(Some(request), Command::Create { settings, placement, origin })
@@ -68,7 +68,7 @@ impl Member {
         partition: PartitionId,
         manifest: &Manifest,
     ) {
-        match self.origin(self.metadata.placement(partition), manifest.encode().into()) {
+        match self.origin(self.cx.metadata.placement(partition), manifest.encode().into()) {
             Ok(origin) => self.propose(Some(request), Command::Attach(partition, origin)),
             Err(error) => self.cx.reply(request, Reply::Failed(error)),
         }
@@ -81,8 +81,8 @@ impl Member {
             return Err(Error::NoSuchCollection);
         }
         let life_of = |server| {
-            let own = (server == self.cx.me).then(|| self.groups.life());
-            own.or_else(|| self.groups.peer(server).map(|peer| peer.life))
+            let own = (server == self.cx.me).then(|| self.cx.groups.life());
+            own.or_else(|| self.cx.groups.peer(server).map(|peer| peer.life))
         };
         let founder = |&server| match life_of(server) {
             Some(life) => Ok((server, life)),
@@ -128,7 +128,7 @@ impl Member {
         let over: Vec<_> =
             self.changes.proposals.extract_if(.., |_, proposal| is_over(proposal)).collect();
         for (_, proposal) in over {
-            let keepers = &self.metadata.keepers;
+            let keepers = &self.cx.metadata.keepers;
             let keepers = keepers.iter().map(ServerId::to_string).collect::<Vec<_>>().join(", ");
             let advice =
                 format!("most of servers {keepers} must be up to change the cluster's metadata");
@@ -141,7 +141,7 @@ impl Member {
     }
 
     fn send_proposals(&mut self) {
-        let Some(leader) = self.groups.leader(METADATA_GROUP) else { return };
+        let Some(leader) = self.cx.groups.leader(METADATA_GROUP) else { return };
         let now = self.cx.now;
         let mut due = Vec::new();
         for (&ticket, proposal) in &mut self.changes.proposals {
@@ -170,7 +170,7 @@ impl Member {
             MetadataMessage::Propose(ticket, command) => {
                 // If it is not taken, the proposer sends it again to whoever leads by then.
                 let entry = wire::encode(&keeper::Entry { ticket, command });
-                let _ = self.groups.propose(METADATA_GROUP, entry, Urgency::Prompt);
+                let _ = self.cx.groups.propose(METADATA_GROUP, entry, Urgency::Prompt);
             }
             MetadataMessage::Decided { ticket, outcome, version } => {
                 if let Some(proposal) = self.changes.proposals.get_mut(&ticket) {
@@ -189,7 +189,7 @@ impl Member {
 
     /// A proposer is answered once its own metadata shows the change, so that it can build on it.
     pub(super) fn answer_decided_proposals(&mut self) {
-        let version = self.metadata.version;
+        let version = self.cx.metadata.version;
         let is_shown = |_: &Ticket, proposal: &mut Proposal| {
             proposal.decided.is_some_and(|(_, shown_by)| shown_by <= version)
         };
@@ -217,7 +217,7 @@ impl Member {
     /// Aborts this server's imports that nothing drives, those of its earlier runs included.
     pub(super) fn abort_abandoned_imports(&mut self) {
         self.changes.imports.retain(|_, importer| importer.strong_count() > 0);
-        for (&id, collection) in &self.metadata.clone().collections {
+        for (&id, collection) in &self.cx.metadata.clone().collections {
             let own = collection.importer.filter(|ticket| ticket.server == self.cx.me);
             if own.is_some_and(|ticket| !self.changes.imports.contains_key(&ticket)) {
                 self.propose_unasked(Command::Abort(id));
@@ -227,7 +227,8 @@ impl Member {
 
     /// Proposes what the cluster needs, as far as that is this server's business.
     pub(super) fn plan(&mut self) {
-        if self.metadata.servers.get(&self.cx.me).is_some_and(|me| *me != self.cx.config.server) {
+        if self.cx.metadata.servers.get(&self.cx.me).is_some_and(|me| *me != self.cx.config.server)
+        {
             self.propose_unasked(Command::Describe(self.cx.me, self.cx.config.server.clone()));
         }
         self.follow_planner();
@@ -236,7 +237,7 @@ impl Member {
     /// Plans the next step of a move or a drain. It is called at every tick and for every new version
     /// of the metadata, since a small replica moves in a fraction of the time between rounds.
     pub(super) fn continue_moves(&mut self) {
-        let metadata = &self.metadata;
+        let metadata = &self.cx.metadata;
         let is_moving = metadata.goal.is_some() || metadata.moving_partitions().next().is_some();
         if is_moving || !metadata.draining.is_empty() {
             self.follow_planner();
@@ -244,9 +245,13 @@ impl Member {
     }
 
     fn follow_planner(&mut self) {
-        let leads = self.groups.leader(METADATA_GROUP) == Some(self.cx.me);
+        let leads = self.cx.leads(METADATA_GROUP);
         if leads && self.changes.proposals.is_empty() {
-            self.propose_plan(planner::plan(&self.metadata, self, self.cx.config.rebuild_after));
+            self.propose_plan(planner::plan(
+                &self.cx.metadata,
+                &self.cx,
+                self.cx.config.rebuild_after,
+            ));
             self.aim();
         }
     }

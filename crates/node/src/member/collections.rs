@@ -51,7 +51,7 @@ impl Collections {
 
 impl Member {
     pub(super) fn open_collections(&mut self) {
-        for (&id, collection) in &self.metadata.clone().collections {
+        for (&id, collection) in &self.cx.metadata.clone().collections {
             let Some(layout) = &collection.layout else { continue };
             let open = self.collections.open.get(&id);
             if open.is_some_and(|open| open.layout.stage == layout.stage) {
@@ -76,11 +76,11 @@ impl Member {
 
     pub(super) fn forget_dropped_collections(&mut self) {
         let is_dropped =
-            |id: &CollectionId, _: &mut Open| !self.metadata.collections.contains_key(id);
+            |id: &CollectionId, _: &mut Open| !self.cx.metadata.collections.contains_key(id);
         for (id, _) in self.collections.open.extract_if(.., is_dropped) {
-            self.partitions.remove_collection(id);
+            self.cx.partitions.remove_collection(id);
         }
-        self.collections.routers.retain(|id, _| self.metadata.collections.contains_key(id));
+        self.collections.routers.retain(|id, _| self.cx.metadata.collections.contains_key(id));
         self.retire_dropped_replicas();
     }
 
@@ -96,7 +96,7 @@ impl Member {
         if known.is_some() || failed.contains(&id) || !busy.insert(id) {
             return known.map(|(_, router)| router.clone());
         }
-        let sources = source.into_iter().chain(self.roster.pulses().map(|(server, _)| server));
+        let sources = source.into_iter().chain(self.cx.roster.live_servers()).collect();
         let purpose = if suspect.contains(&id) { Purpose::Repair } else { Purpose::Start };
         let owner = Metadata::router_owner(id);
         // A fetch that fails shows when the blob cannot be read.
@@ -115,7 +115,7 @@ impl Member {
     fn handle_router(&mut self, id: CollectionId, blob: BlobId, read: Result<Router, Error>) {
         self.collections.busy.remove(&id);
         if let Err(Error::Unreadable(error)) = &read {
-            self.report_unreadable(format_args!("the router of collection {id}"), error);
+            self.cx.report_unreadable(format_args!("the router of collection {id}"), error);
         }
         let Ok(router) = read else {
             tracing::warn!(collection = %id, "cannot get the router yet");
@@ -128,11 +128,11 @@ impl Member {
         routers.retain(|(known, _)| in_use.contains(known));
         routers.push((blob, Arc::new(router)));
         self.collections.suspect.remove(&id);
-        self.is_stale = true;
+        self.cx.is_stale = true;
     }
 
     fn routers_in_use(&self, id: CollectionId) -> Vec<BlobId> {
-        let layouts = self.metadata.collections.get(&id).into_iter().flat_map(|c| &c.layout);
+        let layouts = self.cx.metadata.collections.get(&id).into_iter().flat_map(|c| &c.layout);
         layouts
             .flat_map(|l| [l.router, l.former.and_then(|former| former.router)])
             .flatten()
@@ -146,7 +146,7 @@ impl Member {
         router: Arc<Router>,
         former: Option<Former>,
     ) {
-        let schema = self.metadata.collections[&id].schema;
+        let schema = self.cx.metadata.collections[&id].schema;
         let positions: BTreeMap<_, _> = agreed.partitions.iter().zip(0..).collect();
         let cells =
             agreed.owners.iter().map(|owner| positions.get(owner).copied().unwrap_or(0)).collect();
@@ -161,10 +161,10 @@ impl Member {
             former,
         });
         tracing::info!(collection = %id, stage = ?layout.stage, "using a layout");
-        self.partitions.add_collection(layout.clone());
+        self.cx.partitions.add_collection(layout.clone());
         let space = Arc::new(Space::new(schema));
         self.collections.open.insert(id, Open { layout, space, cells });
-        self.is_stale = true;
+        self.cx.is_stale = true;
 
         let in_use = self.routers_in_use(id);
         self.collections.routers.entry(id).or_default().retain(|(blob, _)| in_use.contains(blob));

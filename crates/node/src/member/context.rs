@@ -1,15 +1,24 @@
-//! What every part of a member needs: who and when it is, and the means to send and to start jobs.
+//! What all parts of a member stand on: what the server knows of its cluster, the two state
+//! machines that it hosts, and the means to send, to reply and to start jobs.
 
+use std::fmt::Display;
 use std::sync::Arc;
+use std::time::Duration;
 
+use trellis_cluster::Metadata;
+use trellis_cluster::planner::Health;
+use trellis_consensus::Groups;
+use trellis_replica::Partitions;
 use trellis_store::{Blobs, Disk};
-use trellis_types::format::FormatVersion;
+use trellis_types::format::{FormatVersion, Unreadable};
 use trellis_types::{Moment, PartitionId, ServerId};
 
 use super::Member;
 use super::post::Post;
+use super::roster::Roster;
+use super::unreadable::Unreadables;
 use crate::job::Sequel;
-use crate::wire::Message;
+use crate::wire::{Condition, Message};
 use crate::{Channel, Config, Job, Lane, Output, Reply, RequestId};
 
 pub struct Context {
@@ -19,8 +28,16 @@ pub struct Context {
     pub now: Moment,
     /// The newest format that this server may write or send.
     pub format: FormatVersion,
+    /// The version that this server acts on.
+    pub metadata: Arc<Metadata>,
+    pub roster: Roster,
+    pub groups: Groups,
+    pub partitions: Partitions,
     pub post: Post,
     pub outputs: Vec<Output>,
+    pub unreadables: Unreadables,
+    /// Something has changed that the view or the pulse may show, or that lets a replica start.
+    pub is_stale: bool,
 }
 
 impl Context {
@@ -47,5 +64,74 @@ impl Context {
 
     pub fn blobs(&self, owner: PartitionId) -> Blobs {
         Blobs::new(self.disk.clone(), owner)
+    }
+
+    pub fn report_unreadable(&mut self, what: impl Display, error: &Unreadable) {
+        self.unreadables.report(what, error, self.now);
+    }
+
+    /// Lets this server write and send a format. Its disk must be marked with it first.
+    pub fn use_format(&mut self, format: FormatVersion) {
+        if std::mem::replace(&mut self.format, format) != format {
+            tracing::info!(%format, "the cluster has finalized an upgrade");
+        }
+        self.groups.set_format(format);
+        self.partitions.set_format(format);
+        self.is_stale = true;
+    }
+
+    /// Tells a group's local replica, if there is one, which members the metadata wants it to have.
+    pub fn follow_placement(&mut self, group: PartitionId) {
+        let (voters, non_voters) = (self.metadata.voters(group), self.metadata.non_voters(group));
+        self.groups.set_replicas(group, self.metadata.version, voters, &non_voters);
+    }
+
+    pub fn leads(&self, group: PartitionId) -> bool {
+        self.groups.leader(group) == Some(self.me)
+    }
+
+    /// Whether the local replica may answer, and so has applied every acknowledged write.
+    pub fn has_lease(&self, partition: PartitionId) -> bool {
+        self.partitions.index(partition).is_some_and(|index| self.now < index.lease_until())
+    }
+
+    pub fn servers_serving(&self, group: PartitionId) -> impl Iterator<Item = ServerId> {
+        let placement = self.metadata.placement(group).iter().copied();
+        placement.filter(move |&server| self.serves(server, group))
+    }
+}
+
+impl Health for Context {
+    fn down_for(&self, server: ServerId) -> Option<Duration> {
+        let never_heard = self.now - self.roster.started();
+        let silence = || self.groups.peer(server).map_or(never_heard, |peer| peer.silent_for);
+        (!self.roster.is_up(server)).then(silence)
+    }
+
+    fn has_room(&self, server: ServerId) -> bool {
+        self.roster.condition(server).is_some_and(|condition| !condition.disk_full)
+    }
+
+    fn has_memory(&self, server: ServerId) -> bool {
+        self.roster.condition(server).is_some_and(|condition| !condition.memory_full)
+    }
+
+    fn is_empty(&self, server: ServerId) -> bool {
+        self.roster.condition(server).is_some_and(|condition| condition.empty)
+    }
+
+    fn serves(&self, server: ServerId, group: PartitionId) -> bool {
+        let is_loaded = |condition: &Condition| !condition.unloaded.contains(&group);
+        self.groups.holds_lease(server, group)
+            && self.roster.condition(server).is_some_and(is_loaded)
+    }
+
+    fn votes(&self, server: ServerId, group: PartitionId) -> bool {
+        let has_vote = |condition: &Condition| !condition.non_voting.contains(&group);
+        self.serves(server, group) && self.roster.condition(server).is_some_and(has_vote)
+    }
+
+    fn has_leader(&self, group: PartitionId) -> bool {
+        self.groups.leader(group).is_some()
     }
 }

@@ -20,9 +20,9 @@ const LEAVE_WITHIN: Duration = Duration::from_secs(5);
 impl Member {
     pub(super) fn leave_when_done(&mut self, is_handing_over: bool) {
         let Some(waited) = self.leaving_since.map(|since| self.cx.now - since) else { return };
-        let others_stay = self.roster.pulses().any(|(_, pulse)| !pulse.condition.leaving);
+        let others_stay = self.cx.roster.pulses().any(|(_, pulse)| !pulse.condition.leaving);
         let is_needed =
-            is_handing_over || self.partitions.has_requests() || others_stay && waited < LINGER;
+            is_handing_over || self.cx.partitions.has_requests() || others_stay && waited < LINGER;
         if !is_needed || waited >= LEAVE_WITHIN {
             self.ending = Some(Ending::Left);
         }
@@ -30,15 +30,15 @@ impl Member {
 
     /// Gives up every lease, and ends every request.
     pub(super) fn close(&mut self) {
-        if self.metadata.has_removed(self.cx.me) {
+        if self.cx.metadata.has_removed(self.cx.me) {
             tracing::warn!(
                 "this server has been drained and removed from its cluster, and is stopping; \
                  empty its data directory to have it join again"
             );
         }
-        self.groups.leave();
+        self.cx.groups.leave();
         for id in std::mem::take(&mut self.collections.open).into_keys() {
-            self.partitions.remove_collection(id);
+            self.cx.partitions.remove_collection(id);
         }
         self.fail_all_proposals();
         self.fail_drops(Moment::NEVER);

@@ -15,16 +15,16 @@ impl Member {
         }
         match request {
             Request::Write { collection, writes, timeout } => {
-                self.partitions.write(id, collection, writes, timeout, now)
+                self.cx.partitions.write(id, collection, writes, timeout, now)
             }
             Request::Get { collection, ids, timeout } => {
-                self.partitions.get(id, collection, ids, timeout, now)
+                self.cx.partitions.get(id, collection, ids, timeout, now)
             }
             Request::List { collection, from, timeout } => {
-                self.partitions.list(id, collection, from, timeout, now)
+                self.cx.partitions.list(id, collection, from, timeout, now)
             }
             Request::Check { collection, timeout } => {
-                self.partitions.check(id, collection, timeout, now)
+                self.cx.partitions.check(id, collection, timeout, now)
             }
             Request::Lookup { name, timeout } => self.look_up(id, name, timeout),
             Request::Status => self.surveys.request(id),
@@ -44,15 +44,15 @@ impl Member {
             Ok(Envelope::Relayed) => match format::take(&mut bytes) {
                 Ok(Envelope::Mail(header)) => self.handle_mail(&header, bytes, false),
                 Ok(_) => {}
-                Err(error) => self.report_unreadable("a relayed message", &error),
+                Err(error) => self.cx.report_unreadable("a relayed message", &error),
             },
             Ok(Envelope::Pass(_) | Envelope::Incompatible(_)) => {}
-            Err(error) => self.report_unreadable("a message", &error),
+            Err(error) => self.cx.report_unreadable("a message", &error),
         }
     }
 
     fn handle_mail(&mut self, header: &Header, mut messages: &[u8], is_direct: bool) {
-        if header.cluster != self.metadata.cluster {
+        if header.cluster != self.cx.metadata.cluster {
             return self.handle_stranger(header);
         }
         if header.to == self.cx.me
@@ -68,7 +68,7 @@ impl Member {
                     Ok(message) => self.handle_message(header.from, message, is_new),
                     Err(error) => {
                         let what = format_args!("a message from server {}", header.from);
-                        return self.report_unreadable(what, &error);
+                        return self.cx.report_unreadable(what, &error);
                     }
                 }
             }
@@ -78,10 +78,10 @@ impl Member {
     /// `is_new` unless the mail that it came in may have been received before.
     fn handle_message(&mut self, from: ServerId, message: Message, is_new: bool) {
         match message {
-            Message::Consensus(packet) => self.groups.handle_packet(from, packet, self.cx.now),
+            Message::Consensus(packet) => self.cx.groups.handle_packet(from, packet, self.cx.now),
             // A write that arrived twice could undo a later one. All else may safely be repeated.
             Message::Replica(message) if is_new => {
-                self.partitions.handle_message(from, message, self.cx.now)
+                self.cx.partitions.handle_message(from, message, self.cx.now)
             }
             Message::Replica(_) => {}
             Message::Metadata(message) => self.handle_metadata_message(from, message),

@@ -30,9 +30,10 @@ pub struct PendingDrop {
 impl Member {
     /// Does step 2 for the partitions that this server leads.
     pub(super) fn close_dropped_partitions(&mut self) {
-        let dropping = self.metadata.dropping_collections();
-        let partitions = dropping.flat_map(|(id, _)| self.metadata.partitions_of(id));
-        let closed: Vec<_> = partitions.filter(|&partition| self.groups.close(partition)).collect();
+        let dropping = self.cx.metadata.dropping_collections();
+        let partitions = dropping.flat_map(|(id, _)| self.cx.metadata.partitions_of(id));
+        let closed: Vec<_> =
+            partitions.filter(|&partition| self.cx.groups.close(partition)).collect();
         if !closed.is_empty() {
             self.propose_unasked(Command::Closed(closed));
         }
@@ -50,12 +51,13 @@ impl Member {
     }
 
     pub(super) fn answer_drops(&mut self) {
+        let metadata = self.cx.metadata.clone();
         let is_gone = |drop: &mut PendingDrop| {
-            self.metadata.collections.get(&drop.collection).is_none_or(|left| !left.is_dropping)
+            metadata.collections.get(&drop.collection).is_none_or(|left| !left.is_dropping)
         };
         for PendingDrop { request, mut reply, .. } in self.drops.extract_if(.., is_gone) {
             if let Reply::Changed { version, .. } = &mut reply {
-                *version = self.metadata.version;
+                *version = self.cx.metadata.version;
             }
             self.cx.reply(request, reply);
         }
@@ -71,14 +73,14 @@ impl Member {
     }
 
     pub(super) fn drop_warnings(&self) -> impl Iterator<Item = String> {
-        self.metadata.dropping_collections().map(|(id, collection)| {
+        self.cx.metadata.dropping_collections().map(|(id, collection)| {
             format!("collection `{}` {}", collection.name, self.progress_of_drop(id))
         })
     }
 
     fn progress_of_drop(&self, collection: CollectionId) -> String {
-        let is_leaderless = |&partition: &PartitionId| self.groups.leader(partition).is_none();
-        match self.metadata.partitions_of(collection).find(is_leaderless) {
+        let is_leaderless = |&partition: &PartitionId| self.cx.groups.leader(partition).is_none();
+        match self.cx.metadata.partitions_of(collection).find(is_leaderless) {
             Some(partition) => format!(
                 "is being deleted, which will finish by itself, but partition {partition} has no \
                  majority; start its servers, or if they are gone for good, delete with `force`"

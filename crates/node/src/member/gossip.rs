@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_cluster::{METADATA_GROUP, Metadata};
-use trellis_types::{Moment, PartitionId, ServerId};
+use trellis_types::{Moment, ServerId};
 
 use super::Member;
 use crate::Lane;
@@ -65,7 +65,7 @@ impl Member {
 
     pub(super) fn offer_metadata(&mut self, metadata: Arc<Metadata>) {
         if metadata.version > self.gossip.newest.version
-            && metadata.cluster == self.metadata.cluster
+            && metadata.cluster == self.cx.metadata.cluster
             && !self.stop_if_outdated(metadata.format)
         {
             self.gossip.ask_at = self.cx.now + pause_after_copy(metadata.servers.len());
@@ -93,38 +93,31 @@ impl Member {
             member.gossip.is_saving = false;
             member.gossip.is_unsaved = result.is_err();
             if result.is_ok() {
-                member.use_format(metadata.format);
+                member.cx.use_format(metadata.format);
             }
-            if metadata.version > member.metadata.version {
+            if metadata.version > member.cx.metadata.version {
                 member.adopt(metadata);
             }
-            if member.gossip.newest.version > member.metadata.version {
+            if member.gossip.newest.version > member.cx.metadata.version {
                 member.save_metadata();
             }
         });
     }
 
-    /// Tells a group's local replica, if there is one, which members the metadata wants it to have.
-    pub(super) fn follow_placement(&mut self, group: PartitionId) {
-        let metadata = &self.metadata;
-        let (voters, non_voters) = (metadata.voters(group), metadata.non_voters(group));
-        self.groups.set_replicas(group, metadata.version, voters, &non_voters);
-    }
-
     /// Starts to act on a version.
     pub(super) fn adopt(&mut self, metadata: Arc<Metadata>) {
         let servers: Vec<_> = metadata.servers.keys().copied().collect();
-        self.groups.set_servers(&servers);
+        self.cx.groups.set_servers(&servers);
         self.cx.post.set_metadata(metadata.clone());
-        if self.groups.leader(METADATA_GROUP) == Some(self.cx.me) {
+        if self.cx.leads(METADATA_GROUP) {
             // The header tells of the new version sooner than the next heartbeat would.
             let others = servers.iter().filter(|&&server| server != self.cx.me);
             others.for_each(|&server| self.cx.post.greet(server));
         }
-        self.metadata = metadata.clone();
-        metadata.groups().for_each(|group| self.follow_placement(group));
+        self.cx.metadata = metadata.clone();
+        metadata.groups().for_each(|group| self.cx.follow_placement(group));
         self.require_witnesses();
-        if self.metadata.has_removed(self.cx.me) {
+        if self.cx.metadata.has_removed(self.cx.me) {
             self.leaving_since.get_or_insert(self.cx.now);
         }
         self.forget_dropped_collections();
@@ -132,6 +125,6 @@ impl Member {
         self.answer_drops();
         self.answer_lookups();
         self.continue_moves();
-        self.is_stale = true;
+        self.cx.is_stale = true;
     }
 }

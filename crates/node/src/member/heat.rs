@@ -11,10 +11,10 @@ impl Member {
     /// Says what has happened since it was last called.
     pub(super) fn take_usage(&self) -> Usage {
         let replica = |&id| {
-            let turns = self.partitions.index(id)?.take_turns();
+            let turns = self.cx.partitions.index(id)?.take_turns();
             Some((
                 id,
-                ReplicaUsage { turns, memory_bytes: self.partitions.figures(id)?.memory_bytes },
+                ReplicaUsage { turns, memory_bytes: self.cx.partitions.figures(id)?.memory_bytes },
             ))
         };
         let replicas = self.replicas.all.keys().filter_map(replica).collect();
@@ -22,7 +22,7 @@ impl Member {
     }
 
     pub(super) fn report_usage(&mut self, usage: Usage) {
-        match self.groups.leader(METADATA_GROUP) {
+        match self.cx.groups.leader(METADATA_GROUP) {
             Some(leader) if leader == self.cx.me => {
                 self.heat.record(leader, usage);
                 self.plan_readers();
@@ -37,14 +37,14 @@ impl Member {
     }
 
     pub(super) fn handle_usage(&mut self, from: ServerId, usage: Usage) {
-        if self.metadata.servers.contains_key(&from) {
+        if self.cx.metadata.servers.contains_key(&from) {
             self.heat.record(from, usage);
         }
     }
 
     fn plan_readers(&mut self) {
         let mut heat = std::mem::take(&mut self.heat);
-        let commands = heat.plan(&self.metadata, self, ROUNDS_EVERY);
+        let commands = heat.plan(&self.cx.metadata, &self.cx, ROUNDS_EVERY);
         self.heat = heat;
         self.propose_plan(commands);
     }

@@ -33,11 +33,11 @@ pub struct Keeper {
 impl Member {
     /// Starts the registry from the log, or else founds it if this server has founded the cluster.
     pub(super) fn open_registry(&mut self) {
-        if self.metadata.version == 0 {
-            let manifest = wire::encode(&Registry::new(self.metadata.clone()));
-            self.groups.create(METADATA_GROUP, &[(self.cx.me, self.groups.life())], manifest);
+        if self.cx.metadata.version == 0 {
+            let manifest = wire::encode(&Registry::new(self.cx.metadata.clone()));
+            self.cx.groups.create(METADATA_GROUP, &[(self.cx.me, self.cx.groups.life())], manifest);
         }
-        let checkpoint = self.groups.checkpoints().find(|&(group, _)| group == METADATA_GROUP);
+        let checkpoint = self.cx.groups.checkpoints().find(|&(group, _)| group == METADATA_GROUP);
         match checkpoint.map(|(_, checkpoint)| format::decode(&checkpoint.manifest)) {
             Some(Ok(registry)) => self.set_registry(registry),
             Some(Err(error)) => self.halt_replica(METADATA_GROUP, "its checkpoint", &error),
@@ -60,13 +60,13 @@ impl Member {
             Event::Deposed { .. } => self.lookups.forget_reads(),
             Event::CheckpointWanted { .. } => self.keeper.is_checkpoint_wanted = true,
             Event::Fetch { snapshot, .. } => match format::decode(&snapshot.checkpoint.manifest) {
-                Ok(registry) if self.groups.install(snapshot) => self.set_registry(registry),
+                Ok(registry) if self.cx.groups.install(snapshot) => self.set_registry(registry),
                 Ok(_) => {}
                 Err(error) => self.halt_replica(METADATA_GROUP, "a snapshot", &error),
             },
             Event::Removed { .. } => {
                 self.keeper.registry = None;
-                self.forget_halt(METADATA_GROUP);
+                self.cx.unreadables.forget_halt(METADATA_GROUP);
             }
             _ => {}
         }
@@ -75,15 +75,15 @@ impl Member {
     pub(super) fn checkpoint_registry(&mut self) {
         if std::mem::take(&mut self.keeper.is_checkpoint_wanted)
             && let (Some(registry), Some(mark)) =
-                (&self.keeper.registry, self.groups.mark(METADATA_GROUP))
+                (&self.keeper.registry, self.cx.groups.mark(METADATA_GROUP))
         {
-            self.groups.checkpointed(mark, wire::encode(registry));
+            self.cx.groups.checkpointed(mark, wire::encode(registry));
         }
     }
 
     fn set_registry(&mut self, registry: Registry) {
         self.offer_metadata(Arc::clone(registry.metadata()));
-        self.follow_placement(METADATA_GROUP);
+        self.cx.follow_placement(METADATA_GROUP);
         self.keeper.registry = Some(registry);
     }
 
@@ -94,7 +94,7 @@ impl Member {
         let metadata = registry.metadata().clone();
         let decided = MetadataMessage::Decided { ticket, outcome, version: metadata.version };
         self.offer_metadata(metadata);
-        if self.groups.leader(METADATA_GROUP) == Some(self.cx.me) {
+        if self.cx.leads(METADATA_GROUP) {
             self.tell(ticket.server, decided);
         }
         Ok(())

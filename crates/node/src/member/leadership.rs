@@ -17,11 +17,11 @@ impl Member {
     pub(super) fn give_up_unfit_leads(&mut self) -> bool {
         let mut any = false;
         for group in self.led_groups() {
-            let mut voters = self.metadata.voters(group).iter().copied();
+            let mut voters = self.cx.metadata.voters(group).iter().copied();
             if !self.is_fit_to_lead(self.cx.me, group)
                 && let Some(heir) = voters.find(|&server| self.is_fit_to_lead(server, group))
             {
-                self.groups.transfer_leadership(group, heir);
+                self.cx.groups.transfer_leadership(group, heir);
                 any = true;
             }
         }
@@ -31,34 +31,31 @@ impl Member {
     /// Gives leads back to the servers that the placement names first, which spreads them evenly.
     pub(super) fn return_leads(&mut self) {
         // They would soon be lost again.
-        if self.groups.is_unsteady() {
+        if self.cx.groups.is_unsteady() {
             return;
         }
         for group in self.led_groups().into_iter().filter(|&group| group != METADATA_GROUP) {
-            if let Some(&first) = self.metadata.placement(group).first()
+            if let Some(&first) = self.cx.metadata.placement(group).first()
                 && first != self.cx.me
                 && self.is_fit_to_lead(first, group)
-                && self.cx.now >= self.roster.up_since(first) + STEADY_AFTER
+                && self.cx.now >= self.cx.roster.up_since(first) + STEADY_AFTER
             {
-                self.groups.transfer_leadership(group, first);
+                self.cx.groups.transfer_leadership(group, first);
             }
         }
     }
 
     fn led_groups(&self) -> Vec<PartitionId> {
-        self.metadata
-            .groups()
-            .filter(|&group| self.groups.leader(group) == Some(self.cx.me))
-            .collect()
+        self.cx.metadata.groups().filter(|&group| self.cx.leads(group)).collect()
     }
 
     fn is_fit_to_lead(&self, server: ServerId, group: PartitionId) -> bool {
-        let is_fit = self.roster.condition(server).is_some_and(|condition| {
+        let is_fit = self.cx.roster.condition(server).is_some_and(|condition| {
             let troubled =
                 condition.unloaded.contains(&group) || condition.damaged.contains(&group);
             !(troubled || condition.leaving || condition.disk_full)
         });
         // A new leader gets its own lease a moment after its election.
-        is_fit && (server == self.cx.me || self.serves(server, group))
+        is_fit && (server == self.cx.me || self.cx.serves(server, group))
     }
 }

@@ -89,7 +89,7 @@ impl Member {
         match result {
             Ok(next_position) => {
                 self.log.retry_at = None;
-                self.groups.handle_synced(next_position - 1);
+                self.cx.groups.handle_synced(next_position - 1);
             }
             Err(Error::Full) => {
                 self.log.retry_at = Some(self.cx.now + RETRY_FULL_DISK_AFTER);

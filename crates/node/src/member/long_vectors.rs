@@ -15,6 +15,7 @@ use trellis_graph::LongVectors;
 use trellis_types::{CollectionId, Metric, Moment, PartitionId, ServerId};
 
 use super::Member;
+use crate::Channel;
 use crate::wire::{LongVectorsMessage, Message};
 
 /// Repeating the announcements makes up for any message that was lost.
@@ -60,17 +61,21 @@ impl Member {
         let (me, is_round) = (self.cx.me, self.cx.now >= self.long_vectors.announce_at);
         if is_round {
             self.long_vectors.announce_at = self.cx.now + ANNOUNCE_EVERY;
-            self.long_vectors.lists.retain(|id, _| self.metadata.partitions.contains_key(id));
+            self.long_vectors.lists.retain(|id, _| self.cx.metadata.partitions.contains_key(id));
         }
-        for (partition, list) in self.partitions.long_vectors() {
-            if !self.has_current_replica(partition) {
+        for (partition, list) in self.cx.partitions.long_vectors() {
+            if !self.cx.has_lease(partition) {
                 continue;
             }
             let is_new = self.long_vectors.keep(partition, list);
-            if (is_new || is_round) && self.groups.leader(partition) == Some(me) {
-                for (server, _) in self.roster.pulses().filter(|&(server, _)| server != me) {
+            if (is_new || is_round) && self.cx.leads(partition) {
+                for (server, _) in self.cx.roster.pulses().filter(|&(server, _)| server != me) {
                     let announcement = LongVectorsMessage::Announce(list.digest());
-                    self.cx.send(server, Message::LongVectors(partition, announcement));
+                    self.cx.post.send(
+                        server,
+                        Channel::Control,
+                        &Message::LongVectors(partition, announcement),
+                    );
                 }
             }
         }
@@ -87,7 +92,7 @@ impl Member {
         self.long_vectors.attempts += 1;
         let collections = self.collections.open.keys();
         for partition in Vec::from_iter(collections.flat_map(|&id| self.missing_long_vectors(id))) {
-            let servers = Vec::from_iter(self.servers_serving(partition));
+            let servers = Vec::from_iter(self.cx.servers_serving(partition));
             let server = servers[self.long_vectors.attempts % servers.len()];
             if server != self.cx.me {
                 self.cx.send(server, Message::LongVectors(partition, LongVectorsMessage::Want));
@@ -104,7 +109,8 @@ impl Member {
         let open = self.collections.open.get(&collection);
         let by_dot = open.filter(|open| open.space.schema().metric == Metric::Dot);
         by_dot.into_iter().flat_map(|open| open.layout.partitions.iter().copied()).filter(|&id| {
-            !self.long_vectors.lists.contains_key(&id) && self.servers_serving(id).next().is_some()
+            !self.long_vectors.lists.contains_key(&id)
+                && self.cx.servers_serving(id).next().is_some()
         })
     }
 
@@ -114,8 +120,8 @@ impl Member {
         partition: PartitionId,
         message: LongVectorsMessage,
     ) {
-        let own = self.partitions.long_vectors().find(|&(id, _)| id == partition);
-        let own = own.filter(|_| self.has_current_replica(partition)).map(|(_, list)| list.clone());
+        let own = self.cx.partitions.long_vectors().find(|&(id, _)| id == partition);
+        let own = own.filter(|_| self.cx.has_lease(partition)).map(|(_, list)| list.clone());
         let answer = match (message, own) {
             (LongVectorsMessage::Want, Some(list)) => LongVectorsMessage::List(list),
             (LongVectorsMessage::Announce(digest), None)
@@ -130,10 +136,5 @@ impl Member {
             _ => return,
         };
         self.cx.send(from, Message::LongVectors(partition, answer));
-    }
-
-    /// Whether the local replica has applied every write that has been acknowledged.
-    fn has_current_replica(&self, partition: PartitionId) -> bool {
-        self.partitions.index(partition).is_some_and(|index| self.cx.now < index.lease_until())
     }
 }

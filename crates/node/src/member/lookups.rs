@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use trellis_cluster::METADATA_GROUP;
 use trellis_consensus::ReadId;
-use trellis_types::{CollectionId, Moment, PartitionId, ServerId};
+use trellis_types::{CollectionId, Moment, ServerId};
 
 use super::Member;
 use crate::wire::MetadataMessage;
@@ -60,7 +60,7 @@ impl Member {
     pub(super) fn look_up(&mut self, request: RequestId, name: Option<String>, timeout: Duration) {
         let collection = self.known_as(name.as_deref());
         if collection.is_some_and(|collection| self.holds_lease_in(collection)) {
-            return self.cx.reply(request, Reply::Metadata(self.metadata.clone()));
+            return self.cx.reply(request, Reply::Metadata(self.cx.metadata.clone()));
         }
         if self.lookups.waiting.len() >= MAX_LOOKUPS {
             return self.cx.reply(request, Reply::Failed(Error::Overloaded));
@@ -74,7 +74,7 @@ impl Member {
 
     /// What a name stands for in this server's copy.
     fn known_as(&self, name: Option<&str>) -> Option<CollectionId> {
-        Some(self.metadata.published_as(name?)?.0)
+        Some(self.cx.metadata.published_as(name?)?.0)
     }
 
     /// Asks again, since a message may have been lost, a leader replaced, or the copy updated.
@@ -87,12 +87,12 @@ impl Member {
 
     /// Asks the metadata's leader, and the replicas of one partition that is being served.
     fn ask_to_confirm(&mut self, lookup: u64, collection: Option<CollectionId>) {
-        let partitions = collection.into_iter().flat_map(|id| self.metadata.partitions_of(id));
+        let partitions = collection.into_iter().flat_map(|id| self.cx.metadata.partitions_of(id));
         let replicas = partitions
-            .map(|partition| Vec::from_iter(self.servers_serving(partition)))
+            .map(|partition| Vec::from_iter(self.cx.servers_serving(partition)))
             .find(|servers| !servers.is_empty())
             .unwrap_or_default();
-        for server in replicas.into_iter().chain(self.groups.leader(METADATA_GROUP)) {
+        for server in replicas.into_iter().chain(self.cx.groups.leader(METADATA_GROUP)) {
             self.tell(server, MetadataMessage::Confirm { lookup, collection });
         }
     }
@@ -100,19 +100,19 @@ impl Member {
     pub(super) fn handle_confirmed(&mut self, number: u64, version: u64) {
         let Some(lookup) = self.lookups.waiting.get_mut(&number) else { return };
         lookup.version = Some(lookup.version.map_or(version, |earlier| earlier.min(version)));
-        if version <= self.metadata.version {
-            self.cx.reply(lookup.request, Reply::Metadata(self.metadata.clone()));
+        if version <= self.cx.metadata.version {
+            self.cx.reply(lookup.request, Reply::Metadata(self.cx.metadata.clone()));
             self.lookups.waiting.remove(&number);
         }
     }
 
     /// Answers the lookups that were waiting for the version that this server has just adopted.
     pub(super) fn answer_lookups(&mut self) {
-        let is_reached = |_: &u64, lookup: &mut Lookup| {
-            lookup.version.is_some_and(|version| version <= self.metadata.version)
-        };
+        let reached = self.cx.metadata.version;
+        let is_reached =
+            |_: &u64, lookup: &mut Lookup| lookup.version.is_some_and(|version| version <= reached);
         for (_, lookup) in self.lookups.waiting.extract_if(.., is_reached) {
-            self.cx.reply(lookup.request, Reply::Metadata(self.metadata.clone()));
+            self.cx.reply(lookup.request, Reply::Metadata(self.cx.metadata.clone()));
         }
     }
 
@@ -136,7 +136,7 @@ impl Member {
             // The asker's copy is right about the name as it is, so any version will do.
             self.tell(from, MetadataMessage::Confirmed { lookup, version: 0 });
         } else if self.lookups.reads.len() < MAX_LOOKUPS
-            && let Ok(read) = self.groups.read(METADATA_GROUP)
+            && let Ok(read) = self.cx.groups.read(METADATA_GROUP)
         {
             self.lookups.reads.push_back((read, from, lookup));
         }
@@ -150,9 +150,6 @@ impl Member {
     }
 
     fn holds_lease_in(&self, collection: CollectionId) -> bool {
-        let is_leased = |partition: PartitionId| {
-            self.partitions.index(partition).is_some_and(|index| self.cx.now < index.lease_until())
-        };
-        self.metadata.partitions_of(collection).any(is_leased)
+        self.cx.metadata.partitions_of(collection).any(|partition| self.cx.has_lease(partition))
     }
 }

@@ -51,8 +51,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use trellis_cluster::METADATA_GROUP;
+use trellis_cluster::planner::Health;
 use trellis_cluster::readers::Heat;
-use trellis_cluster::{METADATA_GROUP, Metadata};
 use trellis_consensus::{Groups, MAX_PROMPT_SERVERS, Output as Event};
 use trellis_replica::Partitions;
 use trellis_store::Disk;
@@ -80,7 +81,7 @@ use self::unreadable::Unreadables;
 use self::upkeep::Upkeep;
 use crate::enrolment::{Enrolment, Recovered};
 use crate::job::Sequel;
-use crate::wire::{self, Message, Pulse};
+use crate::wire::{self, Message};
 use crate::{Config, Done, Input, Lane, Output};
 
 /// How often the planner runs and the disk is inspected.
@@ -99,9 +100,6 @@ pub enum Ending {
 
 pub struct Member {
     cx: Context,
-    metadata: Arc<Metadata>,
-    groups: Groups,
-    partitions: Partitions,
 
     log: LogWriter,
     gossip: Gossip,
@@ -109,13 +107,11 @@ pub struct Member {
     drops: Vec<PendingDrop>,
     lookups: Lookups,
     keeper: Keeper,
-    roster: Roster,
     collections: Collections,
     replicas: Replicas,
     transfers: Transfers,
     upkeep: Upkeep,
     scrub: Scrub,
-    unreadables: Unreadables,
     surveys: Surveys,
     grower: Grower,
     long_vectors: LongVectorLists,
@@ -124,9 +120,6 @@ pub struct Member {
     search_load: f32,
     published: Published,
 
-    pulse: Pulse,
-    /// Something has changed that the view or the pulse may show, or that lets a replica start.
-    is_stale: bool,
     /// The versions of Raft's and the roster's knowledge when the view was last made.
     seen_versions: (u64, u64),
     /// The version of the metadata at each peer that has `require_witness` set.
@@ -150,36 +143,42 @@ impl Member {
     ) -> Self {
         let Recovered { enrolment: Enrolment { server: me, metadata }, log, groups, seed } =
             recovered;
-        let post = Post::new(me, config.server.endpoint.clone(), seed, metadata.clone());
-        let partitions = Partitions::new(me, seed).behind(config.gate.clone());
+        let replicas = Replicas::recover(&groups);
         let format = metadata.format;
-        let pulse =
-            Pulse { newest_format: config.server.build.newest_format(), ..Pulse::default() };
-        let mut member = Self {
-            cx: Context { me, config, disk, now, format, post, outputs: Vec::new() },
+        let cx = Context {
+            me,
+            disk,
+            now,
+            format,
             metadata: metadata.clone(),
-            partitions,
+            roster: Roster::new(me, config.server.build.newest_format(), now),
+            groups,
+            partitions: Partitions::new(me, seed).behind(config.gate.clone()),
+            post: Post::new(me, config.server.endpoint.clone(), seed, metadata.clone()),
+            outputs: Vec::new(),
+            unreadables: Unreadables::new(me),
+            is_stale: true,
+            config,
+        };
+        let mut member = Self {
+            cx,
             log: LogWriter::new(log),
             gossip: Gossip::new(metadata.clone()),
             changes: Changes::new(me, seed),
             drops: Vec::new(),
             lookups: Lookups::new(seed),
             keeper: Keeper::default(),
-            roster: Roster::new(now),
             collections: Collections::default(),
-            replicas: Replicas::recover(&groups),
+            replicas,
             transfers: Transfers::default(),
             upkeep: Upkeep::default(),
             scrub: Scrub::default(),
-            unreadables: Unreadables::default(),
             surveys: Surveys::new(seed),
             grower: Grower::default(),
             long_vectors: LongVectorLists::default(),
             heat: Heat::default(),
             search_load: 0.0,
             published: Published::default(),
-            pulse,
-            is_stale: true,
             seen_versions: (0, 0),
             witness_setting_versions: BTreeMap::new(),
             is_aiming: false,
@@ -188,13 +187,12 @@ impl Member {
             complain_at: now,
             leaving_since: None,
             ending: None,
-            groups,
         };
         if member.cx.config.revive {
-            member.groups.allow_revival();
+            member.cx.groups.allow_revival();
         }
         member.pace_moves(0.0);
-        member.use_format(format);
+        member.cx.use_format(format);
         member.open_registry();
         member.adopt(metadata);
         member
@@ -210,26 +208,23 @@ impl Member {
                 unreachable!("a member starts after recovery")
             }
             Input::Wired(ticket, neighbours) => {
-                self.partitions.handle_neighbours(ticket, neighbours, now)
+                self.cx.partitions.handle_neighbours(ticket, neighbours, now)
             }
             Input::Disconnected(endpoint) => {
                 let post = &self.cx.post;
                 let direct =
                     post.servers_at(&endpoint).filter(|&to| post.detours.relay_for(to).is_none());
-                direct.for_each(|server| self.groups.suspect(server))
+                direct.for_each(|server| self.cx.groups.suspect(server))
             }
             Input::Damaged(blob) => self.handle_bad_blob(&blob),
-            // Steps of 5% keep an idle cluster from making a new view at every heartbeat.
-            Input::Load(load) => {
-                self.pulse.load_percent = 5 * (load.clamp(0.0, 1.0) * 20.0).round() as u8
-            }
+            Input::Load(load) => self.cx.roster.set_load(load),
             Input::SearchLoad(load) => {
                 self.search_load = load;
                 self.pace_moves(load);
             }
             Input::Shutdown => {
                 self.leaving_since.get_or_insert(now);
-                self.is_stale = true;
+                self.cx.is_stale = true;
             }
         }
         self.cx.config.gate.open();
@@ -238,8 +233,8 @@ impl Member {
     /// Ends a turn. After an [`Ending`] the member has answered every request, and must be dropped.
     pub fn poll(&mut self, now: Moment, outputs: &mut Vec<Output>) -> Option<Ending> {
         self.cx.now = now;
-        let is_tick = now >= self.groups.next_tick();
-        self.groups.handle_tick(now);
+        let is_tick = now >= self.cx.groups.next_tick();
+        self.cx.groups.handle_tick(now);
         self.drain_groups();
         self.replay_backlogs();
         if is_tick || self.needs_refresh() {
@@ -267,17 +262,18 @@ impl Member {
         self.ending
     }
 
-    pub fn groups(&self) -> &Groups {
-        &self.groups
+    pub fn inspect(&self) -> (&Groups, &impl Health) {
+        (&self.cx.groups, &self.cx)
     }
 
     pub fn next_timeout(&self) -> Moment {
         if self.needs_refresh() || self.replicas.is_replaying() {
             return self.cx.now;
         }
-        self.groups
+        self.cx
+            .groups
             .next_tick()
-            .min(self.partitions.next_timeout())
+            .min(self.cx.partitions.next_timeout())
             .min(self.transfers.next_timeout())
             .min(self.log.next_timeout())
             .min(self.lookups.next_timeout())
@@ -285,12 +281,12 @@ impl Member {
 
     /// In a large cluster, news from other servers waits for the next tick.
     fn needs_refresh(&self) -> bool {
-        let has_news = self.groups.view_version() != self.seen_versions.0;
-        self.is_stale || has_news && self.metadata.servers.len() <= MAX_PROMPT_SERVERS
+        let has_news = self.cx.groups.view_version() != self.seen_versions.0;
+        self.cx.is_stale || has_news && self.cx.metadata.servers.len() <= MAX_PROMPT_SERVERS
     }
 
     fn drain_groups(&mut self) {
-        while let Some(event) = self.groups.poll(self.cx.now) {
+        while let Some(event) = self.cx.groups.poll(self.cx.now) {
             // Packets come after the entries, and searches need not wait while they are encoded.
             if matches!(event, Event::Send { .. }) {
                 self.cx.config.gate.open();
@@ -325,7 +321,7 @@ impl Member {
 
     fn poll_partitions(&mut self) {
         use trellis_replica::Output as Step;
-        for step in self.partitions.poll(&mut self.groups, self.cx.now) {
+        for step in self.cx.partitions.poll(&mut self.cx.groups, self.cx.now) {
             match step {
                 Step::Send { to, message } => self.cx.send(to, Message::Replica(message)),
                 Step::Job(job) => {
@@ -333,7 +329,7 @@ impl Member {
                     self.cx.spawn(
                         lane,
                         move || job.run(),
-                        |member, done| member.partitions.handle_done(done, member.cx.now),
+                        |member, done| member.cx.partitions.handle_done(done, member.cx.now),
                     );
                 }
                 Step::Wire(ticket, request) => self.cx.outputs.push(Output::Wire(ticket, request)),
@@ -345,24 +341,23 @@ impl Member {
 
     /// Brings the pulse, the roster and all that is published up to date.
     fn refresh(&mut self) {
-        self.pulse.condition = wire::Condition {
+        let condition = wire::Condition {
             disk_full: self.upkeep.is_short_of_room || self.log.is_full(),
             memory_full: self.upkeep.is_short_of_memory,
             leaving: self.leaving_since.is_some(),
             empty: self.replicas.all.is_empty(),
             unloaded: self.replicas.those(|replica| replica.presence != Presence::Current),
             damaged: self.replicas.those(|replica| replica.damage.is_known()),
-            non_voting: self.groups.non_voting().collect(),
-            forked: self.groups.forked().collect(),
-            awaited_witnesses: self.groups.awaited_witnesses(),
+            non_voting: self.cx.groups.non_voting().collect(),
+            forked: self.cx.groups.forked().collect(),
+            awaited_witnesses: self.cx.groups.awaited_witnesses(),
         };
-        self.groups.set_disk_full(self.pulse.condition.disk_full);
-        self.groups.set_payload(wire::encode(&self.pulse));
-        let unreadable = self.roster.refresh(&self.cx, &self.metadata, &self.groups, &self.pulse);
+        let Context { roster, metadata, groups, now, .. } = &mut self.cx;
+        let unreadable = roster.refresh(condition, metadata, groups, *now);
         if let Some((server, error)) = unreadable {
-            self.report_unreadable(format_args!("a heartbeat from server {server}"), &error);
+            self.cx.report_unreadable(format_args!("a heartbeat from server {server}"), &error);
         }
-        if self.roster.version() != self.seen_versions.1 {
+        if self.cx.roster.version() != self.seen_versions.1 {
             // A newcomer first looks for routers before it has heard from any server that has them.
             self.collections.retry_failures();
         }
@@ -371,9 +366,9 @@ impl Member {
         self.ask_for_leases();
         self.ask_for_missing_long_vectors();
 
-        let versions = (self.groups.view_version(), self.roster.version());
+        let versions = (self.cx.groups.view_version(), self.cx.roster.version());
         let is_news = std::mem::replace(&mut self.seen_versions, versions) != versions;
-        if std::mem::take(&mut self.is_stale) || is_news {
+        if std::mem::take(&mut self.cx.is_stale) || is_news {
             self.publish_view();
             self.publish_topology();
         } else {
@@ -384,7 +379,7 @@ impl Member {
 
     fn tick(&mut self) {
         let now = self.cx.now;
-        self.is_stale |= self.cx.post.revise_detours(now);
+        self.cx.is_stale |= self.cx.post.revise_detours(now);
         self.measure_room();
         self.checkpoint_registry();
         self.checkpoint_next();

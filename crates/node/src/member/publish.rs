@@ -63,7 +63,8 @@ impl Member {
     }
 
     fn loads(&self) -> BTreeMap<ServerId, f32> {
-        self.roster
+        self.cx
+            .roster
             .pulses()
             .map(|(server, pulse)| (server, f32::from(pulse.load_percent) / 100.0))
             .collect()
@@ -83,8 +84,8 @@ impl Member {
             former: open.layout.former.clone(),
         };
         let local =
-            partitions.iter().filter_map(|&id| Some((id, self.partitions.index(id)?.clone())));
-        let target_recall = self.metadata.collections[&id].target_recall;
+            partitions.iter().filter_map(|&id| Some((id, self.cx.partitions.index(id)?.clone())));
+        let target_recall = self.cx.metadata.collections[&id].target_recall;
         Collection {
             layout,
             target_recall,
@@ -97,28 +98,21 @@ impl Member {
     /// last resort.
     fn searchers_of(&self, partition: PartitionId) -> Vec<ServerId> {
         let is_fit = |&server: &ServerId| {
-            self.roster
+            self.cx
+                .roster
                 .condition(server)
                 .is_some_and(|c| !c.leaving && !c.damaged.contains(&partition))
         };
-        let readers = self.metadata.readers(partition).iter().copied();
-        let readers = readers.filter(|&server| self.serves(server, partition));
+        let readers = self.cx.metadata.readers(partition).iter().copied();
+        let readers = readers.filter(|&server| self.cx.serves(server, partition));
         let (fit, unfit): (Vec<_>, _) =
-            self.servers_serving(partition).chain(readers).partition(is_fit);
+            self.cx.servers_serving(partition).chain(readers).partition(is_fit);
         if fit.is_empty() { unfit } else { fit }
-    }
-
-    pub(super) fn servers_serving(&self, group: PartitionId) -> impl Iterator<Item = ServerId> {
-        self.metadata
-            .placement(group)
-            .iter()
-            .copied()
-            .filter(move |&server| self.serves(server, group))
     }
 
     /// The voters of a group, if it has a replica here.
     pub(super) fn voters(&self, group: PartitionId) -> Option<Vec<ServerId>> {
-        let replicas = self.groups.status(group)?.replicas;
+        let replicas = self.cx.groups.status(group)?.replicas;
         Some(
             replicas.iter().filter(|replica| replica.voter).map(|replica| replica.server).collect(),
         )
@@ -126,22 +120,22 @@ impl Member {
 
     pub(super) fn publish_topology(&mut self) {
         // A replica with no lease may be catching up, and know only the voters of long ago.
-        let voters = |id| self.voters(id).filter(|_| self.groups.holds_lease(self.cx.me, id));
+        let voters = |id| self.voters(id).filter(|_| self.cx.groups.holds_lease(self.cx.me, id));
         let placement = |id| trellis_replica::Placement {
-            replicas: voters(id).unwrap_or_else(|| self.metadata.voters(id).to_vec()),
-            leader: self.groups.leader(id),
+            replicas: voters(id).unwrap_or_else(|| self.cx.metadata.voters(id).to_vec()),
+            leader: self.cx.groups.leader(id),
         };
-        let up = || self.roster.pulses().map(|(server, _)| server);
+        let up = || self.cx.roster.pulses().map(|(server, _)| server);
         let topology = Topology {
-            partitions: self.metadata.partitions.keys().map(|&id| (id, placement(id))).collect(),
+            partitions: self.cx.metadata.partitions.keys().map(|&id| (id, placement(id))).collect(),
             up: up().collect(),
-            leaving: self.roster.leaving().collect(),
-            memory_full: (self.roster.pulses())
+            leaving: self.cx.roster.leaving().collect(),
+            memory_full: (self.cx.roster.pulses())
                 .filter_map(|(server, pulse)| pulse.condition.memory_full.then_some(server))
                 .collect(),
-            disk_full: up().filter(|&server| !self.has_room(server)).collect(),
+            disk_full: up().filter(|&server| !self.cx.has_room(server)).collect(),
         };
-        self.partitions.set_topology(topology);
+        self.cx.partitions.set_topology(topology);
     }
 
     pub(super) fn publish_standing(&mut self) {
@@ -149,9 +143,9 @@ impl Member {
         self.published.was_ever_ready |= ready;
         let open = &self.collections.open;
         let stages = || open.iter().map(|(&id, open)| (id, open.layout.stage));
-        let leaving: Vec<_> = self.roster.leaving().collect();
+        let leaving: Vec<_> = self.cx.roster.leaving().collect();
         let is_current = |last: &Arc<Standing>| {
-            (last.ready, last.metadata.version) == (ready, self.metadata.version)
+            (last.ready, last.metadata.version) == (ready, self.cx.metadata.version)
                 && last.leaving == leaving
                 && last.layouts.iter().map(|(&id, layout)| (id, layout.stage)).eq(stages())
         };
@@ -159,7 +153,7 @@ impl Member {
             let layouts = open.iter().map(|(&id, open)| (id, open.layout.clone())).collect();
             let standing = Standing {
                 server: self.cx.me,
-                metadata: self.metadata.clone(),
+                metadata: self.cx.metadata.clone(),
                 layouts,
                 ready,
                 leaving,
@@ -183,8 +177,8 @@ impl Member {
         let serves_its_share = |id| {
             // A replica that is moving here is still served where it comes from.
             let is_served = |&partition: &PartitionId| {
-                !self.metadata.voters(partition).contains(&me)
-                    || self.serves(me, partition)
+                !self.cx.metadata.voters(partition).contains(&me)
+                    || self.cx.serves(me, partition)
                     || has_only_stumbled(partition)
             };
             self.collections
@@ -196,18 +190,18 @@ impl Member {
         // not take every server out of a load balancer.
         let has_settled_in = || {
             let votes = || {
-                self.groups.status(METADATA_GROUP).is_some_and(|status| status.votes)
-                    && !self.is_halted(METADATA_GROUP)
+                self.cx.groups.status(METADATA_GROUP).is_some_and(|status| status.votes)
+                    && !self.cx.unreadables.is_halted(METADATA_GROUP)
             };
             let lacks_hints = |(id, _)| self.missing_long_vectors(id).next().is_some();
-            self.metadata.version >= self.gossip.rumoured_version()
-                && !self.metadata.visible_collections().any(lacks_hints)
-                && (!self.metadata.keepers.contains(&me) || votes())
+            self.cx.metadata.version >= self.gossip.rumoured_version()
+                && !self.cx.metadata.visible_collections().any(lacks_hints)
+                && (!self.cx.metadata.keepers.contains(&me) || votes())
         };
-        self.groups.is_admitted()
+        self.cx.groups.is_admitted()
             && self.leaving_since.is_none()
-            && self.roster.pulses().count() >= self.metadata.servers.len().min(2)
+            && self.cx.roster.pulses().count() >= self.cx.metadata.servers.len().min(2)
             && (self.published.was_ever_ready || has_settled_in())
-            && self.metadata.visible_collections().all(|(id, _)| serves_its_share(id))
+            && self.cx.metadata.visible_collections().all(|(id, _)| serves_its_share(id))
     }
 }

@@ -71,13 +71,13 @@ impl Member {
     }
 
     fn note_damage(&mut self, id: PartitionId, what: &dyn std::fmt::Display) {
-        if self.is_halted(id) {
+        if self.cx.unreadables.is_halted(id) {
             return;
         }
         if let Some(replica) = self.replicas.all.get_mut(&id).filter(|r| !r.damage.is_known()) {
             tracing::error!(partition = %id, "the replica is damaged: {what}");
             replica.damage.is_known = true;
-            self.is_stale = true;
+            self.cx.is_stale = true;
         }
     }
 
@@ -98,12 +98,15 @@ impl Member {
 
     fn ask_for_loan(&mut self, partition: PartitionId) {
         let is_sound = |&server: &ServerId| {
-            self.roster.condition(server).is_some_and(|c| !c.damaged.contains(&partition))
+            self.cx.roster.condition(server).is_some_and(|c| !c.damaged.contains(&partition))
         };
-        let lender =
-            self.servers_serving(partition).filter(|&server| server != self.cx.me).find(is_sound);
+        let lender = self
+            .cx
+            .servers_serving(partition)
+            .filter(|&server| server != self.cx.me)
+            .find(is_sound);
         let (Some(replica), Some(status)) =
-            (self.replicas.all.get_mut(&partition), self.groups.status(partition))
+            (self.replicas.all.get_mut(&partition), self.cx.groups.status(partition))
         else {
             return;
         };
@@ -122,7 +125,8 @@ impl Member {
         match message {
             LoanMessage::Want { partition, at_least } => {
                 let Some(replica) = self.replicas.all.get_mut(&partition) else { return };
-                match self.groups.checkpoints().find(|&(group, _)| group == partition) {
+                let own = self.cx.groups.checkpoints().find(|&(group, _)| group == partition);
+                match own {
                     Some((_, checkpoint)) if checkpoint.index >= at_least => {
                         let index = checkpoint.index;
                         let manifest = checkpoint.manifest.clone();
@@ -143,7 +147,7 @@ impl Member {
     /// The backlog must lead from the loan's index to where Raft takes this replica to be. A leader
     /// may not switch, since its proposals under way rest on the state that it has.
     pub(super) fn can_take_loan(&self, id: PartitionId, index: u64) -> bool {
-        let (Some(replica), Some(status)) = (self.replicas.all.get(&id), self.groups.status(id))
+        let (Some(replica), Some(status)) = (self.replicas.all.get(&id), self.cx.groups.status(id))
         else {
             return false;
         };
@@ -163,8 +167,8 @@ impl Member {
         };
         self.cx.spawn(Lane::Slow, find_wounds, move |member, wounds| {
             let wanted = wounds.iter().map(|&(blob, _)| blob).collect();
-            let placement = member.metadata.placement(id).iter().copied();
-            let sources = placement.filter(|&server| member.roster.is_up(server));
+            let placement = member.cx.metadata.placement(id).iter().copied();
+            let sources = placement.filter(|&server| member.cx.roster.is_up(server)).collect();
             let then = move |member: &mut Self, _| member.patch_open_files(id, wounds);
             member.transfers.fetch(&mut member.cx, id, wanted, sources, Purpose::Repair, then);
         });
@@ -187,7 +191,7 @@ impl Member {
                 tracing::info!(partition = %id, "the replica's files are sound again");
                 replica.damage.is_known = false;
                 replica.forget_loan();
-                member.is_stale = true;
+                member.cx.is_stale = true;
             }
         });
     }

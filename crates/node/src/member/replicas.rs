@@ -4,6 +4,7 @@
 //! has caught up. Its files are worked on by one [`Chore`] at a time.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use trellis_cluster::METADATA_GROUP;
 use trellis_consensus::{Groups, Output as Event};
 use trellis_replica::{Layout, Stored};
 use trellis_store::{BlobId, Error, Manifest};
+use trellis_types::format::Unreadable;
 use trellis_types::{Moment, PartitionId};
 
 use super::Member;
@@ -132,6 +134,21 @@ pub fn blobs_of(manifest: &[u8]) -> Vec<BlobId> {
 }
 
 impl Member {
+    pub(super) fn halt_at_entry(&mut self, group: PartitionId, index: u64, error: &Unreadable) {
+        self.halt_replica(group, format_args!("log entry {index}"), error);
+    }
+
+    pub(super) fn halt_replica(&mut self, id: PartitionId, at: impl Display, error: &Unreadable) {
+        if super::unreadable::halt(&mut self.cx, id, at, error)
+            && let Some(replica) = self.replicas.all.get_mut(&id)
+        {
+            replica.presence = Presence::Halted;
+            replica.backlog = VecDeque::new();
+            replica.backlog_after = None;
+            replica.damage = Damage::default();
+        }
+    }
+
     pub(super) fn handle_replica_event(&mut self, id: PartitionId, event: Event) {
         if let Event::Fetch { from, snapshot } = event {
             return self.receive(id, from, Arrival::Snapshot(snapshot));
@@ -141,7 +158,7 @@ impl Member {
         let now = self.cx.now;
         match event {
             Event::Apply { index, data, .. } => {
-                if is_current && let Err(error) = self.partitions.apply(id, index, &data, now) {
+                if is_current && let Err(error) = self.cx.partitions.apply(id, index, &data, now) {
                     return self.halt_at_entry(id, index, &error);
                 }
                 if !is_current || replica.backlog_after.is_some() {
@@ -151,25 +168,25 @@ impl Member {
             Event::Leading { .. } => {
                 replica.leads = true;
                 if is_current {
-                    self.partitions.handle_leading(id, now);
+                    self.cx.partitions.handle_leading(id, now);
                 }
             }
             Event::Deposed { .. } => {
                 replica.leads = false;
                 replica.settled = 0;
-                self.partitions.handle_deposed(id);
+                self.cx.partitions.handle_deposed(id);
             }
-            Event::Overruled { from, .. } => self.partitions.handle_overruled(id, from),
+            Event::Overruled { from, .. } => self.cx.partitions.handle_overruled(id, from),
             Event::Settled { index, .. } => {
                 replica.settled = index;
-                self.partitions.handle_settled(id, index);
+                self.cx.partitions.handle_settled(id, index);
             }
-            Event::SeenSettled { index, .. } => self.partitions.handle_settled(id, index),
-            Event::Readable { read, .. } => self.partitions.handle_readable(id, read),
+            Event::SeenSettled { index, .. } => self.cx.partitions.handle_settled(id, index),
+            Event::Readable { read, .. } => self.cx.partitions.handle_readable(id, read),
             Event::Lease { until, .. } => {
                 replica.lease_until = until;
                 replica.last_leased = replica.last_leased.max(until);
-                if let Some(index) = self.partitions.index(id).filter(|_| is_current) {
+                if let Some(index) = self.cx.partitions.index(id).filter(|_| is_current) {
                     index.set_lease_until(until);
                 }
             }
@@ -184,9 +201,9 @@ impl Member {
             Event::Removed { why, .. } => {
                 tracing::info!(partition = %id, ?why, "replica removed");
                 self.replicas.all.remove(&id);
-                self.partitions.remove(id);
-                self.forget_halt(id);
-                self.is_stale = true;
+                self.cx.partitions.remove(id);
+                self.cx.unreadables.forget_halt(id);
+                self.cx.is_stale = true;
             }
             Event::Send { .. }
             | Event::Write { .. }
@@ -197,16 +214,20 @@ impl Member {
     }
 
     pub(super) fn retire_dropped_replicas(&mut self) {
-        let is_kept = |id: &PartitionId| !self.metadata.is_dropped(*id);
-        self.replicas.all.keys().filter(|id| !is_kept(id)).for_each(|&id| self.groups.retire(id));
+        let is_kept = |id: &PartitionId| !self.cx.metadata.is_dropped(*id);
+        self.replicas
+            .all
+            .keys()
+            .filter(|id| !is_kept(id))
+            .for_each(|&id| self.cx.groups.retire(id));
         self.replicas.founded.retain(is_kept);
         self.replicas.retry_at.retain(|id, _| is_kept(id));
     }
 
     /// Loads the replicas that are on disk, and founds those that this server should.
     pub(super) fn start_replicas(&mut self) {
-        let founder = (self.cx.me, self.groups.life());
-        for (&id, partition) in &self.metadata.clone().partitions {
+        let founder = (self.cx.me, self.cx.groups.life());
+        for (&id, partition) in &self.cx.metadata.clone().partitions {
             if self.replicas.retry_at.get(&id).is_some_and(|&at| self.cx.now < at) {
                 continue;
             }
@@ -264,8 +285,8 @@ impl Member {
             move || layout.map(read),
             move |member, stored| {
                 member.replicas.chores.remove(&id);
-                member.is_stale = true;
-                if let Some(stored) = stored.filter(|_| !member.metadata.is_dropped(id)) {
+                member.cx.is_stale = true;
+                if let Some(stored) = stored.filter(|_| !member.cx.metadata.is_dropped(id)) {
                     then(member, stored);
                 }
             },
@@ -290,8 +311,8 @@ impl Member {
         replica.backlog.retain(|&(entry, _)| entry > index);
         replica.presence = Presence::Replaying;
         replica.backlog_after = None;
-        self.partitions.start(layout.collection, id, index, stored);
-        self.follow_placement(id);
+        self.cx.partitions.start(layout.collection, id, index, stored);
+        self.cx.follow_placement(id);
         self.replicas.founded.insert(id);
     }
 
@@ -302,7 +323,7 @@ impl Member {
         let replicas = self.replicas.all.iter_mut();
         for (&id, replica) in replicas.filter(|(_, r)| r.presence == Presence::Replaying) {
             while let Some((index, data)) = replica.backlog.pop_front_if(|_| budget_bytes > 0) {
-                if let Err(error) = self.partitions.apply(id, index, &data, now) {
+                if let Err(error) = self.cx.partitions.apply(id, index, &data, now) {
                     return self.halt_at_entry(id, index, &error);
                 }
                 budget_bytes = budget_bytes.saturating_sub(data.len());
@@ -312,13 +333,13 @@ impl Member {
             }
             replica.presence = Presence::Current;
             replica.backlog = VecDeque::new();
-            self.is_stale = true;
-            if let Some(index) = self.partitions.index(id) {
+            self.cx.is_stale = true;
+            if let Some(index) = self.cx.partitions.index(id) {
                 index.set_lease_until(replica.lease_until);
             }
             if replica.leads {
-                self.partitions.handle_leading(id, now);
-                self.partitions.handle_settled(id, replica.settled);
+                self.cx.partitions.handle_leading(id, now);
+                self.cx.partitions.handle_settled(id, replica.settled);
             }
         }
     }
@@ -329,12 +350,14 @@ impl Member {
         let is_busy = self.replicas.is_replaying() || self.replicas.doing(Chore::Load) > 0;
         let is_starting = is_busy && !self.published.was_ever_ready;
         for (&id, replica) in &self.replicas.all {
-            self.groups.set_wants_lease(id, replica.presence == Presence::Current && !is_starting);
+            self.cx
+                .groups
+                .set_wants_lease(id, replica.presence == Presence::Current && !is_starting);
         }
     }
 
     pub(super) fn layout_of(&self, id: PartitionId) -> Option<Arc<Layout>> {
-        let collection = self.metadata.partitions.get(&id)?.collection;
+        let collection = self.cx.metadata.partitions.get(&id)?.collection;
         Some(self.collections.open.get(&collection)?.layout.clone())
     }
 }

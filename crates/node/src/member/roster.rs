@@ -1,19 +1,19 @@
 //! What heartbeats say of each server, this one included.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use trellis_cluster::Metadata;
-use trellis_cluster::planner::Health;
 use trellis_consensus::Groups;
-use trellis_types::format::{self, Unreadable};
-use trellis_types::{Moment, PartitionId, ServerId};
+use trellis_types::format::{self, FormatVersion, Unreadable};
+use trellis_types::{Moment, ServerId};
 
-use super::{Context, Member};
-use crate::wire::{Condition, Pulse};
+use crate::wire::{self, Condition, Pulse};
 
 pub struct Roster {
+    me: ServerId,
     started: Moment,
+    /// What this server tells the others.
+    own: Pulse,
     up: BTreeMap<ServerId, Present>,
     /// Rises when a server comes or goes, or its condition changes.
     version: u64,
@@ -25,18 +25,28 @@ struct Present {
 }
 
 impl Roster {
-    pub fn new(now: Moment) -> Self {
-        Self { started: now, up: BTreeMap::new(), version: 0 }
+    pub fn new(me: ServerId, newest_format: FormatVersion, now: Moment) -> Self {
+        let own = Pulse { newest_format, ..Pulse::default() };
+        Self { me, started: now, own, up: BTreeMap::new(), version: 0 }
     }
 
-    /// A server whose pulse cannot be decoded counts as down. Returns one such, if there are any.
+    pub fn set_load(&mut self, load: f32) {
+        // Steps of 5% keep an idle cluster from making a new view at every heartbeat.
+        self.own.load_percent = 5 * (load.clamp(0.0, 1.0) * 20.0).round() as u8;
+    }
+
+    /// Puts this server's condition on its heartbeats, and reads those of the others. A server whose
+    /// pulse cannot be decoded counts as down. Returns one such, if there are any.
     pub fn refresh(
         &mut self,
-        cx: &Context,
+        own: Condition,
         metadata: &Metadata,
-        groups: &Groups,
-        own: &Pulse,
+        groups: &mut Groups,
+        now: Moment,
     ) -> Option<(ServerId, Unreadable)> {
+        groups.set_disk_full(own.disk_full);
+        self.own.condition = own;
+        groups.set_payload(wire::encode(&self.own));
         let mut unreadable = None;
         self.up.retain(|server, _| metadata.servers.contains_key(server));
         for &server in metadata.servers.keys() {
@@ -45,12 +55,12 @@ impl Roster {
                 payload if payload.is_empty() => Some(Pulse::default()),
                 payload => format::decode(payload).map_err(|e| unreadable = Some((server, e))).ok(),
             };
-            let pulse = if server == cx.me { Some(own.clone()) } else { heard() };
+            let pulse = if server == self.me { Some(self.own.clone()) } else { heard() };
             let before = self.up.remove(&server);
             let condition = pulse.as_ref().map(|pulse| &pulse.condition);
             self.version +=
                 u64::from(condition != before.as_ref().map(|before| &before.pulse.condition));
-            let since = before.map_or(cx.now, |before| before.since);
+            let since = before.map_or(now, |before| before.since);
             self.up.extend(pulse.map(|pulse| (server, Present { since, pulse })));
         }
         unreadable
@@ -58,6 +68,19 @@ impl Roster {
 
     pub fn version(&self) -> u64 {
         self.version
+    }
+
+    pub fn started(&self) -> Moment {
+        self.started
+    }
+
+    /// Whether this server has told the others that its disk is full.
+    pub fn is_own_disk_full(&self) -> bool {
+        self.own.condition.disk_full
+    }
+
+    pub fn live_servers(&self) -> Vec<ServerId> {
+        self.up.keys().copied().collect()
     }
 
     /// The servers that are up.
@@ -81,40 +104,5 @@ impl Roster {
     /// `None` if the server is down.
     pub fn condition(&self, server: ServerId) -> Option<&Condition> {
         self.up.get(&server).map(|present| &present.pulse.condition)
-    }
-}
-
-impl Health for Member {
-    fn down_for(&self, server: ServerId) -> Option<Duration> {
-        let never_heard = self.cx.now - self.roster.started;
-        let silence = || self.groups.peer(server).map_or(never_heard, |peer| peer.silent_for);
-        (!self.roster.is_up(server)).then(silence)
-    }
-
-    fn has_room(&self, server: ServerId) -> bool {
-        self.roster.condition(server).is_some_and(|condition| !condition.disk_full)
-    }
-
-    fn has_memory(&self, server: ServerId) -> bool {
-        self.roster.condition(server).is_some_and(|condition| !condition.memory_full)
-    }
-
-    fn is_empty(&self, server: ServerId) -> bool {
-        self.roster.condition(server).is_some_and(|condition| condition.empty)
-    }
-
-    fn serves(&self, server: ServerId, group: PartitionId) -> bool {
-        let is_loaded = |condition: &Condition| !condition.unloaded.contains(&group);
-        self.groups.holds_lease(server, group)
-            && self.roster.condition(server).is_some_and(is_loaded)
-    }
-
-    fn votes(&self, server: ServerId, group: PartitionId) -> bool {
-        let has_vote = |condition: &Condition| !condition.non_voting.contains(&group);
-        self.serves(server, group) && self.roster.condition(server).is_some_and(has_vote)
-    }
-
-    fn has_leader(&self, group: PartitionId) -> bool {
-        self.groups.leader(group).is_some()
     }
 }

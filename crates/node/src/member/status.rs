@@ -19,7 +19,7 @@ const NO_METADATA_LEADER: &str =
 impl Member {
     pub(super) fn status(&self, summaries: &BTreeMap<ServerId, Summary>) -> Status {
         let silent = Summary::default();
-        let servers: Vec<_> = (self.metadata.servers.keys())
+        let servers: Vec<_> = (self.cx.metadata.servers.keys())
             .map(|&id| self.server_status(id, summaries.get(&id).unwrap_or(&silent)))
             .collect();
 
@@ -29,15 +29,15 @@ impl Member {
         replicas.sort_by_key(|replica| (replica.serves, replica.applied, replica.leads));
         let speakers: BTreeMap<_, _> =
             replicas.into_iter().map(|replica| (replica.partition, replica)).collect();
-        let partitions: Vec<_> = (self.metadata.partitions.keys())
+        let partitions: Vec<_> = (self.cx.metadata.partitions.keys())
             .filter_map(|&id| self.partition_status(id, speakers.get(&id).copied()))
             .collect();
 
-        let metadata_leader = self.groups.leader(METADATA_GROUP);
-        let settings = self.metadata.settings;
+        let metadata_leader = self.cx.groups.leader(METADATA_GROUP);
+        let settings = self.cx.metadata.settings;
         let mut status = Status {
-            format: self.metadata.format,
-            is_format_held: self.metadata.is_format_held,
+            format: self.cx.metadata.format,
+            is_format_held: self.cx.metadata.is_format_held,
             settings,
             metadata_leader,
             servers,
@@ -48,11 +48,12 @@ impl Member {
         status.warnings.extend(summaries.values().flat_map(|summary| summary.unreadable.clone()));
         status.warnings.extend(self.balance_warnings());
         status.warnings.extend(self.drop_warnings());
-        let indirect = self.cx.post.detours.indirect().filter(|&server| self.roster.is_up(server));
+        let indirect =
+            self.cx.post.detours.indirect().filter(|&server| self.cx.roster.is_up(server));
         status.warnings.extend(indirect.map(|server| {
             format!("server {} reaches server {server} only by way of another", self.cx.me)
         }));
-        for (server, pulse) in self.roster.pulses() {
+        for (server, pulse) in self.cx.roster.pulses() {
             status.warnings.extend(pulse.condition.damaged.iter().map(|partition| {
                 format!("server {server} is repairing a damaged replica of partition {partition}")
             }));
@@ -73,7 +74,7 @@ impl Member {
     }
 
     fn server_status(&self, id: ServerId, summary: &Summary) -> ServerStatus {
-        let server = &self.metadata.servers[&id];
+        let server = &self.cx.metadata.servers[&id];
         let sum = |of: fn(&ReplicaSummary) -> u64| {
             summary.replicas.iter().map(of).fold(0, u64::saturating_add)
         };
@@ -83,10 +84,14 @@ impl Member {
             zone: server.zone.clone(),
             threads: server.threads,
             build: server.build.clone(),
-            up: self.roster.is_up(id),
+            up: self.cx.roster.is_up(id),
             ready: summary.ready,
-            disk_full: self.roster.condition(id).is_some_and(|condition| condition.disk_full),
-            memory_full: self.roster.condition(id).is_some_and(|condition| condition.memory_full),
+            disk_full: self.cx.roster.condition(id).is_some_and(|condition| condition.disk_full),
+            memory_full: self
+                .cx
+                .roster
+                .condition(id)
+                .is_some_and(|condition| condition.memory_full),
             memory_budget_bytes: server.memory_bytes,
             index_bytes: sum(|replica| replica.disk_bytes),
             stored_vectors: sum(|replica| replica.figures.live),
@@ -100,8 +105,8 @@ impl Member {
         id: PartitionId,
         speaker: Option<&ReplicaSummary>,
     ) -> Option<PartitionStatus> {
-        let partition = &self.metadata.partitions[&id];
-        let collection = self.metadata.collections.get(&partition.collection);
+        let partition = &self.cx.metadata.partitions[&id];
+        let collection = self.cx.metadata.collections.get(&partition.collection);
         let collection = collection.filter(|collection| collection.importer.is_none())?;
         let figures = speaker.map(|replica| replica.figures).unwrap_or_default();
         let last_count = self.surveys.last_count(id);
@@ -109,10 +114,10 @@ impl Member {
             id,
             collection: partition.collection,
             collection_name: collection.name.clone(),
-            replicas: self.metadata.voters(id).to_vec(),
-            readers: self.metadata.non_voters(id),
-            serving: self.servers_serving(id).collect(),
-            leader: self.groups.leader(id),
+            replicas: self.cx.metadata.voters(id).to_vec(),
+            readers: self.cx.metadata.non_voters(id),
+            serving: self.cx.servers_serving(id).collect(),
+            leader: self.cx.groups.leader(id),
             count: speaker.map_or(last_count, |replica| replica.figures.live),
             count_is_current: speaker.is_some_and(|replica| replica.serves),
             lag: speaker.map_or(0, |replica| replica.lag),

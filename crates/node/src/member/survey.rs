@@ -70,7 +70,7 @@ impl Member {
 
     fn begin_survey(&mut self) {
         let round = self.surveys.round.wrapping_add(1);
-        let up = self.roster.pulses().map(|(server, _)| server);
+        let up = self.cx.roster.pulses().map(|(server, _)| server);
         let awaited: BTreeSet<_> = up.filter(|&server| server != self.cx.me).collect();
         for &server in &awaited {
             self.cx.send(server, Message::Survey { round });
@@ -108,16 +108,20 @@ impl Member {
     /// may have come from any collection's partitions, whose counts then no longer add up to its own.
     fn lacks_partitions_of(&self, summaries: &BTreeMap<ServerId, Summary>) -> bool {
         let is_new =
-            |id| !self.metadata.partitions.contains_key(&id) && !self.metadata.is_dropped(id);
+            |id| !self.cx.metadata.partitions.contains_key(&id) && !self.cx.metadata.is_dropped(id);
         let mut replicas = summaries.values().flat_map(|summary| &summary.replicas);
         replicas.any(|replica| replica.figures.live > 0 && is_new(replica.partition))
     }
 
     pub(super) fn summary(&self) -> Summary {
         let is_served = |&partition: &PartitionId| {
-            let mut live =
-                self.metadata.placement(partition).iter().filter(|&&server| self.has_room(server));
-            self.has_leader(partition) && live.all(|&server| self.serves(server, partition))
+            let mut live = self
+                .cx
+                .metadata
+                .placement(partition)
+                .iter()
+                .filter(|&&server| self.cx.has_room(server));
+            self.cx.has_leader(partition) && live.all(|&server| self.cx.serves(server, partition))
         };
         let served = self
             .collections
@@ -126,23 +130,23 @@ impl Member {
             .filter(|(_, open)| open.layout.partitions.iter().all(is_served))
             .filter(|&(&id, _)| self.missing_long_vectors(id).next().is_none());
         let replica = |partition| {
-            let status = self.groups.status(partition)?;
+            let status = self.cx.groups.status(partition)?;
             Some(ReplicaSummary {
                 partition,
                 leads: status.leader == Some(self.cx.me),
-                serves: self.cx.now < self.partitions.index(partition)?.lease_until(),
+                serves: self.cx.now < self.cx.partitions.index(partition)?.lease_until(),
                 applied: status.applied,
                 lag: status.replicas.iter().map(|replica| replica.lag).max().unwrap_or(0),
                 disk_bytes: self.replicas.disk_bytes(partition),
-                figures: self.partitions.figures(partition)?,
+                figures: self.cx.partitions.figures(partition)?,
             })
         };
         Summary {
-            metadata_version: self.metadata.version,
+            metadata_version: self.cx.metadata.version,
             ready: self.published.is_ready(),
             served: served.map(|(&id, _)| id).collect(),
-            replicas: self.metadata.partitions.keys().copied().filter_map(replica).collect(),
-            unreadable: self.unreadable_warnings(),
+            replicas: self.cx.metadata.partitions.keys().copied().filter_map(replica).collect(),
+            unreadable: self.cx.unreadables.warnings(self.cx.now),
         }
     }
 }

@@ -88,7 +88,7 @@ impl Transfers {
         cx: &mut Context,
         owner: PartitionId,
         mut wanted: Vec<BlobId>,
-        sources: impl IntoIterator<Item = ServerId>,
+        sources: Vec<ServerId>,
         purpose: Purpose,
         then: impl FnOnce(&mut Member, Result<(), Failure>) + Send + 'static,
     ) {

@@ -17,30 +17,20 @@ impl Member {
         is_outdated
     }
 
-    /// Lets this server write and send a format. Its disk must be marked with it first.
-    pub(super) fn use_format(&mut self, format: FormatVersion) {
-        if std::mem::replace(&mut self.cx.format, format) != format {
-            tracing::info!(%format, "the cluster has finalized an upgrade");
-        }
-        self.groups.set_format(format);
-        self.partitions.set_format(format);
-        self.is_stale = true;
-    }
-
     /// Every member keeps the time, so that a change of leader does not restart the wait.
     pub(super) fn finalize_when_due(&mut self) {
         let now = self.cx.now;
         let since =
             |next| self.upgradable.filter(|&(known, _)| known == next).unwrap_or((next, now));
-        self.upgradable = self.metadata.next_format().map(since);
+        self.upgradable = self.cx.metadata.next_format().map(since);
         let Some((next, since)) = self.upgradable else { return };
 
         // A server that is down may be in the middle of a roll-back.
-        let confirming = self.roster.pulses().filter(|(_, pulse)| pulse.newest_format >= next);
-        if confirming.count() == self.metadata.servers.len()
+        let confirming = self.cx.roster.pulses().filter(|(_, pulse)| pulse.newest_format >= next);
+        if confirming.count() == self.cx.metadata.servers.len()
             && now - since >= self.cx.config.finalize_after
-            && !self.metadata.is_format_held
-            && self.groups.leader(METADATA_GROUP) == Some(self.cx.me)
+            && !self.cx.metadata.is_format_held
+            && self.cx.leads(METADATA_GROUP)
         {
             self.propose_unasked(Command::Finalize(next));
         }

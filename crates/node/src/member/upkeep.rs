@@ -45,13 +45,13 @@ impl Member {
                 && !self.replicas.chores.contains_key(id)
         });
         let due = ready.clone().filter(|&(&id, replica)| {
-            replica.is_checkpoint_wanted || self.partitions.checkpoint_due(id)
+            replica.is_checkpoint_wanted || self.cx.partitions.checkpoint_due(id)
         });
         let in_turn = |&id: &PartitionId| {
             (!self.replicas.all[&id].is_checkpoint_awaited, id <= self.upkeep.last_checkpointed, id)
         };
         due.map(|(&id, _)| id).min_by_key(in_turn).or_else(|| {
-            let unsaved = ready.map(|(&id, _)| (self.partitions.unsaved_bytes(id), id));
+            let unsaved = ready.map(|(&id, _)| (self.cx.partitions.unsaved_bytes(id), id));
             let total_bytes: u64 = unsaved.clone().map(|(bytes, _)| bytes).sum();
             let is_too_much = total_bytes > self.cx.config.log_bytes / UNSAVED_DIVISOR;
             unsaved.max().filter(|_| is_too_much).map(|(_, id)| id)
@@ -64,11 +64,11 @@ impl Member {
             return;
         }
         let next = self.next_to_checkpoint();
-        let Some((id, mark)) = next.and_then(|id| Some((id, self.groups.mark(id)?))) else {
+        let Some((id, mark)) = next.and_then(|id| Some((id, self.cx.groups.mark(id)?))) else {
             return;
         };
         let afresh = self.replicas.all[&id].damage.is_known();
-        let Some(capture) = self.partitions.capture(id, afresh) else { return };
+        let Some(capture) = self.cx.partitions.capture(id, afresh) else { return };
 
         self.replicas.begin(id, Chore::Checkpoint);
         self.upkeep.last_checkpointed = id;
@@ -96,13 +96,13 @@ impl Member {
                 tracing::debug!(partition = %id, took = ?(self.cx.now - started), "checkpointed");
                 let manifest = Bytes::from(checkpoint.manifest().encode());
                 replica.checkpoints.push((mark.index, manifest.clone()));
-                self.groups.checkpointed(mark, manifest);
-                self.partitions.finish_checkpoint(id, Some(checkpoint));
+                self.cx.groups.checkpointed(mark, manifest);
+                self.cx.partitions.finish_checkpoint(id, Some(checkpoint));
             }
             Err(error) => {
                 tracing::warn!(partition = %id, "a checkpoint failed: {error}");
                 replica.checkpoint_at = self.cx.now + RETRY_CHECKPOINT_AFTER;
-                self.partitions.finish_checkpoint(id, None);
+                self.cx.partitions.finish_checkpoint(id, None);
                 self.handle_damage(id, &error);
             }
         }
@@ -162,9 +162,9 @@ impl Member {
         // A group that replaced this server while it was dead may have forgotten to tell it. One
         // that still has a leader is being let go in good order: writes wait for its grants.
         for id in self.replicas.those(|_| true) {
-            let is_forsaken = self.groups.status(id).is_some_and(|group| group.is_leaderless);
+            let is_forsaken = self.cx.groups.status(id).is_some_and(|group| group.is_leaderless);
             if is_forsaken && self.is_unneeded_here(id) {
-                self.groups.retire(id);
+                self.cx.groups.retire(id);
             }
         }
     }
@@ -179,11 +179,11 @@ impl Member {
 
     /// What is left of a replica may be the last copy, until all the others are known to be well.
     fn is_unneeded_here(&self, owner: PartitionId) -> bool {
-        let voters = self.metadata.voters(owner);
-        let is_well_elsewhere = |&server: &_| server != self.cx.me && self.votes(server, owner);
-        let is_current = self.metadata.version >= self.gossip.rumoured_version();
-        let is_reader = self.metadata.non_voters(owner).contains(&self.cx.me);
-        self.metadata.is_dropped(owner)
+        let voters = self.cx.metadata.voters(owner);
+        let is_well_elsewhere = |&server: &_| server != self.cx.me && self.cx.votes(server, owner);
+        let is_current = self.cx.metadata.version >= self.gossip.rumoured_version();
+        let is_reader = self.cx.metadata.non_voters(owner).contains(&self.cx.me);
+        self.cx.metadata.is_dropped(owner)
             || (is_current
                 && !is_reader
                 && !voters.is_empty()

@@ -17,7 +17,7 @@ impl Member {
     pub(super) fn hear_of_witness_setting(&mut self, header: &Header) {
         // The latest word of each peer counts, and not the highest version ever heard. A peer may
         // come back with an old disk itself, and then nobody may have that version.
-        if header.requires_witness && !self.groups.is_admitted() {
+        if header.requires_witness && !self.cx.groups.is_admitted() {
             self.witness_setting_versions.insert(header.from, header.metadata_version);
             self.require_witnesses();
         }
@@ -25,7 +25,7 @@ impl Member {
 
     /// Tells Raft whom to wait for. It has no effect once the server takes part.
     pub(super) fn require_witnesses(&mut self) {
-        let Self { metadata, cx, .. } = self;
+        let (cx, metadata) = (&self.cx, &self.cx.metadata);
         let others = metadata.servers.keys().copied().filter(|&server| server != cx.me);
         let required = RequiredWitnesses {
             servers: others.filter(|_| metadata.settings.require_witness).collect(),
@@ -34,8 +34,8 @@ impl Member {
                 .values()
                 .any(|&of_peer| of_peer > metadata.version),
         };
-        let is_gone =
-            |server| metadata.has_removed(server) || cx.config.without_witnesses.contains(&server);
-        self.groups.require_witnesses(required, is_gone);
+        let excused = &self.cx.config.without_witnesses;
+        let is_gone = |server| metadata.has_removed(server) || excused.contains(&server);
+        self.cx.groups.require_witnesses(required, is_gone);
     }
 }

@@ -73,11 +73,11 @@ impl Member {
         let rows_of = |progress: &&Progress| progress.rows();
         let rows: u64 = progress.iter().map(rows_of).sum();
         let writes: u64 = progress.iter().map(|progress| progress.writes).sum();
-        let shape = Shape::new(rows * growth.magnification, self.live_servers().len());
+        let shape = Shape::new(rows * growth.magnification, self.cx.roster.live_servers().len());
         // Its cells were dealt out to suit far fewer servers, which moving replicas cannot mend.
         let is_outgrown = shape.outgrows(open.layout.partitions.len())
             && rows >= growth.min_writes
-            && self.metadata.draining.is_empty();
+            && self.cx.metadata.draining.is_empty();
         if rows == 0 || !is_outgrown && writes < growth.min_writes.max(rows / ROWS_PER_WRITE) {
             return None;
         }
@@ -91,7 +91,7 @@ impl Member {
         for &(cell, rows) in progress.iter().flat_map(|progress| &progress.cells) {
             *sizes.get_mut(cell.0 as usize)? = rows;
         }
-        let placement = layout.partitions.iter().map(|&p| self.metadata.voters(p).to_vec());
+        let placement = layout.partitions.iter().map(|&p| self.cx.metadata.voters(p).to_vec());
         let plan = Plan {
             router: layout.router.clone(),
             owners: open.cells.to_vec(),
@@ -122,8 +122,8 @@ impl Member {
     /// The servers that are up and staying. There are none to use while a zone of the collection has
     /// no such server, because vectors would then move to partitions with a narrower spread.
     fn servers_for_new_partitions(&self, collection: CollectionId) -> Option<Vec<ServerId>> {
-        let metadata = &self.metadata;
-        let mut able = self.live_servers();
+        let metadata = &self.cx.metadata;
+        let mut able = self.cx.roster.live_servers();
         able.retain(|server| !metadata.draining.contains(server));
         let partitions = &metadata.collections.get(&collection)?.layout.as_ref()?.partitions;
         let widest = partitions.iter().map(|&id| metadata.spread(metadata.voters(id))).max()?;
@@ -132,7 +132,7 @@ impl Member {
 
     pub(super) fn tend_draft(&mut self) {
         let Some(mut draft) = self.grower.draft.take() else { return };
-        let collection = self.metadata.collections.get(&draft.collection);
+        let collection = self.cx.metadata.collections.get(&draft.collection);
         let layout = collection.filter(|c| c.is_visible()).and_then(|c| c.layout.as_ref());
         if self.cx.now >= draft.deadline || layout.is_none_or(|layout| layout.stage != draft.from) {
             return;
@@ -142,7 +142,7 @@ impl Member {
             Step::Sampling(Sampling { unsampled, ask_at, one_in, .. }) if !unsampled.is_empty() => {
                 let partition = unsampled[unsampled.len() - 1];
                 let one_in = *one_in;
-                if let Some(leader) = self.groups.leader(partition)
+                if let Some(leader) = self.cx.groups.leader(partition)
                     && self.cx.now >= *ask_at
                 {
                     *ask_at = self.cx.now + ASK_AGAIN_AFTER;
@@ -167,7 +167,7 @@ impl Member {
             let report = self.report_of(server, id);
             report.is_some_and(|report| report.latest_router == Some(generation.router))
         };
-        if !self.can_store_router() || !self.live_servers().iter().all(has_it) {
+        if !self.can_store_router() || !self.cx.roster.live_servers().iter().all(has_it) {
             return;
         }
         // A founder that has lost its disk since the plan was made is in another life, and its
@@ -182,9 +182,9 @@ impl Member {
 
     /// Every live server needs a new router, and it must be as safe from loss as the vectors are.
     fn can_store_router(&self) -> bool {
-        let live = self.live_servers();
-        live.len() >= REPLICAS.min(self.metadata.servers.len())
-            && live.iter().all(|&server| self.has_room(server))
+        let live = self.cx.roster.live_servers();
+        live.len() >= REPLICAS.min(self.cx.metadata.servers.len())
+            && live.iter().all(|&server| self.cx.has_room(server))
     }
 
     /// The router that servers should fetch, if they are at this stage.
@@ -196,7 +196,7 @@ impl Member {
 
     /// The points are decoded from their codes, which is near enough and needs no reads.
     pub(super) fn sample(&mut self, asker: ServerId, partition: PartitionId, one_in: u32) {
-        let Some(index) = self.partitions.index(partition) else { return };
+        let Some(index) = self.cx.partitions.index(partition) else { return };
         if std::mem::replace(&mut self.grower.is_sampling, true) {
             return;
         }
@@ -235,7 +235,7 @@ impl Member {
         draft.deadline = Moment::NEVER;
 
         let able = self.servers_for_new_partitions(collection);
-        let metadata = self.metadata.clone();
+        let metadata = self.cx.metadata.clone();
         let blobs = self.cx.blobs(Metadata::router_owner(collection));
         let revise = move || {
             let able = able.filter(|_| !points.is_empty())?;

@@ -44,15 +44,15 @@ pub struct Grower {
 /// The side of the metadata's leader.
 impl Member {
     pub(super) fn tend_growth(&mut self) {
-        let is_leader = self.groups.leader(METADATA_GROUP) == Some(self.cx.me);
+        let is_leader = self.cx.leads(METADATA_GROUP);
         if !is_leader || self.cx.config.growth.is_none() {
             self.grower.reports.clear();
             self.grower.draft = None;
             return;
         }
-        self.grower.writes.retain(|id, _| self.metadata.collections.contains_key(id));
+        self.grower.writes.retain(|id, _| self.cx.metadata.collections.contains_key(id));
         let mut is_busy = false;
-        for (id, collection) in self.metadata.clone().visible_collections() {
+        for (id, collection) in self.cx.metadata.clone().visible_collections() {
             let Some(stage) = collection.layout.as_ref().map(|layout| layout.stage) else {
                 continue;
             };
@@ -71,7 +71,7 @@ impl Member {
             let is_busy = is_busy || self.grower.draft.is_some();
             self.grower.ask_at =
                 self.cx.now + if is_busy { ASK_BUSY_EVERY } else { ASK_IDLE_EVERY };
-            for server in self.live_servers() {
+            for server in self.cx.roster.live_servers() {
                 self.send_growth(server, GrowthMessage::Ask { offer: self.offer() });
             }
         }
@@ -88,7 +88,8 @@ impl Member {
 
     /// How many writes clients have made to a collection, if every partition's leader has reported.
     fn writes_ever(&self, id: CollectionId) -> Option<u64> {
-        let reports = self.live_servers().into_iter().filter_map(|s| self.report_of(s, id));
+        let reports =
+            self.cx.roster.live_servers().into_iter().filter_map(|s| self.report_of(s, id));
         let led: BTreeMap<_, _> = reports.flat_map(|r| &r.led).map(|(p, led)| (p, led)).collect();
         let add = |sum: u64, partition| Some(sum.saturating_add(led.get(partition)?.writes_ever));
         self.collections.open.get(&id)?.layout.partitions.iter().try_fold(0, add)
@@ -96,9 +97,9 @@ impl Member {
 
     /// Every partition's progress, if all have finished the stage and all live servers are at it.
     fn progress_of_all(&self, id: CollectionId) -> Option<Vec<&Progress>> {
-        let layout = self.metadata.collections.get(&id)?.layout.as_ref()?;
+        let layout = self.cx.metadata.collections.get(&id)?.layout.as_ref()?;
         let mut finished = BTreeMap::new();
-        for server in self.live_servers().into_iter().chain([self.cx.me]) {
+        for server in self.cx.roster.live_servers().into_iter().chain([self.cx.me]) {
             let report =
                 self.report_of(server, id).filter(|report| report.stage == layout.stage)?;
             let done =
@@ -108,9 +109,9 @@ impl Member {
         if layout.stage.phase == Phase::Posted {
             // Partitions have nothing to do yet, but searches are about to need the new ones.
             let is_served = |&partition: &PartitionId| {
-                let mut servers = self.metadata.placement(partition).iter();
-                self.has_leader(partition)
-                    && servers.all(|&s| !self.roster.is_up(s) || self.serves(s, partition))
+                let mut servers = self.cx.metadata.placement(partition).iter();
+                self.cx.has_leader(partition)
+                    && servers.all(|&s| !self.cx.roster.is_up(s) || self.cx.serves(s, partition))
             };
             return layout.partitions.iter().all(is_served).then(Vec::new);
         }
@@ -120,10 +121,6 @@ impl Member {
     fn report_of(&self, server: ServerId, id: CollectionId) -> Option<&GrowthReport> {
         self.grower.reports.get(&server)?.get(&id)
     }
-
-    fn live_servers(&self) -> Vec<ServerId> {
-        self.roster.pulses().map(|(server, _)| server).collect()
-    }
 }
 
 /// Any server's side.
@@ -131,7 +128,7 @@ impl Member {
     pub(super) fn pace_moves(&mut self, search_load: f32) {
         let most = self.cx.config.growth.unwrap_or_default().moves_per_s;
         let slowness = 1.0 + SLOWEST_MOVES * search_load.clamp(0.0, 1.0);
-        self.partitions.pace_moves((most as f32 / slowness) as u32);
+        self.cx.partitions.pace_moves((most as f32 / slowness) as u32);
     }
 
     pub(super) fn handle_growth_message(&mut self, from: ServerId, message: GrowthMessage) {
@@ -155,7 +152,7 @@ impl Member {
     }
 
     fn growth_reports(&self) -> BTreeMap<CollectionId, GrowthReport> {
-        let progress = |&partition| Some((partition, self.partitions.progress(partition)?));
+        let progress = |&partition| Some((partition, self.cx.partitions.progress(partition)?));
         let reports = self.collections.open.iter().map(|(&id, open)| {
             let led = open.layout.partitions.iter().filter_map(progress).collect();
             let latest_router = self.collections.latest_router(id);

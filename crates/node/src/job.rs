@@ -1,7 +1,11 @@
 //! Blocking work, which a node hands to its host instead of doing.
 
+use std::sync::Arc;
+
+use trellis_cluster::Metadata;
+
 use crate::enrolment::{OpenError, Recovered};
-use crate::member::Member;
+use crate::member::{Appended, Member};
 
 /// What a job is like. A host should not let one lane's jobs hold up another's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,6 +33,11 @@ pub struct Done(pub(crate) Sequel);
 pub(crate) enum Sequel {
     /// The disk has been read, and the node can start from it.
     Recovered(Box<Result<Option<Recovered>, OpenError>>),
+    Appended(Box<Appended>),
+    MetadataSaved {
+        metadata: Arc<Metadata>,
+        is_saved: bool,
+    },
     /// What the member does with the result. It is written beside the work that it follows.
     Then(Box<dyn FnOnce(&mut Member) + Send>),
 }

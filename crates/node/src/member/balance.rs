@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use trellis_cluster::balance::{self, Goal};
-use trellis_cluster::planner::Health;
+use trellis_cluster::planner::{self, Health};
 use trellis_cluster::{Command, METADATA_GROUP, Metadata, REPLICAS};
 use trellis_import::Plan;
 use trellis_types::{PartitionId, ServerId};
@@ -19,6 +19,35 @@ const DRAIN_NEEDS_A_ZONE: &str =
     "the drain waits, because it would weaken the spread over zones; add a server to the same zone";
 
 impl Member {
+    /// Proposes what the cluster needs, as far as that is this server's business.
+    pub(super) fn plan(&mut self) {
+        if self.cx.metadata.servers.get(&self.cx.me).is_some_and(|me| *me != self.cx.config.server)
+        {
+            let describe = Command::Describe(self.cx.me, self.cx.config.server.clone());
+            self.changes.propose_unasked(&mut self.cx, describe);
+        }
+        self.follow_planner();
+    }
+
+    /// Plans the next step of a move or a drain. It is called at every tick and for every new version
+    /// of the metadata, since a small replica moves in a fraction of the time between rounds.
+    pub(super) fn continue_moves(&mut self) {
+        let metadata = &self.cx.metadata;
+        let is_moving = metadata.goal.is_some() || metadata.moving_partitions().next().is_some();
+        if is_moving || !metadata.draining.is_empty() {
+            self.follow_planner();
+        }
+    }
+
+    fn follow_planner(&mut self) {
+        let leads = self.cx.leads(METADATA_GROUP);
+        if leads && self.changes.is_idle() {
+            let plan = planner::plan(&self.cx.metadata, &self.cx, self.cx.config.rebuild_after);
+            self.changes.propose_plan(&mut self.cx, plan);
+            self.aim();
+        }
+    }
+
     /// For the leader of the metadata. Annealing can take seconds, so it is done as a job.
     pub(super) fn aim(&mut self) {
         let Some(servers) = self.servers_to_even_out().filter(|_| !self.is_aiming) else { return };
@@ -27,7 +56,7 @@ impl Member {
         let Some(plans) = self.plans().filter(|_| servers.iter().all(is_steady)) else { return };
         self.is_aiming = true;
         let metadata = self.cx.metadata.clone();
-        self.cx.spawn(
+        self.cx.spawn_then(
             Lane::Plan,
             move || choose_goal(&metadata, &servers, &plans),
             |member, goal| {
@@ -36,7 +65,7 @@ impl Member {
                     && member.servers_to_even_out().as_ref() == Some(&goal.servers)
                 {
                     tracing::info!(servers = ?goal.servers, "sharing the replicas out again");
-                    member.propose(None, Command::Aim(Some(goal)));
+                    member.changes.propose(&mut member.cx, None, Command::Aim(Some(goal)));
                 }
             },
         );

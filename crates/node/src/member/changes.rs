@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use trellis_cluster::{Command, METADATA_GROUP, Origin, Outcome, Settings, Ticket, planner};
-use trellis_consensus::Urgency;
 use trellis_store::Manifest;
 use trellis_types::{Moment, PartitionId, ServerId};
 
-use super::{Member, keeper};
-use crate::wire::{self, Message, MetadataMessage};
+use super::drops::{self, Drops, PendingDrop};
+use super::{Context, keeper};
+use crate::wire::{Message, MetadataMessage};
 use crate::{Error, Reply, RequestId};
 
 const REPEAT_AFTER: Duration = Duration::from_millis(300);
@@ -24,6 +24,7 @@ pub struct Changes {
     proposals: BTreeMap<Ticket, Proposal>,
     /// The imports that this run of the server began, and whether each is still being driven.
     imports: BTreeMap<Ticket, Weak<()>>,
+    drops: Drops,
 }
 
 struct Proposal {
@@ -42,227 +43,180 @@ impl Changes {
             next_ticket: Ticket { server, number: seed },
             proposals: BTreeMap::new(),
             imports: BTreeMap::new(),
+            drops: Drops::default(),
         }
     }
-}
 
-impl Member {
-    pub(super) fn create_collection(&mut self, request: RequestId, settings: Settings) {
-        let placement = planner::place_new(&self.cx.metadata, &self.cx);
-        match self.origin(&placement, Bytes::new()) {
+    pub fn create(&mut self, cx: &mut Context, id: RequestId, settings: Settings) {
+        let placement = planner::place_new(&cx.metadata, cx);
+        match origin(cx, &placement, Bytes::new()) {
             Ok(origin) => {
-                self.propose(Some(request), Command::Create { settings, placement, origin })
+                self.propose(cx, Some(id), Command::Create { settings, placement, origin })
             }
-            Err(error) => self.cx.reply(request, Reply::Failed(error)),
+            Err(error) => cx.reply(id, Reply::Failed(error)),
         }
     }
 
-    pub(super) fn reserve(&mut self, request: RequestId, settings: Settings, importer: Weak<()>) {
-        self.changes.imports.insert(self.changes.next_ticket, importer);
-        self.propose(Some(request), Command::Reserve(settings));
+    /// Reserves a name for an import, which is aborted once `by` is gone.
+    pub fn reserve(&mut self, cx: &mut Context, id: RequestId, settings: Settings, by: Weak<()>) {
+        self.imports.insert(self.next_ticket, by);
+        self.propose(cx, Some(id), Command::Reserve(settings));
     }
 
-    pub(super) fn attach(
-        &mut self,
-        request: RequestId,
-        partition: PartitionId,
-        manifest: &Manifest,
-    ) {
-        match self.origin(self.cx.metadata.placement(partition), manifest.encode().into()) {
-            Ok(origin) => self.propose(Some(request), Command::Attach(partition, origin)),
-            Err(error) => self.cx.reply(request, Reply::Failed(error)),
+    pub fn attach(&mut self, cx: &mut Context, id: RequestId, to: PartitionId, built: &Manifest) {
+        match origin(cx, cx.metadata.placement(to), built.encode().into()) {
+            Ok(origin) => self.propose(cx, Some(id), Command::Attach(to, origin)),
+            Err(error) => cx.reply(id, Reply::Failed(error)),
         }
     }
 
-    /// A server that has never been heard has no known life, so it cannot be a founder. Without
-    /// it the group would take writes that the loss of one disk could strand.
-    pub(super) fn origin(&self, placement: &[ServerId], manifest: Bytes) -> Result<Origin, Error> {
-        if placement.is_empty() {
-            return Err(Error::NoSuchCollection);
+    pub fn propose(&mut self, cx: &mut Context, request: Option<RequestId>, command: Command) {
+        let ticket = self.next_ticket;
+        self.next_ticket.number = ticket.number.wrapping_add(1);
+        let deadline = cx.now + GIVE_UP_AFTER;
+        let proposal = Proposal { command, request, sent_at: None, deadline, decided: None };
+        if self.proposals.len() >= MAX_PROPOSALS {
+            return proposal.end(cx, Reply::Failed(Error::Overloaded));
         }
-        let life_of = |server| {
-            let own = (server == self.cx.me).then(|| self.cx.groups.life());
-            own.or_else(|| self.cx.groups.peer(server).map(|peer| peer.life))
-        };
-        let founder = |&server| match life_of(server) {
-            Some(life) => Ok((server, life)),
-            None => Err(Error::Unavailable(format!(
-                "server {server} is to hold a replica and is down; start it, or add a server"
-            ))),
-        };
-        let founders = placement.iter().map(founder).collect::<Result<_, _>>()?;
-        Ok(Origin { founders, manifest, builder: self.cx.me })
+        self.proposals.insert(ticket, proposal);
+        self.send_due(cx);
     }
 
     /// Proposes something that this server will think of again if it fails.
-    pub(super) fn propose_unasked(&mut self, command: Command) {
-        if !self.changes.proposals.values().any(|proposal| proposal.command == command) {
-            self.propose(None, command);
+    pub fn propose_unasked(&mut self, cx: &mut Context, command: Command) {
+        if !self.proposals.values().any(|proposal| proposal.command == command) {
+            self.propose(cx, None, command);
         }
     }
 
-    pub(super) fn propose(&mut self, request: Option<RequestId>, command: Command) {
-        let ticket = self.changes.next_ticket;
-        self.changes.next_ticket.number = ticket.number.wrapping_add(1);
-        let deadline = self.cx.now + GIVE_UP_AFTER;
-        let proposal = Proposal { command, request, sent_at: None, deadline, decided: None };
-        if self.changes.proposals.len() >= MAX_PROPOSALS {
-            return self.end_proposal(&proposal, Reply::Failed(Error::Overloaded));
+    /// A plan is dropped if the last is still undecided, since it was made without regard to that.
+    pub fn propose_plan(&mut self, cx: &mut Context, commands: Vec<Command>) {
+        if self.is_idle() {
+            for command in commands {
+                tracing::info!(?command, "planned");
+                self.propose(cx, None, command);
+            }
         }
-        self.changes.proposals.insert(ticket, proposal);
-        self.send_proposals();
     }
 
-    /// Repeats the proposals that are overdue, and fails those whose time is up.
-    pub(super) fn tend_proposals(&mut self) {
-        let now = self.cx.now;
-        self.fail_proposals(|proposal| now >= proposal.deadline);
-        self.send_proposals();
+    pub fn is_idle(&self) -> bool {
+        self.proposals.is_empty()
     }
 
-    pub(super) fn fail_all_proposals(&mut self) {
-        self.fail_proposals(|_| true);
+    /// The leader has applied a change, and `version` of the metadata shows it.
+    pub fn handle_decided(&mut self, cx: &mut Context, of: Ticket, outcome: Outcome, version: u64) {
+        if let Some(proposal) = self.proposals.get_mut(&of) {
+            proposal.decided = Some((outcome, version));
+            self.answer_decided(cx);
+        }
     }
 
-    fn fail_proposals(&mut self, is_over: impl Fn(&Proposal) -> bool) {
-        let over: Vec<_> =
-            self.changes.proposals.extract_if(.., |_, proposal| is_over(proposal)).collect();
-        for (_, proposal) in over {
-            let keepers = &self.cx.metadata.keepers;
-            let keepers = keepers.iter().map(ServerId::to_string).collect::<Vec<_>>().join(", ");
+    pub fn handle_new_version(&mut self, cx: &mut Context) {
+        self.answer_decided(cx);
+        self.drops.answer(cx);
+    }
+
+    /// Ends the imports and drops that are left to this server, and repeats overdue proposals.
+    pub fn tick(&mut self, cx: &mut Context) {
+        self.abort_abandoned_imports(cx);
+        if let Some(closed) = drops::close_partitions(cx) {
+            self.propose_unasked(cx, closed);
+        }
+        self.fail_overdue(cx, cx.now);
+        self.send_due(cx);
+    }
+
+    /// Fails the requests whose time is up by `now`.
+    pub fn fail_overdue(&mut self, cx: &mut Context, now: Moment) {
+        for (_, proposal) in self.proposals.extract_if(.., |_, proposal| proposal.deadline <= now) {
+            let keepers: Vec<_> = cx.metadata.keepers.iter().map(ServerId::to_string).collect();
+            let keepers = keepers.join(", ");
             let advice =
                 format!("most of servers {keepers} must be up to change the cluster's metadata");
             let error = match proposal.sent_at {
                 Some(_) => Error::TimedOut(format!("the change may yet take effect; {advice}")),
                 None => Error::Unavailable(advice),
             };
-            self.end_proposal(&proposal, Reply::Failed(error));
+            proposal.end(cx, Reply::Failed(error));
         }
+        self.drops.fail_overdue(cx, now);
     }
 
-    fn send_proposals(&mut self) {
-        let Some(leader) = self.cx.groups.leader(METADATA_GROUP) else { return };
-        let now = self.cx.now;
-        let mut due = Vec::new();
-        for (&ticket, proposal) in &mut self.changes.proposals {
-            if proposal.decided.is_none()
-                && proposal.sent_at.is_none_or(|at| now >= at + REPEAT_AFTER)
-            {
-                proposal.sent_at = Some(now);
-                due.push(MetadataMessage::Propose(ticket, proposal.command.clone()));
-            }
-        }
-        due.into_iter().for_each(|message| self.tell(leader, message));
-    }
-
-    pub(super) fn tell(&mut self, to: ServerId, message: MetadataMessage) {
-        if to == self.cx.me {
-            self.handle_metadata_message(to, message);
-        } else {
-            self.cx.send(to, Message::Metadata(message));
-        }
-    }
-
-    pub(super) fn handle_metadata_message(&mut self, from: ServerId, message: MetadataMessage) {
-        match message {
-            MetadataMessage::Want => self.send_metadata(from),
-            MetadataMessage::Copy(metadata) => self.offer_metadata(metadata),
-            MetadataMessage::Propose(ticket, command) => {
-                // If it is not taken, the proposer sends it again to whoever leads by then.
-                let entry = wire::encode(&keeper::Entry { ticket, command });
-                let _ = self.cx.groups.propose(METADATA_GROUP, entry, Urgency::Prompt);
-            }
-            MetadataMessage::Decided { ticket, outcome, version } => {
-                if let Some(proposal) = self.changes.proposals.get_mut(&ticket) {
-                    proposal.decided = Some((outcome, version));
-                    self.answer_decided_proposals();
+    fn send_due(&mut self, cx: &mut Context) {
+        let Some(leader) = cx.groups.leader(METADATA_GROUP) else { return };
+        for (&ticket, proposal) in &mut self.proposals {
+            let is_due = proposal.sent_at.is_none_or(|at| cx.now >= at + REPEAT_AFTER);
+            if is_due && proposal.decided.is_none() {
+                proposal.sent_at = Some(cx.now);
+                let command = proposal.command.clone();
+                if leader == cx.me {
+                    keeper::append(cx, ticket, command);
+                } else {
+                    cx.send(leader, Message::Metadata(MetadataMessage::Propose(ticket, command)));
                 }
-            }
-            MetadataMessage::Confirm { lookup, collection } => {
-                self.handle_confirm(from, lookup, collection)
-            }
-            MetadataMessage::Confirmed { lookup, version } => {
-                self.handle_confirmed(lookup, version)
             }
         }
     }
 
     /// A proposer is answered once its own metadata shows the change, so that it can build on it.
-    pub(super) fn answer_decided_proposals(&mut self) {
-        let version = self.cx.metadata.version;
+    fn answer_decided(&mut self, cx: &mut Context) {
+        let version = cx.metadata.version;
         let is_shown = |_: &Ticket, proposal: &mut Proposal| {
             proposal.decided.is_some_and(|(_, shown_by)| shown_by <= version)
         };
-        let done: Vec<_> = self.changes.proposals.extract_if(.., is_shown).collect();
-        for (_, proposal) in done {
+        for (_, proposal) in self.proposals.extract_if(.., is_shown) {
             let reply = match proposal.decided.expect("it was shown").0 {
                 Ok(collection) => Reply::Changed { collection, version },
                 Err(rejection) => Reply::Failed(rejection.into()),
             };
             match (&proposal.command, proposal.request) {
                 (&Command::Drop(collection), Some(request)) => {
-                    self.reply_when_dropped(request, collection, reply, proposal.deadline)
+                    let drop =
+                        PendingDrop { request, collection, reply, deadline: proposal.deadline };
+                    self.drops.reply_when_dropped(cx, drop)
                 }
-                _ => self.end_proposal(&proposal, reply),
+                _ => proposal.end(cx, reply),
             }
-        }
-    }
-
-    fn end_proposal(&mut self, proposal: &Proposal, reply: Reply) {
-        if let Some(request) = proposal.request {
-            self.cx.reply(request, reply);
         }
     }
 
     /// Aborts this server's imports that nothing drives, those of its earlier runs included.
-    pub(super) fn abort_abandoned_imports(&mut self) {
-        self.changes.imports.retain(|_, importer| importer.strong_count() > 0);
-        for (&id, collection) in &self.cx.metadata.clone().collections {
-            let own = collection.importer.filter(|ticket| ticket.server == self.cx.me);
-            if own.is_some_and(|ticket| !self.changes.imports.contains_key(&ticket)) {
-                self.propose_unasked(Command::Abort(id));
+    fn abort_abandoned_imports(&mut self, cx: &mut Context) {
+        self.imports.retain(|_, importer| importer.strong_count() > 0);
+        for (&id, collection) in &cx.metadata.clone().collections {
+            let own = collection.importer.filter(|ticket| ticket.server == cx.me);
+            if own.is_some_and(|ticket| !self.imports.contains_key(&ticket)) {
+                self.propose_unasked(cx, Command::Abort(id));
             }
         }
     }
+}
 
-    /// Proposes what the cluster needs, as far as that is this server's business.
-    pub(super) fn plan(&mut self) {
-        if self.cx.metadata.servers.get(&self.cx.me).is_some_and(|me| *me != self.cx.config.server)
-        {
-            self.propose_unasked(Command::Describe(self.cx.me, self.cx.config.server.clone()));
-        }
-        self.follow_planner();
-    }
-
-    /// Plans the next step of a move or a drain. It is called at every tick and for every new version
-    /// of the metadata, since a small replica moves in a fraction of the time between rounds.
-    pub(super) fn continue_moves(&mut self) {
-        let metadata = &self.cx.metadata;
-        let is_moving = metadata.goal.is_some() || metadata.moving_partitions().next().is_some();
-        if is_moving || !metadata.draining.is_empty() {
-            self.follow_planner();
+impl Proposal {
+    fn end(self, cx: &mut Context, reply: Reply) {
+        if let Some(request) = self.request {
+            cx.reply(request, reply);
         }
     }
+}
 
-    fn follow_planner(&mut self) {
-        let leads = self.cx.leads(METADATA_GROUP);
-        if leads && self.changes.proposals.is_empty() {
-            self.propose_plan(planner::plan(
-                &self.cx.metadata,
-                &self.cx,
-                self.cx.config.rebuild_after,
-            ));
-            self.aim();
-        }
+/// What a new partition's group begins with. A server that has never been heard has no known life,
+/// so it cannot be a founder. Without it the group would take writes that the loss of one disk
+/// could strand.
+pub fn origin(cx: &Context, placement: &[ServerId], manifest: Bytes) -> Result<Origin, Error> {
+    if placement.is_empty() {
+        return Err(Error::NoSuchCollection);
     }
-
-    /// A plan is dropped if the last is still undecided, since it was made without regard to that.
-    pub(super) fn propose_plan(&mut self, commands: Vec<Command>) {
-        if self.changes.proposals.is_empty() {
-            for command in commands {
-                tracing::info!(?command, "planned");
-                self.propose(None, command);
-            }
-        }
-    }
+    let life_of = |server| {
+        let own = (server == cx.me).then(|| cx.groups.life());
+        own.or_else(|| cx.groups.peer(server).map(|peer| peer.life))
+    };
+    let founder = |&server| match life_of(server) {
+        Some(life) => Ok((server, life)),
+        None => Err(Error::Unavailable(format!(
+            "server {server} is to hold a replica and is down; start it, or add a server"
+        ))),
+    };
+    let founders = placement.iter().map(founder).collect::<Result<_, _>>()?;
+    Ok(Origin { founders, manifest, builder: cx.me })
 }

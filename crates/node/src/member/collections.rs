@@ -109,7 +109,7 @@ impl Member {
         let blobs = self.cx.blobs(Metadata::router_owner(id));
         let read = move || Ok(format::decode(&blobs.read(&blob)?)?);
         let then = move |member: &mut Self, router| member.handle_router(id, blob, router);
-        self.cx.spawn(Lane::Transfer, read, then);
+        self.cx.spawn_then(Lane::Transfer, read, then);
     }
 
     fn handle_router(&mut self, id: CollectionId, blob: BlobId, read: Result<Router, Error>) {
@@ -177,7 +177,7 @@ impl Member {
     fn remove_routers_but(&mut self, id: CollectionId, keep: Vec<BlobId>) {
         if self.collections.busy.insert(id) {
             let blobs = self.cx.blobs(Metadata::router_owner(id));
-            self.cx.spawn(
+            self.cx.spawn_then(
                 Lane::Transfer,
                 move || blobs.retain(keep),
                 move |member, result| {

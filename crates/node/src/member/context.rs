@@ -49,8 +49,13 @@ impl Context {
         self.outputs.push(Output::Reply(request, reply));
     }
 
+    /// Has the host do `work`. Its result comes back in a later turn, unless the member has ended.
+    pub fn spawn(&mut self, lane: Lane, work: impl FnOnce() -> Sequel + Send + 'static) {
+        self.outputs.push(Output::Job(Job::new(lane, work)));
+    }
+
     /// Has the host do `work`, and `then` runs in a later turn unless the member has ended.
-    pub fn spawn<T: Send + 'static>(
+    pub fn spawn_then<T: Send + 'static>(
         &mut self,
         lane: Lane,
         work: impl FnOnce() -> T + Send + 'static,

@@ -8,8 +8,7 @@ use std::time::Duration;
 
 use trellis_types::Moment;
 
-use super::{Ending, Member};
-use crate::{Error, Reply};
+use super::Context;
 
 /// Clients ask for routes twice a second. One that had not heard might send a write just as the
 /// connection closed, and could not tell what became of it.
@@ -17,34 +16,27 @@ const LINGER: Duration = Duration::from_millis(800);
 /// After this long it goes, whatever is unfinished.
 const LEAVE_WITHIN: Duration = Duration::from_secs(5);
 
-impl Member {
-    pub(super) fn leave_when_done(&mut self, is_handing_over: bool) {
-        let Some(waited) = self.leaving_since.map(|since| self.cx.now - since) else { return };
-        let others_stay = self.cx.roster.pulses().any(|(_, pulse)| !pulse.condition.leaving);
-        let is_needed =
-            is_handing_over || self.cx.partitions.has_requests() || others_stay && waited < LINGER;
-        if !is_needed || waited >= LEAVE_WITHIN {
-            self.ending = Some(Ending::Left);
-        }
+#[derive(Default)]
+pub struct Departure {
+    since: Option<Moment>,
+}
+
+impl Departure {
+    pub fn begin(&mut self, cx: &mut Context) {
+        self.since.get_or_insert(cx.now);
+        cx.is_stale = true;
     }
 
-    /// Gives up every lease, and ends every request.
-    pub(super) fn close(&mut self) {
-        if self.cx.metadata.has_removed(self.cx.me) {
-            tracing::warn!(
-                "this server has been drained and removed from its cluster, and is stopping; \
-                 empty its data directory to have it join again"
-            );
-        }
-        self.cx.groups.leave();
-        for id in std::mem::take(&mut self.collections.open).into_keys() {
-            self.cx.partitions.remove_collection(id);
-        }
-        self.fail_all_proposals();
-        self.fail_drops(Moment::NEVER);
-        self.fail_lookups(Moment::NEVER);
-        for id in self.surveys.take_requests() {
-            self.cx.reply(id, Reply::Failed(Error::not_a_member()));
-        }
+    pub fn has_begun(&self) -> bool {
+        self.since.is_some()
+    }
+
+    /// Whether the server is leaving, and may go now.
+    pub fn is_over(&self, cx: &Context, is_handing_over: bool) -> bool {
+        let Some(waited) = self.since.map(|since| cx.now - since) else { return false };
+        let others_stay = cx.roster.pulses().any(|(_, pulse)| !pulse.condition.leaving);
+        let is_needed =
+            is_handing_over || cx.partitions.has_requests() || others_stay && waited < LINGER;
+        !is_needed || waited >= LEAVE_WITHIN
     }
 }

@@ -1,44 +1,55 @@
-//! Which part of a member each client's request, and each message from a peer, is passed to.
+//! Which part of a member each request, message and job's result is passed to.
 
+use std::sync::Arc;
+
+use trellis_cluster::{METADATA_GROUP, Metadata};
+use trellis_consensus::Output as Event;
 use trellis_types::ServerId;
-use trellis_types::format;
+use trellis_types::format::{self, FormatVersion};
 
-use super::Member;
-use crate::wire::{Envelope, Header, Message};
+use super::{Ending, Member, admission, keeper};
+use crate::job::Sequel;
+use crate::wire::{Envelope, Header, Message, MetadataMessage};
 use crate::{Error, Reply, Request, RequestId};
 
 impl Member {
     pub(super) fn handle_request(&mut self, id: RequestId, request: Request) {
-        let now = self.cx.now;
-        if self.leaving_since.is_some() {
-            return self.cx.reply(id, Reply::Failed(Error::not_a_member()));
-        }
+        let cx = &mut self.cx;
         match request {
+            _ if self.departure.has_begun() => cx.reply(id, Reply::Failed(Error::not_a_member())),
             Request::Write { collection, writes, timeout } => {
-                self.cx.partitions.write(id, collection, writes, timeout, now)
+                cx.partitions.write(id, collection, writes, timeout, cx.now)
             }
             Request::Get { collection, ids, timeout } => {
-                self.cx.partitions.get(id, collection, ids, timeout, now)
+                cx.partitions.get(id, collection, ids, timeout, cx.now)
             }
             Request::List { collection, from, timeout } => {
-                self.cx.partitions.list(id, collection, from, timeout, now)
+                cx.partitions.list(id, collection, from, timeout, cx.now)
             }
             Request::Check { collection, timeout } => {
-                self.cx.partitions.check(id, collection, timeout, now)
+                cx.partitions.check(id, collection, timeout, cx.now)
             }
-            Request::Lookup { name, timeout } => self.look_up(id, name, timeout),
+            Request::Lookup { name, timeout } => self.lookups.begin(cx, id, name, timeout),
             Request::Status => self.surveys.request(id),
-            Request::Create(settings) => self.create_collection(id, settings),
-            Request::Reserve { settings, importer } => self.reserve(id, settings, importer),
-            Request::Attach(partition, manifest) => self.attach(id, partition, &manifest),
-            Request::Change(command) => self.propose(Some(id), command),
+            Request::Create(settings) => self.changes.create(cx, id, settings),
+            Request::Reserve { settings, importer } => {
+                self.changes.reserve(cx, id, settings, importer)
+            }
+            Request::Attach(partition, built) => self.changes.attach(cx, id, partition, &built),
+            Request::Change(command) => self.changes.propose(cx, Some(id), command),
         }
     }
 
     pub(super) fn handle_envelope(&mut self, mut bytes: &[u8]) {
         match format::take(&mut bytes) {
-            Ok(Envelope::Knock { server, pass }) => self.handle_knock(server, pass),
-            Ok(Envelope::Welcome(metadata)) => self.handle_welcome(&metadata),
+            Ok(Envelope::Knock { server, pass }) => {
+                admission::handle_knock(&mut self.cx, &mut self.changes, server, pass)
+            }
+            Ok(Envelope::Welcome(other)) if admission::is_claimed_by(&self.cx, &other) => {
+                let cluster = other.cluster;
+                tracing::warn!(%cluster, "a cluster claims this server; going back to it");
+                self.ending = Some(Ending::Claimed);
+            }
             Ok(Envelope::Mail(header)) => self.handle_mail(&header, bytes, true),
             Ok(Envelope::Relay(to, channel)) => self.cx.post.relay(to, channel, bytes),
             Ok(Envelope::Relayed) => match format::take(&mut bytes) {
@@ -46,14 +57,14 @@ impl Member {
                 Ok(_) => {}
                 Err(error) => self.cx.report_unreadable("a relayed message", &error),
             },
-            Ok(Envelope::Pass(_) | Envelope::Incompatible(_)) => {}
+            Ok(Envelope::Welcome(_) | Envelope::Pass(_) | Envelope::Incompatible(_)) => {}
             Err(error) => self.cx.report_unreadable("a message", &error),
         }
     }
 
     fn handle_mail(&mut self, header: &Header, mut messages: &[u8], is_direct: bool) {
         if header.cluster != self.cx.metadata.cluster {
-            return self.handle_stranger(header);
+            return self.strangers.handle_mail(&mut self.cx, header);
         }
         if header.to == self.cx.me
             && header.from != self.cx.me
@@ -61,8 +72,8 @@ impl Member {
         {
             let is_new = self.cx.post.receive(header);
             self.cx.post.detours.hear(header.from, &header.unheard, is_direct, self.cx.now);
-            self.hear_of_version(header.from, header.metadata_version);
-            self.hear_of_witness_setting(header);
+            self.gossip.hear_of_version(&mut self.cx, header.from, header.metadata_version);
+            self.witnesses.hear(&mut self.cx, header);
             while !messages.is_empty() {
                 match format::take(&mut messages) {
                     Ok(message) => self.handle_message(header.from, message, is_new),
@@ -101,5 +112,108 @@ impl Member {
                 self.surveys.handle_summary(from, round, summary)
             }
         }
+    }
+
+    fn handle_metadata_message(&mut self, from: ServerId, message: MetadataMessage) {
+        let cx = &mut self.cx;
+        match message {
+            MetadataMessage::Want => self.gossip.send_copy(cx, from),
+            MetadataMessage::Copy(metadata) => self.offer_metadata(metadata),
+            MetadataMessage::Propose(ticket, command) => keeper::append(cx, ticket, command),
+            MetadataMessage::Decided { ticket, outcome, version } => {
+                self.changes.handle_decided(cx, ticket, outcome, version)
+            }
+            MetadataMessage::Confirm { lookup, collection } => {
+                self.lookups.handle_confirm(cx, from, lookup, collection)
+            }
+            MetadataMessage::Confirmed { lookup, version } => {
+                self.lookups.handle_confirmed(cx, lookup, version)
+            }
+        }
+    }
+
+    /// Handles what Raft says of the metadata's group.
+    pub(super) fn handle_registry_event(&mut self, event: Event) {
+        let cx = &mut self.cx;
+        match event {
+            Event::Apply { index, data, .. } => {
+                let Some((ticket, outcome)) = self.keeper.apply(cx, index, &data) else { return };
+                self.offer_kept_metadata();
+                if let Some(kept) = self.keeper.metadata().filter(|_| self.cx.leads(METADATA_GROUP))
+                {
+                    let decided =
+                        MetadataMessage::Decided { ticket, outcome, version: kept.version };
+                    self.tell(ticket.server, Message::Metadata(decided));
+                }
+            }
+            Event::Fetch { snapshot, .. } => {
+                self.keeper.install(cx, snapshot);
+                self.offer_kept_metadata();
+            }
+            Event::Readable { read, .. } => {
+                if let Some(kept) = self.keeper.metadata() {
+                    self.lookups.handle_readable(cx, read, kept.version);
+                }
+            }
+            Event::Deposed { .. } => self.lookups.handle_deposed(),
+            Event::CheckpointWanted { .. } => self.keeper.want_checkpoint(),
+            Event::Removed { .. } => self.keeper.handle_removed(cx),
+            _ => {}
+        }
+    }
+
+    pub(super) fn handle_sequel(&mut self, sequel: Sequel) {
+        let cx = &mut self.cx;
+        match sequel {
+            Sequel::Recovered(_) => unreachable!("a member starts after recovery"),
+            Sequel::Appended(appended) => {
+                if let Err(error) = self.log.handle_appended(cx, *appended) {
+                    tracing::error!("cannot write the log: {error}; starting again from the disk");
+                    self.ending = Some(Ending::LogFailed);
+                }
+            }
+            Sequel::MetadataSaved { metadata, is_saved } => {
+                if is_saved {
+                    cx.use_format(metadata.format);
+                }
+                // A server with a full disk must still learn of the deletion that will make room.
+                if metadata.version > cx.metadata.version {
+                    self.adopt(metadata);
+                }
+                self.gossip.handle_saved(&mut self.cx, is_saved);
+            }
+            Sequel::Then(then) => then(self),
+        }
+    }
+
+    /// Sends a message, or handles it at once if it is for this server.
+    fn tell(&mut self, to: ServerId, message: Message) {
+        if to == self.cx.me {
+            self.handle_message(to, message, true);
+        } else {
+            self.cx.send(to, message);
+        }
+    }
+
+    pub(super) fn offer_kept_metadata(&mut self) {
+        if let Some(metadata) = self.keeper.metadata() {
+            self.offer_metadata(metadata);
+        }
+    }
+
+    fn offer_metadata(&mut self, metadata: Arc<Metadata>) {
+        if self.gossip.is_news(&metadata) && !self.stop_if_outdated(metadata.format) {
+            self.gossip.accept(&mut self.cx, metadata);
+        }
+    }
+
+    /// Stops the server, and returns `true`, if the cluster has reached a format that is too new for
+    /// it. That happens when it was rolled back while the cluster finalized.
+    fn stop_if_outdated(&mut self, format: FormatVersion) -> bool {
+        let is_outdated = format > self.cx.config.server.build.newest_format();
+        if is_outdated {
+            self.ending = Some(Ending::Incompatible(format));
+        }
+        is_outdated
     }
 }

@@ -15,77 +15,70 @@
 use trellis_cluster::Command;
 use trellis_types::{CollectionId, Moment, PartitionId};
 
-use super::Member;
+use super::Context;
 use crate::{Error, Reply, RequestId};
 
-/// A request for a drop that the metadata has decided on, and that has yet to take effect.
+/// The requests for drops that the metadata has decided on, and that have yet to take effect.
+#[derive(Default)]
+pub struct Drops(Vec<PendingDrop>);
+
 pub struct PendingDrop {
-    request: RequestId,
-    collection: CollectionId,
+    pub request: RequestId,
+    pub collection: CollectionId,
     /// To be given once the collection is gone. Of several drops only the first is a success.
-    reply: Reply,
-    deadline: Moment,
+    pub reply: Reply,
+    pub deadline: Moment,
 }
 
-impl Member {
-    /// Does step 2 for the partitions that this server leads.
-    pub(super) fn close_dropped_partitions(&mut self) {
-        let dropping = self.cx.metadata.dropping_collections();
-        let partitions = dropping.flat_map(|(id, _)| self.cx.metadata.partitions_of(id));
-        let closed: Vec<_> =
-            partitions.filter(|&partition| self.cx.groups.close(partition)).collect();
-        if !closed.is_empty() {
-            self.propose_unasked(Command::Closed(closed));
-        }
+impl Drops {
+    pub fn reply_when_dropped(&mut self, cx: &mut Context, drop: PendingDrop) {
+        self.0.push(drop);
+        self.answer(cx);
     }
 
-    pub(super) fn reply_when_dropped(
-        &mut self,
-        request: RequestId,
-        collection: CollectionId,
-        reply: Reply,
-        deadline: Moment,
-    ) {
-        self.drops.push(PendingDrop { request, collection, reply, deadline });
-        self.answer_drops();
-    }
-
-    pub(super) fn answer_drops(&mut self) {
-        let metadata = self.cx.metadata.clone();
+    pub fn answer(&mut self, cx: &mut Context) {
+        let metadata = cx.metadata.clone();
         let is_gone = |drop: &mut PendingDrop| {
             metadata.collections.get(&drop.collection).is_none_or(|left| !left.is_dropping)
         };
-        for PendingDrop { request, mut reply, .. } in self.drops.extract_if(.., is_gone) {
+        for PendingDrop { request, mut reply, .. } in self.0.extract_if(.., is_gone) {
             if let Reply::Changed { version, .. } = &mut reply {
-                *version = self.cx.metadata.version;
+                *version = metadata.version;
             }
-            self.cx.reply(request, reply);
+            cx.reply(request, reply);
         }
     }
 
     /// Stops waiting for the drops whose time is up by `now`. The drops themselves go on.
-    pub(super) fn fail_drops(&mut self, now: Moment) {
-        let overdue: Vec<_> = self.drops.extract_if(.., |drop| drop.deadline <= now).collect();
-        for PendingDrop { request, collection, .. } in overdue {
-            let message = format!("the collection {}", self.progress_of_drop(collection));
-            self.cx.reply(request, Reply::Failed(Error::TimedOut(message)));
+    pub fn fail_overdue(&mut self, cx: &mut Context, now: Moment) {
+        for drop in self.0.extract_if(.., |drop| drop.deadline <= now) {
+            let message = format!("the collection {}", progress(cx, drop.collection));
+            cx.reply(drop.request, Reply::Failed(Error::TimedOut(message)));
         }
     }
+}
 
-    pub(super) fn drop_warnings(&self) -> impl Iterator<Item = String> {
-        self.cx.metadata.dropping_collections().map(|(id, collection)| {
-            format!("collection `{}` {}", collection.name, self.progress_of_drop(id))
-        })
-    }
+/// Does step 2 for the partitions that this server leads, and returns the report to propose.
+pub fn close_partitions(cx: &mut Context) -> Option<Command> {
+    let dropping = cx.metadata.dropping_collections();
+    let partitions = dropping.flat_map(|(id, _)| cx.metadata.partitions_of(id));
+    let closed: Vec<_> = partitions.filter(|&partition| cx.groups.close(partition)).collect();
+    (!closed.is_empty()).then_some(Command::Closed(closed))
+}
 
-    fn progress_of_drop(&self, collection: CollectionId) -> String {
-        let is_leaderless = |&partition: &PartitionId| self.cx.groups.leader(partition).is_none();
-        match self.cx.metadata.partitions_of(collection).find(is_leaderless) {
-            Some(partition) => format!(
-                "is being deleted, which will finish by itself, but partition {partition} has no \
-                 majority; start its servers, or if they are gone for good, delete with `force`"
-            ),
-            None => "is being deleted, which will finish by itself".into(),
-        }
+pub fn warnings(cx: &Context) -> impl Iterator<Item = String> {
+    let dropping = cx.metadata.dropping_collections();
+    dropping
+        .map(|(id, collection)| format!("collection `{}` {}", collection.name, progress(cx, id)))
+}
+
+fn progress(cx: &Context, collection: CollectionId) -> String {
+    let is_leaderless = |&partition: &PartitionId| cx.groups.leader(partition).is_none();
+    match cx.metadata.partitions_of(collection).find(is_leaderless) {
+        Some(partition) => format!(
+            "is being deleted, which will finish by itself, but partition {partition} has no \
+             majority; start its servers, or if they are gone for good, delete with `force`"
+        ),
+        None => "is being deleted, which will finish by itself".into(),
     }
 }

@@ -6,12 +6,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_cluster::{METADATA_GROUP, Metadata};
+use trellis_cluster::Metadata;
 use trellis_types::{Moment, ServerId};
 
-use super::Member;
+use super::Context;
 use crate::Lane;
 use crate::enrolment::Enrolment;
+use crate::job::Sequel;
 use crate::wire::{Message, MetadataMessage};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
@@ -44,87 +45,58 @@ impl Gossip {
         }
     }
 
-    pub fn rumoured_version(&self) -> u64 {
-        self.rumoured
+    /// Whether the version in use is as new as any that a peer is known to hold.
+    pub fn is_current(&self, cx: &Context) -> bool {
+        cx.metadata.version >= self.rumoured
     }
-}
 
-impl Member {
-    pub(super) fn hear_of_version(&mut self, holder: ServerId, version: u64) {
-        let gossip = &mut self.gossip;
-        gossip.rumoured = gossip.rumoured.max(version);
-        if version > gossip.newest.version && self.cx.now >= gossip.ask_at {
-            gossip.ask_at = self.cx.now + ASK_AGAIN_AFTER;
-            self.cx.send(holder, Message::Metadata(MetadataMessage::Want));
+    pub fn hear_of_version(&mut self, cx: &mut Context, holder: ServerId, version: u64) {
+        self.rumoured = self.rumoured.max(version);
+        if version > self.newest.version && cx.now >= self.ask_at {
+            self.ask_at = cx.now + ASK_AGAIN_AFTER;
+            cx.send(holder, Message::Metadata(MetadataMessage::Want));
         }
     }
 
-    pub(super) fn send_metadata(&mut self, to: ServerId) {
-        self.cx.send(to, Message::Metadata(MetadataMessage::Copy(self.gossip.newest.clone())));
+    pub fn send_copy(&self, cx: &mut Context, to: ServerId) {
+        cx.send(to, Message::Metadata(MetadataMessage::Copy(self.newest.clone())));
     }
 
-    pub(super) fn offer_metadata(&mut self, metadata: Arc<Metadata>) {
-        if metadata.version > self.gossip.newest.version
-            && metadata.cluster == self.cx.metadata.cluster
-            && !self.stop_if_outdated(metadata.format)
-        {
-            self.gossip.ask_at = self.cx.now + pause_after_copy(metadata.servers.len());
-            self.gossip.newest = metadata;
-            self.save_metadata();
+    pub fn is_news(&self, metadata: &Metadata) -> bool {
+        metadata.version > self.newest.version && metadata.cluster == self.newest.cluster
+    }
+
+    /// Saves a version that [is news](Self::is_news).
+    pub fn accept(&mut self, cx: &mut Context, metadata: Arc<Metadata>) {
+        self.ask_at = cx.now + pause_after_copy(metadata.servers.len());
+        self.newest = metadata;
+        self.save(cx);
+    }
+
+    /// Called once the saved version is in use. A newer one may have come meanwhile.
+    pub fn handle_saved(&mut self, cx: &mut Context, is_saved: bool) {
+        self.is_saving = false;
+        self.is_unsaved = !is_saved;
+        if self.newest.version > cx.metadata.version {
+            self.save(cx);
         }
     }
 
-    /// Tries again to save a version that is in use.
-    pub(super) fn tend_gossip(&mut self) {
-        if self.gossip.is_unsaved {
-            self.save_metadata();
+    pub fn retry_failed_save(&mut self, cx: &mut Context) {
+        if self.is_unsaved {
+            self.save(cx);
         }
     }
 
-    fn save_metadata(&mut self) {
-        if std::mem::replace(&mut self.gossip.is_saving, true) {
+    fn save(&mut self, cx: &mut Context) {
+        if std::mem::replace(&mut self.is_saving, true) {
             return;
         }
-        let enrolment = Enrolment { server: self.cx.me, metadata: self.gossip.newest.clone() };
-        let disk = self.cx.disk.clone();
-        let save = move || (enrolment.save(&disk), enrolment.metadata);
-        self.cx.spawn(Lane::Quick, save, |member, (result, metadata)| {
-            // A server with a full disk must still learn of the deletion that will make room.
-            member.gossip.is_saving = false;
-            member.gossip.is_unsaved = result.is_err();
-            if result.is_ok() {
-                member.cx.use_format(metadata.format);
-            }
-            if metadata.version > member.cx.metadata.version {
-                member.adopt(metadata);
-            }
-            if member.gossip.newest.version > member.cx.metadata.version {
-                member.save_metadata();
-            }
+        let enrolment = Enrolment { server: cx.me, metadata: self.newest.clone() };
+        let disk = cx.disk.clone();
+        cx.spawn(Lane::Quick, move || {
+            let is_saved = enrolment.save(&disk).is_ok();
+            Sequel::MetadataSaved { metadata: enrolment.metadata, is_saved }
         });
-    }
-
-    /// Starts to act on a version.
-    pub(super) fn adopt(&mut self, metadata: Arc<Metadata>) {
-        let servers: Vec<_> = metadata.servers.keys().copied().collect();
-        self.cx.groups.set_servers(&servers);
-        self.cx.post.set_metadata(metadata.clone());
-        if self.cx.leads(METADATA_GROUP) {
-            // The header tells of the new version sooner than the next heartbeat would.
-            let others = servers.iter().filter(|&&server| server != self.cx.me);
-            others.for_each(|&server| self.cx.post.greet(server));
-        }
-        self.cx.metadata = metadata.clone();
-        metadata.groups().for_each(|group| self.cx.follow_placement(group));
-        self.require_witnesses();
-        if self.cx.metadata.has_removed(self.cx.me) {
-            self.leaving_since.get_or_insert(self.cx.now);
-        }
-        self.forget_dropped_collections();
-        self.answer_decided_proposals();
-        self.answer_drops();
-        self.answer_lookups();
-        self.continue_moves();
-        self.cx.is_stale = true;
     }
 }

@@ -46,6 +46,6 @@ impl Member {
         let mut heat = std::mem::take(&mut self.heat);
         let commands = heat.plan(&self.cx.metadata, &self.cx, ROUNDS_EVERY);
         self.heat = heat;
-        self.propose_plan(commands);
+        self.changes.propose_plan(&mut self.cx, commands);
     }
 }

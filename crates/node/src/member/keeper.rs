@@ -5,22 +5,30 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trellis_cluster::{Command, METADATA_GROUP, Registry, Ticket};
-use trellis_consensus::Output as Event;
-use trellis_types::format::{self, Format, Unreadable};
+use trellis_cluster::{Command, METADATA_GROUP, Metadata, Outcome, Registry, Ticket};
+use trellis_consensus::{Snapshot, Urgency};
+use trellis_types::format::{self, Format};
 
-use super::Member;
-use crate::wire::{self, MetadataMessage};
+use super::Context;
+use super::unreadable::halt;
+use crate::wire;
 
 /// An entry of the metadata's log.
 #[derive(Serialize, Deserialize)]
-pub struct Entry {
-    pub ticket: Ticket,
-    pub command: Command,
+struct Entry {
+    ticket: Ticket,
+    command: Command,
 }
 
 impl Format for Entry {
     const NAME: &'static str = "metadata command";
+}
+
+/// Puts a change into the metadata's log, if this server leads it. If not, the proposer sends it
+/// again to whoever leads by then.
+pub fn append(cx: &mut Context, ticket: Ticket, command: Command) {
+    let entry = wire::encode(&Entry { ticket, command });
+    let _ = cx.groups.propose(METADATA_GROUP, entry, Urgency::Prompt);
 }
 
 #[derive(Default)]
@@ -30,74 +38,66 @@ pub struct Keeper {
     is_checkpoint_wanted: bool,
 }
 
-impl Member {
+impl Keeper {
     /// Starts the registry from the log, or else founds it if this server has founded the cluster.
-    pub(super) fn open_registry(&mut self) {
-        if self.cx.metadata.version == 0 {
-            let manifest = wire::encode(&Registry::new(self.cx.metadata.clone()));
-            self.cx.groups.create(METADATA_GROUP, &[(self.cx.me, self.cx.groups.life())], manifest);
+    pub fn open(&mut self, cx: &mut Context) {
+        if cx.metadata.version == 0 {
+            let manifest = wire::encode(&Registry::new(cx.metadata.clone()));
+            cx.groups.create(METADATA_GROUP, &[(cx.me, cx.groups.life())], manifest);
         }
-        let checkpoint = self.cx.groups.checkpoints().find(|&(group, _)| group == METADATA_GROUP);
+        let checkpoint = cx.groups.checkpoints().find(|&(group, _)| group == METADATA_GROUP);
         match checkpoint.map(|(_, checkpoint)| format::decode(&checkpoint.manifest)) {
-            Some(Ok(registry)) => self.set_registry(registry),
-            Some(Err(error)) => self.halt_replica(METADATA_GROUP, "its checkpoint", &error),
+            Some(Ok(registry)) => self.start(cx, registry),
+            Some(Err(error)) => _ = halt(cx, METADATA_GROUP, "its checkpoint", &error),
             None => {}
         }
     }
 
-    pub(super) fn handle_registry_event(&mut self, event: Event) {
-        match event {
-            Event::Apply { index, data, .. } => {
-                if let Err(error) = self.apply_change(&data) {
-                    self.halt_at_entry(METADATA_GROUP, index, &error);
-                }
-            }
-            Event::Readable { read, .. } => {
-                if let Some(registry) = &self.keeper.registry {
-                    self.confirm_version(read, registry.metadata().version);
-                }
-            }
-            Event::Deposed { .. } => self.lookups.forget_reads(),
-            Event::CheckpointWanted { .. } => self.keeper.is_checkpoint_wanted = true,
-            Event::Fetch { snapshot, .. } => match format::decode(&snapshot.checkpoint.manifest) {
-                Ok(registry) if self.cx.groups.install(snapshot) => self.set_registry(registry),
-                Ok(_) => {}
-                Err(error) => self.halt_replica(METADATA_GROUP, "a snapshot", &error),
-            },
-            Event::Removed { .. } => {
-                self.keeper.registry = None;
-                self.cx.unreadables.forget_halt(METADATA_GROUP);
-            }
-            _ => {}
+    /// The newest version that this keeper has applied.
+    pub fn metadata(&self) -> Option<Arc<Metadata>> {
+        Some(self.registry.as_ref()?.metadata().clone())
+    }
+
+    /// Applies an entry of the log, and says what became of the change in it.
+    pub fn apply(
+        &mut self,
+        cx: &mut Context,
+        index: u64,
+        entry: &[u8],
+    ) -> Option<(Ticket, Outcome)> {
+        let halt = |error| halt(cx, METADATA_GROUP, format_args!("log entry {index}"), &error);
+        let Entry { ticket, command } = format::decode(entry).map_err(halt).ok()?;
+        Some((ticket, self.registry.as_mut()?.apply(ticket, command)))
+    }
+
+    pub fn install(&mut self, cx: &mut Context, snapshot: Snapshot) {
+        match format::decode(&snapshot.checkpoint.manifest) {
+            Ok(registry) if cx.groups.install(snapshot) => self.start(cx, registry),
+            Ok(_) => {}
+            Err(error) => _ = halt(cx, METADATA_GROUP, "a snapshot", &error),
         }
     }
 
-    pub(super) fn checkpoint_registry(&mut self) {
-        if std::mem::take(&mut self.keeper.is_checkpoint_wanted)
-            && let (Some(registry), Some(mark)) =
-                (&self.keeper.registry, self.cx.groups.mark(METADATA_GROUP))
+    pub fn handle_removed(&mut self, cx: &mut Context) {
+        self.registry = None;
+        cx.unreadables.forget_halt(METADATA_GROUP);
+    }
+
+    pub fn want_checkpoint(&mut self) {
+        self.is_checkpoint_wanted = true;
+    }
+
+    pub fn checkpoint_if_wanted(&mut self, cx: &mut Context) {
+        if std::mem::take(&mut self.is_checkpoint_wanted)
+            && let (Some(registry), Some(mark)) = (&self.registry, cx.groups.mark(METADATA_GROUP))
         {
-            self.cx.groups.checkpointed(mark, wire::encode(registry));
+            cx.groups.checkpointed(mark, wire::encode(registry));
         }
     }
 
-    fn set_registry(&mut self, registry: Registry) {
-        self.offer_metadata(Arc::clone(registry.metadata()));
-        self.cx.follow_placement(METADATA_GROUP);
-        self.keeper.registry = Some(registry);
-    }
-
-    fn apply_change(&mut self, entry: &[u8]) -> Result<(), Unreadable> {
-        let Entry { ticket, command } = format::decode(entry)?;
-        let Some(registry) = &mut self.keeper.registry else { return Ok(()) };
-        let outcome = registry.apply(ticket, command);
-        let metadata = registry.metadata().clone();
-        let decided = MetadataMessage::Decided { ticket, outcome, version: metadata.version };
-        self.offer_metadata(metadata);
-        if self.cx.leads(METADATA_GROUP) {
-            self.tell(ticket.server, decided);
-        }
-        Ok(())
+    fn start(&mut self, cx: &mut Context, registry: Registry) {
+        cx.follow_placement(METADATA_GROUP);
+        self.registry = Some(registry);
     }
 }
 

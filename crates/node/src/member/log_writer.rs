@@ -8,8 +8,9 @@ use std::time::Duration;
 use trellis_store::{Error, Log, PAGE_BYTES};
 use trellis_types::Moment;
 
-use super::{Context, Ending, Member};
+use super::Context;
 use crate::Lane;
+use crate::job::Sequel;
 
 const RETRY_FULL_DISK_AFTER: Duration = Duration::from_millis(200);
 const SYNC_SPACING: Duration = Duration::from_millis(2);
@@ -28,6 +29,13 @@ pub struct LogWriter {
     retry_at: Option<Moment>,
     /// Until then, a sync must fill a page.
     paced_until: Moment,
+}
+
+/// What the job that appends to the log gives back.
+pub struct Appended {
+    log: Log,
+    records: Vec<Vec<u8>>,
+    next_position: Result<u64, Error>,
 }
 
 impl LogWriter {
@@ -73,34 +81,27 @@ impl LogWriter {
         self.paced_until = self.paced_until.clamp(earliest, cx.now) + SYNC_SPACING;
         let records = std::mem::take(&mut self.waiting);
         log.release_before(self.obsolete_before_batch);
-        cx.spawn(
-            Lane::Log,
-            move || (log.append(&records), log, records),
-            move |member, (result, log, records)| {
-                member.log.log = Some(log);
-                member.handle_appended(result, records);
-            },
-        );
+        cx.spawn(Lane::Log, move || {
+            let next_position = log.append(&records);
+            Sequel::Appended(Box::new(Appended { log, records, next_position }))
+        });
     }
-}
 
-impl Member {
-    fn handle_appended(&mut self, result: Result<u64, Error>, records: Vec<Vec<u8>>) {
-        match result {
+    /// After an error nobody knows what the disk holds, and a second sync could succeed without
+    /// having written it. Only reading the log again, as after a crash, can tell.
+    pub fn handle_appended(&mut self, cx: &mut Context, appended: Appended) -> Result<(), Error> {
+        self.log = Some(appended.log);
+        match appended.next_position {
             Ok(next_position) => {
-                self.log.retry_at = None;
-                self.cx.groups.handle_synced(next_position - 1);
+                self.retry_at = None;
+                cx.groups.handle_synced(next_position - 1);
             }
             Err(Error::Full) => {
-                self.log.retry_at = Some(self.cx.now + RETRY_FULL_DISK_AFTER);
-                self.log.waiting.splice(..0, records);
+                self.retry_at = Some(cx.now + RETRY_FULL_DISK_AFTER);
+                self.waiting.splice(..0, appended.records);
             }
-            // Nobody knows what the disk holds now, and a second sync could succeed without having
-            // written it. Only reading the log again, as after a crash, can tell.
-            Err(error) => {
-                tracing::error!("cannot write the log: {error}; starting again from the disk");
-                self.ending = Some(Ending::LogFailed);
-            }
+            Err(error) => return Err(error),
         }
+        Ok(())
     }
 }

@@ -14,8 +14,8 @@ use trellis_cluster::METADATA_GROUP;
 use trellis_consensus::ReadId;
 use trellis_types::{CollectionId, Moment, ServerId};
 
-use super::Member;
-use crate::wire::MetadataMessage;
+use super::Context;
+use crate::wire::{Message, MetadataMessage};
 use crate::{Error, Reply, RequestId};
 
 /// Bounds both this server's lookups, and the reads that it makes for others. It is well below the
@@ -40,6 +40,7 @@ struct Lookup {
     version: Option<u64>,
 }
 
+/// The side of the server that asks.
 impl Lookups {
     pub fn new(seed: u64) -> Self {
         Self { next_number: seed, waiting: BTreeMap::new(), reads: VecDeque::new() }
@@ -49,107 +50,123 @@ impl Lookups {
         self.waiting.values().map(|lookup| lookup.deadline).min().unwrap_or(Moment::NEVER)
     }
 
-    /// This server no longer leads the metadata. Those who asked will ask its successor.
-    pub fn forget_reads(&mut self) {
-        self.reads.clear();
-    }
-}
-
-/// The side of the server that asks.
-impl Member {
-    pub(super) fn look_up(&mut self, request: RequestId, name: Option<String>, timeout: Duration) {
-        let collection = self.known_as(name.as_deref());
-        if collection.is_some_and(|collection| self.holds_lease_in(collection)) {
-            return self.cx.reply(request, Reply::Metadata(self.cx.metadata.clone()));
+    pub fn begin(
+        &mut self,
+        cx: &mut Context,
+        id: RequestId,
+        name: Option<String>,
+        timeout: Duration,
+    ) {
+        let collection = known_as(cx, name.as_deref());
+        if collection.is_some_and(|collection| holds_lease_in(cx, collection)) {
+            return cx.reply(id, Reply::Metadata(cx.metadata.clone()));
         }
-        if self.lookups.waiting.len() >= MAX_LOOKUPS {
-            return self.cx.reply(request, Reply::Failed(Error::Overloaded));
+        if self.waiting.len() >= MAX_LOOKUPS {
+            return cx.reply(id, Reply::Failed(Error::Overloaded));
         }
-        let number = self.lookups.next_number;
-        self.lookups.next_number = number.wrapping_add(1);
-        let lookup = Lookup { request, name, deadline: self.cx.now + timeout, version: None };
-        self.lookups.waiting.insert(number, lookup);
-        self.ask_to_confirm(number, collection);
-    }
-
-    /// What a name stands for in this server's copy.
-    fn known_as(&self, name: Option<&str>) -> Option<CollectionId> {
-        Some(self.cx.metadata.published_as(name?)?.0)
+        let number = self.next_number;
+        self.next_number = number.wrapping_add(1);
+        let lookup = Lookup { request: id, name, deadline: cx.now + timeout, version: None };
+        self.waiting.insert(number, lookup);
+        self.ask(cx, number, collection);
     }
 
     /// Asks again, since a message may have been lost, a leader replaced, or the copy updated.
-    pub(super) fn repeat_lookups(&mut self) {
-        let unconfirmed = self.lookups.waiting.iter().filter(|(_, l)| l.version.is_none());
+    pub fn repeat(&mut self, cx: &mut Context) {
+        let unconfirmed = self.waiting.iter().filter(|(_, l)| l.version.is_none());
         let due: Vec<_> =
-            unconfirmed.map(|(&number, l)| (number, self.known_as(l.name.as_deref()))).collect();
-        due.into_iter().for_each(|(number, collection)| self.ask_to_confirm(number, collection));
+            unconfirmed.map(|(&number, l)| (number, known_as(cx, l.name.as_deref()))).collect();
+        due.into_iter().for_each(|(number, collection)| self.ask(cx, number, collection));
     }
 
     /// Asks the metadata's leader, and the replicas of one partition that is being served.
-    fn ask_to_confirm(&mut self, lookup: u64, collection: Option<CollectionId>) {
-        let partitions = collection.into_iter().flat_map(|id| self.cx.metadata.partitions_of(id));
+    fn ask(&mut self, cx: &mut Context, lookup: u64, collection: Option<CollectionId>) {
+        let partitions = collection.into_iter().flat_map(|id| cx.metadata.partitions_of(id));
         let replicas = partitions
-            .map(|partition| Vec::from_iter(self.cx.servers_serving(partition)))
+            .map(|partition| Vec::from_iter(cx.servers_serving(partition)))
             .find(|servers| !servers.is_empty())
             .unwrap_or_default();
-        for server in replicas.into_iter().chain(self.cx.groups.leader(METADATA_GROUP)) {
-            self.tell(server, MetadataMessage::Confirm { lookup, collection });
+        for server in replicas.into_iter().chain(cx.groups.leader(METADATA_GROUP)) {
+            if server == cx.me {
+                self.handle_confirm(cx, server, lookup, collection);
+            } else {
+                cx.send(server, Message::Metadata(MetadataMessage::Confirm { lookup, collection }));
+            }
         }
     }
 
-    pub(super) fn handle_confirmed(&mut self, number: u64, version: u64) {
-        let Some(lookup) = self.lookups.waiting.get_mut(&number) else { return };
+    pub fn handle_confirmed(&mut self, cx: &mut Context, number: u64, version: u64) {
+        let Some(lookup) = self.waiting.get_mut(&number) else { return };
         lookup.version = Some(lookup.version.map_or(version, |earlier| earlier.min(version)));
-        if version <= self.cx.metadata.version {
-            self.cx.reply(lookup.request, Reply::Metadata(self.cx.metadata.clone()));
-            self.lookups.waiting.remove(&number);
+        if version <= cx.metadata.version {
+            cx.reply(lookup.request, Reply::Metadata(cx.metadata.clone()));
+            self.waiting.remove(&number);
         }
     }
 
     /// Answers the lookups that were waiting for the version that this server has just adopted.
-    pub(super) fn answer_lookups(&mut self) {
-        let reached = self.cx.metadata.version;
+    pub fn handle_new_version(&mut self, cx: &mut Context) {
+        let adopted = cx.metadata.version;
         let is_reached =
-            |_: &u64, lookup: &mut Lookup| lookup.version.is_some_and(|version| version <= reached);
-        for (_, lookup) in self.lookups.waiting.extract_if(.., is_reached) {
-            self.cx.reply(lookup.request, Reply::Metadata(self.cx.metadata.clone()));
+            |_: &u64, lookup: &mut Lookup| lookup.version.is_some_and(|v| v <= adopted);
+        for (_, lookup) in self.waiting.extract_if(.., is_reached) {
+            cx.reply(lookup.request, Reply::Metadata(cx.metadata.clone()));
         }
     }
 
     /// Fails the lookups whose time is up by `now`.
-    pub(super) fn fail_lookups(&mut self, now: Moment) {
-        for (_, lookup) in self.lookups.waiting.extract_if(.., |_, lookup| lookup.deadline <= now) {
-            self.cx.reply(lookup.request, Reply::Failed(Error::Unavailable(UNCONFIRMED.into())));
+    pub fn fail_overdue(&mut self, cx: &mut Context, now: Moment) {
+        for (_, lookup) in self.waiting.extract_if(.., |_, lookup| lookup.deadline <= now) {
+            cx.reply(lookup.request, Reply::Failed(Error::Unavailable(UNCONFIRMED.into())));
         }
     }
 }
 
 /// The side of the server that confirms.
-impl Member {
-    pub(super) fn handle_confirm(
+impl Lookups {
+    pub fn handle_confirm(
         &mut self,
+        cx: &mut Context,
         from: ServerId,
         lookup: u64,
         collection: Option<CollectionId>,
     ) {
-        if collection.is_some_and(|collection| self.holds_lease_in(collection)) {
+        if collection.is_some_and(|collection| holds_lease_in(cx, collection)) {
             // The asker's copy is right about the name as it is, so any version will do.
-            self.tell(from, MetadataMessage::Confirmed { lookup, version: 0 });
-        } else if self.lookups.reads.len() < MAX_LOOKUPS
-            && let Ok(read) = self.cx.groups.read(METADATA_GROUP)
+            self.confirm(cx, from, lookup, 0);
+        } else if self.reads.len() < MAX_LOOKUPS
+            && let Ok(read) = cx.groups.read(METADATA_GROUP)
         {
-            self.lookups.reads.push_back((read, from, lookup));
+            self.reads.push_back((read, from, lookup));
         }
     }
 
     /// The reads up to `read` may be answered, and `version` is the newest that is committed.
-    pub(super) fn confirm_version(&mut self, read: ReadId, version: u64) {
-        while let Some((_, asker, lookup)) = self.lookups.reads.pop_front_if(|r| r.0 <= read) {
-            self.tell(asker, MetadataMessage::Confirmed { lookup, version });
+    pub fn handle_readable(&mut self, cx: &mut Context, read: ReadId, version: u64) {
+        while let Some((_, asker, lookup)) = self.reads.pop_front_if(|r| r.0 <= read) {
+            self.confirm(cx, asker, lookup, version);
         }
     }
 
-    fn holds_lease_in(&self, collection: CollectionId) -> bool {
-        self.cx.metadata.partitions_of(collection).any(|partition| self.cx.has_lease(partition))
+    /// This server no longer leads the metadata. Those who asked will ask its successor.
+    pub fn handle_deposed(&mut self) {
+        self.reads.clear();
     }
+
+    fn confirm(&mut self, cx: &mut Context, asker: ServerId, lookup: u64, version: u64) {
+        if asker == cx.me {
+            self.handle_confirmed(cx, lookup, version);
+        } else {
+            cx.send(asker, Message::Metadata(MetadataMessage::Confirmed { lookup, version }));
+        }
+    }
+}
+
+/// What a name stands for in this server's copy.
+fn known_as(cx: &Context, name: Option<&str>) -> Option<CollectionId> {
+    Some(cx.metadata.published_as(name?)?.0)
+}
+
+fn holds_lease_in(cx: &Context, collection: CollectionId) -> bool {
+    cx.metadata.partitions_of(collection).any(|partition| cx.has_lease(partition))
 }

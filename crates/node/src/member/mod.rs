@@ -47,26 +47,27 @@ mod upgrade;
 mod upkeep;
 mod witnesses;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_cluster::METADATA_GROUP;
 use trellis_cluster::planner::Health;
 use trellis_cluster::readers::Heat;
+use trellis_cluster::{METADATA_GROUP, Metadata};
 use trellis_consensus::{Groups, MAX_PROMPT_SERVERS, Output as Event};
 use trellis_replica::Partitions;
 use trellis_store::Disk;
+use trellis_types::Moment;
 use trellis_types::format::FormatVersion;
-use trellis_types::{Moment, ServerId};
 
+use self::admission::Strangers;
 use self::changes::Changes;
 use self::collections::Collections;
 use self::context::Context;
-use self::drops::PendingDrop;
+use self::departure::Departure;
 use self::gossip::Gossip;
 use self::growth::Grower;
 use self::keeper::Keeper;
+pub use self::log_writer::Appended;
 use self::log_writer::LogWriter;
 use self::long_vectors::LongVectorLists;
 use self::lookups::Lookups;
@@ -78,11 +79,12 @@ use self::scrub::Scrub;
 use self::survey::Surveys;
 use self::transfer::Transfers;
 use self::unreadable::Unreadables;
+use self::upgrade::Upgrade;
 use self::upkeep::Upkeep;
+use self::witnesses::Witnesses;
 use crate::enrolment::{Enrolment, Recovered};
-use crate::job::Sequel;
 use crate::wire::{self, Message};
-use crate::{Config, Done, Input, Lane, Output};
+use crate::{Config, Done, Error, Input, Lane, Output, Reply};
 
 /// How often the planner runs and the disk is inspected.
 const ROUNDS_EVERY: Duration = Duration::from_secs(1);
@@ -104,7 +106,10 @@ pub struct Member {
     log: LogWriter,
     gossip: Gossip,
     changes: Changes,
-    drops: Vec<PendingDrop>,
+    strangers: Strangers,
+    witnesses: Witnesses,
+    departure: Departure,
+    upgrade: Upgrade,
     lookups: Lookups,
     keeper: Keeper,
     collections: Collections,
@@ -122,15 +127,9 @@ pub struct Member {
 
     /// The versions of Raft's and the roster's knowledge when the view was last made.
     seen_versions: (u64, u64),
-    /// The version of the metadata at each peer that has `require_witness` set.
-    witness_setting_versions: BTreeMap<ServerId, u64>,
     /// A goal for the replicas is being worked out.
     is_aiming: bool,
-    /// A newer format that every member can read, and since when that has been so.
-    upgradable: Option<(FormatVersion, Moment)>,
     rounds_at: Moment,
-    complain_at: Moment,
-    leaving_since: Option<Moment>,
     ending: Option<Ending>,
 }
 
@@ -165,7 +164,10 @@ impl Member {
             log: LogWriter::new(log),
             gossip: Gossip::new(metadata.clone()),
             changes: Changes::new(me, seed),
-            drops: Vec::new(),
+            strangers: Strangers::default(),
+            witnesses: Witnesses::default(),
+            departure: Departure::default(),
+            upgrade: Upgrade::default(),
             lookups: Lookups::new(seed),
             keeper: Keeper::default(),
             collections: Collections::default(),
@@ -180,12 +182,8 @@ impl Member {
             search_load: 0.0,
             published: Published::default(),
             seen_versions: (0, 0),
-            witness_setting_versions: BTreeMap::new(),
             is_aiming: false,
-            upgradable: None,
             rounds_at: now,
-            complain_at: now,
-            leaving_since: None,
             ending: None,
         };
         if member.cx.config.revive {
@@ -193,7 +191,8 @@ impl Member {
         }
         member.pace_moves(0.0);
         member.cx.use_format(format);
-        member.open_registry();
+        member.keeper.open(&mut member.cx);
+        member.offer_kept_metadata();
         member.adopt(metadata);
         member
     }
@@ -203,10 +202,7 @@ impl Member {
         match input {
             Input::Message(bytes) => self.handle_envelope(&bytes),
             Input::Request(id, request) => self.handle_request(id, request),
-            Input::Done(Done(Sequel::Then(then))) => then(self),
-            Input::Done(Done(Sequel::Recovered(_))) => {
-                unreachable!("a member starts after recovery")
-            }
+            Input::Done(Done(sequel)) => self.handle_sequel(sequel),
             Input::Wired(ticket, neighbours) => {
                 self.cx.partitions.handle_neighbours(ticket, neighbours, now)
             }
@@ -222,10 +218,7 @@ impl Member {
                 self.search_load = load;
                 self.pace_moves(load);
             }
-            Input::Shutdown => {
-                self.leaving_since.get_or_insert(now);
-                self.cx.is_stale = true;
-            }
+            Input::Shutdown => self.departure.begin(&mut self.cx),
         }
         self.cx.config.gate.open();
     }
@@ -254,7 +247,7 @@ impl Member {
         }
         self.poll_long_vectors();
         self.poll_surveys();
-        self.fail_lookups(now);
+        self.lookups.fail_overdue(&mut self.cx, now);
         self.cx.config.gate.open();
         self.log.poll(&mut self.cx);
         outputs.append(&mut self.cx.outputs);
@@ -326,7 +319,7 @@ impl Member {
                 Step::Send { to, message } => self.cx.send(to, Message::Replica(message)),
                 Step::Job(job) => {
                     let lane = if job.is_quick() { Lane::Quick } else { Lane::Slow };
-                    self.cx.spawn(
+                    self.cx.spawn_then(
                         lane,
                         move || job.run(),
                         |member, done| member.cx.partitions.handle_done(done, member.cx.now),
@@ -344,7 +337,7 @@ impl Member {
         let condition = wire::Condition {
             disk_full: self.upkeep.is_short_of_room || self.log.is_full(),
             memory_full: self.upkeep.is_short_of_memory,
-            leaving: self.leaving_since.is_some(),
+            leaving: self.departure.has_begun(),
             empty: self.replicas.all.is_empty(),
             unloaded: self.replicas.those(|replica| replica.presence != Presence::Current),
             damaged: self.replicas.those(|replica| replica.damage.is_known()),
@@ -381,34 +374,76 @@ impl Member {
         let now = self.cx.now;
         self.cx.is_stale |= self.cx.post.revise_detours(now);
         self.measure_room();
-        self.checkpoint_registry();
+        self.keeper.checkpoint_if_wanted(&mut self.cx);
         self.checkpoint_next();
         self.collect_garbage();
         self.repair_replicas();
-        self.abort_abandoned_imports();
-        self.close_dropped_partitions();
-        self.tend_proposals();
-        self.fail_drops(now);
-        self.repeat_lookups();
+        self.changes.tick(&mut self.cx);
+        self.lookups.repeat(&mut self.cx);
         self.tend_growth();
-        let is_handing_over = self.give_up_unfit_leads();
-        self.leave_when_done(is_handing_over);
+        let is_handing_over = leadership::give_up_unfit_leads(&mut self.cx);
+        if self.departure.is_over(&self.cx, is_handing_over) {
+            self.ending = Some(Ending::Left);
+        }
         if now >= self.rounds_at {
             self.rounds_at = now + ROUNDS_EVERY;
             self.collections.retry_failures();
-            self.tend_gossip();
+            self.gossip.retry_failed_save(&mut self.cx);
             self.inspect_disk();
             let usage = self.take_usage();
             self.inspect_memory(&usage);
             self.scrub();
-            self.return_leads();
+            leadership::return_leads(&mut self.cx);
             self.plan();
-            self.finalize_when_due();
+            self.upgrade.finalize_when_due(&mut self.cx, &mut self.changes);
             self.report_usage(usage);
             // A group's voters can change with no news in the heartbeats.
             self.publish_topology();
         } else {
             self.continue_moves();
+        }
+    }
+
+    /// Starts to act on a version of the metadata.
+    fn adopt(&mut self, metadata: Arc<Metadata>) {
+        let cx = &mut self.cx;
+        let servers: Vec<_> = metadata.servers.keys().copied().collect();
+        cx.groups.set_servers(&servers);
+        cx.post.set_metadata(metadata.clone());
+        if cx.leads(METADATA_GROUP) {
+            // The header tells of the new version sooner than the next heartbeat would.
+            servers.into_iter().filter(|&to| to != cx.me).for_each(|to| cx.post.greet(to));
+        }
+        cx.metadata = metadata.clone();
+        cx.is_stale = true;
+        metadata.groups().for_each(|group| cx.follow_placement(group));
+        self.witnesses.require(cx);
+        if metadata.has_removed(cx.me) {
+            self.departure.begin(cx);
+        }
+        self.forget_dropped_collections();
+        self.changes.handle_new_version(&mut self.cx);
+        self.lookups.handle_new_version(&mut self.cx);
+        self.continue_moves();
+    }
+
+    /// Gives up every lease, and ends every request.
+    fn close(&mut self) {
+        let cx = &mut self.cx;
+        if cx.metadata.has_removed(cx.me) {
+            tracing::warn!(
+                "this server has been drained and removed from its cluster, and is stopping; \
+                 empty its data directory to have it join again"
+            );
+        }
+        cx.groups.leave();
+        for id in std::mem::take(&mut self.collections.open).into_keys() {
+            cx.partitions.remove_collection(id);
+        }
+        self.changes.fail_overdue(cx, Moment::NEVER);
+        self.lookups.fail_overdue(cx, Moment::NEVER);
+        for id in self.surveys.take_requests() {
+            cx.reply(id, Reply::Failed(Error::not_a_member()));
         }
     }
 }

@@ -194,12 +194,12 @@ impl Member {
                     && !self.cx.unreadables.is_halted(METADATA_GROUP)
             };
             let lacks_hints = |(id, _)| self.missing_long_vectors(id).next().is_some();
-            self.cx.metadata.version >= self.gossip.rumoured_version()
+            self.gossip.is_current(&self.cx)
                 && !self.cx.metadata.visible_collections().any(lacks_hints)
                 && (!self.cx.metadata.keepers.contains(&me) || votes())
         };
         self.cx.groups.is_admitted()
-            && self.leaving_since.is_none()
+            && !self.departure.has_begun()
             && self.cx.roster.pulses().count() >= self.cx.metadata.servers.len().min(2)
             && (self.published.was_ever_ready || has_settled_in())
             && self.cx.metadata.visible_collections().all(|(id, _)| serves_its_share(id))

@@ -165,7 +165,7 @@ impl Member {
             let damaged = all.into_iter().filter(|blob| !is_sound(&blobs, blob));
             damaged.map(|blob| (blob, disk.open(&blob.file_name()).ok())).collect()
         };
-        self.cx.spawn(Lane::Slow, find_wounds, move |member, wounds| {
+        self.cx.spawn_then(Lane::Slow, find_wounds, move |member, wounds| {
             let wanted = wounds.iter().map(|&(blob, _)| blob).collect();
             let placement = member.cx.metadata.placement(id).iter().copied();
             let sources = placement.filter(|&server| member.cx.roster.is_up(server)).collect();
@@ -181,7 +181,7 @@ impl Member {
                 && open.as_ref().is_none_or(|open| patch(&*disk, blob, &**open).is_ok())
         };
         let count_unhealed = move || wounds.iter().filter(|wound| !is_healed(wound)).count();
-        self.cx.spawn(Lane::Slow, count_unhealed, move |member, unhealed| {
+        self.cx.spawn_then(Lane::Slow, count_unhealed, move |member, unhealed| {
             member.replicas.chores.remove(&id);
             let Some(replica) = member.replicas.all.get_mut(&id) else { return };
             let pause = (2 * replica.damage.mend_pause).clamp(FIRST_MEND_PAUSE, LONGEST_MEND_PAUSE);

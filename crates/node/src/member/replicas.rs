@@ -280,7 +280,7 @@ impl Member {
                 (!manifest.is_empty()).then(|| Manifest::decode(&manifest)).transpose()?;
             Stored::load(&blobs, &layout, manifest.as_ref())
         };
-        self.cx.spawn(
+        self.cx.spawn_then(
             lane,
             move || layout.map(read),
             move |member, stored| {

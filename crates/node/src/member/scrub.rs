@@ -36,7 +36,7 @@ impl Member {
             matches!(read, Err(trellis_store::Error::BadBlob { .. }))
         };
         let read = move || pieces.into_iter().filter(is_bad).collect::<Vec<_>>();
-        self.cx.spawn(Lane::Transfer, read, |member, bad| {
+        self.cx.spawn_then(Lane::Transfer, read, |member, bad| {
             member.scrub.is_reading = false;
             bad.iter().for_each(|(blob, ..)| member.handle_bad_blob(blob));
         });

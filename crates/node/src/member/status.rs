@@ -47,7 +47,7 @@ impl Member {
         status.warnings = warnings(&status);
         status.warnings.extend(summaries.values().flat_map(|summary| summary.unreadable.clone()));
         status.warnings.extend(self.balance_warnings());
-        status.warnings.extend(self.drop_warnings());
+        status.warnings.extend(super::drops::warnings(&self.cx));
         let indirect =
             self.cx.post.detours.indirect().filter(|&server| self.cx.roster.is_up(server));
         status.warnings.extend(indirect.map(|server| {

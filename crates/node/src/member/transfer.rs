@@ -121,7 +121,7 @@ impl Transfers {
             (wanted, any_damaged)
         };
         let lane = if purpose != Purpose::Start { Lane::Slow } else { Lane::Transfer };
-        cx.spawn(lane, inspect, move |member, (missing, any_damaged)| {
+        cx.spawn_then(lane, inspect, move |member, (missing, any_damaged)| {
             let fetch = member.transfers.fetch_mut(owner);
             // A link would not replace the damaged file, and may well be that very file.
             fetch.may_link &= !any_damaged;
@@ -220,7 +220,7 @@ impl Transfers {
                 }
             })
         };
-        cx.spawn(Lane::Transfer, read, move |member, answer| {
+        cx.spawn_then(Lane::Transfer, read, move |member, answer| {
             member.transfers.chunks_being_read -= 1;
             if answer.is_ok() {
                 member.transfers.wanted_until.insert(blob.owner, member.cx.now + KEEP_FOR_RECEIVER);
@@ -281,7 +281,7 @@ impl Fetch {
                 writer.finish().map(|_| None)
             }
         };
-        cx.spawn(Lane::Transfer, write, move |member, written| match written {
+        cx.spawn_then(Lane::Transfer, write, move |member, written| match written {
             Ok(writer) => member.transfers.fetch_mut(blob.owner).advance(writer),
             Err(error) => member.transfers.finish(blob.owner, Err(Failure::Disk(error))),
         });
@@ -291,7 +291,7 @@ impl Fetch {
         let blobs = cx.blobs(blob.owner);
         self.step = Step::OnDisk;
         let link = move || blobs.link_from(&directory, &blob).is_ok() && blobs.contains(&blob);
-        cx.spawn(Lane::Transfer, link, move |member, is_linked| {
+        cx.spawn_then(Lane::Transfer, link, move |member, is_linked| {
             let fetch = member.transfers.fetch_mut(blob.owner);
             if is_linked {
                 fetch.advance(None);

@@ -1,38 +1,33 @@
-//! A member's part in upgrades: it keeps to the cluster's format version, stops if it cannot read
-//! that, and finalizes a newer one when it leads the metadata.
+//! Finalizes a newer format version once every member has been able to read it for long enough.
 
 use trellis_cluster::{Command, METADATA_GROUP};
+use trellis_types::Moment;
 use trellis_types::format::FormatVersion;
 
-use super::{Ending, Member};
+use super::Context;
+use super::changes::Changes;
 
-impl Member {
-    /// Stops the server, and returns `true`, if the cluster has reached a format that is too new for
-    /// it. That happens when it was rolled back while the cluster finalized.
-    pub(super) fn stop_if_outdated(&mut self, format: FormatVersion) -> bool {
-        let is_outdated = format > self.cx.config.server.build.newest_format();
-        if is_outdated {
-            self.ending = Some(Ending::Incompatible(format));
-        }
-        is_outdated
-    }
+#[derive(Default)]
+pub struct Upgrade {
+    /// A newer format that every member can read, and since when that has been so.
+    next: Option<(FormatVersion, Moment)>,
+}
 
+impl Upgrade {
     /// Every member keeps the time, so that a change of leader does not restart the wait.
-    pub(super) fn finalize_when_due(&mut self) {
-        let now = self.cx.now;
-        let since =
-            |next| self.upgradable.filter(|&(known, _)| known == next).unwrap_or((next, now));
-        self.upgradable = self.cx.metadata.next_format().map(since);
-        let Some((next, since)) = self.upgradable else { return };
+    pub fn finalize_when_due(&mut self, cx: &mut Context, changes: &mut Changes) {
+        let since = |next| self.next.filter(|&(known, _)| known == next).unwrap_or((next, cx.now));
+        self.next = cx.metadata.next_format().map(since);
+        let Some((next, since)) = self.next else { return };
 
         // A server that is down may be in the middle of a roll-back.
-        let confirming = self.cx.roster.pulses().filter(|(_, pulse)| pulse.newest_format >= next);
-        if confirming.count() == self.cx.metadata.servers.len()
-            && now - since >= self.cx.config.finalize_after
-            && !self.cx.metadata.is_format_held
-            && self.cx.leads(METADATA_GROUP)
+        let confirming = cx.roster.pulses().filter(|(_, pulse)| pulse.newest_format >= next);
+        if confirming.count() == cx.metadata.servers.len()
+            && cx.now - since >= cx.config.finalize_after
+            && !cx.metadata.is_format_held
+            && cx.leads(METADATA_GROUP)
         {
-            self.propose_unasked(Command::Finalize(next));
+            changes.propose_unasked(cx, Command::Finalize(next));
         }
     }
 }

@@ -76,7 +76,7 @@ impl Member {
         let then = move |member: &mut Self, written| {
             member.handle_checkpoint_written(id, mark, started, written);
         };
-        self.cx.spawn(Lane::Slow, move || capture.write(&blobs), then);
+        self.cx.spawn_then(Lane::Slow, move || capture.write(&blobs), then);
     }
 
     fn handle_checkpoint_written(
@@ -124,7 +124,7 @@ impl Member {
             return;
         }
         let disk = self.cx.disk.clone();
-        self.cx.spawn(
+        self.cx.spawn_then(
             Lane::Quick,
             move || disk.free_bytes(),
             |member, measured| {
@@ -151,7 +151,7 @@ impl Member {
             }
             Blobs::owners(&*disk)
         };
-        self.cx.spawn(Lane::Quick, inspect, |member, found| {
+        self.cx.spawn_then(Lane::Quick, inspect, |member, found| {
             member.upkeep.is_inspecting = false;
             for owner in found.unwrap_or_default() {
                 if !member.replicas.all.contains_key(&owner) && member.is_unneeded_here(owner) {
@@ -181,7 +181,7 @@ impl Member {
     fn is_unneeded_here(&self, owner: PartitionId) -> bool {
         let voters = self.cx.metadata.voters(owner);
         let is_well_elsewhere = |&server: &_| server != self.cx.me && self.cx.votes(server, owner);
-        let is_current = self.cx.metadata.version >= self.gossip.rumoured_version();
+        let is_current = self.gossip.is_current(&self.cx);
         let is_reader = self.cx.metadata.non_voters(owner).contains(&self.cx.me);
         self.cx.metadata.is_dropped(owner)
             || (is_current
@@ -198,7 +198,7 @@ impl Member {
             return false;
         }
         let blobs = self.cx.blobs(owner);
-        self.cx.spawn(
+        self.cx.spawn_then(
             Lane::Transfer,
             move || blobs.retain(keep),
             move |member, result| {

@@ -7,35 +7,41 @@
 //! every message says whether its sender has the setting. A restarted server that hears of it
 //! first fetches metadata as new as the sender's, and goes by that.
 
-use trellis_consensus::RequiredWitnesses;
+use std::collections::BTreeMap;
 
-use super::Member;
+use trellis_consensus::RequiredWitnesses;
+use trellis_types::ServerId;
+
+use super::Context;
 use crate::wire::Header;
 
-impl Member {
+#[derive(Default)]
+pub struct Witnesses {
+    /// The version of the metadata at each peer that has `require_witness` set.
+    versions: BTreeMap<ServerId, u64>,
+}
+
+impl Witnesses {
     /// Must be called before the messages behind `header` are handled, since one may vouch for the disk.
-    pub(super) fn hear_of_witness_setting(&mut self, header: &Header) {
+    pub fn hear(&mut self, cx: &mut Context, header: &Header) {
         // The latest word of each peer counts, and not the highest version ever heard. A peer may
         // come back with an old disk itself, and then nobody may have that version.
-        if header.requires_witness && !self.cx.groups.is_admitted() {
-            self.witness_setting_versions.insert(header.from, header.metadata_version);
-            self.require_witnesses();
+        if header.requires_witness && !cx.groups.is_admitted() {
+            self.versions.insert(header.from, header.metadata_version);
+            self.require(cx);
         }
     }
 
     /// Tells Raft whom to wait for. It has no effect once the server takes part.
-    pub(super) fn require_witnesses(&mut self) {
-        let (cx, metadata) = (&self.cx, &self.cx.metadata);
-        let others = metadata.servers.keys().copied().filter(|&server| server != cx.me);
+    pub fn require(&self, cx: &mut Context) {
+        let Context { me, metadata, config, groups, .. } = cx;
+        let others = metadata.servers.keys().copied().filter(|server| server != me);
         let required = RequiredWitnesses {
             servers: others.filter(|_| metadata.settings.require_witness).collect(),
-            is_incomplete: self
-                .witness_setting_versions
-                .values()
-                .any(|&of_peer| of_peer > metadata.version),
+            is_incomplete: self.versions.values().any(|&of_peer| of_peer > metadata.version),
         };
-        let excused = &self.cx.config.without_witnesses;
-        let is_gone = |server| metadata.has_removed(server) || excused.contains(&server);
-        self.cx.groups.require_witnesses(required, is_gone);
+        let is_gone =
+            |server| metadata.has_removed(server) || config.without_witnesses.contains(&server);
+        groups.require_witnesses(required, is_gone);
     }
 }

@@ -14,6 +14,7 @@ use trellis_types::{CollectionId, Moment, PartitionId, ServerId, Stage};
 
 use crate::Lane;
 use crate::member::Member;
+use crate::member::changes::origin;
 use crate::wire::{self, GrowthMessage};
 
 /// A generation reads every record, so it waits for writes to one in this many of them.
@@ -172,12 +173,12 @@ impl Member {
         }
         // A founder that has lost its disk since the plan was made is in another life, and its
         // partitions would begin with only two members.
-        for (servers, origin) in &mut generation.partitions {
-            if let Ok(current) = self.origin(servers, Bytes::new()) {
-                *origin = current;
+        for (servers, first) in &mut generation.partitions {
+            if let Ok(current) = origin(&self.cx, servers, Bytes::new()) {
+                *first = current;
             }
         }
-        self.propose_unasked(Command::Post(id, from, generation.clone()));
+        self.changes.propose_unasked(&mut self.cx, Command::Post(id, from, generation.clone()));
     }
 
     /// Every live server needs a new router, and it must be as safe from loss as the vectors are.
@@ -206,7 +207,7 @@ impl Member {
             let chosen = live.step_by(one_in.max(1) as usize);
             chosen.filter_map(|address| graph.point(address)).flatten().collect()
         };
-        self.cx.spawn(Lane::Transfer, sample, move |member, points| {
+        self.cx.spawn_then(Lane::Transfer, sample, move |member, points| {
             member.grower.is_sampling = false;
             member.send_growth(asker, GrowthMessage::Sample { partition, one_in, points });
         });
@@ -248,7 +249,7 @@ impl Member {
                 placements: revised.placement[plan.placement.len()..].to_vec(),
             })
         };
-        self.cx.spawn(Lane::Plan, revise, move |member, additions| {
+        self.cx.spawn_then(Lane::Plan, revise, move |member, additions| {
             member.handle_revised(collection, from, additions);
         });
     }
@@ -261,7 +262,7 @@ impl Member {
         let Some(draft) = self.grower.draft.take_if(is_awaited) else { return };
         let Some(Additions { router, owners, placements }) = additions else { return };
         let with_origin = |servers: Vec<ServerId>| {
-            let origin = self.origin(&servers, Bytes::new()).ok()?;
+            let origin = origin(&self.cx, &servers, Bytes::new()).ok()?;
             Some((servers, origin))
         };
         let Some(partitions) = placements.into_iter().map(with_origin).collect() else { return };

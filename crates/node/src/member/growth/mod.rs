@@ -59,7 +59,9 @@ impl Member {
             is_busy |= !stage.is_settled();
             let tolerance = if self.is_idle(id) { Tolerance::IDLE } else { Tolerance::BUSY };
             match self.progress_of_all(id) {
-                Some(_) if !stage.is_settled() => self.propose_unasked(Command::Advance(id, stage)),
+                Some(_) if !stage.is_settled() => {
+                    self.changes.propose_unasked(&mut self.cx, Command::Advance(id, stage))
+                }
                 Some(progress) if self.grower.draft.is_none() => {
                     self.grower.draft = self.consider(id, &progress, tolerance);
                 }

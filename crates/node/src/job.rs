@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use trellis_cluster::Metadata;
+use trellis_store::BlobId;
+use trellis_types::{CollectionId, PartitionId};
 
 use crate::enrolment::{OpenError, Recovered};
-use crate::member::{Appended, Member};
+use crate::member::{Appended, Member, collections, replicas, transfer};
 
 /// What a job is like. A host should not let one lane's jobs hold up another's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,16 +30,25 @@ pub struct Job {
 }
 
 /// A job's result, for the node that gave it out.
-pub struct Done(pub(crate) Sequel);
+pub struct Done(pub(crate) Box<Sequel>);
 
+#[expect(clippy::large_enum_variant, reason = "it travels in a box")]
 pub(crate) enum Sequel {
     /// The disk has been read, and the node can start from it.
-    Recovered(Box<Result<Option<Recovered>, OpenError>>),
-    Appended(Box<Appended>),
+    Recovered(Result<Option<Recovered>, OpenError>),
+    Appended(Appended),
     MetadataSaved {
         metadata: Arc<Metadata>,
         is_saved: bool,
     },
+    Partitions(trellis_replica::Done),
+    Transfer(PartitionId, transfer::Done),
+    Collection(CollectionId, collections::Done),
+    Replica(PartitionId, replicas::Done),
+    FreeBytes(Option<u64>),
+    BlobOwners(Vec<PartitionId>),
+    /// The blobs in which the scrub has found a bad block.
+    Scrubbed(Vec<BlobId>),
     /// What the member does with the result. It is written beside the work that it follows.
     Then(Box<dyn FnOnce(&mut Member) + Send>),
 }
@@ -52,6 +63,6 @@ impl Job {
     }
 
     pub fn run(self) -> Done {
-        Done((self.work)())
+        Done(Box::new((self.work)()))
     }
 }

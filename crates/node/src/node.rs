@@ -79,12 +79,13 @@ impl Node {
         match (&mut self.state, input) {
             (State::Member(member), input) => member.handle(input, now),
             (State::Joining(joiner), Input::Message(bytes)) => joiner.handle_message(&bytes),
-            (State::Recovering, Input::Done(Done(Sequel::Recovered(result)))) => match *result {
-                Ok(recovered) => self.start(recovered, now),
-                Err(error) => {
+            (State::Recovering, Input::Done(Done(sequel))) => match *sequel {
+                Sequel::Recovered(Ok(recovered)) => self.start(recovered, now),
+                Sequel::Recovered(Err(error)) => {
                     tracing::error!("cannot use the data directory: {error}");
                     self.state = State::Resting { until: now + RETRY_DISK_AFTER };
                 }
+                _ => {}
             },
             (_, Input::Request(id, _)) => {
                 self.outputs.push(Output::Reply(id, Reply::Failed(Error::not_a_member())));
@@ -187,7 +188,7 @@ impl Node {
         self.outputs.push(Output::Job(Job::new(Lane::Log, move || {
             let begun = enrolment.map_or(Ok(()), |enrolment| enrolment.begin(&disk));
             let recover = |()| enrolment::recover(&config, &disk, seed, now);
-            Sequel::Recovered(Box::new(begun.map_err(OpenError::from).and_then(recover)))
+            Sequel::Recovered(begun.map_err(OpenError::from).and_then(recover))
         })));
     }
 

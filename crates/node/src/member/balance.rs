@@ -89,7 +89,7 @@ impl Member {
     /// Each collection's partitions and its plan as it stands, once all of them are open here.
     fn plans(&self) -> Option<Vec<(Vec<PartitionId>, Plan)>> {
         let plan = |(id, _)| {
-            let open = self.collections.open.get(&id)?;
+            let open = self.collections.open().get(&id)?;
             let partitions = open.layout.partitions.clone();
             let placement =
                 partitions.iter().map(|&id| self.cx.metadata.placement(id).to_vec()).collect();

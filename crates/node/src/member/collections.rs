@@ -13,13 +13,14 @@ use trellis_types::format;
 use trellis_types::{CollectionId, Phase, ServerId};
 use trellis_vector::Space;
 
-use super::Member;
-use super::transfer::Purpose;
+use super::Context;
+use super::transfer::{self, Purpose};
 use crate::Lane;
+use crate::job::Sequel;
 
 #[derive(Default)]
 pub struct Collections {
-    pub open: BTreeMap<CollectionId, Open>,
+    open: BTreeMap<CollectionId, Open>,
     /// The routers that are in use, and one that has been offered for a next generation.
     routers: BTreeMap<CollectionId, Vec<(BlobId, Arc<Router>)>>,
     /// A router of theirs is being fetched or read, or their old ones are being removed.
@@ -38,115 +39,125 @@ pub struct Open {
     pub cells: Arc<[u32]>,
 }
 
+/// The results of this module's jobs.
+pub enum Done {
+    /// A fetch that has failed shows when the blob cannot be read.
+    Fetched(BlobId),
+    Read(BlobId, Result<Arc<Router>, Error>),
+    Removed(Result<(), Error>),
+}
+
 impl Collections {
-    pub fn retry_failures(&mut self) {
-        self.failed.clear();
+    pub fn open(&self) -> &BTreeMap<CollectionId, Open> {
+        &self.open
     }
 
     /// The router that was read last.
     pub fn latest_router(&self, id: CollectionId) -> Option<BlobId> {
         self.routers.get(&id)?.last().map(|&(blob, _)| blob)
     }
-}
 
-impl Member {
-    pub(super) fn open_collections(&mut self) {
-        for (&id, collection) in &self.cx.metadata.clone().collections {
+    pub fn retry_failures(&mut self) {
+        self.failed.clear();
+    }
+
+    /// Takes each collection to the stage that the metadata has, once its routers are here.
+    pub fn follow_metadata(&mut self, cx: &mut Context) {
+        for (&id, collection) in &cx.metadata.clone().collections {
             let Some(layout) = &collection.layout else { continue };
-            let open = self.collections.open.get(&id);
-            if open.is_some_and(|open| open.layout.stage == layout.stage) {
+            if self.open.get(&id).is_some_and(|open| open.layout.stage == layout.stage) {
                 continue;
             }
             let importer = collection.importer.map(|ticket| ticket.server);
+            let dim = collection.schema.dim;
             let mut router_in = |blob: Option<BlobId>| match blob {
-                Some(blob) => {
-                    self.router(id, blob, importer).filter(|r| r.dim() == collection.schema.dim)
-                }
-                None => Some(Arc::new(Router::single(collection.schema.dim))),
+                Some(blob) => self.router(cx, id, blob, importer).filter(|r| r.dim() == dim),
+                None => Some(Arc::new(Router::single(dim))),
             };
             let Some(router) = router_in(layout.router) else { continue };
             let former = layout.former.and_then(|former| {
                 Some(Former { router: router_in(former.router)?, partitions: former.partitions })
             });
             if former.is_some() == layout.former.is_some() {
-                self.open_collection(id, layout, router, former);
+                self.use_layout(cx, id, layout, router, former);
             }
         }
     }
 
-    pub(super) fn forget_dropped_collections(&mut self) {
-        let is_dropped =
-            |id: &CollectionId, _: &mut Open| !self.cx.metadata.collections.contains_key(id);
-        for (id, _) in self.collections.open.extract_if(.., is_dropped) {
-            self.cx.partitions.remove_collection(id);
+    pub fn retain(&mut self, cx: &mut Context, is_kept: impl Fn(&CollectionId) -> bool) {
+        for (id, _) in self.open.extract_if(.., |id, _| !is_kept(id)) {
+            cx.partitions.remove_collection(id);
         }
-        self.collections.routers.retain(|id, _| self.cx.metadata.collections.contains_key(id));
-        self.retire_dropped_replicas();
+        self.routers.retain(|id, _| is_kept(id));
     }
 
     /// A router that is in memory. Otherwise it is fetched, from `source` first, for a later call.
-    pub(super) fn router(
+    pub fn router(
         &mut self,
+        cx: &mut Context,
         id: CollectionId,
         blob: BlobId,
         source: Option<ServerId>,
     ) -> Option<Arc<Router>> {
-        let Collections { routers, busy, failed, suspect, .. } = &mut self.collections;
-        let known = routers.get(&id).into_iter().flatten().find(|(known, _)| *known == blob);
-        if known.is_some() || failed.contains(&id) || !busy.insert(id) {
+        let known = self.routers.get(&id).into_iter().flatten().find(|(known, _)| *known == blob);
+        if known.is_some() || self.failed.contains(&id) || !self.busy.insert(id) {
             return known.map(|(_, router)| router.clone());
         }
-        let sources = source.into_iter().chain(self.cx.roster.live_servers()).collect();
-        let purpose = if suspect.contains(&id) { Purpose::Repair } else { Purpose::Start };
-        let owner = Metadata::router_owner(id);
-        // A fetch that fails shows when the blob cannot be read.
-        let then = move |member: &mut Self, _| member.read_router(id, blob);
-        self.transfers.fetch(&mut self.cx, owner, vec![blob], sources, purpose, then);
+        let sources = source.into_iter().chain(cx.roster.live_servers()).collect();
+        let purpose = if self.suspect.contains(&id) { Purpose::Repair } else { Purpose::Start };
+        let then = move |_| Sequel::Collection(id, Done::Fetched(blob));
+        transfer::fetch(cx, Metadata::router_owner(id), vec![blob], sources, purpose, then);
         None
     }
 
-    fn read_router(&mut self, id: CollectionId, blob: BlobId) {
-        let blobs = self.cx.blobs(Metadata::router_owner(id));
-        let read = move || Ok(format::decode(&blobs.read(&blob)?)?);
-        let then = move |member: &mut Self, router| member.handle_router(id, blob, router);
-        self.cx.spawn_then(Lane::Transfer, read, then);
-    }
-
-    fn handle_router(&mut self, id: CollectionId, blob: BlobId, read: Result<Router, Error>) {
-        self.collections.busy.remove(&id);
-        if let Err(Error::Unreadable(error)) = &read {
-            self.cx.report_unreadable(format_args!("the router of collection {id}"), error);
+    pub fn handle_done(&mut self, cx: &mut Context, id: CollectionId, done: Done) {
+        match done {
+            Done::Fetched(blob) => {
+                let blobs = cx.blobs(Metadata::router_owner(id));
+                let read = move || Ok(Arc::new(format::decode(&blobs.read(&blob)?)?));
+                let read = move || Sequel::Collection(id, Done::Read(blob, read()));
+                return cx.spawn(Lane::Transfer, read);
+            }
+            Done::Read(blob, Ok(router)) => {
+                self.forget_unused_routers(cx, id);
+                self.routers.entry(id).or_default().push((blob, router));
+                self.suspect.remove(&id);
+                cx.is_stale = true;
+            }
+            Done::Read(_, Err(error)) => {
+                if let Error::Unreadable(error) = &error {
+                    cx.report_unreadable(format_args!("the router of collection {id}"), error);
+                }
+                tracing::warn!(collection = %id, "cannot get the router yet");
+                self.failed.insert(id);
+                self.suspect.insert(id);
+            }
+            Done::Removed(Ok(())) => {}
+            Done::Removed(Err(error)) => {
+                tracing::warn!(collection = %id, "cannot remove old routers: {error}")
+            }
         }
-        let Ok(router) = read else {
-            tracing::warn!(collection = %id, "cannot get the router yet");
-            self.collections.failed.insert(id);
-            self.collections.suspect.insert(id);
-            return;
-        };
-        let in_use = self.routers_in_use(id);
-        let routers = self.collections.routers.entry(id).or_default();
-        routers.retain(|(known, _)| in_use.contains(known));
-        routers.push((blob, Arc::new(router)));
-        self.collections.suspect.remove(&id);
-        self.cx.is_stale = true;
+        self.busy.remove(&id);
     }
 
-    fn routers_in_use(&self, id: CollectionId) -> Vec<BlobId> {
-        let layouts = self.cx.metadata.collections.get(&id).into_iter().flat_map(|c| &c.layout);
-        layouts
-            .flat_map(|l| [l.router, l.former.and_then(|former| former.router)])
-            .flatten()
-            .collect()
+    /// Returns the routers that the metadata names.
+    fn forget_unused_routers(&mut self, cx: &Context, id: CollectionId) -> Vec<BlobId> {
+        let layout = cx.metadata.collections.get(&id).and_then(|c| c.layout.as_ref());
+        let named = layout.map(|l| [l.router, l.former.and_then(|former| former.router)]);
+        let in_use: Vec<_> = named.into_iter().flatten().flatten().collect();
+        self.routers.entry(id).or_default().retain(|(blob, _)| in_use.contains(blob));
+        in_use
     }
 
-    fn open_collection(
+    fn use_layout(
         &mut self,
+        cx: &mut Context,
         id: CollectionId,
         agreed: &trellis_cluster::Layout,
         router: Arc<Router>,
         former: Option<Former>,
     ) {
-        let schema = self.cx.metadata.collections[&id].schema;
+        let schema = cx.metadata.collections[&id].schema;
         let positions: BTreeMap<_, _> = agreed.partitions.iter().zip(0..).collect();
         let cells =
             agreed.owners.iter().map(|owner| positions.get(owner).copied().unwrap_or(0)).collect();
@@ -161,32 +172,17 @@ impl Member {
             former,
         });
         tracing::info!(collection = %id, stage = ?layout.stage, "using a layout");
-        self.cx.partitions.add_collection(layout.clone());
-        let space = Arc::new(Space::new(schema));
-        self.collections.open.insert(id, Open { layout, space, cells });
-        self.cx.is_stale = true;
+        cx.partitions.add_collection(layout.clone());
+        self.open.insert(id, Open { layout, space: Arc::new(Space::new(schema)), cells });
+        cx.is_stale = true;
 
-        let in_use = self.routers_in_use(id);
-        self.collections.routers.entry(id).or_default().retain(|(blob, _)| in_use.contains(blob));
-        if agreed.stage.phase == Phase::Moving {
-            self.remove_routers_but(id, in_use);
-        }
-    }
-
-    /// This is done in the middle of a generation, when no router for the next is being offered.
-    fn remove_routers_but(&mut self, id: CollectionId, keep: Vec<BlobId>) {
-        if self.collections.busy.insert(id) {
-            let blobs = self.cx.blobs(Metadata::router_owner(id));
-            self.cx.spawn_then(
-                Lane::Transfer,
-                move || blobs.retain(keep),
-                move |member, result| {
-                    member.collections.busy.remove(&id);
-                    if let Err(error) = result {
-                        tracing::warn!(collection = %id, "cannot remove old routers: {error}");
-                    }
-                },
-            );
+        // Old routers' files are removed in the middle of a generation, when no router for the next
+        // is being offered.
+        let in_use = self.forget_unused_routers(cx, id);
+        if agreed.stage.phase == Phase::Moving && self.busy.insert(id) {
+            let blobs = cx.blobs(Metadata::router_owner(id));
+            let remove = move || Sequel::Collection(id, Done::Removed(blobs.retain(in_use)));
+            cx.spawn(Lane::Transfer, remove);
         }
     }
 }

@@ -99,7 +99,9 @@ impl Member {
             Message::Transfer(message) => {
                 self.transfers.handle_message(&mut self.cx, from, message)
             }
-            Message::Loan(message) => self.handle_loan_message(from, message),
+            Message::Loan(message) => {
+                self.replicas.handle_loan_message(&mut self.cx, from, message)
+            }
             Message::Growth(message) => self.handle_growth_message(from, message),
             Message::LongVectors(partition, message) => {
                 self.handle_long_vectors_message(from, partition, message)
@@ -167,7 +169,7 @@ impl Member {
         match sequel {
             Sequel::Recovered(_) => unreachable!("a member starts after recovery"),
             Sequel::Appended(appended) => {
-                if let Err(error) = self.log.handle_appended(cx, *appended) {
+                if let Err(error) = self.log.handle_appended(cx, appended) {
                     tracing::error!("cannot write the log: {error}; starting again from the disk");
                     self.ending = Some(Ending::LogFailed);
                 }
@@ -182,6 +184,26 @@ impl Member {
                 }
                 self.gossip.handle_saved(&mut self.cx, is_saved);
             }
+            Sequel::Partitions(done) => cx.partitions.handle_done(done, cx.now),
+            Sequel::Transfer(owner, done) => {
+                if let Some(bad) = self.transfers.handle_done(cx, owner, done) {
+                    self.replicas.handle_bad_blob(cx, &bad);
+                }
+            }
+            Sequel::Collection(id, done) => self.collections.handle_done(cx, id, done),
+            Sequel::Replica(id, done) => {
+                let arrived = self.replicas.handle_done(cx, id, done);
+                if let Some((arrival, stored)) = arrived {
+                    self.drain_groups();
+                    self.replicas.install(&mut self.cx, id, arrival, stored);
+                }
+            }
+            Sequel::FreeBytes(measured) => self.upkeep.handle_free_bytes(cx, measured),
+            Sequel::BlobOwners(mut owners) => {
+                self.upkeep.handle_owners(cx, &self.replicas, &self.gossip, &mut owners);
+                owners.into_iter().for_each(|id| self.replicas.collect(cx, &self.transfers, id));
+            }
+            Sequel::Scrubbed(bad) => self.scrub.handle_read(cx, &mut self.replicas, &bad),
             Sequel::Then(then) => then(self),
         }
     }

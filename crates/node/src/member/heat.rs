@@ -17,7 +17,7 @@ impl Member {
                 ReplicaUsage { turns, memory_bytes: self.cx.partitions.figures(id)?.memory_bytes },
             ))
         };
-        let replicas = self.replicas.all.keys().filter_map(replica).collect();
+        let replicas = self.replicas.all().keys().filter_map(replica).collect();
         Usage { load_percent: (100.0 * self.search_load) as u8, replicas }
     }
 

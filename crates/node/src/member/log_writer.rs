@@ -83,7 +83,7 @@ impl LogWriter {
         log.release_before(self.obsolete_before_batch);
         cx.spawn(Lane::Log, move || {
             let next_position = log.append(&records);
-            Sequel::Appended(Box::new(Appended { log, records, next_position }))
+            Sequel::Appended(Appended { log, records, next_position })
         });
     }
 

@@ -90,7 +90,7 @@ impl Member {
             return;
         }
         self.long_vectors.attempts += 1;
-        let collections = self.collections.open.keys();
+        let collections = self.collections.open().keys();
         for partition in Vec::from_iter(collections.flat_map(|&id| self.missing_long_vectors(id))) {
             let servers = Vec::from_iter(self.cx.servers_serving(partition));
             let server = servers[self.long_vectors.attempts % servers.len()];
@@ -106,7 +106,7 @@ impl Member {
         &self,
         collection: CollectionId,
     ) -> impl Iterator<Item = PartitionId> {
-        let open = self.collections.open.get(&collection);
+        let open = self.collections.open().get(&collection);
         let by_dot = open.filter(|open| open.space.schema().metric == Metric::Dot);
         by_dot.into_iter().flat_map(|open| open.layout.partitions.iter().copied()).filter(|&id| {
             !self.long_vectors.lists.contains_key(&id)

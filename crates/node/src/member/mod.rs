@@ -16,10 +16,9 @@
 //! | what others see | `publish`, `long_vectors`, `survey`, `status` |
 
 mod admission;
-mod arrival;
 mod balance;
 mod changes;
-mod collections;
+pub mod collections;
 mod context;
 mod departure;
 mod detours;
@@ -35,13 +34,12 @@ mod long_vectors;
 mod lookups;
 mod post;
 mod publish;
-mod repair;
-mod replicas;
+pub mod replicas;
 mod roster;
 mod scrub;
 mod status;
 mod survey;
-mod transfer;
+pub mod transfer;
 mod unreadable;
 mod upgrade;
 mod upkeep;
@@ -73,7 +71,7 @@ use self::long_vectors::LongVectorLists;
 use self::lookups::Lookups;
 use self::post::Post;
 use self::publish::Published;
-use self::replicas::{Presence, Replicas};
+use self::replicas::Replicas;
 use self::roster::Roster;
 use self::scrub::Scrub;
 use self::survey::Surveys;
@@ -83,6 +81,7 @@ use self::upgrade::Upgrade;
 use self::upkeep::Upkeep;
 use self::witnesses::Witnesses;
 use crate::enrolment::{Enrolment, Recovered};
+use crate::job::Sequel;
 use crate::wire::{self, Message};
 use crate::{Config, Done, Error, Input, Lane, Output, Reply};
 
@@ -202,7 +201,7 @@ impl Member {
         match input {
             Input::Message(bytes) => self.handle_envelope(&bytes),
             Input::Request(id, request) => self.handle_request(id, request),
-            Input::Done(Done(sequel)) => self.handle_sequel(sequel),
+            Input::Done(Done(sequel)) => self.handle_sequel(*sequel),
             Input::Wired(ticket, neighbours) => {
                 self.cx.partitions.handle_neighbours(ticket, neighbours, now)
             }
@@ -212,7 +211,7 @@ impl Member {
                     post.servers_at(&endpoint).filter(|&to| post.detours.relay_for(to).is_none());
                 direct.for_each(|server| self.cx.groups.suspect(server))
             }
-            Input::Damaged(blob) => self.handle_bad_blob(&blob),
+            Input::Damaged(blob) => self.replicas.handle_bad_blob(&mut self.cx, &blob),
             Input::Load(load) => self.cx.roster.set_load(load),
             Input::SearchLoad(load) => {
                 self.search_load = load;
@@ -229,7 +228,7 @@ impl Member {
         let is_tick = now >= self.cx.groups.next_tick();
         self.cx.groups.handle_tick(now);
         self.drain_groups();
-        self.replay_backlogs();
+        self.replicas.replay(&mut self.cx);
         if is_tick || self.needs_refresh() {
             self.refresh();
         }
@@ -242,8 +241,8 @@ impl Member {
         self.cx.config.gate.open();
         self.poll_partitions();
         self.drain_groups();
-        for (then, result) in self.transfers.poll(&mut self.cx) {
-            then(self, result);
+        for sequel in self.transfers.poll(&mut self.cx) {
+            self.handle_sequel(sequel);
         }
         self.poll_long_vectors();
         self.poll_surveys();
@@ -288,7 +287,12 @@ impl Member {
                 Event::Send { to, packet } => self.cx.send(to, Message::Consensus(packet)),
                 Event::Write { batch, record } => self.log.push(batch, record),
                 Event::Obsolete { before_batch } => self.log.release_before(before_batch),
-                Event::Halted { group, index, error } => self.halt_at_entry(group, index, &error),
+                Event::Halted { group, index, error } => self.replicas.halt(
+                    &mut self.cx,
+                    group,
+                    format_args!("log entry {index}"),
+                    &error,
+                ),
                 Event::Apply { group, .. }
                 | Event::Leading { group, .. }
                 | Event::Deposed { group }
@@ -304,7 +308,7 @@ impl Member {
                     if group == METADATA_GROUP {
                         self.handle_registry_event(event);
                     } else {
-                        self.handle_replica_event(group, event);
+                        self.replicas.handle_event(&mut self.cx, group, event);
                     }
                 }
             }
@@ -319,15 +323,13 @@ impl Member {
                 Step::Send { to, message } => self.cx.send(to, Message::Replica(message)),
                 Step::Job(job) => {
                     let lane = if job.is_quick() { Lane::Quick } else { Lane::Slow };
-                    self.cx.spawn_then(
-                        lane,
-                        move || job.run(),
-                        |member, done| member.cx.partitions.handle_done(done, member.cx.now),
-                    );
+                    self.cx.spawn(lane, move || Sequel::Partitions(job.run()));
                 }
                 Step::Wire(ticket, request) => self.cx.outputs.push(Output::Wire(ticket, request)),
                 Step::Reply(id, reply) => self.cx.reply(id, reply.into()),
-                Step::Damaged { partition, error } => self.handle_damage(partition, &error),
+                Step::Damaged { partition, error } => {
+                    self.replicas.handle_damage(&mut self.cx, partition, &error)
+                }
             }
         }
     }
@@ -335,11 +337,11 @@ impl Member {
     /// Brings the pulse, the roster and all that is published up to date.
     fn refresh(&mut self) {
         let condition = wire::Condition {
-            disk_full: self.upkeep.is_short_of_room || self.log.is_full(),
-            memory_full: self.upkeep.is_short_of_memory,
+            disk_full: self.upkeep.is_short_of_room() || self.log.is_full(),
+            memory_full: self.upkeep.is_short_of_memory(),
             leaving: self.departure.has_begun(),
-            empty: self.replicas.all.is_empty(),
-            unloaded: self.replicas.those(|replica| replica.presence != Presence::Current),
+            empty: self.replicas.all().is_empty(),
+            unloaded: self.replicas.those(|replica| !replica.is_current()),
             damaged: self.replicas.those(|replica| replica.damage.is_known()),
             non_voting: self.cx.groups.non_voting().collect(),
             forked: self.cx.groups.forked().collect(),
@@ -354,9 +356,9 @@ impl Member {
             // A newcomer first looks for routers before it has heard from any server that has them.
             self.collections.retry_failures();
         }
-        self.open_collections();
-        self.start_replicas();
-        self.ask_for_leases();
+        self.collections.follow_metadata(&mut self.cx);
+        self.replicas.start_missing(&mut self.cx);
+        self.replicas.ask_for_leases(&mut self.cx, self.published.was_ever_ready);
         self.ask_for_missing_long_vectors();
 
         let versions = (self.cx.groups.view_version(), self.cx.roster.version());
@@ -373,11 +375,11 @@ impl Member {
     fn tick(&mut self) {
         let now = self.cx.now;
         self.cx.is_stale |= self.cx.post.revise_detours(now);
-        self.measure_room();
+        self.upkeep.measure_room(&mut self.cx);
         self.keeper.checkpoint_if_wanted(&mut self.cx);
-        self.checkpoint_next();
-        self.collect_garbage();
-        self.repair_replicas();
+        self.replicas.checkpoint_next(&mut self.cx);
+        self.replicas.collect_garbage(&mut self.cx, &self.transfers);
+        self.replicas.repair(&mut self.cx);
         self.changes.tick(&mut self.cx);
         self.lookups.repeat(&mut self.cx);
         self.tend_growth();
@@ -389,10 +391,10 @@ impl Member {
             self.rounds_at = now + ROUNDS_EVERY;
             self.collections.retry_failures();
             self.gossip.retry_failed_save(&mut self.cx);
-            self.inspect_disk();
+            self.upkeep.inspect_disk(&mut self.cx, &self.replicas, &self.gossip);
             let usage = self.take_usage();
-            self.inspect_memory(&usage);
-            self.scrub();
+            self.upkeep.inspect_memory(&self.cx, usage.memory_bytes());
+            self.scrub.read_on(&mut self.cx, &self.replicas);
             leadership::return_leads(&mut self.cx);
             self.plan();
             self.upgrade.finalize_when_due(&mut self.cx, &mut self.changes);
@@ -421,9 +423,10 @@ impl Member {
         if metadata.has_removed(cx.me) {
             self.departure.begin(cx);
         }
-        self.forget_dropped_collections();
-        self.changes.handle_new_version(&mut self.cx);
-        self.lookups.handle_new_version(&mut self.cx);
+        self.collections.retain(cx, |id| metadata.collections.contains_key(id));
+        self.replicas.retire_dropped(cx);
+        self.changes.handle_new_version(cx);
+        self.lookups.handle_new_version(cx);
         self.continue_moves();
     }
 
@@ -437,9 +440,7 @@ impl Member {
             );
         }
         cx.groups.leave();
-        for id in std::mem::take(&mut self.collections.open).into_keys() {
-            cx.partitions.remove_collection(id);
-        }
+        self.collections.retain(cx, |_| false);
         self.changes.fail_overdue(cx, Moment::NEVER);
         self.lookups.fail_overdue(cx, Moment::NEVER);
         for id in self.surveys.take_requests() {

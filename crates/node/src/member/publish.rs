@@ -13,7 +13,6 @@ use trellis_types::{CollectionId, PartitionId, ServerId};
 
 use super::Member;
 use super::collections::Open;
-use super::replicas::Presence;
 use crate::{Output, Standing};
 
 const READY_WITHOUT_LEASE: Duration = Duration::from_secs(3);
@@ -33,7 +32,7 @@ impl Published {
 
 impl Member {
     pub(super) fn publish_view(&mut self) {
-        let collections = (self.collections.open.iter())
+        let collections = (self.collections.open().iter())
             .map(|(&id, open)| (id, self.searchable(id, open)))
             .collect();
         let relays = self.cx.post.detours.relays().clone();
@@ -50,7 +49,7 @@ impl Member {
     pub(super) fn publish_long_vectors(&mut self) {
         let mut view = View::clone(&self.published.view);
         for (id, collection) in &mut view.collections {
-            if let Some(open) = self.collections.open.get(id) {
+            if let Some(open) = self.collections.open().get(id) {
                 collection.long = self.long_vectors.of(&open.layout.partitions);
             }
         }
@@ -141,7 +140,7 @@ impl Member {
     pub(super) fn publish_standing(&mut self) {
         let ready = self.is_ready();
         self.published.was_ever_ready |= ready;
-        let open = &self.collections.open;
+        let open = self.collections.open();
         let stages = || open.iter().map(|(&id, open)| (id, open.layout.stage));
         let leaving: Vec<_> = self.cx.roster.leaving().collect();
         let is_current = |last: &Arc<Standing>| {
@@ -169,10 +168,9 @@ impl Member {
         // must not be left with none.
         let has_only_stumbled = |partition| {
             let replica =
-                self.replicas.all.get(&partition).filter(|r| r.presence == Presence::Current);
-            self.published.was_ever_ready
-                && replica
-                    .is_some_and(|replica| self.cx.now < replica.last_leased + READY_WITHOUT_LEASE)
+                self.replicas.all().get(&partition).filter(|_| self.published.was_ever_ready);
+            replica
+                .is_some_and(|replica| replica.had_lease_within(READY_WITHOUT_LEASE, self.cx.now))
         };
         let serves_its_share = |id| {
             // A replica that is moving here is still served where it comes from.
@@ -182,7 +180,7 @@ impl Member {
                     || has_only_stumbled(partition)
             };
             self.collections
-                .open
+                .open()
                 .get(&id)
                 .is_some_and(|open| open.layout.partitions_in_use().iter().all(is_served))
         };

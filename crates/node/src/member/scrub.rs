@@ -5,9 +5,10 @@ use std::collections::BTreeSet;
 
 use trellis_store::{BlobId, Blobs};
 
-use super::Member;
-use super::replicas::Replica;
+use super::Context;
+use super::replicas::Replicas;
 use crate::Lane;
+use crate::job::Sequel;
 
 /// A round is a second, so a pass over 100 GB takes about a day.
 const BYTES_PER_ROUND: u64 = 1 << 20;
@@ -20,26 +21,29 @@ pub struct Scrub {
     is_reading: bool,
 }
 
-impl Member {
-    pub(super) fn scrub(&mut self) {
-        if std::mem::replace(&mut self.scrub.is_reading, true) {
+impl Scrub {
+    pub fn read_on(&mut self, cx: &mut Context, replicas: &Replicas) {
+        if std::mem::replace(&mut self.is_reading, true) {
             return;
         }
-        let all: BTreeSet<_> = self.replicas.all.values().flat_map(Replica::blobs).collect();
-        let pieces = next_pieces(&all, self.scrub.position);
-        self.scrub.position = pieces.last().map(|&(blob, offset, len)| (blob, offset + len));
+        let all = replicas.all().values().flat_map(|replica| replica.checkpoints.blobs()).collect();
+        let pieces = next_pieces(&all, self.position);
+        self.position = pieces.last().map(|&(blob, offset, len)| (blob, offset + len));
 
-        let disk = self.cx.disk.clone();
-        let is_bad = move |(blob, offset, len): &(BlobId, u64, u64)| {
-            let opened = Blobs::new(disk.clone(), blob.owner).open(blob);
-            let read = opened.and_then(|blob| blob.read_range(*offset, *len as usize));
-            matches!(read, Err(trellis_store::Error::BadBlob { .. }))
+        let disk = cx.disk.clone();
+        let if_bad = move |(id, offset, len): (BlobId, u64, u64)| {
+            let opened = Blobs::new(disk.clone(), id.owner).open(&id);
+            let read = opened.and_then(|blob| blob.read_range(offset, len as usize));
+            matches!(read, Err(trellis_store::Error::BadBlob { .. })).then_some(id)
         };
-        let read = move || pieces.into_iter().filter(is_bad).collect::<Vec<_>>();
-        self.cx.spawn_then(Lane::Transfer, read, |member, bad| {
-            member.scrub.is_reading = false;
-            bad.iter().for_each(|(blob, ..)| member.handle_bad_blob(blob));
+        cx.spawn(Lane::Transfer, || {
+            Sequel::Scrubbed(pieces.into_iter().filter_map(if_bad).collect())
         });
+    }
+
+    pub fn handle_read(&mut self, cx: &mut Context, replicas: &mut Replicas, bad: &[BlobId]) {
+        self.is_reading = false;
+        bad.iter().for_each(|blob| replicas.handle_bad_blob(cx, blob));
     }
 }
 

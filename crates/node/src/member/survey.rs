@@ -94,7 +94,7 @@ impl Member {
         let is_slow = now > survey.began + BRIEF;
         let is_behind = self.lacks_partitions_of(&survey.summaries);
         for partition in &mut status.partitions {
-            let open = self.collections.open.get(&partition.collection);
+            let open = self.collections.open().get(&partition.collection);
             let is_moving = open.is_some_and(|open| !open.layout.stage.is_settled());
             partition.count_is_current &= !(is_behind || (is_slow && is_moving));
         }
@@ -125,7 +125,7 @@ impl Member {
         };
         let served = self
             .collections
-            .open
+            .open()
             .iter()
             .filter(|(_, open)| open.layout.partitions.iter().all(is_served))
             .filter(|&(&id, _)| self.missing_long_vectors(id).next().is_none());
@@ -137,7 +137,14 @@ impl Member {
                 serves: self.cx.now < self.cx.partitions.index(partition)?.lease_until(),
                 applied: status.applied,
                 lag: status.replicas.iter().map(|replica| replica.lag).max().unwrap_or(0),
-                disk_bytes: self.replicas.disk_bytes(partition),
+                disk_bytes: self
+                    .replicas
+                    .all()
+                    .get(&partition)
+                    .into_iter()
+                    .flat_map(|r| r.checkpoints.blobs())
+                    .map(|blob| blob.len)
+                    .sum(),
                 figures: self.cx.partitions.figures(partition)?,
             })
         };

@@ -4,7 +4,7 @@
 //! blob's name is its hash, so any peer that has it will do, even for the rest of a copy that
 //! another began.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -12,7 +12,8 @@ use bytes::Bytes;
 use trellis_store::{BLOCK_PAYLOAD_BYTES, BlobId, BlobWriter, Error};
 use trellis_types::{Moment, PartitionId, ServerId};
 
-use super::{Context, Member};
+use super::Context;
+use crate::job::Sequel;
 use crate::wire::{Message, TransferMessage};
 use crate::{Channel, Lane};
 
@@ -45,20 +46,29 @@ pub enum Failure {
     Disk(#[from] Error),
 }
 
-type Then = Box<dyn FnOnce(&mut Member, Result<(), Failure>) + Send>;
+/// The results of this module's jobs.
+pub enum Done {
+    /// The fetch knows which blobs it lacks, and can begin.
+    Inspected(Fetch),
+    /// A chunk for a peer.
+    Read(ServerId, BlobId, Result<TransferMessage, Error>),
+    /// The writer is absent if the blob is complete.
+    Written(Result<Option<Box<BlobWriter>>, Error>),
+    Linked(bool),
+}
 
 #[derive(Default)]
 pub struct Transfers {
     /// By the owner of their blobs.
     fetches: BTreeMap<PartitionId, Fetch>,
-    finished: Vec<(Then, Result<(), Failure>)>,
+    finished: Vec<Sequel>,
     /// When the pace of repairs allows the next chunk.
     next_repair_at: Moment,
     chunks_being_read: usize,
     wanted_until: BTreeMap<PartitionId, Moment>,
 }
 
-struct Fetch {
+pub struct Fetch {
     purpose: Purpose,
     /// The one to ask comes first.
     sources: Vec<ServerId>,
@@ -66,9 +76,9 @@ struct Fetch {
     may_link: bool,
     /// The one being copied comes last.
     missing: Vec<BlobId>,
-    writer: Option<BlobWriter>,
+    writer: Option<Box<BlobWriter>>,
     step: Step,
-    then: Then,
+    then: Box<dyn FnOnce(Result<(), Failure>) -> Sequel + Send>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -81,59 +91,65 @@ enum Step {
     },
 }
 
-impl Transfers {
-    /// Gets those of one owner's blobs that are not here. An owner has one fetch at a time.
-    pub fn fetch(
-        &mut self,
-        cx: &mut Context,
-        owner: PartitionId,
-        mut wanted: Vec<BlobId>,
-        sources: Vec<ServerId>,
-        purpose: Purpose,
-        then: impl FnOnce(&mut Member, Result<(), Failure>) + Send + 'static,
-    ) {
-        let mut fetch = Fetch {
-            purpose,
-            sources: Vec::new(),
-            failures: 0,
-            may_link: cx.config.shared_dir.is_some(),
-            missing: Vec::new(),
-            writer: None,
-            step: Step::OnDisk,
-            then: Box::new(then),
-        };
-        for source in sources {
-            if source != cx.me && !fetch.sources.contains(&source) {
-                fetch.sources.push(source);
-            }
-        }
-        assert!(self.fetches.insert(owner, fetch).is_none(), "two fetches for one owner");
-
-        let blobs = cx.blobs(owner);
-        let inspect = move || {
-            let mut any_damaged = false;
-            wanted.retain(|id| {
-                let Ok(blob) = blobs.open(id) else { return true };
-                let is_damaged = purpose != Purpose::Start && blob.verify().is_err();
-                any_damaged |= is_damaged;
-                is_damaged
-            });
-            (wanted, any_damaged)
-        };
-        let lane = if purpose != Purpose::Start { Lane::Slow } else { Lane::Transfer };
-        cx.spawn_then(lane, inspect, move |member, (missing, any_damaged)| {
-            let fetch = member.transfers.fetch_mut(owner);
+/// Gets those of one owner's blobs that are not here. An owner has one fetch at a time. Like a job,
+/// it ends in a [`Sequel`], which `then` makes.
+pub fn fetch(
+    cx: &mut Context,
+    owner: PartitionId,
+    wanted: Vec<BlobId>,
+    mut sources: Vec<ServerId>,
+    purpose: Purpose,
+    then: impl FnOnce(Result<(), Failure>) -> Sequel + Send + 'static,
+) {
+    let mut seen = BTreeSet::from([cx.me]);
+    sources.retain(|&source| seen.insert(source));
+    let (blobs, mut may_link) = (cx.blobs(owner), cx.config.shared_dir.is_some());
+    let lane = if purpose != Purpose::Start { Lane::Slow } else { Lane::Transfer };
+    cx.spawn(lane, move || {
+        let is_missing = |id: &BlobId| {
+            let Ok(blob) = blobs.open(id) else { return true };
+            let is_damaged = purpose != Purpose::Start && blob.verify().is_err();
             // A link would not replace the damaged file, and may well be that very file.
-            fetch.may_link &= !any_damaged;
-            fetch.missing = missing;
-            fetch.step = Step::ToAsk;
-        });
+            may_link &= !is_damaged;
+            is_damaged
+        };
+        let missing = wanted.into_iter().filter(is_missing).collect();
+        let (step, then) = (Step::ToAsk, Box::new(then));
+        let fetch =
+            Fetch { purpose, sources, failures: 0, may_link, missing, writer: None, step, then };
+        Sequel::Transfer(owner, Done::Inspected(fetch))
+    });
+}
+
+impl Transfers {
+    /// Whether a peer is in the middle of copying this owner's blobs.
+    pub fn is_wanted(&self, owner: PartitionId, now: Moment) -> bool {
+        self.wanted_until.get(&owner).is_some_and(|&until| now < until)
     }
 
-    /// Whether a peer is in the middle of copying this owner's blobs.
-    pub fn is_wanted(&mut self, owner: PartitionId, now: Moment) -> bool {
-        self.wanted_until.retain(|_, until| now < *until);
-        self.wanted_until.contains_key(&owner)
+    /// Returns a blob that a peer asked for, if it could not be read.
+    pub fn handle_done(&mut self, cx: &mut Context, of: PartitionId, done: Done) -> Option<BlobId> {
+        match done {
+            Done::Read(to, blob, answer) => {
+                self.chunks_being_read -= 1;
+                let bad = answer.is_err().then_some(blob);
+                self.wanted_until.retain(|_, until| cx.now < *until);
+                self.wanted_until
+                    .extend(answer.is_ok().then_some((of, cx.now + KEEP_FOR_RECEIVER)));
+                let answer = answer.unwrap_or(TransferMessage::Lacking { blob });
+                cx.post.send(to, Channel::Bulk, &Message::Transfer(answer));
+                return bad;
+            }
+            Done::Inspected(fetch) => {
+                assert!(self.fetches.insert(of, fetch).is_none(), "two fetches")
+            }
+            Done::Written(Ok(writer)) => self.resume(of).advance(writer),
+            Done::Written(Err(error)) => self.finish(of, Err(Failure::Disk(error))),
+            Done::Linked(true) => self.resume(of).advance(None),
+            // The peer is on another host or file system after all.
+            Done::Linked(false) => self.resume(of).may_link = false,
+        }
+        None
     }
 
     pub fn handle_message(&mut self, cx: &mut Context, from: ServerId, message: TransferMessage) {
@@ -161,7 +177,7 @@ impl Transfers {
     }
 
     /// Asks for the chunks that are due, and returns the fetches that have ended.
-    pub fn poll(&mut self, cx: &mut Context) -> Vec<(Then, Result<(), Failure>)> {
+    pub fn poll(&mut self, cx: &mut Context) -> Vec<Sequel> {
         let mut ended = Vec::new();
         for (&owner, fetch) in &mut self.fetches {
             if matches!(fetch.step, Step::Asked { until } if cx.now >= until) {
@@ -220,15 +236,8 @@ impl Transfers {
                 }
             })
         };
-        cx.spawn_then(Lane::Transfer, read, move |member, answer| {
-            member.transfers.chunks_being_read -= 1;
-            if answer.is_ok() {
-                member.transfers.wanted_until.insert(blob.owner, member.cx.now + KEEP_FOR_RECEIVER);
-            } else {
-                member.handle_bad_blob(&blob);
-            }
-            let answer = answer.unwrap_or(TransferMessage::Lacking { blob });
-            member.cx.post.send(to, Channel::Bulk, &Message::Transfer(answer));
+        cx.spawn(Lane::Transfer, move || {
+            Sequel::Transfer(blob.owner, Done::Read(to, blob, read()))
         });
     }
 
@@ -238,18 +247,21 @@ impl Transfers {
             .then_some(fetch)
     }
 
-    fn fetch_mut(&mut self, owner: PartitionId) -> &mut Fetch {
-        self.fetches.get_mut(&owner).expect("a fetch outlives its jobs")
+    /// The fetch whose job has just ended.
+    fn resume(&mut self, owner: PartitionId) -> &mut Fetch {
+        let fetch = self.fetches.get_mut(&owner).expect("a fetch outlives its jobs");
+        fetch.step = Step::ToAsk;
+        fetch
     }
 
     fn finish(&mut self, owner: PartitionId, result: Result<(), Failure>) {
-        self.finished.extend(self.fetches.remove(&owner).map(|fetch| (fetch.then, result)));
+        self.finished.extend(self.fetches.remove(&owner).map(|fetch| (fetch.then)(result)));
     }
 }
 
 impl Fetch {
     fn offset(&self) -> u64 {
-        self.writer.as_ref().map_or(0, BlobWriter::position)
+        self.writer.as_ref().map_or(0, |writer| writer.position())
     }
 
     fn turn_to_next_source(&mut self) {
@@ -258,14 +270,12 @@ impl Fetch {
         self.step = Step::ToAsk;
     }
 
-    /// `writer` is absent if the blob is complete.
-    fn advance(&mut self, writer: Option<BlobWriter>) {
+    fn advance(&mut self, writer: Option<Box<BlobWriter>>) {
         if writer.is_none() {
             self.missing.pop();
         }
         self.writer = writer;
         self.failures = 0;
-        self.step = Step::ToAsk;
     }
 
     fn write(&mut self, cx: &mut Context, blob: BlobId, bytes: Bytes) {
@@ -273,7 +283,7 @@ impl Fetch {
         let writer = self.writer.take();
         self.step = Step::OnDisk;
         let write = move || {
-            let mut writer = writer.map_or_else(|| blobs.receiver(&blob), Ok)?;
+            let mut writer = writer.map_or_else(|| blobs.receiver(&blob).map(Box::new), Ok)?;
             writer.write(&bytes)?;
             if writer.position() < blob.len {
                 Ok(Some(writer))
@@ -281,25 +291,13 @@ impl Fetch {
                 writer.finish().map(|_| None)
             }
         };
-        cx.spawn_then(Lane::Transfer, write, move |member, written| match written {
-            Ok(writer) => member.transfers.fetch_mut(blob.owner).advance(writer),
-            Err(error) => member.transfers.finish(blob.owner, Err(Failure::Disk(error))),
-        });
+        cx.spawn(Lane::Transfer, move || Sequel::Transfer(blob.owner, Done::Written(write())));
     }
 
     fn link(&mut self, cx: &mut Context, blob: BlobId, directory: PathBuf) {
         let blobs = cx.blobs(blob.owner);
         self.step = Step::OnDisk;
         let link = move || blobs.link_from(&directory, &blob).is_ok() && blobs.contains(&blob);
-        cx.spawn_then(Lane::Transfer, link, move |member, is_linked| {
-            let fetch = member.transfers.fetch_mut(blob.owner);
-            if is_linked {
-                fetch.advance(None);
-            } else {
-                // The peer is on another host or file system after all.
-                fetch.may_link = false;
-                fetch.step = Step::ToAsk;
-            }
-        });
+        cx.spawn(Lane::Transfer, move || Sequel::Transfer(blob.owner, Done::Linked(link())));
     }
 }

@@ -94,6 +94,10 @@ impl Partitions {
         }
     }
 
+    pub fn layout(&self, collection: CollectionId) -> Option<&Arc<Layout>> {
+        self.layouts.get(&collection)
+    }
+
     pub fn set_topology(&mut self, topology: Topology) {
         for partition in self.cx.atlas.elected_in(&topology) {
             let leaders = self.replicas.values_mut().filter_map(|replica| replica.leader.as_mut());

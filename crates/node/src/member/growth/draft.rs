@@ -70,7 +70,7 @@ impl Member {
         tolerance: Tolerance,
     ) -> Option<Draft> {
         let growth = self.cx.config.growth?;
-        let open = self.collections.open.get(&collection)?;
+        let open = self.collections.open().get(&collection)?;
         let rows_of = |progress: &&Progress| progress.rows();
         let rows: u64 = progress.iter().map(rows_of).sum();
         let writes: u64 = progress.iter().map(|progress| progress.writes).sum();

@@ -94,7 +94,7 @@ impl Member {
             self.cx.roster.live_servers().into_iter().filter_map(|s| self.report_of(s, id));
         let led: BTreeMap<_, _> = reports.flat_map(|r| &r.led).map(|(p, led)| (p, led)).collect();
         let add = |sum: u64, partition| Some(sum.saturating_add(led.get(partition)?.writes_ever));
-        self.collections.open.get(&id)?.layout.partitions.iter().try_fold(0, add)
+        self.collections.open().get(&id)?.layout.partitions.iter().try_fold(0, add)
     }
 
     /// Every partition's progress, if all have finished the stage and all live servers are at it.
@@ -137,9 +137,13 @@ impl Member {
         match message {
             GrowthMessage::Ask { offer } => {
                 if let Some((id, stage, router)) = offer
-                    && self.collections.open.get(&id).is_some_and(|open| open.layout.stage == stage)
+                    && self
+                        .collections
+                        .open()
+                        .get(&id)
+                        .is_some_and(|open| open.layout.stage == stage)
                 {
-                    self.router(id, router, Some(from));
+                    self.collections.router(&mut self.cx, id, router, Some(from));
                 }
                 self.send_growth(from, GrowthMessage::Reports(self.growth_reports()));
             }
@@ -155,7 +159,7 @@ impl Member {
 
     fn growth_reports(&self) -> BTreeMap<CollectionId, GrowthReport> {
         let progress = |&partition| Some((partition, self.cx.partitions.progress(partition)?));
-        let reports = self.collections.open.iter().map(|(&id, open)| {
+        let reports = self.collections.open().iter().map(|(&id, open)| {
             let led = open.layout.partitions.iter().filter_map(progress).collect();
             let latest_router = self.collections.latest_router(id);
             (id, GrowthReport { stage: open.layout.stage, latest_router, led })

@@ -1,0 +1,124 @@
+//! How a replica's state comes from another server: its blobs are fetched and read, and only then
+//! is it asked whether the state is still wanted.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use trellis_cluster::{Origin, REPLICAS};
+use trellis_consensus::Snapshot;
+use trellis_replica::Stored;
+use trellis_store::Error;
+use trellis_types::{PartitionId, ServerId};
+
+use super::checkpoints::blobs_of;
+use super::repair::Damage;
+use super::{Chore, Done, Replica, Replicas, layout_of};
+use crate::job::Sequel;
+use crate::member::Context;
+use crate::member::transfer::{self, Failure, Purpose};
+
+/// How many replicas may be fetched at once.
+const MAX_ARRIVALS: usize = 3;
+
+pub enum Arrival {
+    /// What the partition's group begins with.
+    First(Arc<Origin>),
+    /// A leader's checkpoint, for a replica that its log can no longer help.
+    Snapshot(Snapshot),
+    /// A peer's checkpoint, for a replica that cannot read its own. Raft is not involved.
+    Loan { index: u64, manifest: Bytes },
+}
+
+impl Arrival {
+    /// The index of the last entry that it covers, and its manifest.
+    pub(super) fn checkpoint(&self) -> (u64, Bytes) {
+        match self {
+            Self::First(origin) => (1, origin.manifest.clone()),
+            Self::Snapshot(Snapshot { checkpoint, .. }) => {
+                (checkpoint.index, checkpoint.manifest.clone())
+            }
+            Self::Loan { index, manifest } => (*index, manifest.clone()),
+        }
+    }
+}
+
+impl Replicas {
+    /// Does nothing if it cannot begin now. Every kind of arrival is offered again.
+    pub(super) fn receive(
+        &mut self,
+        cx: &mut Context,
+        id: PartitionId,
+        from: ServerId,
+        arrival: Arrival,
+    ) {
+        let placement = cx.metadata.placement(id);
+        let is_move = cx.servers_serving(id).count() >= REPLICAS && placement.len() > REPLICAS;
+        // A voter that the placement has given up may still be needed for a majority. So may a
+        // founder that was away when an empty partition began.
+        let (purpose, is_needed) = match &arrival {
+            Arrival::First(origin) => {
+                (Purpose::Start, origin.manifest.is_empty() && cx.groups.leader(id).is_none())
+            }
+            _ => (if is_move { Purpose::Move } else { Purpose::Repair }, true),
+        };
+        let can_begin = (placement.contains(&cx.me) || is_needed)
+            && layout_of(cx, id).is_some()
+            && !cx.roster.is_own_disk_full()
+            && self.doing(Chore::Arrive) < MAX_ARRIVALS;
+        if !(can_begin && self.begin(id, Chore::Arrive)) {
+            return;
+        }
+        let others = placement.iter().copied().filter(|&server| cx.roster.is_up(server));
+        let sources = std::iter::once(from).chain(others).collect();
+        let mut wanted = blobs_of(&arrival.checkpoint().1);
+        // A replica that has only fallen behind shares its largest blobs with its peers. They need
+        // no more reading through than at any restart.
+        if let Some(replica) = self.all.get(&id).filter(|replica| !replica.damage.is_known()) {
+            let own = replica.checkpoints.blobs();
+            wanted.retain(|blob| !own.contains(blob));
+        }
+        let then = move |fetched| Sequel::Replica(id, Done::Fetched(arrival, fetched));
+        transfer::fetch(cx, id, wanted, sources, purpose, then);
+    }
+
+    pub(super) fn handle_fetch_failed(&mut self, cx: &mut Context, id: PartitionId, why: &Failure) {
+        if let Failure::Disk(error @ Error::Unreadable(_)) = why {
+            self.handle_damage(cx, id, error);
+        }
+        self.try_again_later(cx, id, why);
+    }
+
+    /// Switches to a peer's state, if it is still wanted. The caller must first have handled all
+    /// that Raft has to say of the old state, so that none of it reaches the new.
+    pub fn install(&mut self, cx: &mut Context, id: PartitionId, arrival: Arrival, stored: Stored) {
+        let (index, manifest) = arrival.checkpoint();
+        let is_loan = matches!(arrival, Arrival::Loan { .. });
+        if !self.accept(cx, id, arrival) {
+            return;
+        }
+        // A loan's blobs are needed until the log names a checkpoint that is taken after now.
+        let kept_until = cx.groups.status(id).map_or(index, |status| status.applied.max(index));
+        let replica = self.all.entry(id).or_insert_with(|| Replica::new(id));
+        replica.checkpoints.add(kept_until, manifest, is_loan);
+        replica.damage = Damage::default();
+        self.start(cx, id, index, stored);
+    }
+
+    fn accept(&mut self, cx: &mut Context, id: PartitionId, arrival: Arrival) -> bool {
+        match arrival {
+            Arrival::First(origin) => {
+                self.founded.insert(id);
+                cx.groups.create(id, &origin.founders, origin.manifest.clone())
+            }
+            Arrival::Snapshot(snapshot) => {
+                let index = snapshot.checkpoint.index;
+                tracing::info!(partition = %id, index, "installing a snapshot");
+                cx.groups.install(snapshot)
+            }
+            Arrival::Loan { index, .. } => {
+                tracing::info!(partition = %id, index, "starting again from a peer's checkpoint");
+                self.all.get(&id).is_some_and(|replica| replica.can_take_loan(cx, index))
+            }
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! Takes the replicas' checkpoints, and removes the blobs that no checkpoint needs.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use trellis_consensus::Mark;
+use trellis_replica::Checkpoint;
+use trellis_store::{BlobId, Error, Manifest};
+use trellis_types::{Moment, PartitionId};
+
+use super::{Chore, Done, Replica, Replicas};
+use crate::Lane;
+use crate::job::Sequel;
+use crate::member::Context;
+use crate::member::transfer::Transfers;
+
+const RETRY_AFTER: Duration = Duration::from_secs(3);
+/// The replicas together may leave this share of the log's size unsaved. The oldest unsaved entry is
+/// then about half a log back, so only an idle replica has a checkpoint forced on it by the log.
+const UNSAVED_DIVISOR: u64 = 4;
+
+/// One replica's checkpoints.
+#[derive(Default)]
+pub struct Checkpoints {
+    /// The index and manifest of every checkpoint that a restart might find in the log.
+    kept: Vec<(u64, Bytes)>,
+    is_wanted: bool,
+    /// Another member of the group is waiting to be sent the next one.
+    is_awaited: bool,
+    retry_at: Moment,
+    has_garbage: bool,
+}
+
+impl Checkpoints {
+    pub(super) fn found(first: &trellis_consensus::Checkpoint) -> Self {
+        Self {
+            kept: vec![(first.index, first.manifest.clone())],
+            has_garbage: true,
+            ..Self::default()
+        }
+    }
+
+    pub(super) fn newest(&self) -> Option<&(u64, Bytes)> {
+        self.kept.last()
+    }
+
+    /// The blobs of the newest.
+    pub fn blobs(&self) -> Vec<BlobId> {
+        self.newest().map(|(_, manifest)| blobs_of(manifest)).unwrap_or_default()
+    }
+
+    /// Adds a peer's checkpoint. A loan is not in the log, so the replica must soon take its own.
+    pub(super) fn add(&mut self, kept_until: u64, manifest: Bytes, is_loan: bool) {
+        self.kept.push((kept_until, manifest));
+        self.is_wanted = is_loan;
+    }
+
+    /// Asks for a checkpoint. Only Raft knows whether another member awaits it.
+    pub(super) fn want(&mut self, is_awaited: Option<bool>) {
+        (self.is_wanted, self.is_awaited) = (true, is_awaited.unwrap_or(self.is_awaited));
+    }
+
+    /// The log names the checkpoint at `index`, so no restart will need an earlier one.
+    pub(super) fn handle_saved(&mut self, index: u64) {
+        self.kept.retain(|&(of, _)| of >= index);
+        self.has_garbage = true;
+    }
+}
+
+pub(super) fn blobs_of(manifest: &[u8]) -> Vec<BlobId> {
+    Manifest::decode(manifest).map(|manifest| manifest.blobs().collect()).unwrap_or_default()
+}
+
+impl Replicas {
+    /// One at a time, which bounds both the RAM that they take and the disk's queue.
+    pub fn checkpoint_next(&mut self, cx: &mut Context) {
+        if self.doing(Chore::Checkpoint) == 0
+            && let Some(id) = self.next_to_checkpoint(cx)
+            && let Some(mark) = cx.groups.mark(id)
+            && let Some(capture) = cx.partitions.capture(id, self.all[&id].damage.is_known())
+        {
+            self.begin(id, Chore::Checkpoint);
+            self.last_checkpointed = id;
+            let (blobs, started) = (cx.blobs(id), cx.now);
+            cx.spawn(Lane::Slow, move || {
+                let written = capture.write(&blobs).map(Box::new);
+                Sequel::Replica(id, Done::Checkpointed { mark, started, written })
+            });
+        }
+    }
+
+    /// Those that have a reason of their own take turns, and one that another server waits for goes
+    /// first. Otherwise, when too much is unsaved, it is the one with the most. That spreads the
+    /// checkpoints of replicas that change alike.
+    fn next_to_checkpoint(&self, cx: &Context) -> Option<PartitionId> {
+        let ready = self.all.values().filter(|r| {
+            r.is_current() && cx.now >= r.checkpoints.retry_at && !self.chores.contains_key(&r.id)
+        });
+        let is_due = |r: &&Replica| r.checkpoints.is_wanted || cx.partitions.checkpoint_due(r.id);
+        let turn = |r: &&Replica| (!r.checkpoints.is_awaited, r.id <= self.last_checkpointed, r.id);
+        ready.clone().filter(is_due).min_by_key(turn).map(|r| r.id).or_else(|| {
+            let unsaved = ready.map(|r| (cx.partitions.unsaved_bytes(r.id), r.id));
+            let total_bytes: u64 = unsaved.clone().map(|(bytes, _)| bytes).sum();
+            let is_too_much = total_bytes > cx.config.log_bytes / UNSAVED_DIVISOR;
+            unsaved.max().filter(|_| is_too_much).map(|(_, id)| id)
+        })
+    }
+
+    pub fn collect_garbage(&mut self, cx: &mut Context, transfers: &Transfers) {
+        for id in self.those(|replica| replica.checkpoints.has_garbage && replica.is_current()) {
+            self.collect(cx, transfers, id);
+        }
+    }
+
+    /// Removes the blobs that the owner's replica does not need, or all of them if it has none.
+    pub fn collect(&mut self, cx: &mut Context, transfers: &Transfers, owner: PartitionId) {
+        if !transfers.is_wanted(owner, cx.now) && self.begin(owner, Chore::Collect) {
+            let (blobs, mut keep) = (cx.blobs(owner), Vec::new());
+            if let Some(Replica { checkpoints, .. }) = self.all.get_mut(&owner) {
+                checkpoints.has_garbage = false;
+                keep.extend(checkpoints.kept.iter().flat_map(|(_, manifest)| blobs_of(manifest)));
+            }
+            let remove = move || Sequel::Replica(owner, Done::Collected(blobs.retain(keep)));
+            cx.spawn(Lane::Transfer, remove);
+        }
+    }
+}
+
+impl Replica {
+    pub(super) fn handle_written(
+        &mut self,
+        cx: &mut Context,
+        mark: Mark,
+        started: Moment,
+        written: Result<Box<Checkpoint>, Error>,
+    ) -> Result<(), Error> {
+        let Self { id, checkpoints, .. } = self;
+        checkpoints.is_wanted = written.is_err();
+        checkpoints.is_awaited = false;
+        checkpoints.has_garbage = true;
+        let checkpoint = written.inspect_err(|error| {
+            tracing::warn!(partition = %id, "a checkpoint failed: {error}");
+            checkpoints.retry_at = cx.now + RETRY_AFTER;
+            cx.partitions.finish_checkpoint(*id, None);
+        })?;
+        tracing::debug!(partition = %id, took = ?(cx.now - started), "checkpointed");
+        let manifest = Bytes::from(checkpoint.manifest().encode());
+        checkpoints.kept.push((mark.index, manifest.clone()));
+        cx.groups.checkpointed(mark, manifest);
+        cx.partitions.finish_checkpoint(*id, Some(*checkpoint));
+        Ok(())
+    }
+}

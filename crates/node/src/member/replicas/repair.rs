@@ -1,0 +1,187 @@
+//! What becomes of a replica with a blob that cannot be read.
+//!
+//! First it is *mended*: a peer that has the same blob sends it. If none has, the replica takes a
+//! peer's checkpoint on *loan*, applies its own later entries to that, and saves the result. Either
+//! way it keeps its log and its vote, so damage to blobs never costs a group its majority.
+
+use std::fmt::Display;
+use std::sync::Arc;
+use std::time::Duration;
+
+use trellis_store::{BlobId, Blobs, Disk, Error, File, Pages};
+use trellis_types::{Moment, PartitionId, ServerId};
+
+use super::arrival::Arrival;
+use super::{Chore, Done, Replica, Replicas};
+use crate::Lane;
+use crate::job::Sequel;
+use crate::member::Context;
+use crate::member::transfer::{self, Purpose};
+use crate::wire::{LoanMessage, Message};
+
+/// A read error may pass, so the first pause is short. It grows, since an attempt reads every file.
+const FIRST_MEND_PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_MEND_PAUSE: Duration = Duration::from_secs(16);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
+const PATCH_BYTES: u64 = 256 << 10;
+
+#[derive(Default)]
+pub struct Damage {
+    is_known: bool,
+    /// Until then, damage shows that the last mending failed or did not help.
+    mend_at: Moment,
+    mend_pause: Duration,
+    ask_at: Moment,
+}
+
+impl Damage {
+    pub fn is_known(&self) -> bool {
+        self.is_known
+    }
+}
+
+/// A damaged blob, and the file that the replica has open for it.
+pub type Wound = (BlobId, Option<Arc<dyn File>>);
+
+impl Replicas {
+    pub fn handle_damage(&mut self, cx: &mut Context, id: PartitionId, error: &Error) {
+        match error {
+            Error::BadBlob { blob, .. } => self.handle_bad_blob(cx, blob),
+            Error::Damaged { .. } => self.note_damage(cx, id, error),
+            Error::Unreadable(error) => self.halt(cx, id, "a checkpoint", error),
+            Error::Full | Error::Locked(_) | Error::Missing(_) | Error::Io { .. } => {}
+        }
+    }
+
+    /// A blob that no checkpoint needs any more does not matter.
+    pub fn handle_bad_blob(&mut self, cx: &mut Context, blob: &BlobId) {
+        if self.all.get(&blob.owner).is_some_and(|owner| owner.checkpoints.blobs().contains(blob)) {
+            self.note_damage(cx, blob.owner, blob);
+        }
+    }
+
+    fn note_damage(&mut self, cx: &mut Context, id: PartitionId, what: &dyn Display) {
+        if let Some(replica) = self.all.get_mut(&id)
+            && !replica.damage.is_known
+            && !cx.unreadables.is_halted(id)
+        {
+            tracing::error!(partition = %id, "the replica is damaged: {what}");
+            replica.damage.is_known = true;
+            cx.is_stale = true;
+        }
+    }
+
+    pub fn repair(&mut self, cx: &mut Context) {
+        for (&id, replica) in &mut self.all {
+            if !replica.damage.is_known || self.chores.contains_key(&id) {
+                continue;
+            }
+            if cx.now >= replica.damage.mend_at {
+                self.chores.insert(id, Chore::Mend);
+                examine(cx, id, replica.checkpoints.blobs());
+            } else if cx.now >= replica.damage.ask_at {
+                replica.ask_for_loan(cx);
+            }
+        }
+    }
+
+    pub fn handle_loan_message(&mut self, cx: &mut Context, from: ServerId, message: LoanMessage) {
+        match message {
+            LoanMessage::Want { partition, at_least } => {
+                let Some(replica) = self.all.get_mut(&partition) else { return };
+                let own = cx.groups.checkpoints().find(|&(group, _)| group == partition);
+                match own.map(|(_, checkpoint)| (checkpoint.index, checkpoint.manifest.clone())) {
+                    Some((index, manifest)) if index >= at_least => cx.send(
+                        from,
+                        Message::Loan(LoanMessage::Offer { partition, index, manifest }),
+                    ),
+                    _ => replica.checkpoints.want(None),
+                }
+            }
+            LoanMessage::Offer { partition, index, manifest } => {
+                if self.all.get(&partition).is_some_and(|own| own.can_take_loan(cx, index)) {
+                    self.receive(cx, partition, from, Arrival::Loan { index, manifest });
+                }
+            }
+        }
+    }
+}
+
+impl Replica {
+    fn ask_for_loan(&mut self, cx: &mut Context) {
+        let partition = self.id;
+        let Some(status) = cx.groups.status(partition) else { return };
+        let is_sound = |&server: &ServerId| {
+            cx.roster.condition(server).is_some_and(|c| !c.damaged.contains(&partition))
+        };
+        let lender = cx.servers_serving(partition).filter(|&server| server != cx.me).find(is_sound);
+        self.damage.ask_at = cx.now + ASK_AGAIN_AFTER;
+        if lender.is_none() || self.backlog_bytes() > cx.config.log_bytes {
+            self.forget_loan();
+        }
+        if let Some(lender) = lender
+            && let Some(at_least) = self.prepare_for_loan(status.applied)
+        {
+            cx.send(lender, Message::Loan(LoanMessage::Want { partition, at_least }));
+        }
+    }
+
+    pub(super) fn handle_mended(&mut self, cx: &mut Context, is_sound: bool) {
+        let damage = &mut self.damage;
+        damage.mend_pause = (2 * damage.mend_pause).clamp(FIRST_MEND_PAUSE, LONGEST_MEND_PAUSE);
+        damage.mend_at = cx.now + damage.mend_pause;
+        if is_sound {
+            tracing::info!(partition = %self.id, "the replica's files are sound again");
+            damage.is_known = false;
+            self.forget_loan();
+            cx.is_stale = true;
+        }
+    }
+}
+
+/// The first of the three steps of mending.
+fn examine(cx: &mut Context, id: PartitionId, all: Vec<BlobId>) {
+    let (disk, blobs) = (cx.disk.clone(), cx.blobs(id));
+    cx.spawn(Lane::Slow, move || {
+        let damaged = all.into_iter().filter(|blob| !is_sound(&blobs, blob));
+        let wounds = damaged.map(|blob| (blob, disk.open(&blob.file_name()).ok()));
+        Sequel::Replica(id, Done::Examined(wounds.collect()))
+    });
+}
+
+pub fn refetch(cx: &mut Context, id: PartitionId, wounds: Vec<Wound>) {
+    let wanted = wounds.iter().map(|&(blob, _)| blob).collect();
+    let placement = cx.metadata.placement(id).iter().copied();
+    let sources = placement.filter(|&server| cx.roster.is_up(server)).collect();
+    let then = move |_| Sequel::Replica(id, Done::Refetched(wounds));
+    transfer::fetch(cx, id, wanted, sources, Purpose::Repair, then);
+}
+
+pub fn patch_open_files(cx: &mut Context, id: PartitionId, wounds: Vec<Wound>) {
+    let (disk, blobs) = (cx.disk.clone(), cx.blobs(id));
+    let heal = move |(blob, open): &&Wound| {
+        is_sound(&blobs, blob)
+            && open.as_ref().is_none_or(|open| patch(&*disk, blob, &**open).is_ok())
+    };
+    cx.spawn(Lane::Slow, move || {
+        let is_sound = wounds.iter().filter(heal).count() == wounds.len();
+        Sequel::Replica(id, Done::Patched { is_sound })
+    });
+}
+
+fn is_sound(blobs: &Blobs, blob: &BlobId) -> bool {
+    blobs.open(blob).and_then(|blob| blob.verify()).is_ok()
+}
+
+/// A good copy has taken the blob's name, but searches go on reading the file that they have open.
+/// It needs no sync: it is gone after a restart.
+fn patch(disk: &dyn Disk, blob: &BlobId, open: &dyn File) -> Result<(), Error> {
+    let good = disk.open(&blob.file_name())?;
+    let size_bytes = good.size_bytes()?;
+    for offset in (0..size_bytes).step_by(PATCH_BYTES as usize) {
+        let mut pages = Pages::zeroed(PATCH_BYTES.min(size_bytes - offset) as usize);
+        good.read_at(&mut pages, offset)?;
+        open.write_at(&pages, offset)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,183 @@
+//! One local replica, between its Raft group and its state in memory. It passes on what Raft says,
+//! and holds that back for as long as the state is not loaded or has not caught up.
+
+use std::collections::VecDeque;
+use std::fmt::Display;
+use std::time::Duration;
+
+use bytes::Bytes;
+use trellis_consensus::{Checkpoint, Output as Event};
+use trellis_types::format::Unreadable;
+use trellis_types::{Moment, PartitionId};
+
+use super::checkpoints::Checkpoints;
+use super::repair::Damage;
+use crate::member::{Context, unreadable};
+
+#[derive(Default)]
+pub struct Replica {
+    pub(super) id: PartitionId,
+    pub checkpoints: Checkpoints,
+    pub damage: Damage,
+    presence: Presence,
+    /// Entries for a state that is not in memory yet: the replica's own, or a peer's that is to
+    /// replace it. Raft holds the former in any case, since there can be no checkpoint meanwhile.
+    backlog: VecDeque<(u64, Bytes)>,
+    /// Set while the backlog has every entry after this index.
+    backlog_after: Option<u64>,
+    leads: bool,
+    settled: u64,
+    lease_until: Moment,
+    /// The latest that any of its leases was to last.
+    last_leased: Moment,
+}
+
+/// How far a replica's state has got into memory.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Presence {
+    #[default]
+    OnDisk,
+    Replaying,
+    Current,
+    /// It met something that it cannot decode, and stays out of memory until the server restarts.
+    Halted,
+}
+
+impl Replica {
+    pub(super) fn new(id: PartitionId) -> Self {
+        Self { id, ..Self::default() }
+    }
+
+    /// A replica whose log was found to begin at `checkpoint`.
+    pub(super) fn on_disk(id: PartitionId, checkpoint: &Checkpoint) -> Self {
+        let checkpoints = Checkpoints::found(checkpoint);
+        Self { checkpoints, backlog_after: Some(checkpoint.index), ..Self::new(id) }
+    }
+
+    pub(super) fn presence(&self) -> Presence {
+        self.presence
+    }
+
+    pub fn is_current(&self) -> bool {
+        self.presence == Presence::Current
+    }
+
+    pub fn had_lease_within(&self, period: Duration, now: Moment) -> bool {
+        self.is_current() && now < self.last_leased + period
+    }
+
+    pub(super) fn handle_event(&mut self, cx: &mut Context, event: Event) {
+        let (id, is_current) = (self.id, self.is_current());
+        match event {
+            Event::Apply { index, data, .. } => {
+                let is_halted = is_current && self.apply(cx, index, &data).is_none();
+                if !is_halted && (!is_current || self.backlog_after.is_some()) {
+                    self.backlog.push_back((index, data));
+                }
+            }
+            Event::Leading { .. } => {
+                self.leads = true;
+                if is_current {
+                    cx.partitions.handle_leading(id, cx.now);
+                }
+            }
+            Event::Deposed { .. } => {
+                self.leads = false;
+                self.settled = 0;
+                cx.partitions.handle_deposed(id);
+            }
+            Event::Overruled { from, .. } => cx.partitions.handle_overruled(id, from),
+            Event::Settled { index, .. } => {
+                self.settled = index;
+                cx.partitions.handle_settled(id, index);
+            }
+            Event::SeenSettled { index, .. } => cx.partitions.handle_settled(id, index),
+            Event::Readable { read, .. } => cx.partitions.handle_readable(id, read),
+            Event::Lease { until, .. } => {
+                self.lease_until = until;
+                self.last_leased = self.last_leased.max(until);
+                if let Some(index) = cx.partitions.index(id).filter(|_| is_current) {
+                    index.set_lease_until(until);
+                }
+            }
+            Event::CheckpointWanted { is_awaited, .. } => self.checkpoints.want(Some(is_awaited)),
+            Event::CheckpointSaved { index, .. } => self.checkpoints.handle_saved(index),
+            Event::Send { .. }
+            | Event::Write { .. }
+            | Event::Obsolete { .. }
+            | Event::Halted { .. }
+            | Event::Fetch { .. }
+            | Event::Removed { .. } => {}
+        }
+    }
+
+    pub(super) fn begin_replay_after(&mut self, index: u64) {
+        self.backlog.retain(|&(entry, _)| entry > index);
+        self.presence = Presence::Replaying;
+        self.backlog_after = None;
+    }
+
+    /// The replica gets its lease and its lead only after the last entry, since until then it knows
+    /// less than Raft has vouched for. Returns `None` if it has halted.
+    pub(super) fn replay(&mut self, cx: &mut Context, budget_bytes: &mut usize) -> Option<()> {
+        while let Some((index, data)) = self.backlog.pop_front_if(|_| *budget_bytes > 0) {
+            self.apply(cx, index, &data)?;
+            *budget_bytes = budget_bytes.saturating_sub(data.len());
+        }
+        if self.backlog.is_empty() {
+            self.presence = Presence::Current;
+            self.forget_backlog();
+            cx.is_stale = true;
+            if let Some(index) = cx.partitions.index(self.id) {
+                index.set_lease_until(self.lease_until);
+            }
+            if self.leads {
+                cx.partitions.handle_leading(self.id, cx.now);
+                cx.partitions.handle_settled(self.id, self.settled);
+            }
+        }
+        Some(())
+    }
+
+    pub(super) fn halt(&mut self, cx: &mut Context, at: impl Display, error: &Unreadable) {
+        if unreadable::halt(cx, self.id, at, error) {
+            self.presence = Presence::Halted;
+            self.damage = Damage::default();
+            self.forget_backlog();
+        }
+    }
+
+    /// Keeps entries from now on, and returns the lowest index that a loan may then cover.
+    pub(super) fn prepare_for_loan(&mut self, applied: u64) -> Option<u64> {
+        (self.presence != Presence::Replaying).then(|| *self.backlog_after.get_or_insert(applied))
+    }
+
+    /// Stops keeping entries for a loan. Those of a replica that is not loaded are needed anyway.
+    pub(super) fn forget_loan(&mut self) {
+        if self.is_current() {
+            self.forget_backlog();
+        }
+    }
+
+    /// The backlog must lead from the loan's index to where Raft takes this replica to be. A leader
+    /// may not switch, since its proposals under way rest on the state that it has.
+    pub(super) fn can_take_loan(&self, cx: &Context, index: u64) -> bool {
+        let covered = self.backlog_after.zip(cx.groups.status(self.id));
+        covered.is_some_and(|(after, status)| (after..=status.applied).contains(&index))
+            && self.damage.is_known()
+            && !(self.leads && self.is_current())
+    }
+
+    pub(super) fn backlog_bytes(&self) -> u64 {
+        self.backlog.iter().map(|(_, entry)| entry.len() as u64).sum()
+    }
+
+    fn apply(&mut self, cx: &mut Context, index: u64, entry: &Bytes) -> Option<()> {
+        let applied = cx.partitions.apply(self.id, index, entry, cx.now);
+        applied.map_err(|error| self.halt(cx, format_args!("log entry {index}"), &error)).ok()
+    }
+
+    fn forget_backlog(&mut self) {
+        (self.backlog, self.backlog_after) = (VecDeque::new(), None);
+    }
+}

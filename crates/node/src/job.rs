@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use trellis_cluster::Metadata;
+use trellis_cluster::balance::Goal;
 use trellis_store::BlobId;
 use trellis_types::{CollectionId, PartitionId};
 
 use crate::enrolment::{OpenError, Recovered};
-use crate::member::{Appended, Member, collections, replicas, transfer};
+use crate::member::{collections, growth, log_writer, replicas, transfer};
 
 /// What a job is like. A host should not let one lane's jobs hold up another's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,11 +33,12 @@ pub struct Job {
 /// A job's result, for the node that gave it out.
 pub struct Done(pub(crate) Box<Sequel>);
 
+/// What a job has found or done. All but the first are for one part of a member.
 #[expect(clippy::large_enum_variant, reason = "it travels in a box")]
 pub(crate) enum Sequel {
     /// The disk has been read, and the node can start from it.
     Recovered(Result<Option<Recovered>, OpenError>),
-    Appended(Appended),
+    Appended(log_writer::Appended),
     MetadataSaved {
         metadata: Arc<Metadata>,
         is_saved: bool,
@@ -49,8 +51,8 @@ pub(crate) enum Sequel {
     BlobOwners(Vec<PartitionId>),
     /// The blobs in which the scrub has found a bad block.
     Scrubbed(Vec<BlobId>),
-    /// What the member does with the result. It is written beside the work that it follows.
-    Then(Box<dyn FnOnce(&mut Member) + Send>),
+    Goal(Goal),
+    Growth(growth::Done),
 }
 
 impl Job {

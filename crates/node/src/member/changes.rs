@@ -89,6 +89,13 @@ impl Changes {
         }
     }
 
+    /// Tells the cluster if this server's address, zone, size or build is not what it was.
+    pub fn describe_self(&mut self, cx: &mut Context) {
+        if cx.metadata.servers.get(&cx.me).is_some_and(|me| *me != cx.config.server) {
+            self.propose_unasked(cx, Command::Describe(cx.me, cx.config.server.clone()));
+        }
+    }
+
     /// A plan is dropped if the last is still undecided, since it was made without regard to that.
     pub fn propose_plan(&mut self, cx: &mut Context, commands: Vec<Command>) {
         if self.is_idle() {

@@ -6,11 +6,12 @@ use std::sync::Arc;
 
 use trellis_cluster::Metadata;
 use trellis_graph::Router;
+use trellis_import::Plan;
 use trellis_replica::Layout;
 use trellis_search::Former;
 use trellis_store::{BlobId, Error};
 use trellis_types::format;
-use trellis_types::{CollectionId, Phase, ServerId};
+use trellis_types::{CollectionId, PartitionId, Phase, ServerId};
 use trellis_vector::Space;
 
 use super::Context;
@@ -37,6 +38,14 @@ pub struct Open {
     pub space: Arc<Space>,
     /// For each cell, its partition's position in the layout.
     pub cells: Arc<[u32]>,
+}
+
+impl Open {
+    /// The collection's plan as it stands, if each partition is on the servers that are given for it.
+    pub fn plan<'a>(&self, servers_of: impl Fn(PartitionId) -> &'a [ServerId]) -> Plan {
+        let placement = self.layout.partitions.iter().map(|&id| servers_of(id).to_vec()).collect();
+        Plan { router: self.layout.router.clone(), owners: self.cells.to_vec(), placement }
+    }
 }
 
 /// The results of this module's jobs.

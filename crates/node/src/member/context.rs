@@ -13,10 +13,10 @@ use trellis_store::{Blobs, Disk};
 use trellis_types::format::{FormatVersion, Unreadable};
 use trellis_types::{Moment, PartitionId, ServerId};
 
-use super::Member;
 use super::post::Post;
 use super::roster::Roster;
 use super::unreadable::Unreadables;
+use crate::enrolment::Enrolment;
 use crate::job::Sequel;
 use crate::wire::{Condition, Message};
 use crate::{Channel, Config, Job, Lane, Output, Reply, RequestId};
@@ -41,6 +41,31 @@ pub struct Context {
 }
 
 impl Context {
+    pub fn new(
+        config: Arc<Config>,
+        disk: Arc<dyn Disk>,
+        Enrolment { server: me, metadata }: Enrolment,
+        groups: Groups,
+        seed: u64,
+        now: Moment,
+    ) -> Self {
+        Self {
+            format: metadata.format,
+            roster: Roster::new(me, config.server.build.newest_format(), now),
+            partitions: Partitions::new(me, seed).behind(config.gate.clone()),
+            post: Post::new(me, config.server.endpoint.clone(), seed, metadata.clone()),
+            outputs: Vec::new(),
+            unreadables: Unreadables::new(me),
+            is_stale: true,
+            me,
+            config,
+            disk,
+            now,
+            metadata,
+            groups,
+        }
+    }
+
     pub fn send(&mut self, to: ServerId, message: Message) {
         self.post.send(to, Channel::Control, &message);
     }
@@ -52,19 +77,6 @@ impl Context {
     /// Has the host do `work`. Its result comes back in a later turn, unless the member has ended.
     pub fn spawn(&mut self, lane: Lane, work: impl FnOnce() -> Sequel + Send + 'static) {
         self.outputs.push(Output::Job(Job::new(lane, work)));
-    }
-
-    /// Has the host do `work`, and `then` runs in a later turn unless the member has ended.
-    pub fn spawn_then<T: Send + 'static>(
-        &mut self,
-        lane: Lane,
-        work: impl FnOnce() -> T + Send + 'static,
-        then: impl FnOnce(&mut Member, T) + Send + 'static,
-    ) {
-        self.outputs.push(Output::Job(Job::new(lane, move || {
-            let result = work();
-            Sequel::Then(Box::new(move |member| then(member, result)))
-        })));
     }
 
     pub fn blobs(&self, owner: PartitionId) -> Blobs {

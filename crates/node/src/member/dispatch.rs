@@ -1,19 +1,42 @@
-//! Which part of a member each request, message and job's result is passed to.
+//! Which part of a member each input is passed to, and each output of the state machines that it hosts.
 
 use std::sync::Arc;
 
 use trellis_cluster::{METADATA_GROUP, Metadata};
-use trellis_consensus::Output as Event;
-use trellis_types::ServerId;
+use trellis_consensus::{Output as Event, Snapshot};
 use trellis_types::format::{self, FormatVersion};
+use trellis_types::{Moment, ServerId};
 
-use super::{Ending, Member, admission, keeper};
+use super::{Ending, Member, admission, growth, keeper};
 use crate::job::Sequel;
 use crate::wire::{Envelope, Header, Message, MetadataMessage};
-use crate::{Error, Reply, Request, RequestId};
+use crate::{Done, Error, Input, Lane, Output, Reply, Request, RequestId};
 
 impl Member {
-    pub(super) fn handle_request(&mut self, id: RequestId, request: Request) {
+    pub fn handle(&mut self, input: Input, now: Moment) {
+        let cx = &mut self.cx;
+        cx.now = now;
+        match input {
+            Input::Message(bytes) => self.handle_envelope(&bytes),
+            Input::Request(id, request) => self.handle_request(id, request),
+            Input::Done(Done(sequel)) => self.handle_sequel(*sequel),
+            Input::Wired(ticket, found) => cx.partitions.handle_neighbours(ticket, found, now),
+            Input::Disconnected(endpoint) => {
+                let is_direct = |&to: &ServerId| cx.post.detours.relay_for(to).is_none();
+                cx.post.servers_at(&endpoint).filter(is_direct).for_each(|to| cx.groups.suspect(to))
+            }
+            Input::Damaged(blob) => self.replicas.handle_bad_blob(cx, &blob),
+            Input::Load(load) => cx.roster.set_load(load),
+            Input::SearchLoad(load) => {
+                self.usage.set_search_load(load);
+                growth::pace_moves(cx, load);
+            }
+            Input::Shutdown => self.departure.begin(cx),
+        }
+        self.cx.config.gate.open();
+    }
+
+    fn handle_request(&mut self, id: RequestId, request: Request) {
         let cx = &mut self.cx;
         match request {
             _ if self.departure.has_begun() => cx.reply(id, Reply::Failed(Error::not_a_member())),
@@ -40,7 +63,7 @@ impl Member {
         }
     }
 
-    pub(super) fn handle_envelope(&mut self, mut bytes: &[u8]) {
+    fn handle_envelope(&mut self, mut bytes: &[u8]) {
         match format::take(&mut bytes) {
             Ok(Envelope::Knock { server, pass }) => {
                 admission::handle_knock(&mut self.cx, &mut self.changes, server, pass)
@@ -88,25 +111,20 @@ impl Member {
 
     /// `is_new` unless the mail that it came in may have been received before.
     fn handle_message(&mut self, from: ServerId, message: Message, is_new: bool) {
+        let cx = &mut self.cx;
         match message {
-            Message::Consensus(packet) => self.cx.groups.handle_packet(from, packet, self.cx.now),
+            Message::Consensus(packet) => cx.groups.handle_packet(from, packet, cx.now),
             // A write that arrived twice could undo a later one. All else may safely be repeated.
-            Message::Replica(message) if is_new => {
-                self.cx.partitions.handle_message(from, message, self.cx.now)
-            }
+            Message::Replica(what) if is_new => cx.partitions.handle_message(from, what, cx.now),
             Message::Replica(_) => {}
-            Message::Metadata(message) => self.handle_metadata_message(from, message),
-            Message::Transfer(message) => {
-                self.transfers.handle_message(&mut self.cx, from, message)
+            Message::Metadata(what) => self.handle_metadata_message(from, what),
+            Message::Transfer(what) => self.transfers.handle_message(cx, from, what),
+            Message::Loan(what) => self.replicas.handle_loan_message(cx, from, what),
+            Message::Growth(what) => {
+                self.grower.handle_message(cx, &mut self.collections, from, what)
             }
-            Message::Loan(message) => {
-                self.replicas.handle_loan_message(&mut self.cx, from, message)
-            }
-            Message::Growth(message) => self.handle_growth_message(from, message),
-            Message::LongVectors(partition, message) => {
-                self.handle_long_vectors_message(from, partition, message)
-            }
-            Message::Usage(usage) => self.handle_usage(from, usage),
+            Message::LongVectors(id, what) => self.long_vectors.handle_message(cx, from, id, what),
+            Message::Usage(usage) => self.usage.handle_report(cx, from, usage),
             Message::Survey { round } => {
                 self.cx.send(from, Message::Summary { round, summary: self.summary() })
             }
@@ -134,8 +152,61 @@ impl Member {
         }
     }
 
+    pub(super) fn drain_partitions(&mut self) {
+        use trellis_replica::Output as Step;
+        let cx = &mut self.cx;
+        for step in cx.partitions.poll(&mut cx.groups, cx.now) {
+            match step {
+                Step::Send { to, message } => cx.send(to, Message::Replica(message)),
+                Step::Job(job) => {
+                    let lane = if job.is_quick() { Lane::Quick } else { Lane::Slow };
+                    cx.spawn(lane, move || Sequel::Partitions(job.run()));
+                }
+                Step::Wire(ticket, request) => cx.outputs.push(Output::Wire(ticket, request)),
+                Step::Reply(id, reply) => cx.reply(id, reply.into()),
+                Step::Damaged { partition: id, error } => {
+                    self.replicas.handle_damage(cx, id, &error)
+                }
+            }
+        }
+    }
+
+    pub(super) fn drain_groups(&mut self) {
+        while let Some(event) = self.cx.groups.poll(self.cx.now) {
+            let cx = &mut self.cx;
+            match event {
+                Event::Send { to, packet } => {
+                    // Packets come after the entries, and searches need not wait for their encoding.
+                    cx.config.gate.open();
+                    cx.send(to, Message::Consensus(packet))
+                }
+                Event::Write { batch, record } => self.log.push(batch, record),
+                Event::Obsolete { before_batch } => self.log.release_before(before_batch),
+                Event::Halted { group, index, error } => {
+                    self.replicas.halt(cx, group, format_args!("log entry {index}"), &error)
+                }
+                Event::Apply { group, .. }
+                | Event::Leading { group, .. }
+                | Event::Deposed { group }
+                | Event::Overruled { group, .. }
+                | Event::Settled { group, .. }
+                | Event::SeenSettled { group, .. }
+                | Event::Readable { group, .. }
+                | Event::Lease { group, .. }
+                | Event::CheckpointWanted { group, .. }
+                | Event::CheckpointSaved { group, .. }
+                | Event::Fetch { snapshot: Snapshot { group, .. }, .. }
+                | Event::Removed { group, .. } => match group {
+                    METADATA_GROUP => self.handle_registry_event(event),
+                    partition => self.replicas.handle_event(cx, partition, event),
+                },
+            }
+        }
+        self.cx.config.gate.open();
+    }
+
     /// Handles what Raft says of the metadata's group.
-    pub(super) fn handle_registry_event(&mut self, event: Event) {
+    fn handle_registry_event(&mut self, event: Event) {
         let cx = &mut self.cx;
         match event {
             Event::Apply { index, data, .. } => {
@@ -204,7 +275,8 @@ impl Member {
                 owners.into_iter().for_each(|id| self.replicas.collect(cx, &self.transfers, id));
             }
             Sequel::Scrubbed(bad) => self.scrub.handle_read(cx, &mut self.replicas, &bad),
-            Sequel::Then(then) => then(self),
+            Sequel::Goal(goal) => self.balancer.handle_goal(cx, &mut self.changes, goal),
+            Sequel::Growth(done) => self.grower.handle_done(cx, &mut self.collections, done),
         }
     }
 

@@ -12,9 +12,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_graph::LongVectors;
-use trellis_types::{CollectionId, Metric, Moment, PartitionId, ServerId};
+use trellis_types::{Metric, Moment, PartitionId, ServerId};
 
-use super::Member;
+use super::Context;
+use super::collections::{Collections, Open};
 use crate::Channel;
 use crate::wire::{LongVectorsMessage, Message};
 
@@ -40,6 +41,71 @@ impl LongVectorLists {
         lists.filter(|list| !list.is_empty()).cloned().collect()
     }
 
+    /// Takes up and announces the local replicas' lists. Returns whether any list has changed.
+    pub fn poll(&mut self, cx: &mut Context) -> bool {
+        let is_round = cx.now >= self.announce_at;
+        if is_round {
+            self.announce_at = cx.now + ANNOUNCE_EVERY;
+            self.lists.retain(|id, _| cx.metadata.partitions.contains_key(id));
+        }
+        for (id, list) in cx.partitions.long_vectors() {
+            if cx.has_lease(id) && (self.keep(id, list) || is_round) && cx.leads(id) {
+                let message = Message::LongVectors(id, LongVectorsMessage::Announce(list.digest()));
+                for (server, _) in cx.roster.pulses().filter(|&(server, _)| server != cx.me) {
+                    cx.post.send(server, Channel::Control, &message);
+                }
+            }
+        }
+        std::mem::take(&mut self.is_unpublished)
+    }
+
+    pub fn ask_for_missing(&mut self, cx: &mut Context, all: &Collections) {
+        if cx.now < self.ask_at {
+            return;
+        }
+        self.attempts += 1;
+        for partition in Vec::from_iter(all.open().values().flat_map(|open| self.missing(cx, open)))
+        {
+            let servers = Vec::from_iter(cx.servers_serving(partition));
+            let server = servers[self.attempts % servers.len()];
+            if server != cx.me {
+                cx.send(server, Message::LongVectors(partition, LongVectorsMessage::Want));
+                self.ask_at = cx.now + ASK_AGAIN_AFTER;
+            }
+        }
+    }
+
+    /// The partitions of a collection for which this server has no list, though it could get one.
+    pub fn missing(&self, cx: &Context, open: &Open) -> impl Iterator<Item = PartitionId> {
+        let by_dot = open.space.schema().metric == Metric::Dot;
+        open.layout.partitions.iter().copied().filter(move |&id| {
+            by_dot && !self.lists.contains_key(&id) && cx.servers_serving(id).next().is_some()
+        })
+    }
+
+    pub fn handle_message(
+        &mut self,
+        cx: &mut Context,
+        from: ServerId,
+        partition: PartitionId,
+        message: LongVectorsMessage,
+    ) {
+        let own = cx.partitions.long_vectors().find(|&(id, _)| id == partition);
+        let own = own.filter(|_| cx.has_lease(partition)).map(|(_, list)| list.clone());
+        let answer = match (message, own) {
+            (LongVectorsMessage::Want, Some(list)) => LongVectorsMessage::List(list),
+            (LongVectorsMessage::Announce(digest), None) if !self.has(partition, digest) => {
+                LongVectorsMessage::Want
+            }
+            (LongVectorsMessage::List(list), None) => {
+                self.keep(partition, &list);
+                return;
+            }
+            _ => return,
+        };
+        cx.send(from, Message::LongVectors(partition, answer));
+    }
+
     fn has(&self, partition: PartitionId, digest: u64) -> bool {
         self.lists.get(&partition).is_some_and(|list| list.digest() == digest)
     }
@@ -52,89 +118,5 @@ impl LongVectorLists {
             self.is_unpublished = true;
         }
         is_new
-    }
-}
-
-impl Member {
-    /// Takes up and announces the local replicas' lists, and publishes whatever has changed.
-    pub(super) fn poll_long_vectors(&mut self) {
-        let (me, is_round) = (self.cx.me, self.cx.now >= self.long_vectors.announce_at);
-        if is_round {
-            self.long_vectors.announce_at = self.cx.now + ANNOUNCE_EVERY;
-            self.long_vectors.lists.retain(|id, _| self.cx.metadata.partitions.contains_key(id));
-        }
-        for (partition, list) in self.cx.partitions.long_vectors() {
-            if !self.cx.has_lease(partition) {
-                continue;
-            }
-            let is_new = self.long_vectors.keep(partition, list);
-            if (is_new || is_round) && self.cx.leads(partition) {
-                for (server, _) in self.cx.roster.pulses().filter(|&(server, _)| server != me) {
-                    let announcement = LongVectorsMessage::Announce(list.digest());
-                    self.cx.post.send(
-                        server,
-                        Channel::Control,
-                        &Message::LongVectors(partition, announcement),
-                    );
-                }
-            }
-        }
-        if std::mem::take(&mut self.long_vectors.is_unpublished) {
-            self.publish_long_vectors();
-            self.publish_standing();
-        }
-    }
-
-    pub(super) fn ask_for_missing_long_vectors(&mut self) {
-        if self.cx.now < self.long_vectors.ask_at {
-            return;
-        }
-        self.long_vectors.attempts += 1;
-        let collections = self.collections.open().keys();
-        for partition in Vec::from_iter(collections.flat_map(|&id| self.missing_long_vectors(id))) {
-            let servers = Vec::from_iter(self.cx.servers_serving(partition));
-            let server = servers[self.long_vectors.attempts % servers.len()];
-            if server != self.cx.me {
-                self.cx.send(server, Message::LongVectors(partition, LongVectorsMessage::Want));
-                self.long_vectors.ask_at = self.cx.now + ASK_AGAIN_AFTER;
-            }
-        }
-    }
-
-    /// The partitions of a collection for which this server has no list, though it could get one.
-    pub(super) fn missing_long_vectors(
-        &self,
-        collection: CollectionId,
-    ) -> impl Iterator<Item = PartitionId> {
-        let open = self.collections.open().get(&collection);
-        let by_dot = open.filter(|open| open.space.schema().metric == Metric::Dot);
-        by_dot.into_iter().flat_map(|open| open.layout.partitions.iter().copied()).filter(|&id| {
-            !self.long_vectors.lists.contains_key(&id)
-                && self.cx.servers_serving(id).next().is_some()
-        })
-    }
-
-    pub(super) fn handle_long_vectors_message(
-        &mut self,
-        from: ServerId,
-        partition: PartitionId,
-        message: LongVectorsMessage,
-    ) {
-        let own = self.cx.partitions.long_vectors().find(|&(id, _)| id == partition);
-        let own = own.filter(|_| self.cx.has_lease(partition)).map(|(_, list)| list.clone());
-        let answer = match (message, own) {
-            (LongVectorsMessage::Want, Some(list)) => LongVectorsMessage::List(list),
-            (LongVectorsMessage::Announce(digest), None)
-                if !self.long_vectors.has(partition, digest) =>
-            {
-                LongVectorsMessage::Want
-            }
-            (LongVectorsMessage::List(list), None) => {
-                self.long_vectors.keep(partition, &list);
-                return;
-            }
-            _ => return,
-        };
-        self.cx.send(from, Message::LongVectors(partition, answer));
     }
 }

@@ -1,17 +1,17 @@
-//! A server that belongs to a cluster. This file holds its turn: what each input is passed to, and
-//! the order in which the work is then done.
+//! A server that belongs to a cluster. This file holds its turn: the order in which work is done.
 //!
-//! A member stands between the Raft [`Groups`] and the write path's [`Partitions`], and does all
-//! that those two leave to their host. Each other file adds one duty to [`Member`]:
+//! A [`Member`] is made of parts that each keep their state to themselves. A part is given the
+//! [`Context`], and any other part that it needs, as an argument. It never sees the member, which
+//! only connects them: `dispatch` passes each input to a part, and `report` gathers their news.
 //!
 //! | For | Read |
 //! |---|---|
-//! | talking to peers | `dispatch`, `post`, `detours`, `roster` |
+//! | talking to peers | `post`, `detours`, `roster` |
 //! | coming and going | `admission`, `witnesses`, `departure`, `upgrade` |
 //! | the metadata | `changes`, `keeper`, `gossip`, `collections` |
 //! | what a collection's name means | `lookups`, `drops` |
-//! | a replica's life | `replicas`, `arrival`, `transfer`, `leadership` |
-//! | the disk | `log_writer`, `upkeep`, `scrub`, `repair`, `unreadable` |
+//! | a replica's life | `replicas`, `transfer`, `leadership` |
+//! | the disk | `log_writer`, `upkeep`, `scrub`, `unreadable` |
 //! | what the metadata's leader decides | `balance`, `heat`, `growth` |
 //! | what others see | `publish`, `long_vectors`, `survey`, `status` |
 
@@ -25,16 +25,17 @@ mod detours;
 mod dispatch;
 mod drops;
 mod gossip;
-mod growth;
+pub mod growth;
 mod heat;
 mod keeper;
 mod leadership;
-mod log_writer;
+pub mod log_writer;
 mod long_vectors;
 mod lookups;
 mod post;
 mod publish;
 pub mod replicas;
+mod report;
 mod roster;
 mod scrub;
 mod status;
@@ -49,41 +50,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_cluster::planner::Health;
-use trellis_cluster::readers::Heat;
 use trellis_cluster::{METADATA_GROUP, Metadata};
-use trellis_consensus::{Groups, MAX_PROMPT_SERVERS, Output as Event};
-use trellis_replica::Partitions;
+use trellis_consensus::{Groups, MAX_PROMPT_SERVERS};
 use trellis_store::Disk;
 use trellis_types::Moment;
 use trellis_types::format::FormatVersion;
 
-use self::admission::Strangers;
-use self::changes::Changes;
-use self::collections::Collections;
 use self::context::Context;
-use self::departure::Departure;
-use self::gossip::Gossip;
-use self::growth::Grower;
-use self::keeper::Keeper;
-pub use self::log_writer::Appended;
-use self::log_writer::LogWriter;
-use self::long_vectors::LongVectorLists;
-use self::lookups::Lookups;
-use self::post::Post;
-use self::publish::Published;
-use self::replicas::Replicas;
-use self::roster::Roster;
-use self::scrub::Scrub;
-use self::survey::Surveys;
-use self::transfer::Transfers;
-use self::unreadable::Unreadables;
-use self::upgrade::Upgrade;
-use self::upkeep::Upkeep;
-use self::witnesses::Witnesses;
-use crate::enrolment::{Enrolment, Recovered};
-use crate::job::Sequel;
-use crate::wire::{self, Message};
-use crate::{Config, Done, Error, Input, Lane, Output, Reply};
+use crate::enrolment::Recovered;
+use crate::{Config, Output};
 
 /// How often the planner runs and the disk is inspected.
 const ROUNDS_EVERY: Duration = Duration::from_secs(1);
@@ -102,124 +77,72 @@ pub enum Ending {
 pub struct Member {
     cx: Context,
 
-    log: LogWriter,
-    gossip: Gossip,
-    changes: Changes,
-    strangers: Strangers,
-    witnesses: Witnesses,
-    departure: Departure,
-    upgrade: Upgrade,
-    lookups: Lookups,
-    keeper: Keeper,
-    collections: Collections,
-    replicas: Replicas,
-    transfers: Transfers,
-    upkeep: Upkeep,
-    scrub: Scrub,
-    surveys: Surveys,
-    grower: Grower,
-    long_vectors: LongVectorLists,
-    heat: Heat,
-    /// The share of the search threads that clients take. Readers would not help with the rest.
-    search_load: f32,
-    published: Published,
+    strangers: admission::Strangers,
+    witnesses: witnesses::Witnesses,
+    departure: departure::Departure,
+    upgrade: upgrade::Upgrade,
+    changes: changes::Changes,
+    keeper: keeper::Keeper,
+    gossip: gossip::Gossip,
+    collections: collections::Collections,
+    lookups: lookups::Lookups,
+    replicas: replicas::Replicas,
+    transfers: transfer::Transfers,
+    log: log_writer::LogWriter,
+    upkeep: upkeep::Upkeep,
+    scrub: scrub::Scrub,
+    balancer: balance::Balancer,
+    usage: heat::UsageReports,
+    grower: growth::Grower,
+    published: publish::Published,
+    long_vectors: long_vectors::LongVectorLists,
+    surveys: survey::Surveys,
 
     /// The versions of Raft's and the roster's knowledge when the view was last made.
     seen_versions: (u64, u64),
-    /// A goal for the replicas is being worked out.
-    is_aiming: bool,
     rounds_at: Moment,
     ending: Option<Ending>,
 }
 
 impl Member {
-    pub fn new(
-        config: Arc<Config>,
-        disk: Arc<dyn Disk>,
-        recovered: Recovered,
-        now: Moment,
-    ) -> Self {
-        let Recovered { enrolment: Enrolment { server: me, metadata }, log, groups, seed } =
-            recovered;
-        let replicas = Replicas::recover(&groups);
-        let format = metadata.format;
-        let cx = Context {
-            me,
-            disk,
-            now,
-            format,
-            metadata: metadata.clone(),
-            roster: Roster::new(me, config.server.build.newest_format(), now),
-            groups,
-            partitions: Partitions::new(me, seed).behind(config.gate.clone()),
-            post: Post::new(me, config.server.endpoint.clone(), seed, metadata.clone()),
-            outputs: Vec::new(),
-            unreadables: Unreadables::new(me),
-            is_stale: true,
-            config,
-        };
+    pub fn new(config: Arc<Config>, disk: Arc<dyn Disk>, found: Recovered, now: Moment) -> Self {
+        let Recovered { enrolment, log, groups, seed } = found;
+        let cx = Context::new(config, disk, enrolment, groups, seed, now);
         let mut member = Self {
-            cx,
-            log: LogWriter::new(log),
-            gossip: Gossip::new(metadata.clone()),
-            changes: Changes::new(me, seed),
-            strangers: Strangers::default(),
-            witnesses: Witnesses::default(),
-            departure: Departure::default(),
-            upgrade: Upgrade::default(),
-            lookups: Lookups::new(seed),
-            keeper: Keeper::default(),
-            collections: Collections::default(),
-            replicas,
-            transfers: Transfers::default(),
-            upkeep: Upkeep::default(),
-            scrub: Scrub::default(),
-            surveys: Surveys::new(seed),
-            grower: Grower::default(),
-            long_vectors: LongVectorLists::default(),
-            heat: Heat::default(),
-            search_load: 0.0,
-            published: Published::default(),
+            strangers: Default::default(),
+            witnesses: Default::default(),
+            departure: Default::default(),
+            upgrade: Default::default(),
+            changes: changes::Changes::new(cx.me, seed),
+            keeper: Default::default(),
+            gossip: gossip::Gossip::new(cx.metadata.clone()),
+            collections: Default::default(),
+            lookups: lookups::Lookups::new(seed),
+            replicas: replicas::Replicas::recover(&cx.groups),
+            transfers: Default::default(),
+            log: log_writer::LogWriter::new(log),
+            upkeep: Default::default(),
+            scrub: Default::default(),
+            balancer: Default::default(),
+            usage: Default::default(),
+            grower: Default::default(),
+            published: Default::default(),
+            long_vectors: Default::default(),
+            surveys: survey::Surveys::new(seed),
             seen_versions: (0, 0),
-            is_aiming: false,
             rounds_at: now,
             ending: None,
+            cx,
         };
         if member.cx.config.revive {
             member.cx.groups.allow_revival();
         }
-        member.pace_moves(0.0);
-        member.cx.use_format(format);
+        growth::pace_moves(&mut member.cx, 0.0);
+        member.cx.use_format(member.cx.format);
         member.keeper.open(&mut member.cx);
         member.offer_kept_metadata();
-        member.adopt(metadata);
+        member.adopt(member.cx.metadata.clone());
         member
-    }
-
-    pub fn handle(&mut self, input: Input, now: Moment) {
-        self.cx.now = now;
-        match input {
-            Input::Message(bytes) => self.handle_envelope(&bytes),
-            Input::Request(id, request) => self.handle_request(id, request),
-            Input::Done(Done(sequel)) => self.handle_sequel(*sequel),
-            Input::Wired(ticket, neighbours) => {
-                self.cx.partitions.handle_neighbours(ticket, neighbours, now)
-            }
-            Input::Disconnected(endpoint) => {
-                let post = &self.cx.post;
-                let direct =
-                    post.servers_at(&endpoint).filter(|&to| post.detours.relay_for(to).is_none());
-                direct.for_each(|server| self.cx.groups.suspect(server))
-            }
-            Input::Damaged(blob) => self.replicas.handle_bad_blob(&mut self.cx, &blob),
-            Input::Load(load) => self.cx.roster.set_load(load),
-            Input::SearchLoad(load) => {
-                self.search_load = load;
-                self.pace_moves(load);
-            }
-            Input::Shutdown => self.departure.begin(&mut self.cx),
-        }
-        self.cx.config.gate.open();
     }
 
     /// Ends a turn. After an [`Ending`] the member has answered every request, and must be dropped.
@@ -239,13 +162,19 @@ impl Member {
             self.close();
         }
         self.cx.config.gate.open();
-        self.poll_partitions();
+        self.drain_partitions();
         self.drain_groups();
         for sequel in self.transfers.poll(&mut self.cx) {
             self.handle_sequel(sequel);
         }
-        self.poll_long_vectors();
-        self.poll_surveys();
+        if self.long_vectors.poll(&mut self.cx) {
+            self.published.update_lists(&mut self.cx, &self.collections, &self.long_vectors);
+            self.update_standing();
+        }
+        while let Some(survey) = self.surveys.poll(&mut self.cx) {
+            let own = self.summary();
+            self.surveys.answer(&mut self.cx, &self.collections, survey, own);
+        }
         self.lookups.fail_overdue(&mut self.cx, now);
         self.cx.config.gate.open();
         self.log.poll(&mut self.cx);
@@ -262,10 +191,7 @@ impl Member {
         if self.needs_refresh() || self.replicas.is_replaying() {
             return self.cx.now;
         }
-        self.cx
-            .groups
-            .next_tick()
-            .min(self.cx.partitions.next_timeout())
+        (self.cx.groups.next_tick().min(self.cx.partitions.next_timeout()))
             .min(self.transfers.next_timeout())
             .min(self.log.next_timeout())
             .min(self.lookups.next_timeout())
@@ -277,133 +203,72 @@ impl Member {
         self.cx.is_stale || has_news && self.cx.metadata.servers.len() <= MAX_PROMPT_SERVERS
     }
 
-    fn drain_groups(&mut self) {
-        while let Some(event) = self.cx.groups.poll(self.cx.now) {
-            // Packets come after the entries, and searches need not wait while they are encoded.
-            if matches!(event, Event::Send { .. }) {
-                self.cx.config.gate.open();
-            }
-            match event {
-                Event::Send { to, packet } => self.cx.send(to, Message::Consensus(packet)),
-                Event::Write { batch, record } => self.log.push(batch, record),
-                Event::Obsolete { before_batch } => self.log.release_before(before_batch),
-                Event::Halted { group, index, error } => self.replicas.halt(
-                    &mut self.cx,
-                    group,
-                    format_args!("log entry {index}"),
-                    &error,
-                ),
-                Event::Apply { group, .. }
-                | Event::Leading { group, .. }
-                | Event::Deposed { group }
-                | Event::Overruled { group, .. }
-                | Event::Settled { group, .. }
-                | Event::SeenSettled { group, .. }
-                | Event::Readable { group, .. }
-                | Event::Lease { group, .. }
-                | Event::CheckpointWanted { group, .. }
-                | Event::CheckpointSaved { group, .. }
-                | Event::Fetch { snapshot: trellis_consensus::Snapshot { group, .. }, .. }
-                | Event::Removed { group, .. } => {
-                    if group == METADATA_GROUP {
-                        self.handle_registry_event(event);
-                    } else {
-                        self.replicas.handle_event(&mut self.cx, group, event);
-                    }
-                }
-            }
-        }
-        self.cx.config.gate.open();
-    }
-
-    fn poll_partitions(&mut self) {
-        use trellis_replica::Output as Step;
-        for step in self.cx.partitions.poll(&mut self.cx.groups, self.cx.now) {
-            match step {
-                Step::Send { to, message } => self.cx.send(to, Message::Replica(message)),
-                Step::Job(job) => {
-                    let lane = if job.is_quick() { Lane::Quick } else { Lane::Slow };
-                    self.cx.spawn(lane, move || Sequel::Partitions(job.run()));
-                }
-                Step::Wire(ticket, request) => self.cx.outputs.push(Output::Wire(ticket, request)),
-                Step::Reply(id, reply) => self.cx.reply(id, reply.into()),
-                Step::Damaged { partition, error } => {
-                    self.replicas.handle_damage(&mut self.cx, partition, &error)
-                }
-            }
-        }
-    }
-
     /// Brings the pulse, the roster and all that is published up to date.
     fn refresh(&mut self) {
-        let condition = wire::Condition {
-            disk_full: self.upkeep.is_short_of_room() || self.log.is_full(),
-            memory_full: self.upkeep.is_short_of_memory(),
-            leaving: self.departure.has_begun(),
-            empty: self.replicas.all().is_empty(),
-            unloaded: self.replicas.those(|replica| !replica.is_current()),
-            damaged: self.replicas.those(|replica| replica.damage.is_known()),
-            non_voting: self.cx.groups.non_voting().collect(),
-            forked: self.cx.groups.forked().collect(),
-            awaited_witnesses: self.cx.groups.awaited_witnesses(),
-        };
-        let Context { roster, metadata, groups, now, .. } = &mut self.cx;
-        let unreadable = roster.refresh(condition, metadata, groups, *now);
-        if let Some((server, error)) = unreadable {
-            self.cx.report_unreadable(format_args!("a heartbeat from server {server}"), &error);
+        let own = self.condition();
+        let cx = &mut self.cx;
+        if let Some((server, error)) = cx.roster.refresh(own, &cx.metadata, &mut cx.groups, cx.now)
+        {
+            cx.report_unreadable(format_args!("a heartbeat from server {server}"), &error);
         }
-        if self.cx.roster.version() != self.seen_versions.1 {
+        if cx.roster.version() != self.seen_versions.1 {
             // A newcomer first looks for routers before it has heard from any server that has them.
             self.collections.retry_failures();
         }
-        self.collections.follow_metadata(&mut self.cx);
-        self.replicas.start_missing(&mut self.cx);
-        self.replicas.ask_for_leases(&mut self.cx, self.published.was_ever_ready);
-        self.ask_for_missing_long_vectors();
+        self.collections.follow_metadata(cx);
+        self.replicas.start_missing(cx);
+        self.replicas.ask_for_leases(cx, self.published.was_ever_ready());
+        self.long_vectors.ask_for_missing(cx, &self.collections);
 
-        let versions = (self.cx.groups.view_version(), self.cx.roster.version());
+        let versions = (cx.groups.view_version(), cx.roster.version());
         let is_news = std::mem::replace(&mut self.seen_versions, versions) != versions;
-        if std::mem::take(&mut self.cx.is_stale) || is_news {
-            self.publish_view();
-            self.publish_topology();
+        if std::mem::take(&mut cx.is_stale) || is_news {
+            self.published.update_view(cx, &self.collections, &self.long_vectors);
+            publish::update_topology(cx);
         } else {
-            self.publish_loads();
+            self.published.update_loads(cx);
         }
-        self.publish_standing();
+        self.update_standing();
+    }
+
+    fn update_standing(&mut self) {
+        let ready = self.is_ready();
+        self.published.update_standing(&mut self.cx, &self.collections, ready);
     }
 
     fn tick(&mut self) {
-        let now = self.cx.now;
-        self.cx.is_stale |= self.cx.post.revise_detours(now);
-        self.upkeep.measure_room(&mut self.cx);
-        self.keeper.checkpoint_if_wanted(&mut self.cx);
-        self.replicas.checkpoint_next(&mut self.cx);
-        self.replicas.collect_garbage(&mut self.cx, &self.transfers);
-        self.replicas.repair(&mut self.cx);
-        self.changes.tick(&mut self.cx);
-        self.lookups.repeat(&mut self.cx);
-        self.tend_growth();
-        let is_handing_over = leadership::give_up_unfit_leads(&mut self.cx);
-        if self.departure.is_over(&self.cx, is_handing_over) {
+        let cx = &mut self.cx;
+        cx.is_stale |= cx.post.revise_detours(cx.now);
+        self.upkeep.measure_room(cx);
+        self.keeper.checkpoint_if_wanted(cx);
+        self.replicas.checkpoint_next(cx);
+        self.replicas.collect_garbage(cx, &self.transfers);
+        self.replicas.repair(cx);
+        self.changes.tick(cx);
+        self.lookups.repeat(cx);
+        self.grower.tick(cx, &mut self.collections, &mut self.changes);
+        let is_handing_over = leadership::give_up_unfit_leads(cx);
+        if self.departure.is_over(cx, is_handing_over) {
             self.ending = Some(Ending::Left);
         }
-        if now >= self.rounds_at {
-            self.rounds_at = now + ROUNDS_EVERY;
-            self.collections.retry_failures();
-            self.gossip.retry_failed_save(&mut self.cx);
-            self.upkeep.inspect_disk(&mut self.cx, &self.replicas, &self.gossip);
-            let usage = self.take_usage();
-            self.upkeep.inspect_memory(&self.cx, usage.memory_bytes());
-            self.scrub.read_on(&mut self.cx, &self.replicas);
-            leadership::return_leads(&mut self.cx);
-            self.plan();
-            self.upgrade.finalize_when_due(&mut self.cx, &mut self.changes);
-            self.report_usage(usage);
-            // A group's voters can change with no news in the heartbeats.
-            self.publish_topology();
-        } else {
-            self.continue_moves();
+        if cx.now < self.rounds_at {
+            return self.balancer.continue_moves(cx, &mut self.changes, &self.collections);
         }
+
+        self.rounds_at = cx.now + ROUNDS_EVERY;
+        self.collections.retry_failures();
+        self.gossip.retry_failed_save(cx);
+        self.upkeep.inspect_disk(cx, &self.replicas, &self.gossip);
+        let usage = self.usage.take_own(cx, &self.replicas);
+        self.upkeep.inspect_memory(cx, usage.memory_bytes());
+        self.scrub.read_on(cx, &self.replicas);
+        leadership::return_leads(cx);
+        self.changes.describe_self(cx);
+        self.balancer.plan(cx, &mut self.changes, &self.collections);
+        self.upgrade.finalize_when_due(cx, &mut self.changes);
+        self.usage.report(cx, &mut self.changes, usage);
+        // A group's voters can change with no news in the heartbeats.
+        publish::update_topology(cx);
     }
 
     /// Starts to act on a version of the metadata.
@@ -427,7 +292,7 @@ impl Member {
         self.replicas.retire_dropped(cx);
         self.changes.handle_new_version(cx);
         self.lookups.handle_new_version(cx);
-        self.continue_moves();
+        self.balancer.continue_moves(cx, &mut self.changes, &self.collections);
     }
 
     /// Gives up every lease, and ends every request.
@@ -443,8 +308,6 @@ impl Member {
         self.collections.retain(cx, |_| false);
         self.changes.fail_overdue(cx, Moment::NEVER);
         self.lookups.fail_overdue(cx, Moment::NEVER);
-        for id in self.surveys.take_requests() {
-            cx.reply(id, Reply::Failed(Error::not_a_member()));
-        }
+        self.surveys.fail_all(cx);
     }
 }

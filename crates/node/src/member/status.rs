@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use trellis_cluster::{METADATA_GROUP, REPLICAS};
 use trellis_types::{PartitionId, ServerId};
 
-use super::Member;
+use super::{Context, balance, drops};
 use crate::wire::{ReplicaSummary, Summary};
 use crate::{PartitionStatus, ServerStatus, Status};
 
@@ -16,117 +16,116 @@ const TWO_SERVERS: &str =
 const NO_METADATA_LEADER: &str =
     "the metadata has no leader: collections cannot be created or deleted, nor servers added";
 
-impl Member {
-    pub(super) fn status(&self, summaries: &BTreeMap<ServerId, Summary>) -> Status {
-        let silent = Summary::default();
-        let servers: Vec<_> = (self.cx.metadata.servers.keys())
-            .map(|&id| self.server_status(id, summaries.get(&id).unwrap_or(&silent)))
-            .collect();
+pub fn status(
+    cx: &Context,
+    summaries: &BTreeMap<ServerId, Summary>,
+    last_counts: &BTreeMap<PartitionId, u64>,
+) -> Status {
+    let silent = Summary::default();
+    let servers: Vec<_> = (cx.metadata.servers.keys())
+        .map(|&id| server_status(cx, id, summaries.get(&id).unwrap_or(&silent)))
+        .collect();
 
-        // Of each partition's replicas, the serving one that knows the most speaks for it.
-        let mut replicas: Vec<_> =
-            summaries.values().flat_map(|summary| &summary.replicas).collect();
-        replicas.sort_by_key(|replica| (replica.serves, replica.applied, replica.leads));
-        let speakers: BTreeMap<_, _> =
-            replicas.into_iter().map(|replica| (replica.partition, replica)).collect();
-        let partitions: Vec<_> = (self.cx.metadata.partitions.keys())
-            .filter_map(|&id| self.partition_status(id, speakers.get(&id).copied()))
-            .collect();
+    // Of each partition's replicas, the serving one that knows the most speaks for it.
+    let mut replicas: Vec<_> = summaries.values().flat_map(|summary| &summary.replicas).collect();
+    replicas.sort_by_key(|replica| (replica.serves, replica.applied, replica.leads));
+    let speakers: BTreeMap<_, _> =
+        replicas.into_iter().map(|replica| (replica.partition, replica)).collect();
+    let last_count = |id| last_counts.get(&id).copied().unwrap_or(0);
+    let partitions: Vec<_> = (cx.metadata.partitions.keys())
+        .filter_map(|&id| partition_status(cx, id, speakers.get(&id).copied(), last_count(id)))
+        .collect();
 
-        let metadata_leader = self.cx.groups.leader(METADATA_GROUP);
-        let settings = self.cx.metadata.settings;
-        let mut status = Status {
-            format: self.cx.metadata.format,
-            is_format_held: self.cx.metadata.is_format_held,
-            settings,
-            metadata_leader,
-            servers,
-            partitions,
-            warnings: Vec::new(),
-        };
-        status.warnings = warnings(&status);
-        status.warnings.extend(summaries.values().flat_map(|summary| summary.unreadable.clone()));
-        status.warnings.extend(self.balance_warnings());
-        status.warnings.extend(super::drops::warnings(&self.cx));
-        let indirect =
-            self.cx.post.detours.indirect().filter(|&server| self.cx.roster.is_up(server));
-        status.warnings.extend(indirect.map(|server| {
-            format!("server {} reaches server {server} only by way of another", self.cx.me)
+    let metadata_leader = cx.groups.leader(METADATA_GROUP);
+    let settings = cx.metadata.settings;
+    let mut status = Status {
+        format: cx.metadata.format,
+        is_format_held: cx.metadata.is_format_held,
+        settings,
+        metadata_leader,
+        servers,
+        partitions,
+        warnings: Vec::new(),
+    };
+    status.warnings = warnings(&status);
+    status.warnings.extend(summaries.values().flat_map(|summary| summary.unreadable.clone()));
+    status.warnings.extend(balance::warnings(cx));
+    status.warnings.extend(drops::warnings(cx));
+    let indirect = cx.post.detours.indirect().filter(|&server| cx.roster.is_up(server));
+    status.warnings.extend(
+        indirect.map(|server| {
+            format!("server {} reaches server {server} only by way of another", cx.me)
+        }),
+    );
+    for (server, pulse) in cx.roster.pulses() {
+        status.warnings.extend(pulse.condition.damaged.iter().map(|partition| {
+            format!("server {server} is repairing a damaged replica of partition {partition}")
         }));
-        for (server, pulse) in self.cx.roster.pulses() {
-            status.warnings.extend(pulse.condition.damaged.iter().map(|partition| {
-                format!("server {server} is repairing a damaged replica of partition {partition}")
-            }));
-            status.warnings.extend(pulse.condition.forked.iter().map(|partition| {
-                format!(
-                    "saved writes are at stake: server {server} has another history of partition \
+        status.warnings.extend(pulse.condition.forked.iter().map(|partition| {
+            format!(
+                "saved writes are at stake: server {server} has another history of partition \
                      {partition} than its peers; see \"Two histories\" in docs/operations.md"
-                )
-            }));
-            status.warnings.extend(pulse.condition.awaited_witnesses.iter().map(|witness| {
-                format!(
-                    "server {server} takes no part until server {witness} confirms that its disk \
+            )
+        }));
+        status.warnings.extend(pulse.condition.awaited_witnesses.iter().map(|witness| {
+            format!(
+                "server {server} takes no part until server {witness} confirms that its disk \
                      is not old; see \"Requiring a witness\" in docs/operations.md"
-                )
-            }));
-        }
-        status
+            )
+        }));
     }
+    status
+}
 
-    fn server_status(&self, id: ServerId, summary: &Summary) -> ServerStatus {
-        let server = &self.cx.metadata.servers[&id];
-        let sum = |of: fn(&ReplicaSummary) -> u64| {
-            summary.replicas.iter().map(of).fold(0, u64::saturating_add)
-        };
-        ServerStatus {
-            id,
-            endpoint: server.endpoint.to_string(),
-            zone: server.zone.clone(),
-            threads: server.threads,
-            build: server.build.clone(),
-            up: self.cx.roster.is_up(id),
-            ready: summary.ready,
-            disk_full: self.cx.roster.condition(id).is_some_and(|condition| condition.disk_full),
-            memory_full: self
-                .cx
-                .roster
-                .condition(id)
-                .is_some_and(|condition| condition.memory_full),
-            memory_budget_bytes: server.memory_bytes,
-            index_bytes: sum(|replica| replica.disk_bytes),
-            stored_vectors: sum(|replica| replica.figures.live),
-            metadata_version: summary.metadata_version,
-            served: summary.served.clone(),
-        }
+fn server_status(cx: &Context, id: ServerId, summary: &Summary) -> ServerStatus {
+    let server = &cx.metadata.servers[&id];
+    let sum = |of: fn(&ReplicaSummary) -> u64| {
+        summary.replicas.iter().map(of).fold(0, u64::saturating_add)
+    };
+    ServerStatus {
+        id,
+        endpoint: server.endpoint.to_string(),
+        zone: server.zone.clone(),
+        threads: server.threads,
+        build: server.build.clone(),
+        up: cx.roster.is_up(id),
+        ready: summary.ready,
+        disk_full: cx.roster.condition(id).is_some_and(|condition| condition.disk_full),
+        memory_full: cx.roster.condition(id).is_some_and(|condition| condition.memory_full),
+        memory_budget_bytes: server.memory_bytes,
+        index_bytes: sum(|replica| replica.disk_bytes),
+        stored_vectors: sum(|replica| replica.figures.live),
+        metadata_version: summary.metadata_version,
+        served: summary.served.clone(),
     }
+}
 
-    fn partition_status(
-        &self,
-        id: PartitionId,
-        speaker: Option<&ReplicaSummary>,
-    ) -> Option<PartitionStatus> {
-        let partition = &self.cx.metadata.partitions[&id];
-        let collection = self.cx.metadata.collections.get(&partition.collection);
-        let collection = collection.filter(|collection| collection.importer.is_none())?;
-        let figures = speaker.map(|replica| replica.figures).unwrap_or_default();
-        let last_count = self.surveys.last_count(id);
-        Some(PartitionStatus {
-            id,
-            collection: partition.collection,
-            collection_name: collection.name.clone(),
-            replicas: self.cx.metadata.voters(id).to_vec(),
-            readers: self.cx.metadata.non_voters(id),
-            serving: self.cx.servers_serving(id).collect(),
-            leader: self.cx.groups.leader(id),
-            count: speaker.map_or(last_count, |replica| replica.figures.live),
-            count_is_current: speaker.is_some_and(|replica| replica.serves),
-            lag: speaker.map_or(0, |replica| replica.lag),
-            unwired: figures.unwired,
-            letters: figures.letters,
-            tombstones: figures.tombstones,
-            moves: figures.moves,
-        })
-    }
+fn partition_status(
+    cx: &Context,
+    id: PartitionId,
+    speaker: Option<&ReplicaSummary>,
+    last_count: u64,
+) -> Option<PartitionStatus> {
+    let partition = &cx.metadata.partitions[&id];
+    let collection = cx.metadata.collections.get(&partition.collection);
+    let collection = collection.filter(|collection| collection.importer.is_none())?;
+    let figures = speaker.map(|replica| replica.figures).unwrap_or_default();
+    Some(PartitionStatus {
+        id,
+        collection: partition.collection,
+        collection_name: collection.name.clone(),
+        replicas: cx.metadata.voters(id).to_vec(),
+        readers: cx.metadata.non_voters(id),
+        serving: cx.servers_serving(id).collect(),
+        leader: cx.groups.leader(id),
+        count: speaker.map_or(last_count, |replica| replica.figures.live),
+        count_is_current: speaker.is_some_and(|replica| replica.serves),
+        lag: speaker.map_or(0, |replica| replica.lag),
+        unwired: figures.unwired,
+        letters: figures.letters,
+        tombstones: figures.tombstones,
+        moves: figures.moves,
+    })
 }
 
 fn warnings(status: &Status) -> Vec<String> {

@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use trellis_cluster::planner::Health;
 use trellis_types::{Moment, PartitionId, ServerId};
 
-use super::Member;
-use crate::wire::{Message, ReplicaSummary, Summary};
-use crate::{Reply, RequestId};
+use super::Context;
+use super::collections::Collections;
+use super::status::status;
+use crate::wire::{Message, Summary};
+use crate::{Error, Reply, RequestId};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -25,7 +26,7 @@ pub struct Surveys {
     counts: BTreeMap<PartitionId, u64>,
 }
 
-struct Survey {
+pub struct Survey {
     requests: Vec<RequestId>,
     began: Moment,
     awaited: BTreeSet<ServerId>,
@@ -48,112 +49,46 @@ impl Surveys {
         }
     }
 
-    pub fn last_count(&self, partition: PartitionId) -> u64 {
-        self.counts.get(&partition).copied().unwrap_or(0)
-    }
-
-    pub fn take_requests(&mut self) -> impl Iterator<Item = RequestId> {
-        let current = self.current.take().map(|survey| survey.requests);
-        current.into_iter().flatten().chain(self.queued.drain(..))
-    }
-}
-
-impl Member {
-    pub(super) fn poll_surveys(&mut self) {
-        self.end_survey_if_over();
-        if self.surveys.current.is_none() && !self.surveys.queued.is_empty() {
-            self.begin_survey();
-            // There may be nobody to wait for.
-            self.end_survey_if_over();
+    /// Begins a survey if one is wanted, and returns one that is over, for [`answer`](Self::answer).
+    pub fn poll(&mut self, cx: &mut Context) -> Option<Survey> {
+        if self.current.is_none() && !self.queued.is_empty() {
+            self.round = self.round.wrapping_add(1);
+            let others = cx.roster.live_servers().into_iter().filter(|&server| server != cx.me);
+            let awaited: BTreeSet<_> = others.collect();
+            awaited.iter().for_each(|&to| cx.send(to, Message::Survey { round: self.round }));
+            let requests = std::mem::take(&mut self.queued);
+            self.current = Some(Survey { requests, began: cx.now, awaited, summaries: [].into() });
         }
+        self.current.take_if(|s| s.awaited.is_empty() || cx.now >= s.began + ANSWER_TIMEOUT)
     }
 
-    fn begin_survey(&mut self) {
-        let round = self.surveys.round.wrapping_add(1);
-        let up = self.cx.roster.pulses().map(|(server, _)| server);
-        let awaited: BTreeSet<_> = up.filter(|&server| server != self.cx.me).collect();
-        for &server in &awaited {
-            self.cx.send(server, Message::Survey { round });
-        }
-        self.surveys.round = round;
-        self.surveys.current = Some(Survey {
-            requests: std::mem::take(&mut self.surveys.queued),
-            began: self.cx.now,
-            awaited,
-            summaries: BTreeMap::new(),
-        });
-    }
-
-    fn end_survey_if_over(&mut self) {
-        let now = self.cx.now;
-        let is_over =
-            |survey: &mut Survey| survey.awaited.is_empty() || now >= survey.began + ANSWER_TIMEOUT;
-        let Some(mut survey) = self.surveys.current.take_if(is_over) else { return };
-        survey.summaries.insert(self.cx.me, self.summary());
-        let mut status = self.status(&survey.summaries);
-        let is_slow = now > survey.began + BRIEF;
-        let is_behind = self.lacks_partitions_of(&survey.summaries);
+    pub fn answer(&mut self, cx: &mut Context, all: &Collections, survey: Survey, own: Summary) {
+        let Survey { requests, began, mut summaries, .. } = survey;
+        summaries.insert(cx.me, own);
+        let mut status = status(cx, &summaries, &self.counts);
+        let is_slow = cx.now > began + BRIEF;
+        let is_behind = lacks_partitions_of(cx, &summaries);
         for partition in &mut status.partitions {
-            let open = self.collections.open().get(&partition.collection);
+            let open = all.open().get(&partition.collection);
             let is_moving = open.is_some_and(|open| !open.layout.stage.is_settled());
             partition.count_is_current &= !(is_behind || (is_slow && is_moving));
         }
-        self.surveys.counts = status.partitions.iter().map(|p| (p.id, p.count)).collect();
-        for request in survey.requests {
-            self.cx.reply(request, Reply::Status(status.clone()));
-        }
+        self.counts = status.partitions.iter().map(|p| (p.id, p.count)).collect();
+        requests.into_iter().for_each(|request| cx.reply(request, Reply::Status(status.clone())));
     }
 
-    /// Whether a peer has vectors in a partition that is newer than this server's metadata. They
-    /// may have come from any collection's partitions, whose counts then no longer add up to its own.
-    fn lacks_partitions_of(&self, summaries: &BTreeMap<ServerId, Summary>) -> bool {
-        let is_new =
-            |id| !self.cx.metadata.partitions.contains_key(&id) && !self.cx.metadata.is_dropped(id);
-        let mut replicas = summaries.values().flat_map(|summary| &summary.replicas);
-        replicas.any(|replica| replica.figures.live > 0 && is_new(replica.partition))
-    }
-
-    pub(super) fn summary(&self) -> Summary {
-        let is_served = |&partition: &PartitionId| {
-            let mut live = self
-                .cx
-                .metadata
-                .placement(partition)
-                .iter()
-                .filter(|&&server| self.cx.has_room(server));
-            self.cx.has_leader(partition) && live.all(|&server| self.cx.serves(server, partition))
-        };
-        let served = self
-            .collections
-            .open()
-            .iter()
-            .filter(|(_, open)| open.layout.partitions.iter().all(is_served))
-            .filter(|&(&id, _)| self.missing_long_vectors(id).next().is_none());
-        let replica = |partition| {
-            let status = self.cx.groups.status(partition)?;
-            Some(ReplicaSummary {
-                partition,
-                leads: status.leader == Some(self.cx.me),
-                serves: self.cx.now < self.cx.partitions.index(partition)?.lease_until(),
-                applied: status.applied,
-                lag: status.replicas.iter().map(|replica| replica.lag).max().unwrap_or(0),
-                disk_bytes: self
-                    .replicas
-                    .all()
-                    .get(&partition)
-                    .into_iter()
-                    .flat_map(|r| r.checkpoints.blobs())
-                    .map(|blob| blob.len)
-                    .sum(),
-                figures: self.cx.partitions.figures(partition)?,
-            })
-        };
-        Summary {
-            metadata_version: self.cx.metadata.version,
-            ready: self.published.is_ready(),
-            served: served.map(|(&id, _)| id).collect(),
-            replicas: self.cx.metadata.partitions.keys().copied().filter_map(replica).collect(),
-            unreadable: self.cx.unreadables.warnings(self.cx.now),
+    pub fn fail_all(&mut self, cx: &mut Context) {
+        let current = self.current.take().into_iter().flat_map(|survey| survey.requests);
+        for request in current.chain(self.queued.drain(..)) {
+            cx.reply(request, Reply::Failed(Error::not_a_member()));
         }
     }
+}
+
+/// Whether a peer has vectors in a partition that is newer than this server's metadata. They may
+/// have come from any collection's partitions, whose counts then no longer add up to its own.
+fn lacks_partitions_of(cx: &Context, summaries: &BTreeMap<ServerId, Summary>) -> bool {
+    let is_new = |id| !cx.metadata.partitions.contains_key(&id) && !cx.metadata.is_dropped(id);
+    let mut replicas = summaries.values().flat_map(|summary| &summary.replicas);
+    replicas.any(|replica| replica.figures.live > 0 && is_new(replica.partition))
 }

@@ -6,15 +6,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use trellis_cluster::planner::Health;
 use trellis_cluster::{Command, Generation, Metadata, REPLICAS};
-use trellis_graph::State;
 use trellis_import::{Plan, Shape, Tolerance};
 use trellis_replica::Progress;
 use trellis_store::BlobId;
 use trellis_types::{CollectionId, Moment, PartitionId, ServerId, Stage};
 
+use super::Done;
 use crate::Lane;
-use crate::member::Member;
+use crate::job::Sequel;
 use crate::member::changes::origin;
+use crate::member::collections::Open;
+use crate::member::{Context, balance};
 use crate::wire::{self, GrowthMessage};
 
 /// A generation reads every record, so it waits for writes to one in this many of them.
@@ -55,189 +57,107 @@ struct Sampling {
 }
 
 /// What a revised plan has that the present one lacks: new cells' owners, and new partitions.
-struct Additions {
+pub struct Additions {
     router: BlobId,
     owners: Vec<u32>,
     placements: Vec<Vec<ServerId>>,
 }
 
-impl Member {
+impl Draft {
     /// Begins a draft, if the collection needs one.
-    pub(super) fn consider(
-        &self,
-        collection: CollectionId,
+    pub fn begin(
+        cx: &Context,
+        open: &Open,
         progress: &[&Progress],
         tolerance: Tolerance,
-    ) -> Option<Draft> {
-        let growth = self.cx.config.growth?;
-        let open = self.collections.open().get(&collection)?;
+    ) -> Option<Self> {
+        let (growth, layout) = (cx.config.growth?, &open.layout);
+        let (collection, from, dim) = (layout.collection, layout.stage, layout.router.dim());
         let rows_of = |progress: &&Progress| progress.rows();
         let rows: u64 = progress.iter().map(rows_of).sum();
         let writes: u64 = progress.iter().map(|progress| progress.writes).sum();
-        let shape = Shape::new(rows * growth.magnification, self.cx.roster.live_servers().len());
+        let shape = Shape::new(rows * growth.magnification, cx.roster.live_servers().len());
         // Its cells were dealt out to suit far fewer servers, which moving replicas cannot mend.
-        let is_outgrown = shape.outgrows(open.layout.partitions.len())
+        let is_outgrown = shape.outgrows(layout.partitions.len())
             && rows >= growth.min_writes
-            && self.cx.metadata.draining.is_empty();
+            && cx.metadata.draining.is_empty();
         if rows == 0 || !is_outgrown && writes < growth.min_writes.max(rows / ROWS_PER_WRITE) {
             return None;
         }
         // Servers' sizes are uneven while replicas move, and that is no reason to move vectors too.
-        if !self.can_store_router() || self.is_sharing_out() {
+        if !can_store_router(cx) || balance::is_sharing_out(cx) {
             return None;
         }
-        self.servers_for_new_partitions(collection)?;
-        let (layout, dim) = (&open.layout, open.layout.router.dim());
+        servers_for_new_partitions(cx, collection)?;
         let mut sizes = vec![0; layout.owners.len()];
         for &(cell, rows) in progress.iter().flat_map(|progress| &progress.cells) {
             *sizes.get_mut(cell.0 as usize)? = rows;
         }
-        let placement = layout.partitions.iter().map(|&p| self.cx.metadata.voters(p).to_vec());
-        let plan = Plan {
-            router: layout.router.clone(),
-            owners: open.cells.to_vec(),
-            placement: placement.collect(),
-        };
+        let plan = open.plan(|partition| cx.metadata.voters(partition));
         if !is_outgrown && !plan.has_drifted(shape, &sizes, tolerance) {
             return None;
         }
         let largest_bytes = progress.iter().map(rows_of).max()? * 4 * dim as u64;
-        let sample_bytes = self.cx.config.server.memory_bytes / MEMORY_PER_SAMPLE_BYTE;
+        let sample_bytes = cx.config.server.memory_bytes / MEMORY_PER_SAMPLE_BYTE;
         let one_in = rows.div_ceil(shape.sample_rows(dim, sample_bytes as usize));
         let one_in = one_in.max(largest_bytes.div_ceil(MAX_MESSAGE_BYTES)) as u32;
-        let sampling = Sampling {
-            plan,
-            shape,
-            sizes,
-            tolerance,
-            one_in,
-            unsampled: layout.partitions.clone(),
-            ask_at: self.cx.now,
-            points: Vec::new(),
-        };
-        let from = layout.stage;
-        let deadline = self.cx.now + GIVE_UP_AFTER;
-        Some(Draft { collection, from, deadline, step: Step::Sampling(sampling) })
+        let (unsampled, ask_at, points) = (layout.partitions.clone(), cx.now, Vec::new());
+        let sampling =
+            Sampling { plan, shape, sizes, tolerance, one_in, unsampled, ask_at, points };
+        let step = Step::Sampling(sampling);
+        Some(Self { collection, from, deadline: cx.now + GIVE_UP_AFTER, step })
     }
 
-    /// The servers that are up and staying. There are none to use while a zone of the collection has
-    /// no such server, because vectors would then move to partitions with a narrower spread.
-    fn servers_for_new_partitions(&self, collection: CollectionId) -> Option<Vec<ServerId>> {
-        let metadata = &self.cx.metadata;
-        let mut able = self.cx.roster.live_servers();
-        able.retain(|server| !metadata.draining.contains(server));
-        let partitions = &metadata.collections.get(&collection)?.layout.as_ref()?.partitions;
-        let widest = partitions.iter().map(|&id| metadata.spread(metadata.voters(id))).max()?;
-        (metadata.spread(&able) >= widest.min(able.len())).then_some(able)
-    }
-
-    pub(super) fn tend_draft(&mut self) {
-        let Some(mut draft) = self.grower.draft.take() else { return };
-        let collection = self.cx.metadata.collections.get(&draft.collection);
+    pub fn is_stale(&self, cx: &Context) -> bool {
+        let collection = cx.metadata.collections.get(&self.collection);
         let layout = collection.filter(|c| c.is_visible()).and_then(|c| c.layout.as_ref());
-        if self.cx.now >= draft.deadline || layout.is_none_or(|layout| layout.stage != draft.from) {
-            return;
-        }
-        let mut question = None;
-        match &mut draft.step {
-            Step::Sampling(Sampling { unsampled, ask_at, one_in, .. }) if !unsampled.is_empty() => {
-                let partition = unsampled[unsampled.len() - 1];
-                let one_in = *one_in;
-                if let Some(leader) = self.cx.groups.leader(partition)
-                    && self.cx.now >= *ask_at
-                {
-                    *ask_at = self.cx.now + ASK_AGAIN_AFTER;
-                    question = Some((leader, GrowthMessage::WantSample { partition, one_in }));
-                }
-            }
-            Step::Sampling(_) => self.revise(&mut draft),
-            Step::Revising => {}
-            Step::Offering(generation) => {
-                self.post_once_fetched(draft.collection, draft.from, generation);
-            }
-        }
-        self.grower.draft = Some(draft);
-        if let Some((leader, question)) = question {
-            self.send_growth(leader, question);
-        }
+        cx.now >= self.deadline || layout.is_none_or(|layout| layout.stage != self.from)
     }
 
-    /// Proposes the generation, if every live server has its router.
-    fn post_once_fetched(&mut self, id: CollectionId, from: Stage, generation: &mut Generation) {
-        let has_it = |&server: &ServerId| {
-            let report = self.report_of(server, id);
-            report.is_some_and(|report| report.latest_router == Some(generation.router))
+    /// Returns a request for the next sample, if one is due. After the last it starts the revision.
+    pub fn advance(&mut self, cx: &mut Context) -> Option<(ServerId, GrowthMessage)> {
+        let Step::Sampling(sampling) = &mut self.step else { return None };
+        let Some(&partition) = sampling.unsampled.last() else {
+            self.revise(cx);
+            return None;
         };
-        if !self.can_store_router() || !self.cx.roster.live_servers().iter().all(has_it) {
-            return;
+        let leader = cx.groups.leader(partition).filter(|_| cx.now >= sampling.ask_at)?;
+        sampling.ask_at = cx.now + ASK_AGAIN_AFTER;
+        Some((leader, GrowthMessage::WantSample { partition, one_in: sampling.one_in }))
+    }
+
+    /// Returns whether it is the sample that was asked for.
+    pub fn add_sample(
+        &mut self,
+        cx: &Context,
+        of: PartitionId,
+        one_in: u32,
+        new: Vec<f32>,
+    ) -> bool {
+        let Step::Sampling(sampling) = &mut self.step else { return false };
+        let is_awaited = one_in == sampling.one_in
+            && new.len().is_multiple_of(sampling.plan.router.dim())
+            && new.iter().all(|x| x.is_finite())
+            && sampling.unsampled.pop_if(|asked| *asked == of).is_some();
+        if is_awaited {
+            sampling.points.extend(new);
+            sampling.ask_at = cx.now;
+            self.deadline = cx.now + GIVE_UP_AFTER;
         }
-        // A founder that has lost its disk since the plan was made is in another life, and its
-        // partitions would begin with only two members.
-        for (servers, first) in &mut generation.partitions {
-            if let Ok(current) = origin(&self.cx, servers, Bytes::new()) {
-                *first = current;
-            }
-        }
-        self.changes.propose_unasked(&mut self.cx, Command::Post(id, from, generation.clone()));
+        is_awaited
     }
 
-    /// Every live server needs a new router, and it must be as safe from loss as the vectors are.
-    fn can_store_router(&self) -> bool {
-        let live = self.cx.roster.live_servers();
-        live.len() >= REPLICAS.min(self.cx.metadata.servers.len())
-            && live.iter().all(|&server| self.cx.has_room(server))
-    }
-
-    /// The router that servers should fetch, if they are at this stage.
-    pub(super) fn offer(&self) -> Option<(CollectionId, Stage, BlobId)> {
-        let Draft { collection, from, step, .. } = self.grower.draft.as_ref()?;
-        let Step::Offering(generation) = step else { return None };
-        Some((*collection, *from, generation.router))
-    }
-
-    /// The points are decoded from their codes, which is near enough and needs no reads.
-    pub(super) fn sample(&mut self, asker: ServerId, partition: PartitionId, one_in: u32) {
-        let Some(index) = self.cx.partitions.index(partition) else { return };
-        if std::mem::replace(&mut self.grower.is_sampling, true) {
-            return;
-        }
-        let graph = index.read().graph.clone();
-        let sample = move || {
-            let live = graph.addresses(State::Wired).chain(graph.addresses(State::Fresh));
-            let chosen = live.step_by(one_in.max(1) as usize);
-            chosen.filter_map(|address| graph.point(address)).flatten().collect()
-        };
-        self.cx.spawn_then(Lane::Transfer, sample, move |member, points| {
-            member.grower.is_sampling = false;
-            member.send_growth(asker, GrowthMessage::Sample { partition, one_in, points });
-        });
-    }
-
-    pub(super) fn handle_sample(&mut self, partition: PartitionId, one_in: u32, points: Vec<f32>) {
-        if let Some(Draft { step: Step::Sampling(sampling), deadline, .. }) = &mut self.grower.draft
-            && one_in == sampling.one_in
-            && points.len().is_multiple_of(sampling.plan.router.dim())
-            && points.iter().all(|x| x.is_finite())
-            && sampling.unsampled.pop_if(|asked| *asked == partition).is_some()
-        {
-            sampling.points.extend(points);
-            sampling.ask_at = self.cx.now;
-            *deadline = self.cx.now + GIVE_UP_AFTER;
-            self.tend_draft();
-        }
-    }
-
-    fn revise(&mut self, draft: &mut Draft) {
-        let Step::Sampling(sampling) = std::mem::replace(&mut draft.step, Step::Revising) else {
+    fn revise(&mut self, cx: &mut Context) {
+        let Step::Sampling(sampling) = std::mem::replace(&mut self.step, Step::Revising) else {
             unreachable!("a draft is revised after it has been sampled")
         };
         let Sampling { plan, shape, sizes, tolerance, points, .. } = sampling;
-        let Draft { collection, from, .. } = *draft;
-        draft.deadline = Moment::NEVER;
+        let Self { collection, from, .. } = *self;
+        self.deadline = Moment::NEVER;
 
-        let able = self.servers_for_new_partitions(collection);
-        let metadata = self.cx.metadata.clone();
-        let blobs = self.cx.blobs(Metadata::router_owner(collection));
+        let able = servers_for_new_partitions(cx, collection);
+        let metadata = cx.metadata.clone();
+        let blobs = cx.blobs(Metadata::router_owner(collection));
         let revise = move || {
             let able = able.filter(|_| !points.is_empty())?;
             let zoned = |server: &ServerId| (*server, metadata.servers[server].zone.as_deref());
@@ -249,24 +169,56 @@ impl Member {
                 placements: revised.placement[plan.placement.len()..].to_vec(),
             })
         };
-        self.cx.spawn_then(Lane::Plan, revise, move |member, additions| {
-            member.handle_revised(collection, from, additions);
-        });
+        cx.spawn(Lane::Plan, move || Sequel::Growth(Done::Revised(collection, from, revise())));
     }
 
-    /// Goes on to offer the new generation, or else drops the draft.
-    fn handle_revised(&mut self, id: CollectionId, from: Stage, additions: Option<Additions>) {
-        let is_awaited = |draft: &mut Draft| {
-            draft.collection == id && draft.from == from && matches!(draft.step, Step::Revising)
-        };
-        let Some(draft) = self.grower.draft.take_if(is_awaited) else { return };
-        let Some(Additions { router, owners, placements }) = additions else { return };
-        let with_origin = |servers: Vec<ServerId>| {
-            let origin = origin(&self.cx, &servers, Bytes::new()).ok()?;
-            Some((servers, origin))
-        };
-        let Some(partitions) = placements.into_iter().map(with_origin).collect() else { return };
-        let step = Step::Offering(Generation { router, owners, partitions });
-        self.grower.draft = Some(Draft { step, deadline: self.cx.now + GIVE_UP_AFTER, ..draft });
+    pub fn is_revising(&self, collection: CollectionId, from: Stage) -> bool {
+        (self.collection, self.from) == (collection, from) && matches!(self.step, Step::Revising)
     }
+
+    /// Goes on to offer the new generation, unless one of its partitions cannot be founded.
+    pub fn revised(self, cx: &Context, additions: Additions) -> Option<Self> {
+        let Additions { router, owners, placements } = additions;
+        let founded = |servers: Vec<_>| origin(cx, &servers, Bytes::new()).map(|o| (servers, o));
+        let partitions = placements.into_iter().map(founded).collect::<Result<_, _>>().ok()?;
+        let step = Step::Offering(Generation { router, owners, partitions });
+        Some(Self { step, deadline: cx.now + GIVE_UP_AFTER, ..self })
+    }
+
+    /// The router that servers should fetch, if they are at this stage.
+    pub fn offer(&self) -> Option<(CollectionId, Stage, BlobId)> {
+        let Step::Offering(generation) = &self.step else { return None };
+        Some((self.collection, self.from, generation.router))
+    }
+
+    /// The command that begins the generation, to be proposed once every live server has its router.
+    pub fn proposal(&mut self, cx: &Context) -> Option<Command> {
+        let (Step::Offering(generation), true) = (&mut self.step, can_store_router(cx)) else {
+            return None;
+        };
+        // A founder that has lost its disk since the plan was made is in another life, and its
+        // partitions would begin with only two members.
+        for (servers, first) in &mut generation.partitions {
+            if let Ok(current) = origin(cx, servers, Bytes::new()) {
+                *first = current;
+            }
+        }
+        Some(Command::Post(self.collection, self.from, generation.clone()))
+    }
+}
+
+/// The servers that are up and staying. There are none to use while a zone of the collection has
+/// no such server, because vectors would then move to partitions with a narrower spread.
+fn servers_for_new_partitions(cx: &Context, collection: CollectionId) -> Option<Vec<ServerId>> {
+    let (metadata, mut able) = (&cx.metadata, cx.roster.live_servers());
+    able.retain(|server| !metadata.draining.contains(server));
+    let partitions = &metadata.collections.get(&collection)?.layout.as_ref()?.partitions;
+    let widest = partitions.iter().map(|&id| metadata.spread(metadata.voters(id))).max()?;
+    (metadata.spread(&able) >= widest.min(able.len())).then_some(able)
+}
+
+/// Every live server needs a new router, and it must be as safe from loss as the vectors are.
+fn can_store_router(cx: &Context) -> bool {
+    let live = cx.roster.live_servers();
+    live.len() >= REPLICAS.min(cx.metadata.servers.len()) && live.iter().all(|&s| cx.has_room(s))
 }

@@ -11,14 +11,18 @@ use std::time::Duration;
 
 use trellis_cluster::planner::Health;
 use trellis_cluster::{Command, METADATA_GROUP};
+use trellis_graph::State;
 use trellis_import::Tolerance;
 use trellis_replica::Progress;
-use trellis_types::{CollectionId, Moment, PartitionId, Phase, ServerId};
+use trellis_types::{CollectionId, Moment, PartitionId, Phase, ServerId, Stage};
 
-use self::draft::Draft;
-use super::Member;
-use crate::Channel;
+use self::draft::{Additions, Draft};
+use super::Context;
+use super::changes::Changes;
+use super::collections::Collections;
+use crate::job::Sequel;
 use crate::wire::{GrowthMessage, GrowthReport, Message};
+use crate::{Channel, Lane};
 
 /// How often servers are asked while a generation is being made, and otherwise.
 const ASK_BUSY_EVERY: Duration = Duration::from_millis(200);
@@ -41,79 +45,92 @@ pub struct Grower {
     is_sampling: bool,
 }
 
+/// The results of this module's jobs.
+pub enum Done {
+    /// The answer for a server that asked for a sample.
+    Sampled(ServerId, GrowthMessage),
+    Revised(CollectionId, Stage, Option<Additions>),
+}
+
 /// The side of the metadata's leader.
-impl Member {
-    pub(super) fn tend_growth(&mut self) {
-        let is_leader = self.cx.leads(METADATA_GROUP);
-        if !is_leader || self.cx.config.growth.is_none() {
-            self.grower.reports.clear();
-            self.grower.draft = None;
+impl Grower {
+    pub fn tick(&mut self, cx: &mut Context, all: &mut Collections, changes: &mut Changes) {
+        if !cx.leads(METADATA_GROUP) || cx.config.growth.is_none() {
+            self.reports.clear();
+            self.draft = None;
             return;
         }
-        self.grower.writes.retain(|id, _| self.cx.metadata.collections.contains_key(id));
+        self.writes.retain(|id, _| cx.metadata.collections.contains_key(id));
         let mut is_busy = false;
-        for (id, collection) in self.cx.metadata.clone().visible_collections() {
-            let Some(stage) = collection.layout.as_ref().map(|layout| layout.stage) else {
-                continue;
-            };
+        for (id, collection) in cx.metadata.clone().visible_collections() {
+            let Some(stage) = collection.layout.as_ref().map(|l| l.stage) else { continue };
             is_busy |= !stage.is_settled();
-            let tolerance = if self.is_idle(id) { Tolerance::IDLE } else { Tolerance::BUSY };
-            match self.progress_of_all(id) {
-                Some(_) if !stage.is_settled() => {
-                    self.changes.propose_unasked(&mut self.cx, Command::Advance(id, stage))
-                }
-                Some(progress) if self.grower.draft.is_none() => {
-                    self.grower.draft = self.consider(id, &progress, tolerance);
-                }
-                _ => {}
+            let tolerance =
+                if self.is_idle(cx, all, id) { Tolerance::IDLE } else { Tolerance::BUSY };
+            let Some(progress) = self.progress_of_all(cx, id) else { continue };
+            if !stage.is_settled() {
+                changes.propose_unasked(cx, Command::Advance(id, stage));
+            } else if let (None, Some(open)) = (&self.draft, all.open().get(&id)) {
+                self.draft = Draft::begin(cx, open, &progress, tolerance);
             }
         }
-        self.tend_draft();
-        if self.cx.now >= self.grower.ask_at {
-            let is_busy = is_busy || self.grower.draft.is_some();
-            self.grower.ask_at =
-                self.cx.now + if is_busy { ASK_BUSY_EVERY } else { ASK_IDLE_EVERY };
-            for server in self.cx.roster.live_servers() {
-                self.send_growth(server, GrowthMessage::Ask { offer: self.offer() });
+        self.advance_draft(cx, all);
+        let offer = self.draft.as_ref().and_then(Draft::offer);
+        let has_router = |server| {
+            let report =
+                offer.and_then(|(id, _, router)| Some((self.report_of(server, id)?, router)));
+            report.is_some_and(|(report, router)| report.latest_router == Some(router))
+        };
+        if cx.roster.live_servers().into_iter().all(has_router)
+            && let Some(post) = self.draft.as_mut().and_then(|draft| draft.proposal(cx))
+        {
+            changes.propose_unasked(cx, post);
+        }
+        if cx.now >= self.ask_at {
+            let is_busy = is_busy || self.draft.is_some();
+            self.ask_at = cx.now + if is_busy { ASK_BUSY_EVERY } else { ASK_IDLE_EVERY };
+            for server in cx.roster.live_servers() {
+                self.send(cx, all, server, GrowthMessage::Ask { offer });
             }
         }
     }
 
-    fn is_idle(&mut self, id: CollectionId) -> bool {
-        let Some(writes) = self.writes_ever(id) else { return false };
-        let (last_writes, since) = self.grower.writes.entry(id).or_insert((writes, self.cx.now));
-        if std::mem::replace(last_writes, writes) != writes {
-            *since = self.cx.now;
+    fn advance_draft(&mut self, cx: &mut Context, all: &mut Collections) {
+        self.draft.take_if(|draft| draft.is_stale(cx));
+        if let Some((leader, question)) = self.draft.as_mut().and_then(|draft| draft.advance(cx)) {
+            self.send(cx, all, leader, question);
         }
-        self.cx.now - *since >= IDLE_AFTER
     }
 
-    /// How many writes clients have made to a collection, if every partition's leader has reported.
-    fn writes_ever(&self, id: CollectionId) -> Option<u64> {
-        let reports =
-            self.cx.roster.live_servers().into_iter().filter_map(|s| self.report_of(s, id));
+    /// A collection is not idle until every partition's leader has reported its count of writes.
+    fn is_idle(&mut self, cx: &Context, all: &Collections, id: CollectionId) -> bool {
+        let reports = cx.roster.pulses().filter_map(|(server, _)| self.report_of(server, id));
         let led: BTreeMap<_, _> = reports.flat_map(|r| &r.led).map(|(p, led)| (p, led)).collect();
         let add = |sum: u64, partition| Some(sum.saturating_add(led.get(partition)?.writes_ever));
-        self.collections.open().get(&id)?.layout.partitions.iter().try_fold(0, add)
+        let writes = all.open().get(&id).and_then(|o| o.layout.partitions.iter().try_fold(0, add));
+        let Some(writes) = writes else { return false };
+        let (last_writes, since) = self.writes.entry(id).or_insert((writes, cx.now));
+        if std::mem::replace(last_writes, writes) != writes {
+            *since = cx.now;
+        }
+        cx.now - *since >= IDLE_AFTER
     }
 
     /// Every partition's progress, if all have finished the stage and all live servers are at it.
-    fn progress_of_all(&self, id: CollectionId) -> Option<Vec<&Progress>> {
-        let layout = self.cx.metadata.collections.get(&id)?.layout.as_ref()?;
+    fn progress_of_all(&self, cx: &Context, id: CollectionId) -> Option<Vec<&Progress>> {
+        let layout = cx.metadata.collections.get(&id)?.layout.as_ref()?;
         let mut finished = BTreeMap::new();
-        for server in self.cx.roster.live_servers().into_iter().chain([self.cx.me]) {
-            let report =
-                self.report_of(server, id).filter(|report| report.stage == layout.stage)?;
-            let done =
-                report.led.iter().filter(|(_, progress)| progress.finished == Some(layout.stage));
+        for server in cx.roster.live_servers().into_iter().chain([cx.me]) {
+            let report = self.report_of(server, id).filter(|r| r.stage == layout.stage)?;
+            let done = report.led.iter().filter(|(_, led)| led.finished == Some(layout.stage));
             finished.extend(done.map(|(partition, progress)| (partition, progress)));
         }
         if layout.stage.phase == Phase::Posted {
             // Partitions have nothing to do yet, but searches are about to need the new ones.
             let is_served = |&partition: &PartitionId| {
-                let mut servers = self.cx.metadata.placement(partition).iter();
-                self.cx.has_leader(partition)
-                    && servers.all(|&s| !self.cx.roster.is_up(s) || self.cx.serves(s, partition))
+                let mut servers = cx.metadata.placement(partition).iter();
+                cx.has_leader(partition)
+                    && servers.all(|&s| !cx.roster.is_up(s) || cx.serves(s, partition))
             };
             return layout.partitions.iter().all(is_served).then(Vec::new);
         }
@@ -121,59 +138,93 @@ impl Member {
     }
 
     fn report_of(&self, server: ServerId, id: CollectionId) -> Option<&GrowthReport> {
-        self.grower.reports.get(&server)?.get(&id)
+        self.reports.get(&server)?.get(&id)
     }
 }
 
 /// Any server's side.
-impl Member {
-    pub(super) fn pace_moves(&mut self, search_load: f32) {
-        let most = self.cx.config.growth.unwrap_or_default().moves_per_s;
-        let slowness = 1.0 + SLOWEST_MOVES * search_load.clamp(0.0, 1.0);
-        self.cx.partitions.pace_moves((most as f32 / slowness) as u32);
-    }
-
-    pub(super) fn handle_growth_message(&mut self, from: ServerId, message: GrowthMessage) {
+impl Grower {
+    pub fn handle_message(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Collections,
+        from: ServerId,
+        message: GrowthMessage,
+    ) {
         match message {
             GrowthMessage::Ask { offer } => {
                 if let Some((id, stage, router)) = offer
-                    && self
-                        .collections
-                        .open()
-                        .get(&id)
-                        .is_some_and(|open| open.layout.stage == stage)
+                    && all.open().get(&id).is_some_and(|open| open.layout.stage == stage)
                 {
-                    self.collections.router(&mut self.cx, id, router, Some(from));
+                    all.router(cx, id, router, Some(from));
                 }
-                self.send_growth(from, GrowthMessage::Reports(self.growth_reports()));
+                self.send(cx, all, from, GrowthMessage::Reports(reports(cx, all)));
             }
-            GrowthMessage::Reports(reports) => {
-                self.grower.reports.insert(from, reports);
+            GrowthMessage::Reports(reports) => _ = self.reports.insert(from, reports),
+            GrowthMessage::WantSample { partition, one_in } => {
+                self.sample(cx, from, partition, one_in)
             }
-            GrowthMessage::WantSample { partition, one_in } => self.sample(from, partition, one_in),
             GrowthMessage::Sample { partition, one_in, points } => {
-                self.handle_sample(partition, one_in, points)
+                if self.draft.as_mut().is_some_and(|d| d.add_sample(cx, partition, one_in, points))
+                {
+                    self.advance_draft(cx, all);
+                }
             }
         }
     }
 
-    fn growth_reports(&self) -> BTreeMap<CollectionId, GrowthReport> {
-        let progress = |&partition| Some((partition, self.cx.partitions.progress(partition)?));
-        let reports = self.collections.open().iter().map(|(&id, open)| {
-            let led = open.layout.partitions.iter().filter_map(progress).collect();
-            let latest_router = self.collections.latest_router(id);
-            (id, GrowthReport { stage: open.layout.stage, latest_router, led })
-        });
-        reports.collect()
-    }
-
-    fn send_growth(&mut self, to: ServerId, message: GrowthMessage) {
-        if to == self.cx.me {
-            self.handle_growth_message(to, message);
-        } else if matches!(message, GrowthMessage::Sample { .. }) {
-            self.cx.post.send(to, Channel::Bulk, &Message::Growth(message));
-        } else {
-            self.cx.send(to, Message::Growth(message));
+    pub fn handle_done(&mut self, cx: &mut Context, all: &mut Collections, done: Done) {
+        match done {
+            Done::Sampled(asker, sample) => {
+                self.is_sampling = false;
+                self.send(cx, all, asker, sample);
+            }
+            Done::Revised(id, from, additions) => {
+                if let Some(draft) = self.draft.take_if(|draft| draft.is_revising(id, from)) {
+                    self.draft = additions.and_then(|additions| draft.revised(cx, additions));
+                }
+            }
         }
     }
+
+    /// The points are decoded from their codes, which is near enough and needs no reads.
+    fn sample(&mut self, cx: &mut Context, asker: ServerId, partition: PartitionId, one_in: u32) {
+        let Some(index) = cx.partitions.index(partition).filter(|_| !self.is_sampling) else {
+            return;
+        };
+        self.is_sampling = true;
+        let graph = index.read().graph.clone();
+        cx.spawn(Lane::Transfer, move || {
+            let live = graph.addresses(State::Wired).chain(graph.addresses(State::Fresh));
+            let chosen = live.step_by(one_in.max(1) as usize);
+            let points = chosen.filter_map(|address| graph.point(address)).flatten().collect();
+            Sequel::Growth(Done::Sampled(
+                asker,
+                GrowthMessage::Sample { partition, one_in, points },
+            ))
+        });
+    }
+
+    fn send(&mut self, cx: &mut Context, all: &mut Collections, to: ServerId, what: GrowthMessage) {
+        match what {
+            _ if to == cx.me => self.handle_message(cx, all, to, what),
+            GrowthMessage::Sample { .. } => cx.post.send(to, Channel::Bulk, &Message::Growth(what)),
+            _ => cx.send(to, Message::Growth(what)),
+        }
+    }
+}
+
+pub fn pace_moves(cx: &mut Context, search_load: f32) {
+    let most = cx.config.growth.unwrap_or_default().moves_per_s;
+    let slowness = 1.0 + SLOWEST_MOVES * search_load.clamp(0.0, 1.0);
+    cx.partitions.pace_moves((most as f32 / slowness) as u32);
+}
+
+fn reports(cx: &Context, all: &Collections) -> BTreeMap<CollectionId, GrowthReport> {
+    let progress = |&partition| Some((partition, cx.partitions.progress(partition)?));
+    let reports = all.open().iter().map(|(&id, open)| {
+        let led = open.layout.partitions.iter().filter_map(progress).collect();
+        (id, GrowthReport { stage: open.layout.stage, latest_router: all.latest_router(id), led })
+    });
+    reports.collect()
 }

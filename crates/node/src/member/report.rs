@@ -1,0 +1,98 @@
+//! What a member says of itself, which it gathers from all of its parts: on every heartbeat, to a
+//! load balancer, and in answer to a survey.
+
+use std::time::Duration;
+
+use trellis_cluster::METADATA_GROUP;
+use trellis_cluster::planner::Health;
+use trellis_types::PartitionId;
+
+use super::Member;
+use super::collections::Open;
+use crate::wire::{Condition, ReplicaSummary, Summary};
+
+const READY_WITHOUT_LEASE: Duration = Duration::from_secs(3);
+
+impl Member {
+    pub(super) fn condition(&self) -> Condition {
+        Condition {
+            disk_full: self.upkeep.is_short_of_room() || self.log.is_full(),
+            memory_full: self.upkeep.is_short_of_memory(),
+            leaving: self.departure.has_begun(),
+            empty: self.replicas.all().is_empty(),
+            unloaded: self.replicas.those(|replica| !replica.is_current()),
+            damaged: self.replicas.those(|replica| replica.damage.is_known()),
+            non_voting: self.cx.groups.non_voting().collect(),
+            forked: self.cx.groups.forked().collect(),
+            awaited_witnesses: self.cx.groups.awaited_witnesses(),
+        }
+    }
+
+    pub(super) fn is_ready(&self) -> bool {
+        let (cx, was_ever_ready) = (&self.cx, self.published.was_ever_ready());
+        let visible =
+            || cx.metadata.visible_collections().map(|(id, _)| self.collections.open().get(&id));
+        // On a starved host every server is always just short of some lease, and a load balancer
+        // must not be left with none.
+        let has_only_stumbled = |id| {
+            let replica = self.replicas.all().get(&id).filter(|_| was_ever_ready);
+            replica.is_some_and(|replica| replica.had_lease_within(READY_WITHOUT_LEASE, cx.now))
+        };
+        // A replica that is moving here is still served where it comes from.
+        let is_served = |&id: &PartitionId| {
+            !cx.metadata.voters(id).contains(&cx.me)
+                || cx.serves(cx.me, id)
+                || has_only_stumbled(id)
+        };
+        let serves_its_share = |open: &Open| open.layout.partitions_in_use().iter().all(is_served);
+        // These are asked only at first, so that trouble with the metadata's group later on does
+        // not take every server out of a load balancer.
+        let has_settled_in = || {
+            let votes = cx.groups.status(METADATA_GROUP).is_some_and(|status| status.votes)
+                && !cx.unreadables.is_halted(METADATA_GROUP);
+            self.gossip.is_current(cx)
+                && visible().flatten().all(|open| self.has_long_vectors(open))
+                && (votes || !cx.metadata.keepers.contains(&cx.me))
+        };
+        cx.groups.is_admitted()
+            && !self.departure.has_begun()
+            && cx.roster.pulses().count() >= cx.metadata.servers.len().min(2)
+            && (was_ever_ready || has_settled_in())
+            && visible().all(|open| open.is_some_and(serves_its_share))
+    }
+
+    pub(super) fn summary(&self) -> Summary {
+        let cx = &self.cx;
+        let is_served = |&id: &PartitionId| {
+            let mut live = cx.metadata.placement(id).iter().filter(|&&server| cx.has_room(server));
+            cx.has_leader(id) && live.all(|&server| cx.serves(server, id))
+        };
+        let served = self.collections.open().iter().filter(|(_, open)| {
+            open.layout.partitions.iter().all(is_served) && self.has_long_vectors(open)
+        });
+        let replica = |&partition| {
+            let status = cx.groups.status(partition)?;
+            let blobs = self.replicas.all().get(&partition).map(|r| r.checkpoints.blobs());
+            Some(ReplicaSummary {
+                partition,
+                leads: status.leader == Some(cx.me),
+                serves: cx.has_lease(partition),
+                applied: status.applied,
+                lag: status.replicas.iter().map(|replica| replica.lag).max().unwrap_or(0),
+                disk_bytes: blobs.iter().flatten().map(|blob| blob.len).sum(),
+                figures: cx.partitions.figures(partition)?,
+            })
+        };
+        Summary {
+            metadata_version: cx.metadata.version,
+            ready: self.published.is_ready(),
+            served: served.map(|(&id, _)| id).collect(),
+            replicas: cx.metadata.partitions.keys().filter_map(replica).collect(),
+            unreadable: cx.unreadables.warnings(cx.now),
+        }
+    }
+
+    fn has_long_vectors(&self, open: &Open) -> bool {
+        self.long_vectors.missing(&self.cx, open).next().is_none()
+    }
+}

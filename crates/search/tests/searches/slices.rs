@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use trellis_graph::State;
 use trellis_import::{Options, build_in_process};
-use trellis_search::{Answer, Request, SearchError};
+use trellis_search::{Answer, Endpoint, Engine, Request, SearchError};
 use trellis_standin::{DIM, exact_neighbours};
 use trellis_store::SharedIndex;
 use trellis_types::{Address, Metric, Moment, ServerId};
@@ -142,4 +142,22 @@ fn a_replica_that_loses_its_lease_between_slices_gives_no_hits() {
 
     let answer = search_around(&mut rig, query, |_| stale.set_lease_until(Moment::ZERO));
     assert_eq!((ids(&answer), answer.partial), (nearest(query, 10), false));
+}
+
+#[test]
+fn a_walk_gives_the_same_answer_wherever_its_slices_end() {
+    let mut rig = rig();
+    let mut answers = |slice_edges| {
+        let engine = Engine::new(Endpoint { server: SERVER, thread: 0 }, 0).with_slice(slice_edges);
+        rig.engines.insert(SERVER, engine);
+        let search = |query| {
+            let answer = rig.search_via(SERVER, request(query, 10)).unwrap();
+            (ids(&answer), answer.trace.steps)
+        };
+        queries().take(100).map(search).collect::<Vec<_>>()
+    };
+    let unsliced = answers(usize::MAX);
+    for slice_edges in [1, 8, 64] {
+        assert!(answers(slice_edges) == unsliced, "with slices of {slice_edges} edges");
+    }
 }

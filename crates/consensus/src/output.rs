@@ -32,7 +32,8 @@ pub enum Output {
     /// At the leader: no replica will ever again answer without the entries up to `index`.
     Settled { group: GroupId, index: u64 },
     /// Like `Settled`, but at any other replica, which finds out later and only while all voters
-    /// keep up. It is the only such news while the group is changing its leader.
+    /// keep up, unless the entry is [announced](crate::Groups::announce_once_settled). It is the
+    /// only such news while the group is changing its leader.
     SeenSettled { group: GroupId, index: u64 },
     /// At the leader: this read and all earlier ones may be answered from the present state.
     Readable { group: GroupId, read: ReadId },

@@ -87,6 +87,8 @@ pub(crate) enum Note {
     Lost(Life),
     /// The addressee has been removed from the group.
     Expelled,
+    /// All entries up to this index have settled.
+    Settled(u64),
 }
 
 /// A committed entry. Any log that holds it is committed up to there, whoever says so.

@@ -31,6 +31,8 @@ pub(crate) struct Replica {
     /// The writes that this replica has proposed and not seen applied, with their log index. It
     /// outlives leadership: when another entry is applied in a write's place, it was not taken.
     in_doubt: BTreeMap<Ticket, u64>,
+    /// The index of the latest entry that dropped a vertex, until its Raft group has been told.
+    last_drop: Option<u64>,
     fetches: usize,
     auditing: bool,
     /// When the latest turn began.
@@ -61,6 +63,7 @@ impl Replica {
             leader: None,
             saver,
             in_doubt: BTreeMap::new(),
+            last_drop: None,
             fetches: 0,
             auditing: false,
             turn_at: cx.now,
@@ -69,7 +72,11 @@ impl Replica {
 
     pub fn apply(&mut self, cx: &mut Context, index: u64, entry: &[u8]) -> Result<(), Unreadable> {
         self.note_turn(cx.now);
+        let deletes = self.state.ledger.totals.deletes;
         self.state.apply(index, entry)?;
+        if self.state.ledger.totals.deletes > deletes {
+            self.last_drop = Some(index);
+        }
         let events = std::mem::take(&mut self.state.events);
         if let Some(leader) = &mut self.leader {
             leader.handle_applied(&self.state, &events);
@@ -103,6 +110,10 @@ impl Replica {
         self.note_turn(cx.now);
         self.saver.poll(cx, &self.state);
         self.long_vectors.iter_mut().for_each(|long| long.poll(cx, &self.state));
+        // Searches wait for a drop to settle, and cannot ask a leader that is slow or moving away.
+        if let Some(index) = self.last_drop.take() {
+            groups.announce_once_settled(self.state.partition, index);
+        }
         let Some(leader) = &mut self.leader else { return };
         if let Some((index, tickets)) = leader.poll(cx, groups, &self.state) {
             self.in_doubt.extend(tickets.into_iter().map(|ticket| (ticket, index)));

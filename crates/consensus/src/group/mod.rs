@@ -24,7 +24,7 @@ use self::beats::Timers;
 use self::caution::Caution;
 use self::checkpoints::Saved;
 use self::leader::Leadership;
-use self::settle::Debts;
+use self::settle::{Announcements, Debts};
 use self::tail::Tail;
 use crate::GroupId;
 use crate::effects::Effects;
@@ -78,6 +78,7 @@ pub(crate) struct Group {
     debts: Debts,
     /// The last index that the host was told to be settled, while this replica did not lead.
     seen_settled: u64,
+    announcements: Announcements,
     /// It has led, and has yet to hear how much of what it proposed still stands.
     has_led: bool,
     /// Members whose servers have begun new lives.
@@ -139,6 +140,7 @@ impl Group {
             held: VecDeque::new(),
             debts: Debts::default(),
             seen_settled: 0,
+            announcements: Announcements::default(),
             has_led: false,
             wiped: BTreeSet::new(),
             is_forked: false,
@@ -246,6 +248,7 @@ impl Group {
             Note::Raft(message) => self.handle_raft(from, message, effects),
             Note::Beat(beat) => self.handle_beat(from, beat, now, effects),
             Note::Settle(commit) => self.handle_settle(from, commit),
+            Note::Settled(index) => self.handle_settled(index),
             Note::Release(run) => {
                 self.leases.handle_release(from, run, now);
                 self.beat_soon();
@@ -356,6 +359,7 @@ impl Group {
         }
         if awake {
             self.observe_settlement(effects);
+            self.announce_settlement(effects);
             self.report_if_owed(effects);
             self.beat_if_due(now, effects);
         }

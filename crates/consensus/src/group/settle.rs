@@ -58,6 +58,16 @@ pub(super) struct Debts {
     testimony: VecDeque<(u64, MemberId, u64)>,
 }
 
+/// The news that entries have settled, for hosts that wait for it at any replica.
+#[derive(Default)]
+pub(super) struct Announcements {
+    /// The host wants every member to hear when this index has settled.
+    wanted: u64,
+    /// The highest index that this replica has announced, and that another has announced to it.
+    made: u64,
+    heard: u64,
+}
+
 impl Group {
     pub(super) fn settle(&mut self, effects: &mut Effects) {
         let on_every_disk = self.membership.voters().map(|id| self.matched(id)).min().unwrap_or(0);
@@ -100,20 +110,44 @@ impl Group {
         }
     }
 
-    /// Tells the host what a replica that does not lead can see to be settled. An entry that every
-    /// voter has applied is on all of their disks, and so needs no witnesses.
+    pub fn announce_once_settled(&mut self, index: u64) {
+        if index > self.announcements.wanted {
+            self.announcements.wanted = index;
+            self.stirred |= self.has_led;
+        }
+    }
+
+    /// Tells the other members what has settled, if the host wants them to know. Reports go at once
+    /// only to the replica that asked for them, so that one does this even if it no longer leads.
+    pub(super) fn announce_settlement(&mut self, effects: &mut Effects) {
+        let as_leader = self.leadership.as_ref().map_or(0, |own| own.settlement.settled);
+        let settled = as_leader.max(self.seen_settled);
+        let Announcements { wanted, made, .. } = self.announcements;
+        if self.has_led && made < wanted.min(settled) {
+            self.announcements.made = settled;
+            self.others().for_each(|to| self.send(to, Note::Settled(settled), effects));
+        }
+    }
+
+    pub(super) fn handle_settled(&mut self, index: u64) {
+        self.announcements.heard = index.max(self.announcements.heard);
+    }
+
+    /// Tells the host what a replica that does not lead has heard or can see to be settled. An entry
+    /// that every voter has applied is on all of their disks, and so needs no witnesses.
     pub(super) fn observe_settlement(&mut self, effects: &mut Effects) {
         if self.leading_term().is_some() {
             return;
         }
         let applied = self.membership.voters().map(|id| self.leases.applied_by(id));
         let on_every_disk = applied.min().unwrap_or(0);
+        let mut index = self.announcements.heard.min(self.applied());
         if on_every_disk > self.seen_settled {
-            let index = self.leases.settled(&self.membership).min(on_every_disk);
-            if index > self.seen_settled {
-                self.seen_settled = index;
-                effects.emit(Output::SeenSettled { group: self.id, index });
-            }
+            index = index.max(self.leases.settled(&self.membership).min(on_every_disk));
+        }
+        if index > self.seen_settled {
+            self.seen_settled = index;
+            effects.emit(Output::SeenSettled { group: self.id, index });
         }
     }
 

@@ -185,6 +185,14 @@ impl Groups {
         group.propose(data, urgency)
     }
 
+    /// Has every replica get [`Output::SeenSettled`] as soon as `index` has settled, for one more
+    /// message to each. Any replica may come to lead, so call it on all of them.
+    pub fn announce_once_settled(&mut self, group: GroupId, index: u64) {
+        if let Some(group) = self.groups.get_mut(&group) {
+            group.announce_once_settled(index);
+        }
+    }
+
     /// Starts a linearizable read, which ends in [`Output::Readable`] or [`Output::Deposed`].
     /// It depends on no clock.
     pub fn read(&mut self, group: GroupId) -> Result<ReadId, NotTaken> {

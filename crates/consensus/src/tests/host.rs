@@ -38,8 +38,8 @@ impl State {
 pub struct Replica {
     pub state: State,
     pub lease_until: Moment,
-    /// The term, if it leads.
     pub overruled_from: Option<u64>,
+    /// The term, if it leads.
     pub leading: Option<u64>,
     /// A checkpoint is being written, or a snapshot fetched.
     pub busy: bool,

@@ -328,3 +328,17 @@ fn a_flood_of_reads_neither_turns_a_write_away_nor_goes_ahead_of_it() {
     assert_eq!(written[0].outcome, Outcome::Saved);
     assert!(!cluster.is_answered(gets[5]) && !cluster.is_answered(lists[500]));
 }
+
+/// A search may be waiting for that at any of them, and cannot wait for the next heartbeat.
+#[test]
+fn every_replica_hears_at_once_that_a_drop_has_settled() {
+    let mut cluster = Cluster::new(13);
+    insert(&mut cluster, 0..20);
+    for id in 0..20 {
+        insert(&mut cluster, [id]);
+        cluster.run_for(Duration::from_millis(2));
+        for index in cluster.placement.keys().flat_map(|&id| cluster.searchable(id)) {
+            assert!(index.settled() >= index.read().last_drop, "after overwriting {id}");
+        }
+    }
+}

@@ -79,7 +79,7 @@ impl Replica {
         }
         let events = std::mem::take(&mut self.state.events);
         if let Some(leader) = &mut self.leader {
-            leader.handle_applied(&self.state, &events);
+            leader.handle_applied(cx, &self.state, &events);
         }
         for event in events {
             match (event, &mut self.long_vectors) {

@@ -8,7 +8,7 @@ use trellis_types::{Moment, PartitionId, ServerId};
 use super::Proposals;
 use super::registrar::Registrar;
 use crate::context::Context;
-use crate::message::{Note, Verdict};
+use crate::message::{Note, Ticket, Verdict};
 use crate::state::{Command, Letter, Outbox, Parcel, Receipt, State};
 
 /// Letters are sent again after this long without a receipt.
@@ -49,9 +49,25 @@ pub(super) struct Courier {
     /// For each source, the number after the last letter that has been proposed.
     accepted: BTreeMap<PartitionId, u64>,
     owed: VecDeque<Owed>,
+    /// Deletes that are saved, and whose clients are told once the receipt has been recorded.
+    unrecorded_deletes: BTreeMap<u64, (Ticket, PartitionId)>,
 }
 
 impl Courier {
+    /// The last receipt of `id`'s write has been recorded.
+    pub fn handle_finished(&mut self, cx: &mut Context, id: u64) {
+        if let Some((ticket, owner)) = self.unrecorded_deletes.remove(&id) {
+            cx.verdict(ticket, Verdict::Saved(owner));
+        }
+    }
+
+    /// Answers the clients that the next leader may never hear of.
+    pub fn abdicate(self, cx: &mut Context) {
+        for (ticket, owner) in self.unrecorded_deletes.into_values() {
+            cx.verdict(ticket, Verdict::Saved(owner));
+        }
+    }
+
     pub fn handle_posted(&mut self, to: PartitionId) {
         self.stirred.push(to);
     }
@@ -97,6 +113,9 @@ impl Courier {
 
     /// Answers the clients whose writes a receipt completes. They need not wait for it to be
     /// recorded: if this leader dies first, the next will be given the same receipt.
+    ///
+    /// That takes the receipt's sender, which the id's next write needs anyway, as it holds the
+    /// vector. After a delete it holds nothing, so a delete's client does wait for the record.
     pub fn handle_receipt(
         &mut self,
         cx: &mut Context,
@@ -118,7 +137,10 @@ impl Courier {
         for letter in outbox.letters_from(route.receipted).take(count) {
             let Some(id) = letter.id() else { continue };
             let intent = &state.ledger.intents[&id];
-            if intent.is_last_step(letter) {
+            if intent.is_delete && from != state.partition {
+                self.unrecorded_deletes.insert(id, (intent.ticket, intent.owner));
+                awaited = true;
+            } else if intent.is_last_step(letter) {
                 cx.verdict(intent.ticket, Verdict::Saved(intent.owner));
             }
             awaited |= !intent.is_last_step(letter) || registrar.is_awaited(id);

@@ -90,14 +90,18 @@ impl Leader {
         for ticket in self.registrar.tickets().chain(self.proposals.tickets()) {
             cx.verdict(ticket, Verdict::NotTaken);
         }
+        self.courier.abdicate(cx);
     }
 
-    pub fn handle_applied(&mut self, state: &State, events: &[Event]) {
+    pub fn handle_applied(&mut self, cx: &mut Context, state: &State, events: &[Event]) {
         self.proposals.handle_applied(state.applied);
         for event in events {
             match *event {
                 Event::Intended { id, .. } => self.registrar.handle_intended(id),
-                Event::Finished { id } => self.registrar.handle_finished(id),
+                Event::Finished { id } => {
+                    self.courier.handle_finished(cx, id);
+                    self.registrar.handle_finished(id);
+                }
                 Event::Posted { to } => self.courier.handle_posted(to),
                 Event::Delivered { from } => self.courier.owe_receipt(state, from),
                 Event::Inserted(vertex) => self.wiring.handle_inserted(vertex),

@@ -359,7 +359,7 @@ impl Registrar {
         cx.wake_at(self.next_expiry);
         for (&id, line) in self.lines.iter_mut().filter(|(_, l)| l.step != Step::LookingUp) {
             let ahead = state.ledger.intents.get(&id).into_iter();
-            let mut needed = ahead.flat_map(|intent| intent.needs(state));
+            let mut needed = ahead.flat_map(|intent| intent.needs());
             let obstacle = needed.find_map(|partition| cx.atlas.writable(partition).err());
             line.waiting.retain(|waiting| {
                 let late = (waiting.deadline < cx.now).then_some(Refusal::Overloaded);

@@ -33,6 +33,7 @@ pub(crate) struct Intent {
     old: Option<Listing>,
     new: Option<Listing>,
     /// The old vertex's partition, if that is not the new one's and so needs a letter of its own.
+    /// This and `overtaken_in` are cleared when only the `Confirm` is left.
     drops_in: Option<PartitionId>,
     /// The partitions that are sent a `Forward`, at the same time as the old vertex's letter.
     overtaken_in: BTreeSet<PartitionId>,
@@ -45,10 +46,9 @@ pub(crate) struct Intent {
 }
 
 impl Intent {
-    /// The partitions that it changes.
-    pub fn needs(&self, state: &State) -> impl Iterator<Item = PartitionId> + use<> {
-        let of_old = self.old.map(|old| state.owner(old.address.cell));
-        of_old.into_iter().chain([self.owner]).chain(self.overtaken_in.clone())
+    /// The partitions that it has yet to finish with.
+    pub fn needs(&self) -> impl Iterator<Item = PartitionId> {
+        self.drops_in.into_iter().chain([self.owner]).chain(self.overtaken_in.iter().copied())
     }
 
     /// Whether the write is saved once this letter of it has been receipted.
@@ -61,7 +61,7 @@ impl Intent {
     }
 
     /// The letters of the next step, with their destinations. `letter` is one of the step before.
-    fn step_after(&self, id: u64, letter: Letter) -> Vec<(PartitionId, Letter)> {
+    fn step_after(&mut self, id: u64, letter: Letter) -> Vec<(PartitionId, Letter)> {
         let mut step = Vec::new();
         if let (Letter::Put(Put { vector, .. }), Some(new)) = (letter, self.new) {
             let forward = |&to| (to, Letter::Forward { id, new, vector: vector.clone() });
@@ -72,6 +72,7 @@ impl Intent {
             }
         }
         if step.is_empty() {
+            (self.drops_in, self.overtaken_in) = Default::default();
             step.push((self.owner, Letter::Confirm { id }));
         }
         step

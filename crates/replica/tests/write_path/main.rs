@@ -279,6 +279,29 @@ fn writes_that_a_lost_partition_left_half_done_hold_up_no_others() {
     assert!(outcomes.iter().all(|&outcome| written.iter().any(|w| w.outcome == outcome)));
 }
 
+/// Just after the directory's leader has answered, it dies, and partitions 1 and 2 lose their majorities.
+#[test]
+fn a_partition_that_an_id_has_left_is_not_needed_for_its_next_write() {
+    let lost = Outcome::Refused(Refusal::NoMajority(PartitionId(2)));
+    for (is_deleted, expected) in [(true, Outcome::Saved), (false, lost)] {
+        let mut cluster = Cluster::new(14);
+        let id = (0..).find(|&id| cluster.layout.registrar(id) == PartitionId(3)).unwrap();
+        let [in_1, in_2, in_4] = [1, 2, 4].map(|partition| {
+            loop {
+                let vector = cluster.vector();
+                if cluster.owner(&vector) == PartitionId(partition) {
+                    break vec![Write::Upsert { id, vector }];
+                }
+            }
+        });
+        save(&mut cluster, in_1);
+        save(&mut cluster, if is_deleted { deletes([id]) } else { in_2 });
+        [ServerId(1), ServerId(2)].into_iter().for_each(|server| cluster.crash(server));
+        cluster.run_for(Duration::from_secs(4));
+        assert_eq!(cluster.write(in_4)[0].outcome, expected);
+    }
+}
+
 #[test]
 fn a_leader_with_a_full_disk_refuses_writes() {
     let mut cluster = Cluster::new(9);

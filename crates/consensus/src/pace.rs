@@ -100,6 +100,11 @@ impl Pace {
         now < self.steady_at
     }
 
+    /// Whether it was still stumbling at `moment`, or has since.
+    pub fn has_stumbled_since(&self, moment: Moment) -> bool {
+        self.stumbled_at.is_some_and(|at| at + STUMBLES_WITHIN > moment)
+    }
+
     /// Whether its best is much worse than `peak`, the worst of some others.
     pub fn is_slow_beside(&self, peak: Duration, is_unsteady: bool, now: Moment) -> bool {
         let quick_within = if is_unsteady { QUICK_WITHIN_IF_UNSTEADY } else { QUICK_WITHIN };

@@ -73,6 +73,8 @@ pub(crate) struct Peers {
     version: u64,
     /// At the last tick, more than one peer kept stumbling.
     pub is_unsteady: bool,
+    /// The last tick at which that was so.
+    unsteady_at: Moment,
     /// The peer that kept stumbling at the last tick, if only one did. Heartbeats report it.
     stumbler: Option<ServerId>,
     /// The peers that enough servers report.
@@ -82,7 +84,7 @@ pub(crate) struct Peers {
 impl Peers {
     pub fn new(me: ServerId) -> Self {
         let (peers, listed, beats_due, roles, payload, leaders, version) = Default::default();
-        let (is_unsteady, stumbler, known_stumblers) = Default::default();
+        let (is_unsteady, unsteady_at, stumbler, known_stumblers) = Default::default();
         Self {
             me,
             peers,
@@ -93,6 +95,7 @@ impl Peers {
             leaders,
             version,
             is_unsteady,
+            unsteady_at,
             stumbler,
             known_stumblers,
         }
@@ -147,9 +150,15 @@ impl Peers {
     /// must agree, and a quiet link may take seconds to show a loss. So they share what they see.
     pub fn judge_steadiness(&mut self, now: Moment) {
         let mut stumbling = self.peers.iter().filter(|(_, peer)| peer.pace.keeps_stumbling(now));
-        let first = stumbling.next().map(|(&server, _)| server);
+        let first = stumbling.next();
         self.is_unsteady = stumbling.next().is_some();
-        self.stumbler = first.filter(|_| !self.is_unsteady);
+        if self.is_unsteady {
+            self.unsteady_at = now;
+        }
+        // When several servers recover together, one is the last to count as steady. It is no worse.
+        let stands_out =
+            |peer: &Peer| !self.is_unsteady && peer.pace.has_stumbled_since(self.unsteady_at);
+        self.stumbler = first.filter(|(_, peer)| stands_out(peer)).map(|(&server, _)| server);
 
         let mut reports = BTreeMap::<ServerId, usize>::new();
         let reported = self.peers.values().filter_map(|peer| peer.live_beat()?.stumbler);

@@ -101,6 +101,15 @@ fn one_stall_costs_no_lease_and_nor_do_stalls_of_every_server() {
 }
 
 #[test]
+fn no_server_is_done_without_after_all_have_stopped_stalling() {
+    let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+    cluster.run_for(ms(1000));
+    stutter(&mut cluster, &[0, 1, 2], ms(6000));
+    stutter(&mut cluster, &[0], ms(2000));
+    cluster.keep("all answer", ms(15_000), |cluster| (0..3).all(|server| cluster.answers(server)));
+}
+
+#[test]
 fn a_stalling_server_that_the_majority_needs_gets_its_lease_back() {
     let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
     cluster.run_for(ms(1000));

@@ -107,6 +107,12 @@ impl Layout {
         }
     }
 
+    /// Whether writes may have gone to a partition yet.
+    pub fn is_written(&self, partition: PartitionId) -> bool {
+        let former = self.former.as_ref().filter(|_| self.stage.phase < Phase::Switched);
+        former.is_none_or(|former| partition <= self.partitions[former.partitions - 1].id)
+    }
+
     /// The nearest cells under the router that vectors are moving to, its home first. There are
     /// none unless `generation` is the one that the collection is changing to.
     ///

@@ -70,6 +70,9 @@ pub(crate) struct Baton {
     pub has_all_seeds: bool,
     /// Under the dot product, the best of the collection's long vectors that no holder has had yet.
     pub long: Vec<Scored>,
+    /// The partitions whose long vectors no holder has had a list of. The search is not complete
+    /// without them, so it goes there.
+    pub unlisted: Vec<PartitionId>,
     /// Edges into partitions that no holder has had yet.
     pub leads: Vec<Lead>,
     /// For each partition still worth a thought, the share of the results that it is expected to hold.
@@ -137,7 +140,9 @@ impl Baton {
             ..Self::default()
         };
         baton.survey(&collection.layout);
-        baton.score_long_vectors(collection);
+        baton.score_long_vectors(collection, |_| true);
+        let is_written = |partition: &&PartitionId| collection.layout.is_written(**partition);
+        baton.unlisted = collection.unlisted.iter().filter(is_written).copied().collect();
         if is_trial {
             baton.seed_for_trial(&collection.layout);
         }
@@ -198,13 +203,26 @@ impl Baton {
         self.has_all_seeds = true;
     }
 
-    fn score_long_vectors(&mut self, collection: &Collection) {
+    /// Scores the long vectors that this server has lists of, and earlier holders had not.
+    pub fn take_up_lists(&mut self, collection: &Collection) {
+        let listed = self.unlisted.extract_if(.., |id| !collection.unlisted.contains(id));
+        let listed = Vec::from_iter(listed);
+        if !listed.is_empty() {
+            let partition_of = |cell| collection.layout.partition_of(cell);
+            self.score_long_vectors(collection, |cell| {
+                partition_of(cell).is_some_and(|partition| listed.contains(&partition))
+            });
+        }
+    }
+
+    fn score_long_vectors(&mut self, collection: &Collection, is_new: impl Fn(CellId) -> bool) {
         if collection.long.is_empty() {
             return;
         }
         let point = self.point(&collection.layout);
         let scores = collection.long.iter().flat_map(|list| list.scores(&point));
-        self.long = scores.map(|(address, score)| Scored { address, score }).collect();
+        let new = scores.filter(|(address, _)| is_new(address.cell));
+        self.long.extend(new.map(|(address, score)| Scored { address, score }));
         let kept = depth_for(self.judged());
         if self.long.len() > kept {
             self.long.select_nth_unstable_by(kept, |a, b| a.score.total_cmp(&b.score));

@@ -323,6 +323,7 @@ impl Engine {
             let shortlist = provisional::inquire(&mut baton, collection, self.me.server, now);
             return self.visit(view, baton, &point, shortlist, collection, now);
         }
+        baton.take_up_lists(collection);
         if baton.is_for_client() {
             if let Some(drawn_by) = baton.gains.iter().find_map(|(id, _)| collection.local.get(id))
             {

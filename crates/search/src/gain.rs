@@ -92,6 +92,7 @@ pub(crate) fn estimate(
             add(&mut gains, partition, gain);
         }
     }
+    baton.unlisted.iter().for_each(|&partition| add(&mut gains, partition, CERTAIN));
     gains.sort_by(|a, b| b.1.total_cmp(&a.1));
     baton.gains = gains;
 }

@@ -31,6 +31,8 @@ pub struct Collection {
     pub target_recall: f32,
     /// Under the dot product, the longest vectors of each partition that has told of any.
     pub long: Vec<Arc<LongVectors>>,
+    /// Under the dot product, the partitions that have yet to say which those are.
+    pub unlisted: Vec<PartitionId>,
     /// The replicas on this server.
     pub local: BTreeMap<PartitionId, Arc<SharedIndex>>,
 }

@@ -2,7 +2,8 @@
 //!
 //! A server with a current replica uses that replica's list. To all others the partition's leader
 //! announces the list's digest, whenever it changes and again at intervals, and a server that has
-//! another list asks for this one. A server with no list at all asks any replica without waiting.
+//! another list asks for this one. A server with no list at all asks any replica without waiting, or
+//! any server if none is up. Meanwhile its searches go to that partition, whatever their query.
 //!
 //! The lists are soft state, and only hints. One that is out of date stays in use until it is
 //! replaced, since a search checks every vertex that it names at that vertex's own partition.
@@ -64,23 +65,34 @@ impl LongVectorLists {
             return;
         }
         self.attempts += 1;
-        for partition in Vec::from_iter(all.open().values().flat_map(|open| self.missing(cx, open)))
-        {
-            let servers = Vec::from_iter(cx.servers_serving(partition));
-            let server = servers[self.attempts % servers.len()];
-            if server != cx.me {
+        let unlisted = all.open().values().flat_map(|open| {
+            let collection = cx.metadata.collections.get(&open.layout.collection);
+            let is_in_use = collection.is_some_and(|collection| collection.is_visible());
+            self.unlisted(open).map(move |partition| (partition, is_in_use))
+        });
+        for (partition, is_in_use) in Vec::from_iter(unlisted) {
+            let mut servers = Vec::from_iter(cx.servers_serving(partition));
+            if servers.is_empty() && is_in_use {
+                servers.extend(cx.roster.pulses().map(|(server, _)| server));
+            }
+            let server = servers.get(self.attempts % servers.len().max(1));
+            if let Some(&server) = server.filter(|&&server| server != cx.me) {
                 cx.send(server, Message::LongVectors(partition, LongVectorsMessage::Want));
                 self.ask_at = cx.now + ASK_AGAIN_AFTER;
             }
         }
     }
 
-    /// The partitions of a collection for which this server has no list, though it could get one.
-    pub fn missing(&self, cx: &Context, open: &Open) -> impl Iterator<Item = PartitionId> {
+    /// The partitions of a collection for which this server needs a list and has none.
+    pub fn unlisted(&self, open: &Open) -> impl Iterator<Item = PartitionId> {
         let by_dot = open.space.schema().metric == Metric::Dot;
-        open.layout.partitions.iter().copied().filter(move |&id| {
-            by_dot && !self.lists.contains_key(&id) && cx.servers_serving(id).next().is_some()
-        })
+        let partitions = open.layout.partitions.iter().copied();
+        partitions.filter(move |id| by_dot && !self.lists.contains_key(id))
+    }
+
+    /// Those of them whose lists it could get from a replica.
+    pub fn missing(&self, cx: &Context, open: &Open) -> impl Iterator<Item = PartitionId> {
+        self.unlisted(open).filter(|&id| cx.servers_serving(id).next().is_some())
     }
 
     pub fn handle_message(
@@ -94,6 +106,10 @@ impl LongVectorLists {
         let own = own.filter(|_| cx.has_lease(partition)).map(|(_, list)| list.clone());
         let answer = match (message, own) {
             (LongVectorsMessage::Want, Some(list)) => LongVectorsMessage::List(list),
+            (LongVectorsMessage::Want, None) => match self.lists.get(&partition) {
+                Some(list) => LongVectorsMessage::List(list.clone()),
+                None => return,
+            },
             (LongVectorsMessage::Announce(digest), None) if !self.has(partition, digest) => {
                 LongVectorsMessage::Want
             }

@@ -48,6 +48,7 @@ impl Published {
         for (id, collection) in &mut view.collections {
             if let Some(open) = all.open().get(id) {
                 collection.long = long.of(&open.layout.partitions);
+                collection.unlisted = long.unlisted(open).collect();
             }
         }
         self.set_view(cx, view);
@@ -113,7 +114,8 @@ fn searchable(cx: &Context, open: &Open, long: &LongVectorLists) -> Collection {
     };
     let local = partitions.iter().filter_map(|&id| Some((id, cx.partitions.index(id)?.clone())));
     let target_recall = cx.metadata.collections[&open.layout.collection].target_recall;
-    Collection { layout, target_recall, long: long.of(partitions), local: local.collect() }
+    let (unlisted, long) = (long.unlisted(open).collect(), long.of(partitions));
+    Collection { layout, target_recall, long, unlisted, local: local.collect() }
 }
 
 /// The servers to send a partition's searches to. One that is leaving or has a bad block is a

@@ -148,7 +148,7 @@ fn a_new_region_far_from_all_cells_is_ranked_as_well_as_any() {
 }
 
 #[test]
-fn long_vectors_are_found_from_anywhere_by_a_server_that_has_been_told_of_them() {
+fn long_vectors_are_found_from_anywhere_even_by_a_server_that_has_yet_to_be_told_of_them() {
     let schema = Schema { metric: Metric::Dot, ..SCHEMA };
     let mut rows = BASE.clone();
     rows[..60 * DIM].iter_mut().for_each(|x| *x *= 5.0);
@@ -164,6 +164,16 @@ fn long_vectors_are_found_from_anywhere_by_a_server_that_has_been_told_of_them()
     collections.for_each(|collection| collection.long = indexes.iter().map(list).collect());
     let told = answers(&mut rig, &QUERIES, |request| request);
     assert!(recall_among(Metric::Dot, &rows, &QUERIES, &told) >= 0.95);
+
+    // Now every server has the lists of its own replicas only, as just after a restart.
+    for collection in rig.views.values_mut().flat_map(|view| view.collections.values_mut()) {
+        let partitions = collection.layout.partitions.iter().map(|placement| placement.id);
+        collection.unlisted = partitions.filter(|id| !collection.local.contains_key(id)).collect();
+        collection.long = collection.local.values().map(|local| list(&local.read())).collect();
+    }
+    let restarted = answers(&mut rig, &QUERIES, |request| request);
+    assert!(restarted.iter().all(|answer| !answer.partial));
+    assert!(recall_among(Metric::Dot, &rows, &QUERIES, &restarted) >= 0.95);
 }
 
 #[test]

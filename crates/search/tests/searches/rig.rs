@@ -73,8 +73,13 @@ impl Rig {
                     local.insert(placement.id, shared);
                 }
             }
-            let collection =
-                Collection { layout: layout.clone(), target_recall: 0.95, long: Vec::new(), local };
+            let collection = Collection {
+                layout: layout.clone(),
+                target_recall: 0.95,
+                long: Vec::new(),
+                unlisted: Vec::new(),
+                local,
+            };
             let loads = servers.iter().map(|&server| (server, 0.0)).collect();
             (
                 server,

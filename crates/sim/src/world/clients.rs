@@ -8,6 +8,7 @@ use std::time::Duration;
 use trellis_node::{Input, Outcome, Reply, Request, RequestId, Write};
 use trellis_store::directory_share;
 use trellis_types::{CollectionId, PartitionId, Phase};
+use trellis_vector::Scoring;
 
 use super::World;
 use super::agenda::{Control, Event, Happening, Search};
@@ -119,10 +120,12 @@ impl World {
         let former = layout.former.as_ref().map(|former| &former.router);
         let latest = (layout.stage.phase >= Phase::Switched).then_some(&layout.router);
         // The last is the one that writes go to.
-        let homes = |vector: &[f32]| {
+        let best_cells = |scoring, vector: &[f32]| {
             let point = layout.space.point(vector);
-            former.into_iter().chain(latest).map(move |router| layout.owner(router.home(&point)))
+            let routers = former.into_iter().chain(latest);
+            routers.map(move |router| layout.owner(router.nearest(scoring, &point, 1)[0].0))
         };
+        let homes = |vector: &[f32]| best_cells(Scoring::L2, vector);
         let of_id = |id| {
             let taker = layout.partitions[directory_share(id, layout.partitions.len())];
             let taker = (layout.stage.phase == Phase::Switched).then_some(taker);
@@ -140,7 +143,11 @@ impl World {
             _ if collection != self.workload.collection => Vec::new(),
             Call::Write(writes) => writes.iter().map(of_write).collect(),
             Call::Get(id) => vec![of_id(*id).collect()],
-            Call::Search { vector, .. } => vec![homes(vector).collect()],
+            // Under the dot product a search begins in the cell that scores best, which need not
+            // be the one that would store its query.
+            Call::Search { vector, .. } => {
+                vec![best_cells(layout.space.scoring(), vector).collect()]
+            }
         }
     }
 

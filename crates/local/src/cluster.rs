@@ -138,6 +138,11 @@ impl LocalCluster {
         self.binary = binary.into();
     }
 
+    /// Replaces the flags of `trellis serve`, for the servers that are started from now on.
+    pub fn set_flags(&mut self, flags: &[&str]) {
+        self.roster.flags = flags.iter().map(|&flag| flag.to_owned()).collect();
+    }
+
     pub fn dir(&self) -> &Path {
         &self.dir
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::json;
 
-use crate::harness::{Cluster, Vectors, eventually, hit_ids};
+use crate::harness::{Cluster, Vectors, Writer, eventually, hit_ids};
 
 const SERVERS: usize = 5;
 const ROWS: u64 = 12_000;
@@ -82,7 +82,9 @@ fn a_collection_that_began_empty_meets_its_target_at_once_and_after_it_has_been_
 
 #[test]
 fn cells_merge_as_a_collection_empties_though_a_server_dies_and_is_replaced_meanwhile() {
-    let mut cluster = Cluster::up_with(4, &["--move-rate", "100"]);
+    // Cells stay as they are until the deletes are over. Otherwise their number would depend on how
+    // many of the last deletes the plan had seen.
+    let mut cluster = Cluster::up_with(4, &["--move-rate", "0"]);
     let http = cluster.http(0);
     let vectors = Vectors::base(ROWS, 16);
     cluster.import("photos", &vectors, &[]);
@@ -92,10 +94,11 @@ fn cells_merge_as_a_collection_empties_though_a_server_dies_and_is_replaced_mean
     let mut ids = Vec::from_iter(0..ROWS);
     ids.sort_by(|&a, &b| vectors.row(a)[0].total_cmp(&vectors.row(b)[0]));
     let (kept, deleted) = ids.split_at(ROWS as usize / 10);
-    for ids in deleted.chunks(500) {
-        let reply = http.post("photos", "delete", json!({"ids": ids})).ok();
-        assert!(reply["results"].as_array().unwrap().iter().all(|r| r["outcome"] == "saved"));
-    }
+    let mut writer = Writer::new(&cluster, "photos");
+    deleted.chunks(500).for_each(|ids| writer.delete(ids));
+    cluster.down().unwrap();
+    cluster.set_flags(&["--move-rate", "100"]);
+    cluster.start().unwrap();
     eventually("vectors have begun to move", || {
         let status = http.get("/v1/cluster").ok();
         status["partitions"].as_array().unwrap().iter().any(|partition| partition["moves"] != 0)
@@ -124,7 +127,8 @@ fn searches_meet_their_target_while_rows_come_and_go_and_the_service_measures_th
     let vectors = Vectors::base(ROWS, 16);
     http.create("photos", json!({"dim": 16})).ok();
     let rows: Vec<_> = vectors.rows().collect();
-    rows.chunks(250).for_each(|batch| http.save("photos", batch.iter().copied()));
+    let mut writer = Writer::new(&cluster, "photos");
+    rows.chunks(250).for_each(|batch| writer.upsert(batch));
 
     // A seventh of the rows come and go, so half of those are absent at any time.
     let leaving = Vec::from_iter(rows[..2400].chunks(300));
@@ -133,8 +137,8 @@ fn searches_meet_their_target_while_rows_come_and_go_and_the_service_measures_th
     let mut turn = 0;
     eventually("each of them has left, and the recall has been measured", || {
         let ids: Vec<u64> = leaving[turn % 8].iter().map(|&(id, _)| id).collect();
-        http.post("photos", "delete", json!({"ids": ids})).ok();
-        http.save("photos", leaving[(turn + 4) % 8].iter().copied());
+        writer.delete(&ids);
+        writer.upsert(leaving[(turn + 4) % 8]);
         live.retain(|id, _| !ids.contains(id));
         live.extend(leaving[(turn + 4) % 8].iter().copied());
         http.assert_recall("photos", &Vec::from_iter(live.clone()), &queries, squared_distance);

@@ -2,6 +2,7 @@
 
 mod data;
 mod http;
+mod writer;
 
 use std::ffi::OsStr;
 use std::ops::{Deref, DerefMut};
@@ -16,6 +17,7 @@ use trellis_local::{Credentials, LocalCluster, Options};
 
 pub use self::data::Vectors;
 pub use self::http::{Http, Reply, hit_ids};
+pub use self::writer::Writer;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_trellis");
 /// For searches whose answer is under test and whose speed is not, on a machine of any speed.

@@ -34,8 +34,9 @@ shows it gone was answered after. In between, the servers that know say "unavail
 - **A write is never moved** from the old collection to the new. One that a stale server sends to a closed partition ends refused or unknown.
 - **A drop names the collection's id**, so one that is delayed cannot hit a later collection of that name.
 - **A partition with no majority** holds the drop up. From outside, servers that are dead look like servers that are cut off and serving, so
-  only an operator can say which they are: `?force=true`. Even then the ordinary drop is tried first. Taking a drain as that
-  statement was considered, but draining two servers that were merely cut off would then have broken the promise silently.
+  nobody's word is taken for it. `?force=true` at first took the operator's, which made promise 14 depend on a guess. Now it gives up
+  such a partition only once every server has saved the metadata that marks the drop, so lost servers must first be started again, empty.
+  Even then the ordinary drop is tried first.
 
 ## Replies that no partition takes part in
 A 404, a description, a list, an empty batch's reply and a complaint about a vector's length rest on the metadata alone. One rule covers them:

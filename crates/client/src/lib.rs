@@ -140,8 +140,8 @@ impl Client {
         self.send_deletion(name, false).await
     }
 
-    /// Deletes a collection even if one of its partitions has no majority. That partition's missing
-    /// servers must be stopped for good: were they merely cut off, they would go on answering.
+    /// Deletes a collection even if one of its partitions has lost the disks of its majority. Every
+    /// server must be up, since one that is merely cut off would go on answering.
     pub async fn force_delete_collection(&self, name: &str) -> Result<Collection, Error> {
         self.send_deletion(name, true).await
     }

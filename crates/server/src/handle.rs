@@ -181,21 +181,33 @@ impl Handle {
     }
 
     /// Returns once no server can answer from it, and no live server shows it. With `force`, the
-    /// partitions that cannot be closed in time are taken to be lost for good.
+    /// partitions that cannot be closed in time are given up, if every server has heard of the drop.
     pub async fn drop_collection(&self, id: CollectionId, force: bool) -> Result<(), Error> {
         let has_begun = |metadata: Arc<Metadata>| {
             metadata.collections.get(&id).is_some_and(|collection| collection.is_dropping)
         };
         match self.change_everywhere(Command::Drop(id)).await {
             Err(Error::TimedOut(_)) if force && self.metadata().is_ok_and(has_begun) => {
-                let forgotten = self.change_everywhere(Command::Forget(id)).await;
-                forgotten.or_else(|error| match error {
+                // Whatever becomes of this step, the drop has begun and may yet end.
+                self.forget_collection(id).await.or_else(|error| match error {
                     Error::NoSuchCollection => Ok(()),
-                    // Whatever became of this step, the drop has begun and may yet end.
+                    error @ Error::TimedOut(_) => Err(error),
                     error => Err(Error::TimedOut(error.to_string())),
                 })
             }
             outcome => outcome,
+        }
+    }
+
+    /// Ends a drop without closing its partitions. A server that has heard of the drop serves no
+    /// client from them, but one that has not may be merely cut off, and still serving.
+    async fn forget_collection(&self, id: CollectionId) -> Result<(), Error> {
+        match self.server_that_lacks(self.metadata()?.version).await? {
+            None => self.change_everywhere(Command::Forget(id)).await,
+            Some(server) => Err(Error::TimedOut(format!(
+                "the collection is being deleted, but server {server} has not heard so; start it, \
+                 with an empty directory if its disk is lost, and repeat this call"
+            ))),
         }
     }
 
@@ -213,16 +225,11 @@ impl Handle {
     pub async fn configure(&self, settings: ClusterSettings) -> Result<(), Error> {
         let request = Request::Change(Command::Configure(settings));
         let version = ask!(self, request, Reply::Changed { version, .. } => version)?;
-        let has_saved =
-            |server: &ServerStatus| server.metadata_version >= version && !server.disk_full;
-        self.everywhere(SPREAD_TIMEOUT, has_saved).await;
-        match self.status().await?.servers.iter().find(|server| !has_saved(server)) {
-            Some(ServerStatus { id, .. }) if settings.require_witness => {
-                Err(Error::TimedOut(format!(
-                    "the setting is on, but old disks may still go unnoticed until server {id} has \
+        match self.server_that_lacks(version).await? {
+            Some(id) if settings.require_witness => Err(Error::TimedOut(format!(
+                "the setting is on, but old disks may still go unnoticed until server {id} has \
                      saved it; start or drain that server, and repeat this call"
-                )))
-            }
+            ))),
             _ => Ok(()),
         }
     }
@@ -283,6 +290,16 @@ impl Handle {
         let (_, version) = self.change(Request::Change(command)).await?;
         self.everywhere(SPREAD_TIMEOUT, |server| server.metadata_version >= version).await;
         Ok(())
+    }
+
+    /// Waits for the live servers to save this version of the metadata. Returns a server, live or
+    /// not, that is not known to have done so.
+    async fn server_that_lacks(&self, version: u64) -> Result<Option<ServerId>, Error> {
+        let has_saved =
+            |server: &ServerStatus| server.metadata_version >= version && !server.disk_full;
+        self.everywhere(SPREAD_TIMEOUT, has_saved).await;
+        let servers = self.status().await?.servers;
+        Ok(servers.iter().find(|server| !has_saved(server)).map(|server| server.id))
     }
 
     /// Waits until something is true of every live server, and says whether it came true in time.

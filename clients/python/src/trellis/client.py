@@ -115,7 +115,7 @@ class AsyncCollection:
         """Deletes the collection with all its points.
 
         If a partition has no majority this times out, and the deletion finishes when that returns.
-        `force` finishes it anyway. Use it only if the missing servers are stopped for good.
+        `force` finishes it if that majority's disks are lost, once every server is up again.
         """
         path = f"{self._path}?force=true" if force else self._path
         await self._client._servers.change("DELETE", path, self._client.timeout, None)

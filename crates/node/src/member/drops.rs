@@ -77,7 +77,7 @@ fn progress(cx: &Context, collection: CollectionId) -> String {
     match cx.metadata.partitions_of(collection).find(is_leaderless) {
         Some(partition) => format!(
             "is being deleted, which will finish by itself, but partition {partition} has no \
-             majority; start its servers, or if they are gone for good, delete with `force`"
+             majority; start its servers, and if their disks are lost, delete with `force`"
         ),
         None => "is being deleted, which will finish by itself".into(),
     }

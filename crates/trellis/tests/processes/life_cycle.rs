@@ -74,13 +74,22 @@ fn a_drop_is_not_acknowledged_while_the_other_side_of_a_split_can_serve_and_ends
 }
 
 #[test]
-fn force_drops_a_collection_whose_partition_has_lost_its_majority_for_good() {
+fn force_drops_a_collection_that_has_lost_a_majority_but_only_once_every_server_has_heard() {
     let mut cluster = Cluster::up(SERVERS);
     let name = &collection_on_the_others(&cluster);
     OTHERS.for_each(|server| cluster.kill(server).unwrap());
 
     let http = cluster.http(0);
-    http.send("DELETE", &format!("/v1/collections/{name}?force=true"), "").ok();
+    let force = || http.send("DELETE", &format!("/v1/collections/{name}?force=true"), "");
+    // For all that the others can tell, those two are cut off and serving.
+    force().fails(504, "has not heard");
+    http.create(name, json!({"dim": 3})).fails(503, "being deleted");
+
+    for server in OTHERS {
+        std::fs::remove_dir_all(&cluster.servers()[server].data_dir).unwrap();
+        cluster.launch(server).unwrap();
+    }
+    force().ok();
     http.describe(name).fails(404, "no collection");
     http.create(name, json!({"dim": 3})).ok();
     http.save(name, [(2, &[1.0, 2.0, 3.0][..])]);

@@ -77,8 +77,8 @@ impl<S: Send + Sync> FromRequestParts<S> for Name {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Deletion {
-    /// Finish even if a partition has no majority. Use it only if that partition's missing servers
-    /// are stopped for good: were they merely cut off, they would go on answering from it.
+    /// Finish even if a partition has lost the disks of its majority. Every server must be up,
+    /// since one that is merely cut off would go on answering from the collection.
     #[serde(default)]
     pub force: bool,
 }

@@ -160,7 +160,9 @@ impl Walk<'_> {
                 continue;
             }
             for shelf in graph.all_shelves().filter(|shelf| shelf.counts().fresh > 0) {
-                let site = self.terrain.open(shelf);
+                // The replica may have cells of a generation that this server has yet to load.
+                let Some(first) = self.terrain.find(shelf.id().address(0)) else { continue };
+                let site = first.site();
                 self.edges.extend(shelf.fresh().map(|index| (Vertex::new(site, index), 0.0)));
             }
         }

@@ -30,21 +30,26 @@ pub struct Balancer {
 impl Balancer {
     /// Plans the next step of a move or a drain. It is called at every tick and for every new version
     /// of the metadata, since a small replica moves in a fraction of the time between rounds.
-    pub fn continue_moves(&mut self, cx: &mut Context, changes: &mut Changes, all: &Collections) {
+    pub fn continue_moves(
+        &mut self,
+        cx: &mut Context,
+        changes: &mut Changes,
+        collections: &Collections,
+    ) {
         if is_moving(&cx.metadata) || !cx.metadata.draining.is_empty() {
-            self.plan(cx, changes, all);
+            self.plan(cx, changes, collections);
         }
     }
 
     /// Proposes what the cluster needs, if this server leads the metadata.
-    pub fn plan(&mut self, cx: &mut Context, changes: &mut Changes, all: &Collections) {
+    pub fn plan(&mut self, cx: &mut Context, changes: &mut Changes, collections: &Collections) {
         if !cx.leads(METADATA_GROUP) || !changes.is_idle() {
             return;
         }
         changes.propose_plan(cx, planner::plan(&cx.metadata, cx, cx.config.rebuild_after));
         let is_steady = |&server: &ServerId| cx.now - cx.roster.up_since(server) >= SHARE_AFTER;
         let plan = |(id, _)| {
-            let open = all.open().get(&id)?;
+            let open = collections.open().get(&id)?;
             Some((open.layout.partitions.clone(), open.plan(|id| cx.metadata.placement(id))))
         };
         if !self.is_aiming

@@ -1,4 +1,5 @@
-//! Which part of a member each input is passed to, and each output of the state machines that it hosts.
+//! Passes each of a member's inputs, and each output of the two state machines that it hosts, to the
+//! part that deals with it.
 
 use std::sync::Arc;
 
@@ -210,13 +211,14 @@ impl Member {
         let cx = &mut self.cx;
         match event {
             Event::Apply { index, data, .. } => {
-                let Some((ticket, outcome)) = self.keeper.apply(cx, index, &data) else { return };
+                let Some((proposer, decided)) = self.keeper.apply(cx, index, &data) else { return };
                 self.offer_kept_metadata();
-                if let Some(kept) = self.keeper.metadata().filter(|_| self.cx.leads(METADATA_GROUP))
-                {
-                    let decided =
-                        MetadataMessage::Decided { ticket, outcome, version: kept.version };
-                    self.tell(ticket.server, Message::Metadata(decided));
+                match self.cx.leads(METADATA_GROUP) {
+                    true if proposer == self.cx.me => {
+                        self.handle_metadata_message(proposer, decided)
+                    }
+                    true => self.cx.send(proposer, Message::Metadata(decided)),
+                    false => {}
                 }
             }
             Event::Fetch { snapshot, .. } => {
@@ -265,6 +267,7 @@ impl Member {
             Sequel::Replica(id, done) => {
                 let arrived = self.replicas.handle_done(cx, id, done);
                 if let Some((arrival, stored)) = arrived {
+                    // What Raft has yet to say of the old state must not reach the new.
                     self.drain_groups();
                     self.replicas.install(&mut self.cx, id, arrival, stored);
                 }
@@ -277,15 +280,6 @@ impl Member {
             Sequel::Scrubbed(bad) => self.scrub.handle_read(cx, &mut self.replicas, &bad),
             Sequel::Goal(goal) => self.balancer.handle_goal(cx, &mut self.changes, goal),
             Sequel::Growth(done) => self.grower.handle_done(cx, &mut self.collections, done),
-        }
-    }
-
-    /// Sends a message, or handles it at once if it is for this server.
-    fn tell(&mut self, to: ServerId, message: Message) {
-        if to == self.cx.me {
-            self.handle_message(to, message, true);
-        } else {
-            self.cx.send(to, message);
         }
     }
 

@@ -5,13 +5,14 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trellis_cluster::{Command, METADATA_GROUP, Metadata, Outcome, Registry, Ticket};
+use trellis_cluster::{Command, METADATA_GROUP, Metadata, Registry, Ticket};
 use trellis_consensus::{Snapshot, Urgency};
+use trellis_types::ServerId;
 use trellis_types::format::{self, Format};
 
 use super::Context;
 use super::unreadable::halt;
-use crate::wire;
+use crate::wire::{self, MetadataMessage};
 
 /// An entry of the metadata's log.
 #[derive(Serialize, Deserialize)]
@@ -58,16 +59,18 @@ impl Keeper {
         Some(self.registry.as_ref()?.metadata().clone())
     }
 
-    /// Applies an entry of the log, and says what became of the change in it.
+    /// Applies an entry of the log. Returns who proposed it, and what the leader is to tell them.
     pub fn apply(
         &mut self,
         cx: &mut Context,
         index: u64,
         entry: &[u8],
-    ) -> Option<(Ticket, Outcome)> {
+    ) -> Option<(ServerId, MetadataMessage)> {
         let halt = |error| halt(cx, METADATA_GROUP, format_args!("log entry {index}"), &error);
         let Entry { ticket, command } = format::decode(entry).map_err(halt).ok()?;
-        Some((ticket, self.registry.as_mut()?.apply(ticket, command)))
+        let registry = self.registry.as_mut()?;
+        let (outcome, version) = (registry.apply(ticket, command), registry.metadata().version);
+        Some((ticket.server, MetadataMessage::Decided { ticket, outcome, version }))
     }
 
     pub fn install(&mut self, cx: &mut Context, snapshot: Snapshot) {

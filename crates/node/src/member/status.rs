@@ -36,13 +36,11 @@ pub fn status(
         .filter_map(|&id| partition_status(cx, id, speakers.get(&id).copied(), last_count(id)))
         .collect();
 
-    let metadata_leader = cx.groups.leader(METADATA_GROUP);
-    let settings = cx.metadata.settings;
     let mut status = Status {
         format: cx.metadata.format,
         is_format_held: cx.metadata.is_format_held,
-        settings,
-        metadata_leader,
+        settings: cx.metadata.settings,
+        metadata_leader: cx.groups.leader(METADATA_GROUP),
         servers,
         partitions,
         warnings: Vec::new(),
@@ -51,12 +49,10 @@ pub fn status(
     status.warnings.extend(summaries.values().flat_map(|summary| summary.unreadable.clone()));
     status.warnings.extend(balance::warnings(cx));
     status.warnings.extend(drops::warnings(cx));
-    let indirect = cx.post.detours.indirect().filter(|&server| cx.roster.is_up(server));
-    status.warnings.extend(
-        indirect.map(|server| {
-            format!("server {} reaches server {server} only by way of another", cx.me)
-        }),
-    );
+    for server in cx.post.detours.indirect().filter(|&server| cx.roster.is_up(server)) {
+        let warning = format!("server {} reaches server {server} only by way of another", cx.me);
+        status.warnings.push(warning);
+    }
     for (server, pulse) in cx.roster.pulses() {
         status.warnings.extend(pulse.condition.damaged.iter().map(|partition| {
             format!("server {server} is repairing a damaged replica of partition {partition}")
@@ -64,13 +60,13 @@ pub fn status(
         status.warnings.extend(pulse.condition.forked.iter().map(|partition| {
             format!(
                 "saved writes are at stake: server {server} has another history of partition \
-                     {partition} than its peers; see \"Two histories\" in docs/operations.md"
+                 {partition} than its peers; see \"Two histories\" in docs/operations.md"
             )
         }));
         status.warnings.extend(pulse.condition.awaited_witnesses.iter().map(|witness| {
             format!(
                 "server {server} takes no part until server {witness} confirms that its disk \
-                     is not old; see \"Requiring a witness\" in docs/operations.md"
+                 is not old; see \"Requiring a witness\" in docs/operations.md"
             )
         }));
     }

@@ -62,14 +62,20 @@ impl Surveys {
         self.current.take_if(|s| s.awaited.is_empty() || cx.now >= s.began + ANSWER_TIMEOUT)
     }
 
-    pub fn answer(&mut self, cx: &mut Context, all: &Collections, survey: Survey, own: Summary) {
+    pub fn answer(
+        &mut self,
+        cx: &mut Context,
+        collections: &Collections,
+        survey: Survey,
+        own: Summary,
+    ) {
         let Survey { requests, began, mut summaries, .. } = survey;
         summaries.insert(cx.me, own);
         let mut status = status(cx, &summaries, &self.counts);
         let is_slow = cx.now > began + BRIEF;
         let is_behind = lacks_partitions_of(cx, &summaries);
         for partition in &mut status.partitions {
-            let open = all.open().get(&partition.collection);
+            let open = collections.open().get(&partition.collection);
             let is_moving = open.is_some_and(|open| !open.layout.stage.is_settled());
             partition.count_is_current &= !(is_behind || (is_slow && is_moving));
         }

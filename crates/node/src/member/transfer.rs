@@ -134,14 +134,15 @@ impl Transfers {
                 self.chunks_being_read -= 1;
                 let bad = answer.is_err().then_some(blob);
                 self.wanted_until.retain(|_, until| cx.now < *until);
-                self.wanted_until
-                    .extend(answer.is_ok().then_some((of, cx.now + KEEP_FOR_RECEIVER)));
+                if answer.is_ok() {
+                    self.wanted_until.insert(of, cx.now + KEEP_FOR_RECEIVER);
+                }
                 let answer = answer.unwrap_or(TransferMessage::Lacking { blob });
                 cx.post.send(to, Channel::Bulk, &Message::Transfer(answer));
                 return bad;
             }
             Done::Inspected(fetch) => {
-                assert!(self.fetches.insert(of, fetch).is_none(), "two fetches")
+                assert!(self.fetches.insert(of, fetch).is_none(), "two fetches for one owner")
             }
             Done::Written(Ok(writer)) => self.resume(of).advance(writer),
             Done::Written(Err(error)) => self.finish(of, Err(Failure::Disk(error))),

@@ -127,13 +127,7 @@ impl Draft {
     }
 
     /// Returns whether it is the sample that was asked for.
-    pub fn add_sample(
-        &mut self,
-        cx: &Context,
-        of: PartitionId,
-        one_in: u32,
-        new: Vec<f32>,
-    ) -> bool {
+    pub fn add_sample(&mut self, now: Moment, of: PartitionId, one_in: u32, new: Vec<f32>) -> bool {
         let Step::Sampling(sampling) = &mut self.step else { return false };
         let is_awaited = one_in == sampling.one_in
             && new.len().is_multiple_of(sampling.plan.router.dim())
@@ -141,8 +135,8 @@ impl Draft {
             && sampling.unsampled.pop_if(|asked| *asked == of).is_some();
         if is_awaited {
             sampling.points.extend(new);
-            sampling.ask_at = cx.now;
-            self.deadline = cx.now + GIVE_UP_AFTER;
+            sampling.ask_at = now;
+            self.deadline = now + GIVE_UP_AFTER;
         }
         is_awaited
     }
@@ -193,9 +187,10 @@ impl Draft {
 
     /// The command that begins the generation, to be proposed once every live server has its router.
     pub fn proposal(&mut self, cx: &Context) -> Option<Command> {
-        let (Step::Offering(generation), true) = (&mut self.step, can_store_router(cx)) else {
+        let Step::Offering(generation) = &mut self.step else { return None };
+        if !can_store_router(cx) {
             return None;
-        };
+        }
         // A founder that has lost its disk since the plan was made is in another life, and its
         // partitions would begin with only two members.
         for (servers, first) in &mut generation.partitions {

@@ -54,7 +54,7 @@ pub enum Done {
 
 /// The side of the metadata's leader.
 impl Grower {
-    pub fn tick(&mut self, cx: &mut Context, all: &mut Collections, changes: &mut Changes) {
+    pub fn tick(&mut self, cx: &mut Context, collections: &mut Collections, changes: &mut Changes) {
         if !cx.leads(METADATA_GROUP) || cx.config.growth.is_none() {
             self.reports.clear();
             self.draft = None;
@@ -66,22 +66,19 @@ impl Grower {
             let Some(stage) = collection.layout.as_ref().map(|l| l.stage) else { continue };
             is_busy |= !stage.is_settled();
             let tolerance =
-                if self.is_idle(cx, all, id) { Tolerance::IDLE } else { Tolerance::BUSY };
+                if self.is_idle(cx, collections, id) { Tolerance::IDLE } else { Tolerance::BUSY };
             let Some(progress) = self.progress_of_all(cx, id) else { continue };
             if !stage.is_settled() {
                 changes.propose_unasked(cx, Command::Advance(id, stage));
-            } else if let (None, Some(open)) = (&self.draft, all.open().get(&id)) {
+            } else if let (None, Some(open)) = (&self.draft, collections.open().get(&id)) {
                 self.draft = Draft::begin(cx, open, &progress, tolerance);
             }
         }
-        self.advance_draft(cx, all);
+        self.advance_draft(cx, collections);
         let offer = self.draft.as_ref().and_then(Draft::offer);
-        let has_router = |server| {
-            let report =
-                offer.and_then(|(id, _, router)| Some((self.report_of(server, id)?, router)));
-            report.is_some_and(|(report, router)| report.latest_router == Some(router))
-        };
-        if cx.roster.live_servers().into_iter().all(has_router)
+        let router_at = |server, id| self.report_of(server, id)?.latest_router;
+        if let Some((id, _, router)) = offer
+            && cx.roster.pulses().all(|(server, _)| router_at(server, id) == Some(router))
             && let Some(post) = self.draft.as_mut().and_then(|draft| draft.proposal(cx))
         {
             changes.propose_unasked(cx, post);
@@ -90,24 +87,25 @@ impl Grower {
             let is_busy = is_busy || self.draft.is_some();
             self.ask_at = cx.now + if is_busy { ASK_BUSY_EVERY } else { ASK_IDLE_EVERY };
             for server in cx.roster.live_servers() {
-                self.send(cx, all, server, GrowthMessage::Ask { offer });
+                self.send(cx, collections, server, GrowthMessage::Ask { offer });
             }
         }
     }
 
-    fn advance_draft(&mut self, cx: &mut Context, all: &mut Collections) {
+    fn advance_draft(&mut self, cx: &mut Context, collections: &mut Collections) {
         self.draft.take_if(|draft| draft.is_stale(cx));
         if let Some((leader, question)) = self.draft.as_mut().and_then(|draft| draft.advance(cx)) {
-            self.send(cx, all, leader, question);
+            self.send(cx, collections, leader, question);
         }
     }
 
     /// A collection is not idle until every partition's leader has reported its count of writes.
-    fn is_idle(&mut self, cx: &Context, all: &Collections, id: CollectionId) -> bool {
+    fn is_idle(&mut self, cx: &Context, collections: &Collections, id: CollectionId) -> bool {
         let reports = cx.roster.pulses().filter_map(|(server, _)| self.report_of(server, id));
         let led: BTreeMap<_, _> = reports.flat_map(|r| &r.led).map(|(p, led)| (p, led)).collect();
         let add = |sum: u64, partition| Some(sum.saturating_add(led.get(partition)?.writes_ever));
-        let writes = all.open().get(&id).and_then(|o| o.layout.partitions.iter().try_fold(0, add));
+        let writes =
+            collections.open().get(&id).and_then(|o| o.layout.partitions.iter().try_fold(0, add));
         let Some(writes) = writes else { return false };
         let (last_writes, since) = self.writes.entry(id).or_insert((writes, cx.now));
         if std::mem::replace(last_writes, writes) != writes {
@@ -147,37 +145,38 @@ impl Grower {
     pub fn handle_message(
         &mut self,
         cx: &mut Context,
-        all: &mut Collections,
+        collections: &mut Collections,
         from: ServerId,
         message: GrowthMessage,
     ) {
         match message {
             GrowthMessage::Ask { offer } => {
                 if let Some((id, stage, router)) = offer
-                    && all.open().get(&id).is_some_and(|open| open.layout.stage == stage)
+                    && collections.open().get(&id).is_some_and(|open| open.layout.stage == stage)
                 {
-                    all.router(cx, id, router, Some(from));
+                    collections.router(cx, id, router, Some(from));
                 }
-                self.send(cx, all, from, GrowthMessage::Reports(reports(cx, all)));
+                self.send(cx, collections, from, GrowthMessage::Reports(reports(cx, collections)));
             }
             GrowthMessage::Reports(reports) => _ = self.reports.insert(from, reports),
             GrowthMessage::WantSample { partition, one_in } => {
                 self.sample(cx, from, partition, one_in)
             }
             GrowthMessage::Sample { partition, one_in, points } => {
-                if self.draft.as_mut().is_some_and(|d| d.add_sample(cx, partition, one_in, points))
+                if let Some(draft) = &mut self.draft
+                    && draft.add_sample(cx.now, partition, one_in, points)
                 {
-                    self.advance_draft(cx, all);
+                    self.advance_draft(cx, collections);
                 }
             }
         }
     }
 
-    pub fn handle_done(&mut self, cx: &mut Context, all: &mut Collections, done: Done) {
+    pub fn handle_done(&mut self, cx: &mut Context, collections: &mut Collections, done: Done) {
         match done {
             Done::Sampled(asker, sample) => {
                 self.is_sampling = false;
-                self.send(cx, all, asker, sample);
+                self.send(cx, collections, asker, sample);
             }
             Done::Revised(id, from, additions) => {
                 if let Some(draft) = self.draft.take_if(|draft| draft.is_revising(id, from)) {
@@ -198,16 +197,20 @@ impl Grower {
             let live = graph.addresses(State::Wired).chain(graph.addresses(State::Fresh));
             let chosen = live.step_by(one_in.max(1) as usize);
             let points = chosen.filter_map(|address| graph.point(address)).flatten().collect();
-            Sequel::Growth(Done::Sampled(
-                asker,
-                GrowthMessage::Sample { partition, one_in, points },
-            ))
+            let sample = GrowthMessage::Sample { partition, one_in, points };
+            Sequel::Growth(Done::Sampled(asker, sample))
         });
     }
 
-    fn send(&mut self, cx: &mut Context, all: &mut Collections, to: ServerId, what: GrowthMessage) {
+    fn send(
+        &mut self,
+        cx: &mut Context,
+        collections: &mut Collections,
+        to: ServerId,
+        what: GrowthMessage,
+    ) {
         match what {
-            _ if to == cx.me => self.handle_message(cx, all, to, what),
+            _ if to == cx.me => self.handle_message(cx, collections, to, what),
             GrowthMessage::Sample { .. } => cx.post.send(to, Channel::Bulk, &Message::Growth(what)),
             _ => cx.send(to, Message::Growth(what)),
         }
@@ -220,11 +223,18 @@ pub fn pace_moves(cx: &mut Context, search_load: f32) {
     cx.partitions.pace_moves((most as f32 / slowness) as u32);
 }
 
-fn reports(cx: &Context, all: &Collections) -> BTreeMap<CollectionId, GrowthReport> {
+fn reports(cx: &Context, collections: &Collections) -> BTreeMap<CollectionId, GrowthReport> {
     let progress = |&partition| Some((partition, cx.partitions.progress(partition)?));
-    let reports = all.open().iter().map(|(&id, open)| {
+    let reports = collections.open().iter().map(|(&id, open)| {
         let led = open.layout.partitions.iter().filter_map(progress).collect();
-        (id, GrowthReport { stage: open.layout.stage, latest_router: all.latest_router(id), led })
+        (
+            id,
+            GrowthReport {
+                stage: open.layout.stage,
+                latest_router: collections.latest_router(id),
+                led,
+            },
+        )
     });
     reports.collect()
 }

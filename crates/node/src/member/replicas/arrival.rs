@@ -88,8 +88,7 @@ impl Replicas {
         self.try_again_later(cx, id, why);
     }
 
-    /// Switches to a peer's state, if it is still wanted. The caller must first have handled all
-    /// that Raft has to say of the old state, so that none of it reaches the new.
+    /// Switches to a peer's state, if it is still wanted. Raft's events must be drained first.
     pub fn install(&mut self, cx: &mut Context, id: PartitionId, arrival: Arrival, stored: Stored) {
         let (index, manifest) = arrival.checkpoint();
         let is_loan = matches!(arrival, Arrival::Loan { .. });

@@ -55,9 +55,12 @@ impl Checkpoints {
         self.is_wanted = is_loan;
     }
 
-    /// Asks for a checkpoint. Only Raft knows whether another member awaits it.
-    pub(super) fn want(&mut self, is_awaited: Option<bool>) {
-        (self.is_wanted, self.is_awaited) = (true, is_awaited.unwrap_or(self.is_awaited));
+    pub(super) fn want(&mut self) {
+        self.is_wanted = true;
+    }
+
+    pub(super) fn handle_wanted(&mut self, is_awaited: bool) {
+        (self.is_wanted, self.is_awaited) = (true, is_awaited);
     }
 
     /// The log names the checkpoint at `index`, so no restart will need an earlier one.
@@ -65,6 +68,13 @@ impl Checkpoints {
         self.kept.retain(|&(of, _)| of >= index);
         self.has_garbage = true;
     }
+}
+
+/// What the job that writes a checkpoint gives back.
+pub struct Written {
+    mark: Mark,
+    started: Moment,
+    checkpoint: Result<Box<Checkpoint>, Error>,
 }
 
 pub(super) fn blobs_of(manifest: &[u8]) -> Vec<BlobId> {
@@ -83,8 +93,8 @@ impl Replicas {
             self.last_checkpointed = id;
             let (blobs, started) = (cx.blobs(id), cx.now);
             cx.spawn(Lane::Slow, move || {
-                let written = capture.write(&blobs).map(Box::new);
-                Sequel::Replica(id, Done::Checkpointed { mark, started, written })
+                let checkpoint = capture.write(&blobs).map(Box::new);
+                Sequel::Replica(id, Done::Checkpointed(Written { mark, started, checkpoint }))
             });
         }
     }
@@ -124,30 +134,27 @@ impl Replicas {
             cx.spawn(Lane::Transfer, remove);
         }
     }
-}
 
-impl Replica {
-    pub(super) fn handle_written(
-        &mut self,
-        cx: &mut Context,
-        mark: Mark,
-        started: Moment,
-        written: Result<Box<Checkpoint>, Error>,
-    ) -> Result<(), Error> {
-        let Self { id, checkpoints, .. } = self;
-        checkpoints.is_wanted = written.is_err();
+    pub(super) fn handle_written(&mut self, cx: &mut Context, id: PartitionId, written: Written) {
+        let Written { mark, started, checkpoint } = written;
+        let Some(Replica { checkpoints, .. }) = self.all.get_mut(&id) else { return };
+        checkpoints.is_wanted = checkpoint.is_err();
         checkpoints.is_awaited = false;
         checkpoints.has_garbage = true;
-        let checkpoint = written.inspect_err(|error| {
-            tracing::warn!(partition = %id, "a checkpoint failed: {error}");
-            checkpoints.retry_at = cx.now + RETRY_AFTER;
-            cx.partitions.finish_checkpoint(*id, None);
-        })?;
-        tracing::debug!(partition = %id, took = ?(cx.now - started), "checkpointed");
-        let manifest = Bytes::from(checkpoint.manifest().encode());
-        checkpoints.kept.push((mark.index, manifest.clone()));
-        cx.groups.checkpointed(mark, manifest);
-        cx.partitions.finish_checkpoint(*id, Some(*checkpoint));
-        Ok(())
+        match checkpoint {
+            Ok(checkpoint) => {
+                tracing::debug!(partition = %id, took = ?(cx.now - started), "checkpointed");
+                let manifest = Bytes::from(checkpoint.manifest().encode());
+                checkpoints.kept.push((mark.index, manifest.clone()));
+                cx.groups.checkpointed(mark, manifest);
+                cx.partitions.finish_checkpoint(id, Some(*checkpoint));
+            }
+            Err(error) => {
+                tracing::warn!(partition = %id, "a checkpoint failed: {error}");
+                checkpoints.retry_at = cx.now + RETRY_AFTER;
+                cx.partitions.finish_checkpoint(id, None);
+                self.handle_damage(cx, id, &error);
+            }
+        }
     }
 }

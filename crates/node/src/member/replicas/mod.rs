@@ -15,8 +15,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use trellis_cluster::METADATA_GROUP;
-use trellis_consensus::{Groups, Mark, Output as Event};
-use trellis_replica::{Checkpoint, Layout, Stored};
+use trellis_consensus::{Groups, Output as Event};
+use trellis_replica::{Layout, Stored};
 use trellis_store::{Error, Manifest};
 use trellis_types::format::Unreadable;
 use trellis_types::{Moment, PartitionId};
@@ -64,17 +64,12 @@ pub enum Done {
     Fetched(Arrival, Result<(), Failure>),
     /// The state is `None` if the collection was gone before it could be read.
     Read(Source, Option<Result<Box<Stored>, Error>>),
-    Checkpointed {
-        mark: Mark,
-        started: Moment,
-        written: Result<Box<Checkpoint>, Error>,
-    },
+    Checkpointed(checkpoints::Written),
     Collected(Result<(), Error>),
     Examined(Vec<Wound>),
     Refetched(Vec<Wound>),
-    Patched {
-        is_sound: bool,
-    },
+    /// Whether every file is now sound.
+    Patched(bool),
 }
 
 /// Whose checkpoint is being read.
@@ -127,6 +122,7 @@ impl Replicas {
         id: PartitionId,
         done: Done,
     ) -> Option<(Arrival, Stored)> {
+        // A chore ends with any step but these.
         if !matches!(done, Done::Fetched(_, Ok(())) | Done::Examined(_) | Done::Refetched(_)) {
             self.chores.remove(&id);
         }
@@ -147,20 +143,14 @@ impl Replicas {
                     }
                 }
             }
-            Done::Checkpointed { mark, started, written } => {
-                if let Err(error) =
-                    self.all.get_mut(&id)?.handle_written(cx, mark, started, written)
-                {
-                    self.handle_damage(cx, id, &error);
-                }
-            }
+            Done::Checkpointed(written) => self.handle_written(cx, id, written),
             Done::Collected(Ok(())) => {}
             Done::Collected(Err(error)) => {
                 tracing::warn!(owner = %id, "cannot remove old blobs: {error}")
             }
             Done::Examined(wounds) => repair::refetch(cx, id, wounds),
             Done::Refetched(wounds) => repair::patch_open_files(cx, id, wounds),
-            Done::Patched { is_sound } => self.all.get_mut(&id)?.handle_mended(cx, is_sound),
+            Done::Patched(is_sound) => self.all.get_mut(&id)?.handle_mended(cx, is_sound),
         }
         None
     }

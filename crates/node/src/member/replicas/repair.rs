@@ -91,11 +91,11 @@ impl Replicas {
                 let Some(replica) = self.all.get_mut(&partition) else { return };
                 let own = cx.groups.checkpoints().find(|&(group, _)| group == partition);
                 match own.map(|(_, checkpoint)| (checkpoint.index, checkpoint.manifest.clone())) {
-                    Some((index, manifest)) if index >= at_least => cx.send(
-                        from,
-                        Message::Loan(LoanMessage::Offer { partition, index, manifest }),
-                    ),
-                    _ => replica.checkpoints.want(None),
+                    Some((index, manifest)) if index >= at_least => {
+                        let offer = LoanMessage::Offer { partition, index, manifest };
+                        cx.send(from, Message::Loan(offer))
+                    }
+                    _ => replica.checkpoints.want(),
                 }
             }
             LoanMessage::Offer { partition, index, manifest } => {
@@ -139,7 +139,7 @@ impl Replica {
     }
 }
 
-/// The first of the three steps of mending.
+/// Mending takes three steps: this, [`refetch`] and [`patch_open_files`].
 fn examine(cx: &mut Context, id: PartitionId, all: Vec<BlobId>) {
     let (disk, blobs) = (cx.disk.clone(), cx.blobs(id));
     cx.spawn(Lane::Slow, move || {
@@ -164,8 +164,8 @@ pub fn patch_open_files(cx: &mut Context, id: PartitionId, wounds: Vec<Wound>) {
             && open.as_ref().is_none_or(|open| patch(&*disk, blob, &**open).is_ok())
     };
     cx.spawn(Lane::Slow, move || {
-        let is_sound = wounds.iter().filter(heal).count() == wounds.len();
-        Sequel::Replica(id, Done::Patched { is_sound })
+        let healed = wounds.iter().filter(heal).count();
+        Sequel::Replica(id, Done::Patched(healed == wounds.len()))
     });
 }
 

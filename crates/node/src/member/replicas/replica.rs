@@ -100,7 +100,9 @@ impl Replica {
                     index.set_lease_until(until);
                 }
             }
-            Event::CheckpointWanted { is_awaited, .. } => self.checkpoints.want(Some(is_awaited)),
+            Event::CheckpointWanted { is_awaited, .. } => {
+                self.checkpoints.handle_wanted(is_awaited)
+            }
             Event::CheckpointSaved { index, .. } => self.checkpoints.handle_saved(index),
             Event::Send { .. }
             | Event::Write { .. }

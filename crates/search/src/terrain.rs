@@ -357,6 +357,8 @@ impl<'a> Terrain<'a> {
     /// The partition and the record of a live vertex.
     pub fn record(&self, vertex: Vertex) -> (PartitionId, Located<'a>) {
         let Site { shelf, index, partition } = self.site(vertex);
+        // A tombstone's place may by now be that of any other record, even a deleted one.
+        assert!(self.state(vertex).is_live(), "only a live vertex may be a result");
         let record = index.records.locate(shelf.place(vertex.index()));
         (partition, record.expect("a live vertex has a record"))
     }

@@ -36,6 +36,11 @@ the run in which each was first seen.
 | A search near an overwrite was partial while a lead was handed over (1 in 2,000) | Only a leader could tell that the old vector had left every replica. | Any replica can: [overwrites.md](overwrites.md#an-inquiry-that-went-round-and-round). |
 | Replicas were again still moving 30 s after the last fault (1 in 2,000) | A server takes one checkpoint a tick, in turn. Each move's snapshot waited for the routine checkpoints of all its other replicas. | One that a member waits for goes first. Twelve moves then took 8 s instead of 24, in `a_replica_that_is_moving_does_not_wait_…`. |
 | **A full search for an old vector lacked its id** (3 in 100, once that was checked for a whole second) | It ignored forwards that were older than itself. | It takes them all. |
+| A search waited too long to learn that an overwrite's drop had settled | Before the next heartbeat only the leader knew, and searches do not go to a leader that is being moved away or has no lease. | Every replica is told at once (ea3dd30). |
+| A write was refused for a partition that its id had left | A delete was acknowledged before its last receipt was recorded. Then the directory's leader died, and the old vector's partition was lost. | No finished write ties an id to such a partition (ed606b7). |
+| A server was done without after packet loss had ended | Several had been stalling, and the last to recover looked like the only one. | It is not singled out (5790e77). |
+| **A full reply under the dot product had not considered some partitions' long vectors** | Its server had just started, and had no list of them yet. | A search goes to each partition whose list it lacks (624baea). |
+| **A search panicked** | A replica had fresh vertices in a cell of a generation that its server had yet to load. | The walk passes over them (90c4815). |
 
 No run showed a saved write lost, a refused one applied, or a deleted vector returned. The two rows about committed entries could have led there.
 

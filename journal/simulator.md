@@ -28,41 +28,55 @@ digest of the seeds' traces: the bytes of every message between servers, when ea
   needs a partition that has lost its majority. This check found five of the bugs in [bugs-found.md](bugs-found.md).
 
 ## Results
-At 4b7245b seeds 0 to 9,999 all pass, with 115,560 faults, 9.3 million saved writes and 14 million searches
-among them. A thousand seeds take 82 s on eight cores.
+At 1567302, `cargo run -p trellis-sim -- --count 10000` **passes every seed, with none excused.** Its digest is `e7040aab4d657e0b`.
+It took 23 minutes on 20 threads of a busy host.
 
-Since then searches race overwrites, batons can be slow, and the checks are stricter. Just before 294c234, with that commit's change,
-**one of seeds 0 to 7,499 fails**, on availability. They had 87,831 faults, 6.8 million saved
-writes and 11.7 million searches, and no wrong answer.
+| In seeds 0 to 9,999 | |
+|---|---|
+| Faults | 114,295, in 102 simulated hours |
+| Writes | 12.9 million saved, 914,020 refused and 903,165 unknown |
+| Searches | 21.7 million, of which 6.5 million were bound to find a saved vector |
+| Collections under the second name | 24,415 creates, 16,603 imports and 31,935 drops succeeded. 1,617 drops came while cells or replicas were moving. |
+| Servers | 4,150 joined, and 2,370 were drained |
 
-At c4f0a3e, `trellis-sim --count 10000` had 116,845 faults, 9.0 million saved writes and 15.6 million searches, and no wrong answer.
-Seed 9263 failed, again on availability and on the slowest network: one search, for a vector that was being overwritten, missed its
-deadline while nothing was wrong. Its causes, which [overwrites.md](overwrites.md#an-inquiry-that-went-round-and-round) describes, have been removed.
+Any change to the protocol or to the walk changes what each seed does, so the run has to be repeated after one.
+The runs that led up to this one found five bugs, which are the last five rows of the first table in [bugs-found.md](bugs-found.md#the-simulator),
+and one wrong check, which is described [below](#where-the-test-was-wrong). Earlier runs had these failures, and no wrong answer:
 
-At ea77063, `trellis-sim --count 3000` had 34,259 faults, 3.9 million saved writes and 6.6 million searches, and no wrong answer. Two seeds failed to recover in time.
-Seed 439 was a deadlock under `require_witness`, which 52f4c26 fixed. **Seed 1043 still fails there**, and nothing is stuck in it. On the slowest disks two of five servers are drained,
-and join again empty 10 and 13 s after the last fault. Refilling them ends half a second before the limit of 30 s, and a new generation begins before the cluster has been whole for a second.
+| Commit | Seeds | Failed | Cause |
+|---|---|---|---|
+| 4b7245b | 10,000 | none | Searches did not yet race overwrites, and the checks were less strict. |
+| c4f0a3e | 10,000 | 9263 | A search missed its deadline, because its [inquiry went round and round](overwrites.md#an-inquiry-that-went-round-and-round). |
+| ea77063 | 3,000 | 439 | A deadlock under `require_witness`, which 52f4c26 fixed. |
+| | | 1043 | Two drains and two joins on the slowest disks outlasted the limit of 30 s. a982fea removed [two needless waits](rebalancing.md#what-the-simulator-found). |
 
-Each planted bug is a patch in `crates/sim/planted`. This is the first seed that failed, and the check that failed it.
-All are from 3a413b8.
+## Planted bugs
+Each is a patch in `crates/sim/planted`. At 3323a19 `scripts/planted-bugs` catches all 38. This is the first seed that failed, and the check that failed it.
 
 | Bug | Seed | Check | Bug | Seed | Check |
 |---|---|---|---|---|---|
-| `ack-before-sync` | 1 | Recovers | `stale-homes` | 159 | SavedIsFound |
-| `duplicate-hits` | 0 | HitsAreOrdered | `stale-sighting` | 24 | GraphIsSound |
-| `early-overwrite` | 0 | Linearizable | `timeout-as-refusal` | 0 | RefusedStaysOut |
-| `early-slot-reuse` | 0 | Runs | `two-registrars` | 0 | DeletedStaysOut |
-| `follower-acks-early` | 25 | DeletedStaysOut | `unchecked-block` | 87 | RefusedStaysOut |
-| `grant-without-floor` | 10 | DeletedStaysOut | `unconditional-move` | 0 | DeletedStaysOut |
-| `ignored-lease` | 0 | DeletedStaysOut | `unconfirmed-read` | 315 | Linearizable |
-| `late-reply` | 0 | OneReplyInTime | `unfinished-moves` | 3 | SavedIsFound |
-| `old-disk-unnoticed` | 30 | Recovers | `unheld-stretch` | 0 | Runs |
-| `one-home` | 3 | SavedIsFound | `unmarked-partial` | 0 | FullHasAllHits |
-| `receipt-before-settled` | 0 | SavedIsFound | `unsettled-drop` | 10 | Linearizable |
-| `repeated-message` | 17 | RefusedStaysOut | `unsynced-blob` | 1 | Recovers |
-| `short-grant` | 2 | SavedIsFound | | | |
+| `ack-before-sync` | 2 | Recovers | `repeated-message` | 0 | DeletedStaysOut |
+| `crowded-zone` | 123 | ZonesStaySpread | `short-grant` | 9 | SavedIsFound |
+| `dropped-between-slices` | 0 | Runs | `stale-description` | 1 | NameIsLinearizable |
+| `duplicate-hits` | 1 | HitsAreOrdered | `stale-homes` | 307 | SavedIsFound |
+| `early-overwrite` | 2 | Linearizable | `stale-not-found` | 1 | NameIsLinearizable |
+| `early-slot-reuse` | 0 | GraphIsSound | `stale-sighting` | 53 | GraphIsSound |
+| `finalized-by-a-majority` | 5 | FormatWaitsForAll | `timeout-as-refusal` | 0 | RefusedStaysOut |
+| `follower-acks-early` | 122 | Available | `two-registrars` | 11 | Runs |
+| `fourth-voter` | 0 | ZonesStaySpread | `unchecked-block` | 34 | Runs |
+| `grant-without-floor` | 9 | SavedIsFound | `unclosed-drop` | 1 | NameIsLinearizable |
+| `ignored-hold` | 13 | FormatWaitsForAll | `unconditional-move` | 1 | SavedIsFound |
+| `ignored-lease` | 1 | NameIsLinearizable | `unconfirmed-read` | 227 | DeletedStaysOut |
+| `late-reply` | 0 | OneReplyInTime | `unfinished-moves` | 1 | SavedIsFound |
+| `lease-when-closed` | 1 | NameIsLinearizable | `ungated-field` | 5 | FormatWaitsForAll |
+| `lookup-before-version` | 1 | NameIsLinearizable | `unheld-stretch` | 11 | Runs |
+| `no-forwards` | 19 | SavedIsFound | `unmarked-partial` | 0 | FullHasAllHits |
+| `old-disk-unnoticed` | 19 | DeletedStaysOut | `unsettled-close` | 17 | NameIsLinearizable |
+| `one-home` | 11 | SavedIsFound | `unsettled-drop` | 4 | Linearizable |
+| `receipt-before-settled` | 0 | SavedIsFound | `unsynced-blob` | 2 | Recovers |
 
-`no-forwards` was added later, and is first caught at seed 6, by SavedIsFound.
+`dropped-between-slices` had got through 500 seeds at 2f7f708, although 60 seeds met a dropped vertex in a search's beam 391 times. The search began before the drop,
+so it may return that vector. Harm needs the record to have moved too, in the same short gap. A walk now asserts that each vertex it ranks is live (fa3fc21).
 
 `duplicate-hits` used to return both vectors of an overwrite. No search meets both any more, so that got through 500 seeds,
 and it now returns both copies of a move.
@@ -86,6 +100,9 @@ Later the excuses for a lost partition were narrowed. Before, a batch was excuse
 ever been sent a vector with either home there. Now each item is judged by the vectors that its id may still have and the one home that it
 is written to, and must be *refused*, naming such a partition. A search must name each of its homes that is lost, and a partial
 one must still find a saved vector whose homes are not. That failed 4 seeds in 3,000: see [bugs-found.md](bugs-found.md).
+
+The rule that a search must name each of its lost homes was wrong under the dot product. It took the home to be the cell that would store the query, where
+such a search has no reason to go. It is now the cell that scores best, in which the search begins (6188b8d).
 
 ## What it cannot see
 Processor time and so overload, the server's threads and sockets, the block cache, the API and the client library, the bulk

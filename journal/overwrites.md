@@ -146,7 +146,8 @@ The intent names those partitions. Once the new vector is stored, each is sent a
 follows the last receipt. So the write has at most the three steps of any overwrite across partitions, however long the queue was. A write that overtakes nothing sends nothing more.
 
 The later write now needs the overtaken upsert's partition, as it would if that held its old vector. If the partition is known to take no writes, the overtaken upsert is
-refused and the later one goes ahead. If it loses its majority after that, both end unknown. The tests are in `replica/tests/write_path/hot_ids.rs`.
+refused and the later one goes ahead. If it loses its majority after that, both end unknown. An overtaken write used to be refused when its own time to begin ran out, even
+with the later one about to be saved. The simulator met that in a calm cluster, and it now counts as begun. The tests are in `replica/tests/write_path/hot_ids.rs`.
 
 ## Wrong guesses
 - Waiting seemed cheap, since a write takes a few milliseconds. But it ties a search to the tail of four syncs.

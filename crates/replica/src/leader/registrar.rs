@@ -362,12 +362,13 @@ impl Registrar {
             let mut needed = ahead.flat_map(|intent| intent.needs());
             let obstacle = needed.find_map(|partition| cx.atlas.writable(partition).err());
             line.waiting.retain(|waiting| {
-                let late = (waiting.deadline < cx.now).then_some(Refusal::Overloaded);
+                // An overtaken write began with the one that stands for it. So it is not late, and
+                // it is stalled if that is.
+                let has_begun = waiting.is_overtaken && line.overtaken_to.is_some();
+                let late = (waiting.deadline < cx.now && !has_begun).then_some(Refusal::Overloaded);
                 let Some(why) = obstacle.or(late) else { return true };
                 self.waiting_orders -= 1;
                 self.ready.push(id);
-                // An overtaken write began with the one that stands for it, and is stalled with that.
-                let has_begun = waiting.is_overtaken && line.overtaken_to.is_some();
                 let is_stalled = has_begun && matches!(why, Refusal::NoMajority(_));
                 let verdict = if is_stalled { Verdict::Stalled } else { Verdict::Refused(why) };
                 cx.verdict(waiting.order.ticket, verdict);

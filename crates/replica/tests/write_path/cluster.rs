@@ -145,12 +145,21 @@ impl Cluster {
     }
 
     pub fn begin_write(&mut self, via: ServerId, writes: Vec<Write>) -> RequestId {
+        self.begin_write_within(via, writes, TIMEOUT)
+    }
+
+    pub fn begin_write_within(
+        &mut self,
+        via: ServerId,
+        writes: Vec<Write>,
+        timeout: Duration,
+    ) -> RequestId {
         let request = self.request();
         self.servers
             .get_mut(&via)
             .unwrap()
             .partitions
-            .write(request, COLLECTION, writes, TIMEOUT, self.now);
+            .write(request, COLLECTION, writes, timeout, self.now);
         request
     }
 

@@ -85,6 +85,20 @@ fn a_queued_upsert_whose_partition_has_stopped_taking_writes_is_refused_and_not_
 }
 
 #[test]
+fn an_overtaken_write_is_not_refused_as_late_once_the_write_that_stands_for_it_has_begun() {
+    let mut cluster = Cluster::new(8);
+    let id = (0..).find(|&id| cluster.layout.registrar(id) == PartitionId(4)).unwrap();
+    let vectors = [vector_in(&mut cluster, 4)];
+    // The upsert waits for a dead replica's lease, beyond the time by which the delete must begin.
+    cluster.crash(ServerId(4));
+    let timeout = Duration::from_millis(1400);
+    let mut requests =
+        vec![cluster.begin_write_within(ServerId(3), vec![Write::Delete { id }], timeout)];
+    requests.extend(begin_upserts(&mut cluster, id, &vectors));
+    assert_eq!(outcomes(&mut cluster, requests), [Outcome::Saved; 2]);
+}
+
+#[test]
 fn an_upsert_whose_forward_is_held_up_ends_unknown_and_is_finished_later() {
     let mut cluster = Cluster::new(8);
     let down = [ServerId(0), ServerId(2)];

@@ -87,7 +87,7 @@ impl Routes {
 }
 
 impl Server {
-    /// Makes one call, and suspects the server if no answer comes.
+    /// Makes one call, and ejects the server if no answer comes.
     pub async fn call<A, F>(
         self: &Arc<Self>,
         timeout: Duration,
@@ -106,12 +106,12 @@ impl Server {
             Some(Ok(reply)) => Ok(reply.into_inner()),
             Some(Err(status)) => {
                 if Error::sent_by_server(&status).is_none() {
-                    self.suspect();
+                    self.eject();
                 }
                 Err(status.into())
             }
             None => {
-                self.suspect();
+                self.eject();
                 let message = format!("{} did not answer within {:.1?}", self.url, began.elapsed());
                 Err(Failure::InDoubt(Error::new(ErrorCode::DeadlineExceeded, message)))
             }

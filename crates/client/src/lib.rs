@@ -32,32 +32,34 @@ mod write;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use trellis_api::proto;
 pub use trellis_api::{
     CheckReport, ClusterSettings, ClusterStatus, Collection, CollectionSettings, Datatype,
     DrainReport, Error, ErrorCode, Hit, IdPage, Metric, Outcome, PartitionStatus, Point,
     SearchReply, SearchRequest, ServerStatus, StoredPoint, Trace, WriteResult,
 };
+use trellis_routing::Hedger;
 
 pub use crate::access::Access;
 use crate::access::Channel;
 use crate::call::Retry;
 pub use crate::import::*;
 use crate::routes::Routes;
-use crate::search::HedgeBudget;
 
 /// Longer than a server takes over any call but `check`, so that its own error arrives first.
 const CALL_TIMEOUT: Duration = Duration::from_secs(40);
 const READ_TIMEOUT: Duration = Duration::from_secs(8);
 const CHECK_TIMEOUT: Duration = Duration::from_secs(3600);
 const BULK_PING_TIMEOUT: Duration = Duration::from_secs(60);
+const HEDGE_BURST: u32 = 256;
 
 /// A connection to a cluster. Clones share it. It does its background work on the Tokio runtime
 /// that it is used from, until the last clone is dropped.
 #[derive(Clone)]
 pub struct Client {
     routes: Arc<Routes>,
-    hedges: Arc<HedgeBudget>,
+    hedger: Arc<Mutex<Hedger>>,
 }
 
 impl Client {
@@ -73,7 +75,7 @@ impl Client {
     }
 
     fn new(routes: Arc<Routes>) -> Self {
-        Self { routes, hedges: Arc::default() }
+        Self { routes, hedger: Arc::new(Mutex::new(Hedger::new(HEDGE_BURST))) }
     }
 
     /// Does now what the first searches of `collection` would have to: fetches its router, and

@@ -10,11 +10,11 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use tokio::sync::Notify;
-use tokio::time::Instant;
 use trellis_api::{Error, proto};
 
 use crate::access::{Access, Dialer};
 use crate::call::{Failure, MAX_TRIES};
+use crate::health::{self, SharedDetector};
 use crate::layouts::{Advice, Layouts};
 use crate::server::Server;
 
@@ -28,6 +28,7 @@ pub struct Routes {
     seed: Arc<Server>,
     pinned: bool,
     pub dialer: Dialer,
+    detector: SharedDetector,
     /// Never empty.
     servers: ArcSwap<BTreeMap<u32, Arc<Server>>>,
     turn: AtomicUsize,
@@ -41,7 +42,7 @@ impl Routes {
         let dialer = Dialer::new(&access)?;
         let mut failures = Vec::new();
         for url in access.url.split(',').map(str::trim) {
-            let server = Server::new(&dialer, 0, url, 1)?;
+            let server = Server::new(&dialer, &health::new_detector(), 0, url, 1)?;
             match server.routes(DISCOVER_TIMEOUT, Default::default()).await {
                 Ok(reply) => return Self::start(dialer, url, pinned, &reply),
                 Err(Failure::NotTaken(error)) if error.code.blames_request() => return Err(error),
@@ -58,12 +59,14 @@ impl Routes {
         reply: &proto::Routes,
     ) -> Result<Arc<Self>, Error> {
         let own = reply.servers.iter().find(|server| server.id == reply.answered_by);
-        let seed = Server::new(&dialer, reply.answered_by, url, own.map_or(1, |own| own.threads))?;
+        let (detector, threads) = (health::new_detector(), own.map_or(1, |own| own.threads));
+        let seed = Server::new(&dialer, &detector, reply.answered_by, url, threads)?;
         let servers = ArcSwap::from_pointee(BTreeMap::from([(seed.id, seed.clone())]));
         let routes = Arc::new(Self {
             seed,
             pinned,
             dialer,
+            detector,
             servers,
             turn: 0.into(),
             layouts: Layouts::default(),
@@ -84,7 +87,7 @@ impl Routes {
         tried: &[u32],
     ) -> Option<Arc<Server>> {
         if !self.pinned {
-            let (servers, now) = (self.servers.load(), Instant::now());
+            let (servers, now) = (self.servers.load(), health::now());
             let strain = |id| servers.get(&id).filter(|_| !tried.contains(&id))?.health.strain(now);
             match self.layouts.advise(collection, vector, strain) {
                 Advice::StartAt(id) => return servers.get(&id).cloned(),
@@ -95,11 +98,11 @@ impl Routes {
         self.any_server(tried)
     }
 
-    /// Each healthy server in turn, or if none is left, each suspect.
+    /// Each healthy server in turn, or if none is left, each ejected one.
     pub fn any_server(&self, tried: &[u32]) -> Option<Arc<Server>> {
         let servers = self.servers.load();
         let untried = servers.values().filter(|server| !tried.contains(&server.id));
-        let mut choices: Vec<_> = untried.clone().filter(|s| s.health.load().is_some()).collect();
+        let mut choices: Vec<_> = untried.clone().filter(|s| s.health.is_usable()).collect();
         if choices.is_empty() {
             choices.extend(untried);
         }
@@ -107,20 +110,13 @@ impl Routes {
         Some(choices[turn].clone())
     }
 
-    /// Whether searches are overdue at most servers, so that none is to blame and none would do better.
-    pub fn are_most_late(&self) -> bool {
-        let (servers, now) = (self.servers.load(), Instant::now());
-        2 * servers.values().filter(|server| server.health.is_late(now)).count() > servers.len()
-    }
-
-    pub fn is_any_answering(&self) -> bool {
-        let now = Instant::now();
-        self.servers.load().values().any(|server| server.health.is_answering(now))
+    pub fn server_count(&self) -> usize {
+        self.servers.load().len()
     }
 
     pub async fn connect_all(&self) {
         let servers = self.servers.load_full();
-        let healthy = servers.values().filter(|server| server.health.load().is_some());
+        let healthy = servers.values().filter(|server| server.health.is_usable());
         futures::future::join_all(healthy.map(Server::connect)).await;
     }
 
@@ -190,7 +186,7 @@ impl Routes {
                 Some(server) if server.url == route.url || server.id == self.seed.id => {
                     Ok(server.clone())
                 }
-                _ => Server::new(&self.dialer, route.id, &route.url, route.threads),
+                _ => Server::new(&self.dialer, &self.detector, route.id, &route.url, route.threads),
             };
             if let Ok(server) = server {
                 server.health.hear_report(route.load);

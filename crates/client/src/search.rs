@@ -2,15 +2,12 @@
 //!
 //! The search goes to the best server for its vector. It goes to another as well if the first is
 //! lost, overdue, overloaded or cut off from its peers, and the first full reply wins. Asking
-//! again replaces work if the server is gone, and so is free. Otherwise it adds work to a cluster
-//! that may have too much already, and is paid for from a small budget. When most servers are late
-//! at once, as after a stall of a disk that they share, it is not done at all.
+//! again is free if the first server is gone. Otherwise the [`Hedger`](trellis_routing::Hedger)
+//! decides, as it does for a coordinator's batons.
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
-use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -18,40 +15,19 @@ use tokio::time::{Instant, sleep_until};
 use trellis_api::{
     Error, ErrorCode, SearchReply, SearchRequest, limits, pack_vector, validate_name,
 };
+use trellis_routing::{Diagnosis, OWN_PAUSE};
+use trellis_types::Moment;
 
 use crate::Client;
 use crate::call::MAX_TRIES;
+use crate::health;
 use crate::server::Server;
 use crate::stream::{Asked, Ending, Query};
 
-/// A timer that fires this late shows that the client itself was kept from running.
-const STALL: Duration = Duration::from_millis(3);
-
-/// Lets one search in twenty be asked twice, and a burst of up to 256.
-pub struct HedgeBudget(AtomicU32);
-
-impl HedgeBudget {
-    const COST: u32 = 20;
-    const FULL: u32 = 256 * Self::COST;
-
-    fn earn(&self) {
-        self.0.fetch_update(Relaxed, Relaxed, |n| (n < Self::FULL).then_some(n + 1)).ok();
-    }
-
-    fn spend(&self) -> bool {
-        self.0.fetch_update(Relaxed, Relaxed, |n| n.checked_sub(Self::COST)).is_ok()
-    }
-}
-
-impl Default for HedgeBudget {
-    fn default() -> Self {
-        Self(Self::FULL.into())
-    }
-}
-
 /// The moments that divide a deadline.
 struct Schedule {
-    /// Early enough to leave another server time for a whole search.
+    /// Late enough for the coordinator to have tried its own hedge, and early enough to leave
+    /// another server time for a whole search.
     hedge_at: Instant,
     /// Leaves time for the reply's journey, so that a partial reply arrives and not an error.
     answer_by: Instant,
@@ -83,7 +59,7 @@ impl Client {
         request.validate()?;
         validate_name(collection)?;
         limits::within("the length of `vector`", request.vector.len(), 1..=limits::MAX_DIM)?;
-        self.hedges.earn();
+        self.hedger.lock().record_request();
         let SearchRequest { vector, k, beam, trace, .. } = request;
         let query = Query {
             collection: collection.into(),
@@ -127,11 +103,12 @@ impl Search<'_> {
         // The timer is first set for the hedge, and once the search is overdue for giving up.
         let (mut overdue, mut excused) = (false, false);
         self.ask_another();
+        let sent = health::now();
         while !self.open.is_empty() {
             match poll_fn(|context| self.poll_event(timer.as_mut(), context)).await {
                 Event::Ended(server, Ending::Answered(Ok(reply))) if !reply.partial => {
                     if !overdue {
-                        server.health.answered_in_time();
+                        server.health.detector.lock().record_on_time(server.health.server);
                     }
                     return Ok(reply);
                 }
@@ -141,14 +118,14 @@ impl Search<'_> {
                 Event::Ended(server, ending) => self.handle_setback(&server, ending),
                 Event::Timer if overdue => break,
                 // The silence may be this process's own, with the reply unread in its socket.
-                Event::Timer if !excused && timer.deadline().elapsed() > STALL => {
+                Event::Timer if !excused && timer.deadline().elapsed() > OWN_PAUSE => {
                     excused = true;
-                    timer.as_mut().reset((Instant::now() + STALL).min(schedule.give_up_at));
+                    timer.as_mut().reset((Instant::now() + OWN_PAUSE).min(schedule.give_up_at));
                 }
                 Event::Timer => {
                     overdue = true;
                     timer.as_mut().reset(schedule.give_up_at);
-                    self.handle_overdue();
+                    self.handle_overdue(sent);
                 }
             }
         }
@@ -171,12 +148,12 @@ impl Search<'_> {
     fn handle_setback(&mut self, server: &Arc<Server>, ending: Ending) {
         let (result, ask_again) = match ending {
             Ending::Lost(error) => {
-                server.suspect();
+                server.eject();
                 (Err(error), true)
             }
             // A server that is starting or leaving has done no work either.
             Ending::Answered(Err(error)) if error.code == ErrorCode::Unavailable => {
-                server.suspect();
+                server.eject();
                 (Err(error), true)
             }
             // The walk ran out of time or was narrowed, and would fare no better elsewhere.
@@ -184,8 +161,8 @@ impl Search<'_> {
                 (Ok(reply), false)
             }
             Ending::Answered(result) => {
-                let may_help = self.tried.len() == 1 && !self.client.routes.are_most_late();
-                (result, may_help && self.client.hedges.spend())
+                let is_first = self.tried.len() == 1;
+                (result, is_first && self.client.hedger.lock().try_hedge(Diagnosis::Slow))
             }
         };
         let hits = |result: &Result<SearchReply, Error>| result.as_ref().ok().map(|r| r.hits.len());
@@ -197,21 +174,13 @@ impl Search<'_> {
         }
     }
 
-    fn handle_overdue(&mut self) {
+    fn handle_overdue(&mut self, sent: Moment) {
         // A search that was sent again a moment ago is not the one that is overdue.
-        let Some((server, asked)) = self.open.iter().find(|(s, _)| s.id == self.tried[0]) else {
+        let Some((server, _)) = self.open.iter().find(|(s, _)| s.id == self.tried[0]) else {
             return;
         };
-        let (silent, routes) = (asked.met_silence(), &self.client.routes);
-        server.health.note_overdue(Instant::now());
-        // A server that is silent while others answer is to blame, however late those are.
-        if routes.are_most_late() && !(silent && routes.is_any_answering()) {
-            return;
-        }
-        if silent || server.health.strike() {
-            server.suspect();
-        }
-        if silent || self.client.hedges.spend() {
+        let diagnosis = server.record_overdue(sent, self.client.routes.server_count());
+        if self.client.hedger.lock().try_hedge(diagnosis) {
             self.ask_another();
         }
     }

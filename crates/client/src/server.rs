@@ -5,14 +5,16 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 use trellis_api::Error;
 use trellis_api::proto::trellis_client::TrellisClient;
 use trellis_api::proto::{Routes, RoutesRequest};
+use trellis_routing::Diagnosis;
+use trellis_types::{Moment, ServerId};
 
 use crate::access::{Channel, Dialer};
 use crate::call::Failure;
-use crate::health::Health;
+use crate::health::{Health, SharedDetector, now};
 use crate::stream::SearchStream;
 
 pub type Stub = TrellisClient<Channel>;
@@ -34,8 +36,14 @@ pub struct Server {
 }
 
 impl Server {
-    pub fn new(dialer: &Dialer, id: u32, url: &str, threads: u32) -> Result<Arc<Self>, Error> {
-        let health = Arc::new(Health::default());
+    pub fn new(
+        dialer: &Dialer,
+        detector: &SharedDetector,
+        id: u32,
+        url: &str,
+        threads: u32,
+    ) -> Result<Arc<Self>, Error> {
+        let health = Arc::new(Health::new(ServerId(id), detector.clone()));
         let connect =
             |_| Ok(SearchStream::new(stub(dialer.channel(url, PING_TIMEOUT)?), health.clone()));
         let streams = (0..(threads as usize).clamp(1, MAX_CONNECTIONS)).map(connect);
@@ -62,7 +70,7 @@ impl Server {
         self.call(timeout, |mut stub| async move { stub.get_routes(request).await }).await
     }
 
-    /// Opens every connection. A server that fails this becomes a suspect.
+    /// Opens every connection. A server that fails this is ejected.
     pub async fn connect(self: &Arc<Self>) {
         let calls = self.streams.iter().map(|_| self.routes(CONNECT_TIMEOUT, Default::default()));
         futures::future::join_all(calls).await;
@@ -84,19 +92,28 @@ impl Server {
         matches!(timeout(patience, stub.get_routes(RoutesRequest::default())).await, Ok(Ok(_)))
     }
 
-    /// Avoids this server until it answers a probe.
-    pub fn suspect(self: &Arc<Self>) {
-        if let Some(penalty) = self.health.suspect(Instant::now()) {
-            tokio::spawn(probe(Arc::downgrade(self), penalty));
+    /// Avoids this server, at least until it answers a probe.
+    pub fn eject(self: &Arc<Self>) {
+        if self.health.detector.lock().eject(self.health.server, now()) {
+            tokio::spawn(probe(Arc::downgrade(self)));
         }
+    }
+
+    /// Counts a search that was `sent` to this one of `servers` servers, and says why it is overdue.
+    pub fn record_overdue(self: &Arc<Self>, sent: Moment, servers: usize) -> Diagnosis {
+        let (mut detector, now) = (self.health.detector.lock(), now());
+        let diagnosis = detector.diagnose(self.health.server, sent, servers, now);
+        if detector.record_overdue(self.health.server, diagnosis, now) {
+            tokio::spawn(probe(Arc::downgrade(self)));
+        }
+        diagnosis
     }
 }
 
-async fn probe(server: Weak<Server>, penalty: Duration) {
-    sleep(penalty).await;
+async fn probe(server: Weak<Server>) {
     while let Some(server) = server.upgrade() {
         if server.answers_within(PROBE_TIMEOUT).await {
-            return server.health.acquit(penalty, Instant::now());
+            return server.health.detector.lock().hear(server.health.server, 0, now());
         }
         sleep(PROBE_INTERVAL).await;
     }

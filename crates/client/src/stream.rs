@@ -59,7 +59,6 @@ struct Session {
     /// Wakes the connection's task when the outbox stops being empty.
     sender: Option<Waker>,
     waiting: FxHashMap<u64, oneshot::Sender<Ending>>,
-    batches_heard: u64,
     closed: bool,
 }
 
@@ -67,7 +66,6 @@ struct Session {
 pub struct Asked {
     session: Arc<Mutex<Session>>,
     tag: u64,
-    batches_heard: u64,
     ending: oneshot::Receiver<Ending>,
 }
 
@@ -88,13 +86,13 @@ impl SearchStream {
         let session = self.open_session();
         let (reply, ending) = oneshot::channel();
         let mut state = session.lock();
-        let (tag, batches_heard) = (state.enqueue(query, reply), state.batches_heard);
+        let tag = state.enqueue(query, reply);
         let sender = state.sender.take();
         drop(state);
         if let Some(sender) = sender {
             sender.wake();
         }
-        Asked { session, tag, batches_heard, ending }
+        Asked { session, tag, ending }
     }
 
     fn open_session(&self) -> Arc<Mutex<Session>> {
@@ -124,8 +122,7 @@ async fn run(mut stub: Stub, session: Arc<Mutex<Session>>, health: Arc<Health>) 
     let receive = async {
         let mut answers = stub.search_stream(batches).await?.into_inner();
         while let Some(batch) = answers.message().await? {
-            health.set_load(batch.load);
-            health.set_backlog(batch.backlog, Instant::now());
+            health.hear_answers(batch.load, batch.backlog);
             session.lock().deliver(batch);
         }
         Ok(())
@@ -188,7 +185,6 @@ impl Session {
     }
 
     fn deliver(&mut self, batch: AnswerBatch) {
-        self.batches_heard += 1;
         for answer in batch.answers {
             if let Some(reply) = self.waiting.remove(&answer.tag) {
                 reply.send(Ending::Answered(answer.into_result())).ok();
@@ -205,13 +201,6 @@ impl Session {
         if let Some(sender) = self.sender.take() {
             sender.wake();
         }
-    }
-}
-
-impl Asked {
-    /// Whether nothing at all has come over the stream since this was asked.
-    pub fn met_silence(&self) -> bool {
-        self.session.lock().batches_heard == self.batches_heard
     }
 }
 

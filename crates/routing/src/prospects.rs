@@ -58,7 +58,7 @@ pub fn appeal(strain: f32) -> f32 {
 }
 
 /// A server's load from 0 to 1, raised by a backlog that was heard of `age` ago.
-pub fn strain(load: f32, backlog: u32, age: Duration) -> f32 {
+pub(crate) fn strain(load: f32, backlog: u32, age: Duration) -> f32 {
     let freshness = 1.0 / (1.0 + age.div_duration_f32(HALF_STALE));
     load.clamp(0.0, 1.0) + freshness * backlog.min(MAX_BACKLOG) as f32 / SEARCHES_PER_LOAD
 }

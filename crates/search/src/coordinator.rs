@@ -1,27 +1,46 @@
 //! The coordinator's books: for each search that this thread has taken, its deadline, the last
 //! copy of its baton, and where that baton went. A search leaves them once, so it is answered once.
+//!
+//! A baton that is lost is replaced. One that is overdue is hedged with a second, if the [`Hedger`]
+//! allows. Holders report their hand-offs only while the coordinator is *wary*, which it becomes
+//! when a baton is overdue. Until then it cannot tell where a baton stopped, and blames nobody.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use trellis_routing::{Diagnosis, FailureDetector, Hedger, OWN_PAUSE};
 use trellis_types::{Moment, ServerId};
 
 use crate::baton::Baton;
 use crate::findings::Findings;
-use crate::health::Health;
 use crate::message::Ticket;
 use crate::request::SearchError;
 use crate::view::View;
 
+/// A baton is never overdue sooner than this, however quick the others have been.
+pub(crate) const MIN_HEDGE_DELAY: Duration = OWN_PAUSE.saturating_mul(2);
 /// However slow searches have become, a lost baton is noticed this soon.
-const MAX_PATIENCE: Duration = Duration::from_millis(400);
+const MAX_HEDGE_DELAY: Duration = Duration::from_millis(400);
+/// Nobody waits for wiring or for a trial, so their batons are hedged only this late.
+const UPKEEP_HEDGE_DELAY: Duration = Duration::from_millis(250);
+const HEDGE_BURST: u32 = 24;
+/// How long after an overdue baton the coordinator wants to hear of every hand-off.
+const WARY_FOR: Duration = Duration::from_secs(1);
+/// A coordinator sends no probes, so it tries a silent server again after this long. It is then
+/// still wary, and one overdue baton ejects the server again.
+const RETRY_SILENT_AFTER: Duration = Duration::from_millis(250);
 
 pub(crate) struct Coordinator {
     me: ServerId,
     searches: FxHashMap<Ticket, Search>,
     alarms: BTreeSet<(Moment, Ticket)>,
-    health: Health,
+    pub detector: FailureDetector,
+    hedger: Hedger,
+    wary_until: Moment,
+    /// A running mean of how long searches take, and their mean deviation from it, as TCP keeps.
+    mean_s: f32,
+    deviation_s: f32,
 }
 
 struct Search {
@@ -49,22 +68,27 @@ pub(crate) enum Overdue {
 
 impl Coordinator {
     pub fn new(me: ServerId) -> Self {
-        let (searches, alarms, health) = Default::default();
-        Self { me, searches, alarms, health }
+        let (searches, alarms, wary_until, mean_s, deviation_s) = Default::default();
+        let (detector, hedger) =
+            (FailureDetector::new(RETRY_SILENT_AFTER), Hedger::new(HEDGE_BURST));
+        Self { me, searches, alarms, detector, hedger, wary_until, mean_s, deviation_s }
     }
 
     pub fn len(&self) -> usize {
         self.searches.len()
     }
 
-    pub fn health(&self) -> &Health {
-        &self.health
+    /// Whether one wait is long enough to make a search overdue, with the others that it will meet.
+    /// This leaves out the deviation, which a stall raises within a few searches.
+    pub fn is_long(&self, wait: Duration) -> bool {
+        wait > MIN_HEDGE_DELAY / 2 && wait.as_secs_f32() > 1.5 * self.mean_s
     }
 
     pub fn admit(&mut self, baton: &mut Baton, view: &View, now: Moment) {
-        baton.report_moves = self.health.is_wary(now);
+        self.hedger.record_request();
+        baton.report_moves = now < self.wary_until;
         let deadline = now + baton.time_left;
-        let alarm = deadline.min(now + self.patience(baton));
+        let alarm = deadline.min(now + self.hedge_delay(baton));
         self.alarms.insert((alarm, baton.ticket));
         let search = Search {
             baton: baton.clone(),
@@ -103,9 +127,6 @@ impl Coordinator {
         outcome: &Result<Findings, SearchError>,
         now: Moment,
     ) -> Option<Baton> {
-        for &server in outcome.iter().flat_map(|findings| &findings.trace.servers) {
-            self.health.record_heard(server, now);
-        }
         let search = self.searches.get_mut(&ticket)?;
         // One baton that was turned away says nothing about another.
         search.batons_out = search.batons_out.saturating_sub(1);
@@ -115,13 +136,12 @@ impl Coordinator {
         let search = self.searches.remove(&ticket)?;
         self.alarms.remove(&(search.alarm, ticket));
         if let (Ok(findings), true) = (outcome, search.baton.is_for_client()) {
-            self.health.record_latency(now - search.started);
+            const WEIGHT: f32 = 1.0 / 64.0;
+            let error = (now - search.started).as_secs_f32() - self.mean_s;
+            self.mean_s += WEIGHT * error;
+            self.deviation_s += WEIGHT * (error.abs() - self.deviation_s);
             if search.restarts == 0 {
-                findings
-                    .trace
-                    .servers
-                    .iter()
-                    .for_each(|&server| self.health.record_on_time(server));
+                findings.trace.servers.iter().for_each(|&s| self.detector.record_on_time(s));
             }
         }
         Some(search.baton)
@@ -141,7 +161,8 @@ impl Coordinator {
 
     /// Gives up every baton that was last seen on `server`.
     pub fn record_lost(&mut self, server: ServerId, now: Moment) {
-        self.health.record_lost(server, now);
+        self.wary_until = now + WARY_FOR;
+        self.detector.eject(server, now);
         let held = self.searches.iter().filter(|(_, search)| search.holder == server);
         for ticket in held.map(|(&ticket, _)| ticket).collect::<Vec<_>>() {
             self.record_drop(ticket, server, now);
@@ -164,7 +185,7 @@ impl Coordinator {
             let restart = self.restart_if_worthwhile(&mut search, view, is_behind, now);
             // From the third baton on the wait doubles, so that a long search does not make many.
             let backoff = 1 << search.restarts.saturating_sub(1).min(4);
-            search.alarm = search.deadline.min(now + self.patience(&search.baton) * backoff);
+            search.alarm = search.deadline.min(now + self.hedge_delay(&search.baton) * backoff);
             self.alarms.insert((search.alarm, ticket));
             self.searches.insert(ticket, search);
             if restart.is_some() {
@@ -185,27 +206,26 @@ impl Coordinator {
         let is_lost = search.baton.ruled_out.contains(&search.holder)
             || !view.loads.contains_key(&search.holder)
             || !search.baton.report_moves && view.loads.len() < search.servers_up;
-        let is_silent = !is_behind
-            && search.holder != self.me
-            && self.health.is_silent_since(search.holder, search.started);
-        // To replace a baton that is gone adds no work. To race a slow one does.
-        if !(is_lost || is_silent || self.health.afford_restart(is_behind, now)) {
+        let diagnosis = if is_lost {
+            Diagnosis::Silent
+        } else if is_behind {
+            Diagnosis::Congested
+        } else if search.holder == self.me {
+            Diagnosis::Slow
+        } else {
+            self.detector.diagnose(search.holder, search.started, view.loads.len(), now)
+        };
+        if search.baton.report_moves {
+            self.detector.record_overdue(search.holder, diagnosis, now);
+        }
+        if !self.hedger.try_hedge(diagnosis) {
             return None;
         }
-        // A quiet baton may have gone on from where it was last seen, so nobody is blamed for it.
-        if search.baton.report_moves && (is_lost || !is_behind) {
-            self.health.record_overdue(search.holder, now);
-        } else {
-            self.health.become_wary(now);
-        }
+        self.wary_until = now + WARY_FOR;
         search.baton.replaces_lost = is_lost;
         search.baton.is_spare = !is_lost;
         search.batons_out += u32::from(!is_lost);
         search.servers_up = view.loads.len();
-        Some(self.restart(search, now))
-    }
-
-    fn restart(&self, search: &mut Search, now: Moment) -> Baton {
         search.baton.shun(search.holder);
         search.baton.report_moves = true;
         // An inquiry would give up at once, if its reserve were now all the time that is left.
@@ -214,16 +234,16 @@ impl Coordinator {
         search.holder = self.me;
         search.started = now;
         search.restarts += 1;
-        search.baton.clone()
+        Some(search.baton.clone())
     }
 
-    fn patience(&self, baton: &Baton) -> Duration {
-        if baton.is_for_client() {
-            // A wide search takes longer than the usual ones, and is not overdue for it.
-            (self.health.patience() * (1 + baton.effort.width as u32 / 64)).min(MAX_PATIENCE)
-        } else {
-            // Nobody waits for wiring or for a trial, so they add no second batons to a busy cluster.
-            Duration::from_millis(250)
+    /// How long to wait for a baton before starting another.
+    fn hedge_delay(&self, baton: &Baton) -> Duration {
+        if !baton.is_for_client() {
+            return UPKEEP_HEDGE_DELAY;
         }
+        let usual = Duration::from_secs_f32(1.5 * self.mean_s + 5.0 * self.deviation_s);
+        // A wide search takes longer than the usual ones, and is not overdue for it.
+        (usual.max(MIN_HEDGE_DELAY) * (1 + baton.effort.width as u32 / 64)).min(MAX_HEDGE_DELAY)
     }
 }

@@ -6,13 +6,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::mem::take;
 use std::time::Duration;
 
-use trellis_routing::Layout;
+use trellis_routing::{Layout, OWN_PAUSE};
 use trellis_types::{Moment, ServerId};
 
-use crate::admission::Admission;
-use crate::backlog::Backlogs;
 use crate::baton::{Baton, Purpose};
-use crate::coordinator::{Coordinator, Overdue};
+use crate::coordinator::{Coordinator, MIN_HEDGE_DELAY, Overdue};
 use crate::findings::Findings;
 use crate::gain;
 use crate::io::{Output, Read, ReadId, Work};
@@ -21,6 +19,7 @@ use crate::provisional::{self, Step};
 use crate::request::{Request, SearchError, WiringRequest};
 use crate::rerank::Shortlist;
 use crate::route::next_stop;
+use crate::shedding::Shedder;
 use crate::slices::{SLICE_EDGES, Saved, SlicedWalk, Suspended};
 use crate::stopping::Recorder;
 use crate::terrain::Scratch;
@@ -30,8 +29,9 @@ use crate::walk::{Tools, Walked, walk};
 
 /// The most searches that a thread coordinates, and the most batons that it holds, at once.
 const MAX_SEARCHES: usize = 8192;
-/// A thread with little to do may have no read in flight to show that its disk is late.
-const BEHIND_FOR: Duration = Duration::from_millis(6);
+/// How long a thread counts as behind after a pause or a slow read. With little to do, it may have
+/// no read in flight to show that its disk is still late.
+const BEHIND_FOR: Duration = MIN_HEDGE_DELAY;
 /// The pause between an inquiry's rounds.
 const PAUSE: Duration = Duration::from_millis(1);
 
@@ -48,11 +48,10 @@ pub struct Engine {
     suspended: Suspended,
     next_walk: u64,
     slice_edges: usize,
-    admission: Admission,
+    shedder: Shedder,
     queue_wait: Duration,
     behind_until: Moment,
     queue_len: usize,
-    backlogs: Backlogs,
     work: Work,
     scratch: Scratch,
     outputs: VecDeque<Output>,
@@ -82,11 +81,10 @@ impl Engine {
             suspended: Suspended::default(),
             next_walk: 0,
             slice_edges: SLICE_EDGES,
-            admission: Admission::default(),
+            shedder: Shedder::default(),
             queue_wait: Duration::ZERO,
             behind_until: Moment::ZERO,
             queue_len: 0,
-            backlogs: Backlogs::default(),
             work: Work::default(),
             scratch: Scratch::default(),
             outputs: VecDeque::new(),
@@ -105,7 +103,7 @@ impl Engine {
         request.deadline -= request.deadline / 40;
         // Asked before the router is, so that turning a search away costs next to nothing.
         let has_room = self.coordinator.len() < MAX_SEARCHES
-            && self.admission.admits(self.wait(now), request.deadline, now);
+            && self.shedder.admits(self.wait(now), request.deadline, now);
         let collection = view.collections.get(&request.collection);
         let result = match collection.filter(|c| c.layout.router.dim() == request.vector.len()) {
             None => Err(SearchError::UnknownCollection),
@@ -114,7 +112,10 @@ impl Engine {
         };
         match result {
             Ok(baton) => self.start(view, baton, now),
-            Err(error) => self.outputs.push_back(Output::Answer { ticket, result: Err(error) }),
+            Err(error) => {
+                self.shedder.record(error == SearchError::Overloaded, now);
+                self.outputs.push_back(Output::Answer { ticket, result: Err(error) });
+            }
         }
         ticket
     }
@@ -135,7 +136,7 @@ impl Engine {
             return self.outputs.push_back(Output::Send { to, message });
         }
         if message.sender != self.me.server && view.loads.contains_key(&message.sender) {
-            self.backlogs.hear(message.sender, message.backlog, now);
+            self.coordinator.detector.hear(message.sender, message.backlog, now);
         }
         match message.body {
             Body::Baton(baton) => self.hold(view, baton, now),
@@ -177,6 +178,9 @@ impl Engine {
             baton.time_left = baton.time_left.saturating_sub(now - since);
             self.pass(view, baton, Turn::Queued, now);
         }
+        if now - self.coordinator.next_alarm() > OWN_PAUSE {
+            self.behind_until = now + BEHIND_FOR;
+        }
         let is_behind = self.is_behind(now);
         while let Some(overdue) = self.coordinator.poll_overdue(view, is_behind, now) {
             match overdue {
@@ -185,7 +189,7 @@ impl Engine {
                     let mut findings = take(&mut baton.findings);
                     findings.partial = true;
                     let outcome = baton.has_begun().then_some(findings);
-                    self.answer(&baton, outcome.ok_or(SearchError::DeadlineExceeded));
+                    self.answer(&baton, outcome.ok_or(SearchError::DeadlineExceeded), now);
                 }
             }
         }
@@ -218,11 +222,15 @@ impl Engine {
     fn is_behind(&self, now: Moment) -> bool {
         let oldest = self.visits.values().next();
         let wait = self.queue_wait + oldest.map_or(Duration::ZERO, |visit| now - visit.arrived);
-        now < self.behind_until || self.coordinator.health().is_long(wait)
+        now < self.behind_until || self.coordinator.is_long(wait)
     }
 
     pub fn endpoint(&self) -> Endpoint {
         self.me
+    }
+
+    pub fn shedder(&self) -> Shedder {
+        self.shedder
     }
 
     pub fn work(&self) -> Work {
@@ -281,11 +289,12 @@ impl Engine {
         baton: &mut Baton,
         now: Moment,
     ) -> Option<Step> {
-        for server in self.coordinator.health().suspected(now) {
+        for server in self.coordinator.detector.ejected(now) {
             baton.shun(server);
         }
         let me = self.me.server;
-        let strain = |server| Some(self.backlogs.strain(server, *view.loads.get(&server)?, now));
+        let detector = &self.coordinator.detector;
+        let strain = |server| Some(detector.strain(server, *view.loads.get(&server)?, now));
         if let Some(server) = next_stop(baton, layout, strain, me) {
             baton.inquiry = None;
             return Some(Step::Go(server));
@@ -382,7 +391,7 @@ impl Engine {
             }
             Walked::Suspended(progress) => {
                 let is_new = is_first_slice && sliced.original.is_new_search();
-                if is_new && !self.suspended.admits(&sliced, now) {
+                if is_new && !self.suspended.admits(&sliced, &mut self.shedder, now) {
                     return self.turn_away(view, &baton, SearchError::Overloaded, now);
                 }
                 let (collection, scratch) = (collection.into_owned(), take(&mut self.scratch));
@@ -423,7 +432,7 @@ impl Engine {
         let wait = self.wait(now);
         if self.visits.len() + self.paused.len() + self.suspended.len() >= MAX_SEARCHES
             || baton.is_spare && self.is_behind(now)
-            || baton.is_new_search() && !self.admission.admits(wait, baton.time_left, now)
+            || baton.is_new_search() && !self.shedder.admits(wait, baton.time_left, now)
         {
             return Err(SearchError::Overloaded);
         }
@@ -453,7 +462,7 @@ impl Engine {
             return;
         }
         let visit = self.visits.remove(&number).expect("just seen");
-        if self.coordinator.health().is_long(now - visit.arrived) {
+        if self.coordinator.is_long(now - visit.arrived) {
             self.behind_until = now + BEHIND_FOR;
         }
         let is_spoiled = visit.is_spoiled;
@@ -479,14 +488,17 @@ impl Engine {
             News::Dropped(server) => self.coordinator.record_drop(ticket, server, now),
             News::Finished(outcome) => {
                 if let Some(baton) = self.coordinator.finish(ticket, &outcome, now) {
-                    self.answer(&baton, outcome);
+                    self.answer(&baton, outcome, now);
                 }
             }
         }
     }
 
-    fn answer(&mut self, baton: &Baton, outcome: Result<Findings, SearchError>) {
+    fn answer(&mut self, baton: &Baton, outcome: Result<Findings, SearchError>, now: Moment) {
         let ticket = baton.ticket;
+        if baton.is_for_client() {
+            self.shedder.record(matches!(outcome, Err(SearchError::Overloaded)), now);
+        }
         self.outputs.push_back(match baton.purpose {
             Purpose::Hits => {
                 Output::Answer { ticket, result: outcome.map(|found| found.into_answer(baton.k)) }

@@ -9,18 +9,16 @@
 //!
 //! | Step | Read |
 //! |---|---|
-//! | It is taken, or turned away. | `admission`, `coordinator` |
+//! | It is taken, or shed. | `shedding`, `coordinator` |
 //! | The router says where to begin. | `baton`, and the crate `routing` |
 //! | A holder walks its part of the graph. | `walk`, `beam`, `copies`, `terrain`, `slices` |
 //! | It stops when it expects to have missed little enough. | `stopping`, `effort` |
 //! | It reads the best vertices' records. | `visit`, `rerank`, `findings` |
-//! | The baton moves on, or goes home. | `gain`, `route`, `backlog`, `health` |
+//! | The baton moves on, or goes home. | `gain`, `route` |
 //! | Seldom, a hit is in the middle of an overwrite. | `provisional`, `trail` |
 //!
 //! `watch` measures the recall of live searches.
 
-mod admission;
-mod backlog;
 mod baton;
 mod beam;
 mod coordinator;
@@ -29,7 +27,6 @@ mod effort;
 mod engine;
 mod findings;
 mod gain;
-mod health;
 mod io;
 mod message;
 mod nearby;
@@ -38,6 +35,7 @@ mod provisional;
 mod request;
 mod rerank;
 mod route;
+mod shedding;
 mod slices;
 mod stopping;
 mod terrain;
@@ -47,11 +45,11 @@ mod visit;
 mod walk;
 mod watch;
 
-pub use admission::affordable_wait;
 pub use engine::Engine;
 pub use io::{Output, Read, ReadId, Work};
 pub use message::{Endpoint, Message, Ticket};
 pub use request::{Answer, Hit, Neighbour, Request, SearchError, Trace, WiringRequest};
+pub use shedding::{Shedder, affordable_wait};
 pub use stopping::{Question, Record, Recorder};
 pub use trellis_routing::{Former, Layout, Placement};
 pub use view::{Collection, View};

@@ -6,10 +6,10 @@ use serde::{Deserialize, Serialize};
 use trellis_types::ServerId;
 use trellis_types::format::Format;
 
-use crate::admission::affordable_wait;
 use crate::baton::Baton;
 use crate::findings::Findings;
 use crate::request::SearchError;
+use crate::shedding::affordable_wait;
 
 /// One search thread of one server.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -19,7 +19,7 @@ const AVOIDED: f32 = 10.0;
 
 /// The server that should hold the baton next. If there is none the search is over, and it has
 /// been marked partial if it needed a partition that is out of reach. A server that is down has no
-/// [`strain`](trellis_routing::strain).
+/// [strain](trellis_routing::FailureDetector::strain).
 pub(crate) fn next_stop(
     baton: &mut Baton,
     layout: &Layout,

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use trellis_types::Moment;
 
-use crate::admission::Admission;
 use crate::baton::Baton;
+use crate::shedding::Shedder;
 use crate::terrain::Scratch;
 use crate::view::Collection;
 use crate::walk::Progress;
@@ -50,8 +50,6 @@ impl SlicedWalk {
 #[derive(Default)]
 pub(crate) struct Suspended {
     walks: BTreeMap<(Moment, u64), SlicedWalk>,
-    /// Separate from the thread's own, so that too many long walks turn no short one away.
-    admission: Admission,
 }
 
 impl Suspended {
@@ -60,10 +58,10 @@ impl Suspended {
     }
 
     /// Whether a new search that has turned out to be long can afford to wait behind the others.
-    pub fn admits(&mut self, walk: &SlicedWalk, now: Moment) -> bool {
+    pub fn admits(&self, walk: &SlicedWalk, shedder: &mut Shedder, now: Moment) -> bool {
         let ahead = self.walks.values().next().filter(|first| first.deadline() <= walk.deadline());
         let wait = ahead.map_or(Duration::ZERO, |first| now - first.arrived);
-        self.admission.admits(wait, walk.original.time_left, now)
+        shedder.admits(wait, walk.original.time_left, now)
     }
 
     pub fn push(&mut self, walk: SlicedWalk) {

@@ -13,7 +13,6 @@ mod reports;
 mod search;
 mod service;
 mod stream;
-mod triage;
 mod usage;
 
 use std::sync::Arc;

@@ -90,7 +90,6 @@ impl Service {
         trace: bool,
         began: Instant,
     ) -> Result<SearchReply, Error> {
-        self.triage.count_search(matches!(answer, Err(SearchError::Overloaded)));
         self.metrics.count_search(answer.as_ref().ok(), began.elapsed());
         let Answer { hits, partial, missing_partitions, trace: path } = answer.map_err(refusal)?;
         Ok(SearchReply {

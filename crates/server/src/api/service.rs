@@ -16,7 +16,6 @@ use trellis_vector::Space;
 
 use super::call::Call;
 use super::metrics::Metrics;
-use super::triage::Triage;
 use super::usage::Peers;
 use crate::Handle;
 use crate::handle::LOOKUP_TIMEOUT;
@@ -31,17 +30,11 @@ pub struct Service {
     pub handle: Handle,
     pub metrics: Metrics,
     pub peers: Peers,
-    pub triage: Triage,
 }
 
 impl Service {
     pub fn new(handle: Handle) -> Self {
-        Self {
-            handle,
-            metrics: Metrics::default(),
-            peers: Peers::default(),
-            triage: Triage::default(),
-        }
+        Self { handle, metrics: Metrics::default(), peers: Peers::default() }
     }
 
     pub async fn upsert(
@@ -127,7 +120,7 @@ impl Service {
         id: CollectionId,
         writes: Vec<Write>,
     ) -> Result<WriteReply, Error> {
-        let results: Vec<_> = if self.triage.admits_write(crate::clock::now()) {
+        let results: Vec<_> = if self.handle.searchers().admit_write() {
             let timeout = limits::write_timeout(writes.len());
             let began = Instant::now();
             let written = self.handle.write(id, writes, timeout).await;

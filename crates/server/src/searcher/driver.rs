@@ -182,7 +182,8 @@ impl Driver {
         engine.set_queue_wait(head.map_or(Duration::ZERO, |(_, &(_, since))| time - since));
         engine.set_queue_len(self.queue.len());
         self.searchers[usize::from(self.thread)].backlog.store(engine.backlog(), Relaxed);
-        *self.report.lock() = Report { work: engine.work(), wait: engine.wait(time) };
+        *self.report.lock() =
+            Report { work: engine.work(), wait: engine.wait(time), shedder: engine.shedder() };
         engine.poll_timeout()
     }
 

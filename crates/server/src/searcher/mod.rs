@@ -17,7 +17,7 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::mpsc;
 use tokio::task::LocalSet;
 use trellis_search::{
-    Answer, Endpoint, Message, Neighbour, Request, SearchError, View, WiringRequest, Work,
+    Answer, Endpoint, Message, Neighbour, Request, SearchError, Shedder, View, WiringRequest, Work,
 };
 use trellis_store::{BlockCache, Reader};
 use trellis_types::{Moment, ServerId};
@@ -107,6 +107,7 @@ impl Searcher {
 struct Report {
     work: Work,
     wait: Duration,
+    shedder: Shedder,
 }
 
 struct Thread {
@@ -124,6 +125,8 @@ struct Shared {
     next_for_api: AtomicUsize,
     next_for_others: AtomicUsize,
     load: Mutex<LoadMeter>,
+    /// The part of a write that is still to be shed.
+    owed_write: Mutex<f32>,
     watches: Arc<Watches>,
 }
 
@@ -164,8 +167,15 @@ impl Searchers {
                 tasks.block_on(&runtime, driver).expect("the driver does not panic");
             })?;
         }
-        let (next_for_api, next_for_others, load) = Default::default();
-        Ok(Self(Arc::new(Shared { threads, next_for_api, next_for_others, load, watches })))
+        let (next_for_api, next_for_others, load, owed_write) = Default::default();
+        Ok(Self(Arc::new(Shared {
+            threads,
+            next_for_api,
+            next_for_others,
+            load,
+            owed_write,
+            watches,
+        })))
     }
 
     /// Connections are dealt out in turn, so a client that opens one for each thread uses them all.
@@ -207,6 +217,17 @@ impl Searchers {
         let load = meter.load + (sample - meter.load) * span.div_duration_f32(span + SMOOTHING);
         *meter = LoadMeter { measured: now, busy, load };
         load
+    }
+
+    /// Whether to take a request to write. Overloaded threads shed a share of them.
+    pub fn admit_write(&self) -> bool {
+        let (threads, now) = (&self.0.threads, now());
+        let shares =
+            threads.iter().map(|thread| thread.report.lock().shedder.share_of_writes_to_shed(now));
+        let mut owed = self.0.owed_write.lock();
+        let total = *owed + shares.sum::<f32>() / threads.len() as f32;
+        *owed = total.fract();
+        total < 1.0
     }
 
     pub fn watches(&self) -> &Watches {

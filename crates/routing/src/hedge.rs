@@ -1,0 +1,72 @@
+//! Whether to hedge: to send a second copy of an overdue request to another server, and take
+//! whichever answer comes first. A client hedges searches, and a coordinator hedges batons.
+//!
+//! A hedge for a silent server replaces work that is not being done, so it is free. Any other adds
+//! work to a cluster that may have too much already, and is paid for from a token bucket.
+
+use std::time::Duration;
+
+use crate::Diagnosis;
+
+/// A hedge's timer that fires this late shows that the caller itself was kept from running. The
+/// answer may then be waiting unread in its socket.
+pub const OWN_PAUSE: Duration = Duration::from_millis(3);
+/// In the long run, one request in this many may be hedged.
+const REQUESTS_PER_HEDGE: u32 = 20;
+/// Under congestion a hedge seldom helps and always costs, so the burst shrinks to this.
+const CONGESTED_BURST: u32 = 2;
+
+pub struct Hedger {
+    /// How many hedges may be sent at once.
+    burst: u32,
+    /// How many more requests it takes to pay for the hedges so far.
+    debt: u32,
+}
+
+impl Hedger {
+    pub fn new(burst: u32) -> Self {
+        Self { burst, debt: 0 }
+    }
+
+    /// Counts a new request, whether or not it will ever finish.
+    pub fn record_request(&mut self) {
+        self.debt = self.debt.saturating_sub(1);
+    }
+
+    /// Whether to hedge an overdue request. If so, the hedge has been paid for.
+    pub fn try_hedge(&mut self, diagnosis: Diagnosis) -> bool {
+        let burst = match diagnosis {
+            Diagnosis::Silent => return true,
+            Diagnosis::Slow => self.burst,
+            Diagnosis::Congested => CONGESTED_BURST,
+        };
+        let is_affordable = self.debt + REQUESTS_PER_HEDGE <= burst * REQUESTS_PER_HEDGE;
+        self.debt += REQUESTS_PER_HEDGE * u32::from(is_affordable);
+        is_affordable
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn hedges(hedger: &mut Hedger, diagnosis: Diagnosis) -> usize {
+        (0..1000).filter(|_| hedger.try_hedge(diagnosis)).count()
+    }
+
+    #[test]
+    fn a_spent_budget_comes_back_even_if_no_request_finishes() {
+        let mut hedger = Hedger::new(24);
+        assert_eq!(hedges(&mut hedger, Diagnosis::Slow), 24);
+        (0..400).for_each(|_| hedger.record_request());
+        assert_eq!(hedges(&mut hedger, Diagnosis::Slow), 20);
+    }
+
+    #[test]
+    fn congestion_gets_hardly_any_hedges_and_a_silent_server_gets_all() {
+        let mut hedger = Hedger::new(24);
+        assert_eq!(hedges(&mut hedger, Diagnosis::Congested), 2);
+        assert_eq!(hedges(&mut hedger, Diagnosis::Silent), 1000);
+        assert_eq!(hedges(&mut hedger, Diagnosis::Slow), 22);
+    }
+}

@@ -1,0 +1,137 @@
+//! Load shedding: what a search thread refuses when it has more work than it can finish in time.
+//!
+//! A burst, or a pause of the machine, is ridden out, because a late answer beats none. So a new
+//! search is shed only if its wait is over twice the time that it has left. One under way never is.
+//!
+//! A thread whose queue stays long is overloaded. It then sheds enough to keep the queue short, so
+//! that what it admits finishes in good time. If the overload lasts it also sheds a like share of
+//! writes, which would otherwise just wait, and then take their time from searches.
+
+use std::time::Duration;
+
+use trellis_types::Moment;
+
+const PERIOD: Duration = Duration::from_millis(250);
+/// A period counts as overloaded if most waits in it were unaffordable, or this share was shed.
+const OVERLOADED_SHARE: f32 = 0.01;
+/// How many such periods in a row shorten the queue, and how many cost writes.
+const PERIODS_TO_SHORTEN: u32 = 2;
+const PERIODS_TO_SHED_WRITES: u32 = 8;
+/// Up to this share of searches are shed before any write is.
+const TOLERATED_SHARE: f32 = 0.1;
+/// These are counted in each period as if they had been admitted. If searches are few, they are not
+/// what fills the server, and writers are slowed as usual and not refused.
+const IMAGINED_SEARCHES: f32 = 100.0;
+
+/// How long a search should wait in its first queue at most, since it will meet several.
+pub fn affordable_wait(time_left: Duration) -> Duration {
+    time_left / 5
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Shedder {
+    period_ends: Moment,
+    /// The searches that have ended in this period, and how many of them were shed.
+    searches: u32,
+    shed: u32,
+    /// The unaffordable waits in this period, less the affordable ones.
+    long_waits: i64,
+    /// The share that was shed in the period before, and how many in a row were overloaded.
+    share: f32,
+    streak: u32,
+}
+
+impl Shedder {
+    /// Whether to begin a search that meets `wait` in the queues for the processor and the disk.
+    pub(crate) fn admits(&mut self, wait: Duration, time_left: Duration, now: Moment) -> bool {
+        let is_affordable = wait <= affordable_wait(time_left);
+        self.long_waits += if is_affordable { -1 } else { 1 };
+        is_affordable || self.streak(now) < PERIODS_TO_SHORTEN && wait <= 2 * time_left
+    }
+
+    /// Counts a client's search that has ended.
+    pub(crate) fn record(&mut self, was_shed: bool, now: Moment) {
+        if now >= self.period_ends {
+            let share = self.shed as f32 / (self.searches as f32 + IMAGINED_SEARCHES);
+            let was_overloaded = self.long_waits > 0 || share > OVERLOADED_SHARE;
+            let streak = if was_overloaded { self.streak(now) + 1 } else { 0 };
+            *self = Self { period_ends: now + PERIOD, share, streak, ..Self::default() };
+        }
+        self.searches += 1;
+        self.shed += u32::from(was_shed);
+    }
+
+    pub fn share_of_writes_to_shed(&self, now: Moment) -> f32 {
+        let is_lasting = self.streak(now) >= PERIODS_TO_SHED_WRITES;
+        if is_lasting { (self.share - TOLERATED_SHARE).max(0.0) } else { 0.0 }
+    }
+
+    /// A whole period with no search ends an overload too.
+    fn streak(&self, now: Moment) -> u32 {
+        if now < self.period_ends + PERIOD { self.streak } else { 0 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CALM: (u32, u32) = (1000, 0);
+    const OVERLOADED: (u32, u32) = (1000, 500);
+
+    /// A shedder at the end of some periods, each with so many searches and so many of them shed.
+    fn after(periods: &[(u32, u32)]) -> (Shedder, Moment) {
+        let (mut shedder, mut now) = (Shedder::default(), Moment::ZERO);
+        for &(searches, shed) in periods {
+            (0..searches).for_each(|search| shedder.record(search < shed, now));
+            now += PERIOD;
+        }
+        shedder.record(false, now);
+        (shedder, now)
+    }
+
+    #[test]
+    fn writes_share_a_lasting_overload_and_nothing_less() {
+        let percent_shed = |periods: &[_]| {
+            let (shedder, now) = after(periods);
+            (100.0 * shedder.share_of_writes_to_shed(now)) as u32
+        };
+        assert_eq!(percent_shed(&[OVERLOADED; 8]), 35);
+        assert_eq!(percent_shed(&[&[OVERLOADED; 8][..], &[CALM]].concat()), 0);
+        assert_eq!(percent_shed(&[(1000, 1000); 7]), 0, "a stall");
+        assert_eq!(percent_shed(&[(1000, 50); 12]), 0, "a slight overload");
+        assert_eq!(percent_shed(&[(5, 5); 12]), 0, "a bulk load, and few searches");
+    }
+
+    #[test]
+    fn an_overload_ends_when_searches_stop_coming() {
+        let (shedder, now) = after(&[OVERLOADED; 8]);
+        assert!(shedder.share_of_writes_to_shed(now + PERIOD) > 0.0);
+        assert_eq!(shedder.share_of_writes_to_shed(now + 2 * PERIOD), 0.0);
+    }
+
+    #[test]
+    fn a_burst_is_ridden_out_but_a_standing_queue_is_cut_short() {
+        let admitted = |periods: &[_]| {
+            let ((mut shedder, now), ms) = (after(periods), Duration::from_millis);
+            [5, 25, 35].map(|wait| shedder.admits(ms(wait), ms(45 - wait), now))
+        };
+        assert_eq!(admitted(&[CALM, OVERLOADED]), [true, true, false]);
+        assert_eq!(admitted(&[(1000, 5); 8]), [true, true, false], "a pause in every period");
+        assert_eq!(admitted(&[OVERLOADED; 2]), [true, false, false]);
+    }
+
+    #[test]
+    fn a_standing_queue_is_an_overload_even_if_nothing_has_been_shed() {
+        let admitted_at_last = |long_waits_in_ten| {
+            let (mut shedder, ms) = (Shedder::default(), Duration::from_millis);
+            for at in 0..1000 {
+                let wait = if at % 10 < long_waits_in_ten { 20 } else { 1 };
+                shedder.admits(ms(wait), ms(25), Moment::ZERO + ms(at));
+                shedder.record(false, Moment::ZERO + ms(at));
+            }
+            shedder.admits(ms(20), ms(25), Moment::ZERO + ms(1000))
+        };
+        assert_eq!([4, 6].map(admitted_at_last), [true, false]);
+    }
+}

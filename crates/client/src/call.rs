@@ -54,6 +54,16 @@ fn never_connected(status: &Status) -> bool {
     causes.any(|cause| cause.is::<tonic::ConnectError>())
 }
 
+/// Calls a method of the gRPC stub by way of [`Routes::call`], and awaits its reply.
+macro_rules! call {
+    ($client:expr, $method:ident($request:expr), $retry:ident, $timeout:expr) => {{
+        let send =
+            |mut stub: $crate::server::Stub, request| async move { stub.$method(request).await };
+        $client.routes.call($crate::call::Retry::$retry, $timeout, $request, send).await
+    }};
+}
+pub(crate) use call;
+
 impl Routes {
     /// Makes a call on a healthy server, and on others while `retry` allows.
     pub async fn call<Q: Clone, A, F>(

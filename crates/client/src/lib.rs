@@ -43,7 +43,7 @@ use trellis_routing::Hedger;
 
 pub use crate::access::Access;
 use crate::access::Channel;
-use crate::call::Retry;
+use crate::call::call;
 pub use crate::import::*;
 use crate::routes::Routes;
 
@@ -106,34 +106,17 @@ impl Client {
             collection: name.to_owned(),
             settings: Some(settings.into()),
         };
-        let call = self.routes.call(
-            Retry::IfNotTaken,
-            CALL_TIMEOUT,
-            request,
-            |mut stub, request| async move { stub.create_collection(request).await },
-        );
-        call.await?.try_into()
+        call!(self, create_collection(request), IfNotTaken, CALL_TIMEOUT)?.try_into()
     }
 
     /// A collection's settings and count.
     pub async fn collection(&self, name: &str) -> Result<Collection, Error> {
-        let call = self.routes.call(
-            Retry::Always,
-            READ_TIMEOUT,
-            named(name),
-            |mut stub, name| async move { stub.get_collection(name).await },
-        );
-        call.await?.try_into()
+        call!(self, get_collection(named(name)), Always, READ_TIMEOUT)?.try_into()
     }
 
     pub async fn collections(&self) -> Result<Vec<Collection>, Error> {
-        let call = self.routes.call(
-            Retry::Always,
-            READ_TIMEOUT,
-            proto::Empty {},
-            |mut stub, empty| async move { stub.list_collections(empty).await },
-        );
-        call.await?.collections.into_iter().map(Collection::try_from).collect()
+        let list = call!(self, list_collections(proto::Empty {}), Always, READ_TIMEOUT)?;
+        list.collections.into_iter().map(Collection::try_from).collect()
     }
 
     /// Deletes a collection with all its points, and returns what it was. If one of its partitions
@@ -149,79 +132,39 @@ impl Client {
     }
 
     async fn send_deletion(&self, name: &str, force: bool) -> Result<Collection, Error> {
-        let call = self.routes.call(
-            Retry::IfNotTaken,
-            CALL_TIMEOUT,
-            proto::DeleteCollectionRequest { collection: name.to_owned(), force },
-            |mut stub, request| async move { stub.delete_collection(request).await },
-        );
-        call.await?.try_into()
+        let request = proto::DeleteCollectionRequest { collection: name.to_owned(), force };
+        call!(self, delete_collection(request), IfNotTaken, CALL_TIMEOUT)?.try_into()
     }
 
     /// The points with these ids. Absent ids are left out.
     pub async fn get(&self, collection: &str, ids: Vec<u64>) -> Result<Vec<StoredPoint>, Error> {
         let request = proto::IdsRequest { collection: collection.to_owned(), ids };
-        let call = self.routes.call(
-            Retry::Always,
-            READ_TIMEOUT,
-            request,
-            |mut stub, request| async move { stub.get(request).await },
-        );
-        Ok(trellis_api::GetReply::from(call.await?).points)
+        Ok(trellis_api::GetReply::from(call!(self, get(request), Always, READ_TIMEOUT)?).points)
     }
 
     /// A page of ids, in ascending order from `from`. Its `next` is where the following one begins.
     pub async fn list_ids(&self, collection: &str, from: u64) -> Result<IdPage, Error> {
-        let call = self.routes.call(
-            Retry::Always,
-            READ_TIMEOUT,
-            proto::ListIdsRequest { collection: collection.to_owned(), from },
-            |mut stub, request| async move { stub.list_ids(request).await },
-        );
-        Ok(call.await?)
+        let request = proto::ListIdsRequest { collection: collection.to_owned(), from };
+        Ok(call!(self, list_ids(request), Always, READ_TIMEOUT)?)
     }
 
     pub async fn cluster(&self) -> Result<ClusterStatus, Error> {
-        let call = self.routes.call(
-            Retry::Always,
-            READ_TIMEOUT,
-            proto::Empty {},
-            |mut stub, empty| async move { stub.get_cluster(empty).await },
-        );
-        Ok(call.await?)
+        Ok(call!(self, get_cluster(proto::Empty {}), Always, READ_TIMEOUT)?)
     }
 
     /// Changes those of the cluster's settings that are given, and returns them all.
     pub async fn configure(&self, settings: ClusterSettings) -> Result<ClusterSettings, Error> {
-        let call = self.routes.call(
-            Retry::IfNotTaken,
-            CALL_TIMEOUT,
-            settings,
-            |mut stub, settings| async move { stub.configure(settings).await },
-        );
-        Ok(call.await?)
+        Ok(call!(self, configure(settings), IfNotTaken, CALL_TIMEOUT)?)
     }
 
     /// Begins to move everything off a server, which is then removed. Call it again to follow that.
     pub async fn drain(&self, server: u32) -> Result<DrainReport, Error> {
-        let call = self.routes.call(
-            Retry::Always,
-            CALL_TIMEOUT,
-            proto::DrainRequest { server: Some(server) },
-            |mut stub, request| async move { stub.drain(request).await },
-        );
-        Ok(call.await?)
+        Ok(call!(self, drain(proto::DrainRequest { server: Some(server) }), Always, CALL_TIMEOUT)?)
     }
 
     /// Waits for backlogs to drain, then audits a collection's graph.
     pub async fn check(&self, collection: &str) -> Result<CheckReport, Error> {
-        let call = self.routes.call(
-            Retry::IfNotTaken,
-            CHECK_TIMEOUT,
-            named(collection),
-            |mut stub, name| async move { stub.check(name).await },
-        );
-        Ok(call.await?)
+        Ok(call!(self, check(named(collection)), IfNotTaken, CHECK_TIMEOUT)?)
     }
 }
 

@@ -147,12 +147,9 @@ impl Search<'_> {
 
     fn handle_setback(&mut self, server: &Arc<Server>, ending: Ending) {
         let (result, ask_again) = match ending {
-            Ending::Lost(error) => {
-                server.eject();
-                (Err(error), true)
-            }
-            // A server that is starting or leaving has done no work either.
-            Ending::Answered(Err(error)) if error.code == ErrorCode::Unavailable => {
+            // A server that is gone, starting or leaving has done no work.
+            Ending::Lost(error)
+            | Ending::Answered(Err(error @ Error { code: ErrorCode::Unavailable, .. })) => {
                 server.eject();
                 (Err(error), true)
             }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use trellis_api::{Error, Outcome, Point, WriteReply, WriteResult, limits, proto};
 
 use crate::Client;
-use crate::call::{Failure, Retry};
+use crate::call::{Failure, call};
 
 impl Client {
     /// Inserts or overwrites points, and gives one result for each, in order.
@@ -22,13 +22,7 @@ impl Client {
             points: points.into_iter().map(Into::into).collect(),
         };
         limits::size(prost::Message::encoded_len(&request), limits::MAX_BODY_BYTES)?;
-        let call = self.routes.call(
-            Retry::IfNotTaken,
-            timeout(&ids),
-            request,
-            |mut stub, request| async move { stub.upsert(request).await },
-        );
-        results(&ids, call.await)
+        results(&ids, call!(self, upsert(request), IfNotTaken, timeout(&ids)))
     }
 
     /// Deletes points, and gives one result for each, in order. Deleting an absent id is saved.
@@ -37,13 +31,7 @@ impl Client {
     pub async fn delete(&self, collection: &str, ids: Vec<u64>) -> Result<Vec<WriteResult>, Error> {
         limits::batch("ids", ids.len())?;
         let request = proto::IdsRequest { collection: collection.to_owned(), ids: ids.clone() };
-        let call = self.routes.call(
-            Retry::IfNotTaken,
-            timeout(&ids),
-            request,
-            |mut stub, request| async move { stub.delete(request).await },
-        );
-        results(&ids, call.await)
+        results(&ids, call!(self, delete(request), IfNotTaken, timeout(&ids)))
     }
 }
 

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use serde::de::{self, Deserialize, Deserializer, SeqAccess, Visitor};
+use trellis_types::timing::REQUEST_TIMEOUT;
 pub use trellis_types::{MAX_DIM, MAX_K};
 
 use crate::{Error, ErrorCode};
@@ -32,7 +33,7 @@ pub const DEFAULT_DEADLINE_MS: u32 = 50;
 /// How long a server waits for a batch of writes before it reports the rest as unknown. Writers are
 /// slowed to the pace of wiring, so a large batch takes long even when all is well.
 pub fn write_timeout(items: usize) -> Duration {
-    Duration::from_secs(5) + Duration::from_millis(2) * items.min(MAX_BATCH) as u32
+    REQUEST_TIMEOUT + Duration::from_millis(2) * items.min(MAX_BATCH) as u32
 }
 
 /// How long servers may work on a search. The rest of its deadline is for the reply's journey.

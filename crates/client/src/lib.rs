@@ -40,6 +40,7 @@ pub use trellis_api::{
     SearchReply, SearchRequest, ServerStatus, StoredPoint, Trace, WriteResult,
 };
 use trellis_routing::Hedger;
+use trellis_types::timing::{CALL_TIMEOUT, READ_TIMEOUT};
 
 pub use crate::access::Access;
 use crate::access::Channel;
@@ -47,9 +48,6 @@ use crate::call::call;
 pub use crate::import::*;
 use crate::routes::Routes;
 
-/// Longer than a server takes over any call but `check`, so that its own error arrives first.
-const CALL_TIMEOUT: Duration = Duration::from_secs(40);
-const READ_TIMEOUT: Duration = Duration::from_secs(8);
 const CHECK_TIMEOUT: Duration = Duration::from_secs(3600);
 const BULK_PING_TIMEOUT: Duration = Duration::from_secs(60);
 const HEDGE_BURST: u32 = 256;

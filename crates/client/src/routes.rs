@@ -11,6 +11,7 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use tokio::sync::Notify;
 use trellis_api::{Error, proto};
+use trellis_types::timing::{ROUTES_PERIOD, ROUTES_TIMEOUT};
 
 use crate::access::{Access, Dialer};
 use crate::call::{Failure, MAX_TRIES};
@@ -18,8 +19,6 @@ use crate::health::{self, SharedDetector};
 use crate::layouts::{Advice, Layouts};
 use crate::server::Server;
 
-const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
-const REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
 const DISCOVER_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Routes {
@@ -126,8 +125,7 @@ impl Routes {
             return Ok(());
         }
         let request = self.layouts.request(collection);
-        let timeout =
-            if request.map_version.is_some() { REFRESH_TIMEOUT } else { DISCOVER_TIMEOUT };
+        let timeout = if request.map_version.is_some() { ROUTES_TIMEOUT } else { DISCOVER_TIMEOUT };
         match self.fetch(request, timeout).await {
             Ok(reply) => self.layouts.learn(collection, reply),
             Err(error) => {
@@ -143,7 +141,7 @@ impl Routes {
     async fn refresh(&self) {
         let collections = self.layouts.followed();
         if collections.is_empty() {
-            self.fetch(Default::default(), REFRESH_TIMEOUT).await.ok();
+            self.fetch(Default::default(), ROUTES_TIMEOUT).await.ok();
         }
         for collection in collections {
             self.follow(&collection).await.ok();
@@ -201,7 +199,7 @@ impl Routes {
 
 async fn keep_current(routes: Weak<Routes>, refresh_now: Arc<Notify>) {
     loop {
-        tokio::time::timeout(REFRESH_INTERVAL, refresh_now.notified()).await.ok();
+        tokio::time::timeout(ROUTES_PERIOD, refresh_now.notified()).await.ok();
         let Some(routes) = routes.upgrade() else { return };
         routes.refresh().await;
     }

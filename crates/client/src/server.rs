@@ -10,6 +10,7 @@ use trellis_api::Error;
 use trellis_api::proto::trellis_client::TrellisClient;
 use trellis_api::proto::{Routes, RoutesRequest};
 use trellis_routing::Diagnosis;
+use trellis_types::timing::ROUTES_TIMEOUT;
 use trellis_types::{Moment, ServerId};
 
 use crate::access::{Channel, Dialer};
@@ -21,7 +22,6 @@ pub type Stub = TrellisClient<Channel>;
 
 const MAX_CONNECTIONS: usize = 64;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 const PING_TIMEOUT: Duration = Duration::from_secs(8);
 
@@ -81,7 +81,7 @@ impl Server {
     pub async fn until_gone(&self) {
         loop {
             sleep(PROBE_INTERVAL).await;
-            if self.health.is_reported_down() && !self.answers_within(PROBE_TIMEOUT / 2).await {
+            if self.health.is_reported_down() && !self.answers_within(ROUTES_TIMEOUT / 2).await {
                 return;
             }
         }
@@ -112,7 +112,7 @@ impl Server {
 
 async fn probe(server: Weak<Server>) {
     while let Some(server) = server.upgrade() {
-        if server.answers_within(PROBE_TIMEOUT).await {
+        if server.answers_within(ROUTES_TIMEOUT).await {
             return server.health.detector.lock().hear(server.health.server, 0, now());
         }
         sleep(PROBE_INTERVAL).await;

@@ -1,21 +1,15 @@
-//! The host's settings, and the timing of the protocol.
-//!
-//! Every time-out but the lease is counted in ticks that this server really ran. A server that
-//! was stalled therefore reads its waiting packets before it concludes that anyone is dead.
+//! The host's settings, and how the protocol's pace depends on the size of the cluster.
 
 use std::time::Duration;
 
 use trellis_types::ServerId;
-
-/// The heartbeat period between servers that share a group.
-pub(crate) const TICK: Duration = Duration::from_millis(100);
-pub(crate) const TICKS_PER_SECOND: u64 = 10;
+use trellis_types::timing::{DISTANT_BEAT_TICKS, TICK};
 
 /// The heartbeat period between servers that share no group. It grows with a large cluster, so that
 /// what an idle server sends does not.
 pub(crate) fn distant_beat_ticks(peers: usize) -> u8 {
     const BEATS_PER_TICK: usize = 10;
-    (peers / BEATS_PER_TICK).clamp(5, 100) as u8
+    (peers / BEATS_PER_TICK).clamp(DISTANT_BEAT_TICKS as usize, 100) as u8
 }
 
 /// In a cluster with more servers than this, somebody's leases or leads are always changing when
@@ -30,30 +24,10 @@ pub fn longest_beat_period(peers: usize) -> Duration {
     TICK * distant_beat_ticks(peers).into()
 }
 
-/// A follower gives up on a leader that has been silent for this long.
-pub(crate) const LEADER_SILENCE_TICKS: u32 = 8;
-
-/// A leader steps down when it has not heard from a majority for longer than this.
-pub(crate) const QUORUM_SILENCE_TICKS: u32 = 7;
-
-/// How long a restarted server waits for its remaining witnesses once the first has spoken.
-pub(crate) const WITNESS_WAIT_TICKS: u32 = 8;
-
-/// How long it waits while most of the cluster is silent. Most partitions are down then in any case,
-/// and after a power cut the servers that could tell an old disk may be slower to boot.
+/// How long a restarted server waits for its witnesses while most of the cluster is silent.
+/// Most partitions are down then in any case, and after a power cut the servers that could tell an
+/// old disk may be slower to boot.
 pub(crate) const OUTAGE_WAIT_TICKS: u32 = 300;
-
-/// How long a grant lasts for its holder, from the moment that it asked. A dead replica stalls
-/// its groups' writes for about this long, and a stall of up to 0.8 s costs nobody a lease.
-pub(crate) const LEASE: Duration = Duration::from_millis(1000);
-
-/// How long the grantor honours a grant, from the moment that it was asked. The difference
-/// allows one clock to run 10% faster than another.
-pub(crate) const GRANT: Duration = Duration::from_millis(1100);
-
-/// A replica that is this many of the leader's heartbeats behind gets no more grants, so that a
-/// slow replica holds up writes little longer than a dead one.
-pub(crate) const LAG_BEATS: usize = 4;
 
 #[derive(Clone, Debug)]
 pub struct Config {

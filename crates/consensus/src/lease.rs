@@ -24,8 +24,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use trellis_types::Moment;
+use trellis_types::timing::{GRANT, LEASE};
 
-use crate::config::{GRANT, LEASE};
 use crate::membership::{MemberId, Membership};
 use crate::witness::Run;
 

@@ -16,18 +16,17 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use trellis_types::Moment;
-
-use crate::config::TICK;
+use trellis_types::timing::{LAG_TICKS, LEASE, TICK, ticks};
 
 /// A member is slow once it has made no quick trip for this long.
-const QUICK_WITHIN: Duration = Duration::from_millis(400);
+const QUICK_WITHIN: Duration = ticks(LAG_TICKS);
 /// And its first slow trip must be this old. After a mere stall, a quick one would have followed.
-const CONFIRMED_AFTER: Duration = Duration::from_millis(150);
+const CONFIRMED_AFTER: Duration = ticks(3).checked_div(2).unwrap();
 /// As `QUICK_WITHIN`, while several servers keep stumbling.
 const QUICK_WITHIN_IF_UNSTEADY: Duration = Duration::from_millis(2500);
 /// A stumble begins when a trip takes this much longer than the best of the recent ones. A lost
 /// heartbeat is sent again when the next one reveals the gap, a tick later, or else after 200 ms.
-const STUMBLE: Duration = Duration::from_millis(75);
+const STUMBLE: Duration = ticks(3).checked_div(4).unwrap();
 /// A peer keeps stumbling once two stumbles have begun this close together.
 const STUMBLES_WITHIN: Duration = Duration::from_secs(2);
 /// From then on each stumble adds this much to the time until it counts as steady again, up to a
@@ -40,7 +39,7 @@ const SLACK: Duration = Duration::from_millis(30);
 /// A sound disk can take this long over a sync, while it also writes a checkpoint.
 const FAIR_DISK_WAIT: Duration = Duration::from_millis(100);
 /// Longer trips are all alike: of two servers that are stuck, neither is the slow one.
-const LONGEST_TRIP: Duration = Duration::from_secs(1);
+const LONGEST_TRIP: Duration = LEASE;
 
 /// How much of a wait for the disk is held against a server.
 pub(crate) fn undue(disk_wait: Duration) -> Duration {

@@ -7,10 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
+use trellis_types::timing::{SILENCE_TICKS, TICK};
 use trellis_types::{Moment, ServerId};
 
 use crate::GroupId;
-use crate::config::{MAX_PROMPT_SERVERS, NEWS_TICKS, TICK, distant_beat_ticks};
+use crate::config::{MAX_PROMPT_SERVERS, NEWS_TICKS, distant_beat_ticks};
 use crate::lease::Stamp;
 use crate::membership::{MemberId, Membership};
 use crate::pace::{self, Pace};
@@ -18,7 +19,7 @@ use crate::wire::{Echo, Roles, ServerBeat};
 use crate::witness::{Life, Verdict};
 
 /// A peer is down after two of its heartbeat periods and this much more.
-const SLACK_TICKS: u32 = 6;
+const SLACK_TICKS: u32 = SILENCE_TICKS - 2;
 /// One is enough, and a second saves waiting for one that has just failed.
 const BYSTANDERS: usize = 2;
 /// How many servers, this one included, must find that another keeps stumbling before it is done

@@ -9,9 +9,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use trellis_types::ServerId;
+use trellis_types::timing::SILENCE_TICKS;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::config::{OUTAGE_WAIT_TICKS, WITNESS_WAIT_TICKS};
+use crate::config::OUTAGE_WAIT_TICKS;
 
 /// Disks from earlier lives than these belong to members that were replaced long ago.
 const LIVES_REMEMBERED: usize = 8;
@@ -160,7 +161,7 @@ impl Probation {
         let silent = peers.filter(|peer| !self.vouched.contains(peer)).count();
         let unanimous = !self.vouched.is_empty() && silent == 0;
         let is_outage = silent > self.vouched.len() + 1;
-        let wait_ticks = if is_outage { OUTAGE_WAIT_TICKS } else { WITNESS_WAIT_TICKS };
+        let wait_ticks = if is_outage { OUTAGE_WAIT_TICKS } else { SILENCE_TICKS };
         let has_required = !self.required.is_incomplete && self.awaited().next().is_none();
         has_required && (unanimous || self.waited_ticks > wait_ticks)
     }

@@ -11,6 +11,7 @@ use std::time::Duration;
 use trellis_cluster::{ClusterId, Endpoint, Metadata};
 use trellis_types::Moment;
 use trellis_types::format::{self, FormatVersion, Unreadable};
+use trellis_types::timing::{DISTANT_BEAT_TICKS, ticks};
 
 use crate::enrolment::Enrolment;
 use crate::wire::Envelope;
@@ -18,7 +19,7 @@ use crate::{Config, Output};
 
 const KNOCK_EVERY: Duration = Duration::from_millis(50);
 /// Long enough for two of the slowest heartbeats.
-const LISTEN_BEFORE_FOUNDING: Duration = Duration::from_millis(1200);
+const LISTEN_BEFORE_FOUNDING: Duration = ticks(2 * DISTANT_BEAT_TICKS + 2);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
 const MAX_DOORS: usize = 16;
 

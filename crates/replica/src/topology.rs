@@ -3,15 +3,11 @@
 //! A stale belief costs time or an early refusal, and never a wrong answer.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
+use trellis_types::timing::LONGEST_ELECTION;
 use trellis_types::{Moment, PartitionId, ServerId};
 
 use crate::Refusal;
-
-/// Servers that are up but have elected nobody in this long are no majority. One of them may have
-/// lost its disk, and with it its vote.
-const LONGEST_ELECTION: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Topology {

@@ -13,6 +13,7 @@ use mio::{Events, Poll};
 use trellis_node::{Input, Node, Output, RequestId};
 use trellis_search::Work;
 use trellis_types::Moment;
+use trellis_types::timing::ticks;
 
 use crate::Handle;
 use crate::clock::now;
@@ -33,7 +34,7 @@ const CROWDED_WAIT_PER_PEER: Duration = Duration::from_micros(500);
 const CROWDED_WAIT: Range<Duration> = Duration::from_millis(2)..Duration::from_millis(10);
 /// After a lull, this much spacing is waived, so that a lone write is not slowed at all.
 const TURN_CREDIT: Duration = Duration::from_millis(16);
-const MEASURE_LOAD_EVERY: Duration = Duration::from_millis(90);
+const MEASURE_LOAD_EVERY: Duration = ticks(9).checked_div(10).unwrap();
 
 pub struct Control {
     node: Node,

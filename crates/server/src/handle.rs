@@ -13,6 +13,7 @@ use trellis_node::{
 use trellis_replica::IdPage;
 use trellis_search::View;
 use trellis_store::Disk;
+use trellis_types::timing::LOOKUP_TIMEOUT;
 use trellis_types::{CollectionId, ServerId};
 
 use crate::Searchers;
@@ -25,8 +26,6 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(600);
 /// How long a change that has been made waits to reach the last live server, before it is reported
 /// as made all the same.
 pub(crate) const SPREAD_TIMEOUT: Duration = Duration::from_secs(5);
-/// Long enough for the metadata to elect a leader twice, and shorter than clients wait for a read.
-pub(crate) const LOOKUP_TIMEOUT: Duration = Duration::from_secs(4);
 const SHORTEST_POLL: Duration = Duration::from_millis(10);
 const LONGEST_POLL: Duration = Duration::from_millis(200);
 

@@ -11,11 +11,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::RwLock;
+use trellis_types::timing::despite_drift;
 use trellis_types::{Address, Moment};
 use trellis_vector::{Scorer, Scoring, code_bytes, encode};
 
-/// A second, even if this server's clock runs 10% fast.
-const KEPT_FOR: Duration = Duration::from_millis(1100);
+/// A second, by any server's clock.
+const KEPT_FOR: Duration = despite_drift(Duration::from_secs(1));
 /// Room for the points of 4 MiB of vectors, even if those are stored as f16.
 const MAX_BYTES: usize = 8 << 20;
 /// A forward is passed over only if its code puts it this many standard deviations out of range.

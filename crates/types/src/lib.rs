@@ -6,6 +6,7 @@ mod ids;
 mod schema;
 mod stage;
 mod time;
+pub mod timing;
 
 pub use ids::{Address, CellId, CollectionId, PartitionId, ServerId};
 pub use schema::{Datatype, MAX_DIM, MAX_K, Metric, Schema};

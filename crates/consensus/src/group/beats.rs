@@ -4,20 +4,17 @@ use std::collections::{BTreeMap, VecDeque};
 
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
+use trellis_types::timing::{LAG_TICKS, SILENCE_TICKS, TURN_TICKS};
 use trellis_types::{Moment, ServerId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Group;
-use crate::config::{LAG_BEATS, LEADER_SILENCE_TICKS};
 use crate::effects::Effects;
 use crate::lease::Stamp;
 use crate::membership::{Member, MemberId};
 use crate::output::Output;
 use crate::wire::{Commit, GroupBeat, MAX_COUNTER, Note, Stance};
 use crate::witness::Life;
-
-/// Voters stand for election one after another, this far apart, so that votes seldom split.
-const TURN_TICKS: u32 = 2;
 
 /// How long a new group waits for its preferred leader, whose server may be slower to create it.
 const FOUNDER_WAIT_TICKS: u32 = 30;
@@ -74,7 +71,7 @@ impl Group {
         } else {
             let timers = &mut self.timers;
             timers.leader_silent_ticks = timers.leader_silent_ticks.saturating_add(1);
-            if timers.leader_silent_ticks >= LEADER_SILENCE_TICKS {
+            if timers.leader_silent_ticks >= SILENCE_TICKS {
                 // Having a leader is what makes Raft turn candidates away.
                 self.node.raft.leader_id = raft::INVALID_ID;
             }
@@ -105,7 +102,7 @@ impl Group {
     }
 
     pub(super) fn is_leaderless(&self) -> bool {
-        self.timers.leader_silent_ticks > 2 * LEADER_SILENCE_TICKS
+        self.timers.leader_silent_ticks > 2 * SILENCE_TICKS
     }
 
     fn has_slow_leader(&self) -> bool {
@@ -139,7 +136,7 @@ impl Group {
         self.timers.last_leader = self.node.raft.leader_id;
         if !self.has_slow_leader() {
             // One tick more than the silence, by when the other followers have given up too.
-            self.campaign_in(LEADER_SILENCE_TICKS + 1);
+            self.campaign_in(SILENCE_TICKS + 1);
         }
     }
 
@@ -176,7 +173,7 @@ impl Group {
         if changed {
             // Voters that disagree about their turns could otherwise split the vote for ever.
             let jitter = xxh3_64_with_seed(&vote.0.to_le_bytes(), self.run.0) % 4;
-            self.campaign_in(LEADER_SILENCE_TICKS + 1 + jitter as u32);
+            self.campaign_in(SILENCE_TICKS + 1 + jitter as u32);
         }
         changed
     }
@@ -324,7 +321,7 @@ impl Group {
     fn note_leader_beat(&mut self) {
         let history = &mut self.timers.applied_at_beats;
         history.push_back(self.leases.applied());
-        if history.len() > LAG_BEATS {
+        if history.len() > LAG_TICKS as usize {
             history.pop_front();
         }
     }

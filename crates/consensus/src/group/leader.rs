@@ -6,10 +6,10 @@ use bytes::Bytes;
 use raft::eraftpb::{Message, MessageType};
 use raft::{ReadState, StateRole};
 use trellis_types::ServerId;
+use trellis_types::timing::QUORUM_SILENCE_TICKS;
 
 use super::Group;
 use super::settle::Settlement;
-use crate::config::QUORUM_SILENCE_TICKS;
 use crate::effects::Effects;
 use crate::membership::MemberId;
 use crate::output::{NotTaken, Output, ReadId, Urgency};

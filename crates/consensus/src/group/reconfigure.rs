@@ -13,19 +13,15 @@ use std::collections::BTreeSet;
 use raft::StateRole;
 use trellis_types::ServerId;
 use trellis_types::format::{self, Format, Unreadable};
+use trellis_types::timing::{LINGER_TICKS, TICKS_PER_SECOND};
 
 use super::Group;
 use super::leader::Leadership;
-use crate::config::{GRANT, TICK, TICKS_PER_SECOND};
 use crate::effects::Effects;
 use crate::membership::{Change, Member, MemberId, Membership};
 use crate::output::Urgency;
 use crate::wire::Entry;
 use crate::witness::Life;
-
-/// A demoted member stays on as a learner until its grants have lapsed. Writes wait for it until
-/// then, and would stall if it stopped getting them.
-const LINGER_TICKS: u32 = (GRANT.as_millis() / TICK.as_millis()) as u32 + 3;
 
 impl Group {
     /// Proposes the next step, if this replica leads. `life_of` knows the servers that are up.

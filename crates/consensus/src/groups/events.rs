@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use trellis_types::timing::{TICK, TICKS_PER_SECOND};
 use trellis_types::{Moment, ServerId};
 
 use super::{Groups, Standing};
-use crate::config::{TICK, TICKS_PER_SECOND};
 use crate::group::{Group, MAX_HELD_MESSAGES};
 use crate::lease::Stamp;
 use crate::log::Record;

@@ -10,9 +10,9 @@
 use std::time::Duration;
 
 use stateright::{Checker, Model, Property};
+use trellis_types::timing::{GRANT, LEASE};
 use trellis_types::{Moment, ServerId};
 
-use crate::config::{GRANT, LEASE};
 use crate::lease::{Grant, Leases, Report, Stamp};
 use crate::membership::{Change, MemberId, Membership};
 use crate::witness::{Life, Run};

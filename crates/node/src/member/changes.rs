@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use trellis_cluster::{Command, METADATA_GROUP, Origin, Outcome, Settings, Ticket, planner};
 use trellis_store::Manifest;
+use trellis_types::timing::CHANGE_TIMEOUT;
 use trellis_types::{Moment, PartitionId, ServerId};
 
 use super::drops::{self, Drops, PendingDrop};
@@ -15,8 +16,6 @@ use crate::wire::{Message, MetadataMessage};
 use crate::{Error, Reply, RequestId};
 
 const REPEAT_AFTER: Duration = Duration::from_millis(300);
-/// Long enough for several elections.
-const GIVE_UP_AFTER: Duration = Duration::from_secs(8);
 const MAX_PROPOSALS: usize = 256;
 
 pub struct Changes {
@@ -73,7 +72,7 @@ impl Changes {
     pub fn propose(&mut self, cx: &mut Context, request: Option<RequestId>, command: Command) {
         let ticket = self.next_ticket;
         self.next_ticket.number = ticket.number.wrapping_add(1);
-        let deadline = cx.now + GIVE_UP_AFTER;
+        let deadline = cx.now + CHANGE_TIMEOUT;
         let proposal = Proposal { command, request, sent_at: None, deadline, decided: None };
         if self.proposals.len() >= MAX_PROPOSALS {
             return proposal.end(cx, Reply::Failed(Error::Overloaded));

@@ -7,12 +7,13 @@
 use std::time::Duration;
 
 use trellis_types::Moment;
+use trellis_types::timing::{ROUTES_PERIOD, ticks};
 
 use super::Context;
 
-/// Clients ask for routes twice a second. One that had not heard might send a write just as the
+/// Longer than clients go without routes. One that had not heard might send a write just as the
 /// connection closed, and could not tell what became of it.
-const LINGER: Duration = Duration::from_millis(800);
+const LINGER: Duration = ROUTES_PERIOD.saturating_add(ticks(3));
 /// After this long it goes, whatever is unfinished.
 const LEAVE_WITHIN: Duration = Duration::from_secs(5);
 

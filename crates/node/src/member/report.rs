@@ -6,12 +6,13 @@ use std::time::Duration;
 use trellis_cluster::METADATA_GROUP;
 use trellis_cluster::planner::Health;
 use trellis_types::PartitionId;
+use trellis_types::timing::{LEASE, LONGEST_ELECTION};
 
 use super::Member;
 use super::collections::Open;
 use crate::wire::{Condition, ReplicaSummary, Summary};
 
-const READY_WITHOUT_LEASE: Duration = Duration::from_secs(3);
+const READY_WITHOUT_LEASE: Duration = LONGEST_ELECTION.saturating_add(LEASE);
 
 impl Member {
     pub(super) fn condition(&self) -> Condition {

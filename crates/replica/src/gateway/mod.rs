@@ -17,6 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use trellis_types::timing::LONGEST_ELECTION;
 use trellis_types::{Moment, PartitionId};
 
 use self::batch::{Batch, Results};
@@ -29,7 +30,7 @@ use crate::{Error, IdPage, Layout, Outcome, Refusal, RequestId, Write};
 
 /// Once the errands of one class take this much memory, new requests of it are turned away.
 const MAX_WAITING_BYTES: usize = 32 << 20;
-const SHIPMENT_TIMEOUT: Duration = Duration::from_secs(4);
+const SHIPMENT_TIMEOUT: Duration = LONGEST_ELECTION.saturating_mul(2);
 
 /// Queues hold errands by number, and skip those that have finished meanwhile.
 #[derive(Default)]

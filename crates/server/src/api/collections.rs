@@ -10,10 +10,10 @@ use std::time::Duration;
 use trellis_api::{Collection, CollectionList, CollectionSettings, Error, validate_name};
 use trellis_cluster::{Collection as Stored, Rejection, Settings};
 use trellis_node::{PartitionStatus, Status};
+use trellis_types::timing::LOOKUP_TIMEOUT;
 use trellis_types::{CollectionId, Schema};
 
 use super::service::{Service, about, from_node};
-use crate::handle::LOOKUP_TIMEOUT;
 
 impl Service {
     pub async fn create_collection(

@@ -1,7 +1,5 @@
 //! What a server tells operators and clients about itself and its cluster.
 
-use std::time::Duration;
-
 use futures::future::join_all;
 use trellis_api::proto::{self, Usage};
 use trellis_api::{
@@ -10,12 +8,10 @@ use trellis_api::{
 };
 use trellis_types::ServerId;
 use trellis_types::format;
+use trellis_types::timing::ROUTES_TIMEOUT;
 
 use super::call::Call;
 use super::service::{Service, from_node};
-
-/// Clients suspect a server that takes a second to give them routes.
-const ROUTES_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Service {
     pub fn health(&self) -> Health {
@@ -155,7 +151,7 @@ impl Service {
         }
 
         // Routes are only advice, so those of a collection that has been dropped do no harm.
-        let id = self.resolve(&request.collection, ROUTES_TIMEOUT, |_| Ok(())).await?;
+        let id = self.resolve(&request.collection, ROUTES_TIMEOUT / 2, |_| Ok(())).await?;
         let loading = || Error::unavailable("this server is still catching up; try another");
         let view = self.handle.view();
         let collection = view.collections.get(&id).ok_or_else(loading)?;

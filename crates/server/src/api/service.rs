@@ -4,13 +4,14 @@
 
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use trellis_api::{
     CheckReport, Error, ErrorCode, GetReply, IdPage, Outcome, Point, StoredPoint, WriteReply,
     WriteResult, limits,
 };
 use trellis_replica::{Found, Write, Written};
+use trellis_types::timing::{LOOKUP_TIMEOUT, REQUEST_TIMEOUT};
 use trellis_types::{CollectionId, Schema};
 use trellis_vector::Space;
 
@@ -18,9 +19,7 @@ use super::call::Call;
 use super::metrics::Metrics;
 use super::usage::Peers;
 use crate::Handle;
-use crate::handle::LOOKUP_TIMEOUT;
 
-const GET_TIMEOUT: Duration = Duration::from_secs(5);
 /// What a get or a write holds for each id, on the control thread and in its reply.
 const BYTES_PER_ID: usize = 512;
 /// A float that a get returns takes four bytes, and up to sixteen more as JSON.
@@ -87,7 +86,7 @@ impl Service {
         let id = self.resolve_for(name, ids.len(), reply_fits).await?;
         call.reserve(ids.len() * (BYTES_PER_ID + dim.into_inner() * BYTES_PER_FLOAT)).await?;
         let handle = self.handle.clone();
-        let found = call.detach(async move { handle.get(id, ids, GET_TIMEOUT).await }).await?;
+        let found = call.detach(async move { handle.get(id, ids, REQUEST_TIMEOUT).await }).await?;
         let found = found.map_err(about(name))?;
         let point =
             |Found { id, vector, partition }| StoredPoint { id, vector, partition: partition.0 };
@@ -96,7 +95,7 @@ impl Service {
 
     pub async fn list_ids(&self, name: &str, from: u64) -> Result<IdPage, Error> {
         let id = self.resolve(name, LOOKUP_TIMEOUT, |_| Ok(())).await?;
-        let page = self.handle.list(id, from, GET_TIMEOUT).await.map_err(about(name))?;
+        let page = self.handle.list(id, from, REQUEST_TIMEOUT).await.map_err(about(name))?;
         Ok(IdPage { ids: page.ids.into_iter().collect(), next: page.next })
     }
 

@@ -24,28 +24,6 @@ use crate::health;
 use crate::server::Server;
 use crate::stream::{Asked, Ending, Query};
 
-/// The moments that divide a deadline.
-struct Schedule {
-    /// Late enough for the coordinator to have tried its own hedge, and early enough to leave
-    /// another server time for a whole search.
-    hedge_at: Instant,
-    /// Leaves time for the reply's journey, so that a partial reply arrives and not an error.
-    answer_by: Instant,
-    /// Timers round up to a millisecond, and the caller has still to be woken.
-    give_up_at: Instant,
-}
-
-impl Schedule {
-    fn new(start: Instant, deadline: Duration) -> Self {
-        let search_time = limits::search_time(deadline);
-        Self {
-            hedge_at: start + (deadline * 2 / 5).min(Duration::from_secs(1)),
-            answer_by: start + search_time,
-            give_up_at: start + search_time + (deadline - search_time) / 4,
-        }
-    }
-}
-
 impl Client {
     /// Finds the points nearest to a vector. Ends within the request's deadline, in a reply or in
     /// an error, whatever the servers do.
@@ -54,30 +32,25 @@ impl Client {
         collection: &str,
         request: SearchRequest,
     ) -> Result<SearchReply, Error> {
-        let schedule =
-            Schedule::new(Instant::now(), Duration::from_millis(request.deadline_ms.into()));
+        let (start, deadline) = (Instant::now(), Duration::from_millis(request.deadline_ms.into()));
         request.validate()?;
         validate_name(collection)?;
         limits::within("the length of `vector`", request.vector.len(), 1..=limits::MAX_DIM)?;
         self.hedger.lock().record_request();
+        // This leaves time for the reply's journey, so that a partial reply arrives and not an error.
+        let answer_by = start + limits::search_time(deadline);
+        // Timers round up to a millisecond, and the caller has still to be woken.
+        let give_up_at = answer_by + (start + deadline - answer_by) / 4;
+        // Late enough for the coordinator to have tried its own hedge, and early enough to leave
+        // another server time for a whole search.
+        let hedge_at = start + (deadline * 2 / 5).min(Duration::from_secs(1));
         let SearchRequest { vector, k, beam, trace, .. } = request;
-        let query = Query {
-            collection: collection.into(),
-            vector: pack_vector(&vector),
-            k,
-            beam,
-            trace,
-            answer_by: schedule.answer_by,
-        };
-        let search = Search {
-            client: self,
-            vector,
-            query,
-            tried: Vec::new(),
-            open: Vec::new(),
-            fallback: None,
-        };
-        search.run(schedule).await
+        let (collection, packed) = (collection.into(), pack_vector(&vector));
+        let query = Query { collection, vector: packed, k, beam, trace, answer_by };
+        let (tried, open, fallback) = Default::default();
+        Search { client: self, vector, query, tried, open, fallback }
+            .run(hedge_at, give_up_at)
+            .await
     }
 }
 
@@ -98,8 +71,8 @@ enum Event {
 }
 
 impl Search<'_> {
-    async fn run(mut self, schedule: Schedule) -> Result<SearchReply, Error> {
-        let mut timer = pin!(sleep_until(schedule.hedge_at));
+    async fn run(mut self, hedge_at: Instant, give_up_at: Instant) -> Result<SearchReply, Error> {
+        let mut timer = pin!(sleep_until(hedge_at));
         // The timer is first set for the hedge, and once the search is overdue for giving up.
         let (mut overdue, mut excused) = (false, false);
         self.ask_another();
@@ -120,11 +93,11 @@ impl Search<'_> {
                 // The silence may be this process's own, with the reply unread in its socket.
                 Event::Timer if !excused && timer.deadline().elapsed() > OWN_PAUSE => {
                     excused = true;
-                    timer.as_mut().reset((Instant::now() + OWN_PAUSE).min(schedule.give_up_at));
+                    timer.as_mut().reset((Instant::now() + OWN_PAUSE).min(give_up_at));
                 }
                 Event::Timer => {
                     overdue = true;
-                    timer.as_mut().reset(schedule.give_up_at);
+                    timer.as_mut().reset(give_up_at);
                     self.handle_overdue(sent);
                 }
             }

@@ -70,6 +70,7 @@ pub struct Config {
 
 impl Config {
     pub fn new(data_dir: impl Into<PathBuf>, listen: impl Into<String>) -> Self {
+        let node = trellis_node::Config::new("");
         Self {
             build_name: env!("CARGO_PKG_VERSION").into(),
             data_dir: data_dir.into(),
@@ -86,11 +87,11 @@ impl Config {
             threads: None,
             share_files: false,
             read_depth: None,
-            rebuild_after: Duration::from_secs(300),
-            finalize_after: Duration::from_secs(600),
+            rebuild_after: node.rebuild_after,
+            finalize_after: node.finalize_after,
             revive: false,
             without_witnesses: Vec::new(),
-            rebuild_bytes_per_s: 64 << 20,
+            rebuild_bytes_per_s: node.rebuild_bytes_per_s,
             moves_per_s: Growth::default().moves_per_s,
             reserved_disk_bytes: None,
         }

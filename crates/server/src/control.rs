@@ -21,7 +21,6 @@ use crate::inbox::{Caller, Event};
 use crate::jobs::Jobs;
 use crate::peers::Peers;
 use crate::priority::Priority;
-use crate::searcher::Searchers;
 
 /// The mean time between turns never falls below this. A write takes about a dozen in a row.
 const TURN_SPACING: Duration = Duration::from_micros(500);
@@ -42,7 +41,6 @@ pub struct Control {
     peers: Peers,
     jobs: Jobs,
     handle: Handle,
-    searchers: Searchers,
     callers: HashMap<RequestId, Caller>,
     last_request: u64,
     measure_load_at: Moment,
@@ -61,7 +59,7 @@ fn turn_spacing(search_load: f32, peers_written: usize) -> Duration {
 }
 
 impl Control {
-    pub fn new(node: Node, poll: Poll, handle: Handle, searchers: Searchers) -> io::Result<Self> {
+    pub fn new(node: Node, poll: Poll, handle: Handle) -> io::Result<Self> {
         let (inbox, transport) = (handle.inbox().clone(), handle.transport().clone());
         let badge = getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?;
         Ok(Self {
@@ -76,7 +74,6 @@ impl Control {
             node,
             poll,
             handle,
-            searchers,
         })
     }
 
@@ -101,7 +98,7 @@ impl Control {
             if turn >= self.measure_load_at {
                 self.measure_load_at = turn + MEASURE_LOAD_EVERY;
                 self.peers.close_silent_strangers(Instant::now());
-                let load = self.searchers.load();
+                let load = self.handle.searchers().load();
                 self.node.handle(Input::Load(load), turn);
                 self.search_load = load * self.clients_share();
                 self.node.handle(Input::SearchLoad(self.search_load), turn);
@@ -116,7 +113,7 @@ impl Control {
 
     /// How much of the search threads' work since the last call has been for clients.
     fn clients_share(&mut self) -> f32 {
-        let work = self.searchers.work();
+        let work = self.handle.searchers().work();
         let before = std::mem::replace(&mut self.work, work);
         let (steps, upkeep) = (work.steps - before.steps, work.upkeep_steps - before.upkeep_steps);
         steps as f32 / (steps + upkeep).max(1) as f32
@@ -175,7 +172,7 @@ impl Control {
             Output::Job(job) => self.jobs.run(job),
             Output::Wire(ticket, request) => {
                 let inbox = self.handle.inbox().clone();
-                self.searchers.wire(request, move |found| {
+                self.handle.searchers().wire(request, move |found| {
                     inbox.push(Event::Input(Input::Wired(ticket, found)))
                 });
             }

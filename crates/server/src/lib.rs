@@ -108,9 +108,8 @@ fn start(config: Config, listener: &TcpListener) -> anyhow::Result<(Handle, Stop
 
     let poll = mio::Poll::new()?;
     let handle = Handle::new(server, disk, transport, Inbox::new(poll.registry())?);
-    let searchers = spawn_searchers(&config, &handle, gate, keys)?;
-    handle.set_searchers(searchers.clone());
-    let control = Control::new(node, poll, handle.clone(), searchers)?;
+    handle.set_searchers(spawn_searchers(&config, &handle, gate, keys)?);
+    let control = Control::new(node, poll, handle.clone())?;
     let (report, stopped) = oneshot::channel();
     std::thread::Builder::new().name("control".into()).spawn(move || report.send(control.run()))?;
     Ok((handle, stopped))

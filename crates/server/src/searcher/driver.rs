@@ -118,21 +118,16 @@ impl Driver {
         self.join();
         let view = self.setup.view.load();
         for (event, arrived) in events {
-            let affordable = match &event {
-                Event::Search { request, .. } => Some(affordable_wait(request.deadline)),
-                Event::Message(message) => message.affordable_wait(),
-                _ => None,
+            let (is_upkeep, affordable) = match &event {
+                Event::Search { request, .. } => {
+                    (request.is_trial, Some(affordable_wait(request.deadline)))
+                }
+                Event::Message(message) => (message.is_upkeep(), message.affordable_wait()),
+                event => (matches!(event, Event::Wire { .. }), None),
             };
             match (event, affordable) {
-                (event @ Event::Wire { .. }, _) => self.upkeep_queue.push_back((event, arrived)),
-                (Event::Search { request, reply }, _) if request.is_trial => {
-                    self.upkeep_queue.push_back((Event::Search { request, reply }, arrived));
-                }
-                (Event::Message(message), _) if message.is_upkeep() => {
-                    if self.upkeep_queue.len() < MAX_QUEUED {
-                        self.upkeep_queue.push_back((Event::Message(message), arrived));
-                    }
-                }
+                (Event::Message(_), _) if is_upkeep && self.upkeep_queue.len() >= MAX_QUEUED => {}
+                (event, _) if is_upkeep => self.upkeep_queue.push_back((event, arrived)),
                 (event, None) => self.handle(&view, event, None),
                 (Event::Search { reply, .. }, _) if self.queue.len() >= MAX_QUEUED => {
                     reply(Err(SearchError::Overloaded));

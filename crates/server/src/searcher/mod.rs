@@ -117,10 +117,7 @@ struct Thread {
 }
 
 /// All of a server's search threads.
-#[derive(Clone)]
-pub struct Searchers(Arc<Shared>);
-
-struct Shared {
+pub struct Searchers {
     threads: Vec<Thread>,
     next_for_api: AtomicUsize,
     next_for_others: AtomicUsize,
@@ -168,19 +165,12 @@ impl Searchers {
             })?;
         }
         let (next_for_api, next_for_others, load, owed_write) = Default::default();
-        Ok(Self(Arc::new(Shared {
-            threads,
-            next_for_api,
-            next_for_others,
-            load,
-            owed_write,
-            watches,
-        })))
+        Ok(Self { threads, next_for_api, next_for_others, load, owed_write, watches })
     }
 
     /// Connections are dealt out in turn, so a client that opens one for each thread uses them all.
     pub fn accept_api(&self, client: Client) {
-        self.next(&self.0.next_for_api).send(Event::ApiConnection(client));
+        self.next(&self.next_for_api).send(Event::ApiConnection(client));
     }
 
     /// Takes a connection whose first byte, still unread, is [`BATON_PREFIX`].
@@ -197,20 +187,20 @@ impl Searchers {
     }
 
     pub fn any(&self) -> &Searcher {
-        self.next(&self.0.next_for_others)
+        self.next(&self.next_for_others)
     }
 
     /// How near to saturation the threads, or the disk behind them, have lately been: from 0 to 1.
     pub fn load(&self) -> f32 {
         const SATURATED_WAIT: Duration = Duration::from_millis(8);
         const SMOOTHING: Duration = Duration::from_millis(400);
-        let threads = &self.0.threads;
+        let threads = &self.threads;
         let count = threads.len() as u32;
         let busy_time = |thread: &Thread| thread.runtime.metrics().worker_total_busy_duration(0);
         let busy = threads.iter().map(busy_time).sum::<Duration>() / count;
         let wait = threads.iter().map(|thread| thread.report.lock().wait).sum::<Duration>() / count;
 
-        let (mut meter, now) = (self.0.load.lock(), now());
+        let (mut meter, now) = (self.load.lock(), now());
         let span = (now - meter.measured).max(Duration::from_nanos(1));
         let busy_share = busy.saturating_sub(meter.busy).div_duration_f32(span);
         let sample = busy_share.max(wait.div_duration_f32(SATURATED_WAIT)).min(1.0);
@@ -221,21 +211,21 @@ impl Searchers {
 
     /// Whether to take a request to write. Overloaded threads shed a share of them.
     pub fn admit_write(&self) -> bool {
-        let (threads, now) = (&self.0.threads, now());
+        let (threads, now) = (&self.threads, now());
         let shares =
             threads.iter().map(|thread| thread.report.lock().shedder.share_of_writes_to_shed(now));
-        let mut owed = self.0.owed_write.lock();
+        let mut owed = self.owed_write.lock();
         let total = *owed + shares.sum::<f32>() / threads.len() as f32;
         *owed = total.fract();
         total < 1.0
     }
 
     pub fn watches(&self) -> &Watches {
-        &self.0.watches
+        &self.watches
     }
 
     pub fn work(&self) -> Work {
-        let works = self.0.threads.iter().map(|thread| thread.report.lock().work);
+        let works = self.threads.iter().map(|thread| thread.report.lock().work);
         works.fold(Work::default(), |sum, work| Work {
             turns: sum.turns + work.turns,
             steps: sum.steps + work.steps,
@@ -246,7 +236,7 @@ impl Searchers {
     }
 
     fn next(&self, turn: &AtomicUsize) -> &Searcher {
-        let threads = &self.0.threads;
+        let threads = &self.threads;
         &threads[turn.fetch_add(1, Ordering::Relaxed) % threads.len()].searcher
     }
 }

@@ -66,10 +66,6 @@ impl RealDisk {
         IS_BACKGROUND.set(true);
     }
 
-    pub fn path(&self) -> &Path {
-        &self.path
-    }
-
     fn open_file(&self, name: &str, create: bool) -> Result<Arc<dyn File>> {
         let path = self.path.join(name);
         let file = fs::File::options().read(true).write(true).create_new(create).open(path);

@@ -9,7 +9,7 @@ mod ring;
 
 use std::collections::BTreeMap;
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
@@ -165,11 +165,5 @@ impl<T> Reader<T> {
 impl<T> AsFd for Reader<T> {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.backend.as_fd()
-    }
-}
-
-impl<T> AsRawFd for Reader<T> {
-    fn as_raw_fd(&self) -> RawFd {
-        self.as_fd().as_raw_fd()
     }
 }

@@ -106,10 +106,6 @@ impl Records {
         Ok(Self { segments: segments.collect::<Result<_>>()?, ..Self::new(schema) })
     }
 
-    pub fn schema(&self) -> &Schema {
-        &self.schema
-    }
-
     /// Adds a record and returns its place.
     pub fn append(&mut self, id: u64, version: u64, vector: &[u8]) -> u32 {
         assert_eq!(vector.len(), self.schema.vector_bytes());
@@ -139,11 +135,6 @@ impl Records {
     /// All RAM but the cached blocks, which count against the cache's budget.
     pub fn memory_bytes(&self) -> usize {
         self.tail_bytes() + self.segments.iter().map(|s| s.slots.memory_bytes()).sum::<usize>()
-    }
-
-    pub fn disk_bytes(&self) -> u64 {
-        let blobs = self.segments.iter().map(|segment| segment.entry.blob);
-        blobs.map(|blob| blob.blocks() * blob.block_bytes() as u64).sum()
     }
 
     fn segment(&self, number: u8) -> Option<&Arc<Segment>> {

@@ -18,6 +18,7 @@ and [ARCHITECTURE.md](../ARCHITECTURE.md) says how the parts fit.
 - [recall-watch.md](recall-watch.md): holding recall as data and queries change.
 - [other-data.md](other-data.md): what failed on data that Trellis was not tuned on.
 - [second-baton.md](second-baton.md): when to start a search again, and who gives way in overload.
+- [overload-and-slow-servers.md](overload-and-slow-servers.md): one hedger, one failure detector and one shedder, where there were two of each.
 - [client-protocol.md](client-protocol.md): streams, and failing over without making overload worse.
 
 ## Building and placing the graph

@@ -47,7 +47,8 @@ code took 3% of the servers' samples, not counting the kernel.
 
 ## Failing over without making overload worse
 A frozen server looks like a slow one, and asking twice is just what a slow cluster cannot afford.
-The client tells them apart by whether *anything* has come over the stream since it asked.
+The client tells them apart by whether *anything* has come over the stream since it asked. These rules are now
+[shared with coordinators](overload-and-slow-servers.md), and judge silence by the server and not by the stream.
 
 - Lost or silent: the second search replaces work that is not being done, so it is free.
 - Answering others, or refusing: a second search adds work, so only one in twenty may be sent.

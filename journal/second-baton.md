@@ -2,11 +2,12 @@
 
 **Problem.** A frozen server swallows batons, and heartbeats take 0.8 s to notice, which is sixteen deadlines. So the
 coordinator starts another baton when one is overdue. But a busy server looks the same, and more batons are just what a
-busy cluster cannot afford.
+busy cluster cannot afford. The rations and the shedding below were later merged with the client's rules, and
+[overload-and-slow-servers.md](overload-and-slow-servers.md) has them as they are now.
 
 ## When to start it
-The rule is in `search/src/health.rs`: wait 1.5 times the mean search and five deviations, and at least 6 ms. A baton that
-replaces a lost one, or one whose holder has been silent, is free. To race any other is rationed to 2% of searches.
+The rule is in `search/src/coordinator.rs`: wait 1.5 times the mean search and five deviations, and at least 6 ms. A baton that
+replaces a lost one, or one whose holder has been silent, is free. To race any other is rationed, then to 2% of searches.
 A thread that is itself behind races hardly any, and takes none: [bursts.md](bursts.md) says why.
 The alternatives were that code with other constants.
 
@@ -41,11 +42,11 @@ With six servers, 80% leaves the other five at 96%, and there is no room for a n
 turned away. Those runs lost 5 to 9% of their CPU time to other tenants.
 
 ## Twice the rated load
-Searches that wait too long are turned away (`admission.rs`). Writes were not. At twice the traffic they took twice their
+Searches that wait too long are turned away. Writes were not. At twice the traffic they took twice their
 usual share of the CPU, and searches got what was left: at 45,000/s, five runs answered 8,800 to 20,000 a second in full.
 
 Now a search is turned away before its vector is routed. And a server that has turned away over a tenth of its searches
-for two seconds refuses about the same share of writes (`server/src/api/triage.rs`). A stall is too short for that, and a
+for two seconds refuses about the same share of writes. A stall is too short for that, and a
 bulk load has too few searches. One run then answered 32,800 a second, and refused 15% of writes. Its build also had
 cheaper wiring, so not all of that gain is due to this.
 

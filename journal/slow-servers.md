@@ -175,8 +175,8 @@ while a link is broken. In the simulator 13 of 50,000 searches failed before, an
 ## Not done
 - Writes that a slow leader already holds still wait for one trip to it and back, and may end after the grace. They could be reported
   as unknown at once, as a dead server's are. We think that a late `saved` is the better answer.
-- A server whose searches are slow but whose control thread is quick is avoided only by each coordinator's own count of
-  overdue batons ([second-baton.md](second-baton.md)).
+- A server whose searches are slow but whose control thread is quick is avoided only by the failure detectors of
+  clients and coordinators ([overload-and-slow-servers.md](overload-and-slow-servers.md)).
 - One slow link between two otherwise quick servers is not gone round.
 - A server that pauses for just under a lease, less often than every 2 s, is granted a new one each time, and stalls writes each time.
 - One lossy link is not gone round either. With 15% loss on it, about 1% of writes end unknown and 0.3 to 0.8% of searches fail, as before

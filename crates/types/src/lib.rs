@@ -1,5 +1,5 @@
-//! The words that every part of Trellis shares: identifiers, time, a collection's settings, and
-//! the encoding of files and messages.
+//! The words that every part of Trellis shares: identifiers, time and time-outs, a collection's
+//! settings, and the encoding of files and messages.
 
 pub mod format;
 mod ids;

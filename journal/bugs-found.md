@@ -27,6 +27,7 @@ the run in which each was first seen.
 | Writes stalled for 0.7 s during a drain (1 in 3,000) | A demoted replica looked for its leader at the instant of a hand-over, found none, and left with its grants running. | It leaves only after 1.6 s with no leader. |
 | A new partition was stranded by one lost disk (1 in some 3,000) | One founder was away as it began, and the placement moved on. That server was still a voter, but would no longer found its replica. | It does so if the group has no leader. |
 | Another was, too (1 in 10,000) | Its founders were named when it was planned, and one lost its disk before it began. | They are named again as it begins. |
+| An imported partition was, too (1 in 1,500) | One founder was stalled through the import. The others checkpointed and removed the blobs that it had to begin with, and then one of them lost its disk. | They keep those blobs while a founder in the placement is not serving. |
 | **A search went back to an id's old vector** (3 in some 1,600, at 34c4c71 only) | A fix for a reused slot trusted the last drop of a replica that was behind. | A replica's last drop counts only once its own slot is known to be empty or reused: [overwrites.md](overwrites.md). |
 | A partial reply did not name the lost partition of its second home (4 in 3,000, once that was checked) | No server could begin the search, and until one does only the former router's cells were considered. | Both homes are, from the start. |
 | **A committed entry was replaced** (1 in 6,000; the new check for forks showed it) | A volume went back by one entry that had not settled, and so had no witness. After a power cut to all it elected a replica that lacked the entry. | The longest log wins that election: [old-disks.md](old-disks.md). |

@@ -81,6 +81,17 @@ pub(super) fn blobs_of(manifest: &[u8]) -> Vec<BlobId> {
     Manifest::decode(manifest).map(|manifest| manifest.blobs().collect()).unwrap_or_default()
 }
 
+/// The blobs that an imported partition began with, while one of its founders may not have started.
+/// That founder cannot vote without them, and with no leader it can be sent no snapshot instead.
+fn blobs_for_late_founders(cx: &Context, id: PartitionId) -> Option<Vec<BlobId>> {
+    let partition = cx.metadata.partitions.get(&id)?;
+    let origin = partition.origin.as_ref()?;
+    let is_late = |&(founder, _): &(_, _)| {
+        partition.placement.contains(&founder) && cx.servers_serving(id).all(|s| s != founder)
+    };
+    origin.founders.iter().any(is_late).then(|| blobs_of(&origin.manifest))
+}
+
 impl Replicas {
     /// One at a time, which bounds both the RAM that they take and the disk's queue.
     pub fn checkpoint_next(&mut self, cx: &mut Context) {
@@ -129,6 +140,7 @@ impl Replicas {
             if let Some(Replica { checkpoints, .. }) = self.all.get_mut(&owner) {
                 checkpoints.has_garbage = false;
                 keep.extend(checkpoints.kept.iter().flat_map(|(_, manifest)| blobs_of(manifest)));
+                keep.extend(blobs_for_late_founders(cx, owner).unwrap_or_default());
             }
             let remove = move || Sequel::Replica(owner, Done::Collected(blobs.retain(keep)));
             cx.spawn(Lane::Transfer, remove);

@@ -1,6 +1,8 @@
 """Measures recall on hard data, for each kind of query by itself. Run it from tests/.
 
-It needs the Python client, and a release binary or the path of one in $TRELLIS.
+It needs the Python client, and a release binary or the path of one in $TRELLIS. Some cases read
+Debian's dataset-fashion-mnist, wordnet-base, asterisk-core-sounds-en-wav,
+asterisk-core-sounds-fr-wav and asterisk-moh-opsound-wav.
 """
 
 import argparse
@@ -15,7 +17,6 @@ from harness import Cluster
 from . import catalog, scores, sources
 from .cases import CASES
 from .trial import WAYS, Trial
-from .unseen import UNSEEN
 
 RUN_HELP = """Loads each case into a new cluster, and searches it over HTTP at default settings from
 the moment that the last write is acknowledged. Prints a Markdown table, in which ± and SE mean the
@@ -26,7 +27,7 @@ of its searches under 0.5, and 99% of its saved vectors found."""
 def case_name(name):
     if catalog.exists(name):
         return name
-    raise argparse.ArgumentTypeError(f"choose drawn-NN, or one of {', '.join(CASES)}")
+    raise argparse.ArgumentTypeError(f"choose drawn-NN, composed-NN or one of {', '.join(CASES)}")
 
 
 def way_names(text):
@@ -121,8 +122,8 @@ def main():
     for command, action in (exporter, export), (runner, run):
         command.set_defaults(action=action)
         add = command.add_argument
-        add("cases", nargs="*", type=case_name, metavar="CASE", help="default: all of cases.py")
-        add("--unseen", action="store_true", help="default to the cases of unseen.py instead")
+        add("cases", nargs="*", type=case_name, metavar="CASE", help="default: all but the unseen")
+        add("--set", choices=catalog.SETS, help="take the cases of one set instead")
 
     add = runner.add_argument
     add("--servers", type=int, default=5)
@@ -138,7 +139,7 @@ def main():
     add("--stream-s", type=float, default=60, help="how long --reported sends each kind")
 
     args = parser.parse_args()
-    args.cases = args.cases or list(UNSEEN if args.unseen else CASES)
+    args.cases = args.cases or catalog.SETS.get(args.set, catalog.FITTED)
     args.action(args)
 
 

@@ -1,7 +1,7 @@
 """Data and traffic on which graph search tends to lose recall.
 
 A case is a collection's history and several kinds of query, each of which must reach the target
-recall by itself. The stopping rule was fitted to these cases. Those in unseen.py were not used.
+recall by itself. This is the first set of cases, and catalog.py lists the others.
 """
 
 from dataclasses import dataclass, field
@@ -32,6 +32,37 @@ def case(make):
     """Registers a function from a random generator to a Case."""
     CASES[make.__name__.replace("_", "-")] = make
     return make
+
+
+def normal(rng, *shape):
+    """Standard normal values in f32, which halves the memory that a large case needs."""
+    return rng.standard_normal(shape, np.float32)
+
+
+def unit(rows):
+    return rows / np.linalg.norm(rows, axis=-1, keepdims=True)
+
+
+def noisy(rng, rows, noise):
+    return rows + noise * rng.standard_normal(rows.shape)
+
+
+def zipf_choice(rng, options, count, exponent=1.0):
+    weights = np.arange(1, options + 1) ** -exponent
+    return rng.choice(options, count, p=weights / weights.sum())
+
+
+def some(rng, options):
+    """As many of the options as a kind has queries."""
+    return rng.choice(options, QUERIES)
+
+
+def with_saved(rng, made, noise):
+    """Adds a kind of query that is a saved vector which was not deleted, plus noise."""
+    rows = made.rows if made.later is None else np.vstack([made.rows, made.later])
+    chosen = some(rng, np.setdiff1d(np.arange(len(rows)), made.deleted))
+    made.queries["saved"], made.sought["saved"] = noisy(rng, rows[chosen], noise), chosen
+    return made
 
 
 def mixture(rng, dim, clusters, spread):

@@ -1,21 +1,35 @@
-"""Finds a case by its name: one of cases.py or unseen.py, or `drawn-` and any number."""
+"""Finds a case by its name: one that a file of this folder lists, or `drawn-N` or `composed-N`."""
 
 import re
 import zlib
 
 import numpy as np
 
-from . import drawn, later_cases  # noqa: F401 (importing it registers its cases)
+from . import cases, drawn, fourth_set, second_set, third_set, unseen
 from .cases import CASES
-from .unseen import UNSEEN
+
+
+def names_in(*modules):
+    files = [module.__name__ for module in modules]
+    return [name for name, make in CASES.items() if make.__module__ in files]
+
+
+SETS = {
+    "first": names_in(cases),
+    "second": names_in(second_set),
+    "third": names_in(third_set),
+    "fourth": names_in(fourth_set),
+    "unseen": names_in(unseen),
+}
+FITTED = [name for name in CASES if name not in SETS["unseen"]]
 
 
 def exists(name):
-    return name in CASES or name in UNSEEN or bool(re.fullmatch(r"drawn-\d+", name))
+    return name in CASES or bool(re.fullmatch(r"(drawn|composed)-\d+", name))
 
 
 def make(name):
     """The random seed comes from the name, so a case has the same data in every run."""
     assert exists(name), name
     rng = np.random.default_rng([1, zlib.crc32(name.encode())])
-    return (CASES | UNSEEN).get(name, drawn.case)(rng)
+    return CASES.get(name, drawn.composed if "composed" in name else drawn.case)(rng)

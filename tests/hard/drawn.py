@@ -76,3 +76,50 @@ def case(rng):
         made.deleted = np.argsort(((rows - rows[0]) ** 2).sum(axis=1))[: min(count // 5, 20_000)]
         queries["emptied"] = rows[rng.choice(made.deleted, QUERIES)]
     return made
+
+
+def attribute(rng, dim, rows):
+    """The vectors that one attribute can add to a row, and how likely each is."""
+    options = int(log_uniform(rng, 3, min(rows / 3, 10_000_000 / dim)))
+    latent = dim if rng.random() < 0.5 else min(dim, int(log_uniform(rng, 3, 100)))
+    values = rng.standard_normal((2 * options, latent), np.float32)
+    if latent < dim:
+        values = values @ rng.standard_normal((latent, dim), np.float32)
+    if rng.random() < 0.3:
+        values = np.abs(values) * (rng.random(values.shape) < max(3 / dim, 0.03))
+    if rng.random() < 0.3:
+        values *= np.roll(np.arange(dim) < rng.uniform(0.1, 0.6) * dim, rng.integers(dim))
+    values *= log_uniform(rng, 0.4, 2) / (values.std() + 1e-9)
+    chances = np.arange(1, options + 1) ** -rng.uniform(0, 1.2)
+    return values, chances / chances.sum()
+
+
+def composed(rng):
+    """Rows that are sums of a few attributes, as texts are of words and products of features.
+
+    Such data has many small groups that no centroid describes, and few edges between them.
+    """
+    dim = int(log_uniform(rng, 16, 1536))
+    count = int(log_uniform(rng, 15_000, min(600_000, 30_000_000 / dim)))
+    attributes = [attribute(rng, dim, count) for _ in range(rng.integers(1, 6))]
+    spectrum = np.arange(1, dim + 1, dtype=np.float32) ** -rng.choice([0, 0, 0.25, 0.5])
+    detail, nesting = distribution(rng, dim), rng.choice([0, 0, 0.7, 1])
+    detail_weight = log_uniform(rng, 0.15, 1.5) / detail(500).std()
+
+    def draw(count, changed=None, to=None):
+        """One attribute may be changed to nothing, or to values that no row has."""
+        rows, shared = detail_weight * detail(count), rng.random(count)
+        for number, (values, chances) in enumerate(attributes):
+            lots = np.where(rng.random(count) < nesting, shared, rng.random(count))
+            chosen = np.searchsorted(chances.cumsum()[:-1], lots)
+            if number != changed:
+                rows += values[chosen]
+            elif to == "new":
+                rows += values[len(chances) + chosen]
+        return rows * spectrum
+
+    rows, changed = draw(count), rng.integers(len(attributes))
+    queries = {"ordinary": draw(QUERIES), "between": midpoints(rng, rows, QUERIES)}
+    queries |= {to: draw(QUERIES, changed, to) for to in ("nothing", "new")}
+    metric = rng.choice(["l2", "cosine", "dot"], p=[0.4, 0.4, 0.2])
+    return Case(rows, queries, str(metric))

@@ -1,306 +1,266 @@
-"""Cases that were kept back until the stopping rule was chosen, to show whether it generalizes.
+"""Twelve large cases that are held out, to show whether recall generalizes to new data.
 
-Do not fit anything to them. A case that has been used for that belongs in cases.py.
+They were written without knowledge of the search, as fourth_set.py was. Fit nothing to them.
 """
 
 import numpy as np
-from numpy.lib.stride_tricks import sliding_window_view
 
-from . import sources
-from .cases import QUERIES, Case
-
-UNSEEN = {}
-
-
-def unseen(make):
-    """Registers a function from a random generator to a Case."""
-    UNSEEN[make.__name__.replace("_", "-")] = make
-    return make
-
-
-def unit(rows):
-    return rows / np.linalg.norm(rows, axis=-1, keepdims=True)
-
-
-def noisy(rng, rows, noise):
-    return rows + noise * rng.standard_normal(rows.shape)
-
-
-def zipf_choice(rng, options, count, exponent=1.0):
-    weights = np.arange(1, options + 1) ** -exponent
-    return rng.choice(options, count, p=weights / weights.sum())
-
-
-def some(rng, options):
-    """As many of the options as a kind has queries."""
-    return rng.choice(options, QUERIES)
-
-
-def with_saved(rng, made, noise):
-    """Adds a kind of query that is a saved vector which was not deleted, plus noise."""
-    rows = made.rows if made.later is None else np.vstack([made.rows, made.later])
-    chosen = some(rng, np.setdiff1d(np.arange(len(rows)), made.deleted))
-    made.queries["saved"], made.sought["saved"] = noisy(rng, rows[chosen], noise), chosen
-    return made
-
-
-@unseen
-def delivery_stops(rng):
-    """Places on a globe, with the hour, the weekday and a weight. Most are in a few cities."""
-    lands = unit(rng.standard_normal((6, 3)))
-    cities = unit(noisy(rng, rng.choice(lands, 1500), 0.15))
-
-    def stops(places):
-        hours = rng.normal(rng.choice([10, 18], len(places)), 2) / 24
-        turns = 2 * np.pi * np.column_stack([hours, rng.integers(7, size=len(places)) / 7])
-        weights = rng.standard_normal(len(places))
-        return np.column_stack([6371 * unit(places), np.sin(turns), np.cos(turns), weights])
-
-    def around(city, km):
-        spread = km / 6371 * rng.lognormal(0, 0.8, (len(city), 1))
-        return stops(noisy(rng, cities[city], spread))
-
-    city = zipf_choice(rng, len(cities), 150_000)
-    queries = {"city": around(some(rng, city), 5), "country": around(some(rng, len(cities)), 100)}
-    queries["anywhere"] = stops(rng.standard_normal((QUERIES, 3)))
-    return with_saved(rng, Case(around(city, 5), queries), 0.005)
-
-
-@unseen
-def weighted_ranking(rng):
-    """Offers trade twelve merits against each other, and are ranked by each buyer's weights."""
-
-    def offers(count, quality):
-        merits = rng.dirichlet(np.full(12, 3.0), count)
-        return 12 * merits * rng.normal(quality, 0.08, (count, 1))
-
-    def weights(evenness):
-        return rng.dirichlet(np.full(12, evenness), QUERIES)
-
-    queries = {"balanced": weights(5.0), "picky": weights(0.15)}
-    queries["likes-and-dislikes"] = weights(0.5) - weights(0.5)
-    expired = rng.choice(120_000, 25_000, replace=False)
-    return Case(offers(120_000, 1), queries, "dot", later=offers(20_000, 1.05), deleted=expired)
-
-
-@unseen
-def heartbeats(rng):
-    """Overlapping windows of sixty pulsing signals, each window scaled to a variance of one."""
-
-    def signal(length, unsteadiness=0.04):
-        pace = noisy(rng, np.ones(length // 30 + 1), unsteadiness).repeat(30)[:length]
-        phase = (pace / rng.uniform(25, 60)).cumsum()[:, None] % 1
-        places = noisy(rng, np.array([0.2, 0.4, 0.45, 0.7]), 0.02)
-        heights = np.array([0.2, 1, -0.3, 0.35]) * rng.lognormal(0, 0.4, 4)
-        beats = np.exp(-(((phase - places) / [0.05, 0.03, 0.03, 0.08]) ** 2)) @ heights
-        wander = 0.1 * np.sin(np.arange(length) / rng.uniform(30, 100))
-        return sliding_window_view(noisy(rng, beats + wander, rng.uniform(0.01, 0.06)), 96)
-
-    def scaled(windows):
-        return (windows - windows.mean(axis=1, keepdims=True)) / windows.std(axis=1, keepdims=True)
-
-    def strangers(unsteadiness):
-        return scaled(np.array([signal(200, unsteadiness)[-1] for _ in range(QUERIES)]))
-
-    known = np.array([signal(6000)[::3] for _ in range(60)])
-    rows = scaled(known[:, :1500].swapaxes(0, 1).reshape(-1, 96))
-    fresh = known[:, 1550:].reshape(-1, 96)
-    queries = {"known": scaled(some(rng, fresh)), "stranger": strangers(0.04)}
-    queries["irregular"] = strangers(0.4)
-    queries["spike"] = scaled(some(rng, fresh) + 3 * np.eye(96)[some(rng, 96)])
-    return Case(rows[:70_000], queries, later=rows[70_000:])
-
-
-@unseen
-def molecules(rng):
-    """Fingerprints of 1,024 bits, each the union of a scaffold's and of four side groups'."""
-
-    def fragments(count, bits):
-        table = np.zeros((count, 1024), bool)
-        table[np.arange(count)[:, None], zipf_choice(rng, 1024, (count, bits), 0.7)] = True
-        return table
-
-    scaffolds, groups = fragments(1200, 35), fragments(400, 7)
-
-    def compounds(cores):
-        return (cores | groups[zipf_choice(rng, 400, (4, len(cores)), 0.8)].any(axis=0)).astype("f")
-
-    series = np.sort(zipf_choice(rng, len(scaffolds), 20_000, 0.8))
-    queries = {"analogue": compounds(scaffolds[some(rng, series)])}
-    queries["new-scaffold"] = compounds(fragments(QUERIES, 35))
-    queries["bare-scaffold"] = some(rng, scaffolds).astype("f")
-    return Case(compounds(scaffolds[series]), queries, "cosine", "f16")
-
-
-@unseen
-def news_topics(rng):
-    """Shares of 48 topics, which sum to one. Eight topics appear only in the later articles."""
-    popularity = np.arange(1, 49) ** -0.7
-
-    def articles(count, new_topics, mixing=2.5):
-        prior = popularity * np.where(np.arange(48) < 40, 1, new_topics)
-        return rng.dirichlet(0.005 + mixing * prior / prior.sum(), count)
-
-    queries = {"article": articles(QUERIES, 0), "breaking": articles(QUERIES, 30)}
-    queries["digest"] = articles(QUERIES, 1, 40)
-    queries["two-tags"] = np.eye(48)[rng.integers(48, size=(2, QUERIES))].mean(axis=0)
-    later = articles(25_000, 8)
-    return Case(articles(90_000, 0), queries, later=later, deleted=np.arange(20_000))
-
-
-@unseen
-def faces(rng):
-    """A few photos each of many people. Blurred photos look alike, and some people are erased."""
-    spectrum, blur = np.exp(-np.arange(256) / 60), unit(rng.standard_normal(256))
-    kinships = rng.standard_normal((12, 256))
-    people = unit(noisy(rng, 0.45 * rng.choice(kinships, 7000), 1) * spectrum)
-
-    def photos(person, sharpness=(8, 1.5)):
-        sharp = rng.beta(*sharpness, (len(person), 1))
-        pose = unit(rng.standard_normal((len(person), 256)) * spectrum)
-        return unit(sharp * people[person] + (1 - sharp) * blur + 0.55 * pose)
-
-    person = np.arange(6500).repeat(np.ceil(rng.lognormal(1.3, 1.1, 6500)).astype(int))
-    rows, erased = photos(person), np.flatnonzero(person % 10 == 0)
-    kept = np.unique(person[person % 10 > 0])
-    queries = {"enrolled": photos(some(rng, kept)), "blurred": photos(some(rng, kept), (3, 5))}
-    queries["stranger"] = photos(np.arange(6500, 7000))
-    made = Case(rows[:-10_000], queries, "cosine", later=rows[-10_000:], deleted=erased)
-    return with_saved(rng, made, 0.003)
-
-
-@unseen
-def document_chunks(rng):
-    """Overlapping passages in 1,536 dimensions, of which the first matter most. Some are edited."""
-    words = np.array(sources.words()[200:30_200])
-    words = unit(words - words.mean(axis=0))
-    subjects = some(rng, words)
-    vocabularies = np.array([np.argsort(-(words @ subject))[:400] for subject in subjects])
-    subject = zipf_choice(rng, len(subjects), 1000, 0.6)
-    text = vocabularies[subject[:, None], rng.integers(400, size=(1000, 252))]
-    lift, spectrum = rng.standard_normal((100, 1536)), (1 + np.arange(1536) / 32) ** -0.5
-
-    def embed(passages):
-        meaning = unit(sum(words[column] for column in passages.T))
-        return unit(np.tanh(meaning @ lift) * spectrum).astype("f")
-
-    def reworded(passages, share):
-        others = zipf_choice(rng, len(words), passages.shape, 0.8)
-        return np.where(rng.random(passages.shape) < share, others, passages)
-
-    chunks = sliding_window_view(reworded(text, 0.4), 24, axis=1)[:, ::12].reshape(-1, 24)
-    queries = {"question": embed(reworded(some(rng, chunks)[:, :7], 0.25))}
-    queries["passage"] = embed(reworded(some(rng, chunks), 0.3))
-    queries["off-topic"] = embed(rng.integers(len(words), size=(QUERIES, 5)))
-    queries["truncated"] = embed(reworded(some(rng, chunks), 0.3)) * (np.arange(1536) < 256)
-    later = embed(reworded(chunks[:1500], 0.05))
-    return Case(embed(chunks), queries, "dot", "f16", later, np.arange(1500))
-
-
-@unseen
-def tenant_tags(rng):
-    """Word vectors with a long code for their tenant attached, in place of a filter."""
-    words = unit(rng.permutation(sources.words()[:81_000]))
-    codes = 1.5 * unit(rng.choice([-1.0, 1.0], (400, 24)))
-    tenant = zipf_choice(rng, len(codes), 80_000, 1.1)
-    tenant = tenant[np.argsort(tenant % 7 == 2, kind="stable")]
-    rows, first = np.hstack([words[:80_000], codes[tenant]]), (tenant % 7 != 2).sum()
-
-    def asked(by):
-        return np.hstack([some(rng, words[80_000:]), some(rng, by)])
-
-    queries = {"large-tenant": asked(codes[:3]), "small-tenant": asked(codes[100:])}
-    queries |= {"closed-tenant": asked(codes[3:6]), "all-tenants": asked(np.zeros((1, 24)))}
-    closed = np.flatnonzero((tenant >= 3) & (tenant < 6))
-    return Case(rows[:first], queries, "cosine", later=rows[first:], deleted=closed)
-
-
-@unseen
-def whitened_photos(rng):
-    """The whitened principal components of photos, searched by cropped and shifted ones too."""
-    pixels = rng.permutation(sources.fashion()[0])
-    mean = pixels.mean(axis=0)
-    variances, axes = np.linalg.eigh(np.cov(pixels[:10_000].T))
-    whiten = axes[:, -80:] / np.sqrt(variances[-80:])
-
-    def embed(images):
-        return (images.reshape(-1, 784) - mean) @ whiten
-
-    fresh = pixels[-QUERIES:].reshape(-1, 28, 28)
-    queries = {"ordinary": embed(fresh), "shifted": embed(np.roll(fresh, 3, axis=2))}
-    queries["top-half"] = embed(fresh * (np.arange(28) < 14)[:, None])
-    mirrored = embed(pixels[:10_000].reshape(-1, 28, 28)[:, :, ::-1])
-    return with_saved(rng, Case(embed(pixels[:50_000]), queries, later=mirrored), 0.01)
-
-
-@unseen
-def social_graph(rng):
-    """Random vectors smoothed over a graph of communities and stars, longer for the popular."""
-    members, size = 70_000, 140
-    follower = np.arange(members).repeat(1 + rng.geometric(0.15, members))
-    local = follower // size * size + zipf_choice(rng, size, len(follower), 0.8)
-    stars = rng.permutation(members)[zipf_choice(rng, members, len(follower), 0.9)]
-    followed = np.where(rng.random(len(follower)) < 0.75, local, stars)
-    one, other = np.concatenate([follower, followed]), np.concatenate([followed, follower])
-    degree = np.bincount(one)
-
-    def smoothed(vectors):
-        return unit(np.column_stack([np.bincount(one, part[other]) for part in vectors.T.copy()]))
-
-    near = smoothed(rng.standard_normal((members, 64)))
-    vectors = unit(near + 2 * smoothed(near)) * degree[:, None] ** 0.15
-    order = rng.permutation(members)
-    rows, fresh = vectors[order[QUERIES:]], vectors[order[:QUERIES]]
-    queries = {"member": fresh, "star": vectors[np.argsort(-degree, kind="stable")[:QUERIES]]}
-    queries["newcomer"] = vectors[rng.choice(stars, (3, QUERIES))].mean(axis=0)
-    return Case(rows, queries, "dot", deleted=rng.choice(len(rows), 5000, replace=False))
-
-
-@unseen
-def customer_names(rng):
-    """Hashed triples of letters in a first name, a surname and a street, searched with typos."""
-    syllables = np.column_stack([zipf_choice(rng, size, 300, 0.6) for size in (20, 6, 20)])
-    syllables += [1, 21, 1]
-    buckets, signs = rng.integers(200, size=27**3), rng.choice([-1, 1], 27**3)
-
-    def field(options, length, exponent):
-        names = syllables[zipf_choice(rng, 300, (options, length), 0.6)].reshape(options, -1)
-        return np.pad(
-            names[zipf_choice(rng, options, 45_000 + QUERIES, exponent)], [(0, 0), (1, 0)]
-        )
-
-    def embed(letters):
-        triples = sliding_window_view(letters, 3, axis=1) @ [27**2, 27, 1]
-        rows = np.zeros((len(letters), 200))
-        np.add.at(rows, (np.arange(len(letters))[:, None], buckets[triples]), signs[triples])
+from . import sources, texts
+from .cases import (
+    QUERIES,
+    Case,
+    case,
+    held_out,
+    midpoints,
+    noisy,
+    normal,
+    some,
+    unit,
+    with_saved,
+    zipf_choice,
+)
+
+
+@case
+def nested_shells(rng):
+    """Five concentric spheres with as many points each. The middle one is deleted in part."""
+    radii = np.array([1, 2, 3, 5, 9])
+
+    def draw(radius):
+        directions = unit(normal(rng, len(radius), 16))
+        return directions * rng.normal(radius, 0.02)[:, None]
+
+    radius = rng.choice(radii, 1_000_000)
+    rows, queries = draw(radius), {"on-shell": draw(some(rng, radii))}
+    queries["between-shells"] = draw(some(rng, [1.5, 2.5, 4, 7]))
+    queries["core"] = draw(rng.uniform(0.1, 0.6, QUERIES))
+    queries["outside"] = draw(np.full(QUERIES, 20))
+    return Case(rows, queries, deleted=np.flatnonzero((radius == 3) & (rows[:, 0] > 0.5)))
+
+
+@case
+def tilted_clusters(rng):
+    """Overlapping clusters of uneven size, each stretched along directions of its own."""
+    centres, widths = 0.5 * normal(rng, 400, 100), np.arange(1, 25, dtype="f")[:, None] ** -0.6
+    axes = 0.6 * widths * normal(rng, 400, 24, 100)
+
+    def draw(cluster, stretch=1):
+        rows = centres[cluster] + 0.1 * normal(rng, len(cluster), 100)
+        for each in np.unique(cluster):
+            members = np.flatnonzero(cluster == each)
+            rows[members] += stretch * normal(rng, len(members), 24) @ axes[each]
         return rows
 
-    def mistyped(letters):
-        wrong = rng.integers(1, 27, size=letters.shape)
-        return np.where(rng.random(letters.shape) < 0.08, wrong, letters)
-
-    records = np.hstack([field(800, 2, 1.0), field(10_000, 3, 0.8), field(4000, 3, 0.5)])
-    known, fresh = records[QUERIES:], records[:QUERIES]
-    queries = {"typos": embed(mistyped(some(rng, known))), "unknown": embed(fresh)}
-    queries["surname"] = embed(some(rng, known)[:, 7:18])
-    return Case(embed(known), queries, "cosine", "f16", later=embed(mistyped(known[:5000])))
+    cluster = zipf_choice(rng, 400, 700_000, 0.9)
+    rows, queries = draw(cluster), {"ordinary": draw(some(rng, cluster))}
+    queries["rare"] = draw(some(rng, np.arange(300, 400)))
+    queries |= {"tail": draw(some(rng, cluster), 3), "between": midpoints(rng, rows)}
+    return Case(rows, queries, "cosine", later=draw(rng.choice(cluster, 15_000)))
 
 
-@unseen
-def decoded_export(rng):
-    """Words that another index exported from its product codes. A fifth are later restored."""
-    words = rng.permutation(sources.words()[: 70_000 + QUERIES])
-    exact, fresh = words[QUERIES:], words[:QUERIES]
+@case
+def rectified_1024(rng):
+    """A classifier's last hidden layer: mostly zeros, of varied length, in 1,000 classes."""
+    classes, lift = normal(rng, 1100, 96), normal(rng, 96, 1024) / 10
+    bias = rng.normal(-0.8, 0.5, 1024).astype("f")
 
-    def decoded(part):
-        centres = part[rng.choice(len(part), 64, replace=False)]
-        for _ in range(4):
-            codes = ((centres**2).sum(axis=1) - 2 * part @ centres.T).argmin(axis=1)
-            for code in np.unique(codes):
-                centres[code] = part[codes == code].mean(axis=0)
-        return centres[codes]
+    def embed(meanings):
+        active = np.maximum((meanings + normal(rng, *meanings.shape)) @ lift + bias, 0)
+        return active * rng.lognormal(0, 0.25, (len(meanings), 1)).astype("f")
 
-    coded = np.hstack([decoded(part) for part in np.split(words, 20, axis=1)])
-    queries = {"exact": fresh, "decoded": coded[:QUERIES], "restored": some(rng, exact[:14_000])}
-    queries["more-like-this"] = fresh + 0.5 * some(rng, exact) - 0.25 * some(rng, exact)
-    return Case(coded[QUERIES:], queries, later=exact[:14_000], deleted=np.arange(14_000))
+    known = classes[:1000]
+    queries = {"ordinary": embed(some(rng, known)), "new-class": embed(some(rng, classes[1000:]))}
+    queries["two-objects"] = embed(0.6 * (some(rng, known) + some(rng, known)))
+    return with_saved(rng, Case(embed(rng.choice(known, 70_000)), queries, datatype="f16"), 0.03)
+
+
+@case
+def positive_factors(rng):
+    """Non-negative item factors with a bias in the last place, ranked for users."""
+    genres = rng.gamma(0.4, 1, (300, 39))
+
+    def factors(count, mixed=1):
+        profile = sum(genres[zipf_choice(rng, 300, count, 0.6)] for _ in range(mixed)) / mixed
+        return rng.gamma(0.1 + 2 * profile) / 2
+
+    def items(count):
+        lengths = rng.lognormal(0, 0.2, (count, 1))
+        return np.column_stack([unit(factors(count)) * lengths, rng.normal(0, 0.1, count)])
+
+    def users(tastes):
+        return np.column_stack([unit(tastes), np.ones(QUERIES)])
+
+    queries = {"narrow": users(factors(QUERIES)), "broad": users(factors(QUERIES, 10))}
+    queries["signed"] = users(normal(rng, QUERIES, 39))
+    withdrawn = rng.choice(900_000, 30_000, replace=False)
+    return Case(items(900_000), queries, "dot", later=items(10_000), deleted=withdrawn)
+
+
+@case
+def drifting_centres(rng):
+    """Clusters move at a steady pace, rows arrive in order of time, and the oldest expire."""
+    starts, velocities = normal(rng, 120, 80), 2 * normal(rng, 120, 80)
+
+    def draw(times):
+        cluster = rng.integers(120, size=len(times))
+        centres = starts[cluster] + times[:, None].astype("f") * velocities[cluster]
+        return centres + 0.4 * normal(rng, len(times), 80)
+
+    rows = draw(np.linspace(0, 1, 430_000))
+    periods = {"expired": (0, 0.1), "past": (0.2, 0.9), "present": (0.95, 1), "future": (1.2, 1.6)}
+    queries = {kind: draw(rng.uniform(*period, QUERIES)) for kind, period in periods.items()}
+    return Case(rows[:400_000], queries, later=rows[400_000:], deleted=np.arange(50_000))
+
+
+@case
+def averaged_tokens(rng):
+    """Static text embeddings: each entry of a dictionary is the mean of its tokens' vectors."""
+    model, senses = texts.MiniLM(), texts.wordnet()
+    table = model.weights["embeddings.word_embeddings.weight"]
+
+    def embed(sentences):
+        return np.array([table[model.token_ids(text)[1:-1]].mean(axis=0) for text in sentences])
+
+    entries = embed(f"{word}: {definition}" for word, definition, _ in senses)
+    rows, fresh = held_out(rng, entries)
+    examples = [example for _, _, examples in senses for example in examples if example.strip()]
+    queries = {"entry": fresh, "sentence": embed(some(rng, examples))}
+    queries["headword"] = embed(some(rng, [word for word, _, _ in senses]))
+    queries["page"] = rows[rng.integers(len(rows), size=(8, QUERIES))].mean(axis=0)
+    return Case(rows[:-10_000], queries, "cosine", later=rows[-10_000:])
+
+
+@case
+def speech_frames(rng):
+    """Four log-mel frames at a time of one voice, with its pauses. A second voice comes later."""
+
+    def embed(samples, hiss=0.0003):
+        samples = samples + hiss * normal(rng, len(samples))
+        levels = np.log(sources.spectrogram(samples, 200, 20, 24) + 1e-7)
+        return np.hstack([levels[start : len(levels) - 24 + start] for start in range(0, 32, 8)])
+
+    english = sources.sound("sounds/en_US_f_Allison")
+    known, fresh = english[:-800_000], english[-800_000:]
+    french = embed(sources.sound("sounds/fr_CA_f_June")[:2_400_000])
+    queries = {"same-voice": embed(fresh), "noisy-line": embed(fresh, 0.02)}
+    queries |= {"second-voice": french[90_000:], "music": embed(sources.sound("moh")[:1_500_000])}
+    queries = {kind: some(rng, frames) for kind, frames in queries.items()}
+    return Case(embed(known), queries, later=french[:80_000:4])
+
+
+@case
+def flight_records(rng):
+    """Standard scores and categories of a year's flights, by date. One airline then closes."""
+    table = sources.flights()
+    names = "month day sched_dep_time sched_arr_time dep_delay arr_delay air_time distance".split()
+    numbers = np.column_stack([table[name].astype(float) for name in names])
+    columns = [(numbers - numbers.mean(axis=0)) / numbers.std(axis=0)]
+    for name in "carrier", "origin", "dest":
+        values, codes = np.unique(table[name], return_inverse=True)
+        columns.append(np.eye(len(values), dtype="f")[codes])
+    order = np.lexsort((numbers[:, 1], numbers[:, 0]))
+    records, is_closed = np.hstack(columns)[order], table["carrier"][order] == "US"
+    is_fresh = rng.random(len(records)) < 0.05
+    rows, fresh = records[~is_fresh], records[is_fresh]
+    queries = {"ordinary": some(rng, fresh), "delayed": fresh[np.argsort(-fresh[:, 4])[:QUERIES]]}
+    queries["closed-airline"] = some(rng, records[is_fresh & is_closed])
+    queries["numbers-only"] = some(rng, fresh) * (np.arange(rows.shape[1]) < len(names))
+    closed = np.flatnonzero(is_closed[~is_fresh])
+    return Case(rows[:-25_000], queries, later=rows[-25_000:], deleted=closed)
+
+
+@case
+def chaotic_weather(rng):
+    """States along 1,000 runs of the Lorenz 96 model, searched for analogues of a new state."""
+
+    def slope(x, forcing):
+        return (np.roll(x, -1, 1) - np.roll(x, 2, 1)) * np.roll(x, 1, 1) - x + forcing
+
+    def runs(count, steps, forcing):
+        x, states = normal(rng, count, 24), []
+        for step in range(4 * steps + 1000):
+            x = x + 0.01 * slope(x + 0.005 * slope(x, forcing), forcing)
+            if step >= 1000 and step % 4 == 0:
+                states.append(x)
+        return np.stack(states, axis=1).reshape(-1, 24)
+
+    rows = runs(1000, 950, 5)
+    queries = {"new-run": runs(QUERIES, 1, 5), "stormy": runs(QUERIES, 1, 10)}
+    queries["observed"] = noisy(rng, some(rng, rows), 0.7)
+    queries["half-observed"] = np.where(np.arange(24) < 12, some(rng, rows), rows.mean())
+    return Case(rows, queries, later=runs(50, 400, 7))
+
+
+@case
+def log_lines(rng):
+    """Lines from templates that share words, and differ only in their hosts, users and numbers."""
+    words, values = normal(rng, 800, 512), normal(rng, 3, 3000, 512)
+    templates = unit(words[zipf_choice(rng, 800, (8, 2200), 0.9)].sum(axis=0))
+    weights = rng.lognormal(-5.3, 0.7, (2200, 3)).astype("f")
+
+    def lines(template):
+        rows = templates[template] + 0.0005 * normal(rng, len(template), 512)
+        for slot, options in enumerate([20, 300, 3000]):
+            chosen = zipf_choice(rng, options, len(template), 0.8)
+            rows += weights[template, slot, None] * values[slot, chosen]
+        return unit(rows)
+
+    template, flood = zipf_choice(rng, 2000, 120_000, 1.25), rng.integers(2000, 2003, 15_000)
+    queries = {"common": lines(some(rng, template)), "flood": lines(some(rng, flood))}
+    queries["rare"] = lines(some(rng, np.arange(500, 2200)))
+    queries["keywords"] = unit(words[zipf_choice(rng, 800, (2, QUERIES), 0.5)].sum(axis=0))
+    return Case(lines(template), queries, "dot", later=lines(flood), deleted=np.arange(15_000))
+
+
+@case
+def attention_keys(rng):
+    """A language model's cache of keys, turned by their positions, and searched by its queries."""
+    words = unit(np.array(sources.words()[:30_000]))
+    words -= words.mean(axis=0)
+    text = zipf_choice(rng, len(words), 520_000)
+    to_key, key_bias = normal(rng, 100, 128), 0.7 * normal(rng, 128)
+    to_query, query_bias = 0.7 * to_key + 0.7 * normal(rng, 100, 128), 0.7 * normal(rng, 128)
+    speeds = 5e6 ** -np.linspace(0, 1, 64)
+
+    def turned(vectors, positions):
+        turns = np.exp(1j * (positions[:, None] * speeds)).astype(np.complex64)
+        return (np.ascontiguousarray(vectors, "f").view(np.complex64) * turns).view("f")
+
+    def states(tokens):
+        return words[tokens] + 0.04 * normal(rng, len(tokens), 100)
+
+    def asked(tokens, positions):
+        return turned(states(tokens) @ to_query + query_bias, positions)
+
+    rows = turned(states(text) @ to_key + key_bias, np.arange(len(text)))
+    end = len(text) + np.arange(QUERIES)
+    queries = {"next": asked(some(rng, text), end), "rare-word": asked(some(rng, len(words)), end)}
+    queries["earlier"] = asked(some(rng, text), some(rng, len(text)))
+    return Case(rows[:500_000], queries, "dot", "f16", rows[500_000:], np.arange(4, 20_000))
+
+
+@case
+def filament_web(rng):
+    """Dense knots joined by thin strands, in a thin haze. The knots of one side are removed."""
+    knots, lift = normal(rng, 1500, 10), normal(rng, 10, 64) / 8
+    gaps = ((knots[:, None] - knots) ** 2).sum(axis=2)
+    joined = np.argsort(gaps, axis=1)[:, 1:4]
+
+    def embed(places, blur):
+        places = places + blur * normal(rng, *places.shape)
+        return places @ lift + 0.1 * np.sin(4 * places @ lift)
+
+    def strands(count):
+        start, along = rng.integers(1500, size=count), rng.beta(0.6, 0.6, (count, 1))
+        end = joined[start, rng.integers(3, size=count)]
+        return embed(along * knots[start] + (1 - along) * knots[end], 0.02)
+
+    def haloes(knot):
+        return embed(knots[knot], rng.lognormal(-3.5, 1, (len(knot), 1)))
+
+    knot, is_removed = zipf_choice(rng, 1500, 400_000, 0.9), knots[:, 0] > 1.3
+    rows = np.vstack([haloes(knot), strands(290_000), embed(normal(rng, 10_000, 10), 0.5)])
+    queries = {"knot": haloes(some(rng, knot)), "strand": strands(QUERIES)}
+    queries["void"] = embed(normal(rng, QUERIES, 10), 0.5)
+    queries["removed"] = haloes(some(rng, np.flatnonzero(is_removed)))
+    return Case(rows, queries, deleted=np.flatnonzero(is_removed[knot]))

@@ -1,4 +1,4 @@
-"""More cases, which were kept back until the stopping rule had been chosen, and then fitted to."""
+"""The second set of cases. It was kept back until the first design was chosen, then fitted to."""
 
 import itertools
 from collections import Counter
@@ -7,21 +7,12 @@ import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
 from . import sources, texts
-from .cases import CASES, QUERIES, Case, case, held_out, midpoints
-
-
-def unit(rows):
-    return rows / np.linalg.norm(rows, axis=-1, keepdims=True)
+from .cases import QUERIES, Case, case, held_out, midpoints, unit, zipf_choice
 
 
 def rotation(rng, latent, dim):
     """A map into `dim` dimensions that keeps all distances."""
     return np.linalg.qr(rng.standard_normal((dim, latent)))[0].T
-
-
-def zipf_choice(rng, options, count, exponent=1.0):
-    weights = np.arange(1, options + 1) ** -exponent
-    return rng.choice(options, count, p=weights / weights.sum())
 
 
 def with_saved(rng, made, noise, ids):
@@ -311,6 +302,3 @@ def model_replaced(rng):
     queries = {"new": new[-QUERIES:], "old": old[-QUERIES:]}
     replaced = np.flatnonzero(np.arange(40_000) % 100)
     return Case(old[:40_000], queries, "dot", later=new[:40_000], deleted=replaced)
-
-
-NAMES = [name for name, make in CASES.items() if make.__module__ == __name__]

@@ -1,5 +1,7 @@
 """Recall for each kind of query by itself, on a small share of the cases in hard/."""
 
+import time
+
 import numpy as np
 import pytest
 
@@ -14,7 +16,6 @@ from harness import PATIENCE_S
 @pytest.mark.parametrize(
     "name",
     [
-        pytest.param("clumps-later", id="upserted-near-duplicates"),
         pytest.param("far-region", id="upserted-far-region"),
         pytest.param("long-100-later", id="long-vectors-under-dot"),
         pytest.param("tight-blobs", id="queries-between-clusters"),
@@ -23,9 +24,27 @@ from harness import PATIENCE_S
 def test_every_kind_of_query_reaches_the_target_from_the_first_search(cluster, name):
     trial = Trial(cluster, name, catalog.make(name), [USUAL_K], deadline_ms=1000 * PATIENCE_S)
     trial.load("import")
+    assert_all_reach_the_target(trial.first_searches())
+
+
+def test_near_duplicates_are_found_while_they_move_to_cells_of_their_own_and_afterwards(cluster):
+    trial = Trial(cluster, "moved", catalog.make("clumps-later"), [USUAL_K], 1000 * PATIENCE_S)
+    trial.load("import")
+    give_up, has_changed = time.monotonic() + 10 * PATIENCE_S, False
+    with cluster.client(timeout=PATIENCE_S) as client:
+        while True:
+            assert time.monotonic() < give_up, "the cells did not settle"
+            is_changing = client.collection("moved").info().rebalancing
+            assert_all_reach_the_target(trial.first_searches())
+            if has_changed and not is_changing:
+                return
+            has_changed |= is_changing
+
+
+def assert_all_reach_the_target(scores):
     missed = [
         f"{score.kind} has a recall of {score.recall:.3f}, and missed {', '.join(score.misses())}"
-        for score in trial.first_searches()
+        for score in scores
         if score.misses()
     ]
     assert not missed, "\n".join(missed)

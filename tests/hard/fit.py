@@ -1,11 +1,14 @@
-"""Fits the stopping rule's two networks to traces of real searches, and writes them as Rust.
+"""Fits the stopping rule's two ensembles to traces of real searches, and writes them as Rust.
 
     python -m hard.fit TRACES... > crates/search/src/stopping/weights.rs
 
 `scripts/fit-stopping` calls this again and again, each time with one more folder of traces, made
-by the weights that it last wrote. Each network is a Poisson regression of the share of the results
-that was missing. A plain fit would be right on average over all data, and too hopeful for some. So
-each time that a kind of query has fallen short, its misses are made to count for more.
+by the weights that it last wrote. Each member of an ensemble is a Poisson regression of the share
+of the results that was missing, fitted to its own bootstrap sample of the data sets.
+
+A plain fit would be right on average over all data, and too hopeful for some. So each time that a
+kind of query has fallen short its misses are made to count for more, and each time that it has
+done better than it needs to, for less.
 """
 
 import argparse
@@ -16,103 +19,136 @@ from pathlib import Path
 
 import numpy as np
 
-UNITS = 32
+MEMBERS, UNITS = 8, 16
 # Older traces were made by weights that have since changed too much.
 FOLDERS_KEPT = 2
-ROUNDS, STEPS, BATCH = 6, 6000, 1024
+# The rows that are drawn from the traces, and for each round of a member's fit from those.
+ROWS, ROWS_PER_ROUND = 4_000_000, 600_000
+ROUNDS, STEPS, BATCH = 6, 8000, 1024
 RATE, DECAY = 0.006, 3e-5
 # A search that misses most of its results is worse than several that miss one.
-POOR_COUNTS = 4
-MOST_MISSED = 4
+POOR_COUNTS = 12
+MOST_MISSED = 24
 # What a kind of query should miss at most, and the share of its searches that may be poor.
-MISSES_AIMED_AT, POOR_AIMED_AT = 0.036, 0.004
-# The least and the most that a kind's misses are scaled by.
-SCALING = (0.8, 12)
+MISSES_AIMED_AT, POOR_AIMED_AT = 0.037, 0.0035
+# The least and the most that a kind's misses are scaled by: in all, and after one round.
+SCALING, SCALING_STEP = (0.5, 8), (0.7, 2.5)
+# A data set that a member has not drawn still counts for this much.
+UNDRAWN = 0.05
 
 
 @dataclass
 class Question:
-    """What one network is asked. A search stops once the answer is under `stop` times its share."""
+    """What one ensemble is asked. A search stops once that is under `stop` times its share."""
 
     name: str
     inputs: int
     stop: float
 
 
-QUESTIONS = [Question("here", 18, 0.02), Question("elsewhere", 21, 0.03)]
+QUESTIONS = [Question("here", 26, 0.02), Question("elsewhere", 29, 0.03)]
+
+
+def read_score(path):
+    """A kind's recalls and shares of poor searches at k of 10 and 100, and its case's size."""
+    numbers = np.array(path.with_suffix(".score").read_text().split(), float)
+    return numbers[0:4:2], numbers[1:4:2], numbers[4]
 
 
 def scalings(folders):
-    """How much each kind's misses count for, after its scores in each of the folders in turn."""
-    scaling = {}
+    """How much each kind's misses count for, after its scores in each of the folders in turn.
+
+    A kind has four scalings: for searches that are not poor and that are, each at the two k.
+    """
+    scaling, least = {}, {}
     for path in (path for folder in folders for path in folder.glob("*.score")):
-        recall, poor = map(float, path.read_text().split())
-        excess = max((1 - recall) / MISSES_AIMED_AT, (poor / POOR_AIMED_AT) ** 0.5)
-        scaled = scaling.get(path.stem, 1) * np.clip(excess**1.3, 0.9, 3)
-        scaling[path.stem] = np.clip(scaled, *SCALING)
+        recall, poor, _ = read_score(path)
+        excess = np.array([(1 - recall) / MISSES_AIMED_AT, poor / POOR_AIMED_AT])
+        kind = path.stem
+        before, lowest = scaling.get(kind, 1), least.get(kind, SCALING[0])
+        scaling[kind] = np.clip(before * excess.clip(*SCALING_STEP), lowest, SCALING[1])
+        # A scaling that has proved too small is not tried again, or the fit would swing to and fro.
+        least[kind] = np.where(excess > 1, (before * scaling[kind]) ** 0.5, lowest)
     return scaling
 
 
-def importance(kind):
-    """Real embeddings and large collections are few in the suite, and common in use."""
-    if re.search(r" (in|copy)-", kind):
-        return 0.3
-    if re.search(r"standin-10?m (?!random)", kind):
-        return 10
-    return 2 if re.search("words|fashion", kind) else 1
+def importance(path):
+    """Large collections are few in the suite, and common in use."""
+    *_, size = read_score(path)
+    return max(size / 100_000, 1) ** 0.7
 
 
 class Traces:
-    def __init__(self, folders, question):
-        files = [
-            path for folder in folders[-FOLDERS_KEPT:] for path in folder.glob(f"*.{question.name}")
-        ]
-        files.sort()
-        tables = [np.fromfile(path, "<f4").reshape(-1, 5 + question.inputs) for path in files]
-        rows = np.vstack(tables)
-        file = np.repeat(np.arange(len(files)), [len(table) for table in tables])
-        query, self.k, holder, self.share, missing = rows[:, :5].T
-        self.inputs = rows[:, 5:]
+    """A sample of the rows that the last folders have about one question."""
 
+    def __init__(self, folders, question):
+        pattern = f"*.{question.name}"
+        files = sorted(path for folder in folders[-FOLDERS_KEPT:] for path in folder.glob(pattern))
         scaling = scalings(folders)
         scaling = np.array([scaling[path.stem] for path in files])
+        weights = (
+            np.array([importance(path) for path in files]) * scaling.max((1, 2)).clip(1) ** 0.5
+        )
+        counts = (ROWS * weights / weights.sum()).astype(int)
+        rng = np.random.default_rng(0)
+        tables = [sample(path, question, n, rng) for path, n in zip(files, counts, strict=True)]
+        rows = np.vstack(tables)
+        file = np.repeat(np.arange(len(files)), [len(table) for table in tables])
+        names = [re.split("[@+]", path.stem)[0] for path in files]
+        self.data_set = np.unique(names, return_inverse=True)[1][file]
+
+        _, self.k, _, share, missing = rows[:, :5].T
+        self.stop = question.stop * share
+        self.mean, self.spread = rows[:, 5:].mean(0, float), rows[:, 5:].std(0, float) + 1e-6
+        self.inputs = ((rows[:, 5:] - self.mean) / self.spread).astype(np.float32)
         missed = missing / self.k
-        missed *= np.where(missed > 0.5, POOR_COUNTS, 1) * scaling[file]
+        is_poor, is_many = (missed > 0.5).astype(int), (self.k > 30).astype(int)
+        missed *= POOR_COUNTS**is_poor * scaling[file, is_poor, is_many]
         # No prediction could reach a greater one, so the weights would grow without end.
         self.missed = missed.clip(max=MOST_MISSED)
 
-        # A holder that asked often counts for more than one that asked once, but not in proportion.
-        turn = np.cumsum((np.diff(query, prepend=-1) != 0) | (np.diff(holder, prepend=-1) != 0))
-        self.weight = np.bincount(turn)[turn] ** -0.5
-        importances = np.array([importance(path.stem) for path in files]) * scaling.clip(1) ** 0.7
-        self.weight *= (importances / np.bincount(file, self.weight))[file]
+
+def sample(path, question, count, rng):
+    """A holder that asked often counts for more than one that asked once, but not in proportion."""
+    rows = np.fromfile(path, "<f4").reshape(-1, 5 + question.inputs)
+    if not len(rows):
+        return rows
+    turn = np.cumsum(np.diff(rows[:, [0, 2]], axis=0, prepend=-1).any(axis=1))
+    return rows[draw(np.bincount(turn)[turn] ** -0.5, count, rng)]
+
+
+def draw(weights, count, rng):
+    """Positions in ascending order, each as nearly in proportion to its weight as can be."""
+    chances = np.cumsum(weights, dtype=float)
+    return np.searchsorted(chances, (np.arange(count) + rng.random()) / count * chances[-1])
 
 
 def predict(network, inputs):
     weights, biases, outputs, intercept = network
     units = np.maximum(inputs @ weights + biases, 0)
-    return np.exp(
-        np.minimum(units @ outputs + intercept, np.log(2 * MOST_MISSED, dtype=np.float32))
-    ), units
+    most = np.log(2 * MOST_MISSED, dtype=np.float32)
+    return np.exp(np.minimum(units @ outputs + intercept, most)), units
 
 
-def fit(folders, question, seed):
-    traces, rng = Traces(folders, question), np.random.default_rng(seed)
-    mean, spread = traces.inputs.mean(axis=0), traces.inputs.std(axis=0) + 1e-6
-    inputs = (traces.inputs - mean) / spread
+# The traces of each question. Workers inherit them, and so share their memory.
+TRACES = {}
+
+
+def fit(question, seed):
+    traces, rng = TRACES[question.name], np.random.default_rng(seed)
     first = rng.normal(0, 0.7 / question.inputs**0.5, (question.inputs, UNITS))
     network = [first, np.full(UNITS, 0.3), rng.normal(0, 0.2, UNITS), np.array([-3.0])]
     network = [part.astype(np.float32) for part in network]
     moments = [(np.zeros_like(part), np.zeros_like(part)) for part in network]
+    bootstrap = (rng.poisson(1, traces.data_set.max() + 1) + UNDRAWN)[traces.data_set]
 
-    stop = question.stop * traces.share
+    stop = traces.stop
     predicted, step = stop, 0
     for _ in range(ROUNDS):
         # Only the rows near the point of stopping decide anything.
         nearness = 1 / (1 + (predicted / stop / 4) ** 2 + stop / predicted / 30)
-        chances = np.cumsum(traces.weight * nearness)
-        drawn = rng.permutation(np.searchsorted(chances, np.sort(rng.random(10**6)) * chances[-1]))
-        xs, ys = inputs[drawn], traces.missed[drawn]
+        drawn = rng.permutation(draw(bootstrap * nearness, ROWS_PER_ROUND, rng))
+        xs, ys = traces.inputs[drawn], traces.missed[drawn]
         scales = (0.1 * (traces.k / 10) ** 0.25 / stop / BATCH)[drawn]
         for start in rng.integers(len(drawn) - BATCH, size=STEPS):
             batch, step = slice(start, start + BATCH), step + 1
@@ -131,34 +167,40 @@ def fit(folders, question, seed):
                 first += 0.1 * (gradient - first)
                 second += 0.001 * (gradient**2 - second)
                 part -= rate * first / (np.sqrt(second / (1 - 0.999**step)) + 1e-8)
-        predicted = predict(network, inputs)[0].clip(1e-5)
-    weights = network[0] / spread[:, None]
-    return weights, network[1] - mean @ weights, network[2], network[3][0]
+        parts = np.array_split(traces.inputs, 64)
+        predicted = np.concatenate([predict(network, part)[0] for part in parts]).clip(1e-5)
+    weights = network[0] / traces.spread[:, None]
+    return weights, network[1] - traces.mean @ weights, network[2], network[3][0]
 
 
-def as_rust(question, network):
+def as_rust(question, members):
     def row(numbers):
         return "[" + ", ".join(f"{number:.4f}" for number in numbers) + "]"
 
-    weights, biases, outputs, intercept = network
     name = question.name.upper()
-    lines = [f"pub static {name}: Network<INPUTS_{name}> = Network {{", "    inputs: ["]
-    lines += [f"        {row(numbers)}," for numbers in weights]
-    lines += ["    ],", f"    biases: {row(biases)},", f"    outputs: {row(outputs)},"]
-    return "\n".join(["", "#[rustfmt::skip]", *lines, f"    intercept: {intercept:.4f},", "};"])
+    yield "\n#[rustfmt::skip]"
+    yield f"pub static {name}: [Network<INPUTS_{name}>; MEMBERS] = ["
+    for weights, biases, outputs, intercept in members:
+        yield "    Network {\n        inputs: ["
+        yield from (f"            {row(numbers)}," for numbers in weights)
+        yield f"        ],\n        biases: {row(biases)},\n        outputs: {row(outputs)},"
+        yield f"        intercept: {intercept:.4f},\n    }},"
+    yield "];"
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("traces", type=Path, nargs="+")
-    parser.add_argument("--seed", type=int, default=0)
     args = parser.parse_args()
-    with multiprocessing.Pool(len(QUESTIONS)) as pool:
-        networks = pool.starmap(fit, [(args.traces, asked, args.seed) for asked in QUESTIONS])
+    TRACES.update({asked.name: Traces(args.traces, asked) for asked in QUESTIONS})
+    with multiprocessing.get_context("fork").Pool(len(QUESTIONS) * MEMBERS) as pool:
+        jobs = [[(asked, seed) for seed in range(MEMBERS)] for asked in QUESTIONS]
+        ensembles = [fitting.get() for fitting in [pool.starmap_async(fit, job) for job in jobs]]
     print("//! The weights of the stopping rule's model. `scripts/fit-stopping` writes this file.")
     print("#![allow(clippy::approx_constant)]\n")
-    print("use super::model::{INPUTS_ELSEWHERE, INPUTS_HERE, Network};")
-    print("\n".join(map(as_rust, QUESTIONS, networks)))
+    print("use super::model::{INPUTS_ELSEWHERE, INPUTS_HERE, MEMBERS, Network};")
+    for asked, members in zip(QUESTIONS, ensembles, strict=True):
+        print(*as_rust(asked, members), sep="\n")
 
 
 if __name__ == "__main__":

@@ -152,14 +152,47 @@ impl Layout {
         self.survey_of(SEEDS, scoring, point)
     }
 
+    /// About `count` cells in which a point's results are likeliest, with their scores, best first.
+    ///
+    /// The dot product favours tight cells, whose centroids are long. But vectors are stored by
+    /// Euclidean distance, and the best may be in a diffuse cell with a short centroid. So there the
+    /// nearest cells by distance are taken too, and each scores as the cell of its rank by dot product.
+    pub fn nearest_cells(
+        &self,
+        scoring: Scoring,
+        point: &[f32],
+        count: usize,
+    ) -> Vec<(CellId, f32)> {
+        let router = self.starting_router();
+        let mut cells = router.nearest(scoring, point, count);
+        if scoring == Scoring::Dot {
+            // A query's length says nothing, but its results are at least as long as any centroid.
+            let length = |point: &[f32]| (-scoring.score(point, point)).sqrt();
+            let lengths =
+                cells.iter().take(SPREAD_SEEDS).map(|cell| length(router.centroid(cell.0)));
+            let stretch = lengths.fold(0.0, f32::max) / length(point).max(f32::MIN_POSITIVE);
+            let stretched = Vec::from_iter(point.iter().map(|x| x * stretch.max(1.0)));
+            let by_distance = router.nearest(Scoring::L2, &stretched, count / 2);
+            let scores = Vec::from_iter(cells.iter().map(|&(_, score)| score));
+            for ((cell, _), score) in by_distance.into_iter().zip(scores) {
+                match cells.iter_mut().find(|known| known.0 == cell) {
+                    Some(known) => known.1 = known.1.min(score),
+                    None => cells.push((cell, score)),
+                }
+            }
+            cells[1..].sort_by(|a, b| a.1.total_cmp(&b.1));
+        }
+        cells
+    }
+
     fn survey_of(&self, count: usize, scoring: Scoring, point: &[f32]) -> Survey {
-        let nearest = self.starting_router().nearest(scoring, point, count);
+        let nearest = self.nearest_cells(scoring, point, count);
         let (home, farthest) = (nearest[0].1, nearest[nearest.len().min(SPREAD_SEEDS) - 1].1);
         let spread = (farthest - home).max(f32::MIN_POSITIVE);
         let mut seeds = Vec::with_capacity(nearest.len());
         let mut shares: Vec<(PartitionId, f32)> = Vec::new();
         for (rank, &(cell, score)) in nearest.iter().enumerate() {
-            let is_close = rank == 0 || rank < 3 && score <= CLOSE * home;
+            let is_close = rank == 0 || rank < 3 && score <= home.max(CLOSE * home);
             seeds.push(Seed { cell, score, live: None, is_close });
             let share = (-3.0 * ((score - home) / spread).max(0.0)).exp();
             if let Some(partition) = self.partition_of(cell).filter(|_| rank < SPREAD_SEEDS) {

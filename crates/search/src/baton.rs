@@ -19,9 +19,8 @@ use crate::view::Collection;
 
 /// The survey knows nothing of a second home. This keeps it in mind, should no search begin.
 const SECOND_HOME_SHARE: f32 = 1e-3;
-/// A search stops asking for more seeds once it has this many, and a trial has this many from the start.
-const MOST_SEEDS: usize = 256;
-const TRIAL_SEEDS: usize = 1024;
+/// The most seeds that a search asks for. A trial has this many from the start.
+const MOST_SEEDS: usize = 1024;
 const WIRING_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -197,7 +196,7 @@ impl Baton {
         let is_searched = layout.stage.searched_generation() == layout.stage.generation;
         let latest = is_searched.then_some(&layout.router);
         for router in [layout.starting_router()].into_iter().chain(latest) {
-            self.append_seeds(router.nearest_widely(scoring, &point, TRIAL_SEEDS));
+            self.append_seeds(router.nearest_widely(scoring, &point, MOST_SEEDS));
         }
         self.seeds.iter_mut().for_each(|seed| seed.is_close = true);
         self.has_all_seeds = true;
@@ -259,9 +258,13 @@ impl Baton {
         if self.has_all_seeds {
             return false;
         }
-        let wanted = 3 * self.seeds.len();
-        let nearest = layout.starting_router().nearest(self.scoring(layout), point, wanted);
-        self.has_all_seeds = nearest.len() < wanted || nearest.len() > MOST_SEEDS;
+        let (scoring, wanted) = (self.scoring(layout), 3 * self.seeds.len());
+        let mut nearest = layout.nearest_cells(scoring, point, wanted);
+        // The router's usual search looks in a few groups of cells only.
+        self.has_all_seeds = nearest.len() < wanted || 2 * wanted > MOST_SEEDS;
+        if self.has_all_seeds {
+            nearest = layout.starting_router().nearest_widely(scoring, point, MOST_SEEDS);
+        }
         self.append_seeds(nearest);
         true
     }

@@ -46,6 +46,23 @@ pub(crate) enum Entrant {
     Ignored,
 }
 
+/// When and how a walk found a vertex.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Discovery {
+    /// The work that the walk had done by then, in steps.
+    pub work: f32,
+    /// Edges had had their chance to lead to the vertex, and it took a scan to find it.
+    pub is_late_scan: bool,
+}
+
+/// What the stopping rule wants to know of a vertex that has been in the beam.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct History {
+    pub discovery: Discovery,
+    /// How many more edges have led to the vertex since.
+    pub sightings: u8,
+}
+
 pub(crate) struct Beam {
     width: usize,
     /// How many live vertices are kept in order. It is never less than the width.
@@ -62,8 +79,9 @@ pub(crate) struct Beam {
     pool_vertices: Vec<Vertex>,
     /// How much of the pool [`Self::admit`] has looked through.
     considered: usize,
-    /// For each vertex that has been in the beam, how many more edges have led to it since.
-    sightings: FxHashMap<Vertex, u8>,
+    histories: FxHashMap<Vertex, History>,
+    /// What the vertices that are being admitted have in common.
+    discovery: Discovery,
 }
 
 impl Beam {
@@ -88,7 +106,8 @@ impl Beam {
             pool_scores: Vec::with_capacity(8192),
             pool_vertices: Vec::with_capacity(8192),
             considered: 0,
-            sightings: FxHashMap::with_capacity_and_hasher(400, Default::default()),
+            histories: FxHashMap::with_capacity_and_hasher(400, Default::default()),
+            discovery: Discovery::default(),
         }
     }
 
@@ -140,7 +159,8 @@ impl Beam {
     }
 
     /// Moves the vertices that are good enough from the pool into the beam.
-    pub fn admit(&mut self, mut examine: impl FnMut(Vertex, f32) -> Entrant) {
+    pub fn admit(&mut self, discovery: Discovery, mut examine: impl FnMut(Vertex, f32) -> Entrant) {
+        self.discovery = discovery;
         let new = self.considered..self.pool_scores.len();
         // Of very many, the best go first, and the bound that they set spares most of the rest.
         if self.bound() == f32::INFINITY || new.len() > 16 * self.depth {
@@ -211,7 +231,8 @@ impl Beam {
             }
             live[older + ahead] = arrival;
             if older + ahead < self.depth {
-                self.sightings.insert(from_sort_key(key).0, 0);
+                let history = History { discovery: self.discovery, sightings: 0 };
+                self.histories.insert(from_sort_key(key).0, history);
             }
         }
         self.arrivals.clear();
@@ -228,13 +249,13 @@ impl Beam {
     /// Counts an edge that led to a vertex which had been scored already.
     #[inline]
     pub fn count_sighting(&mut self, vertex: Vertex) {
-        if let Some(count) = self.sightings.get_mut(&vertex) {
-            *count = count.saturating_add(1);
+        if let Some(History { sightings, .. }) = self.histories.get_mut(&vertex) {
+            *sightings = sightings.saturating_add(1);
         }
     }
 
-    pub fn sightings(&self, vertex: Vertex) -> u8 {
-        self.sightings.get(&vertex).copied().unwrap_or(0)
+    pub fn history(&self, vertex: Vertex) -> History {
+        self.histories.get(&vertex).copied().unwrap_or_default()
     }
 
     /// Takes the best vertex within the width that has yet to be expanded, with its score.
@@ -289,7 +310,7 @@ mod tests {
 
     fn offer(beam: &mut Beam, scores: &[f32]) {
         beam.offer(scores.iter().map(|_| Vertex(0)), scores);
-        beam.admit(|_, _| Entrant::Live);
+        beam.admit(Discovery::default(), |_, _| Entrant::Live);
     }
 
     fn expand_all(beam: &mut Beam) -> Vec<f32> {
@@ -313,7 +334,7 @@ mod tests {
         offer(&mut beam, &[1.0, 5.0, 2.0]);
         assert_eq!(expand_all(&mut beam), [1.0]);
         beam.widen(5);
-        beam.admit(|_, _| Entrant::Live);
+        beam.admit(Discovery::default(), |_, _| Entrant::Live);
         assert_eq!(expand_all(&mut beam), [2.0, 3.0, 4.0, 5.0]);
     }
 }

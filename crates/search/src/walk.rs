@@ -12,11 +12,13 @@ use trellis_types::{CellId, Moment, PartitionId};
 use trellis_vector::{Scoring, prefetch};
 
 use crate::baton::{Baton, Purpose};
-use crate::beam::{Beam, Candidate, Entrant};
+use crate::beam::{Beam, Candidate, Discovery, Entrant};
 use crate::copies::Copies;
 use crate::effort::MAX_BEAM;
 use crate::rerank::Shortlist;
-use crate::stopping::{self, Assessment, Evidence, NearShelf, Question, Record, Recorder, Seen};
+use crate::stopping::{
+    self, Assessment, Evidence, NearShelf, Probes, Question, Record, Recorder, Seen,
+};
 use crate::terrain::{Replicas, Scratch, Terrain, Vertex};
 use crate::view::Collection;
 
@@ -37,6 +39,10 @@ const MOST_SCANNING: f32 = 1.5;
 const BARGAIN: f32 = 8e-4;
 /// For the same reason a search scans for at least the time of this many steps, whatever it expects.
 const LEAST_SCANNING: f32 = 5.0;
+/// If the last of a few seeds is expected to hold this share of what their mean does, the router has
+/// hardly told them apart, and the cells after them matter as much.
+const ALIKE: f32 = 0.6;
+const FEW_SEEDS: usize = 64;
 
 /// What a walk keeps from one slice to the next, besides its baton and its [`Scratch`].
 pub(crate) struct Progress {
@@ -47,6 +53,7 @@ pub(crate) struct Progress {
     /// Whether the walk has taken up its seeds, and the shelves of those that are here.
     has_begun: bool,
     near: Vec<NearShelf>,
+    probes: Probes,
     /// The shelves that must be scanned whatever the stopping rule says, the first last.
     to_scan: Vec<usize>,
     /// The vertices that may be the query itself. They are on the shortlist already.
@@ -58,6 +65,8 @@ pub(crate) struct Progress {
     steps: usize,
     edges: usize,
     scanned: usize,
+    /// The time that its steps and all of its scans have taken, in steps.
+    work: f32,
     /// The stopping rule's own memory.
     sure_since: Option<usize>,
 }
@@ -144,6 +153,7 @@ impl<'a> Walk<'a> {
                 leads: Vec::with_capacity(1024),
                 has_begun: false,
                 near: Vec::with_capacity(baton.seeds.len()),
+                probes: Probes::default(),
                 to_scan: Vec::new(),
                 twins: Vec::new(),
                 shortlist: Shortlist::default(),
@@ -151,6 +161,7 @@ impl<'a> Walk<'a> {
                 steps: 0,
                 edges: 0,
                 scanned: 0,
+                work: 0.0,
                 sure_since: None,
             }
         });
@@ -180,7 +191,7 @@ impl<'a> Walk<'a> {
                 self.check_slice()?;
             }
             self.drain()?;
-            if self.scour(replicas) || self.list_shelves_of_copies() {
+            if self.scour(replicas) || self.list_crowded_shelves() {
                 continue;
             }
             let assessment = self.assess();
@@ -201,10 +212,11 @@ impl<'a> Walk<'a> {
 
     fn assess(&mut self) -> Assessment {
         let distinct_results = self.distinct_results();
-        let Progress { beam, near, leads, edges, sure_since, .. } = &mut self.progress;
+        let Progress { beam, near, probes, leads, edges, work, sure_since, .. } =
+            &mut self.progress;
         let local_edges = 1.0 - leads.len() as f32 / (*edges).max(1) as f32;
-        let (baton, terrain) = (&*self.baton, &self.terrain);
-        let seen = Seen { baton, beam, terrain, near, distinct_results, local_edges };
+        let (baton, terrain, probes, work) = (&*self.baton, &self.terrain, *probes, *work);
+        let seen = Seen { baton, beam, terrain, near, probes, work, distinct_results, local_edges };
         stopping::assess(&seen, sure_since)
     }
 
@@ -227,9 +239,10 @@ impl<'a> Walk<'a> {
             (self.baton.findings.trace.scanned as f32) < LEAST_SCANNING * per_step;
 
         let open = near.iter().filter(|shelf| !self.terrain.is_scanned(shelf.site)).count();
-        if (!is_content || has_scanned_little)
-            && near.len() >= 4
-            && 2 * open < near.len()
+        let has_used_seeds = near.len() >= 4 && 2 * open < near.len();
+        let are_seeds_alike =
+            assessment.evidence.beyond > ALIKE && self.baton.seeds.len() < FEW_SEEDS;
+        if ((!is_content || has_scanned_little) && has_used_seeds || are_seeds_alike)
             && self.baton.add_seeds(layout, self.terrain.point())
         {
             self.take_up_seeds();
@@ -261,7 +274,7 @@ impl<'a> Walk<'a> {
             beam.widen(
                 ((beam.width() as f32 * factor).ceil() as usize).clamp(beam.width() + 1, MAX_BEAM),
             );
-            self.admit();
+            self.admit(false);
             return true;
         }
         self.baton.findings.partial |= can_widen;
@@ -275,7 +288,8 @@ impl<'a> Walk<'a> {
         }
         let scores = self.terrain.scan(site);
         self.progress.beam.offer((0..scores.len()).map(|index| Vertex::new(site, index)), &scores);
-        self.admit();
+        self.admit(self.progress.steps > 0);
+        self.progress.work += scores.len() as f32 / slots_per_step(self.terrain.point().len());
         let scanned = &mut self.baton.findings.trace.scanned;
         *scanned = scanned.saturating_add(scores.len() as u32);
         self.slice_edges = self.slice_edges.saturating_sub(scores.len().div_ceil(SLOTS_PER_EDGE));
@@ -314,6 +328,7 @@ impl<'a> Walk<'a> {
         self.mark_drained(self.terrain.site(vertex).partition);
         self.baton.findings.trace.steps += 1;
         self.progress.steps += 1;
+        self.progress.work += 1.0;
         self.terrain.mention_neighbours(vertex, score, &mut self.edges);
     }
 
@@ -326,12 +341,12 @@ impl<'a> Walk<'a> {
         terrain.sort_out(edges, &mut progress.leads, repeats);
         terrain.score_each(edges, scores);
         progress.beam.offer(edges.drain(..).map(|(vertex, _)| vertex), scores);
-        self.admit();
+        self.admit(false);
         self.repeats.iter().for_each(|&vertex| self.progress.beam.count_sighting(vertex));
     }
 
     /// Lets the vertices that have been scored into the beam, if they are good enough.
-    fn admit(&mut self) {
+    fn admit(&mut self, is_late_scan: bool) {
         let Self { baton, terrain, progress, ignored, .. } = self;
         // An earlier holder may have had a replica of the same partition. Replicas hold the same
         // codes, so it gave such a vertex the very same score.
@@ -346,7 +361,8 @@ impl<'a> Walk<'a> {
             let distance = if sees_distances { score } else { f32::INFINITY };
             progress.copies.take(terrain, vertex, score, distance)
         };
-        progress.beam.admit(|vertex, score| match terrain.state(vertex) {
+        let discovery = Discovery { work: progress.work, is_late_scan };
+        progress.beam.admit(discovery, |vertex, score| match terrain.state(vertex) {
             _ if Some(vertex) == *ignored || is_carried(vertex, score) => Entrant::Ignored,
             State::Fresh | State::Wired if is_copy(vertex, score) => Entrant::Ignored,
             State::Fresh | State::Wired => Entrant::Live,
@@ -355,14 +371,18 @@ impl<'a> Walk<'a> {
         });
     }
 
-    /// Copies are not expanded, so edges do not lead to all of them. Lists for scanning the shelves
-    /// on which copies may be results, and returns whether there were any.
-    fn list_shelves_of_copies(&mut self) -> bool {
-        let Progress { beam, copies, to_scan, .. } = &mut self.progress;
+    /// Lists for scanning a shelf that is known to be crowded with good vertices, and returns whether
+    /// there was one. Copies among the results show that, since they are not expanded and so edges do
+    /// not lead to all of them. So can a shelf's probes.
+    fn list_crowded_shelves(&mut self) -> bool {
+        let Progress { beam, copies, near, to_scan, .. } = &mut self.progress;
         if self.baton.purpose == Purpose::Hits {
-            let limit = beam.score_at(self.baton.judged());
-            let near = copies.all.iter().filter(|&&(_, score)| score <= limit);
-            let mut sites = near.map(|(copy, _)| copy.site());
+            let k = self.baton.judged();
+            let last_result = beam.score_at(k);
+            let copies = copies.all.iter().filter(|&&(_, score)| score <= last_result);
+            let shows_crowd = stopping::crowd_test(beam, k);
+            let probed = near.iter().filter(|shelf| shelf.probes.is_some_and(&shows_crowd));
+            let mut sites = copies.map(|(copy, _)| copy.site()).chain(probed.map(|near| near.site));
             to_scan.extend(sites.find(|&site| !self.terrain.is_scanned(site)));
         }
         !to_scan.is_empty()

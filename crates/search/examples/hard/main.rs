@@ -47,7 +47,7 @@ struct Args {
     /// Also find the narrowest fixed beam, which takes several times as long.
     #[arg(long)]
     fixed: bool,
-    /// Write what the stopping rule is fitted to into this folder, and score nothing.
+    /// Write what the stopping rule is fitted to into this folder, and score only k of 10 and 100.
     #[arg(long)]
     traces: Option<PathBuf>,
 }
@@ -67,39 +67,28 @@ fn main() -> Result<()> {
         }
         for kind in case.kinds()? {
             let folder = folder.file_name().unwrap_or_default().to_string_lossy();
-            let name = format!("{folder}{} {}", if args.upserted { "+" } else { "" }, kind.name);
+            let name = format!(
+                "{folder}{}{} {}",
+                if args.upserted { "+" } else { "@" },
+                args.servers,
+                kind.name
+            );
             if let Some(traces) = &args.traces {
-                let path = traces.join(format!("{name} {}", args.servers));
+                let path = traces.join(&name);
                 traces::write(&world, &kind, &path)?;
                 let [ten, hundred] = [10, 100].map(|k| Score::of(&world, &kind, k, None));
-                let (recall, poor) = (ten.recall.min(hundred.recall), ten.poor.max(hundred.poor));
-                std::fs::write(format!("{}.score", path.display()), format!("{recall} {poor}"))?;
+                let [ten_s, hundred_s] =
+                    [ten, hundred].map(|at| format!("{} {}", at.recall, at.poor));
+                let score = format!("{ten_s} {hundred_s} {}", case.rows());
+                std::fs::write(format!("{}.score", path.display()), score)?;
+                ten.print(&name, 10, None);
+                hundred.print(&name, 100, None);
                 continue;
             }
             for &k in &args.k {
                 let score = Score::of(&world, &kind, k, None);
                 let fixed = args.fixed.then(|| narrowest_fixed(&world, &kind, k)).flatten();
-                let Score {
-                    recall,
-                    poor,
-                    steps,
-                    scanned,
-                    reads,
-                    handoffs,
-                    handoffs_p99,
-                    micros,
-                    ..
-                } = score;
-                let overpays = fixed.is_some_and(|fixed| steps > 2.0 * fixed);
-                println!(
-                    "{name:38} {k:3} {recall:.4} {:6.1} {steps:5.0} {scanned:7.0} {reads:5.1} {handoffs:9.2} \
-                     {handoffs_p99:3} {micros:5.0} {:5.1} {:>6}{}{}",
-                    100.0 * poor,
-                    100.0 * score.nearest,
-                    fixed.map_or("-".to_owned(), |fixed| format!("{fixed:.0}")),
-                    if score.suffices() { "" } else { " MISSES" },
-                    if overpays { " OVERPAYS" } else { "" },
-                );
+                score.print(&name, k, fixed);
             }
         }
     }
@@ -153,6 +142,21 @@ impl Score {
             handoffs_p99: handoffs[handoffs.len() * 99 / 100],
             micros: micros.iter().sum::<f64>() / count,
         }
+    }
+
+    fn print(self, name: &str, k: usize, fixed: Option<f64>) {
+        let Score { recall, poor, steps, scanned, reads, handoffs, handoffs_p99, micros, .. } =
+            self;
+        let overpays = fixed.is_some_and(|fixed| steps > 2.0 * fixed);
+        println!(
+            "{name:38} {k:3} {recall:.4} {:6.1} {steps:5.0} {scanned:7.0} {reads:5.1} {handoffs:9.2} \
+             {handoffs_p99:3} {micros:5.0} {:5.1} {:>6}{}{}",
+            100.0 * poor,
+            100.0 * self.nearest,
+            fixed.map_or("-".to_owned(), |fixed| format!("{fixed:.0}")),
+            if self.suffices() { "" } else { " MISSES" },
+            if overpays { " OVERPAYS" } else { "" },
+        );
     }
 
     fn suffices(&self) -> bool {

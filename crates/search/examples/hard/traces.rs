@@ -17,12 +17,12 @@ use crate::rig::{Rig, request};
 use crate::world::World;
 
 /// Of the queries of a kind, this share is recorded.
-const QUERIES_PERCENT: usize = 50;
+const QUERIES_PERCENT: usize = 100;
 const FEWEST_QUERIES: usize = 200;
 /// A search has about this many rows at most. The last of each holder is always among them.
 const ROWS_PER_SEARCH: usize = 60;
 /// Successive queries take these in turn. Stricter searches show what lies beyond the usual end.
-const KS: [usize; 8] = [10, 10, 10, 10, 30, 10, 10, 100];
+const KS: [usize; 8] = [10, 10, 100, 10, 30, 10, 10, 100];
 const STRICTNESS: [f32; 3] = [1.0, 1.7, 5.0];
 
 pub fn write(world: &World, kind: &Kind, path: &Path) -> Result<()> {

@@ -4,8 +4,9 @@
 use trellis_vector::{Scoring, squared_distance};
 
 use super::geometry::{Prior, Tail, depth_for};
+use super::probes::{PROBES, Probes};
 use crate::baton::Baton;
-use crate::beam::{Beam, Candidate};
+use crate::beam::{Beam, Candidate, History};
 use crate::terrain::Terrain;
 
 /// What scanning a shelf costs beyond its slots, in slots.
@@ -27,6 +28,21 @@ pub struct Evidence {
     pub sighted_once: f32,
     /// The share of the results that are on open shelves.
     pub open_results: f32,
+
+    /// The shares of the results, and of the best, that the later half of the walk's work has found.
+    pub recent_results: f32,
+    pub recent_best: f32,
+    /// The share of the best that edges had missed, and a scan found.
+    pub missed_by_edges: f32,
+
+    /// How many near shelves this holder has, and the share of them that is open.
+    pub near_shelves: f32,
+    pub open_shelves: f32,
+    /// How much worse the [`Probes`] of the farthest shelves score than those of the nearest, in their
+    /// deviations and in scales. And how much worse they score than the last result, in deviations.
+    pub rise_in_deviations: f32,
+    pub rise_in_scales: f32,
+    pub to_farthest: f32,
 
     /// The cautious guess at the share of the results in this holder's near cells, and in the open ones.
     pub near_here: f32,
@@ -59,6 +75,8 @@ pub(crate) struct NearShelf {
     /// The score of its cell's centroid.
     pub score: f32,
     pub live: u32,
+    /// The scores of its probes, unless it is empty.
+    pub probes: Option<[f32; PROBES]>,
 }
 
 /// The parts of a walk that the stopping rule looks at.
@@ -67,6 +85,9 @@ pub(crate) struct Seen<'a, 'b> {
     pub beam: &'a Beam,
     pub terrain: &'a Terrain<'b>,
     pub near: &'a [NearShelf],
+    pub probes: Probes,
+    /// The time that the walk has taken, in steps.
+    pub work: f32,
     pub distinct_results: usize,
     pub local_edges: f32,
 }
@@ -89,22 +110,28 @@ impl Seen<'_, '_> {
             is_dot: self.terrain.scoring() == Scoring::Dot,
             ..Evidence::default()
         };
-        self.count_sightings(&mut evidence);
+        self.weigh_histories(&mut evidence);
+        self.weigh_probes(tail, &mut evidence);
         let best_scan = self.weigh_cells(tail, &mut evidence);
         (evidence, best_scan)
     }
 
-    fn count_sightings(&self, evidence: &mut Evidence) {
+    fn weigh_histories(&self, evidence: &mut Evidence) {
         let (k, live) = (self.baton.judged(), self.beam.live());
         let best = &live[..depth_for(k).min(live.len())];
         // Each mean starts from one vertex that was sighted once, since a holder may have found none.
         let (mut results, mut of_results, mut own, mut of_best) = (1, 1, 1, 1);
         let (mut once, mut open_results) = (0, 0);
+        let (mut recent_results, mut recent_best, mut missed_by_edges) = (0, 0, 0);
         for (rank, candidate) in best.iter().enumerate() {
             let Some(vertex) = candidate.here() else { continue };
+            let History { discovery, sightings } = self.beam.history(vertex);
+            let recent = u32::from(2.0 * discovery.work > self.work);
+            recent_best += recent;
+            missed_by_edges += u32::from(discovery.is_late_scan);
             // A vertex on an open shelf was found by an edge, which is its first sighting.
             let open = u32::from(!self.terrain.is_scanned(vertex.site()));
-            let sightings = open + u32::from(self.beam.sightings(vertex));
+            let sightings = open + u32::from(sightings);
             own += 1;
             of_best += sightings.min(10);
             once += open * u32::from(sightings == 1);
@@ -112,6 +139,7 @@ impl Seen<'_, '_> {
                 results += 1;
                 of_results += sightings.min(3);
                 open_results += open;
+                recent_results += recent;
             }
         }
         let count = best.len().max(1) as f32;
@@ -120,6 +148,21 @@ impl Seen<'_, '_> {
         evidence.sighted_once = once as f32 / count;
         evidence.open_results = open_results as f32 / k as f32;
         evidence.own = (own - 1) as f32 / count;
+        evidence.recent_results = recent_results as f32 / k as f32;
+        evidence.recent_best = recent_best as f32 / count;
+        evidence.missed_by_edges = missed_by_edges as f32 / count;
+    }
+
+    fn weigh_probes(&self, tail: Tail, evidence: &mut Evidence) {
+        let open = self.near.iter().filter(|shelf| !self.terrain.is_scanned(shelf.site)).count();
+        evidence.near_shelves = self.near.len() as f32;
+        evidence.open_shelves = open as f32 / self.near.len().max(1) as f32;
+        let Probes { deviation, nearest, farthest } = self.probes;
+        if deviation > 0.0 {
+            evidence.rise_in_deviations = (farthest - nearest) / deviation;
+            evidence.rise_in_scales = (farthest - nearest) / tail.scale;
+            evidence.to_farthest = (farthest - tail.kth) / deviation;
+        }
     }
 
     /// A shelf's promise is the share of the beam that was found on it, plus what the router guesses.
@@ -131,7 +174,7 @@ impl Seen<'_, '_> {
         found.filter(|&site| !terrain.is_scanned(site)).for_each(|site| promise[site] += each);
 
         let prior = Prior::new(baton, tail);
-        for &NearShelf { site, score, live } in self.near {
+        for &NearShelf { site, score, live, .. } in self.near {
             let [bold, cautious] = prior.shares(score, live as f32);
             evidence.near_here += cautious;
             if !terrain.is_scanned(site) {

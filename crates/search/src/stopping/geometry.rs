@@ -51,7 +51,9 @@ impl Tail {
             return 1.0;
         }
         let beaten = self.fall(self.kth - last_score) * self.k as f32 / wanted as f32;
-        beaten.min(MOST_FOR_FEWER) * all_or_nothing(wanted)
+        // They may stand out because they are a small cluster, of which another cell has the rest.
+        let nearness = if self.kth > 0.0 { last_score / self.kth } else { 0.0 };
+        beaten.max(nearness).min(MOST_FOR_FEWER) * all_or_nothing(wanted)
     }
 }
 

@@ -1,10 +1,11 @@
 //! The stopping rule: a search estimates for itself what share of its results it has yet to find.
 //!
 //! After each round of a walk, [`assess`] sums up what the walk has seen as [`Evidence`], and a small
-//! fitted [`model`] turns that into the estimate. Two kinds of evidence matter most:
+//! fitted [`model`] turns that into the estimate. Three kinds of evidence matter most:
 //!
 //! - **Sightings**, as in capture and recapture. If edges keep leading back to the same best vertices,
 //!   few can be left that no edge has led to.
+//! - **Yield.** If the later half of the work has found few of the best, more work will find fewer.
 //! - **Cells.** The router guesses how the results are spread over the nearest cells. A cell that
 //!   should hold some, and that the walk has hardly entered, may hide a whole cluster.
 //!
@@ -13,6 +14,7 @@
 mod evidence;
 mod geometry;
 pub(crate) mod model;
+mod probes;
 mod weights;
 
 use trellis_types::{Address, PartitionId};
@@ -20,6 +22,7 @@ use trellis_types::{Address, PartitionId};
 pub use self::evidence::Evidence;
 pub(crate) use self::evidence::{NearShelf, Seen};
 pub(crate) use self::geometry::{Prior, Tail, depth_for};
+pub(crate) use self::probes::{PROBES, Probes, crowd_test};
 
 /// The model is fitted down to about this share of the results, for a holder that answers for a
 /// whole search. Below it, the data is too thin to trust the model to keep falling.

@@ -1,12 +1,24 @@
-//! Turns [`Evidence`] into the share of the results that is still missing: two Poisson regressions,
-//! each with one hidden layer. Their weights ship with Trellis, and no collection changes them.
-//! `python -m hard.fit` makes them, from searches of some 140 data sets.
+//! Turns [`Evidence`] into the share of the results that is still missing. Each of two questions is
+//! put to a bagged ensemble of Poisson regressions with one hidden layer. Their weights ship with
+//! Trellis, and no collection changes them. `python -m hard.fit` makes them, from searches of some 200
+//! data sets.
+//!
+//! Each member of an ensemble was fitted to a different sample of those data sets. So the members agree
+//! on evidence that many data sets have given, and differ on evidence that is new. The estimate rises
+//! with their disagreement, which makes a search of unfamiliar data work harder.
 
 use super::evidence::Evidence;
 use super::weights::{ELSEWHERE, HERE};
 
-pub(super) const UNITS: usize = 32;
-pub(super) const INPUTS_HERE: usize = 18;
+/// The estimate's logarithm is this many standard deviations above the mean of the members'.
+const CAUTION: f32 = 1.5;
+/// This is added to each member's estimate first, so that it does not count as disagreement when one
+/// says a thousandth and another a millionth.
+const NEGLIGIBLE: f32 = 0.004;
+
+pub(super) const MEMBERS: usize = 8;
+pub(super) const UNITS: usize = 16;
+pub(super) const INPUTS_HERE: usize = 26;
 pub(super) const INPUTS_ELSEWHERE: usize = INPUTS_HERE + 3;
 
 pub(super) struct Network<const INPUTS: usize> {
@@ -18,7 +30,7 @@ pub(super) struct Network<const INPUTS: usize> {
 }
 
 impl<const INPUTS: usize> Network<INPUTS> {
-    fn predict(&self, inputs: [f32; INPUTS]) -> f32 {
+    fn predict(&self, inputs: &[f32; INPUTS]) -> f32 {
         let mut units = self.biases;
         for (weights, input) in self.inputs.iter().zip(inputs) {
             units.iter_mut().zip(weights).for_each(|(unit, weight)| *unit += weight * input);
@@ -28,15 +40,25 @@ impl<const INPUTS: usize> Network<INPUTS> {
     }
 }
 
+fn predict<const INPUTS: usize>(
+    members: &[Network<INPUTS>; MEMBERS],
+    inputs: [f32; INPUTS],
+) -> f32 {
+    let logarithms = members.each_ref().map(|member| (member.predict(&inputs) + NEGLIGIBLE).ln());
+    let mean = logarithms.iter().sum::<f32>() / MEMBERS as f32;
+    let variance = logarithms.iter().map(|log| (log - mean).powi(2)).sum::<f32>() / MEMBERS as f32;
+    ((mean + CAUTION * variance.sqrt()).exp() - NEGLIGIBLE).clamp(0.0, 1.0)
+}
+
 /// The share of the results that is in this holder's partitions, and that its walk has not scored.
 pub(crate) fn missed_here(evidence: &Evidence) -> f32 {
-    HERE.predict(inputs_here(evidence))
+    predict(&HERE, inputs_here(evidence))
 }
 
 /// The share of the results that is in partitions that no holder has searched. `guesses` are what the
 /// leads say that share is, and the router's bold and cautious guesses.
 pub(crate) fn missed_elsewhere(evidence: &Evidence, guesses: [f32; 3]) -> f32 {
-    ELSEWHERE.predict(inputs_elsewhere(evidence, guesses))
+    predict(&ELSEWHERE, inputs_elsewhere(evidence, guesses))
 }
 
 /// Ratios become logarithms, and all are kept within the range that the model was fitted to.
@@ -63,6 +85,14 @@ pub(crate) fn inputs_here(evidence: &Evidence) -> [f32; INPUTS_HERE] {
         log(evidence.contrast, 0.001, 1.0),
         log(evidence.outlier, 0.1, 20.0),
         f32::from(evidence.is_dot),
+        log(evidence.recent_results, 0.03, 1.0),
+        log(evidence.recent_best, 0.01, 1.0),
+        log(evidence.missed_by_edges, 0.01, 1.0),
+        log(evidence.near_shelves, 1.0, 300.0),
+        evidence.open_shelves,
+        within(evidence.rise_in_deviations, -1.0, 30.0).asinh(),
+        within(evidence.rise_in_scales, -3.0, 300.0).asinh(),
+        log(evidence.to_farthest, 1.0, 100.0),
     ]
 }
 

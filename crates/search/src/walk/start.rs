@@ -6,15 +6,12 @@ use trellis_vector::{Scoring, fingerprint};
 
 use super::{OutOfSlice, Walk};
 use crate::baton::{Lead, Purpose};
-use crate::stopping::NearShelf;
+use crate::stopping::{NearShelf, PROBES, Probes};
 use crate::terrain::{Replicas, Vertex};
 
 /// A cell that must be scanned is scanned up to this many live vertices. The rest of its shelves are only if
 /// they turn out to be promising.
 const FIRST_SCAN_VERTICES: usize = 16_384;
-/// How many vertices of each other near shelf are scored. Edges seldom lead from one cluster into the
-/// next, although all of that may be nearer than anything that the walk has found.
-const PROBES: usize = 3;
 /// Fresh vertices outside the query's nearest cells are overlooked while they are fewer than one in
 /// this many of their partition.
 const FRESH_OVERLOOKED: usize = 200;
@@ -104,10 +101,11 @@ impl Walk<'_> {
     }
 
     /// Takes up those of the query's nearest cells that are here and new. The close ones are scanned,
-    /// and so is the nearest if the walk has nowhere else to begin. The rest are probed, and their fresh
-    /// vertices are scored, since no edge leads to those.
+    /// and so is the nearest if the walk has nowhere else to begin. Of the rest, the probes and the
+    /// fresh vertices are scored. No edge leads to a fresh vertex, and few from one cluster into the
+    /// next, although all of that may be nearer than anything that the walk has found.
     pub(super) fn take_up_seeds(&mut self) {
-        let mut seeds = std::mem::take(&mut self.baton.seeds);
+        let (mut seeds, known) = (std::mem::take(&mut self.baton.seeds), self.progress.near.len());
         for seed in seeds.iter().filter(|seed| seed.live.is_none()) {
             self.terrain.mention(Address { cell: seed.cell, slot: 0 });
         }
@@ -121,12 +119,12 @@ impl Walk<'_> {
                 self.mark_drained(partition);
                 self.list_for_scanning(seed.cell);
             }
-            let (mut total, probes) = (0, if is_scanned { 0 } else { PROBES });
+            let mut total = 0;
             for shelf in self.terrain.shelves(seed.cell) {
                 let (site, live) = (self.terrain.open(shelf), shelf.counts().live() as u32);
-                self.progress.near.push(NearShelf { site, score: seed.score, live });
+                self.progress.near.push(NearShelf { site, score: seed.score, live, probes: None });
                 total += live;
-                let probed = (0..probes).map(|nth| nth * shelf.slots() / probes);
+                let probed = probed(shelf.slots()).into_iter().filter(|_| !is_scanned && live > 0);
                 let indexes = probed.chain(shelf.fresh());
                 self.edges.extend(indexes.map(|index| (Vertex::new(site, index), 0.0)));
             }
@@ -139,6 +137,23 @@ impl Walk<'_> {
             self.scan(site);
         }
         self.follow_edges();
+
+        self.note_probes(known);
+    }
+
+    /// Keeps the scores of the probes of the near shelves from this position on, for the stopping rule.
+    fn note_probes(&mut self, first: usize) {
+        let Self { terrain, progress, edges, scores, .. } = self;
+        let mut shelves = Vec::from_iter(progress.near[first..].iter_mut().filter(|s| s.live > 0));
+        for &&mut NearShelf { site, .. } in &shelves {
+            edges.extend(probed(terrain.slots(site)).map(|at| (Vertex::new(site, at), 0.0)));
+        }
+        terrain.score_each(edges, scores);
+        edges.clear();
+        for (shelf, &scores) in shelves.iter_mut().zip(scores.as_chunks().0) {
+            shelf.probes = Some(scores);
+        }
+        progress.probes = Probes::of(&progress.near);
     }
 
     pub(super) fn list_for_scanning(&mut self, cell: CellId) {
@@ -177,4 +192,9 @@ impl Walk<'_> {
             !is_here
         });
     }
+}
+
+/// The indexes of a shelf's probes.
+fn probed(slots: usize) -> [usize; PROBES] {
+    std::array::from_fn(|nth| nth * slots / PROBES)
 }

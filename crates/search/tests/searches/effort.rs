@@ -8,9 +8,10 @@ use trellis_import::{Options, build_in_process};
 use trellis_search::{Answer, RecallWatch, Request};
 use trellis_standin::{DIM, exact_neighbours};
 use trellis_store::{BlockCache, Index, Located, Reader};
-use trellis_types::{Address, Metric, Moment, Schema};
+use trellis_types::{Address, Metric, Moment, Schema, ServerId};
+use trellis_vector::Scoring;
 
-use crate::rig::{Rig, request};
+use crate::rig::{COLLECTION, Rig, request};
 use crate::{BASE, BUILT, QUERIES, ROWS, SCHEMA, build, ids, insert, recall, replicas, rig_of};
 
 /// Puts all of the rig's records in a cache.
@@ -70,12 +71,14 @@ fn cached_records_are_looked_at_on_a_smaller_chance() {
 #[test]
 fn a_higher_target_is_met_for_more_work() {
     let mut rig = rig_of(&BUILT);
-    let mut last_work = 0.0;
+    // Easy queries do the least that any search does, whatever the target.
+    let (hard, mut last_work) = (perturbed(&QUERIES, 1.0, 0), 0.0);
     for target in [0.8, 0.95, 0.995] {
         let collections = rig.views.values_mut().flat_map(|view| view.collections.values_mut());
         collections.for_each(|collection| collection.target_recall = target);
-        let answers = answers(&mut rig, &QUERIES, |request| request);
-        assert!(recall(&answers, 10) >= target.into(), "{} for {target}", recall(&answers, 10));
+        let answers = answers(&mut rig, &hard, |request| request);
+        let recall = recall_among(Metric::L2, &BASE, &hard, &answers);
+        assert!(recall >= target.into(), "{recall} for {target}");
         let before = std::mem::replace(&mut last_work, mean(&answers, work));
         assert!(last_work > 1.1 * before, "{last_work} for {target}, after {before}");
     }
@@ -193,6 +196,20 @@ fn a_trial_is_exact_even_in_a_graph_with_no_edges() {
 }
 
 #[test]
+fn under_the_dot_product_a_search_begins_where_its_query_would_be_stored_too() {
+    let rig = rig_of(&BUILT);
+    let layout = &rig.views[&ServerId(1)].collections[&COLLECTION].layout;
+    // These queries are long enough not to be stretched, and far from every centroid.
+    let mut differing = 0;
+    for point in perturbed(&vec![0.0; 200 * DIM], 1.0, 0).chunks(DIM) {
+        let (seeds, home) = (layout.survey(Scoring::Dot, point).seeds, layout.router.home(point));
+        assert!(seeds.iter().any(|seed| seed.cell == home && seed.is_close));
+        differing += usize::from(seeds[0].cell != home);
+    }
+    assert!(differing > 20, "{differing}");
+}
+
+#[test]
 fn data_with_no_structure_reaches_the_target() {
     let (rows, queries) = (noise(0..6000), noise(6000..6050));
     let found = answers(&mut rig_of(&build(&rows)), &queries, |request| request);
@@ -212,7 +229,7 @@ fn a_target_of_one_gives_full_replies() {
 
 #[test]
 fn a_watch_makes_up_for_searches_that_judge_themselves_too_kindly() {
-    const TOO_KIND: f32 = 0.1;
+    const TOO_KIND: f32 = 0.04;
     let (mut rig, mut watch) = (rig_of(&BUILT), RecallWatch::default());
     let unwatched =
         answers(&mut rig, &QUERIES, |request| Request { strictness: TOO_KIND, ..request });

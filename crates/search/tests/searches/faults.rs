@@ -148,8 +148,8 @@ fn batons_go_round_a_server_with_a_backlog_until_that_is_old_news() {
     let usual = arrivals(&mut rig);
     rig.set_backlog(busy, 100);
     // A server learns of it only from a message, and some never get one unless they coordinate.
-    for (query, via) in queries().zip((1..=8).cycle()) {
-        rig.search_via(ServerId(via), request(query, 10)).unwrap();
+    for via in (1..=8).map(ServerId) {
+        queries().for_each(|query| _ = rig.search_via(via, request(query, 10)).unwrap());
     }
     assert!(arrivals(&mut rig) < usual / 10, "usually {usual}");
 

@@ -70,7 +70,7 @@ func (s *settings) flags() *flag.FlagSet {
 	f.Int64Var(&s.seed, "seed", 1, "sets the vectors, the faults and the collections' names")
 	f.DurationVar(&s.duration, "for", 5*time.Minute, "how long to record; an interrupt ends it early")
 	f.IntVar(&s.rows, "rows", 20000, "vectors to import")
-	f.Float64Var(&s.rate, "rate", 300, "errands a second, each of about three requests")
+	f.Float64Var(&s.rate, "rate", 300, "tasks a second, each of about three requests")
 	f.Float64Var(&s.growth, "grow", 0, "new ids a second, in a region that drifts, for the collection that is created empty")
 	f.Float64Var(&s.chases, "chase", 0, "overwrites a second with a nearby vector, each raced by searches for the old one")
 	f.IntVar(&s.exportCount, "exports", 0, "exports to make during the run")

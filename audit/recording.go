@@ -60,7 +60,7 @@ func begin(s *settings, urls []string) (*recording, error) {
 	}
 	for _, c := range collections {
 		l := load.New(load.Client{Log: r.log, Space: space, Servers: urls, Collection: c.Name}, c.Rows)
-		if err := l.Survey(); err != nil {
+		if err := l.GetAll(); err != nil {
 			return nil, err
 		}
 		r.loads = append(r.loads, l)
@@ -115,7 +115,7 @@ func (r *recording) watchLayout(ctx context.Context) {
 			}
 			for _, p := range status.Partitions {
 				if !history.IsTransient(p.Collection) { // so that the sum of moves never falls
-					layout.Readers, layout.Moves = layout.Readers+len(p.Readers), layout.Moves+p.Moves
+					layout.ReadReplicas, layout.Moves = layout.ReadReplicas+len(p.ReadReplicas), layout.Moves+p.Moves
 				}
 				for _, id := range p.Replicas {
 					layout.Replicas[p.ID] = append(layout.Replicas[p.ID], status.URL(id))

@@ -15,7 +15,7 @@ and [ARCHITECTURE.md](../ARCHITECTURE.md) says how the parts fit.
 - [stopping.md](stopping.md): how a search judges for itself when it is done.
 - [near-duplicates.md](near-duplicates.md): codes that can rank within a clump, and a beam that copies cannot crowd.
 - [long-vectors.md](long-vectors.md): finding what wins by dot product from far away.
-- [recall-watch.md](recall-watch.md): holding recall as data and queries change.
+- [recall-monitor.md](recall-monitor.md): holding recall as data and queries change.
 - [other-data.md](other-data.md): what failed on data that Trellis was not tuned on.
 - [second-baton.md](second-baton.md): when to start a search again, and who gives way in overload.
 - [overload-and-slow-servers.md](overload-and-slow-servers.md): one hedger, one failure detector and one shedder, where there were two of each.
@@ -29,7 +29,7 @@ and [ARCHITECTURE.md](../ARCHITECTURE.md) says how the parts fit.
 - [hot-regions.md](hot-regions.md): choosing among replicas, and adding more where searches crowd.
 
 ## Writing
-- [write-path.md](write-path.md): the directory of ids, and mail between partitions.
+- [write-path.md](write-path.md): the directory of ids, and the outboxes between partitions.
 - [overwrites.md](overwrites.md): why no search goes back to an id's old vector, and none waits for a commit.
 - [directory.md](directory.md): sharing the ids out again when a collection gains partitions.
 - [graph-upkeep.md](graph-upkeep.md): keeping the graph good under churn, without a rebuild.
@@ -39,11 +39,11 @@ and [ARCHITECTURE.md](../ARCHITECTURE.md) says how the parts fit.
 
 ## Storage
 - [log.md](log.md): a cheap sync, and telling a tear from damage.
-- [checkpoints.md](checkpoints.md): saving only what has changed in a graph whose every shelf changes.
+- [checkpoints.md](checkpoints.md): saving only what has changed in a graph whose every slab changes.
 - [segments.md](segments.md): records on disk, and reading them.
 - [record-cache.md](record-cache.md): halving the reads of searches that never repeat.
 - [bursts.md](bursts.md): why a short stall of the disk failed a thousand searches.
-- [memory.md](memory.md): holes between the shelves, and how much room the replicas must leave.
+- [memory.md](memory.md): holes between the slabs, and how much room the replicas must leave.
 
 ## Replication and faults
 - [read-leases.md](read-leases.md): how every replica answers searches and none is stale.

@@ -22,7 +22,7 @@ With the gate, the control thread waits for the walks once in a turn, and then f
 Two other ways were weighed and not built. Walks could yield between strides, which shortens each wait
 but gives up the single state that a walk sees (long walks [now do](hostile-requests.md#long-walks)). Or edges could be atomics, written with no lock at all.
 Atomic edges would not do away with the gate, though. Nearly every turn also inserts a vertex, whose code
-goes into a row that a scan may be reading, and whose shelf may have to grow.
+goes into a row that a scan may be reading, and whose slab may have to grow.
 
 ## Less to do behind the gate
 A profile then showed a control thread busy 65% of the time at 5,000 inserts a second, nearly half of
@@ -31,9 +31,9 @@ replicas did that, behind the gate. Now back-edges wait in a replicated queue, t
 with the gate open, and the log carries only where each goes and what it evicts. The two nearest are
 still linked at once, so that a vertex is never both unfresh and without an edge to it.
 
-The first version let wiring run ahead of that queue. A bulk load into one partition then overflowed it,
+The first version let linking run ahead of that queue. A bulk load into one partition then overflowed it,
 and recall on 20,000 Gaussian vectors fell from 0.954 to 0.795. No test noticed; `scripts/other-data`
-did. Now wiring pauses while 1,024 back-edges wait, which in turn slows writers. With the leader
+did. Now linking pauses while 1,024 back-edges wait, which in turn slows writers. With the leader
 planning, the churn experiment takes 22.3 steps where it took 22.0.
 
 ## A gate that gives way
@@ -42,11 +42,11 @@ control thread waiting, and every other search of the server waited behind that.
 left a third of their cores by other work, failed 5.5% of 12,000 searches a second with no writes and 71% with them.
 
 `server/src/gate.rs` bounds the wait instead.
-- It closes at the first change of a turn, and not at the first entry. Intents, receipts and offers touch no index.
+- It closes at the first change of a turn, and not at the first entry. Intents, acks and offers touch no index.
 - If a walk has not ended in 0.5 ms, the gate opens for the others, and closes again once that one has gone.
 - After 0.5 ms of changes, the walks that wait get as long for themselves.
-- Whatever reads a whole partition does so with the gate open, or in slices, or not at all. Shelves list their tombstones, a
-  round's slots are freed 1,024 at a time, and strays are sought in the live graph. That used to take a clone, and every shelf
+- Whatever reads a whole partition does so with the gate open, or in slices, or not at all. Slabs list their tombstones, a
+  round's slots are freed 1,024 at a time, and orphans are sought in the live graph. That used to take a clone, and every slab
   that was then written to was copied behind the gate.
 
 **The first version (fbc85e5) starved writes.** With twice as many threads as cores, a third of all closings met a straggler,

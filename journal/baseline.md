@@ -22,7 +22,7 @@ Each is one hold, at a rate chosen by hand, so the true limit is only bracketed.
   ([walk-speed.md](walk-speed.md)), and a server's searches all stop while it applies entries.
 
 ## What to try next
-1. Checkpoint only the shelves that changed, and stop the log's size from forcing it. That removes most background writes.
+1. Checkpoint only the slabs that changed, and stop the log's size from forcing it. That removes most background writes.
 2. Make edges atomics, so that applying needs no gate.
 3. Spend the margin of calibration: unseen queries get 0.970 where 0.95 is asked for.
 4. Get the graph below a quarter of the index, before trying 100M in the ssd profile ([disk-layout.md](disk-layout.md)).

@@ -18,13 +18,13 @@ The real disk and the record reader stay in `store` and are excused, but their c
 The check does not see into other libraries. The one known case is `rayon`, whose threads train routers and revise plans inside jobs.
 
 ## The member
-Each part is now a type with private fields, or a few functions if it has no state. It is given a `Context`, and any other part that
+Each part is now a type with private fields, or a few functions if it has no state. It is given a `MemberContext`, and any other part that
 it needs, as arguments. `Member` only routes inputs and fixes the order of a turn.
 
-- **Raft, the write path and the metadata are in the `Context`.** Nearly every part reads them. Passing each separately would say more
+- **Raft, the write path and the metadata are in the `MemberContext`.** Nearly every part reads them. Passing each separately would say more
   precisely who changes what, but would add up to three arguments to most functions.
-- **A job's result is a value** (`Sequel`), and no longer a closure, since a closure could reach the whole member.
-- **A fetch of blobs begins as a job, and ends in a `Sequel` too.** At first every part that fetches was handed the `Transfers`, and
+- **A job's result is a value** (`JobResult`), and no longer a closure, since a closure could reach the whole member.
+- **A fetch of blobs begins as a job, and ends in a `JobResult` too.** At first every part that fetches was handed the `Transfers`, and
   passed it down through its own calls.
 
 `crates/node/src` grew from 6,237 lines to 6,455, of which 26 are code and the rest imports, comments and blank lines.

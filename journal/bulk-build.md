@@ -57,7 +57,7 @@ With 57,142 cells, the 128 that each vertex visits are spread over thousands, an
 few vertices of a batch. On 20 VMs each builder sent 73 GB in all, for the 2 GB of rows that it held. The waves were
 500 MB, so every visit read its cell from memory, and a builder fetched and compared by turns.
 
-Now a cell's vertices visit another only if that is worth a fixed cost of fetching it (`link/itinerary.rs`). Waves are
+Now a cell's vertices visit another only if that is worth a fixed cost of fetching it (`link/visit_plan.rs`). Waves are
 16 MB, and the next is fetched during the comparing. A vertex is rounded to the kernel's form once for a visit, not twice.
 
 | 100M on 20 VMs of 4 cores, one run each | Linking | Sent by one server, all stages |

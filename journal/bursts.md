@@ -74,7 +74,7 @@ disk had 15% fewer writes and as many flushes, searches were not clearly quicker
 
 ## Wrong guesses
 - That folds, flushes or discards stall the disk for long enough to matter. In 120 s with 23 folds, no discard took over 5.4 ms.
-- That the first fix was enough. It halved the failures after a stall of 29 ms, and the ration of 24 batons a thread still made 900.
+- That the first fix was enough. It halved the failures after a stall of 29 ms, and the budget of 24 batons a thread still made 900.
 - That `chrt` only settles who gets a core. It also raises the class of a thread's I/O, and other programs' writes then starved in the kernel's
   queue until they had filled it. Later runs set the class back with `ionice`. The first trace above did not.
 

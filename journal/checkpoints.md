@@ -6,23 +6,23 @@ writes, and holds failed in bursts around checkpoints ([baseline.md](baseline.md
 while a restart can replay only so much log, so no setting would have served 100M vectors.
 
 ## Options
-An insert, with half a delete beside it, changes the edges of some thirty vertices, which lie on a dozen shelves. The
+An insert, with half a delete beside it, changes the edges of some thirty vertices, which lie on a dozen slabs. The
 first and last of these were built. The rest are arithmetic.
 
 | Option | For each insert, on each replica | Why not |
 |---|---|---|
 | The whole graph, when the log is full | Grows with the partition | See above. |
 | The whole graph, seldom, and a long log | 2.6 KB at every 5% of change | At 30M vectors a server, a restart applies gigabytes of log on one thread. |
-| The shelves that changed | As the whole graph | A few hundred inserts touch every shelf. |
+| The slabs that changed | As the whole graph | A few hundred inserts touch every slab. |
 | The edge lists that changed | About 2 KB | Ten minutes of the main job at 100M would leave 18 GB of them. |
 | **A journal of effects, saved as layers** | 0.35 KB | |
 
 ## How it works
-- The graph notes each change in a **journal** for its shelf: "remove edge 7 of vertex 90, put this one at 3" is nine
-  bytes. These are effects, so replaying them measures no distance, and stays within one shelf, which is in cache.
+- The graph notes each change in a **journal** for its slab: "remove edge 7 of vertex 90, put this one at 3" is nine
+  bytes. These are effects, so replaying them measures no distance, and stays within one slab, which is in cache.
 - A checkpoint takes the journals and writes them as a **layer**. Nothing is cloned. Only to merge segments must it know
   every live record, and then it holds a clone for two passes over the rows.
-- When the upper layers reach a quarter of the lowest, they are **folded** into it: read, replayed and written a shelf at
+- When the upper layers reach a quarter of the lowest, they are **folded** into it: read, replayed and written a slab at
   a time, from disk to disk. A replica that knows itself damaged saves its graph from RAM instead.
 - Small layers and segments are merged only when the result is 6.5 times its largest part. No read looks at two of them,
   so having thirty costs nothing. The old rule, of twice, rewrote each record once for every doubling.

@@ -4,7 +4,7 @@ The walk never reads the disk, so every stored vector's code and edges must fit 
 150 bytes at 96 dimensions. Replicas encode for themselves and must get the same bits.
 
 ## The choice
-A code is the vector's offset from its shelf's anchor, after a fixed rotation, at four bits a component.
+A code is the vector's offset from its slab's anchor, after a fixed rotation, at four bits a component.
 
 - **No codebook.** Product quantisation would need training, which a collection created empty cannot
   do, and tables for each query. Scalar codes need one integer dot product. It was not tried.
@@ -14,7 +14,7 @@ A code is the vector's offset from its shelf's anchor, after a fixed rotation, a
 - **The rotation** is three rounds of a shuffle and two overlapping Hadamard transforms. Padding to a
   power of two would have made 96 dimensions cost 128.
 - **One cache line a vertex.** The code (58 bytes), place, state and degree make 64. With a fingerprint
-  and 28 three-byte edges that is 150 bytes; palettes and anchors bring it to 151.2 at 400,000 vectors.
+  and 28 three-byte edges that is 150 bytes; dictionaries and anchors bring it to 151.2 at 400,000 vectors.
 - **The same bits everywhere.** Float sums run in 16 lanes folded in a fixed order, and the dot product
   is in integers. A test pins one code and one score, and another compares the three integer kernels.
   All of it has run on one x86-64 model only; the narrower builds of the float loops have not been run.
@@ -23,15 +23,15 @@ A code is the vector's offset from its shelf's anchor, after a fixed rotation, a
 `cargo run --release -p trellis-graph --example speed -- 5000`, on a host with a load average near 90 on
 32 cores. Repeats differed by up to a factor of two, so these are rough.
 
-| A point | Encoding | Preparing a query for a shelf | One score | One code of a scan | Error / offset |
+| A point | Encoding | Preparing a query for a slab | One score | One code of a scan | Error / offset |
 |---|---|---|---|---|---|
 | 545 ns | 581 ns | 49 ns | 6.2 ns | 5.7 ns | 0.094 |
 
-Wiring from exact vectors instead of codes made no better graph: 38.5 steps against 39.0 after growth,
+Linking from exact vectors instead of codes made no better graph: 38.5 steps against 39.0 after growth,
 32.8 against 32.3 after churn (see [graph-upkeep.md](graph-upkeep.md)). So upkeep reads no records.
 
 ## Where codes are too coarse
-The error is a tenth of the distance to the anchor. If one shelf holds several tight, distant blobs, the
+The error is a tenth of the distance to the anchor. If one slab holds several tight, distant blobs, the
 codes cannot rank within a blob. 43,000 vectors in 100 blobs, each a 16-dimensional Gaussian, through the
 real search (`-p trellis-search --example handoffs`, 3 servers); recall@10, and records read in brackets:
 
@@ -45,7 +45,7 @@ usual reads. A search now [widens its own beam](other-data.md) for this. At 1/5 
 The same happens in two dimensions to a collection that is still one cell: 20,000 vectors reached only
 0.81 with 20 reranked, where the imported collection needed a beam of 10. Dimensions 1 and 4,096 were fine.
 
-An empty cell's first anchor is its first vector, which may be an outlier. So its first shelf closes at 64
+An empty cell's first anchor is its first vector, which may be an outlier. So its first slab closes at 64
 slots, and the next is anchored at their median.
 
 ## What did not help

@@ -30,7 +30,7 @@ The drop takes effect at the moment that the name is freed. Whatever the old col
 shows it gone was answered after. In between, the servers that know say "unavailable", which promises nothing.
 
 - **Nobody drives it.** Leaders close whatever the metadata marks, at every tick, so there is no coordinator to crash.
-- **A generation** cannot be posted once the collection is marked. The partitions that one has already added are closed like the rest.
+- **A generation** cannot be prepared once the collection is marked. The partitions that one has already added are closed like the rest.
 - **A write is never moved** from the old collection to the new. One that a stale server sends to a closed partition ends refused or unknown.
 - **A drop names the collection's id**, so one that is delayed cannot hit a later collection of that name.
 - **A partition with no majority** holds the drop up. From outside, servers that are dead look like servers that are cut off and serving, so
@@ -96,7 +96,7 @@ The audit's runs G and H ([docs/audit.md](../docs/audit.md)) had found breaches 
 
   | Seeds | Cause | Fix |
   |---|---|---|
-  | 2677 | Only members that may hold a lease were judged slow, and in a closed group none may. A leader whose disk filled as it closed the group was never voted out. | Voters and readers are judged, closed or not. |
+  | 2677 | Only members that may hold a lease were judged slow, and in a closed group none may. A leader whose disk filled as it closed the group was never voted out. | Voters and read replicas are judged, closed or not. |
   | 2729 | Between two leaders, a gateway guessed that the replica with a full disk led, and refused a write. | Only a reported leader's full disk refuses writes. |
   | 1557, 2255, 2517, 3741 | Replicas were still moving after 30 s. In 2517 the checkpoint that a new replica needed took its turn behind 17 others: 2.5 s of a 3.2 s move. | dd9788d: see [bugs-found.md](bugs-found.md). |
   | 1046 | A leader handed over with an overwrite's drop applied but not settled. For 77 ms no replica could tell a search which vector stood, and it ended partial. | dd9788d: see [overwrites.md](overwrites.md). |

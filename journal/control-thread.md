@@ -56,7 +56,7 @@ Neither needs a privilege (`server/src/priority.rs`). The price is that searches
 At 18,000 a second the p99 was 13.3 and 13.4 ms with 9, and 8.2 and 18.7 with 12. That settles nothing, so the default stays at a thread for each core.
 
 ## What is left
-An insert, with half a delete, costs about 1.4 ms in all. Over a third of that is the wiring search, which cannot be narrowed without harm
+An insert, with half a delete, costs about 1.4 ms in all. Over a third of that is the linking search, which cannot be narrowed without harm
 ([graph-upkeep.md](graph-upkeep.md)). In a profile of the control threads a third was in the kernel, mostly TCP and waking up, and about a
 fifth in pruning, and in planning and splicing back-edges. Raft is a few percent.
 

@@ -18,8 +18,8 @@ exact distance of 14 to 15 (`examples/handoffs.rs` in `crates/search` counts bot
 The first was not built: its count follows from the walk's. The question was whether the second fits.
 A replica takes 566 B a vector on disk as f32, so a quarter is 141 B, and the
 [ssd profile](../docs/benchmarks.md) adds 256 MiB.
-Edges as plain addresses would take 8 B each. But the vertices of a shelf lie close together, and point
-into only a few hundred other shelves, so an edge is 12 bits into the shelf's list of those and 12
+Edges as plain addresses would take 8 B each. But the vertices of a slab lie close together, and point
+into only a few hundred other slabs, so an edge is 12 bits into the slab's list of those and 12
 bits of index. A vertex is then one 64-byte row (code, state, where its record is), a second cache line of 21
 edges and their number, and a 2-byte fingerprint.
 
@@ -38,7 +38,7 @@ reads ([record-cache.md](record-cache.md)). The price is paid on data with no st
 beam has to be far wider ([other-data.md](other-data.md)).
 
 ## What else it buys
-- Wiring, back-edges, repair and sweeps work on codes and edges, so the write path reads nothing but
+- Linking, back-edges, repair and sweeps work on codes and edges, so the write path reads nothing but
   the id directory, and edges change in place, with no overlay to merge on every read.
 - The walk never waits, so it runs under the replica's read lock from start to end and sees one
   state. Only the reranking is interleaved with other searches.
@@ -78,4 +78,4 @@ aims at about the middle row. Further down, a record saved costs 15 steps and th
   it stores, and refuses upserts when its replicas leave under a tenth of `--memory`, or 256 MiB if that is
   less. It cannot trade speed for memory. (With the tenth alone, 30M vectors a server took no upserts in the profile.)
 - **f16 does not fit the ssd profile at size.** A quarter of its index is only 93 B, so it fits up to about
-  5M vectors a server. Beyond that cold shelves would have to leave RAM, which is not built.
+  5M vectors a server. Beyond that cold slabs would have to leave RAM, which is not built.

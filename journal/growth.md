@@ -7,14 +7,14 @@ cells. They must split and merge. But a saved vector is found every time only be
 
 ## Options
 - **Split Raft groups, and forward addresses.** Moves no vector through the log. It needs a split protocol
-  that agrees with leases, mail, reclaiming and snapshots, and a forwarding table on the walk's hot path.
+  that agrees with leases, outboxes, reclaiming and snapshots, and a forwarding table on the walk's hot path.
   And it does not solve the harder half: a new centroid takes vectors from all the cells around it, in
   other partitions too. Not built.
 - **Split cells as a tree**, so that a split concerns one cell alone. Under drift the top of the tree is
   fitted to data that has gone. Not built.
 - **Change the router freely, and rewrite the vectors whose home has changed.** Chosen. Splitting, merging,
   moving a cell and filling a new partition are then one mechanism, made of writes that already exist. The
-  price is that a move costs as much as an upsert, wiring included, and that a generation reads every record.
+  price is that a move costs as much as an upsert, linking included, and that a generation reads every record.
 
 ## Why the promises hold
 A generation has five phases. The leader of the metadata ends one only when every partition's leader has
@@ -22,14 +22,14 @@ reported it finished, and every live server has reached it.
 
 | Phase | Finished when | Needed because |
 |---|---|---|
-| Posted | servers have the router, and the new partitions serve | otherwise searches would be partial for a moment |
+| Preparing | servers have the router, and the new partitions serve | otherwise searches would be partial for a moment |
 | Announced | the new cells are in each partition's log, and that entry is settled | replicas must apply alike, and must be able to tell a stale search so |
 | Switched | each directory uses the new router, its older writes have ended, and it has [handed over](directory.md) the new partitions' ids | a late write to a former home would be missed by the scan |
 | Moving | each leader has read all its records, and seen every move saved | |
-| Settled | | the former router is dropped |
+| Stable | | the former router is dropped |
 
 - **Nothing comes back.** A move names the address and version that were read. The id's directory orders it
-  with clients' writes, and drops it if the listing differs.
+  with clients' writes, and drops it if the directory entry differs.
 - **A saved vector is found.** A move puts the new copy, waits until that is settled, and then drops the old.
   A search looks in the former home and then in the new, so it cannot miss both. The directory, not the
   gateway, has the last word on a write's home, so an id never goes back to a former one.
@@ -86,13 +86,13 @@ must lie in its nearest cell. It was feared that regrouping the router would mov
 
 | What `trellis bench grow` showed | Cause | Change |
 |---|---|---|
-| 4.5 times an import's work at 300,000 rows | It was never calibrated. | [recall-watch.md](recall-watch.md) |
+| 4.5 times an import's work at 300,000 rows | It was never calibrated. | [recall-monitor.md](recall-monitor.md) |
 | Recall 0.86 in the middle of a generation | Vectors that have just moved have no edges, and their cells were no search's seeds. | Seeds come from both routers, and the nearest new cells are always visited. |
-| Searches took 96 ms at the median during a bulk load, and many were turned away | They queued behind wiring. | Wiring has its own queue. On the same overloaded machine: about 26 ms, and none turned away. |
+| Searches took 96 ms at the median during a bulk load, and many were turned away | They queued behind linking. | Linking has its own queue. On the same overloaded machine: about 26 ms, and none turned away. |
 | Ten machines took 2,300 upserts a second to reach 1.5M | Writers wait for the partition that is furthest behind, and it had a quarter of its server's 32 searches. | Leaders share 64 by their backlogs. Then it was 3,300, in one run each. |
 
 One more was tried and removed (75af698): letting tombstones gather during a generation, so that their neighbours
-would be wired again once and not many times. Growing to 250,000 took 2.6 ms of CPU for each upsert or move, against 2.5 without.
+would be linked again once and not many times. Growing to 250,000 took 2.6 ms of CPU for each upsert or move, against 2.5 without.
 
 Four bugs in `crates/sim/planted` concern generations: `unconditional-move`, `one-home`, `unfinished-moves` and
 `stale-homes`. The simulator caught each within 16 seeds.
@@ -104,7 +104,7 @@ leaders was waiting for. These are the first 60 s of `trellis bench grow --rows 
 | | Upserts | Moves | A leader that was behind waited for |
 |---|---|---|---|
 | One batch of back-edges for each round of the log, and 64 searches a server | 304,000 | 123,000 | back-edges, more often than not |
-| Six batches (8388ad1), and turns not spaced for wiring's load | 319,000 | 107,000 | searches, nearly always |
+| Six batches (8388ad1), and turns not spaced for linking's load | 319,000 | 107,000 | searches, nearly always |
 | ... and 192 searches (a29a7a3) | 407,000 | 59,000 | either |
 | ... and `--calls 128` | 415,000 | 61,000 | |
 
@@ -116,16 +116,16 @@ The 10M run had only six generations, where the planner alone makes 24: one cann
 the fifth took 15 minutes. So each has more to move, and the closing one moved 6.4M rows.
 
 ## Two wrong guesses about pace
-Both showed in `trellis bench grow --rows 200k` on ten servers, on a host so crowded that they could wire only
+Both showed in `trellis bench grow --rows 200k` on ten servers, on a host so crowded that they could link only
 about a thousand vectors a second.
 - **A leader had 64 moves under way at a time.** But moves queue with clients' writes, and the loader keeps 1,600
   of those waiting. The second generation was planned three minutes after the first, when every row had arrived.
 - **So it had 1,024.** Then forty leaders starved the loader instead: it saved fewer than 10,000 in 100 s.
 
-No window suits both. Now a partition says when 128 vertices wait to be wired, long before it holds clients back, and
-until it has caught up directories let one move through to it for each upsert (`leader/ration.rs`).
+No window suits both. Now a partition says when 128 vertices wait to be linked, long before it holds clients back, and
+until it has caught up directories let one move through to it for each upsert (`leader/move_throttle.rs`).
 
-Moves also give way to searches. An idle server may make 8,000 a second for each thread, which wiring cannot keep up
+Moves also give way to searches. An idle server may make 8,000 a second for each thread, which linking cannot keep up
 with. That falls to about 500 when clients' searches take a twentieth of its time, and to 27 when they take it all.
 
 ## Towards two billion
@@ -140,7 +140,7 @@ Nothing here was run above 10M.
   and a few MB. Both should become differences.
 
 ## Limits
-- Growing by upserts is far slower than importing, and under drift a few partitions' wiring sets the pace, not the cores.
+- Growing by upserts is far slower than importing, and under drift a few partitions' linking sets the pace, not the cores.
 - Partitions are never removed, and a retired cell keeps its centroid in the router for ever.
 - A generation waits for any partition without a majority, and for moves to a server whose memory is full.
   `trellis check` waits for the generation.

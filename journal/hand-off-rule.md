@@ -20,7 +20,7 @@ allowing for load. If there is none, the search is over.
 
 | Threshold | 10 servers: recall | hand-offs (p99) | 40 servers: recall | hand-offs (p99) |
 |---|---|---|---|---|
-| 0: follow every lead | 0.9726 | 2.43 (6) | 0.9742 | 7.00 (18) |
+| 0: follow every remote candidate | 0.9726 | 2.43 (6) | 0.9742 | 7.00 (18) |
 | 0.02 | 0.9718 | 1.36 (4) | 0.9720 | 3.61 (12) |
 | 0.1 | 0.9698 | 0.84 (4) | 0.9657 | 2.08 (8) |
 | 0.2 | 0.9668 | 0.63 (3) | 0.9588 | 1.52 (7) |
@@ -38,7 +38,7 @@ the ratio is 1.5**. We spend steps to save hand-offs on purpose, since a step co
 ## No visited set in the baton
 A vertex that was scored and fell off the beam would only fall off again, since the bound never
 rises. So only the beam travels, and a later holder with a replica of the same partition may score a
-few vertices twice. Leads are most of the baton's 2.7 to 3.8 KB.
+few vertices twice. Remote candidates are most of the baton's 2.7 to 3.8 KB.
 
 ## A beam that follows the query
 Queries differ widely in how many vertices are nearly as good as their tenth. Keeping all that score

@@ -12,7 +12,7 @@ A walk held the gate, which keeps the Raft thread from applying entries, and its
 | Option | Why not |
 |---|---|
 | A lower limit on the beam | Hard queries need wide beams, and a region full of tombstones is slow at any beam. |
-| Walk a copy-on-write clone of the replicas | Every shelf that is written meanwhile is copied, so a reader could double the memory and slow every write. It does not free the search thread either. |
+| Walk a copy-on-write clone of the replicas | Every slab that is written meanwhile is copied, so a reader could double the memory and slow every write. It does not free the search thread either. |
 | Pack the walk into its baton, and send that to itself | No visited set travels, so tombstones would be walked again for ever. Each piece would also read records. |
 | **Suspend it, and keep its state** | |
 
@@ -21,10 +21,10 @@ reads no clock, and an ordinary search fits in one slice at any dimension. The d
 earliest deadline first. Only eight keep their state, and the rest start again from the baton as it arrived.
 
 Replicas change between slices. Four rules keep the promises:
-- Each slice checks the leases and looks every shelf up again. If one that the walk has used is gone, it starts again.
+- Each slice checks the leases and looks every slab up again. If one that the walk has used is gone, it starts again.
 - The beam only guides. A vertex's state, record and epoch are read together, in the slice that makes it a result.
 - Vertices that may be the query itself are shortlisted at once, so a vector that moves to a new cell meanwhile is not lost.
-- An id that is overwritten between slices is found by its [forward](overwrites.md), as between two servers.
+- An id that is overwritten between slices is found by its [forwarding pointer](overwrites.md), as between two servers.
 
 Three servers of one search thread held 500,000 vectors. Eight clients asked for a beam of 4,096 and a `k` of 1,000, while one
 other made ordinary searches and one wrote. It is one build, with the slice made endless for the first row.
@@ -34,7 +34,7 @@ other made ordinary searches and one wrote. It is one build, with the slice made
 | Whole walks | 2.7 ms, 11 ms, and then for ranking | 12.3 ms, 35 ms | 20.6 ms |
 | Slices | 0.2 ms, 2.4 ms | 4.5 ms, 20 ms | 14.6 ms |
 
-The last slice also passes once over the beam and its leads, and took 0.3 ms. That part still grows with the beam.
+The last slice also passes once over the beam and its remote candidates, and took 0.3 ms. That part still grows with the beam.
 
 Half of the simulator's seeds use slices of 8 to 64 edges. At first every gap between slices was half of a network delay. That made
 the simulated thread a thousand times slower than a real one, and it rightly turned searches away. Now one gap in eight is long.

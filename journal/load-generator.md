@@ -30,7 +30,7 @@ version of the sieve was 30 times slower, because the compiler had not vectorise
 
 **Several generators.** One VM's network gave out near 25,000 searches/s, long before its cores. With `--assistants`,
 other machines send equal shares of the searches, and their histograms are merged. Only the principal writes, so only
-its share is checked against the ledger and sampled for recall. The others' replies are checked for order and duplicates.
+its share is checked against the write history and sampled for recall. The others' replies are checked for order and duplicates.
 
 **A kernel timer for pacing.** Tokio's timers round up to a millisecond. Latency runs from the scheduled send, so that
 rounding would be added to searches whose median is about half a millisecond. With a timerfd, the median send was

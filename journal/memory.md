@@ -3,18 +3,18 @@
 **Problem.** After half an hour of writes on 40 servers the cache had shrunk to nothing, and servers were up to 96 MiB over
 `--memory`. And with 30M vectors a server, the ssd profile took no upserts at all.
 
-## Holes between the shelves
-A shelf grows by being copied, and is copied again if it changes while a checkpoint holds a clone of the graph. The heap counted
-what was free by taking each allocation off and adding each release, as if every new shelf had gone into a hole. One that has grown never
+## Holes between the slabs
+A slab grows by being copied, and is copied again if it changes while a checkpoint holds a clone of the graph. The heap counted
+what was free by taking each allocation off and adding each release, as if every new slab had gone into a hole. One that has grown never
 fits its own, so the count stayed near nothing, and no hole was ever given back.
 
-On three servers with 1M vectors, on a RAM disk of a busy host, 140 MiB of shelves took 160 MiB after two minutes of writes.
-A throwaway model of 1,700 shelves, as holes for each hundred bytes in use, after a tenth and after two fifths of growth:
+On three servers with 1M vectors, on a RAM disk of a busy host, 140 MiB of slabs took 160 MiB after two minutes of writes.
+A throwaway model of 1,700 slabs, as holes for each hundred bytes in use, after a tenth and after two fifths of growth:
 
-| | Shelves only grow | A twelfth of them are also copied in turn |
+| | Slabs only grow | A twelfth of them are also copied in turn |
 |---|---|---|
-| Best fit, with padding for alignment and palettes among the columns, as it was | 5.0, 4.3 | 12.3, 12.0 |
-| **Best fit, exact, with palettes apart** | 2.8, 3.1 | 11.2, 11.1 |
+| Best fit, with padding for alignment and dictionaries among the columns, as it was | 5.0, 4.3 | 12.3, 12.0 |
+| **Best fit, exact, with dictionaries apart** | 2.8, 3.1 | 11.2, 11.1 |
 | First fit, by address | 8.1, 7.4 | 14.7, 14.3 |
 
 So no way of placing them does away with holes. The heap now lists them exactly, apart from its memory (`allocator/src/holes.rs`), and the

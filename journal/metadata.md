@@ -12,31 +12,31 @@ the metadata anything, and a stale copy costs a detour at worst. That was not tr
 
 | Question | Choice | Why not otherwise |
 |---|---|---|
-| Who votes on it? | Up to five *keepers*, in one more Raft group | With every server a voter or a learner, one leader would replicate to hundreds. |
+| Who votes on it? | Up to five *metadata voters*, in one more Raft group | With every server a voter or a learner, one leader would replicate to hundreds. |
 | How do the rest hear? | Every envelope between servers carries the sender's version. Whoever sees a newer one asks that sender for a copy. | Sending changes needs a log of them on every server. Whole copies repair any gap, and there is one path to test. They will grow costly with many thousands of partitions. |
-| When is a version used? | After it is on disk, in two copies | A server could otherwise acknowledge writes to a collection, lose power, and wait for the keepers to tell it again what the collection is. If the save fails the version is used anyway, since it may be the deletion that frees the disk. |
+| When is a version used? | After it is on disk, in two copies | A server could otherwise acknowledge writes to a collection, lose power, and wait for the metadata voters to tell it again what the collection is. If the save fails the version is used anyway, since it may be the deletion that frees the disk. |
 | What if a command arrives twice? | It has a ticket, and the last 4,096 outcomes are kept | Making each command idempotent is not enough: a late repeat of a creation brings a deleted collection back. |
 | Figures for `status`? | Asked of every server when wanted | On heartbeats they would cost every pair of servers something ten times a second. |
 | When has a creation ended? | When every live server says that it can search and write the collection, or after 5 s | A client may use any server next. One that does not know a name [looks it up](collection-life-cycle.md) before it says so. |
 
 ## Joining, and coming back with nothing
-A server is known by its address. One with an empty directory knocks at its `--join` addresses, and at any server that
+A server is known by its address. One with an empty directory sends join requests to its `--join` addresses, and at any server that
 it hears a heartbeat from. Any member that lists the address hands back the old id, which needs no majority.
 
-The founder is the hard case, because it is started with no `--join` both times. It listens for 1.2 s, two of the
+The bootstrap server is the hard case, because it is started with no `--join` both times. It listens for 1.2 s, two of the
 slowest heartbeats, before it founds anything. If its peers were all down or cut off just then, it does found a second
 cluster, and gives that up when they return, provided that it still has one server and no collection. After that it
-can only log an error. Two things close this gap. One is to restart the founder with `--join` naming another server, as
+can only log an error. Two things close this gap. One is to restart the bootstrap server with `--join` naming another server, as
 `trellis cluster start` does. The other is to give every server the same `--join` list: the first on it founds a
-cluster only when most of the list have knocked, and so are known to have none.
+cluster only when most of the list have asked to join, and so are known to have none.
 
-At first one knock was enough to be admitted. A server with a wrong `--advertise` would then have become a member that
-is down for ever, and a keeper too. Now a newcomer must return a number that is sent to the address it gave.
+At first one join request was enough to be admitted. A server with a wrong `--advertise` would then have become a member that
+is down for ever, and a metadata voter too. Now a newcomer must return a number that is sent to the address it gave.
 
 ## Imports
 An import holds its name from the start, and clients see nothing until the last command. It belongs to one request of
 one run of one server. That server aborts it when nothing drives it any more, which covers its own restart, and the
-keepers' leader aborts it when that server has been silent for 10 s. Collections and partitions take their ids from one
+metadata voters' leader aborts it when that server has been silent for 10 s. Collections and partitions take their ids from one
 counter and blobs carry their owner's id, so a server that was down throughout can still tell what to delete.
 
 ## Placement

@@ -14,7 +14,7 @@ closer to each other than that, so their codes come out in random order.
 - **Read the whole clump.** The codes' error is known, so this is correct, and it is what a wide beam did. It costs 10,000 reads for
   a clump of 10,000.
 - **A cell for each clump.** A change of cells does that in the end, but it comes seconds or hours after the writes.
-- **More anchors in a shelf.** Chosen. An insert that finds 12 vertices within a tenth of its squared distance from the nearest
+- **More anchors in a slab.** Chosen. An insert that finds 12 vertices within a tenth of its squared distance from the nearest
   anchor becomes an anchor itself. It costs one byte a vertex, depends only on the log, and so is the same on every replica. A search
   among 3,000 near duplicates reads a few dozen records.
 

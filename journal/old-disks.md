@@ -5,22 +5,22 @@ vote twice, or form a majority with a replica that missed a saved write and so e
 operator. Yet a restart of every server, or of a bare majority, must resume by itself.
 
 ## An empty disk needs no detection
-Every log begins with a random number, its **life**, and a group's membership names the life of each member's server.
-A wiped server has a new life, so it is not the member that it was, and no message, snapshot or repeated "create" can
-make it so. It answers "lost", and the leader swaps that member for a learner with a new id in one entry. Within a life,
+Every log begins with a random number, its **incarnation**, and a group's membership names the incarnation of each member's server.
+A wiped server has a new incarnation, so it is not the member that it was, and no message, snapshot or repeated "create" can
+make it so. It answers "lost", and the leader swaps that member for a learner with a new id in one entry. Within an incarnation,
 a replica that was given up leaves a tombstone, to the same effect. A log with damage in the middle counts as empty.
 
 ## An old disk needs a witness
-Nothing on an old disk shows that it is old. So every packet carries two positions in the sender's log: where this run
-started, and how far it is synced now. Peers remember the furthest. A new run that started behind that is ignored, and
-told so. It then begins a new life, which makes it the case above.
+Nothing on an old disk shows that it is old. So every packet carries two positions in the sender's log: where this boot
+started, and how far it is synced now. Peers remember the furthest. A new boot that started behind that is ignored, and
+told so. It then begins a new incarnation, which makes it the case above.
 
 | Question | Choice | Why not otherwise |
 |---|---|---|
-| Compare what? | Where the run *started* | Its present position soon overtakes the remembered one, and a late witness would see nothing wrong. |
+| Compare what? | Where the boot *started* | Its present position soon overtakes the remembered one, and a late witness would see nothing wrong. |
 | What moves the position? | Batches with Raft state | If recording a peer's position moved one's own, idle servers would sync for ever. They sync nothing. |
 | When do witnesses save? | With every batch, and once a second. An entry that some voter lacks settles only when the leader has saved what it knows of its followers, and a follower what it knows of the leader. | Waiting for that before every write would cost each a further sync. An entry that is on all three disks survives one's going back anyway. |
-| Who else? | Such an entry also waits for one of two **bystanders**, servers outside the group, to save the positions of the leader and its followers. After 0.1 to 0.2 s it does without. | Heartbeats tell them too, but are saved up to a second later, and a power cut may come first. To wait with no limit would make a write depend on servers that it does not use. |
+| Who else? | Such an entry also waits for one of two **outside witnesses**, servers outside the group, to save the positions of the leader and its followers. After 0.1 to 0.2 s it does without. | Heartbeats tell them too, but are saved up to a second later, and a power cut may come first. To wait with no limit would make a write depend on servers that it does not use. |
 | Whom to wait for after a restart? | Every known server, or 0.8 s after the first has answered, or 30 s if most of the cluster is silent | Waiting for all lets one dead server keep a majority down. With most servers down, so are most partitions, and the rest may merely be slower to boot. |
 
 The wait starts at the first answer, not at the start, so a server that comes up cut off does not sit it out alone.
@@ -31,11 +31,11 @@ The third row is not a nicety. With that rule taken out,
 `the_leader_is_a_witness_even_after_a_power_cut_straight_after_the_write` loses a settled write.
 
 ## An entry that is committed but not settled
-It has no witness yet, and nobody has been told that it is saved. But replicas have applied it, and its mail may have left.
+It has no witness yet, and nobody has been told that it is saved. But replicas have applied it, and its outbox messages may have left.
 In one seed of 6,000 a volume went back by 70 ms, just before a power cut to all. The leader had not synced the entry
 itself, and the two elected it again while the third replica, which had applied the entry, was up. The log forked.
 
-So in the first election after a restart the longest log wins (`consensus/src/group/caution.rs`). Heartbeats say where each log
+So in the first election after a restart the longest log wins (`consensus/src/group/vote_guard.rs`). Heartbeats say where each log
 ends, and for up to a second a restarted voter backs nobody who is behind a voter that is up. That needs no witness at all.
 
 The first version waited for the voters of its checkpoint, of which some had since been removed. When the second was over two
@@ -67,10 +67,10 @@ Any rule must therefore give up one of three things:
 |---|---|---|
 | Writes with a replica down | Acknowledging only on three | That is promise 8 for every single failure. With three up, a write already waits for all, since each holds a lease. |
 | Resuming with a bare majority | Waiting for A | A may be dead for good. We do wait, for ever, when the directory is known to be a copy, and for 30 s when most of the cluster is silent. With three servers that never applies, and promise 7 allows only the 2 s of grace. |
-| That B and C hear nobody who knows | More witnesses | It needs a fourth server. With one, it is built: the bystanders above. |
+| That B and C hear nobody who knows | More witnesses | It needs a fourth server. With one, it is built: the outside witnesses above. |
 
 So what is left needs a volume that is rolled back, a third replica that had missed a write, the second replica away, *and*
-every bystander that heard of the write away too.
+every outside witness that heard of the write away too.
 
 ## The setting that closes it: `require_witness`
 The table's second row is a choice that an operator can make: give up resuming with a bare majority. With the setting on, a restarted
@@ -122,7 +122,7 @@ Now an append carries a checksum of the entry before it, and a replica that is c
 
 ## Exactly what is assumed
 1. A sync that succeeded is durable, unless the whole directory is emptied or replaced by an earlier copy of itself.
-2. One data directory is not run by two processes at once. The seed of each run is fresh randomness.
+2. One data directory is not run by two processes at once. The seed of each boot is fresh randomness.
 3. When a server starts from an old copy that kept that file's identity, such as a volume's snapshot,
    **at least one server that heard from it after the copy was made answers it
    before its wait is over.** Every server of the cluster hears from it at least twice a second,
@@ -134,7 +134,7 @@ With `require_witness`, 3 is enforced and not assumed. Otherwise, if 3 fails, a 
 - A group whose majority is wiped or old stays down until an operator revives it.
 - A fork is not seen in the log if A is so far behind that it is sent a snapshot, or if it differs only in a last entry that
   A did not know to be committed. A then gives its history up, and only the error in B's log tells.
-- Partitions that did not fork may have taken mail from the history that is given up. `trellis check` shows the damage, and
+- Partitions that did not fork may have taken outbox messages from the history that is given up. `trellis check` shows the damage, and
   nothing repairs it but an export and an import.
 - So restoring *all* servers from backups taken at different moments takes the cluster down, since each finds the others
   old. Copy the directories while the cluster is stopped.

@@ -22,7 +22,7 @@ No reply was partial, every vector found itself, and `check` was always clean. R
 | Tight blobs, 5% left | import | 100 | 0.854 | 0.983 | 196, then 190 | no edge leads to the next blob |
 | A grid full of ties, 5% left | import | 100 | 0.937 | 0.996 | 14, then 16 | results span many small cells |
 
-The [recall watch](recall-watch.md) is no help here: it takes 10,000 searches to reach its first verdict.
+The [recall monitor](recall-monitor.md) is no help here: it takes 10,000 searches to reach its first verdict.
 
 ## The choice
 **A search that calibration says nothing about judges its own difficulty.** Calibration records how far the
@@ -40,15 +40,15 @@ The stand-in is as it was (`trellis bench load --rows 200k`, then `bench recall`
 before and 35.09 after, and 0.33 hand-offs in both.
 
 ## Wrong guesses
-- That a dip to 0.91 under the dot product came from live wiring's Euclidean rule. Uncalibrated dot collections
+- That a dip to 0.91 under the dot product came from live linking's Euclidean rule. Uncalibrated dot collections
   got four times the beam for it, and still have that. The larger cause was probably the one below.
 - That calibration would not go wide enough. It chose 480 steps for Gaussian data, and met the target.
 
 ## Two regressions that it caught
 Both were seen by searching without pause, straight after upserting 20,000 Gaussian vectors of 64 dimensions, under cosine.
-- **Back-edges were dropped** when wiring outran the leader's planning of them. The graph stayed poor: 0.79, against 0.96
+- **Back-edges were dropped** when linking outran the leader's planning of them. The graph stayed poor: 0.79, against 0.96
   for an older build beside it. Now they are linked at once, and recall was 0.955 to 0.979 all through a generation.
-- **Moved vectors were hidden** while they waited for edges, in cells that no search had as seeds. Recall fell to 0.59.
+- **Moved vectors were hidden** while they waited for edges, in cells that no search had as near cells. Recall fell to 0.59.
   An unfamiliar query now scores every fresh vertex while cells change, which brought that to 0.79, the graph's own level.
 
 ## All that was measured

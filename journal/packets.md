@@ -19,8 +19,8 @@ A baton is now acknowledged by the news of it, and one turn's envelope by the ne
 its acknowledgements as well changed nothing (0.94 against 0.98), so that system call went.
 
 Both control threads still dial, and one connection then lies idle. Answering on whatever connection a message came by would have been
-simpler, but a newcomer with a wrong address could then have joined, or drawn another server's mail to itself. So each end shows a
-random badge, and a server writes to an accepted connection only if its own dialling has found that badge at the address.
+simpler, but a newcomer with a wrong address could then have joined, or drawn another server's messages to itself. So each end shows a
+random nonce, and a server writes to an accepted connection only if its own dialling has found that nonce at the address.
 
 One connection for all of two servers' threads was not built. It would save more, but most news would then have to cross to another thread.
 

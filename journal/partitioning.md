@@ -42,7 +42,7 @@ gave almost the same result, so a better cut did not seem worth a C dependency.
 |---|---|---|---|
 | None | 0.274 | 0.741 | |
 | 2 partitions a server | 0.334 | 0.788 | no |
-| 8 partitions a server | 0.254 | 0.727 | no: twice the Raft groups and mail for 2 to 7% |
+| 8 partitions a server | 0.254 | 0.727 | no: twice the Raft groups and outboxes for 2 to 7% |
 | 60 sweeps of the cut instead of 200 | 0.278 | 0.748 | yes |
 | 4 times the swaps, twice the queries | 0.277 | 0.721 | no: the annealing is 8 times the work |
 | Shares decay by e^5 over the 16 cells, not e^3 | 0.303 | 0.792 | no |

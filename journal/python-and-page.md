@@ -18,7 +18,7 @@ earlier row could have landed last.
 **The HTTP library retried behind our back.** aiohttp sends a `PUT` or `DELETE` again if a kept connection breaks, so a
 collection's deletion could have been made twice. A test showed that it did, and a middleware now prevents it.
 
-Unlike the Rust client, it does not ration second tries. It has few searches in flight, and each is sent at most three times.
+Unlike the Rust client, it does not limit second tries. It has few searches in flight, and each is sent at most three times.
 
 ## The page is only a client
 It could have shown batons of real clients' searches, at the price of a branch and a shared slot on the search path, and

@@ -24,7 +24,7 @@ The rules are at the top of `crates/consensus/src/lease.rs`. Three choices diffe
 - **Nothing is synced for a lease.** The commit index is not synced either, so after a power cut no replica knows how
   much it had applied. Each assumes that it was its whole log.
 
-No rule asks that a holder votes. So the readers of a [hot partition](hot-regions.md) hold leases in the same way, and the
+No rule asks that a holder votes. So the read replicas of a [hot partition](hot-regions.md) hold leases in the same way, and the
 model and the random test below cover them too.
 
 ## Timing
@@ -107,7 +107,7 @@ restarts, or a restart during a change of membership. None has a stale read. Eac
 | A change waits for the last to settle | Two changes drop the reader and its grantor, and the third replica settles alone. |
 | One voter at a time | The same, in one step. |
 | A swap of voters goes through a joint configuration | The reader's grantor is replaced, and an entry settles on the newcomer and the third voter. |
-| A release names its run | It arrives after the holder has restarted and got a new grant. |
+| A release names its boot | It arrives after the holder has restarted and got a new grant. |
 
 The whole of `Groups` is also run under random loss, duplication, delay, cuts, freezes, drift, power cuts, moves and
 lost disks, checking every lease after every event (`TRELLIS_SEEDS=0..4000 cargo test -p trellis-consensus random_faults`).

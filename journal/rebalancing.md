@@ -8,7 +8,7 @@ import fitted its partitions to the servers that it had.
 | Question | Choice | Why not otherwise |
 |---|---|---|
 | When do replicas move? | When one move would empty a draining server, reach another zone, or narrow a gap of two replicas of a collection | Sizes and loads change all the time, and need thresholds to keep replicas from going back and forth. Counts change only with the metadata, and an import leaves them even. |
-| Where to? | To a *goal*, chosen whole and kept in the metadata | Adjacency is a property of the whole placement. A goal also outlives its leader, and any server can say how much is left. |
+| Where to? | To a *target placement*, chosen whole and kept in the metadata | Adjacency is a property of the whole placement. A target placement also outlives its leader, and any server can say how much is left. |
 | What is adjacent? | The 16 nearest cells of made-up queries, one near each centroid | The import's sample would have to be stored, and would go stale as cells split. |
 | How does one move? | A fourth server is added with no vote, and takes an old one's vote when all four serve. See [Zones](#zones) | Naming the new server in place of the old takes one step, but searches would have two replicas for as long as the copy took. |
 | How many at once? | One for each receiver, and one for every four servers or two if that is more. None begins while a server with replicas is down, or a repair is due | |
@@ -112,7 +112,7 @@ quarter of a rebuild's pace. At that, 60 replicas of 10M vectors moved between m
 
 ## Zones
 **Problem.** An audit drained a server of a cluster with four healthy zones, and saw 6 of 128 partitions with two of their three
-replicas in one zone, for up to 6 s. Losing that zone then left one down. Every goal had three zones for every partition, but nothing
+replicas in one zone, for up to 6 s. Losing that zone then left one down. Every target placement had three zones for every partition, but nothing
 looked at the steps towards it. There were four causes.
 
 1. **The wrong replica was dropped.** Annealing may change two replicas of a partition. When the first newcomer served, the planner
@@ -135,7 +135,7 @@ For the second, these were the options. A, B and C are zones, and the vote is to
 | **Joint consensus** | Chosen. A quorum is a majority of {A1, B, C} and of {A2, B, C}, so any two zones make one. Every majority of the four voters is such a quorum too, so nothing is lost. |
 
 It cost less than feared. The `raft` crate has joint configurations, and leases, witnesses and the check of quorum all ask one function,
-`Membership::majority_value`. The newcomer waits as a reader, so a partition still has three replicas to search throughout. Three
+`Membership::majority_value`. The newcomer waits as a read replica, so a partition still has three replicas to search throughout. Three
 things did have to be added:
 
 - The group goes to the whole wanted set of voters at once. It knows nothing of zones, and could otherwise pair the wrong servers.
@@ -144,14 +144,14 @@ things did have to be added:
 
 The other three causes share one rule, in `cluster/src/zones.rs`: **a vote passes only within its zone, or to a zone that the partition
 lacks.** The balancer, the annealing and the planner all keep it. The planner begins only a move for which some unwanted replica can be dropped
-under the rule, and gives up a goal that has none left. Comparing numbers of zones, as annealing used to, is not enough: going from A, A, B to A, B, B
+under the rule, and gives up a target placement that has none left. Comparing numbers of zones, as annealing used to, is not enough: going from A, A, B to A, B, B
 keeps the number, but makes the loss of B fatal. The price is that a cluster with two zones is balanced only within each.
 
 A rebuild may break the rule, because a partition with a dead replica survives the loss of neither of its other zones. But the dead server
 keeps its vote until the copy serves, and if it is back by then the copy is dropped. A drain that could not keep the rule is refused.
 
-**Checks.** A property test runs the planner through joins, drains, failures and arbitrary goals. It found two ways in which my first
-version never finished: a rebuild onto a draining server that the replica could not leave again, and, once in 36,000 cases, a goal that
+**Checks.** A property test runs the planner through joins, drains, failures and arbitrary target placements. It found two ways in which my first
+version never finished: a rebuild onto a draining server that the replica could not leave again, and, once in 36,000 cases, a target placement that
 waited for a server which had been removed. In three seeds of seven the simulator's servers have zones, and it checks every membership that
 any replica applies. That failed 19 of the first 100 seeds before the change. The same three drains on real processes now show no partition
 with two replicas of `/v1/cluster` in a zone, and took 6.3 to 7.6 s each, where they had taken 5.1 to 7.4 s. The planted bugs `fourth-voter` and
@@ -166,7 +166,7 @@ second. A new member is now offered one at once.
 
 With zones there is more to move, since a returning zone needs its whole share. At ed54d79, seed 1043 was again not whole in time: on the
 slowest network and disks it was steadily working through two drains, two joins and some twenty moves. Its log showed two needless waits. With no
-goal left, the last steps of a drain were planned only once a second. And when two moves were under way, a third began a tick after one had ended.
+target placement left, the last steps of a drain were planned only once a second. And when two moves were under way, a third began a tick after one had ended.
 The planner now also runs at every tick of a drain, and as soon as its last commands are applied. That changes the seed's whole run, so its passing shows
 little, and the 30 s remain tight for such runs.
 

@@ -5,14 +5,14 @@ time and nothing else. [old-disks.md](old-disks.md) says how a lost memory is no
 
 | What happened | What the server does |
 |---|---|
-| An empty or old disk, or a damaged log | It begins a new life, and each of its groups rebuilds it as a new member. Blobs that are still sound are not copied again. |
+| An empty or old disk, or a damaged log | It begins a new incarnation, and each of its groups rebuilds it as a new member. Blobs that are still sound are not copied again. |
 | A damaged log where a group has fewer than three replicas | It refuses to start. Nobody could rebuild it, and the files may be all there is. |
-| A bad block or a missing blob | It mends the blob from a peer that has the same one. If none has, it starts the replica again from a peer's checkpoint. It never stops voting. |
+| A bad block or a missing blob | It refetches the blob from a peer that has the same one. If none has, it starts the replica again from a peer's checkpoint. It never stops voting. |
 | A failed write or sync of the log | It gives up its leases, ends open writes as unknown, and reads its disk again as after a crash, each second until that works. A second sync could succeed without having written anything. |
-| Little free space | Writes are refused, and it passes its leads to servers with room. |
+| Little free space | Writes are refused, and it passes its leaderships to servers with room. |
 | Replicas that leave under a tenth of `--memory`, and under 256 MiB | New vectors are refused. Deletes and searches go on. |
 | Silence for `--rebuild-after-s` | Its replicas are rebuilt elsewhere, one at a time for each receiver. If it returns, it deletes its own once all the others serve, and is given a share again. |
-| SIGTERM | It passes its leads on, finishes the writes that it has taken, and waits 0.8 s for clients to turn away. Then it gives its leases back. |
+| SIGTERM | It passes its leaderships on, finishes the writes that it has taken, and waits 0.8 s for clients to turn away. Then it gives its leases back. |
 
 ## Copying
 The receiver asks for each chunk of 1 MiB, so it alone sets the pace, 64 MiB/s by default. A blob's name is its hash,
@@ -31,7 +31,7 @@ returns when every replica serves. The host's load average was about 150 on 32 c
 | Killed, and only its log deleted, with no write since its last rebuild | 2.4, 2.0 |
 
 ## A bad block
-Mending comes first. It works for what an import wrote, which is the same everywhere. Replicas checkpoint at different
+Refetching comes first. It works for what an import wrote, which is the same everywhere. Replicas checkpoint at different
 times, so later blobs seldom match.
 
 For those, the first design gave the replica up and had it rebuilt as a new member, once the other two looked well. That
@@ -39,10 +39,10 @@ costs the group a vote for a while. The simulator showed the price: reads failed
 was given up, another server then lost its disk, and the partition never had a majority again.
 
 But blobs hold nothing that Raft promised: that is in the log. So now the replica stays the member that it is, and takes
-a peer's checkpoint on **loan**. It keeps the entries that it applies from some index on, asks a sound peer for a
+a peer's checkpoint instead. It keeps the entries that it applies from some index on, asks a sound peer for a
 checkpoint at or after that index, applies the kept entries to it, and checkpoints the result. This needs one sound
 peer instead of two, and no change of membership. In 100 s of scribbling on the blobs of four real servers under write
-load, damage was found 104 times. It was mended 58 times, 46 loans were taken, no partition changed its members, and
+load, damage was found 104 times. It was refetched 58 times, 46 peers' checkpoints were taken, no partition changed its members, and
 `check` was clean.
 
 A replica whose checkpoint cannot be loaded still votes, since its log is whole. It answers nothing, and its peers are

@@ -1,6 +1,6 @@
 # Which records to look at
 
-*Reads now have their own part of a search's allowance, and the watch never lowers effort: see [stopping.md](stopping.md).*
+*Reads now have their own part of a search's allowance, and the monitor never lowers effort: see [stopping.md](stopping.md).*
 
 ## The problem
 A search loses recall in three ways: its beam is too narrow, it does not hand off, or it does not read a record whose
@@ -33,9 +33,9 @@ A step takes about 1.6 µs. A record takes under 1 µs from the cache, and from 
 
 A cached record is looked at if it is within two deviations, and in the first round, where it may spare a read in the
 second. One on disk is read by the old rule. Calibration's searches leave the gift alone, so the settings hold for a cold
-cache. What turns the extra recall into fewer steps is [the watch](recall-watch.md). It could take 30% off the calibrated
-effort, and may now take up to 51%, in proportion to the share of records that its trials found in the cache. If the cache
-goes cold, that allowance is gone within some twenty trials, or two seconds.
+cache. What turns the extra recall into fewer steps is [the monitor](recall-monitor.md). It could take 30% off the calibrated
+effort, and may now take up to 51%, in proportion to the share of records that its shadow searches found in the cache. If the cache
+goes cold, that allowance is gone within some twenty shadow searches, or two seconds.
 
 ## What it does not do
 - Where the disk is the limit and the processors are idle, the opposite trade would pay: half as many steps again would

@@ -26,7 +26,7 @@ alone would spread them from about 26 to 55.
 | 50,000 | 175 s | 25.8 µs | 37.3 µs | 97.8% | 16, 39, 73, 106 |
 
 The aim was 10 µs at 50,000 cells, and this misses it; it has not been timed on a quiet host. The largest
-cell is about 2.6 times the mean, so a few cells of an import need a second shelf. No other design, and no
+cell is about 2.6 times the mean, so a few cells of an import need a second slab. No other design, and no
 other number of groups, was measured.
 
 ## At 100M, training was a third of the import

@@ -74,13 +74,13 @@ These three runs had 2M vectors on the host, in a RAM disk, with builds running 
 
 The first two collapsed. At 500 searches a second the median was 183 ms, and at 3,000 nearly all failed, with 28 cores
 busy. Over half of the CPU was in search threads, and much of that went on weighing long lists of partitions, which pointed to the
-[recall watch](recall-watch.md). Its limit of ten trials a second is for each server, so on 200 only its other limit applied, one
-search in five, and a thorough search goes wherever there is anything at all to gain. With trials spaced by how far the last one
-went (8ada74b), 1,000 a second and their writes were served with one partial reply in 19,923. The first trial on every
+[recall monitor](recall-monitor.md). Its limit of ten shadow searches a second is for each server, so on 200 only its other limit applied, one
+search in five, and a thorough search goes wherever there is anything at all to gain. With shadow searches spaced by how far the last one
+went (8ada74b), 1,000 a second and their writes were served with one partial reply in 19,923. The first shadow search on every
 server still comes at once, which cost the first ten seconds after a restart a p99 of 635 ms.
 
 ### Idle: a wrong guess
-An idle server with a collection took 3.7% of a core. That was put down to every change of a lease or a lead being told
+An idle server with a collection took 3.7% of a core. That was put down to every change of a lease or a leadership being told
 to all at once, and redrawing every view. So beyond 50 servers, strangers now hear of changes within 300 ms, together, and
 views are redrawn once a tick (5d5097d). A server's leaders also make their rounds in one waking (56ad671).
 
@@ -90,4 +90,4 @@ which about 200 a second come from the servers that share its twelve groups and 
 one machine its caches are cold each time. Neither number grows with the cluster. The gathering is kept because it bounds
 what a storm of changes costs, but no run shows that.
 
-What does grow is reclaiming: each partition's round writes to every other, so mail grows with the square of the partitions.
+What does grow is reclaiming: each partition's round writes to every other, so outbox traffic grows with the square of the partitions.

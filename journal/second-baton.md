@@ -2,7 +2,7 @@
 
 **Problem.** A frozen server swallows batons, and heartbeats take 0.8 s to notice, which is sixteen deadlines. So the
 coordinator starts another baton when one is overdue. But a busy server looks the same, and more batons are just what a
-busy cluster cannot afford. The rations and the shedding below were later merged with the client's rules, and
+busy cluster cannot afford. The budgets and the shedding below were later merged with the client's rules, and
 [overload-and-slow-servers.md](overload-and-slow-servers.md) has them as they are now.
 
 ## When to start it
@@ -19,11 +19,11 @@ Each figure is one run of `trellis bench run --rate R` on a new import, of 10 s 
 | 400 ms, so only a heartbeat or a closed connection counts | 9.6 ms, the deadline | 366 | 16,670 |
 | At least 15 ms | 16.6, 42.5 ms | 107 | 20,742 |
 | **At least 6 ms** | 7.4, 13.3 ms | 0 | 18,695 |
-| Half as long, at least 3 ms, and no ration | 8.6, 17.1 ms | 0 | 14,966 |
+| Half as long, at least 3 ms, and no budget | 8.6, 17.1 ms | 0 | 14,966 |
 
 Never to race fails the searches that a frozen server holds. To wait 15 ms puts every rescued search over the target for p99.
 To race eagerly gains nothing in a fault, and cost a fifth of the throughput in overload. The VM's speed varied by a tenth
-or more from run to run, so the last column says no more than that. A run at 3 ms with the ration was spoilt by the host.
+or more from run to run, so the last column says no more than that. A run at 3 ms with the budget was spoilt by the host.
 
 ## One server lost at 80% of the rated load
 Ten servers pinned to a core each, on a shared 32-core host, 500,000 vectors, a rated load of 21,543/s held for 12 s.
@@ -48,7 +48,7 @@ usual share of the CPU, and searches got what was left: at 45,000/s, five runs a
 Now a search is turned away before its vector is routed. And a server that has turned away over a tenth of its searches
 for two seconds refuses about the same share of writes. A stall is too short for that, and a
 bulk load has too few searches. One run then answered 32,800 a second, and refused 15% of writes. Its build also had
-cheaper wiring, so not all of that gain is due to this.
+cheaper linking, so not all of that gain is due to this.
 
 ## Margins on the deadline
 The client library, the API and the engine each took a margin, which left a search 39 ms of its 50. Now a twelfth is taken

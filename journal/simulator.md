@@ -46,7 +46,7 @@ and one wrong check, which is described [below](#where-the-test-was-wrong). Earl
 | Commit | Seeds | Failed | Cause |
 |---|---|---|---|
 | 4b7245b | 10,000 | none | Searches did not yet race overwrites, and the checks were less strict. |
-| c4f0a3e | 10,000 | 9263 | A search missed its deadline, because its [inquiry went round and round](overwrites.md#an-inquiry-that-went-round-and-round). |
+| c4f0a3e | 10,000 | 9263 | A search missed its deadline, because its [resolution went round and round](overwrites.md#a-resolution-that-went-round-and-round). |
 | ea77063 | 3,000 | 439 | A deadlock under `require_witness`, which 52f4c26 fixed. |
 | | | 1043 | Two drains and two joins on the slowest disks outlasted the limit of 30 s. a982fea removed [two needless waits](rebalancing.md#what-the-simulator-found). |
 
@@ -60,20 +60,20 @@ Each is a patch in `crates/sim/planted`. At 3323a19 `scripts/planted-bugs` catch
 | `dropped-between-slices` | 0 | Runs | `stale-description` | 1 | NameIsLinearizable |
 | `duplicate-hits` | 1 | HitsAreOrdered | `stale-homes` | 307 | SavedIsFound |
 | `early-overwrite` | 2 | Linearizable | `stale-not-found` | 1 | NameIsLinearizable |
-| `early-slot-reuse` | 0 | GraphIsSound | `stale-sighting` | 53 | GraphIsSound |
+| `early-slot-reuse` | 0 | GraphIsSound | `stale-observation` | 53 | GraphIsSound |
 | `finalized-by-a-majority` | 5 | FormatWaitsForAll | `timeout-as-refusal` | 0 | RefusedStaysOut |
-| `follower-acks-early` | 122 | Available | `two-registrars` | 11 | Runs |
+| `follower-acks-early` | 122 | Available | `two-directory-owners` | 11 | Runs |
 | `fourth-voter` | 0 | ZonesStaySpread | `unchecked-block` | 34 | Runs |
 | `grant-without-floor` | 9 | SavedIsFound | `unclosed-drop` | 1 | NameIsLinearizable |
 | `ignored-hold` | 13 | FormatWaitsForAll | `unconditional-move` | 1 | SavedIsFound |
 | `ignored-lease` | 1 | NameIsLinearizable | `unconfirmed-read` | 227 | DeletedStaysOut |
 | `late-reply` | 0 | OneReplyInTime | `unfinished-moves` | 1 | SavedIsFound |
 | `lease-when-closed` | 1 | NameIsLinearizable | `ungated-field` | 5 | FormatWaitsForAll |
-| `lookup-before-version` | 1 | NameIsLinearizable | `unheld-stretch` | 11 | Runs |
-| `no-forwards` | 19 | SavedIsFound | `unmarked-partial` | 0 | FullHasAllHits |
+| `lookup-before-version` | 1 | NameIsLinearizable | `unheld-id-range` | 11 | Runs |
+| `no-forwarding-pointers` | 19 | SavedIsFound | `unmarked-partial` | 0 | FullHasAllHits |
 | `old-disk-unnoticed` | 19 | DeletedStaysOut | `unsettled-close` | 17 | NameIsLinearizable |
 | `one-home` | 11 | SavedIsFound | `unsettled-drop` | 4 | Linearizable |
-| `receipt-before-settled` | 0 | SavedIsFound | `unsynced-blob` | 2 | Recovers |
+| `ack-before-settled` | 0 | SavedIsFound | `unsynced-blob` | 2 | Recovers |
 
 `dropped-between-slices` had got through 500 seeds at 2f7f708, although 60 seeds met a dropped vertex in a search's beam 391 times. The search began before the drop,
 so it may return that vector. Harm needs the record to have moved too, in the same short gap. A walk now asserts that each vertex it ranks is live (fa3fc21).

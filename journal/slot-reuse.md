@@ -9,36 +9,36 @@ These were weighed, and only the last was built.
 | Option | Cost |
 |---|---|
 | A generation number in each edge | A third more memory for edges; stale edges still take up room, and the number wraps |
-| Counts or lists of in-edges | A letter for every edge that is evicted, as well as for every one that is added |
+| Counts or lists of in-edges | A message for every edge that is evicted, as well as for every one that is added |
 | Free a slot after some time | Wrong after any pause or partition that lasts longer |
 | **Rounds: condemn, sweep, answer** | A pass over every partition's edges for each 2% of deletes |
 
 ## Why a round is safe
 An edge to a slot comes to exist in one of three ways, and each is closed before a partition answers `Swept`.
 
-1. **It is there already.** The sweep passes every shelf once after the `Condemn` letter. Adoption can copy an edge from a
-   shelf ahead of the sweep to one behind it, so an adopted vertex is swept on the spot.
-2. **A wiring search saw the vertex alive**, perhaps long ago and on a lagging replica. Each candidate carries its
+1. **It is there already.** The sweep passes every slab once after the `Condemn` message. Adoption can copy an edge from a
+   slab ahead of the sweep to one behind it, so an adopted vertex is swept on the spot.
+2. **A linking search saw the vertex alive**, perhaps long ago and on a lagging replica. Each candidate carries its
    partition's epoch at that time, and is dropped if a later epoch has been announced. No clock is involved. With that
-   comparison taken out, `a_slow_wiring_search_adds_no_edge_to_a_slot_that_was_freed_meanwhile` fails.
-3. **It is a back-edge in the mail.** Its target was alive when it was posted, so it is ahead of the `Condemn` in the same outbox.
+   comparison taken out, `a_slow_linking_search_adds_no_edge_to_a_slot_that_was_freed_meanwhile` fails.
+3. **It is a back-edge in an outbox.** Its target was alive when it was enqueued, so it is ahead of the `Condemn` in the same outbox.
    One that has arrived, and waits for the leader to place it, is voided by the `Condemn`. If it is still queued for the leader to plan when that arrives, it is voided.
 
 The second rule also drops good edges, of the few vertices whose search was under way when a round began. Remembering which slots
 were condemned would save them, but could never be forgotten.
 
 ## Keeping it cheap
-- With 40 partitions, each hears 40 `Condemn`s for every one of its own. One cursor circles the shelves for all of them, and a sweep ends
+- With 40 partitions, each hears 40 `Condemn`s for every one of its own. One cursor circles the slabs for all of them, and a sweep ends
   when the cursor is back where it was.
-- A partition keeps only the condemned slots on shelves that its palettes name, and answers at once if there are none.
+- A partition keeps only the condemned slots on slabs that its dictionaries name, and answers at once if there are none.
   Otherwise its memory would grow with the whole collection.
-- The cursor is paced by deletes, not by time: one lap for each 2% deleted, and at least five shelves a second.
-- A shelf's edges are tested against bitmaps, a few shelves to a log entry. Searches wait only while edges are removed, and
-  the palette is compacted only once an eighth of it is unused.
-- A graph counts the cells that its palettes name (`graph/src/mentions.rs`), so a `Condemn` costs next to nothing. See below.
+- The cursor is paced by deletes, not by time: one lap for each 2% deleted, and at least five slabs a second.
+- A slab's edges are tested against bitmaps, a few slabs to a log entry. Searches wait only while edges are removed, and
+  the dictionary is compacted only once an eighth of it is unused.
+- A graph counts the cells that its dictionaries name (`graph/src/cell_refs.rs`), so a `Condemn` costs next to nothing. See below.
 
 ## A stall that only 100M showed
-At first a replica looked through all of its palettes for each `Condemn`. At 10M nobody noticed. At 100M on ten servers it took 7 ms,
+At first a replica looked through all of its dictionaries for each `Condemn`. At 10M nobody noticed. At 100M on ten servers it took 7 ms,
 for each of a server's twelve replicas, for each of forty partitions' rounds, and often with the gate shut. Rounds begin two minutes
 after the first delete, so a short run missed them. In a longer one the rated load fell from about 20,000 to 8,993.
 
@@ -67,7 +67,7 @@ all servers. `check` found no damage after any pass.
   [graph-upkeep.md](graph-upkeep.md) has 1.22 to 1.26.
 - Disk and RAM each grew by under 1% in the last pass. The first pass's step in RAM, about 90 MiB a server, was not broken
   down. It includes the log entries that leaders keep for laggards, and a block cache that started cold.
-- An earlier run, with the first rules for wiring and no allowance for wear in the beam, fell to recall 0.946 after one pass.
+- An earlier run, with the first rules for linking and no allowance for wear in the beam, fell to recall 0.946 after one pass.
 - In the middle of that run, tombstones were 2.5% to 4% of the live vertices of the 11 partitions looked at.
 - Sweeping (`links_to`, `unlink`, `compact_palette`, `condemned_on`) was 5.4% of the servers' CPU during a pass, by `perf`.
 

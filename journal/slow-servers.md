@@ -10,7 +10,7 @@ Most of the misses had been the host's. Searches met the targets of promise 7, a
 resumed within 1.5 s. Reading the record fault by fault, and later runs, left the causes below.
 
 ## A slow server
-With 20 to 640 ms on each of its links, a server kept its leads and its leases. A write waits for every replica that has
+With 20 to 640 ms on each of its links, a server kept its leaderships and its leases. A write waits for every replica that has
 a lease, so nearly all went at its pace, and those of a popular id queued until they were refused as overload.
 
 | Option | |
@@ -20,7 +20,7 @@ a lease, so nearly all went at its pace, and those of a popular id queued until 
 | Let it find out by itself, and step aside | Its word takes a slow trip too, and a hand-over takes three. |
 | **Each group does without it, if the others are a majority** | Built. |
 
-Heartbeats echo each other, which times the round trip on one clock (`consensus/src/pace.rs`). A log's wait for its disk,
+Heartbeats echo each other, which times the round trip on one clock (`consensus/src/peer_latency.rs`). A log's wait for its disk,
 beyond 100 ms, is added. A member is slow when for 0.4 s its *best* trip has been 30 ms more than twice the *worst* of a
 majority. So a host that stalls all its servers alike loses nobody. A slow member still gets every entry and still votes.
 It gets no grants, and its heartbeats put off no election.
@@ -49,15 +49,15 @@ it has finished. Six servers, each pinned to a core, 500,000 vectors, `trellis b
 With no fault it was 80 to 97 ms.
 
 ## A broken link
-With one link cut, every partition has its majority, but mail between the leaders at its two ends was lost. Writes waited
-5 s and ended unknown for as long as the cut lasted. Moving the leads away from one end would still have left that server's
-own clients stuck. So each envelope names the servers that its sender does not hear, and mail goes by way of one that hears
-both ends (`node/src/member/detours.rs`). Batons at first only avoided that server, and now [take the same way](#batons-and-a-broken-link).
+With one link cut, every partition has its majority, but outbox traffic between the leaders at its two ends was lost. Writes waited
+5 s and ended unknown for as long as the cut lasted. Moving the leaderships away from one end would still have left that server's
+own clients stuck. So each envelope names the servers that its sender does not hear, and messages go by way of one that hears
+both ends (`node/src/member/relay_routes.rs`). Batons at first only avoided that server, and now [take the same way](#batons-and-a-broken-link).
 
 ## A lost partition
 Writes that began before a majority was known to be lost cannot finish. They filled their gateways' windows, so that writes
 to healthy partitions queued behind them for 5 s. Now their clients are told `unknown` as soon as the loss is known.
-Wiring was suspected too, wrongly: its searches go round a lost partition, and back-edges to it are dropped beyond a bound.
+Linking was suspected too, wrongly: its searches go round a lost partition, and back-edges to it are dropped beyond a bound.
 
 No partition frees a tombstone while any lacks a majority, since each must first sweep away its edges. That costs 130
 bytes of RAM for each delete meanwhile, and searches walk through them. It is bounded: a server whose replicas need nearly
@@ -79,7 +79,7 @@ The audit still saw writes disturbed beyond the grace by two faults. Each was ru
 | Fault | Cause | Before | After |
 |---|---|---|---|
 | `slow` | A write that the deposed leader had proposed may be sent again only once it is known to be void. That leader found out by catching up, which takes several slow trips. Now its successor's heartbeat says where the new term began. | at least 16 of 40 over 2 s, and 3.61 s at worst | 3 of 40, and 2.24 s |
-| `damage-live` | Nothing was stalled. The first write to read a bad block of a directory was refused, however long after the damage. The lead moves within a tick, so the gateway now tries again. | 4 of 29, and 3.27 s | no write disturbed in 30 |
+| `damage-live` | Nothing was stalled. The first write to read a bad block of a directory was refused, however long after the damage. The leadership moves within a tick, so the gateway now tries again. | 4 of 29, and 3.27 s | no write disturbed in 30 |
 
 What is left of `slow` is an election at 0.9 to 1.1 s and then one round trip to the old leader, which took over a second in those three.
 
@@ -91,17 +91,17 @@ With that VM to itself, a run of 36 faults missed no target of timeliness, and w
         power-cut-all,storm,stutter,full-disk,failed-disk,cut-link,mute,deafen,split,old-witness,empty-witness,kill-majority,drain,replace
 
 ## A starved host
-On a host with a load average of 130, the audit saw every server found slow in turn, each for a tenth or two of a second. Leads
+On a host with a load average of 130, the audit saw every server found slow in turn, each for a tenth or two of a second. Leaderships
 moved and were handed back all the time, and `/readyz` failed for two minutes, because some lease was always missing.
 
-Now a server counts **stumbles**, which are trips that are suddenly late. While two of its peers keep stumbling, a member must
-be slow for 2.5 s instead of 0.4, and no lead is handed back. The figures below are from when that meant three trips of 150 ms in 10 s;
+Now a server counts **spikes**, which are trips that are suddenly late. While two of its peers keep spiking, a member must
+be slow for 2.5 s instead of 0.4, and no leadership is handed back. The figures below are from when that meant three trips of 150 ms in 10 s;
 [packet loss](#a-server-that-loses-packets) changed the definition. The price is that a server which really becomes slow
 meanwhile holds writes up beyond the grace. And a server that was ready stays so for 3 s after a lease has lapsed.
 
 Five servers were each stopped at random, in bursts of up to five pauses of 0.1 to 0.45 s, for 55 s under `audit local -faults none -rate 100`:
 
-| | Changes of who is slow, over all groups | Leads taken, the first ones included | Late searches |
+| | Changes of who is slow, over all groups | Leaderships taken, the first ones included | Late searches |
 |---|---|---|---|
 | Before | 2,209 | 186 | 22.9% |
 | After | 121 | 27 | 23.7% |
@@ -117,14 +117,14 @@ so that searches keep meeting overwrites.
 
 **Cause.** A trace of the heartbeats showed a sawtooth. TCP stalls for 200 to 700 ms to retransmit, about twice a second, and trips
 between the stalls take a millisecond. The rule for a slow server looks at its *best* trip, so the server was slow for a few tenths of a
-second at a time, and kept its leases and leads. Every write then waited for its retransmissions. Where it led, a stall of 0.8 s made it
+second at a time, and kept its leases and leaderships. Every write then waited for its retransmissions. Where it led, a stall of 0.8 s made it
 look dead, and gateways gave up the writes that it held as unknown. Overwrites stayed unfinished for so long that searches which met them
 ran out of time. Besides, a server that looked down did not count as slow, so each long stall ended with a new lease for it.
 
-**Fix.** Stumbles were already counted, to recognise a starved host. They now count against a server if it is the only one that has them
-(`consensus/src/pace.rs`). A stumble is a trip that is 75 ms later than the best recent one. Two within 2 s mark the server for 4 s, and
+**Fix.** Spikes were already counted, to recognise a starved host. They now count against a server if it is the only one that has them
+(`consensus/src/peer_latency.rs`). A spike is a trip that is 75 ms later than the best recent one. Two within 2 s mark the server for 4 s, and
 each further one adds 4 s, up to 12. Heartbeats name the server that their sender has marked. One that two servers name is slow in every group
-that has a majority without it. A wait for the disk is no longer part of a stumble: a disk that stops for a quarter of a second, as ours
+that has a majority without it. A wait for the disk is no longer part of a spike: a disk that stops for a quarter of a second, as ours
 does, should not cost a server its share of the searches.
 
 The simulator models the stalls (`sim/src/world/network.rs`), and `sim/src/bad_networks.rs` holds the fault for 20 s in each of 20 seeds.
@@ -134,8 +134,8 @@ used a model in which a fast retransmission took no time. Quiet links then stall
 | Rule | Searches | Writes | |
 |---|---|---|---|
 | Before | 2,593 | 5,341 | |
-| Three stumbles in 10 s make a server slow, with a stumble as it was defined | 1,395 | 3,037 | Few stalls follow a trip that was four times as quick. |
-| A stumble is 100 ms over the best trip | 272 | 474 | Nearly all in the first seconds. |
+| Three spikes in 10 s make a server slow, with a spike as it was defined | 1,395 | 3,037 | Few stalls follow a trip that was four times as quick. |
+| A spike is 100 ms over the best trip | 272 | 474 | Nearly all in the first seconds. |
 | Two in 2 s are enough, even with no quick trip between them | 155 | 237 | |
 | The same, in the final model, where "before" has 2,362 and 5,164 | 60 | 48 | One grant keeps a lease, so the quietest link decides. |
 | Servers share what they see, and a long fault is remembered for longer | 31 | 6 | |
@@ -160,7 +160,7 @@ The one to five writes that still end unknown in such a run were not traced. The
 for a second more, so some trouble can outlast the grace. Once the loss ends, it takes up to 12 s to come back.
 
 False alarms would cost a server's share of the searches. Six servers on eight cores raised none in 30 s at twice what they could answer.
-With five servers each paused at random for a minute, 30 leads were taken, against 29 before, and 2.4% of searches failed, against 2.1%.
+With five servers each paused at random for a minute, 30 leaderships were taken, against 29 before, and 2.4% of searches failed, against 2.1%.
 Both were measured before two servers had to agree, which can only make alarms rarer.
 
 ## Batons and a broken link
@@ -168,7 +168,7 @@ One broken link had been seen to fail 0.13% of searches, long after the grace. B
 enough for a walk, since every partition has other replicas. But a search that meets an unfinished overwrite may ask *every* replica of the old
 vector. Its baton was then sent over the broken link, or the reply to its coordinator was.
 
-Search threads now use the relay that mail uses, and the rule that avoided the server is gone. It costs a message one more trip, and only
+Search threads now use the relay that writes use, and the rule that avoided the server is gone. It costs a message one more trip, and only
 while a link is broken. In the simulator 13 of 50,000 searches failed before, and none does now. With `scripts/bad-network --fault cut --rounds 5`,
 15 of 54,000 were partial before, and none is now. There were also 20 errors before and 5 after; the 20 came within one second, as when a VM stalls.
 
@@ -180,5 +180,5 @@ while a link is broken. In the simulator 13 of 50,000 searches failed before, an
 - One slow link between two otherwise quick servers is not gone round.
 - A server that pauses for just under a lease, less often than every 2 s, is granted a new one each time, and stalls writes each time.
 - One lossy link is not gone round either. With 15% loss on it, about 1% of writes end unknown and 0.3 to 0.8% of searches fail, as before
-  (`scripts/bad-network --fault link-loss`). A detour needs a second of silence, and such a link is seldom silent for that long.
+  (`scripts/bad-network --fault link-loss`). A relay route needs a second of silence, and such a link is seldom silent for that long.
 - Two lossy servers that share neighbours look like a starved host, so they are waited for.

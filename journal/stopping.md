@@ -1,9 +1,9 @@
 # When a search stops
 
 ## The problem
-At 48edeca a collection's beam was calibrated on its typical query, and a watch scaled it for each server. Other kinds of query lost
+At 48edeca a collection's beam was calibrated on its typical query, and a monitor scaled it for each server. Other kinds of query lost
 recall in replies marked full. On a real cluster, 42 of 101 rows of the first set in `tests/hard` missed the target, and queries between
-tight clusters scored 0.60. The watch reported 0.96 meanwhile, since its thorough search had the same blind spots. Other queries took
+tight clusters scored 0.60. The monitor reported 0.96 meanwhile, since its thorough search had the same blind spots. Other queries took
 thousands of steps for a recall that nobody had asked for.
 
 Two causes were not about effort at all: see [near-duplicates.md](near-duplicates.md) and [long-vectors.md](long-vectors.md).
@@ -73,7 +73,7 @@ The formula of [remote-scoring.md](remote-scoring.md) still ranks the partitions
 comes from a second ensemble, which also sees how the walk went. The baton moves on while that is more than the walks have left of the allowance.
 
 ## The service's own measure
-A few live searches are repeated as a scan of the 1,024 nearest cells, which uses no edge (`watch.rs`). That gives the recall that is
+A few live searches are repeated as a scan of the 1,024 nearest cells, which uses no edge (`recall_monitor.rs`). That gives the recall that is
 reported. If it is too low, searches are made stricter. They are never made laxer, since easy queries say nothing about hard ones.
 
 ## What failed, and wrong guesses

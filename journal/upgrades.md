@@ -10,7 +10,7 @@ format without raising its version, and no test had noticed. Reading every decod
 | A partition's entry | skipped, with the lease kept | the replica halts |
 | A metadata command, or a change of Raft membership | skipped, with no log line | the replica halts |
 | The metadata's checkpoint | the replica was retired, and its log dropped | the replica halts |
-| A partition's manifest, annex, graph layer or segment | taken for damage, and replaced by a peer's | the replica halts |
+| A partition's manifest, sidecar, graph layer or segment | taken for damage, and replaced by a peer's | the replica halts |
 | The server's enrolment | taken for damage; joining again then erased the log and every blob | the server does not start |
 | A heartbeat's payload | taken for that of a healthy server | reported, and the sender counts as down |
 | A message, a baton, a snapshot of the metadata, a router | dropped with no word of why | reported, and treated as lost |
@@ -40,7 +40,7 @@ Postcard has no field tags, so a new field changes the bytes of everything that 
 | Option | Why not |
 |---|---|
 | Protobuf for everything | It skips unknown fields, which is the very defect. It would also need a second set of types for over a hundred. |
-| A `V2` of each changed type | A field deep in a letter would need new copies of the commands, notes and checkpoints around it. |
+| A `V2` of each changed type | A field deep in an outbox message would need new copies of the commands, notes and checkpoints around it. |
 | Encode in the cluster's version, as Kafka does | A server that has not yet heard of the new version may have to pass on a value that uses it, and would lose the field. Replicas would also encode one state differently, and `check` compares those bytes. |
 | **Encode in the oldest version that holds the value** | Chosen. The bytes depend on the value alone, and a new field costs one attribute. |
 
@@ -60,7 +60,7 @@ heartbeat, and comes back with the old build. It exits at the first header that 
 
 ## Golden bytes
 Hand-written samples fall behind, since nothing makes anyone add one for a new variant. `serde-reflection` traces types, but keys them by bare
-name, and Trellis has several each of `Message`, `Ticket` and `Note`. So `crates/golden` has a deserializer of its own, which invents a value for
+name, and Trellis then had several each of `Message`, `Ticket` and `Note`. So `crates/golden` has a deserializer of its own, which invents a value for
 each variant at each position. Its numbers are hashes of positions, so no Rust name reaches the bytes.
 
 Bytes alone cannot show that two fields of one type have changed places. So each format also has a layout, with names, in a separate file. A name

@@ -23,24 +23,24 @@ third from one minute to the next.
 
 | Records read from the disk, degree 28 | µs |
 |---|---|
-| one vertex at a time, each new shelf prepared when first met (one run, by the wall clock, so with reads) | 651 |
+| one vertex at a time, each new slab prepared when first met (one run, by the wall clock, so with reads) | 651 |
 | loads in passes: all edges, then all anchors and rows, then the scores | 436 to 473 |
 | ... with mimalloc | 341 to 405 |
 
-A profile of real servers then showed two chains that the passes had left. Each of the 140 shelves that
+A profile of real servers then showed two chains that the passes had left. Each of the 140 slabs that
 a search meets was found through three tables, one after another, before the next was begun. And the
 gain rule fetched a centroid for each remote cell in turn. Now a stride's addresses are only *mentioned*,
-which numbers their shelves, and are looked up together.
+which numbers their slabs, and are looked up together.
 
 | Records in memory, degree 21 | µs |
 |---|---|
-| shelves and centroids in passes too | 160, 182 |
+| slabs and centroids in passes too | 160, 182 |
 | ... on huge pages | 145 to 182 |
 
 The two tables cannot be compared: with its records on the disk the first of these rows took 349 to 394,
 because each read lets the caches go cold. [docs/benchmarks.md](../docs/benchmarks.md) compares whole servers.
 
-Shelves get their huge pages from a heap of their own (`crates/allocator`). mimalloc would do it, but
+Slabs get their huge pages from a heap of their own (`crates/allocator`). mimalloc would do it, but
 rounds the columns up, from 1.61 GB to between 1.74 and 2.07, which the ssd profile cannot spare. Headers
 and anchors have a second heap, so that they lie together. With that, and with edges sifted without
 branches, nine runs of each side by side averaged 219 µs against 234, which is within their spread.
@@ -53,7 +53,7 @@ and all of them busy, instructions are what runs out, and `valgrind --tool=callg
 | Thousands of instructions a search | Before | After |
 |---|---|---|
 | Scoring codes, in scans and through edges, and the loops around it | 597 | about 400 |
-| Decoding edges and numbering their shelves | 121 | 130 |
+| Decoding edges and numbering their slabs | 121 | 130 |
 | The gain rule, and prefetching | 174 | under 55 |
 | All | 1,420 | 1,114 |
 
@@ -86,11 +86,11 @@ What is left of a walk, by `perf`:
 
 | | |
 |---|---|
-| Waiting for rows, shelves' headers and lists of edges, mostly in the prefetches themselves | 33% |
+| Waiting for rows, slabs' headers and lists of edges, mostly in the prefetches themselves | 33% |
 | Scanning the home cell and the router's groups, at the speed of memory | 17% |
-| Numbering edges' shelves, and sorting the edges out | 9% |
+| Numbering edges' slabs, and sorting the edges out | 9% |
 | The rest of the router | 6% |
-| Preparing the query for each shelf | 5% |
+| Preparing the query for each slab | 5% |
 | Scoring the codes that edges lead to | 4% |
 | The beam | 4% |
 

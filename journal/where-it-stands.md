@@ -18,8 +18,8 @@ shared disk and not a slow network.
 
 | | Share of 32 cores | µs a search |
 |---|---|---|
-| Search threads, wiring included | 54% | 660 |
-| ... asking for rows, and finding shelves and edges, which is nearly all waiting for memory | 16% | 190 |
+| Search threads, linking included | 54% | 660 |
+| ... asking for rows, and finding slabs and edges, which is nearly all waiting for memory | 16% | 190 |
 | ... scanning and scoring codes | 6% | 75 |
 | ... the kernel | 6% | 75 |
 | ... all else, none of it over a thirtieth of these threads' time | 26% | 320 |
@@ -36,9 +36,9 @@ fifth is the gate's ([applying-under-searches.md](applying-under-searches.md)), 
 
 The rated load is lower still, because short stalls set the p99, and over ten minutes they fail 0.2% of searches. One kind was
 [found and removed](slot-reuse.md#a-stall-that-only-100m-showed). In the traces that followed, searches were also kept out for 7 to 12 ms
-while a control thread swept shelves, or took the fault for a new huge page as a shelf grew. Whether those two explain the rest is not known.
+while a control thread swept slabs, or took the fault for a new huge page as a slab grew. Whether those two explain the rest is not known.
 
-**Next: nothing slow behind the gate.** Find a sweep's edges on another thread, from a clone of the shelf, and have the memory thread keep a
+**Next: nothing slow behind the gate.** Find a sweep's edges on another thread, from a clone of the slab, and have the memory thread keep a
 few huge pages ready. Then trace the ten minutes again.
 
 ## Separate machines: the slowest machine, and hand-offs
@@ -47,6 +47,6 @@ On virtual machines whose network is a tunnel, a search with its share of the wr
 machine or another. Next: machines that are not shared, and fewer turns for each write. [scaling.md](scaling.md) has the figures.
 
 ## Memory
-Holes in the shelves' heap are now given back, and a large server's headroom is fixed. One with under 1 GiB that its replicas nearly fill can
+Holes in the slabs' heap are now given back, and a large server's headroom is fixed. One with under 1 GiB that its replicas nearly fill can
 still pass its budget, by 30 MiB in one run ([memory.md](memory.md)). And at about 15M vectors a server the ssd profile leaves the graph
 hardly any room to grow, since it takes 130 B a vector of the 147 that the profile allows.

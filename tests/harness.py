@@ -37,8 +37,8 @@ class Cluster(contextlib.AbstractContextManager):
         self.directory = directory / "cluster"
         sizes = ["--servers", str(servers), "--memory", memory, "--threads", str(threads)]
         self.command("up", *sizes, *flags)
-        self.urls = [server["url"] for server in self.roster["servers"]]
-        credentials = self.roster.get("credentials", {})
+        self.urls = [server["url"] for server in self.cluster_file["servers"]]
+        credentials = self.cluster_file.get("credentials", {})
         self.ca, self.api_key = credentials.get("ca"), credentials.get("api_key")
 
     def __exit__(self, *_):
@@ -47,7 +47,7 @@ class Cluster(contextlib.AbstractContextManager):
                 self.signal(server, signal.SIGKILL)
 
     @property
-    def roster(self):
+    def cluster_file(self):
         return json.loads((self.directory / "cluster.json").read_text())
 
     def command(self, *arguments):
@@ -55,7 +55,7 @@ class Cluster(contextlib.AbstractContextManager):
         subprocess.run(command, check=True, stdout=STDERR)
 
     def signal(self, server, number):
-        os.kill(self.roster["servers"][server]["pid"], number)
+        os.kill(self.cluster_file["servers"][server]["pid"], number)
 
     def client(self, **options):
         return trellis.Client(self.urls[0], ca=self.ca, api_key=self.api_key, **options)

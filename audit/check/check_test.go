@@ -104,7 +104,7 @@ var doctored = []struct {
 	}},
 
 	{"a saved vector not found", 2, "lacked id 1", func(s *story) { s.search(Own, 1, s.upsert(1, Saved), 1) }},
-	{"twins merged", 2, "lacked id 2000", func(s *story) {
+	{"duplicates merged", 2, "lacked id 2000", func(s *story) {
 		s.step(Upsert, Item{ID: 2000, Vector: 1, Outcome: Saved})
 		s.seek(2000, 1)
 		s.live[2000] = 1

@@ -11,7 +11,7 @@ import (
 	"trellis/audit/history"
 )
 
-// meanings is a set of what a name may mean: bit 0 for no collection, and bit i for incarnation i.
+// meanings is a set of what a name may mean: bit 0 for no collection, and bit i for instance i.
 type meanings uint64
 
 const (
@@ -19,7 +19,7 @@ const (
 	anything     = ^meanings(0)
 )
 
-func only(incarnation int) meanings { return 1 << incarnation }
+func only(instance int) meanings { return 1 << instance }
 
 // bearing is what a claim has to do with the one id that is being checked.
 type bearing uint8

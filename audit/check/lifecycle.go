@@ -32,7 +32,7 @@ const (
 type nameHistory struct {
 	space  *history.Space
 	calls  []*history.Call            // in the order sent
-	makers []*history.Call            // the creates and imports; incarnation i was made by makers[i-1]
+	makers []*history.Call            // the creates and imports; instance i was made by makers[i-1]
 	writes map[uint64][]*history.Call // each id's upsert, and then its delete if it has one
 }
 
@@ -141,7 +141,7 @@ func (h *nameHistory) check() (findings []finding) {
 	return findings
 }
 
-// where returns the incarnations whose create or import passes a test.
+// where returns the instances whose create or import passes a test.
 func (h *nameHistory) where(test func(maker *history.Call) bool) (set meanings) {
 	for i, maker := range h.makers {
 		if test(maker) {
@@ -199,7 +199,7 @@ func underWay(other, during *history.Call) bool {
 	return other.Sent <= during.Done && (other.Undecided() || other.Done >= during.Sent)
 }
 
-// couldAnswer reports whether every vector in a reply is one that an incarnation can have held, and
+// couldAnswer reports whether every vector in a reply is one that an instance can have held, and
 // whether the reply has the imported rows that it must.
 func (h *nameHistory) couldAnswer(maker, call *history.Call) bool {
 	vectorOf := func(id uint64) (history.Vector, bool) {

@@ -84,7 +84,7 @@ func (s *script) recreate(dim int) {
 	s.create(2, dim, 200)
 }
 
-// verdictOn judges a script that begins with incarnation 1, of dim 8, in which anID is saved.
+// verdictOn judges a script that begins with instance 1, of dim 8, in which anID is saved.
 func verdictOn(tell func(*script)) Verdict {
 	s := &script{space: NewSpace(1)}
 	s.create(1, 8, 200)

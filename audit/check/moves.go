@@ -73,15 +73,15 @@ func (r *run) locate(w *write, op *history.Op) int {
 
 // describeChanges says how much of the cluster's own reshaping the faults have met.
 func (r *run) describeChanges(v *Verdict) {
-	var moves, readers, partitions int
+	var moves, readReplicas, partitions int
 	for _, layout := range r.Layouts {
-		moves, readers, partitions = larger(moves, layout.Moves), larger(readers, layout.Readers), larger(partitions, len(layout.Replicas))
+		moves, readReplicas, partitions = larger(moves, layout.Moves), larger(readReplicas, layout.ReadReplicas), larger(partitions, len(layout.Replicas))
 	}
 	var amidMoves share
 	for _, f := range r.Faults {
 		amidMoves.add(r.movedIn(f.Began-grace, f.Ended))
 	}
-	v.figure("up to %d partitions and %d readers; %d vectors moved to new cells, amid %s faults", partitions, readers, moves, amidMoves)
+	v.figure("up to %d partitions and %d read replicas; %d vectors moved to new cells, amid %s faults", partitions, readReplicas, moves, amidMoves)
 }
 
 func larger(a, b int) int {

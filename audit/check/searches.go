@@ -92,9 +92,9 @@ func checkReplies(r *run, v *Verdict) {
 }
 
 // checkHits is promise 5. Ids are distinct, in order, and each at the true distance of a vector
-// that had been sent for it. That twins are two results follows from promise 2, which seeks both.
+// that had been sent for it. That duplicates are two results follows from promise 2, which seeks both.
 func checkHits(r *run, v *Verdict) {
-	replies, twins := 0, 0
+	replies, duplicates := 0, 0
 	for _, s := range r.searches {
 		hits := s.Query.Hits
 		if s.Error == "" {
@@ -104,7 +104,7 @@ func checkHits(r *run, v *Verdict) {
 			v.breach("%s has %d hits", s.Op, len(hits))
 		}
 		if len(hits) > 1 && hits[1].Distance == 0 {
-			twins++
+			duplicates++
 		}
 		for i, hit := range hits {
 			if w := s.sources[i]; w == nil || w.sent > s.Done {
@@ -120,7 +120,7 @@ func checkHits(r *run, v *Verdict) {
 			}
 		}
 	}
-	v.figure("%d replies, %d of them to a search for twins", replies, twins)
+	v.figure("%d replies, %d of them to a search for duplicates", replies, duplicates)
 }
 
 // checkMarking is promise 9. A search needs a partition, for certain, if it is for a vector stored

@@ -116,12 +116,12 @@ func (c *Cluster) URLs() (urls []string) {
 
 // Placement is a partition and the nodes that hold it.
 type Placement struct {
-	Partition int
-	Nodes     []*Node // the leader first
-	Readers   []*Node
-	Transient bool // its collection may be dropped at any time
-	Serving   []*Node
-	Leader    *Node
+	Partition    int
+	Nodes        []*Node // the leader first
+	ReadReplicas []*Node
+	Transient    bool // its collection may be dropped at any time
+	Serving      []*Node
+	Leader       *Node
 }
 
 // Placements asks the first server where the partitions are.
@@ -150,9 +150,9 @@ func (c *Cluster) PlacementsVia(via *Node) (placements []Placement, err error) {
 				placement.Nodes = append(placement.Nodes, node)
 			}
 		}
-		for _, id := range p.Readers {
+		for _, id := range p.ReadReplicas {
 			if node := byURL[status.URL(id)]; node != nil {
-				placement.Readers = append(placement.Readers, node)
+				placement.ReadReplicas = append(placement.ReadReplicas, node)
 			}
 		}
 		for _, id := range p.Serving {

@@ -51,7 +51,7 @@ func (n *Node) ID(via string) (int, error) {
 // Start runs the server, unless it is running.
 func (n *Node) Start() error { return n.start(false) }
 
-func (n *Node) start(founder bool) error {
+func (n *Node) start(bootstrapServer bool) error {
 	if n.process.Load() != nil {
 		return nil
 	}
@@ -62,7 +62,7 @@ func (n *Node) start(founder bool) error {
 	defer log.Close()
 	fmt.Fprintln(log, "--- started by the audit")
 
-	p := &process{Cmd: exec.Command(string(n.cluster.Binary), n.arguments(founder)...), exited: make(chan struct{})}
+	p := &process{Cmd: exec.Command(string(n.cluster.Binary), n.arguments(bootstrapServer)...), exited: make(chan struct{})}
 	p.Stdout, p.Stderr = log, log
 	p.Env = append(os.Environ(), n.clockEnvironment()...)
 	p.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
@@ -80,7 +80,7 @@ func (n *Node) start(founder bool) error {
 	return err
 }
 
-func (n *Node) arguments(founder bool) []string {
+func (n *Node) arguments(bootstrapServer bool) []string {
 	c := n.cluster
 	args := []string{"serve", "--data", n.Disk.data(), "--listen", n.listen, "--advertise", n.advertise,
 		"--memory", c.Memory, "--threads", fmt.Sprint(c.Threads)}
@@ -93,7 +93,7 @@ func (n *Node) arguments(founder bool) []string {
 		args = append(args, "--zone", fmt.Sprint("zone-", n.Zone()))
 	}
 	for _, other := range c.Nodes {
-		if other != n && !founder {
+		if other != n && !bootstrapServer {
 			args = append(args, "--join", other.advertise)
 		}
 	}

@@ -19,8 +19,8 @@ const (
 	// Replicas begin to move three seconds after a server joins, so a longer lull means the end.
 	movesLull = 5 * time.Second
 
-	// Readers come only to servers that are near saturation, which a large host may never be.
-	readerPatience = time.Minute
+	// Read replicas come only to servers that are near saturation, which a large host may never be.
+	readReplicaPatience = time.Minute
 
 	// A removed server should stop "at once". This allows for a slow start on a busy host.
 	exitPatience = 30 * time.Second
@@ -173,7 +173,7 @@ func lasting(placements []cluster.Placement) (kept []cluster.Placement) {
 	return kept
 }
 
-// hotSpot crowds one region with searches and writes until it is given a reader. That reader is
+// hotSpot crowds one region with searches and writes until it is given a read replica. That read replica is
 // then cut off together with its clients, or paused, or left without its partition's voters.
 func hotSpot(s *strike) {
 	s.victims(s.Nodes...)
@@ -189,25 +189,25 @@ func hotSpot(s *strike) {
 	}()
 
 	var hot cluster.Placement
-	if api.Await(readerPatience, func() error {
+	if api.Await(readReplicaPatience, func() error {
 		s.placements, _ = s.Placements()
 		for _, hot = range s.placements {
-			if len(hot.Readers) > 0 {
+			if len(hot.ReadReplicas) > 0 {
 				return nil
 			}
 		}
-		return errors.New("no reader")
+		return errors.New("no read replica")
 	}) != nil {
-		s.record.Name += " (no reader came)"
+		s.record.Name += " (no read replica came)"
 		return
 	}
 	s.wait()
 	switch s.random.Intn(3) {
 	case 0:
-		s.isolate(hot.Readers[0])
+		s.isolate(hot.ReadReplicas[0])
 		s.hold()
 	case 1:
-		signal(syscall.SIGSTOP, hot.Readers[0])
+		signal(syscall.SIGSTOP, hot.ReadReplicas[0])
 		s.hold()
 	default:
 		s.kill(hot.Nodes[:2]...)

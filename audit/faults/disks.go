@@ -123,11 +123,11 @@ func oldWitness(s *strike)        { forgetfulWitness(s, (*cluster.Disk).Restore)
 // goes down. If the forgetful one votes with the replica that never saw them, they are lost.
 func forgetfulWitness(s *strike, forget func(*cluster.Disk) error) {
 	replicas := s.victims(s.anyPartition()...)
-	keeper, witness, laggard := replicas[0], replicas[1], replicas[2]
+	survivor, witness, laggard := replicas[0], replicas[1], replicas[2]
 	s.backUp(witness)
 	s.kill(laggard)
 	s.wait()
-	s.kill(keeper, witness)
+	s.kill(survivor, witness)
 	s.try(forget(witness.Disk))
 	s.try(witness.Start())
 	s.try(laggard.Start())

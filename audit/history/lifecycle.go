@@ -1,7 +1,7 @@
 package history
 
 // This file defines the record of collections that are created and dropped during a run. A name
-// means one collection after another, and each of those is called an incarnation of the name.
+// means one collection after another, and each of those is called an instance of the name.
 
 import (
 	"fmt"
@@ -24,7 +24,7 @@ const TransientRole = "transient-"
 // IsTransient reports whether a collection is one of those.
 func IsTransient(name string) bool { return strings.Contains(name, TransientRole) }
 
-// Tag identifies one create or import within a run, and so the incarnation that it may make. It is
+// Tag identifies one create or import within a run, and so the instance that it may make. It is
 // sent in the last digits of target_recall, so every description of a collection reveals its tag.
 type Tag int
 
@@ -87,7 +87,7 @@ func (c *Call) Undecided() bool {
 func (c *Call) String() string {
 	text := fmt.Sprintf("%s on %s via server %d [%.6f, %.6f] status %d", c.Kind, c.Collection, c.Server, c.Sent.Seconds(), c.Done.Seconds(), c.Status)
 	if c.Tag != 0 {
-		text += fmt.Sprint(", incarnation ", c.Tag)
+		text += fmt.Sprint(", instance ", c.Tag)
 	}
 	if c.Dim != 0 {
 		text += fmt.Sprint(", dim ", c.Dim)

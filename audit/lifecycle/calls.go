@@ -25,11 +25,11 @@ const (
 )
 
 var (
-	dims        = []int{8, 12}     // so half of the new incarnations have another dim than the last
+	dims        = []int{8, 12}     // so half of the new instances have another dim than the last
 	importSizes = []int{100, 1000} // rows that make one partition, and several
 )
 
-// settings is the part of a collection's description that tells its incarnations apart.
+// settings is the part of a collection's description that tells its instances apart.
 type settings struct {
 	Name   string  `json:"name,omitempty"`
 	Dim    int     `json:"dim"`
@@ -68,12 +68,12 @@ func (n *name) send(call *history.Call, method, path string, request, reply any,
 	return call
 }
 
-func (n *name) newIncarnation(kind history.Kind, server int) *history.Call {
+func (n *name) newInstance(kind history.Kind, server int) *history.Call {
 	return &history.Call{Kind: kind, Server: server, Tag: history.Tag(n.tags.Add(1)), Dim: dims[rand.Intn(len(dims))]}
 }
 
 func (n *name) create(server int) *history.Call {
-	call := n.newIncarnation(history.Create, server)
+	call := n.newInstance(history.Create, server)
 	var reply settings
 	return n.send(call, "PUT", "/"+n.name, settings{Dim: call.Dim, Recall: call.Tag.Recall()}, &reply, func() error {
 		if history.TagOf(reply.Recall) != call.Tag || reply.Dim != call.Dim {
@@ -85,7 +85,7 @@ func (n *name) create(server int) *history.Call {
 
 // importRows runs `trellis import`. Its end is unknown unless it succeeds, or says that the name is taken.
 func (n *name) importRows(server int) *history.Call {
-	call := n.newIncarnation(history.Import, server)
+	call := n.newInstance(history.Import, server)
 	call.Collection, call.Rows = n.name, importSizes[rand.Intn(len(importSizes))]
 	file := filepath.Join(n.Dir, fmt.Sprintf("rows-%d.fbin", call.Tag))
 	defer os.Remove(file)

@@ -17,7 +17,7 @@ const (
 	// A hot spot must bring its servers near to saturation, with few enough searches to record.
 	hotClients = 32
 	hotBeam    = 2048
-	hotRegion  = 0 // always the same, so that a reader which is left over is still the hot one
+	hotRegion  = 0 // always the same, so that a read replica which is left over is still the hot one
 )
 
 // Grow inserts new ids at about the given rate, all in one region at a time, until ctx is done.

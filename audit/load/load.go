@@ -34,26 +34,26 @@ func New(client Client, rows int) *Load {
 	return &Load{client, newPool(client.Space, rows, 1000+rows*3/2), rows}
 }
 
-// Run keeps the clients at their errands until ctx is done.
-func (l *Load) Run(ctx context.Context, perSecond float64) { atRandomTimes(ctx, perSecond, l.errand) }
+// Run keeps the clients at their tasks until ctx is done.
+func (l *Load) Run(ctx context.Context, perSecond float64) { atRandomTimes(ctx, perSecond, l.task) }
 
 // KeepCounting asks for the count until ctx is done, often enough to catch a server that has just started.
 func (l *Load) KeepCounting(ctx context.Context) { atRandomTimes(ctx, countsPerSecond, l.Count) }
 
-// atRandomTimes starts errands, however slowly earlier ones end, until ctx is done. It returns when
+// atRandomTimes starts tasks, however slowly earlier ones end, until ctx is done. It returns when
 // the last has ended.
-func atRandomTimes(ctx context.Context, perSecond float64, errand func()) {
-	var errands sync.WaitGroup
-	defer errands.Wait()
+func atRandomTimes(ctx context.Context, perSecond float64, task func()) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
 	inFlight := make(chan struct{}, maxInFlight)
 	for next := time.Now(); perSecond > 0 && ctx.Err() == nil; time.Sleep(time.Until(next)) {
 		next = next.Add(time.Duration(rand.ExpFloat64() / perSecond * float64(time.Second)))
 		select {
 		case inFlight <- struct{}{}:
-			errands.Add(1)
+			tasks.Add(1)
 			go func() {
-				defer errands.Done()
-				errand()
+				defer tasks.Done()
+				task()
 				<-inFlight
 			}()
 		default:
@@ -61,7 +61,7 @@ func atRandomTimes(ctx context.Context, perSecond float64, errand func()) {
 	}
 }
 
-func (l *Load) errand() {
+func (l *Load) task() {
 	switch n := rand.Intn(100); {
 	case n < 10:
 		l.write(history.Upsert)
@@ -149,7 +149,7 @@ func (l *Load) upsertWatched(slots map[int]slot) *history.Op {
 }
 
 // newVectors gives most ids a vector unrelated to the last, and so mostly in another partition.
-// Some are outliers, some are the twin of the one before, and some are right beside the id's last.
+// Some are outliers, some are the duplicate of the one before, and some are right beside the id's last.
 func (l *Load) newVectors(slots map[int]slot) (olds []slot, items []history.Item) {
 	for _, s := range slots {
 		olds, items = append(olds, s), append(items, history.Item{ID: s.id})

@@ -29,9 +29,9 @@ func WriteRows(path string, rows, dim int, vectorOf func(row uint64) history.Vec
 	return out.Flush()
 }
 
-// Survey gets every id that the clients have used or may use, which also shows each one's
-// partition. No errand may be running.
-func (l *Load) Survey() error {
+// GetAll gets every id that the clients have used or may use, which also shows each one's
+// partition. No task may be running.
+func (l *Load) GetAll() error {
 	return l.sweep(func(ids []uint64) error {
 		op, err := l.get(ids)
 		l.record(op, err)
@@ -77,5 +77,5 @@ func (l *Load) ReadBack() error {
 		}
 	})
 	defer l.Count()
-	return l.Survey()
+	return l.GetAll()
 }

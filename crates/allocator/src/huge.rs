@@ -1,9 +1,9 @@
-//! Heaps on huge pages, for the shelves.
+//! Heaps on huge pages, for the slabs.
 //!
 //! A walk touches some 1,500 cache lines that lie all over the graph. On small pages each also
 //! misses the TLB, which doubles its cost. See journal/walk-speed.md.
 //!
-//! Shelves that grow or are copied leave holes, which can come to a seventh of the heap. To release
+//! Slabs that grow or are copied leave holes, which can come to a seventh of the heap. To release
 //! one breaks up the huge pages around it, so the owner of the memory says how much may lie idle.
 
 use std::alloc::Layout;
@@ -18,7 +18,7 @@ pub(super) const HUGE_PAGE_BYTES: usize = 2 << 20;
 const SEGMENT_BYTES: usize = 32 << 20;
 /// However much memory there is to spare, no more than this share of a heap lies idle.
 const IDLE_DIVISOR: usize = 8;
-/// Shelves' headers, anchors and palettes have a heap to themselves. Every search reads a hundred
+/// Slabs' headers, anchors and dictionaries have a heap to themselves. Every search reads a hundred
 /// of them, and packed together they take few pages. Between the columns, they would also keep
 /// those holes from joining.
 const MAX_HEADER_BYTES: usize = 8 << 10;
@@ -73,7 +73,7 @@ pub(super) unsafe fn dealloc(object: *mut u8, layout: Layout) {
 
 /// Returns the largest holes to the system, until about `kept_bytes` of them are resident.
 pub fn release_holes(kept_bytes: usize) {
-    // The lock is taken anew for each hole, so that a shelf that grows waits for only one.
+    // The lock is taken anew for each hole, so that a slab that grows waits for only one.
     for heap in &HEAPS {
         while release_hole(&mut lock(heap), kept_bytes).is_some() {}
     }

@@ -1,6 +1,6 @@
 //! Three allocators, each for what it does best.
 //!
-//! Shelves, which are all that asks for the alignment of a cache line, go to a heap on huge pages.
+//! Slabs, which are all that asks for the alignment of a cache line, go to a heap on huge pages.
 //! Small objects come from mimalloc, which is the quickest. The rest come from the system's
 //! allocator, because mimalloc rounds them up by as much as a quarter. See journal/walk-speed.md.
 
@@ -22,7 +22,7 @@ pub struct Allocator;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Kind {
-    Shelf,
+    Slab,
     Small,
     Other,
 }
@@ -30,7 +30,7 @@ enum Kind {
 impl Kind {
     fn of(layout: Layout) -> Self {
         match layout.size() {
-            _ if layout.align() == CACHE_LINE_BYTES => Self::Shelf,
+            _ if layout.align() == CACHE_LINE_BYTES => Self::Slab,
             ..=small::MAX_BYTES if layout.align() <= small::GRAIN_BYTES => Self::Small,
             _ => Self::Other,
         }
@@ -52,7 +52,7 @@ unsafe impl GlobalAlloc for Allocator {
         // SAFETY: the caller's promises are passed on unchanged.
         unsafe {
             match Kind::of(layout) {
-                Kind::Shelf => huge::alloc(layout),
+                Kind::Slab => huge::alloc(layout),
                 Kind::Small => small::alloc(layout.size()),
                 Kind::Other => advised(System.alloc(layout), layout.size()),
             }
@@ -77,7 +77,7 @@ unsafe impl GlobalAlloc for Allocator {
         // SAFETY: the caller's promises are passed on unchanged.
         unsafe {
             match Kind::of(layout) {
-                Kind::Shelf => huge::dealloc(object, layout),
+                Kind::Slab => huge::dealloc(object, layout),
                 Kind::Small => small::dealloc(object, layout.size()),
                 Kind::Other => System.dealloc(object, layout),
             }
@@ -104,7 +104,7 @@ unsafe impl GlobalAlloc for Allocator {
     }
 }
 
-/// Call this first in a process that will hold shelves.
+/// Call this first in a process that will hold slabs.
 pub fn tune() {
     // mimalloc keeps its own memory off huge pages by forbidding them to the whole process.
     // SAFETY: this `prctl` takes no pointer.

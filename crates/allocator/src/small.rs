@@ -22,14 +22,14 @@ const SIZES: usize = MAX_BYTES / GRAIN_BYTES;
 const MAX_SPARES: u8 = 16;
 
 /// The spares of one size. Each begins with a pointer to the next.
-struct Stack {
+struct FreeList {
     top: Cell<*mut u8>,
     room: Cell<u8>,
 }
 
 thread_local! {
-    static SPARES: [Stack; SIZES] =
-        const { [const { Stack { top: Cell::new(null_mut()), room: Cell::new(0) } }; SIZES] };
+    static SPARES: [FreeList; SIZES] =
+        const { [const { FreeList { top: Cell::new(null_mut()), room: Cell::new(0) } }; SIZES] };
 }
 
 /// Has this thread keep spares. It should last as long as the process, since it never gives them up.
@@ -52,7 +52,7 @@ fn size_for(bytes: usize) -> (usize, Layout) {
 pub fn alloc(bytes: usize) -> *mut u8 {
     let (size, layout) = size_for(bytes);
     SPARES.with(|stacks| {
-        let Stack { top, room } = &stacks[size];
+        let FreeList { top, room } = &stacks[size];
         if top.get().is_null() {
             // SAFETY: the layout is not empty.
             return unsafe { Blocks.alloc(layout) };
@@ -69,7 +69,7 @@ pub fn alloc(bytes: usize) -> *mut u8 {
 pub unsafe fn dealloc(object: *mut u8, bytes: usize) {
     let (size, layout) = size_for(bytes);
     SPARES.with(|stacks| {
-        let Stack { top, room } = &stacks[size];
+        let FreeList { top, room } = &stacks[size];
         match room.get().checked_sub(1) {
             // SAFETY: every block of this size came from mimalloc with this layout.
             None => unsafe { Blocks.dealloc(object, layout) },

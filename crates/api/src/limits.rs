@@ -31,7 +31,7 @@ pub const DEFAULT_K: u32 = 10;
 pub const DEFAULT_DEADLINE_MS: u32 = 50;
 
 /// How long a server waits for a batch of writes before it reports the rest as unknown. Writers are
-/// slowed to the pace of wiring, so a large batch takes long even when all is well.
+/// slowed to the pace of linking, so a large batch takes long even when all is well.
 pub fn write_timeout(items: usize) -> Duration {
     REQUEST_TIMEOUT + Duration::from_millis(2) * items.min(MAX_BATCH) as u32
 }

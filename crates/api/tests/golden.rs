@@ -4,13 +4,13 @@ use prost::Message;
 use protox::prost_reflect::{
     DescriptorPool, DynamicMessage, FieldDescriptor, Kind, MapKey, MessageDescriptor, Value,
 };
-use trellis_golden::{Additions, Layout, Samples, check_layout, pin};
+use trellis_golden::{Additions, FieldLayout, Samples, check_layout, pin};
 
 #[test]
 fn golden_protobuf_is_unchanged() {
     let files = protox::compile(["trellis.proto", "import.proto"], ["proto"]).unwrap();
     let pool = DescriptorPool::from_file_descriptor_set(files).unwrap();
-    let (mut layout, mut samples) = (Layout::default(), Samples::new());
+    let (mut layout, mut samples) = (FieldLayout::default(), Samples::new());
     for service in pool.services() {
         for call in service.methods() {
             let sides = [
@@ -33,7 +33,7 @@ fn golden_protobuf_is_unchanged() {
 }
 
 struct Walk<'a> {
-    layout: &'a mut Layout,
+    layout: &'a mut FieldLayout,
     enclosing: Vec<MessageDescriptor>,
 }
 

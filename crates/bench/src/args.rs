@@ -8,29 +8,29 @@ use serde::{Deserialize, Serialize};
 use trellis_api::limits::{DEFAULT_DEADLINE_MS, DEFAULT_K, DEFAULT_TARGET_RECALL};
 use trellis_types::{Datatype, Metric};
 
-use crate::data::{Shape, StateFile};
+use crate::data::{StateFile, TrafficShape};
 use crate::measure::P99_UNDER_MS;
 
 /// Generates data, drives load and checks the answers. Exits 1 if any answer is wrong.
 #[derive(Debug, clap::Args)]
 pub struct Args {
     #[command(subcommand)]
-    pub(crate) command: Command,
+    pub(crate) command: BenchCommand,
     /// Print the result as JSON. Progress goes to standard error.
     #[arg(long, global = true)]
     pub(crate) json: bool,
 }
 
 #[derive(Debug, clap::Subcommand)]
-pub enum Command {
+pub enum BenchCommand {
     /// Write the stand-in to base.fbin, queries.fbin and truth.ibin.
     Generate(Generate),
     /// Import the stand-in straight from its generator, with no file.
     Load(Load),
     /// Ask a list of queries once each and score them all, on the stand-in or on any data.
-    Recall(Recall),
+    Recall(RecallArgs),
     /// Hold one load: searches, inserts and deletes, each at its own rate.
-    Run(Run),
+    Run(RunArgs),
     /// Find the rated load: the highest rate of the main job that meets every condition.
     Rated(Rated),
     /// Write and at once search, through different servers, looking for a missed or stale answer.
@@ -63,7 +63,7 @@ pub struct Generate {
 
 /// The collection under test.
 #[derive(Debug, clap::Args)]
-pub struct Place {
+pub struct CollectionArgs {
     #[command(flatten)]
     pub access: trellis_client::Access,
     #[arg(long, default_value = "bench")]
@@ -76,7 +76,7 @@ pub struct Place {
     pub seed: u64,
 }
 
-impl Place {
+impl CollectionArgs {
     pub fn state_file(&self) -> StateFile {
         let default = || format!("{}.bench.json", self.collection).into();
         StateFile(self.state.clone().unwrap_or_else(default))
@@ -86,7 +86,7 @@ impl Place {
 #[derive(Debug, clap::Args)]
 pub struct Load {
     #[command(flatten)]
-    pub place: Place,
+    pub place: CollectionArgs,
     /// Vectors to import, such as 500k or 10M.
     #[arg(long, value_parser = count)]
     pub rows: u64,
@@ -124,9 +124,9 @@ impl Asking {
 }
 
 #[derive(Debug, clap::Args)]
-pub struct Recall {
+pub struct RecallArgs {
     #[command(flatten)]
-    pub place: Place,
+    pub place: CollectionArgs,
     #[command(flatten)]
     pub asking: Asking,
     /// The .fbin that the collection was imported from, if it is not the stand-in.
@@ -151,11 +151,11 @@ pub struct Recall {
 
 /// What all runs of the main job have in common.
 #[derive(Clone, Copy, Debug, clap::Args)]
-pub struct Job {
+pub struct JobArgs {
     #[command(flatten)]
     pub asking: Asking,
-    #[arg(long, value_enum, default_value_t = Shape::Even)]
-    pub traffic: Shape,
+    #[arg(long, value_enum, default_value_t = TrafficShape::Even)]
+    pub traffic: TrafficShape,
     /// Inserts, as a share of the search rate.
     #[arg(long, default_value_t = 0.10, value_parser = amount)]
     pub insert_share: f64,
@@ -177,11 +177,11 @@ pub struct Job {
 }
 
 #[derive(Debug, clap::Args)]
-pub struct Run {
+pub struct RunArgs {
     #[command(flatten)]
-    pub place: Place,
+    pub place: CollectionArgs,
     #[command(flatten)]
-    pub job: Job,
+    pub job: JobArgs,
     /// The host:port of other generators, each running `bench assist`, to share the searches with.
     #[arg(long, value_name = "ADDR", value_delimiter = ',')]
     pub assistants: Vec<String>,
@@ -204,9 +204,9 @@ pub struct Run {
 #[derive(Debug, clap::Args)]
 pub struct Rated {
     #[command(flatten)]
-    pub place: Place,
+    pub place: CollectionArgs,
     #[command(flatten)]
-    pub job: Job,
+    pub job: JobArgs,
     /// The host:port of other generators, each running `bench assist`, to share the searches with.
     #[arg(long, value_name = "ADDR", value_delimiter = ',')]
     pub assistants: Vec<String>,
@@ -227,9 +227,9 @@ pub struct Rated {
 #[derive(Debug, clap::Args)]
 pub struct Freshness {
     #[command(flatten)]
-    pub place: Place,
+    pub place: CollectionArgs,
     #[command(flatten)]
-    pub job: Job,
+    pub job: JobArgs,
     #[arg(long, default_value = "100k", value_parser = count)]
     pub rounds: u64,
     /// Rounds under way at once.
@@ -243,7 +243,7 @@ pub struct Freshness {
 #[derive(Debug, clap::Args)]
 pub struct Replace {
     #[command(flatten)]
-    pub place: Place,
+    pub place: CollectionArgs,
     #[command(flatten)]
     pub asking: Asking,
     #[arg(long, default_value = "3", value_parser = count)]
@@ -256,7 +256,7 @@ pub struct Replace {
 #[derive(Debug, clap::Args)]
 pub struct Grow {
     #[command(flatten)]
-    pub place: Place,
+    pub place: CollectionArgs,
     #[command(flatten)]
     pub asking: Asking,
     /// Vectors to insert, such as 500k or 10M.

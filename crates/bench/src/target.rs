@@ -9,18 +9,18 @@ use trellis_client::{Access, Client, ClusterStatus, Collection};
 use trellis_standin::{DIM, Fbin, Standin};
 use trellis_types::{Metric, Schema};
 
-use crate::args::Place;
-use crate::data::{Population, Shape, StateFile, Traffic, Vectors, Write};
+use crate::args::CollectionArgs;
+use crate::data::{Population, StateFile, Traffic, TrafficShape, Vectors, WriteKind};
 use crate::load::Writer;
-use crate::measure::Backlog;
+use crate::measure::Backlogs;
 
 /// A client with the runtime that it lives on.
-pub struct Connection {
+pub struct BenchClient {
     pub client: Client,
     pub runtime: Runtime,
 }
 
-impl Connection {
+impl BenchClient {
     /// For occasional calls and bulk work. It keeps up with the cluster between calls.
     pub fn shared(access: &Access) -> Result<Self> {
         Self::on(Builder::new_multi_thread().worker_threads(4), access)
@@ -46,7 +46,7 @@ pub struct Target {
     pub access: Access,
     pub name: String,
     pub schema: Schema,
-    pub control: Connection,
+    pub control: BenchClient,
     pub vectors: Vectors,
     pub population: Population,
     /// Absent if the collection is only read.
@@ -57,7 +57,7 @@ pub struct Target {
 
 impl Target {
     /// A collection of the stand-in. With no state file, it must be just as it was imported.
-    pub fn of_standin(place: &Place) -> Result<Self> {
+    pub fn of_standin(place: &CollectionArgs) -> Result<Self> {
         let (control, collection) = describe(place)?;
         let state_file = place.state_file();
         let population =
@@ -78,7 +78,7 @@ impl Target {
     }
 
     /// A collection that was imported from `base`, and has not been written to since.
-    pub fn of_file(place: &Place, base: Fbin) -> Result<Self> {
+    pub fn of_file(place: &CollectionArgs, base: Fbin) -> Result<Self> {
         let (control, collection) = describe(place)?;
         let Collection { name, count, dim, .. } = &collection;
         ensure!(
@@ -93,8 +93,8 @@ impl Target {
 
     /// An empty collection, which the caller is to fill with `population`.
     pub fn to_fill(
-        place: &Place,
-        control: Connection,
+        place: &CollectionArgs,
+        control: BenchClient,
         collection: &Collection,
         population: Population,
     ) -> Self {
@@ -104,8 +104,8 @@ impl Target {
     }
 
     fn new(
-        place: &Place,
-        control: Connection,
+        place: &CollectionArgs,
+        control: BenchClient,
         collection: &Collection,
         vectors: Vectors,
         population: Population,
@@ -133,7 +133,7 @@ impl Target {
     }
 
     /// Queries that no earlier run has asked.
-    pub fn new_traffic(&mut self, shape: Shape) -> Result<Traffic> {
+    pub fn new_traffic(&mut self, shape: TrafficShape) -> Result<Traffic> {
         let set = self.take_query_set()?;
         Ok(Traffic::new(self.standin(), set, shape))
     }
@@ -151,7 +151,7 @@ impl Target {
     /// Makes every write that is owed, so that the live set is known exactly.
     pub fn catch_up(&mut self) -> Result<()> {
         self.save(&self.population)?;
-        for write in Write::BOTH {
+        for write in WriteKind::BOTH {
             let writer = Writer { target: self, client: &self.control.client, write };
             self.control.runtime.block_on(writer.insist())?;
             self.population.progress_mut(write).owed.clear();
@@ -166,10 +166,10 @@ impl Target {
         self.catch_up()?;
         let started = Instant::now();
         loop {
-            let backlog = Backlog::of(&self.control.cluster()?, &self.name);
-            // A sweep wires a vertex again now and then, and in a large partition it takes minutes.
+            let backlog = Backlogs::of(&self.control.cluster()?, &self.name);
+            // A sweep links a vertex again now and then, and in a large partition it takes minutes.
             let trickle = backlog.live / LIVE_PER_TRICKLING_ITEM;
-            if backlog.unwired + backlog.letters <= trickle {
+            if backlog.unlinked + backlog.outbox_messages <= trickle {
                 return Ok(());
             }
             ensure!(started.elapsed() < PATIENCE, "the cluster does not drain: {backlog:?}");
@@ -180,12 +180,12 @@ impl Target {
     /// Spot-checks the population where it is most likely to be wrong: either side of each counter.
     fn verify(&self) -> Result<()> {
         let population = &self.population;
-        let [inserts, deletes] = Write::BOTH.map(|write| population.progress(write));
+        let [inserts, deletes] = WriteKind::BOTH.map(|write| population.progress(write));
         let mut expected = Vec::new();
         let in_doubt = inserts.owed.len() + deletes.owed.len() > 0;
-        expected.push((population.id_of(Write::Insert, inserts.next), false));
+        expected.push((population.id_of(WriteKind::Insert, inserts.next), false));
         if let Some(last) = deletes.next.checked_sub(1).filter(|_| !in_doubt) {
-            expected.push((population.id_of(Write::Delete, last), false));
+            expected.push((population.id_of(WriteKind::Delete, last), false));
         }
         if let Some(last) = population.live().checked_sub(1) {
             expected.push((population.live_id(0), true));
@@ -206,8 +206,8 @@ impl Target {
     }
 }
 
-fn describe(place: &Place) -> Result<(Connection, Collection)> {
-    let control = Connection::shared(&place.access)?;
+fn describe(place: &CollectionArgs) -> Result<(BenchClient, Collection)> {
+    let control = BenchClient::shared(&place.access)?;
     let collection = control.runtime.block_on(control.client.collection(&place.collection))?;
     ensure!(collection.count > 0, "`{}` is empty; use `trellis bench load`", place.collection);
     Ok((control, collection))

@@ -56,7 +56,7 @@ impl fmt::Debug for Access {
     }
 }
 
-pub type Channel = InterceptedService<tonic::transport::Channel, ShowKey>;
+pub type GrpcChannel = InterceptedService<tonic::transport::Channel, ShowKey>;
 
 /// Makes the connections of one client.
 #[derive(Clone)]
@@ -85,7 +85,7 @@ impl Dialer {
     }
 
     /// A connection that is made when it is first used, and again after it breaks.
-    pub fn channel(&self, url: &str, ping_timeout: Duration) -> Result<Channel, Error> {
+    pub fn channel(&self, url: &str, ping_timeout: Duration) -> Result<GrpcChannel, Error> {
         let bad_url = || Error::invalid(format!("`{url}` is not a URL like http://127.0.0.1:7700"));
         let full = if url.contains("://") { url.to_owned() } else { format!("http://{url}") };
         let endpoint = Endpoint::from_shared(full)
@@ -110,7 +110,7 @@ impl Dialer {
             }
             _ => return Err(bad_url()),
         };
-        Ok(Channel::new(endpoint.connect_lazy(), key))
+        Ok(GrpcChannel::new(endpoint.connect_lazy(), key))
     }
 }
 

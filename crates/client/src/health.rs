@@ -24,7 +24,7 @@ pub fn now() -> Moment {
     Moment::ZERO + EPOCH.elapsed()
 }
 
-pub struct Health {
+pub struct ServerHealth {
     pub server: ServerId,
     pub detector: SharedDetector,
     /// The other servers have stopped hearing from it, so its leases are running out.
@@ -33,20 +33,20 @@ pub struct Health {
     load: AtomicU32,
 }
 
-impl Health {
+impl ServerHealth {
     pub fn new(server: ServerId, detector: SharedDetector) -> Self {
         Self { server, detector, reported_down: false.into(), load: 0.into() }
     }
 
     /// The server's load raised by its backlog, or `None` if it should be avoided.
-    pub fn strain(&self, now: Moment) -> Option<f32> {
+    pub fn load_score(&self, now: Moment) -> Option<f32> {
         let (load, detector) = (f32::from_bits(self.load.load(Relaxed)), self.detector.lock());
         let is_avoided = self.is_reported_down() || detector.is_ejected(self.server, now);
-        (!is_avoided).then(|| detector.strain(self.server, load, now))
+        (!is_avoided).then(|| detector.load_score(self.server, load, now))
     }
 
     pub fn is_usable(&self) -> bool {
-        self.strain(now()).is_some()
+        self.load_score(now()).is_some()
     }
 
     /// Takes in what comes with a batch of the server's answers.
@@ -66,7 +66,7 @@ impl Health {
     }
 }
 
-impl Drop for Health {
+impl Drop for ServerHealth {
     /// Nobody probes the server any more, so an ejection would never end.
     fn drop(&mut self) {
         self.detector.lock().forget(self.server);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arc_swap::ArcSwap;
 use trellis_api::{CollectionSettings, Error, proto};
 use trellis_graph::Router;
-use trellis_routing::{Layout, Placement};
+use trellis_routing::{RoutingLayout, ServingReplicas};
 use trellis_types::format;
 use trellis_types::{PartitionId, ServerId, Stage};
 use trellis_vector::Space;
@@ -21,7 +21,7 @@ pub struct Layouts(ArcSwap<BTreeMap<String, Option<Versioned>>>);
 #[derive(Clone)]
 struct Versioned {
     map_version: u64,
-    layout: Layout,
+    layout: RoutingLayout,
 }
 
 pub enum Advice {
@@ -33,18 +33,18 @@ pub enum Advice {
 }
 
 impl Layouts {
-    /// Where to start a search. `strain` is as for [`Layout::first_server`].
+    /// Where to start a search. `load_score` is as for [`RoutingLayout::first_server`].
     pub fn advise(
         &self,
         collection: &str,
         vector: &[f32],
-        strain: impl Fn(u32) -> Option<f32>,
+        load_score: impl Fn(u32) -> Option<f32>,
     ) -> Advice {
         let followed = self.0.load();
         match followed.get(collection) {
             // What is wrong with a vector is for a server to say: this layout may be stale.
             Some(Some(Versioned { layout, .. })) if layout.space.check_query(vector).is_ok() => {
-                let server = layout.first_server(vector, |server| strain(server.0));
+                let server = layout.first_server(vector, |server| load_score(server.0));
                 server.map_or(Advice::Anywhere, |server| Advice::StartAt(server.0))
             }
             None if followed.len() < MAX_FOLLOWED => {
@@ -71,7 +71,7 @@ impl Layouts {
             (None, Some(known)) => known,
             (None, None) => return Ok(()),
         };
-        let placement = |partition: proto::PartitionRoute| Placement {
+        let placement = |partition: proto::PartitionRoute| ServingReplicas {
             id: PartitionId(partition.id),
             servers: partition.servers.into_iter().map(ServerId).collect(),
         };
@@ -104,7 +104,7 @@ fn decode(map: proto::CellMap) -> Result<Versioned, Error> {
     let router = format::decode::<Router>(&map.router).ok().filter(|r| r.dim() == schema.dim);
     let router =
         router.ok_or_else(|| Error::unavailable("the router is unreadable; upgrade the client"))?;
-    let layout = Layout {
+    let layout = RoutingLayout {
         space: Arc::new(Space::new(schema)),
         router: Arc::new(router),
         cells: map.cells.into(),

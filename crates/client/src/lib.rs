@@ -43,7 +43,7 @@ use trellis_routing::Hedger;
 use trellis_types::timing::{CALL_TIMEOUT, READ_TIMEOUT};
 
 pub use crate::access::Access;
-use crate::access::Channel;
+use crate::access::GrpcChannel;
 use crate::call::call;
 pub use crate::import::*;
 use crate::routes::Routes;
@@ -85,12 +85,12 @@ impl Client {
     }
 
     /// A new connection to a healthy server, for a transfer that should not hold up searches.
-    fn bulk_channel(&self) -> Result<Channel, Error> {
+    fn bulk_channel(&self) -> Result<GrpcChannel, Error> {
         let server = self.routes.any_server(&[]).expect("a client knows at least one server");
         self.bulk_channel_to(&server.url)
     }
 
-    fn bulk_channel_to(&self, url: &str) -> Result<Channel, Error> {
+    fn bulk_channel_to(&self, url: &str) -> Result<GrpcChannel, Error> {
         self.routes.dialer.channel(url, BULK_PING_TIMEOUT)
     }
 

@@ -87,8 +87,9 @@ impl Routes {
     ) -> Option<Arc<Server>> {
         if !self.pinned {
             let (servers, now) = (self.servers.load(), health::now());
-            let strain = |id| servers.get(&id).filter(|_| !tried.contains(&id))?.health.strain(now);
-            match self.layouts.advise(collection, vector, strain) {
+            let load_score =
+                |id| servers.get(&id).filter(|_| !tried.contains(&id))?.health.load_score(now);
+            match self.layouts.advise(collection, vector, load_score) {
                 Advice::StartAt(id) => return servers.get(&id).cloned(),
                 Advice::Fetch => self.refresh_now.notify_one(),
                 Advice::Anywhere => {}

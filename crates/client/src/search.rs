@@ -22,7 +22,7 @@ use crate::Client;
 use crate::call::MAX_TRIES;
 use crate::health;
 use crate::server::Server;
-use crate::stream::{Asked, Ending, Query};
+use crate::stream::{Asked, Query, SearchEnding};
 
 impl Client {
     /// Finds the points nearest to a vector. Ends within the request's deadline, in a reply or in
@@ -48,13 +48,13 @@ impl Client {
         let (collection, packed) = (collection.into(), pack_vector(&vector));
         let query = Query { collection, vector: packed, k, beam, trace, answer_by };
         let (tried, open, fallback) = Default::default();
-        Search { client: self, vector, query, tried, open, fallback }
+        ClientSearch { client: self, vector, query, tried, open, fallback }
             .run(hedge_at, give_up_at)
             .await
     }
 }
 
-struct Search<'a> {
+struct ClientSearch<'a> {
     client: &'a Client,
     vector: Vec<f32>,
     query: Query,
@@ -65,12 +65,12 @@ struct Search<'a> {
     fallback: Option<Result<SearchReply, Error>>,
 }
 
-enum Event {
-    Ended(Arc<Server>, Ending),
+enum AttemptEvent {
+    Ended(Arc<Server>, SearchEnding),
     Timer,
 }
 
-impl Search<'_> {
+impl ClientSearch<'_> {
     async fn run(mut self, hedge_at: Instant, give_up_at: Instant) -> Result<SearchReply, Error> {
         let mut timer = pin!(sleep_until(hedge_at));
         // The timer is first set for the hedge, and once the search is overdue for giving up.
@@ -79,23 +79,27 @@ impl Search<'_> {
         let sent = health::now();
         while !self.open.is_empty() {
             match poll_fn(|context| self.poll_event(timer.as_mut(), context)).await {
-                Event::Ended(server, Ending::Answered(Ok(reply))) if !reply.partial => {
+                AttemptEvent::Ended(server, SearchEnding::Answered(Ok(reply)))
+                    if !reply.partial =>
+                {
                     if !overdue {
                         server.health.detector.lock().record_on_time(server.health.server);
                     }
                     return Ok(reply);
                 }
-                Event::Ended(_, Ending::Answered(Err(error))) if error.code.blames_request() => {
+                AttemptEvent::Ended(_, SearchEnding::Answered(Err(error)))
+                    if error.code.blames_request() =>
+                {
                     return Err(error);
                 }
-                Event::Ended(server, ending) => self.handle_setback(&server, ending),
-                Event::Timer if overdue => break,
+                AttemptEvent::Ended(server, ending) => self.handle_setback(&server, ending),
+                AttemptEvent::Timer if overdue => break,
                 // The silence may be this process's own, with the reply unread in its socket.
-                Event::Timer if !excused && timer.deadline().elapsed() > OWN_PAUSE => {
+                AttemptEvent::Timer if !excused && timer.deadline().elapsed() > OWN_PAUSE => {
                     excused = true;
                     timer.as_mut().reset((Instant::now() + OWN_PAUSE).min(give_up_at));
                 }
-                Event::Timer => {
+                AttemptEvent::Timer => {
                     overdue = true;
                     timer.as_mut().reset(give_up_at);
                     self.handle_overdue(sent);
@@ -109,28 +113,32 @@ impl Search<'_> {
         })
     }
 
-    fn poll_event(&mut self, timer: Pin<&mut impl Future>, context: &mut Context) -> Poll<Event> {
+    fn poll_event(
+        &mut self,
+        timer: Pin<&mut impl Future>,
+        context: &mut Context,
+    ) -> Poll<AttemptEvent> {
         for index in 0..self.open.len() {
             if let Poll::Ready(ending) = Pin::new(&mut self.open[index].1).poll(context) {
-                return Poll::Ready(Event::Ended(self.open.swap_remove(index).0, ending));
+                return Poll::Ready(AttemptEvent::Ended(self.open.swap_remove(index).0, ending));
             }
         }
-        timer.poll(context).map(|_| Event::Timer)
+        timer.poll(context).map(|_| AttemptEvent::Timer)
     }
 
-    fn handle_setback(&mut self, server: &Arc<Server>, ending: Ending) {
+    fn handle_setback(&mut self, server: &Arc<Server>, ending: SearchEnding) {
         let (result, ask_again) = match ending {
             // A server that is gone, starting or leaving has done no work.
-            Ending::Lost(error)
-            | Ending::Answered(Err(error @ Error { code: ErrorCode::Unavailable, .. })) => {
+            SearchEnding::Lost(error)
+            | SearchEnding::Answered(Err(error @ Error { code: ErrorCode::Unavailable, .. })) => {
                 server.eject();
                 (Err(error), true)
             }
             // The walk ran out of time or was narrowed, and would fare no better elsewhere.
-            Ending::Answered(Ok(reply)) if reply.missing_partitions.is_empty() => {
+            SearchEnding::Answered(Ok(reply)) if reply.missing_partitions.is_empty() => {
                 (Ok(reply), false)
             }
-            Ending::Answered(result) => {
+            SearchEnding::Answered(result) => {
                 let is_first = self.tried.len() == 1;
                 (result, is_first && self.client.hedger.lock().try_hedge(Diagnosis::Slow))
             }

@@ -13,12 +13,12 @@ use trellis_routing::Diagnosis;
 use trellis_types::timing::ROUTES_TIMEOUT;
 use trellis_types::{Moment, ServerId};
 
-use crate::access::{Channel, Dialer};
+use crate::access::{Dialer, GrpcChannel};
 use crate::call::Failure;
-use crate::health::{Health, SharedDetector, now};
+use crate::health::{ServerHealth, SharedDetector, now};
 use crate::stream::SearchStream;
 
-pub type Stub = TrellisClient<Channel>;
+pub type Stub = TrellisClient<GrpcChannel>;
 
 const MAX_CONNECTIONS: usize = 64;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -28,7 +28,7 @@ const PING_TIMEOUT: Duration = Duration::from_secs(8);
 pub struct Server {
     pub id: u32,
     pub url: String,
-    pub health: Arc<Health>,
+    pub health: Arc<ServerHealth>,
     /// A server deals connections to its threads in turn, so there is one for each thread. Each
     /// connects when first used, and again after it breaks.
     streams: Vec<SearchStream>,
@@ -43,7 +43,7 @@ impl Server {
         url: &str,
         threads: u32,
     ) -> Result<Arc<Self>, Error> {
-        let health = Arc::new(Health::new(ServerId(id), detector.clone()));
+        let health = Arc::new(ServerHealth::new(ServerId(id), detector.clone()));
         let connect =
             |_| Ok(SearchStream::new(stub(dialer.channel(url, PING_TIMEOUT)?), health.clone()));
         let streams = (0..(threads as usize).clamp(1, MAX_CONNECTIONS)).map(connect);
@@ -119,7 +119,7 @@ async fn probe(server: Weak<Server>) {
     }
 }
 
-fn stub(channel: Channel) -> Stub {
+fn stub(channel: GrpcChannel) -> Stub {
     // Replies are bounded by what was asked for, and a large collection's router is tens of MB.
     Stub::new(channel).max_decoding_message_size(usize::MAX)
 }

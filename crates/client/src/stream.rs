@@ -17,7 +17,7 @@ use tokio::time::Instant;
 use trellis_api::proto::{AnswerBatch, SearchBatch, TaggedSearch};
 use trellis_api::{Error, ErrorCode, SearchReply};
 
-use crate::health::Health;
+use crate::health::ServerHealth;
 use crate::server::Stub;
 
 const MAX_UNSENT: usize = 16_384;
@@ -38,7 +38,7 @@ pub struct Query {
 }
 
 /// How a search on one server ended.
-pub enum Ending {
+pub enum SearchEnding {
     Answered(Result<SearchReply, Error>),
     /// The connection broke, or could not be made.
     Lost(Error),
@@ -46,31 +46,31 @@ pub enum Ending {
 
 pub struct SearchStream {
     stub: Stub,
-    health: Arc<Health>,
+    health: Arc<ServerHealth>,
     /// Opened by the first search, and again by the first after it breaks.
-    current: Mutex<Option<(Arc<Mutex<Session>>, AbortHandle)>>,
+    current: Mutex<Option<(Arc<Mutex<StreamSession>>, AbortHandle)>>,
 }
 
 /// One call of `SearchStream`, from its opening until it breaks.
 #[derive(Default)]
-struct Session {
+struct StreamSession {
     next_tag: u64,
     outbox: VecDeque<(u64, Query)>,
     /// Wakes the connection's task when the outbox stops being empty.
     sender: Option<Waker>,
-    waiting: FxHashMap<u64, oneshot::Sender<Ending>>,
+    waiting: FxHashMap<u64, oneshot::Sender<SearchEnding>>,
     closed: bool,
 }
 
 /// A search that one server has been asked. Dropping it gives up on the answer.
 pub struct Asked {
-    session: Arc<Mutex<Session>>,
+    session: Arc<Mutex<StreamSession>>,
     tag: u64,
-    ending: oneshot::Receiver<Ending>,
+    ending: oneshot::Receiver<SearchEnding>,
 }
 
 impl SearchStream {
-    pub fn new(stub: Stub, health: Arc<Health>) -> Self {
+    pub fn new(stub: Stub, health: Arc<ServerHealth>) -> Self {
         Self { stub, health, current: Mutex::new(None) }
     }
 
@@ -95,12 +95,12 @@ impl SearchStream {
         Asked { session, tag, ending }
     }
 
-    fn open_session(&self) -> Arc<Mutex<Session>> {
+    fn open_session(&self) -> Arc<Mutex<StreamSession>> {
         let mut current = self.current.lock();
         if let Some((session, _)) = current.as_ref().filter(|(session, _)| !session.lock().closed) {
             return session.clone();
         }
-        let session = Arc::new(Mutex::new(Session::default()));
+        let session = Arc::new(Mutex::new(StreamSession::default()));
         let task = tokio::spawn(run(self.stub(), session.clone(), self.health.clone()));
         *current = Some((session.clone(), task.abort_handle()));
         session
@@ -116,7 +116,7 @@ impl Drop for SearchStream {
     }
 }
 
-async fn run(mut stub: Stub, session: Arc<Mutex<Session>>, health: Arc<Health>) {
+async fn run(mut stub: Stub, session: Arc<Mutex<StreamSession>>, health: Arc<ServerHealth>) {
     let outbox = session.clone();
     let batches = futures::stream::poll_fn(move |context| outbox.lock().poll_batch(context));
     let receive = async {
@@ -135,14 +135,16 @@ fn closed() -> Error {
     Error::unavailable("the stream of searches was closed")
 }
 
-impl Session {
-    fn enqueue(&mut self, query: Query, reply: oneshot::Sender<Ending>) -> u64 {
+impl StreamSession {
+    fn enqueue(&mut self, query: Query, reply: oneshot::Sender<SearchEnding>) -> u64 {
         self.next_tag += 1;
         if self.closed {
-            reply.send(Ending::Lost(closed())).ok();
+            reply.send(SearchEnding::Lost(closed())).ok();
         } else if self.outbox.len() >= MAX_UNSENT {
             let message = "the server is not reading its searches; send fewer";
-            reply.send(Ending::Answered(Err(Error::new(ErrorCode::Overloaded, message)))).ok();
+            reply
+                .send(SearchEnding::Answered(Err(Error::new(ErrorCode::Overloaded, message))))
+                .ok();
         } else {
             self.outbox.push_back((self.next_tag, query));
             self.waiting.insert(self.next_tag, reply);
@@ -187,7 +189,7 @@ impl Session {
     fn deliver(&mut self, batch: AnswerBatch) {
         for answer in batch.answers {
             if let Some(reply) = self.waiting.remove(&answer.tag) {
-                reply.send(Ending::Answered(answer.into_result())).ok();
+                reply.send(SearchEnding::Answered(answer.into_result())).ok();
             }
         }
     }
@@ -196,7 +198,7 @@ impl Session {
         self.closed = true;
         self.outbox.clear();
         for (_, reply) in self.waiting.drain() {
-            reply.send(Ending::Lost(error.clone())).ok();
+            reply.send(SearchEnding::Lost(error.clone())).ok();
         }
         if let Some(sender) = self.sender.take() {
             sender.wake();
@@ -205,11 +207,11 @@ impl Session {
 }
 
 impl Future for Asked {
-    type Output = Ending;
+    type Output = SearchEnding;
 
-    fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Ending> {
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<SearchEnding> {
         let ending = ready!(Pin::new(&mut self.ending).poll(context));
-        Poll::Ready(ending.unwrap_or_else(|_| Ending::Lost(closed())))
+        Poll::Ready(ending.unwrap_or_else(|_| SearchEnding::Lost(closed())))
     }
 }
 
@@ -227,7 +229,7 @@ mod tests {
 
     use super::*;
 
-    fn enqueue(session: &mut Session, collection: &str, answer_by: Instant) -> u64 {
+    fn enqueue(session: &mut StreamSession, collection: &str, answer_by: Instant) -> u64 {
         let (collection, vector) = (collection.into(), Bytes::from_static(&[0; 8]));
         let query = Query { collection, vector, k: 1, beam: None, trace: false, answer_by };
         session.enqueue(query, oneshot::channel().0)
@@ -239,7 +241,7 @@ mod tests {
 
     #[test]
     fn a_batch_holds_the_wanted_searches_of_one_collection() {
-        let (mut session, now) = (Session::default(), Instant::now());
+        let (mut session, now) = (StreamSession::default(), Instant::now());
         let [a, abandoned, b, other] = ["x", "x", "x", "y"].map(|c| enqueue(&mut session, c, now));
         session.waiting.remove(&abandoned);
 
@@ -250,7 +252,7 @@ mod tests {
 
     #[test]
     fn time_in_the_outbox_is_taken_from_the_deadline() {
-        let (mut session, now) = (Session::default(), Instant::now());
+        let (mut session, now) = (StreamSession::default(), Instant::now());
         enqueue(&mut session, "x", now + Duration::from_millis(40));
         let batch = session.take_batch(now + Duration::from_millis(15));
         assert_eq!(batch.searches[0].time_left_us, 25_000);

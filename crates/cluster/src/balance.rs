@@ -9,12 +9,12 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use trellis_types::{PartitionId, ServerId};
 
-use crate::planner::{Health, replica_counts};
+use crate::planner::{ClusterHealth, replica_counts};
 use crate::{Metadata, REPLICAS};
 
 /// Where replicas are to be once they have all moved.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Goal {
+pub struct TargetPlacement {
     /// The servers that it was made for. It is given up if they change.
     pub servers: Vec<ServerId>,
     /// It has every partition that clients could see then, and is given up if those change too.
@@ -25,7 +25,7 @@ pub type Placements = BTreeMap<PartitionId, Vec<ServerId>>;
 
 /// The servers that should share the replicas. There is no telling while one that has some is down:
 /// it will either return or be replaced, and moving others meanwhile would only add to the risk.
-pub fn sharers(metadata: &Metadata, health: &impl Health) -> Option<Vec<ServerId>> {
+pub fn sharers(metadata: &Metadata, health: &impl ClusterHealth) -> Option<Vec<ServerId>> {
     let counts = replica_counts(metadata);
     let (up, down): (Vec<_>, Vec<_>) =
         metadata.staying_servers().partition(|&server| health.down_for(server).is_none());
@@ -40,12 +40,13 @@ pub fn is_uneven(metadata: &Metadata, servers: &[ServerId]) -> bool {
         && pools.iter().any(|pool| best_move(metadata, pool, servers, &totals).is_some())
 }
 
-/// A goal that leaves each server its share by the fewest moves. It pays no heed to which
-/// partitions are adjacent, so it is a starting point for swaps that do.
-pub fn even_out(metadata: &Metadata, servers: &[ServerId]) -> Goal {
+/// A target placement that leaves each server its share by the fewest moves. It pays no heed to
+/// which partitions are adjacent, so it is a starting point for swaps that do.
+pub fn even_out(metadata: &Metadata, servers: &[ServerId]) -> TargetPlacement {
     let (mut totals, mut placements) = (replica_counts(metadata), Placements::new());
     for mut pool in pools(metadata) {
-        while let Some(Move { partition, from, to }) = best_move(metadata, &pool, servers, &totals)
+        while let Some(ReplicaMove { partition, from, to }) =
+            best_move(metadata, &pool, servers, &totals)
         {
             let placement = pool.get_mut(&partition).expect("the move is of this pool");
             placement.retain(|&server| server != from);
@@ -55,7 +56,7 @@ pub fn even_out(metadata: &Metadata, servers: &[ServerId]) -> Goal {
         }
         placements.append(&mut pool);
     }
-    Goal { servers: servers.to_vec(), placements }
+    TargetPlacement { servers: servers.to_vec(), placements }
 }
 
 /// The partitions that are dealt out together: each collection's, since collections differ in size,
@@ -73,7 +74,7 @@ fn pools(metadata: &Metadata) -> Vec<Placements> {
     pools
 }
 
-struct Move {
+struct ReplicaMove {
     partition: PartitionId,
     from: ServerId,
     to: ServerId,
@@ -86,7 +87,7 @@ fn best_move(
     pool: &Placements,
     servers: &[ServerId],
     totals: &BTreeMap<ServerId, usize>,
-) -> Option<Move> {
+) -> Option<ReplicaMove> {
     let mut counts = BTreeMap::<ServerId, usize>::new();
     pool.values().flatten().for_each(|&server| *counts.entry(server).or_default() += 1);
     let count = |server| counts.get(&server).copied().unwrap_or(0);
@@ -109,7 +110,7 @@ fn best_move(
         let is_better = (crowding(to), count(to) + 1) < (crowding(from), count(from));
         let urgency = (is_leaving, crowding(to) < crowding(from), fullness(from));
         (is_leaving || is_better)
-            .then(|| ((Reverse(fullness(to)), urgency), Move { partition, from, to }))
+            .then(|| ((Reverse(fullness(to)), urgency), ReplicaMove { partition, from, to }))
     };
     pool.iter()
         .flat_map(|entry| entry.1.iter().filter_map(move |&from| worthwhile(entry, from)))

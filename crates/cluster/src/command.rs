@@ -8,32 +8,32 @@ use trellis_store::BlobId;
 use trellis_types::format::FormatVersion;
 use trellis_types::{CollectionId, PartitionId, ServerId, Stage};
 
-use crate::balance::Goal;
-use crate::planner::{MAX_KEEPERS, spread_leaders};
+use crate::balance::TargetPlacement;
+use crate::planner::{MAX_METADATA_VOTERS, spread_leaders};
 use crate::{
-    ClusterSettings, Collection, Generation, Layout, METADATA_GROUP, Metadata, Origin, Partition,
-    REPLICAS, Server, Settings,
+    ClusterSettings, CollectionMetadata, Generation, METADATA_GROUP, Metadata, PartitionMetadata,
+    PartitionOrigin, REPLICAS, ServerMetadata, Settings, StoredLayout,
 };
 
 /// Names one request for a change, however often it is sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Ticket {
+pub struct ProposalTicket {
     pub server: ServerId,
     /// Counts up from a number drawn at random each time the server starts.
     pub number: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Command {
+pub enum MetadataCommand {
     /// Takes in a new server, unless one is known at its endpoint.
-    Admit(Server),
+    Admit(ServerMetadata),
     /// Records what a known server was restarted with.
-    Describe(ServerId, Server),
+    Describe(ServerId, ServerMetadata),
     /// Creates an empty collection of one partition.
     Create {
         settings: Settings,
         placement: Vec<ServerId>,
-        origin: Origin,
+        origin: PartitionOrigin,
     },
     /// Begins to delete a collection. Its partitions' leaders then close them.
     Drop(CollectionId),
@@ -53,13 +53,13 @@ pub enum Command {
         placements: Vec<Vec<ServerId>>,
     },
     /// Gives a partition its first state.
-    Attach(PartitionId, Origin),
+    Attach(PartitionId, PartitionOrigin),
     /// Ends an import by showing its collection to clients.
     Publish(CollectionId),
     /// Ends an import by deleting its collection, unless it has been published.
     Abort(CollectionId),
     /// Begins a collection's next generation, if it is still at the stage that was planned from.
-    Post(CollectionId, Stage, Generation),
+    Prepare(CollectionId, Stage, Generation),
     /// Ends this stage of a collection's generation.
     Advance(CollectionId, Stage),
     /// Moves replicas, if the placement is still the one that the plan was made for.
@@ -69,10 +69,10 @@ pub enum Command {
         to: Vec<ServerId>,
     },
     /// Gives a partition a replica that answers searches, but has no vote.
-    AddReader(PartitionId, ServerId),
-    RetireReader(PartitionId, ServerId),
-    /// Sets or ends the goal that replicas move towards.
-    Aim(Option<Goal>),
+    AddReadReplica(PartitionId, ServerId),
+    RetireReadReplica(PartitionId, ServerId),
+    /// Sets or ends the target placement that replicas move towards.
+    Aim(Option<TargetPlacement>),
     /// Marks a server to be emptied and removed. It is a success if it has been already.
     Drain(ServerId),
     /// Forgets a server that has been drained.
@@ -86,7 +86,7 @@ pub enum Command {
 }
 
 /// The collection that a command concerned, if any.
-pub type Outcome = Result<Option<CollectionId>, Rejection>;
+pub type CommandOutcome = Result<Option<CollectionId>, Rejection>;
 
 /// Why a command changed nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -113,101 +113,109 @@ pub enum Rejection {
 }
 
 impl Metadata {
-    pub(crate) fn apply(&mut self, ticket: Ticket, command: Command) -> Outcome {
+    pub(crate) fn apply(
+        &mut self,
+        ticket: ProposalTicket,
+        command: MetadataCommand,
+    ) -> CommandOutcome {
         let collection = match command {
-            Command::Admit(server) => {
+            MetadataCommand::Admit(server) => {
                 if !server.build.reads(self.format) {
                     return Err(Rejection::OutOfOrder);
                 }
                 self.admit(server);
                 None
             }
-            Command::Describe(id, server) => {
+            MetadataCommand::Describe(id, server) => {
                 *self.servers.get_mut(&id).ok_or(Rejection::OutOfOrder)? = server;
                 None
             }
-            Command::Create { settings, placement, origin } => {
+            MetadataCommand::Create { settings, placement, origin } => {
                 Some(self.create(settings, placement, origin)?)
             }
-            Command::Drop(id) => {
+            MetadataCommand::Drop(id) => {
                 self.visible_collection_mut(id)?.is_dropping = true;
                 Some(id)
             }
-            Command::Closed(partitions) => {
+            MetadataCommand::Closed(partitions) => {
                 partitions.into_iter().for_each(|partition| self.remove_closed(partition));
                 None
             }
-            Command::Forget(id) => {
+            MetadataCommand::Forget(id) => {
                 if !self.collection_mut(id)?.is_dropping {
                     return Err(Rejection::OutOfOrder);
                 }
                 self.remove(id);
                 Some(id)
             }
-            Command::Reserve(settings) => Some(self.add(settings, Some(ticket))?),
-            Command::LayOut { collection, router, owners, placements } => {
+            MetadataCommand::Reserve(settings) => Some(self.add(settings, Some(ticket))?),
+            MetadataCommand::LayOut { collection, router, owners, placements } => {
                 self.lay_out(collection, Some(router), &owners, placements)?;
                 Some(collection)
             }
-            Command::Attach(partition, origin) => Some(self.attach(partition, origin)?),
-            Command::Publish(id) => {
+            MetadataCommand::Attach(partition, origin) => Some(self.attach(partition, origin)?),
+            MetadataCommand::Publish(id) => {
                 self.publish(id)?;
                 Some(id)
             }
-            Command::Abort(id) => {
+            MetadataCommand::Abort(id) => {
                 self.collection_mut(id)?.importer.ok_or(Rejection::OutOfOrder)?;
                 self.remove(id);
                 Some(id)
             }
-            Command::Post(id, from, generation) => {
-                self.post(id, from, generation)?;
+            MetadataCommand::Prepare(id, from, generation) => {
+                self.prepare(id, from, generation)?;
                 Some(id)
             }
-            Command::Advance(id, from) => {
+            MetadataCommand::Advance(id, from) => {
                 self.advance(id, from)?;
                 Some(id)
             }
-            Command::Place { group, from, to } => {
+            MetadataCommand::Place { group, from, to } => {
                 self.place(group, &from, to)?;
                 None
             }
-            Command::AddReader(partition, server) => {
+            MetadataCommand::AddReadReplica(partition, server) => {
                 let holders = self.partition_mut(partition)?.holders();
                 let holders: Vec<_> = holders.chain([server]).collect();
                 self.check_placement(&holders)?;
-                self.partition_mut(partition)?.readers.push(server);
+                self.partition_mut(partition)?.read_replicas.push(server);
                 None
             }
-            Command::RetireReader(partition, server) => {
-                self.partition_mut(partition)?.readers.retain(|&reader| reader != server);
+            MetadataCommand::RetireReadReplica(partition, server) => {
+                self.partition_mut(partition)?
+                    .read_replicas
+                    .retain(|&read_replica| read_replica != server);
                 None
             }
-            Command::Aim(goal) => {
-                let mut placements = goal.iter().flat_map(|goal| goal.placements.values());
+            MetadataCommand::Aim(target_placement) => {
+                let mut placements = target_placement
+                    .iter()
+                    .flat_map(|target_placement| target_placement.placements.values());
                 placements.try_for_each(|placement| self.check_placement(placement))?;
-                self.goal = goal.map(Arc::new);
+                self.target_placement = target_placement.map(Arc::new);
                 None
             }
-            Command::Drain(server) => {
+            MetadataCommand::Drain(server) => {
                 self.drain(server)?;
                 None
             }
-            Command::Remove(server) => {
+            MetadataCommand::Remove(server) => {
                 if self.needs(server) || !self.draining.remove(&server) {
                     return Err(Rejection::OutOfOrder);
                 }
                 self.servers.remove(&server);
                 None
             }
-            Command::Finalize(format) => {
+            MetadataCommand::Finalize(format) => {
                 self.finalize(format)?;
                 None
             }
-            Command::HoldFormat(is_held) => {
+            MetadataCommand::HoldFormat(is_held) => {
                 self.is_format_held = is_held;
                 None
             }
-            Command::Configure(settings) => {
+            MetadataCommand::Configure(settings) => {
                 self.settings = settings;
                 None
             }
@@ -216,15 +224,15 @@ impl Metadata {
         Ok(collection)
     }
 
-    fn admit(&mut self, server: Server) {
+    fn admit(&mut self, server: ServerMetadata) {
         if self.server_at(&server.endpoint).is_some() {
             return;
         }
         let id = self.next_server;
         self.next_server.0 += 1;
         self.servers.insert(id, server);
-        if self.keepers.len() < MAX_KEEPERS {
-            self.keepers.push(id);
+        if self.voters.len() < MAX_METADATA_VOTERS {
+            self.voters.push(id);
         }
     }
 
@@ -250,7 +258,7 @@ impl Metadata {
         &mut self,
         settings: Settings,
         placement: Vec<ServerId>,
-        origin: Origin,
+        origin: PartitionOrigin,
     ) -> Result<CollectionId, Rejection> {
         if let Some((id, existing)) = self.collection_named(&settings.name)
             && (existing.schema, existing.target_recall)
@@ -267,7 +275,7 @@ impl Metadata {
     fn add(
         &mut self,
         settings: Settings,
-        importer: Option<Ticket>,
+        importer: Option<ProposalTicket>,
     ) -> Result<CollectionId, Rejection> {
         match self.collections.values().find(|holder| holder.name == settings.name) {
             Some(holder) if holder.is_dropping => return Err(Rejection::BeingDropped),
@@ -275,7 +283,8 @@ impl Metadata {
             None => {}
         }
         let id = CollectionId(self.take_id());
-        self.collections.insert(id, Collection { importer, ..Collection::new(settings) });
+        self.collections
+            .insert(id, CollectionMetadata { importer, ..CollectionMetadata::new(settings) });
         Ok(id)
     }
 
@@ -297,12 +306,12 @@ impl Metadata {
         let mut partitions = Vec::new();
         for placement in placements {
             let id = PartitionId(self.take_id());
-            self.partitions.insert(id, Partition::new(collection, placement, None));
+            self.partitions.insert(id, PartitionMetadata::new(collection, placement, None));
             partitions.push(id);
         }
         spread_leaders(&mut self.partitions);
         let owners = owners.iter().map(|&owner| partitions[owner as usize]).collect();
-        let layout = Layout {
+        let layout = StoredLayout {
             router,
             owners,
             partitions: partitions.clone(),
@@ -314,7 +323,11 @@ impl Metadata {
         Ok(partitions)
     }
 
-    fn attach(&mut self, id: PartitionId, origin: Origin) -> Result<CollectionId, Rejection> {
+    fn attach(
+        &mut self,
+        id: PartitionId,
+        origin: PartitionOrigin,
+    ) -> Result<CollectionId, Rejection> {
         let partition = self.partitions.get_mut(&id).ok_or(Rejection::NoSuchCollection)?;
         if partition.origin.is_some() {
             return Err(Rejection::OutOfOrder);
@@ -345,10 +358,10 @@ impl Metadata {
             return Err(Rejection::OutOfOrder);
         }
         if group == METADATA_GROUP {
-            self.keepers = to;
+            self.voters = to;
         } else {
             let partition = self.partition_mut(group)?;
-            partition.readers.retain(|reader| !to.contains(reader));
+            partition.read_replicas.retain(|read_replica| !to.contains(read_replica));
             partition.placement = to;
             spread_leaders(&mut self.partitions);
         }
@@ -383,7 +396,7 @@ impl Metadata {
     pub(crate) fn visible_collection_mut(
         &mut self,
         id: CollectionId,
-    ) -> Result<&mut Collection, Rejection> {
+    ) -> Result<&mut CollectionMetadata, Rejection> {
         let visible = self.collections.get_mut(&id).filter(|collection| collection.is_visible());
         visible.ok_or(Rejection::NoSuchCollection)
     }
@@ -391,11 +404,11 @@ impl Metadata {
     pub(crate) fn collection_mut(
         &mut self,
         id: CollectionId,
-    ) -> Result<&mut Collection, Rejection> {
+    ) -> Result<&mut CollectionMetadata, Rejection> {
         self.collections.get_mut(&id).ok_or(Rejection::NoSuchCollection)
     }
 
-    fn partition_mut(&mut self, id: PartitionId) -> Result<&mut Partition, Rejection> {
+    fn partition_mut(&mut self, id: PartitionId) -> Result<&mut PartitionMetadata, Rejection> {
         self.partitions.get_mut(&id).ok_or(Rejection::NoSuchCollection)
     }
 

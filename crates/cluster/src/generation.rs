@@ -7,7 +7,9 @@ use trellis_store::BlobId;
 use trellis_types::{CollectionId, PartitionId, ServerId, Stage};
 
 use crate::planner::spread_leaders;
-use crate::{Former, Layout, Metadata, Origin, Partition, Rejection};
+use crate::{
+    Metadata, PartitionMetadata, PartitionOrigin, Rejection, StoredFormerLayout, StoredLayout,
+};
 
 /// What a new generation adds to a layout.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -16,18 +18,18 @@ pub struct Generation {
     /// For each new cell, a position among the present partitions followed by the new.
     pub owners: Vec<u32>,
     /// The new partitions, which begin empty.
-    pub partitions: Vec<(Vec<ServerId>, Origin)>,
+    pub partitions: Vec<(Vec<ServerId>, PartitionOrigin)>,
 }
 
 impl Metadata {
-    pub(crate) fn post(
+    pub(crate) fn prepare(
         &mut self,
         collection: CollectionId,
         from: Stage,
         Generation { router, owners, partitions }: Generation,
     ) -> Result<(), Rejection> {
         let mut layout = self.layout_at(collection, from)?;
-        if !from.is_settled() {
+        if !from.is_stable() {
             return Err(Rejection::OutOfOrder);
         }
         if owners.iter().any(|&at| at as usize >= layout.partitions.len() + partitions.len()) {
@@ -35,13 +37,14 @@ impl Metadata {
         }
         partitions.iter().try_for_each(|(placement, _)| self.check_placement(placement))?;
 
-        layout.former = Some(Former { router: layout.router, partitions: layout.partitions.len() });
+        layout.former =
+            Some(StoredFormerLayout { router: layout.router, partitions: layout.partitions.len() });
         layout.router = Some(router);
         layout.stage = from.next();
         for (placement, origin) in partitions {
             let id = PartitionId(self.take_id());
             let origin = Some(Arc::new(origin));
-            self.partitions.insert(id, Partition::new(collection, placement, origin));
+            self.partitions.insert(id, PartitionMetadata::new(collection, placement, origin));
             layout.partitions.push(id);
         }
         spread_leaders(&mut self.partitions);
@@ -52,16 +55,16 @@ impl Metadata {
 
     pub(crate) fn advance(&mut self, id: CollectionId, from: Stage) -> Result<(), Rejection> {
         let mut layout = self.layout_at(id, from)?;
-        if from.is_settled() {
+        if from.is_stable() {
             return Err(Rejection::OutOfOrder);
         }
         layout.stage = from.next();
-        layout.former.take_if(|_| from.next().is_settled());
+        layout.former.take_if(|_| from.next().is_stable());
         self.collection_mut(id)?.layout = Some(Arc::new(layout));
         Ok(())
     }
 
-    fn layout_at(&mut self, id: CollectionId, stage: Stage) -> Result<Layout, Rejection> {
+    fn layout_at(&mut self, id: CollectionId, stage: Stage) -> Result<StoredLayout, Rejection> {
         let layout = self.visible_collection_mut(id)?.layout.as_deref();
         layout.filter(|layout| layout.stage == stage).cloned().ok_or(Rejection::OutOfOrder)
     }

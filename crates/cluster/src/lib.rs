@@ -1,8 +1,8 @@
 //! What a cluster agrees on, and how it decides where replicas go. There is no I/O here.
 //!
-//! [`Metadata`] changes only by [`Command`]s, which a [`Registry`] applies in the order of one Raft
-//! group's log. It says where each partition's replicas *should* be. Who votes in a partition is
-//! that partition's own business, so searches and writes never wait for the metadata.
+//! [`Metadata`] changes only by [`MetadataCommand`]s, which a [`Registry`] applies in the order of
+//! one Raft group's log. It says where each partition's replicas *should* be. Who votes in a
+//! partition is that partition's own business, so searches and writes never wait for the metadata.
 
 pub mod balance;
 mod command;
@@ -10,16 +10,17 @@ mod generation;
 mod metadata;
 mod moves;
 pub mod planner;
-pub mod readers;
+pub mod read_replicas;
 mod registry;
 mod upgrade;
 mod zones;
 
-pub use command::{Command, Outcome, Rejection, Ticket};
+pub use command::{CommandOutcome, MetadataCommand, ProposalTicket, Rejection};
 pub use generation::Generation;
 pub use metadata::{
-    ClusterId, ClusterSettings, Collection, Endpoint, Former, Layout, METADATA_GROUP, Metadata,
-    Origin, Partition, REPLICAS, Server, Settings,
+    ClusterId, ClusterSettings, CollectionMetadata, Endpoint, METADATA_GROUP, Metadata,
+    PartitionMetadata, PartitionOrigin, REPLICAS, ServerMetadata, Settings, StoredFormerLayout,
+    StoredLayout,
 };
 pub use registry::Registry;
 pub use upgrade::Build;

@@ -6,13 +6,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use trellis_consensus::Life;
+use trellis_consensus::Incarnation;
 use trellis_store::BlobId;
 use trellis_types::format::FormatVersion;
 use trellis_types::{CollectionId, PartitionId, Schema, ServerId, Stage};
 
-use crate::balance::Goal;
-use crate::{Build, Ticket};
+use crate::balance::TargetPlacement;
+use crate::{Build, ProposalTicket};
 
 /// How many servers keep each partition, if the cluster has that many.
 pub const REPLICAS: usize = 3;
@@ -20,7 +20,7 @@ pub const REPLICAS: usize = 3;
 /// The Raft group that orders changes to the metadata. No partition has this id.
 pub const METADATA_GROUP: PartitionId = PartitionId(0);
 
-/// Drawn at random by the founder, so that two clusters never take each other's messages.
+/// Drawn at random by the bootstrap server, so that two clusters never take each other's messages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterId(pub u64);
 
@@ -44,15 +44,15 @@ pub struct Metadata {
     /// An operator has asked that `format` stay as it is.
     pub is_format_held: bool,
     pub settings: ClusterSettings,
-    pub servers: BTreeMap<ServerId, Server>,
+    pub servers: BTreeMap<ServerId, ServerMetadata>,
     /// The servers that are being emptied, and will then be removed.
     pub draining: BTreeSet<ServerId>,
     /// The servers that should vote in [`METADATA_GROUP`]. The others hear of changes by gossip.
-    pub keepers: Vec<ServerId>,
-    pub collections: BTreeMap<CollectionId, Collection>,
-    pub partitions: BTreeMap<PartitionId, Partition>,
+    pub voters: Vec<ServerId>,
+    pub collections: BTreeMap<CollectionId, CollectionMetadata>,
+    pub partitions: BTreeMap<PartitionId, PartitionMetadata>,
     /// Present while replicas are moving.
-    pub goal: Option<Arc<Goal>>,
+    pub target_placement: Option<Arc<TargetPlacement>>,
     /// No id is used twice, so a server that has been removed is never taken for another.
     pub(crate) next_server: ServerId,
     /// Collections and partitions draw their ids from this one counter, so that either can own
@@ -69,7 +69,7 @@ pub struct ClusterSettings {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Server {
+pub struct ServerMetadata {
     pub endpoint: Endpoint,
     pub zone: Option<String>,
     pub memory_bytes: u64,
@@ -87,21 +87,21 @@ pub struct Settings {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Collection {
+pub struct CollectionMetadata {
     pub name: String,
     pub schema: Schema,
     pub target_recall: f32,
     /// The request that began its import. While this is set the collection holds its name, but
     /// clients cannot see it.
-    pub importer: Option<Ticket>,
+    pub importer: Option<ProposalTicket>,
     /// Set from the moment that a drop is asked for. The collection keeps its name until the last
     /// of its partitions has been closed, because until then some server may answer from it.
     pub is_dropping: bool,
     /// Absent until an import has divided the collection.
-    pub layout: Option<Arc<Layout>>,
+    pub layout: Option<Arc<StoredLayout>>,
 }
 
-impl Collection {
+impl CollectionMetadata {
     /// A collection that has yet to be divided.
     pub fn new(Settings { name, schema, target_recall }: Settings) -> Self {
         Self { name, schema, target_recall, importer: None, is_dropping: false, layout: None }
@@ -115,7 +115,7 @@ impl Collection {
 
 /// How a collection is divided.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Layout {
+pub struct StoredLayout {
     /// Absent if the collection has a single cell.
     pub router: Option<BlobId>,
     /// The partition of each cell that there has ever been. A cell never changes its partition.
@@ -125,37 +125,37 @@ pub struct Layout {
     /// How many partitions the first generation had.
     pub first_partitions: usize,
     pub stage: Stage,
-    /// Present unless the stage is settled.
-    pub former: Option<Former>,
+    /// Present unless the stage is stable.
+    pub former: Option<StoredFormerLayout>,
 }
 
 /// The generation that a collection is leaving.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Former {
+pub struct StoredFormerLayout {
     pub router: Option<BlobId>,
     /// How many of the partitions it had.
     pub partitions: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Partition {
+pub struct PartitionMetadata {
     pub collection: CollectionId,
     /// Where its replicas should be, with the one that should lead first. Its Raft group follows
     /// this. While a replica moves there is a fourth server, which is last and has no vote yet.
     pub placement: Vec<ServerId>,
     /// Servers with an extra replica that only answers searches, oldest first.
-    pub readers: Vec<ServerId>,
+    pub read_replicas: Vec<ServerId>,
     /// Absent until an import has built the partition.
-    pub origin: Option<Arc<Origin>>,
+    pub origin: Option<Arc<PartitionOrigin>>,
 }
 
-impl Partition {
+impl PartitionMetadata {
     pub(crate) fn new(
         collection: CollectionId,
         placement: Vec<ServerId>,
-        origin: Option<Arc<Origin>>,
+        origin: Option<Arc<PartitionOrigin>>,
     ) -> Self {
-        Self { collection, placement, readers: Vec::new(), origin }
+        Self { collection, placement, read_replicas: Vec::new(), origin }
     }
 
     pub(crate) fn voters(&self) -> &[ServerId] {
@@ -164,16 +164,16 @@ impl Partition {
 
     /// Every server that should have a replica, with a vote or without.
     pub fn holders(&self) -> impl Iterator<Item = ServerId> {
-        self.placement.iter().chain(&self.readers).copied()
+        self.placement.iter().chain(&self.read_replicas).copied()
     }
 }
 
 /// How a partition's Raft group begins.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Origin {
-    /// Its first voters. A server that has lost its disk since has another life, and so cannot
-    /// found the group a second time with the state that it began with.
-    pub founders: Vec<(ServerId, Life)>,
+pub struct PartitionOrigin {
+    /// Its first voters. A server that has lost its disk since has another incarnation, and so
+    /// cannot found the group a second time with the state that it began with.
+    pub initial_members: Vec<(ServerId, Incarnation)>,
     /// Its first checkpoint. No bytes stand for a partition with no vectors.
     pub manifest: Bytes,
     /// The server that wrote the checkpoint's blobs.
@@ -181,21 +181,21 @@ pub struct Origin {
 }
 
 impl Metadata {
-    /// The metadata of a cluster that has just been founded, and the id of its founder.
-    pub fn found(cluster: ClusterId, founder: Server) -> (Self, ServerId) {
+    /// The metadata of a cluster that has just been founded, and the id of its bootstrap server.
+    pub fn found(cluster: ClusterId, bootstrap_server: ServerMetadata) -> (Self, ServerId) {
         let id = ServerId(0);
         let metadata = Self {
             cluster,
             version: 0,
-            format: founder.build.newest_format(),
+            format: bootstrap_server.build.newest_format(),
             is_format_held: false,
             settings: ClusterSettings::default(),
-            servers: BTreeMap::from([(id, founder)]),
+            servers: BTreeMap::from([(id, bootstrap_server)]),
             draining: BTreeSet::new(),
-            keepers: vec![id],
+            voters: vec![id],
             collections: BTreeMap::new(),
             partitions: BTreeMap::new(),
-            goal: None,
+            target_placement: None,
             next_server: ServerId(id.0 + 1),
             next_id: METADATA_GROUP.0 + 1,
         };
@@ -203,21 +203,23 @@ impl Metadata {
     }
 
     /// The collection that is in service under this name.
-    pub fn collection_named(&self, name: &str) -> Option<(CollectionId, &Collection)> {
+    pub fn collection_named(&self, name: &str) -> Option<(CollectionId, &CollectionMetadata)> {
         self.visible_collections().find(|(_, collection)| collection.name == name)
     }
 
-    pub fn visible_collections(&self) -> impl Iterator<Item = (CollectionId, &Collection)> {
+    pub fn visible_collections(&self) -> impl Iterator<Item = (CollectionId, &CollectionMetadata)> {
         self.published_collections().filter(|(_, collection)| collection.is_visible())
     }
 
     /// The collection that this name stands for, even if it is being dropped.
-    pub fn published_as(&self, name: &str) -> Option<(CollectionId, &Collection)> {
+    pub fn published_as(&self, name: &str) -> Option<(CollectionId, &CollectionMetadata)> {
         self.published_collections().find(|(_, collection)| collection.name == name)
     }
 
     /// The collections that exist as far as clients are concerned, even those being dropped.
-    pub fn published_collections(&self) -> impl Iterator<Item = (CollectionId, &Collection)> {
+    pub fn published_collections(
+        &self,
+    ) -> impl Iterator<Item = (CollectionId, &CollectionMetadata)> {
         self.collections.iter().filter(|(_, c)| c.importer.is_none()).map(|(&id, c)| (id, c))
     }
 
@@ -227,7 +229,9 @@ impl Metadata {
         own.map(|(&id, _)| id)
     }
 
-    pub fn dropping_collections(&self) -> impl Iterator<Item = (CollectionId, &Collection)> {
+    pub fn dropping_collections(
+        &self,
+    ) -> impl Iterator<Item = (CollectionId, &CollectionMetadata)> {
         self.published_collections().filter(|(_, collection)| collection.is_dropping)
     }
 
@@ -244,11 +248,11 @@ impl Metadata {
         server < self.next_server && !self.servers.contains_key(&server)
     }
 
-    /// Whether a server is in any placement, is a reader, or is driving an import.
+    /// Whether a server is in any placement, is a read replica, or is driving an import.
     pub(crate) fn needs(&self, server: ServerId) -> bool {
         let mut importers = self.collections.values().filter_map(|collection| collection.importer);
         self.groups().any(|group| {
-            self.placement(group).contains(&server) || self.readers(group).contains(&server)
+            self.placement(group).contains(&server) || self.read_replicas(group).contains(&server)
         }) || importers.any(|ticket| ticket.server == server)
     }
 
@@ -262,36 +266,41 @@ impl Metadata {
         self.partitions.iter().filter(|(_, p)| p.placement.len() > REPLICAS).map(|(&id, _)| id)
     }
 
-    /// How many replicas are still on servers where the goal does not want them.
+    /// How many replicas are still on servers where the target placement does not want them.
     pub fn moves_left(&self) -> usize {
         let misplaced = |(&id, wanted): (&PartitionId, &Vec<ServerId>)| {
             self.placement(id).iter().filter(|server| !wanted.contains(server)).count()
         };
-        self.goal.iter().flat_map(|goal| &goal.placements).map(misplaced).sum()
+        self.target_placement
+            .iter()
+            .flat_map(|target_placement| &target_placement.placements)
+            .map(misplaced)
+            .sum()
     }
 
     /// Where the replicas of a partition, or of the metadata itself, should be.
     pub fn placement(&self, group: PartitionId) -> &[ServerId] {
         match self.partitions.get(&group) {
             Some(partition) => &partition.placement,
-            None if group == METADATA_GROUP => &self.keepers,
+            None if group == METADATA_GROUP => &self.voters,
             None => &[],
         }
     }
 
     /// The servers that should vote in a group: its placement, without a replica that is arriving.
     pub fn voters(&self, group: PartitionId) -> &[ServerId] {
-        self.partitions.get(&group).map_or_else(|| self.placement(group), Partition::voters)
+        self.partitions.get(&group).map_or_else(|| self.placement(group), PartitionMetadata::voters)
     }
 
-    /// The servers that should hold a replica without a vote: one that is arriving, and the readers.
+    /// The servers that should hold a replica without a vote: one that is arriving, and the read
+    /// replicas.
     pub fn non_voters(&self, group: PartitionId) -> Vec<ServerId> {
-        let holders = self.partitions.get(&group).into_iter().flat_map(Partition::holders);
+        let holders = self.partitions.get(&group).into_iter().flat_map(PartitionMetadata::holders);
         holders.skip(self.voters(group).len()).collect()
     }
 
-    pub fn readers(&self, group: PartitionId) -> &[ServerId] {
-        self.partitions.get(&group).map_or(&[], |partition| &partition.readers)
+    pub fn read_replicas(&self, group: PartitionId) -> &[ServerId] {
+        self.partitions.get(&group).map_or(&[], |partition| &partition.read_replicas)
     }
 
     /// Every Raft group: the metadata's, then the partitions'.

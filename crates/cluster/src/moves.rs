@@ -1,4 +1,5 @@
-//! Takes replicas towards the metadata's goal a few at a time, and sees drained servers out.
+//! Takes replicas towards the metadata's target placement a few at a time, and sees drained servers
+//! out.
 //!
 //! A move is two changes of placement. The first adds a fourth server, whose replica has no vote.
 //! The second drops an old one once the new one serves, and the vote passes in one step. So a
@@ -9,9 +10,9 @@ use std::time::Duration;
 
 use trellis_types::{PartitionId, ServerId};
 
-use crate::balance::{Goal, sharers};
-use crate::planner::{Health, can_receive, is_catching_up, replica_counts};
-use crate::{Command, METADATA_GROUP, Metadata, REPLICAS};
+use crate::balance::{TargetPlacement, sharers};
+use crate::planner::{ClusterHealth, can_receive, is_catching_up, replica_counts};
+use crate::{METADATA_GROUP, Metadata, MetadataCommand, REPLICAS};
 
 /// One replica may be on its way for every so many servers, and always two.
 const SERVERS_PER_MOVE: usize = 4;
@@ -24,14 +25,14 @@ pub(crate) fn most_arrivals(servers: usize) -> usize {
 /// The second halves of the moves that are under way.
 pub(crate) fn finish(
     metadata: &Metadata,
-    health: &impl Health,
+    health: &impl ClusterHealth,
     rebuild_after: Duration,
-) -> Vec<Command> {
+) -> Vec<MetadataCommand> {
     let finish = |group| {
         let from = metadata.placement(group).to_vec();
         let surplus = surplus(metadata, health, group, rebuild_after)?;
         let to = from.iter().copied().filter(|&server| server != surplus).collect();
-        Some(Command::Place { group, from, to })
+        Some(MetadataCommand::Place { group, from, to })
     };
     metadata.moving_partitions().filter(|&id| health.has_leader(id)).filter_map(finish).collect()
 }
@@ -39,7 +40,7 @@ pub(crate) fn finish(
 /// The server that a partition with too many can do without, if that is clear yet.
 fn surplus(
     metadata: &Metadata,
-    health: &impl Health,
+    health: &impl ClusterHealth,
     group: PartitionId,
     rebuild_after: Duration,
 ) -> Option<ServerId> {
@@ -59,7 +60,10 @@ fn surplus(
         return dead.or_else(|| replaceable.find(|&s| is_idle(s) && !can_receive(health, s)));
     }
     let counts = replica_counts(metadata);
-    let wanted = metadata.goal.as_ref().and_then(|goal| goal.placements.get(&group));
+    let wanted = metadata
+        .target_placement
+        .as_ref()
+        .and_then(|target_placement| target_placement.placements.get(&group));
     replaceable.chain([receiver]).max_by_key(|&server| {
         let is_unwanted = wanted.is_some_and(|wanted| !wanted.contains(&server));
         let crowding = metadata.crowding(placement, server, server);
@@ -68,14 +72,18 @@ fn surplus(
 }
 
 /// Whether a server has been down for so long that its replicas are to be rebuilt.
-pub(crate) fn is_dead(health: &impl Health, server: ServerId, rebuild_after: Duration) -> bool {
+pub(crate) fn is_dead(
+    health: &impl ClusterHealth,
+    server: ServerId,
+    rebuild_after: Duration,
+) -> bool {
     health.down_for(server).is_some_and(|span| span >= rebuild_after)
 }
 
 /// Whether a server is down, and is not to be waited for.
 pub(crate) fn is_gone(
     metadata: &Metadata,
-    health: &impl Health,
+    health: &impl ClusterHealth,
     server: ServerId,
     rebuild_after: Duration,
 ) -> bool {
@@ -83,18 +91,24 @@ pub(crate) fn is_gone(
         || (health.down_for(server).is_some() && metadata.draining.contains(&server))
 }
 
-/// The moves that may begin now, or else the end of a goal that is reached or out of date.
-pub(crate) fn begin(metadata: &Metadata, health: &impl Health) -> Vec<Command> {
-    let (Some(goal), Some(servers)) = (&metadata.goal, sharers(metadata, health)) else {
+/// The moves that may begin now, or else the end of a target placement that is reached or out of
+/// date.
+pub(crate) fn begin(metadata: &Metadata, health: &impl ClusterHealth) -> Vec<MetadataCommand> {
+    let (Some(target_placement), Some(servers)) =
+        (&metadata.target_placement, sharers(metadata, health))
+    else {
         return Vec::new();
     };
-    // Zones and placements may have changed since the goal was set, and bar the rest of the way.
+    // Zones and placements may have changed since the target placement was set, and bar the rest of
+    // the way.
     let has_way_on = |(&id, wanted): (&PartitionId, &Vec<ServerId>)| {
         metadata.placement(id).len() != REPLICAS
             || servers.iter().any(|&receiver| is_step_towards(metadata, id, wanted, receiver))
     };
-    if !is_current(metadata, goal, &servers) || !goal.placements.iter().any(has_way_on) {
-        return vec![Command::Aim(None)];
+    if !is_current(metadata, target_placement, &servers)
+        || !target_placement.placements.iter().any(has_way_on)
+    {
+        return vec![MetadataCommand::Aim(None)];
     }
     let is_free = |&server: &ServerId| {
         can_receive(health, server)
@@ -106,7 +120,7 @@ pub(crate) fn begin(metadata: &Metadata, health: &impl Health) -> Vec<Command> {
     let counts = replica_counts(metadata);
     receivers.sort_by_key(|server| counts.get(server));
 
-    let mut waiting: Vec<_> = (goal.placements.iter())
+    let mut waiting: Vec<_> = (target_placement.placements.iter())
         .filter(|&(&id, _)| metadata.placement(id).len() == REPLICAS)
         .collect();
     let begin = |receiver| {
@@ -116,7 +130,7 @@ pub(crate) fn begin(metadata: &Metadata, health: &impl Health) -> Vec<Command> {
         let group = *waiting.remove(next).0;
         let from = metadata.placement(group).to_vec();
         let to = from.iter().copied().chain([receiver]).collect();
-        Some(Command::Place { group, from, to })
+        Some(MetadataCommand::Place { group, from, to })
     };
     let room = most_arrivals(servers.len()).saturating_sub(metadata.moving_partitions().count());
     receivers.into_iter().filter_map(begin).take(room).collect()
@@ -137,32 +151,38 @@ fn is_step_towards(
             .any(|&old| !wanted.contains(&old) && metadata.may_move(voters, old, receiver))
 }
 
-fn is_current(metadata: &Metadata, goal: &Goal, servers: &[ServerId]) -> bool {
+fn is_current(
+    metadata: &Metadata,
+    target_placement: &TargetPlacement,
+    servers: &[ServerId],
+) -> bool {
     let is_visible = |id| metadata.collections.get(id).is_some_and(|c| c.is_visible());
     let visible = metadata.partitions.iter().filter(|(_, p)| is_visible(&p.collection));
-    goal.servers == servers && goal.placements.keys().eq(visible.map(|(id, _)| id))
+    target_placement.servers == servers
+        && target_placement.placements.keys().eq(visible.map(|(id, _)| id))
 }
 
 /// Whether a group has a leader, all the servers of its placement vote and serve, and no other
-/// serves but its readers.
-fn is_at_rest(metadata: &Metadata, health: &impl Health, group: PartitionId) -> bool {
+/// serves but its read replicas.
+fn is_at_rest(metadata: &Metadata, health: &impl ClusterHealth, group: PartitionId) -> bool {
     let is_as_placed = |server| match metadata.placement(group).contains(&server) {
         true => health.votes(server, group),
-        false => !health.serves(server, group) || metadata.readers(group).contains(&server),
+        false => !health.serves(server, group) || metadata.read_replicas(group).contains(&server),
     };
     health.has_leader(group) && metadata.servers.keys().copied().all(is_as_placed)
 }
 
 /// Takes the metadata's vote from a draining server, and removes one that nothing needs any more.
-pub(crate) fn see_out(metadata: &Metadata, health: &impl Health) -> Option<Command> {
-    let from = &metadata.keepers;
+pub(crate) fn see_out(metadata: &Metadata, health: &impl ClusterHealth) -> Option<MetadataCommand> {
+    let from = &metadata.voters;
     let without_vote = |&server: &ServerId| {
-        let to: Vec<_> = from.iter().copied().filter(|&keeper| keeper != server).collect();
-        // Another keeper is added afterwards, if the cluster has a server to spare.
+        let to: Vec<_> =
+            from.iter().copied().filter(|&metadata_voter| metadata_voter != server).collect();
+        // Another metadata voter is added afterwards, if the cluster has a server to spare.
         let is_safe = to.len() >= REPLICAS
             && (health.down_for(server).is_some()
-                || to.iter().all(|&keeper| health.serves(keeper, METADATA_GROUP)));
-        (to.len() < from.len() && is_safe).then(|| Command::Place {
+                || to.iter().all(|&metadata_voter| health.serves(metadata_voter, METADATA_GROUP)));
+        (to.len() < from.len() && is_safe).then(|| MetadataCommand::Place {
             group: METADATA_GROUP,
             from: from.clone(),
             to,
@@ -174,6 +194,7 @@ pub(crate) fn see_out(metadata: &Metadata, health: &impl Health) -> Option<Comma
             && (health.down_for(server).is_some() || health.is_empty(server))
             && metadata.groups().all(|group| is_at_rest(metadata, health, group))
     };
-    let removal = || metadata.draining.iter().find(is_done).map(|&server| Command::Remove(server));
+    let removal =
+        || metadata.draining.iter().find(is_done).map(|&server| MetadataCommand::Remove(server));
     metadata.draining.iter().find_map(without_vote).or_else(removal)
 }

@@ -6,16 +6,16 @@ use std::time::Duration;
 
 use trellis_types::{PartitionId, ServerId};
 
-use crate::{Command, METADATA_GROUP, Metadata, Partition, REPLICAS, moves};
+use crate::{METADATA_GROUP, Metadata, MetadataCommand, PartitionMetadata, REPLICAS, moves};
 
 /// Five voters let the metadata outlive any two servers, and more would only slow it down.
-pub(crate) const MAX_KEEPERS: usize = 5;
+pub(crate) const MAX_METADATA_VOTERS: usize = 5;
 
 /// An import whose server is silent for this long is aborted, which frees its name and its files.
 const ABORT_IMPORT_AFTER: Duration = Duration::from_secs(10);
 
 /// What the planner is told of the living cluster.
-pub trait Health {
+pub trait ClusterHealth {
     /// How long it is since the server was last heard, or `None` if it is up.
     fn down_for(&self, server: ServerId) -> Option<Duration>;
     fn has_room(&self, server: ServerId) -> bool;
@@ -31,7 +31,7 @@ pub trait Health {
 }
 
 /// The servers for a new partition. One that is down or draining is chosen only if there is no other.
-pub fn place_new(metadata: &Metadata, health: &impl Health) -> Vec<ServerId> {
+pub fn place_new(metadata: &Metadata, health: &impl ClusterHealth) -> Vec<ServerId> {
     let counts = replica_counts(metadata);
     let mut placement = Vec::new();
     while placement.len() < REPLICAS {
@@ -47,11 +47,15 @@ pub fn place_new(metadata: &Metadata, health: &impl Health) -> Vec<ServerId> {
 }
 
 /// The changes that the cluster needs now. Call it again when they have been applied.
-pub fn plan(metadata: &Metadata, health: &impl Health, rebuild_after: Duration) -> Vec<Command> {
+pub fn plan(
+    metadata: &Metadata,
+    health: &impl ClusterHealth,
+    rebuild_after: Duration,
+) -> Vec<MetadataCommand> {
     let down_for = |server, limit| health.down_for(server).is_some_and(|span| span >= limit);
     let mut commands: Vec<_> = (metadata.collections.iter())
         .filter(|(_, c)| c.importer.is_some_and(|by| down_for(by.server, ABORT_IMPORT_AFTER)))
-        .map(|(&id, _)| Command::Abort(id))
+        .map(|(&id, _)| MetadataCommand::Abort(id))
         .collect();
     commands.extend(moves::finish(metadata, health, rebuild_after));
     let repairs = repairs(metadata, health, rebuild_after);
@@ -65,7 +69,11 @@ pub fn plan(metadata: &Metadata, health: &impl Health, rebuild_after: Duration) 
 
 /// A server is given one replica at a time, so that rebuilding never takes much of its disk or
 /// network, and the work of replacing a dead server is spread over all the others.
-fn repairs(metadata: &Metadata, health: &impl Health, rebuild_after: Duration) -> Vec<Command> {
+fn repairs(
+    metadata: &Metadata,
+    health: &impl ClusterHealth,
+    rebuild_after: Duration,
+) -> Vec<MetadataCommand> {
     let counts = replica_counts(metadata);
     let able = || metadata.servers.keys().copied().filter(|&server| can_receive(health, server));
     let mut busy: Vec<_> =
@@ -75,7 +83,7 @@ fn repairs(metadata: &Metadata, health: &impl Health, rebuild_after: Duration) -
     let repair = |group| {
         let from = metadata.placement(group).to_vec();
         let is_partition = group != METADATA_GROUP;
-        let wanted = if is_partition { REPLICAS } else { MAX_KEEPERS };
+        let wanted = if is_partition { REPLICAS } else { MAX_METADATA_VOTERS };
         let is_gone = |&server: &ServerId| moves::is_gone(metadata, health, server, rebuild_after);
         let gone = from.iter().copied().find(is_gone).filter(|_| from.len() >= wanted);
         let mut to: Vec<_> = from.iter().copied().filter(|&server| Some(server) != gone).collect();
@@ -102,14 +110,14 @@ fn repairs(metadata: &Metadata, health: &impl Health, rebuild_after: Duration) -
         }
         busy.push(server);
         to.push(server);
-        Some(Command::Place { group, from, to })
+        Some(MetadataCommand::Place { group, from, to })
     };
     // A group without a leader could not follow its placement, and needs its old servers back.
     metadata.groups().filter(|&group| health.has_leader(group)).filter_map(repair).collect()
 }
 
 /// Reorders placements until no partition's first server leads two more than another of its own.
-pub(crate) fn spread_leaders(partitions: &mut BTreeMap<PartitionId, Partition>) {
+pub(crate) fn spread_leaders(partitions: &mut BTreeMap<PartitionId, PartitionMetadata>) {
     let mut leads = BTreeMap::<ServerId, usize>::new();
     for partition in partitions.values() {
         *leads.entry(partition.placement[0]).or_default() += 1;
@@ -132,11 +140,15 @@ pub(crate) fn spread_leaders(partitions: &mut BTreeMap<PartitionId, Partition>) 
     }
 }
 
-pub(crate) fn can_receive(health: &impl Health, server: ServerId) -> bool {
+pub(crate) fn can_receive(health: &impl ClusterHealth, server: ServerId) -> bool {
     health.down_for(server).is_none() && health.has_room(server)
 }
 
-pub(crate) fn is_catching_up(metadata: &Metadata, health: &impl Health, server: ServerId) -> bool {
+pub(crate) fn is_catching_up(
+    metadata: &Metadata,
+    health: &impl ClusterHealth,
+    server: ServerId,
+) -> bool {
     metadata.partitions.iter().any(|(&id, partition)| {
         partition.placement.contains(&server) && health.has_leader(id) && !health.serves(server, id)
     })

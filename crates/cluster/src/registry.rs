@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trellis_types::format::Format;
 
-use crate::{Command, Metadata, Outcome, Ticket};
+use crate::{CommandOutcome, Metadata, MetadataCommand, ProposalTicket};
 
 /// A server repeats a command for a few seconds at most, and the cluster makes far fewer changes
 /// than this in that time.
@@ -16,7 +16,7 @@ const REMEMBERED_TICKETS: usize = 4096;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Registry {
     metadata: Arc<Metadata>,
-    recent: VecDeque<(Ticket, Outcome)>,
+    recent: VecDeque<(ProposalTicket, CommandOutcome)>,
 }
 
 impl Format for Registry {
@@ -33,12 +33,12 @@ impl Registry {
     }
 
     /// What came of a recent command.
-    pub fn outcome(&self, ticket: Ticket) -> Option<Outcome> {
+    pub fn outcome(&self, ticket: ProposalTicket) -> Option<CommandOutcome> {
         self.recent.iter().rev().find(|(seen, _)| *seen == ticket).map(|&(_, outcome)| outcome)
     }
 
     /// Applies a committed command. A repeat changes nothing, and has the outcome of the first.
-    pub fn apply(&mut self, ticket: Ticket, command: Command) -> Outcome {
+    pub fn apply(&mut self, ticket: ProposalTicket, command: MetadataCommand) -> CommandOutcome {
         if let Some(outcome) = self.outcome(ticket) {
             return outcome;
         }

@@ -3,25 +3,25 @@
 use std::time::Duration;
 
 use trellis_types::ServerId;
-use trellis_types::timing::{DISTANT_BEAT_TICKS, TICK};
+use trellis_types::timing::{DISTANT_HEARTBEAT_TICKS, TICK};
 
 /// The heartbeat period between servers that share no group. It grows with a large cluster, so that
 /// what an idle server sends does not.
-pub(crate) fn distant_beat_ticks(peers: usize) -> u8 {
-    const BEATS_PER_TICK: usize = 10;
-    (peers / BEATS_PER_TICK).clamp(DISTANT_BEAT_TICKS as usize, 100) as u8
+pub(crate) fn distant_heartbeat_ticks(peers: usize) -> u8 {
+    const HEARTBEATS_PER_TICK: usize = 10;
+    (peers / HEARTBEATS_PER_TICK).clamp(DISTANT_HEARTBEAT_TICKS as usize, 100) as u8
 }
 
-/// In a cluster with more servers than this, somebody's leases or leads are always changing when
-/// times are bad. Passing each change on at once, and acting on it, would make them worse.
+/// In a cluster with more servers than this, somebody's leases or leaderships are always changing
+/// when times are bad. Passing each change on at once, and acting on it, would make them worse.
 pub const MAX_PROMPT_SERVERS: usize = 50;
 
 /// There, a server that shares no group with this one hears of a change within this long.
 pub(crate) const NEWS_TICKS: u8 = 3;
 
 /// The longest time between heartbeats, for a server with this many peers.
-pub fn longest_beat_period(peers: usize) -> Duration {
-    TICK * distant_beat_ticks(peers).into()
+pub fn longest_heartbeat_period(peers: usize) -> Duration {
+    TICK * distant_heartbeat_ticks(peers).into()
 }
 
 /// How long a restarted server waits for its witnesses while most of the cluster is silent.
@@ -32,7 +32,7 @@ pub(crate) const OUTAGE_WAIT_TICKS: u32 = 300;
 #[derive(Clone, Debug)]
 pub struct Config {
     pub server: ServerId,
-    /// Fresh randomness, which **must** differ at every start: it names this run of the server.
+    /// Fresh randomness, which **must** differ at every start: it names this boot of the server.
     pub seed: u64,
     /// Something about the data directory that a copy of it would not share.
     pub directory: u64,

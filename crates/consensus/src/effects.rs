@@ -5,24 +5,24 @@ use std::collections::{BTreeMap, VecDeque};
 use trellis_types::ServerId;
 use trellis_types::format::FormatVersion;
 
-use crate::log::LogWriter;
+use crate::log::LogBatcher;
 use crate::output::Output;
-use crate::wire::Envelope;
+use crate::wire::GroupEnvelope;
 use crate::witness::Witness;
 
 pub(crate) struct Effects {
     pub outputs: VecDeque<Output>,
     /// The cluster's format version. No packet or record may use anything newer.
     pub format: FormatVersion,
-    pub log: LogWriter,
+    pub log: LogBatcher,
     /// What this server knows of its peers' logs. Every batch saves it.
     pub witness: Witness,
     /// These leave after everything in `outputs`.
-    pub outbox: BTreeMap<ServerId, Vec<Envelope>>,
+    pub outbox: BTreeMap<ServerId, Vec<GroupEnvelope>>,
 }
 
 impl Effects {
-    pub fn new(log: LogWriter, witness: Witness) -> Self {
+    pub fn new(log: LogBatcher, witness: Witness) -> Self {
         Self {
             outputs: VecDeque::new(),
             format: FormatVersion::OLDEST,
@@ -36,7 +36,7 @@ impl Effects {
         self.outputs.push_back(output);
     }
 
-    pub fn send(&mut self, envelope: Envelope) {
+    pub fn send(&mut self, envelope: GroupEnvelope) {
         self.outbox.entry(envelope.to.server).or_default().push(envelope);
     }
 }

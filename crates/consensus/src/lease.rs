@@ -5,8 +5,8 @@
 //! majority of voters, the voter and all its holders have applied it. The two majorities share a
 //! voter, which either listed the replica, so the replica has the write, or began granting to it
 //! later, with a floor that includes the write. No rule mentions terms or leaders, so an election
-//! disturbs no lease. Nor does any ask that the holder votes, so a **reader** holds a lease in just
-//! the same way, only without a grant of its own to count.
+//! disturbs no lease. Nor does any ask that the holder votes, so a **read replica** holds a lease
+//! in just the same way, only without a grant of its own to count.
 //!
 //! The rules, each of which `tests::lease_model` shows to be needed:
 //!
@@ -18,7 +18,7 @@
 //! 5. It has also forgotten how much it had applied, so it assumes its whole log.
 //! 6. The membership changes one voter at a time or through a joint configuration, so that any two
 //!    majorities before and after a change share a voter, and only when the last change has settled.
-//! 7. A holder that stops may give its grants back, but only those of its own run.
+//! 7. A holder that stops may give its grants back, but only those of its own boot.
 
 use std::collections::BTreeMap;
 
@@ -27,12 +27,12 @@ use trellis_types::Moment;
 use trellis_types::timing::{GRANT, LEASE};
 
 use crate::membership::{MemberId, Membership};
-use crate::witness::Run;
+use crate::witness::BootId;
 
-/// A reading of the sender's clock, which means something only in the run that took it.
+/// A reading of the sender's clock, which means something only in the boot that took it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Stamp {
-    pub run: Run,
+    pub boot_id: BootId,
     pub at: Moment,
 }
 
@@ -45,7 +45,7 @@ pub(crate) struct Grant {
 /// "Of my grants, only those to `holders` can have a floor below `applied`." Once true, it stays
 /// true, so a report may be late, repeated or from another term.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Report {
+pub(crate) struct LeaseReport {
     pub applied: u64,
     /// Each with what it is known to have applied. `None` while the sender cannot tell.
     pub holders: Option<Vec<(MemberId, u64)>>,
@@ -55,7 +55,7 @@ pub(crate) struct Report {
 struct Given {
     grant: Grant,
     until: Moment,
-    /// Until then, other runs of the holder than the one that last asked may have grants.
+    /// Until then, other boots of the holder than the one that last asked may have grants.
     others_until: Moment,
 }
 
@@ -70,7 +70,7 @@ pub(crate) struct Leases {
     unsure_until: Option<Moment>,
     given: BTreeMap<MemberId, Given>,
     held: BTreeMap<MemberId, Grant>,
-    reports: BTreeMap<MemberId, Report>,
+    reports: BTreeMap<MemberId, LeaseReport>,
 }
 
 impl Leases {
@@ -116,7 +116,7 @@ impl Leases {
         // Keeping the floor low is what lets a survivor that missed the dead leader's last
         // entries go on answering. A restarted holder starts again, in case its disk lost some.
         let (floor, others_until) = match self.given.get(&holder) {
-            Some(last) if last.grant.asked.run == asked.run => {
+            Some(last) if last.grant.asked.boot_id == asked.boot_id => {
                 (Some(last.grant.floor), last.others_until)
             }
             last => (None, last.map_or(Moment::ZERO, |last| last.until)),
@@ -126,9 +126,11 @@ impl Leases {
         floor.is_none()
     }
 
-    /// That run of `holder` will never answer again, so writes need not wait for it.
-    pub fn handle_release(&mut self, holder: MemberId, run: Run, now: Moment) {
-        if let Some(given) = self.given.get_mut(&holder).filter(|g| g.grant.asked.run == run) {
+    /// That boot of `holder` will never answer again, so writes need not wait for it.
+    pub fn handle_release(&mut self, holder: MemberId, boot_id: BootId, now: Moment) {
+        if let Some(given) =
+            self.given.get_mut(&holder).filter(|g| g.grant.asked.boot_id == boot_id)
+        {
             given.until = given.others_until;
             self.expire(now);
         }
@@ -140,9 +142,9 @@ impl Leases {
         Some(Grant { floor: grant.floor.min(self.floor()), ..grant })
     }
 
-    pub fn handle_grant(&mut self, grantor: MemberId, grant: Grant, run: Run) {
+    pub fn handle_grant(&mut self, grantor: MemberId, grant: Grant, boot_id: BootId) {
         let newest = self.held.get(&grantor).is_none_or(|held| held.asked.at <= grant.asked.at);
-        if grant.asked.run == run && newest {
+        if grant.asked.boot_id == boot_id && newest {
             self.held.insert(grantor, grant);
         }
     }
@@ -165,7 +167,7 @@ impl Leases {
         })
     }
 
-    pub fn report(&self, membership: &Membership) -> Report {
+    pub fn report(&self, membership: &Membership) -> LeaseReport {
         let with_progress = |holder| (holder, self.applied_by(holder));
         let holders = match self.unsure_until {
             None => Some(self.given.keys().copied().map(with_progress).collect()),
@@ -174,10 +176,10 @@ impl Leases {
             // Whoever has been removed since was first demoted, or had lost its state.
             Some(_) => Some(membership.ids().map(with_progress).collect()),
         };
-        Report { applied: self.applied, holders }
+        LeaseReport { applied: self.applied, holders }
     }
 
-    pub fn handle_report(&mut self, from: MemberId, report: Report) {
+    pub fn handle_report(&mut self, from: MemberId, report: LeaseReport) {
         if report.applied >= self.applied_by(from) {
             self.reports.insert(from, report);
         }
@@ -196,7 +198,7 @@ impl Leases {
         let own = self.report(membership);
         let vouched = |voter| {
             let report = if voter == self.me { Some(&own) } else { self.reports.get(&voter) };
-            let Some(Report { applied, holders: Some(holders) }) = report else { return 0 };
+            let Some(LeaseReport { applied, holders: Some(holders) }) = report else { return 0 };
             let holders = holders.iter().map(|&(id, known)| known.max(self.applied_by(id)));
             holders.fold(*applied, u64::min)
         };

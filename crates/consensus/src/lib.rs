@@ -10,7 +10,8 @@
 //! - **Witnesses** (`witness`) notice a server that comes back with an old disk.
 //! - **Shared heartbeats** (`peers`): one packet for each pair of servers, whatever the number of
 //!   groups, which also tells every server who leads each group and who may answer for it.
-//! - **Pace** (`pace`): a member that is much slower than a majority gets no grants and cannot lead.
+//! - **Peer latency** (`peer_latency`): a member that is much slower than a majority gets no grants
+//!   and cannot lead.
 
 mod config;
 mod effects;
@@ -20,22 +21,23 @@ mod lease;
 mod log;
 mod membership;
 mod output;
-mod pace;
+mod peer_latency;
 mod peers;
 #[cfg(test)]
 mod tests;
 mod wire;
 mod witness;
 
-pub use config::{Config, MAX_PROMPT_SERVERS, longest_beat_period};
+pub use config::{Config, MAX_PROMPT_SERVERS, longest_heartbeat_period};
 pub use groups::Groups;
 pub use log::{BadLog, Recovery};
 pub use output::{
-    Checkpoint, Mark, NotTaken, Output, ReadId, Removal, ReplicaStatus, Snapshot, Status, Urgency,
+    Checkpoint, GroupStatus, Mark, NotTaken, Output, ReadId, Removal, ReplicaStatus, Snapshot,
+    Urgency,
 };
 pub use peers::PeerStatus;
 pub use wire::Packet;
-pub use witness::{Life, RequiredWitnesses};
+pub use witness::{Incarnation, RequiredWitnesses};
 
 /// Names a Raft group. An id is never used again for another.
 pub type GroupId = trellis_types::PartitionId;

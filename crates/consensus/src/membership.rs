@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use trellis_types::ServerId;
 use trellis_types::format::Format;
 
-use crate::witness::Life;
+use crate::witness::Incarnation;
 
 /// One replica of a group. A replica that is rebuilt, even on the same server, gets a new serial,
 /// so it inherits none of the votes, acknowledgements and grants that it has forgotten.
@@ -20,8 +20,8 @@ pub(crate) struct MemberId {
 }
 
 impl MemberId {
-    /// Stands for a server that has no seat in the group. No member has its serial.
-    pub fn bystander(server: ServerId) -> Self {
+    /// Stands for a server that has no member in the group. No member has its serial.
+    pub fn outside_witness(server: ServerId) -> Self {
         Self { serial: 0, server }
     }
 
@@ -34,16 +34,16 @@ impl MemberId {
     }
 }
 
-/// A member, and the only life of its server that may play it.
+/// A member, and the only incarnation of its server that may play it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Member {
+pub(crate) struct GroupMember {
     pub id: MemberId,
-    pub life: Life,
+    pub incarnation: Incarnation,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Seat {
-    life: Life,
+struct MemberInfo {
+    incarnation: Incarnation,
     role: Role,
 }
 
@@ -52,7 +52,7 @@ enum Role {
     /// It only follows the log, on its way in or out.
     Learner,
     /// It follows the log and may hold a lease, but counts towards no majority.
-    Reader,
+    ReadReplica,
     Voter,
     /// In a joint configuration, it is one of the new voters and not one of the old.
     Incoming,
@@ -62,7 +62,7 @@ enum Role {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Membership {
-    seats: BTreeMap<MemberId, Seat>,
+    infos: BTreeMap<MemberId, MemberInfo>,
     last_serial: u32,
     /// The group has stopped serving for good: no member may hold a lease, and its leader takes no
     /// proposal or read from its host.
@@ -78,17 +78,17 @@ impl Format for Membership {
 /// A change after which every quorum intersects every quorum before it. It either changes at most
 /// one voter, or enters or leaves a joint configuration.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) enum Change {
-    AddLearner(ServerId, Life),
+pub(crate) enum MembershipChange {
+    AddLearner(ServerId, Incarnation),
     /// To a voter.
     Promote(MemberId),
-    /// From a learner to a reader.
+    /// From a learner to a read replica.
     License(MemberId),
-    /// From a reader to a learner.
+    /// From a read replica to a learner.
     Demote(MemberId),
     Remove(MemberId),
     /// Swaps a member that has lost its state for a learner on the same server.
-    Rebuild(MemberId, Life),
+    Rebuild(MemberId, Incarnation),
     /// Ends every member's right to hold a lease.
     Close,
     /// Begins to make the members on these servers the only voters. Until it is left, a quorum is a
@@ -102,19 +102,19 @@ pub(crate) enum Change {
 }
 
 impl Membership {
-    pub fn founding(founders: &[(ServerId, Life)]) -> Self {
+    pub fn founding(initial_members: &[(ServerId, Incarnation)]) -> Self {
         let mut membership =
-            Self { seats: BTreeMap::new(), last_serial: 0, is_closed: false, placement_version: 0 };
-        for &(server, life) in founders {
+            Self { infos: BTreeMap::new(), last_serial: 0, is_closed: false, placement_version: 0 };
+        for &(server, incarnation) in initial_members {
             assert!(membership.on(server).is_none(), "two replicas on server {server}");
-            membership.seat(server, Seat { life, role: Role::Voter });
+            membership.info(server, MemberInfo { incarnation, role: Role::Voter });
         }
         membership
     }
 
-    fn seat(&mut self, server: ServerId, seat: Seat) {
+    fn info(&mut self, server: ServerId, info: MemberInfo) {
         self.last_serial += 1;
-        self.seats.insert(MemberId { serial: self.last_serial, server }, seat);
+        self.infos.insert(MemberId { serial: self.last_serial, server }, info);
     }
 
     /// Whether Raft can run with it. To be asked of any that comes from the network or the disk.
@@ -126,7 +126,7 @@ impl Membership {
     }
 
     pub fn ids(&self) -> impl Iterator<Item = MemberId> + Clone {
-        self.seats.keys().copied()
+        self.infos.keys().copied()
     }
 
     /// Every member that counts towards a quorum.
@@ -145,7 +145,7 @@ impl Membership {
     }
 
     fn in_roles(&self, roles: &'static [Role]) -> impl Iterator<Item = MemberId> + Clone {
-        self.seats.iter().filter(|(_, seat)| roles.contains(&seat.role)).map(|(&id, _)| id)
+        self.infos.iter().filter(|(_, info)| roles.contains(&info.role)).map(|(&id, _)| id)
     }
 
     pub fn is_joint(&self) -> bool {
@@ -163,7 +163,7 @@ impl Membership {
         sets
     }
 
-    /// Those that do not vote, readers included, as Raft sees it.
+    /// Those that do not vote, read replicas included, as Raft sees it.
     pub fn learners(&self) -> impl Iterator<Item = MemberId> {
         self.ids().filter(|&id| !self.is_voter(id))
     }
@@ -172,11 +172,11 @@ impl Membership {
         self.ids().map(|id| id.server).collect()
     }
 
-    pub fn get(&self, id: MemberId) -> Option<Member> {
-        self.seats.get(&id).map(|seat| Member { id, life: seat.life })
+    pub fn get(&self, id: MemberId) -> Option<GroupMember> {
+        self.infos.get(&id).map(|info| GroupMember { id, incarnation: info.incarnation })
     }
 
-    pub fn on(&self, server: ServerId) -> Option<Member> {
+    pub fn on(&self, server: ServerId) -> Option<GroupMember> {
         self.get(self.ids().find(|id| id.server == server)?)
     }
 
@@ -193,16 +193,16 @@ impl Membership {
         self.role(id) == Some(Role::Outgoing)
     }
 
-    pub fn is_reader(&self, id: MemberId) -> bool {
-        self.role(id) == Some(Role::Reader)
+    pub fn is_read_replica(&self, id: MemberId) -> bool {
+        self.role(id) == Some(Role::ReadReplica)
     }
 
     pub fn may_hold_lease(&self, id: MemberId) -> bool {
-        !self.is_closed && self.is_voter_or_reader(id)
+        !self.is_closed && self.is_voter_or_read_replica(id)
     }
 
-    pub fn is_voter_or_reader(&self, id: MemberId) -> bool {
-        self.is_voter(id) || self.is_reader(id)
+    pub fn is_voter_or_read_replica(&self, id: MemberId) -> bool {
+        self.is_voter(id) || self.is_read_replica(id)
     }
 
     pub fn is_closed(&self) -> bool {
@@ -210,16 +210,16 @@ impl Membership {
     }
 
     fn role(&self, id: MemberId) -> Option<Role> {
-        self.seats.get(&id).map(|seat| seat.role)
+        self.infos.get(&id).map(|info| info.role)
     }
 
     fn set_role(&mut self, id: MemberId, role: Role) {
-        self.seats.get_mut(&id).expect("only a member changes its role").role = role;
+        self.infos.get_mut(&id).expect("only a member changes its role").role = role;
     }
 
     /// Whether `id` was once a member and is no more, as opposed to not yet.
     pub fn has_removed(&self, id: MemberId) -> bool {
-        id.serial <= self.last_serial && !self.seats.contains_key(&id)
+        id.serial <= self.last_serial && !self.infos.contains_key(&id)
     }
 
     /// The highest value that a majority of the voters reach. In a joint configuration, a majority
@@ -240,24 +240,24 @@ impl Membership {
         next
     }
 
-    pub fn after(&self, change: Change) -> Self {
+    pub fn after(&self, change: MembershipChange) -> Self {
         let mut next = self.clone();
         match change {
-            Change::AddLearner(server, life) => {
-                next.seat(server, Seat { life, role: Role::Learner })
+            MembershipChange::AddLearner(server, incarnation) => {
+                next.info(server, MemberInfo { incarnation, role: Role::Learner })
             }
-            Change::Promote(id) => next.set_role(id, Role::Voter),
-            Change::License(id) => next.set_role(id, Role::Reader),
-            Change::Demote(id) => next.set_role(id, Role::Learner),
-            Change::Remove(id) => {
-                next.seats.remove(&id);
+            MembershipChange::Promote(id) => next.set_role(id, Role::Voter),
+            MembershipChange::License(id) => next.set_role(id, Role::ReadReplica),
+            MembershipChange::Demote(id) => next.set_role(id, Role::Learner),
+            MembershipChange::Remove(id) => {
+                next.infos.remove(&id);
             }
-            Change::Rebuild(id, life) => {
-                next.seats.remove(&id);
-                next.seat(id.server, Seat { life, role: Role::Learner });
+            MembershipChange::Rebuild(id, incarnation) => {
+                next.infos.remove(&id);
+                next.info(id.server, MemberInfo { incarnation, role: Role::Learner });
             }
-            Change::Close => next.is_closed = true,
-            Change::EnterJoint { voters, placement_version } => {
+            MembershipChange::Close => next.is_closed = true,
+            MembershipChange::EnterJoint { voters, placement_version } => {
                 next.placement_version = placement_version;
                 for id in self.ids() {
                     match (self.is_voter(id), voters.contains(&id.server)) {
@@ -267,7 +267,7 @@ impl Membership {
                     }
                 }
             }
-            Change::LeaveJoint => {
+            MembershipChange::LeaveJoint => {
                 self.in_roles(&[Role::Incoming]).for_each(|id| next.set_role(id, Role::Voter));
                 self.in_roles(&[Role::Outgoing]).for_each(|id| next.set_role(id, Role::Learner));
             }
@@ -290,7 +290,7 @@ impl Membership {
     pub fn raft_steps_to(&self, next: &Self) -> Vec<ConfChangeV2> {
         use ConfChangeType::{AddLearnerNode, AddNode, RemoveNode};
         // Raft may commit after each step, so a joint configuration that stays must not be left in passing.
-        if self.seats == next.seats {
+        if self.infos == next.infos {
             return Vec::new();
         }
         let step = |transition, changes: &[(MemberId, ConfChangeType)]| {
@@ -309,7 +309,7 @@ impl Membership {
         let leave = self.is_joint().then(|| step(ConfChangeTransition::Auto, &[]));
 
         let incoming = || next.in_roles(&[Role::Incoming]);
-        let removed = self.ids().filter(|id| !next.seats.contains_key(id));
+        let removed = self.ids().filter(|id| !next.infos.contains_key(id));
         let singles = (next.old_voters().map(|id| (id, AddNode)))
             .chain(next.learners().chain(incoming()).map(|id| (id, AddLearnerNode)))
             .chain(removed.map(|id| (id, RemoveNode)))

@@ -6,7 +6,7 @@ use trellis_types::format::Unreadable;
 use trellis_types::{Moment, ServerId};
 
 use crate::GroupId;
-use crate::membership::{Member, MemberId, Membership};
+use crate::membership::{GroupMember, MemberId, Membership};
 use crate::wire::{MAX_COUNTER, Packet};
 
 /// One thing for the host to do. Outputs must be carried out **in order**, each before the next:
@@ -109,7 +109,7 @@ impl Checkpoint {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Snapshot {
     pub group: GroupId,
-    pub(crate) to: Member,
+    pub(crate) to: GroupMember,
     pub checkpoint: Checkpoint,
 }
 
@@ -128,7 +128,7 @@ pub struct Mark {
 
 /// A local replica's view of its group.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Status {
+pub struct GroupStatus {
     pub term: u64,
     pub leader: Option<ServerId>,
     /// It has heard no leader for longer than an election takes.

@@ -11,18 +11,18 @@ use trellis_types::timing::{SILENCE_TICKS, TICK};
 use trellis_types::{Moment, ServerId};
 
 use crate::GroupId;
-use crate::config::{MAX_PROMPT_SERVERS, NEWS_TICKS, distant_beat_ticks};
+use crate::config::{MAX_PROMPT_SERVERS, NEWS_TICKS, distant_heartbeat_ticks};
 use crate::lease::Stamp;
 use crate::membership::{MemberId, Membership};
-use crate::pace::{self, Pace};
-use crate::wire::{Echo, Roles, ServerBeat};
-use crate::witness::{Life, Verdict};
+use crate::peer_latency::{self, PeerLatency};
+use crate::wire::{Echo, Roles, ServerHeartbeat};
+use crate::witness::{DiskVerdict, Incarnation};
 
 /// A peer is down after two of its heartbeat periods and this much more.
 const SLACK_TICKS: u32 = SILENCE_TICKS - 2;
 /// One is enough, and a second saves waiting for one that has just failed.
-const BYSTANDERS: usize = 2;
-/// How many servers, this one included, must find that another keeps stumbling before it is done
+const OUTSIDE_WITNESSES: usize = 2;
+/// How many servers, this one included, must find that another keeps spiking before it is done
 /// without. One such report may be due to one bad link, or to the reporter itself.
 const REPORTS: usize = 2;
 
@@ -30,34 +30,35 @@ const REPORTS: usize = 2;
 pub struct PeerStatus<'a> {
     pub up: bool,
     pub silent_for: Duration,
-    pub life: Life,
+    pub incarnation: Incarnation,
     pub payload: &'a Bytes,
 }
 
 #[derive(Debug, Default)]
 struct Peer {
     /// Its latest heartbeat.
-    heard: Option<(Life, ServerBeat)>,
+    heard: Option<(Incarnation, ServerHeartbeat)>,
     heard_at: Moment,
     silent_ticks: u32,
-    pace: Pace,
+    peer_latency: PeerLatency,
     suspected: bool,
     /// What this server makes of its disk.
-    verdict: Option<Verdict>,
+    verdict: Option<DiskVerdict>,
     shares_group: bool,
     /// This server's roles have changed since its last heartbeat to it.
     is_owed_news: bool,
 }
 
 impl Peer {
-    fn recent_beat(&self) -> Option<&ServerBeat> {
-        let (_, beat) = self.heard.as_ref()?;
-        (self.silent_ticks < 2 * u32::from(beat.period_ticks) + SLACK_TICKS).then_some(beat)
+    fn recent_heartbeat(&self) -> Option<&ServerHeartbeat> {
+        let (_, heartbeat) = self.heard.as_ref()?;
+        (self.silent_ticks < 2 * u32::from(heartbeat.period_ticks) + SLACK_TICKS)
+            .then_some(heartbeat)
     }
 
     /// Its latest heartbeat, if it is up: if messages get through both ways.
-    fn live_beat(&self) -> Option<&ServerBeat> {
-        self.recent_beat().filter(|beat| beat.echo.is_some() && !self.suspected)
+    fn live_heartbeat(&self) -> Option<&ServerHeartbeat> {
+        self.recent_heartbeat().filter(|heartbeat| heartbeat.echo.is_some() && !self.suspected)
     }
 }
 
@@ -67,38 +68,38 @@ pub(crate) struct Peers {
     peers: BTreeMap<ServerId, Peer>,
     /// The servers that the host says there are, once it has.
     listed: Option<BTreeSet<ServerId>>,
-    beats_due: BTreeSet<ServerId>,
+    heartbeats_due: BTreeSet<ServerId>,
     roles: Roles,
     pub payload: Bytes,
     leaders: BTreeMap<GroupId, (u64, ServerId)>,
     version: u64,
-    /// At the last tick, more than one peer kept stumbling.
+    /// At the last tick, more than one peer kept spiking.
     pub is_unsteady: bool,
     /// The last tick at which that was so.
     unsteady_at: Moment,
-    /// The peer that kept stumbling at the last tick, if only one did. Heartbeats report it.
-    stumbler: Option<ServerId>,
+    /// The peer that kept spiking at the last tick, if only one did. Heartbeats report it.
+    spiking_peer: Option<ServerId>,
     /// The peers that enough servers report.
-    known_stumblers: BTreeSet<ServerId>,
+    known_spiking_peers: BTreeSet<ServerId>,
 }
 
 impl Peers {
     pub fn new(me: ServerId) -> Self {
-        let (peers, listed, beats_due, roles, payload, leaders, version) = Default::default();
-        let (is_unsteady, unsteady_at, stumbler, known_stumblers) = Default::default();
+        let (peers, listed, heartbeats_due, roles, payload, leaders, version) = Default::default();
+        let (is_unsteady, unsteady_at, spiking_peer, known_spiking_peers) = Default::default();
         Self {
             me,
             peers,
             listed,
-            beats_due,
+            heartbeats_due,
             roles,
             payload,
             leaders,
             version,
             is_unsteady,
             unsteady_at,
-            stumbler,
-            known_stumblers,
+            spiking_peer,
+            known_spiking_peers,
         }
     }
 
@@ -109,7 +110,7 @@ impl Peers {
     pub fn add(&mut self, server: ServerId) {
         if server != self.me && !self.peers.contains_key(&server) {
             self.peers.insert(server, Peer::default());
-            self.beats_due.insert(server);
+            self.heartbeats_due.insert(server);
         }
     }
 
@@ -122,11 +123,11 @@ impl Peers {
     pub fn tick(&mut self, tick: u64, neighbours: &BTreeSet<ServerId>) {
         neighbours.iter().for_each(|&server| self.add(server));
         let mut changed = false;
-        let period = distant_beat_ticks(self.peers.len());
+        let period = distant_heartbeat_ticks(self.peers.len());
         for (&server, peer) in &mut self.peers {
-            let was_heard = peer.recent_beat().is_some();
+            let was_heard = peer.recent_heartbeat().is_some();
             peer.silent_ticks = peer.silent_ticks.saturating_add(1);
-            let fell_silent = was_heard && peer.recent_beat().is_none();
+            let fell_silent = was_heard && peer.recent_heartbeat().is_none();
             changed |= fell_silent;
             let was_neighbour =
                 std::mem::replace(&mut peer.shares_group, neighbours.contains(&server));
@@ -134,12 +135,12 @@ impl Peers {
             let its_turn = (tick + u64::from(server.0)).is_multiple_of(period.into());
             if peer.shares_group || was_neighbour || fell_silent || its_turn {
                 peer.is_owed_news = false;
-                self.beats_due.insert(server);
+                self.heartbeats_due.insert(server);
             }
         }
         if let Some(listed) = &self.listed {
             self.peers.retain(|server, peer| {
-                listed.contains(server) || peer.shares_group || peer.recent_beat().is_some()
+                listed.contains(server) || peer.shares_group || peer.recent_heartbeat().is_some()
             });
         }
         if changed {
@@ -147,65 +148,80 @@ impl Peers {
         }
     }
 
-    /// Works out which peers keep stumbling. One grant is enough to keep a lease, so all of a group
+    /// Works out which peers keep spiking. One grant is enough to keep a lease, so all of a group
     /// must agree, and a quiet link may take seconds to show a loss. So they share what they see.
     pub fn judge_steadiness(&mut self, now: Moment) {
-        let mut stumbling = self.peers.iter().filter(|(_, peer)| peer.pace.keeps_stumbling(now));
-        let first = stumbling.next();
-        self.is_unsteady = stumbling.next().is_some();
+        let mut spiking =
+            self.peers.iter().filter(|(_, peer)| peer.peer_latency.keeps_spiking(now));
+        let first = spiking.next();
+        self.is_unsteady = spiking.next().is_some();
         if self.is_unsteady {
             self.unsteady_at = now;
         }
         // When several servers recover together, one is the last to count as steady. It is no worse.
         let stands_out =
-            |peer: &Peer| !self.is_unsteady && peer.pace.has_stumbled_since(self.unsteady_at);
-        self.stumbler = first.filter(|(_, peer)| stands_out(peer)).map(|(&server, _)| server);
+            |peer: &Peer| !self.is_unsteady && peer.peer_latency.has_spiked_since(self.unsteady_at);
+        self.spiking_peer = first.filter(|(_, peer)| stands_out(peer)).map(|(&server, _)| server);
 
         let mut reports = BTreeMap::<ServerId, usize>::new();
-        let reported = self.peers.values().filter_map(|peer| peer.live_beat()?.stumbler);
-        for server in reported.chain(self.stumbler) {
+        let reported = self.peers.values().filter_map(|peer| peer.live_heartbeat()?.spiking_peer);
+        for server in reported.chain(self.spiking_peer) {
             *reports.entry(server).or_default() += 1;
         }
         reports.retain(|&server, &mut count| count >= REPORTS && server != self.me);
-        self.known_stumblers = reports.into_keys().collect();
+        self.known_spiking_peers = reports.into_keys().collect();
     }
 
     pub fn suspect(&mut self, server: ServerId) {
-        if let Some(peer) = self.peers.get_mut(&server).filter(|peer| peer.live_beat().is_some()) {
+        if let Some(peer) =
+            self.peers.get_mut(&server).filter(|peer| peer.live_heartbeat().is_some())
+        {
             peer.suspected = true;
             self.refresh();
         }
     }
 
-    pub fn beat_all_soon(&mut self) {
-        self.beats_due.extend(self.peers.keys());
+    pub fn heartbeat_all_soon(&mut self) {
+        self.heartbeats_due.extend(self.peers.keys());
     }
 
     /// Records what this server makes of a peer's disk. News of that is sent at once.
-    pub fn set_verdict(&mut self, server: ServerId, verdict: Verdict) {
+    pub fn set_verdict(&mut self, server: ServerId, verdict: DiskVerdict) {
         if self.peers.entry(server).or_default().verdict.replace(verdict) != Some(verdict) {
-            self.beats_due.insert(server);
+            self.heartbeats_due.insert(server);
         }
     }
 
-    pub fn handle_beat(&mut self, from: ServerId, life: Life, beat: ServerBeat, now: Stamp) {
+    pub fn handle_heartbeat(
+        &mut self,
+        from: ServerId,
+        incarnation: Incarnation,
+        heartbeat: ServerHeartbeat,
+        now: Stamp,
+    ) {
         let peer = self.peers.entry(from).or_default();
-        let overtaken = |(_, last): &(Life, ServerBeat)| {
-            last.sent.run == beat.sent.run && last.sent.at > beat.sent.at
+        let overtaken = |(_, last): &(Incarnation, ServerHeartbeat)| {
+            last.sent.boot_id == heartbeat.sent.boot_id && last.sent.at > heartbeat.sent.at
         };
         if peer.heard.as_ref().is_some_and(overtaken) {
             return;
         }
-        if peer.recent_beat().is_none() {
-            self.beats_due.insert(from);
+        if peer.recent_heartbeat().is_none() {
+            self.heartbeats_due.insert(from);
         }
-        if let Some(echo) = beat.echo.filter(|echo| peer.shares_group && echo.sent.run == now.run) {
-            peer.pace.record(echo.sent.at, echo.held, beat.disk_wait, now.at);
+        if let Some(echo) =
+            heartbeat.echo.filter(|echo| peer.shares_group && echo.sent.boot_id == now.boot_id)
+        {
+            peer.peer_latency.record(echo.sent.at, echo.held, heartbeat.disk_wait, now.at);
         }
         peer.heard_at = now.at;
-        let unchanged = peer.live_beat().map(|last| &last.roles) == beat.echo.map(|_| &beat.roles)
-            && peer.heard.as_ref().is_some_and(|(last_life, _)| *last_life == life);
-        peer.heard = Some((life, beat));
+        let unchanged = peer.live_heartbeat().map(|last| &last.roles)
+            == heartbeat.echo.map(|_| &heartbeat.roles)
+            && peer
+                .heard
+                .as_ref()
+                .is_some_and(|(last_incarnation, _)| *last_incarnation == incarnation);
+        peer.heard = Some((incarnation, heartbeat));
         peer.silent_ticks = 0;
         peer.suspected = false;
         if !unchanged {
@@ -220,7 +236,7 @@ impl Peers {
             let is_small = self.peers.len() < MAX_PROMPT_SERVERS;
             for (&server, peer) in &mut self.peers {
                 if is_small || peer.shares_group {
-                    self.beats_due.insert(server);
+                    self.heartbeats_due.insert(server);
                 } else {
                     peer.is_owed_news = true;
                 }
@@ -233,7 +249,7 @@ impl Peers {
         self.version += 1;
         self.leaders.clear();
         let others =
-            self.peers.iter().filter_map(|(&id, peer)| Some((id, &peer.live_beat()?.roles)));
+            self.peers.iter().filter_map(|(&id, peer)| Some((id, &peer.live_heartbeat()?.roles)));
         for (server, roles) in others.chain([(self.me, &self.roles)]) {
             for &(group, term) in &roles.leads {
                 let leader = self.leaders.entry(group).or_insert((term, server));
@@ -242,41 +258,41 @@ impl Peers {
         }
     }
 
-    pub fn take_beats(
+    pub fn take_heartbeats(
         &mut self,
         sent: Stamp,
         disk_wait: Duration,
-    ) -> BTreeMap<ServerId, ServerBeat> {
-        let beat = |server| {
+    ) -> BTreeMap<ServerId, ServerHeartbeat> {
+        let heartbeat = |server| {
             let peer = self.peers.get(&server)?;
             let held = sent.at - peer.heard_at;
-            let beat = ServerBeat {
+            let heartbeat = ServerHeartbeat {
                 sent,
                 period_ticks: if peer.shares_group {
                     1
                 } else {
-                    distant_beat_ticks(self.peers.len())
+                    distant_heartbeat_ticks(self.peers.len())
                 },
-                echo: peer.recent_beat().map(|last| Echo { sent: last.sent, held }),
+                echo: peer.recent_heartbeat().map(|last| Echo { sent: last.sent, held }),
                 disk_wait,
-                stumbler: self.stumbler,
+                spiking_peer: self.spiking_peer,
                 verdict: peer.verdict,
                 roles: self.roles.clone(),
                 payload: self.payload.clone(),
             };
-            Some((server, beat))
+            Some((server, heartbeat))
         };
-        std::mem::take(&mut self.beats_due).into_iter().filter_map(beat).collect()
+        std::mem::take(&mut self.heartbeats_due).into_iter().filter_map(heartbeat).collect()
     }
 
     pub fn status(&self, server: ServerId) -> Option<PeerStatus<'_>> {
         let peer = self.peers.get(&server)?;
-        let (life, beat) = peer.heard.as_ref()?;
+        let (incarnation, heartbeat) = peer.heard.as_ref()?;
         Some(PeerStatus {
-            up: peer.live_beat().is_some(),
+            up: peer.live_heartbeat().is_some(),
             silent_for: TICK * peer.silent_ticks,
-            life: *life,
-            payload: &beat.payload,
+            incarnation: *incarnation,
+            payload: &heartbeat.payload,
         })
     }
 
@@ -287,38 +303,43 @@ impl Peers {
         disk_wait: Duration,
         now: Moment,
     ) -> Vec<ServerId> {
-        let pace_of = |server| {
-            self.peers.get(&server).filter(|peer| peer.live_beat().is_some()).map(|peer| &peer.pace)
+        let latency_of = |server| {
+            self.peers
+                .get(&server)
+                .filter(|peer| peer.live_heartbeat().is_some())
+                .map(|peer| &peer.peer_latency)
         };
         let peak = |voter: MemberId| match voter.server == self.me {
-            true => pace::undue(disk_wait),
-            false => pace_of(voter.server).and_then(Pace::peak).unwrap_or(Duration::MAX),
+            true => peer_latency::undue(disk_wait),
+            false => latency_of(voter.server).and_then(PeerLatency::peak).unwrap_or(Duration::MAX),
         };
         let Reverse(of_majority) = membership.majority_value(|voter| Reverse(peak(voter)));
         let is_steady = |voter: MemberId| {
-            let is_up = voter.server == self.me || pace_of(voter.server).is_some();
-            is_up && !self.known_stumblers.contains(&voter.server)
+            let is_up = voter.server == self.me || latency_of(voter.server).is_some();
+            is_up && !self.known_spiking_peers.contains(&voter.server)
         };
         let has_steady_majority = !self.is_unsteady && membership.majority_value(is_steady);
         // A server that is down stays slow. Otherwise each stall long enough to make it look down
         // would end with a new lease for it.
         let is_slow = |server: &_| {
-            let lags = |peer: &Peer| peer.pace.is_slow_beside(of_majority, self.is_unsteady, now);
-            has_steady_majority && self.known_stumblers.contains(server)
+            let lags =
+                |peer: &Peer| peer.peer_latency.is_slow_beside(of_majority, self.is_unsteady, now);
+            has_steady_majority && self.known_spiking_peers.contains(server)
                 || self.peers.get(server).is_some_and(lags)
         };
-        let holders = membership.ids().filter(|&id| membership.is_voter_or_reader(id));
+        let holders = membership.ids().filter(|&id| membership.is_voter_or_read_replica(id));
         holders.map(|holder| holder.server).filter(is_slow).collect()
     }
 
     /// Servers outside a group that can be witnesses for its members. They differ by group.
-    pub fn bystanders(&self, group: GroupId, membership: &Membership) -> Vec<ServerId> {
+    pub fn outside_witnesses(&self, group: GroupId, membership: &Membership) -> Vec<ServerId> {
         let first = ServerId(group.0 % (self.peers.len() as u32 + 1));
         let peers = self.peers.range(first..).chain(self.peers.range(..first));
-        let is_fit =
-            |peer: &Peer| peer.live_beat().is_some_and(|b| pace::undue(b.disk_wait).is_zero());
+        let is_fit = |peer: &Peer| {
+            peer.live_heartbeat().is_some_and(|b| peer_latency::undue(b.disk_wait).is_zero())
+        };
         let outside = peers.filter(|&(&id, peer)| is_fit(peer) && membership.on(id).is_none());
-        outside.map(|(&server, _)| server).take(BYSTANDERS).collect()
+        outside.map(|(&server, _)| server).take(OUTSIDE_WITNESSES).collect()
     }
 
     pub fn leader(&self, group: GroupId) -> Option<ServerId> {
@@ -326,7 +347,8 @@ impl Peers {
     }
 
     pub fn holds_lease(&self, server: ServerId, group: GroupId) -> bool {
-        let of_peer = || self.peers.get(&server)?.live_beat().map(|beat| &beat.roles);
+        let of_peer =
+            || self.peers.get(&server)?.live_heartbeat().map(|heartbeat| &heartbeat.roles);
         let roles = if server == self.me { Some(&self.roles) } else { of_peer() };
         roles.is_some_and(|roles| roles.leases.binary_search(&group).is_ok())
     }
@@ -346,17 +368,17 @@ mod tests {
         let neighbours = BTreeSet::from([ServerId(1)]);
         peers.set_listed(&Vec::from_iter((0..200).map(ServerId)));
         peers.tick(0, &neighbours);
-        peers.beats_due.clear();
+        peers.heartbeats_due.clear();
         for group in 1..10 {
             peers.set_roles(Roles {
                 leads: Vec::new(),
                 leases: vec![trellis_types::PartitionId(group)],
             });
-            assert_eq!(std::mem::take(&mut peers.beats_due), neighbours);
+            assert_eq!(std::mem::take(&mut peers.heartbeats_due), neighbours);
         }
         (1..=NEWS_TICKS).for_each(|tick| peers.tick(tick.into(), &neighbours));
-        assert_eq!(std::mem::take(&mut peers.beats_due).len(), 199);
+        assert_eq!(std::mem::take(&mut peers.heartbeats_due).len(), 199);
         peers.tick(u64::from(NEWS_TICKS) + 1, &neighbours);
-        assert!(peers.beats_due.len() < 15);
+        assert!(peers.heartbeats_due.len() < 15);
     }
 }

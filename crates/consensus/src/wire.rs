@@ -9,10 +9,10 @@ use serde::{Deserialize, Serialize};
 use trellis_types::ServerId;
 
 use crate::GroupId;
-use crate::lease::{Grant, Report, Stamp};
-use crate::membership::{Member, MemberId};
+use crate::lease::{Grant, LeaseReport, Stamp};
+use crate::membership::{GroupMember, MemberId};
 use crate::output::Snapshot;
-use crate::witness::{Claim, Life, Run, Verdict};
+use crate::witness::{BootId, Claim, DiskVerdict, Incarnation};
 
 /// No real index or term comes near this, and arithmetic below it cannot overflow.
 pub(crate) const MAX_COUNTER: u64 = 1 << 60;
@@ -21,13 +21,13 @@ pub(crate) const MAX_COUNTER: u64 = 1 << 60;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Packet {
     pub(crate) claim: Claim,
-    pub(crate) beat: Option<ServerBeat>,
-    pub(crate) envelopes: Vec<Envelope>,
+    pub(crate) heartbeat: Option<ServerHeartbeat>,
+    pub(crate) envelopes: Vec<GroupEnvelope>,
 }
 
 /// The part of a heartbeat that every server gets.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct ServerBeat {
+pub(crate) struct ServerHeartbeat {
     pub sent: Stamp,
     /// The next comes within this many ticks.
     pub period_ticks: u8,
@@ -35,9 +35,9 @@ pub(crate) struct ServerBeat {
     pub echo: Option<Echo>,
     /// How long the sender's log has been waiting for its disk.
     pub disk_wait: Duration,
-    /// The one peer whose link to the sender keeps stalling. See [`crate::pace`].
-    pub stumbler: Option<ServerId>,
-    pub verdict: Option<Verdict>,
+    /// The one peer whose link to the sender keeps stalling. See [`crate::peer_latency`].
+    pub spiking_peer: Option<ServerId>,
+    pub verdict: Option<DiskVerdict>,
     pub roles: Roles,
     pub payload: Bytes,
 }
@@ -58,33 +58,33 @@ pub(crate) struct Roles {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Envelope {
+pub(crate) struct GroupEnvelope {
     pub group: GroupId,
     pub from: MemberId,
     pub to: MemberId,
-    pub note: Note,
+    pub message: GroupMessage,
 }
 
 /// A message between two members of a group.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Note {
+pub(crate) enum GroupMessage {
     Raft(RaftMessage),
-    Beat(GroupBeat),
+    Heartbeat(GroupHeartbeat),
     /// Apply up to here, and report at once.
     Settle(Commit),
-    Report(Report),
-    /// This run of the sender will never answer again.
-    Release(Run),
+    Report(LeaseReport),
+    /// This boot of the sender will never answer again.
+    Release(BootId),
     /// The sender's log is synced up to this index. Make a durable note of its claim, and say so.
     Witness(u64),
-    /// The same request to a bystander, with the claims of the sender's followers.
-    Summons(u64, Vec<(ServerId, Claim)>),
+    /// The same request to an outside witness, with the claims of the sender's followers.
+    WitnessFromOutside(u64, Vec<(ServerId, Claim)>),
     Witnessed(u64),
     Offer(Box<Snapshot>),
     /// The addressee has not been created yet.
     Absent,
-    /// The addressee will never run again. Its server is now in this life.
-    Lost(Life),
+    /// The addressee will never run again. Its server is now in this incarnation.
+    Lost(Incarnation),
     /// The addressee has been removed from the group.
     Expelled,
     /// All entries up to this index have settled.
@@ -100,34 +100,36 @@ pub(crate) struct Commit {
 
 /// Raft's heartbeat, its answer, and a renewal of leases both ways, in one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct GroupBeat {
-    /// The life of the server that the addressee belongs to, if the sender knows.
-    pub life: Option<Life>,
+pub(crate) struct GroupHeartbeat {
+    /// The incarnation of the server that the addressee belongs to, if the sender knows.
+    pub incarnation: Option<Incarnation>,
     pub term: u64,
-    pub stance: Stance,
+    pub sender_role: SenderRole,
     /// The term and index of the sender's last entry.
     pub log_end: (u64, u64),
     /// A request for a grant.
     pub asked: Option<Stamp>,
     pub grant: Option<Grant>,
-    pub report: Report,
+    pub report: LeaseReport,
 }
 
-/// How the sender of a beat stands to its addressee.
+/// How the sender of a heartbeat stands to its addressee.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) enum Stance {
+pub(crate) enum SenderRole {
     /// With the index of the first entry of its term.
     Leader(Commit, u64),
     Follower,
     Neither,
 }
 
-impl Envelope {
-    /// The member that a beat or an offer is meant for, if this is one.
-    pub fn addressee(&self) -> Option<Member> {
-        match &self.note {
-            Note::Beat(beat) => Some(Member { id: self.to, life: beat.life? }),
-            Note::Offer(snapshot) => Some(snapshot.to),
+impl GroupEnvelope {
+    /// The member that a heartbeat or an offer is meant for, if this is one.
+    pub fn addressee(&self) -> Option<GroupMember> {
+        match &self.message {
+            GroupMessage::Heartbeat(heartbeat) => {
+                Some(GroupMember { id: self.to, incarnation: heartbeat.incarnation? })
+            }
+            GroupMessage::Offer(snapshot) => Some(snapshot.to),
             _ => None,
         }
     }
@@ -135,14 +137,14 @@ impl Envelope {
 
 /// A log entry, whose index follows from its place. A new leader's first entry is empty.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Entry {
+pub(crate) struct LogEntry {
     pub term: u64,
     /// The data is the group's next membership, and not the host's.
     pub is_membership: bool,
     pub data: Bytes,
 }
 
-impl Entry {
+impl LogEntry {
     pub fn from_raft(entry: eraftpb::Entry) -> Self {
         let is_membership = entry.entry_type == EntryType::EntryConfChangeV2;
         Self { term: entry.term, is_membership, data: entry.data }
@@ -168,7 +170,7 @@ pub(crate) struct RaftMessage {
     commit_term: u64,
     rejected_with_hint: Option<u64>,
     context: Bytes,
-    entries: Vec<Entry>,
+    entries: Vec<LogEntry>,
 }
 
 /// The only messages that cross the network. Proposals and reads are never forwarded.
@@ -197,7 +199,7 @@ impl RaftMessage {
             commit_term: message.commit_term,
             rejected_with_hint: message.reject.then_some(message.reject_hint),
             context: message.context,
-            entries: message.entries.into_iter().map(Entry::from_raft).collect(),
+            entries: message.entries.into_iter().map(LogEntry::from_raft).collect(),
         }
     }
 

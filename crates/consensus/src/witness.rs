@@ -2,8 +2,9 @@
 //!
 //! Every packet says how far its sender's log is synced, and every receiver remembers that, on its
 //! own disk too. A server that starts from less has forgotten promises: its peers ignore it and
-//! tell it so, and it begins a new [`Life`] with no replicas. A restarted server takes no part in
-//! its groups until its peers have had the chance to say so. journal/old-disks.md has the limits.
+//! tell it so, and it begins a new [`Incarnation`] with no replicas. A restarted server takes no
+//! part in its groups until its peers have had the chance to say so. journal/old-disks.md has the
+//! limits.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,21 +15,21 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::config::OUTAGE_WAIT_TICKS;
 
-/// Disks from earlier lives than these belong to members that were replaced long ago.
-const LIVES_REMEMBERED: usize = 8;
+/// Disks from earlier incarnations than these belong to members that were replaced long ago.
+const INCARNATIONS_REMEMBERED: usize = 8;
 
 /// A span of one server's unbroken memory. It begins with an empty disk, or one found to be old.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
-pub struct Life(pub u64);
+pub struct Incarnation(pub u64);
 
-/// One execution of a server, from its start to its end or the end of its life.
+/// Names one execution of a server, from its start to its end or the end of its incarnation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Run(pub u64);
+pub(crate) struct BootId(pub u64);
 
-impl Run {
-    /// A random number that is fixed for this run and purpose.
+impl BootId {
+    /// A random number that is fixed for this boot and purpose.
     pub fn draw(self, purpose: &str) -> u64 {
         xxh3_64_with_seed(purpose.as_bytes(), self.0)
     }
@@ -37,20 +38,20 @@ impl Run {
 /// What every packet says about its sender's disk. Positions count batches of the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Claim {
-    pub life: Life,
-    pub run: Run,
+    pub incarnation: Incarnation,
+    pub boot_id: BootId,
     pub started_at: u64,
     pub synced: u64,
 }
 
-/// A witness's answer to the claims of one run.
+/// A witness's answer to the claims of one boot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Verdict {
-    pub run: Run,
+pub(crate) struct DiskVerdict {
+    pub boot_id: BootId,
     pub old_disk: bool,
 }
 
-/// The furthest claim of each recent life of each peer.
+/// The furthest claim of each recent incarnation of each peer.
 #[derive(Debug, Default)]
 pub(crate) struct Witness {
     claims: BTreeMap<ServerId, Vec<Claim>>,
@@ -60,35 +61,35 @@ pub(crate) struct Witness {
 impl Witness {
     /// Judges a claim, and remembers it if it is sound.
     ///
-    /// A delayed packet from an earlier run is judged old too. That verdict harms nobody, since it
-    /// names a run that has ended.
-    pub fn judge(&mut self, server: ServerId, claim: Claim) -> Verdict {
-        let lives = self.claims.entry(server).or_default();
+    /// A delayed packet from an earlier boot is judged old too. That verdict harms nobody, since it
+    /// names a boot that has ended.
+    pub fn judge(&mut self, server: ServerId, claim: Claim) -> DiskVerdict {
+        let incarnations = self.claims.entry(server).or_default();
         let mut old_disk = false;
-        match lives.iter_mut().find(|known| known.life == claim.life) {
-            Some(known) if known.run != claim.run && claim.started_at < known.synced => {
+        match incarnations.iter_mut().find(|known| known.incarnation == claim.incarnation) {
+            Some(known) if known.boot_id != claim.boot_id && claim.started_at < known.synced => {
                 old_disk = true;
             }
-            Some(known) if known.run == claim.run && claim.synced <= known.synced => {}
+            Some(known) if known.boot_id == claim.boot_id && claim.synced <= known.synced => {}
             Some(known) => {
                 *known = claim;
                 self.unsaved.insert(server);
             }
             None => {
-                lives.insert(0, claim);
-                lives.truncate(LIVES_REMEMBERED);
+                incarnations.insert(0, claim);
+                incarnations.truncate(INCARNATIONS_REMEMBERED);
                 self.unsaved.insert(server);
             }
         }
-        Verdict { run: claim.run, old_disk }
+        DiskVerdict { boot_id: claim.boot_id, old_disk }
     }
 
-    pub fn claim_of(&self, server: ServerId, life: Life) -> Option<Claim> {
-        self.claims.get(&server)?.iter().copied().find(|claim| claim.life == life)
+    pub fn claim_of(&self, server: ServerId, incarnation: Incarnation) -> Option<Claim> {
+        self.claims.get(&server)?.iter().copied().find(|claim| claim.incarnation == incarnation)
     }
 
-    pub fn restore(&mut self, server: ServerId, lives: Vec<Claim>) {
-        self.claims.insert(server, lives);
+    pub fn restore(&mut self, server: ServerId, incarnations: Vec<Claim>) {
+        self.claims.insert(server, incarnations);
     }
 
     pub fn servers(&self) -> impl Iterator<Item = ServerId> {

@@ -92,12 +92,12 @@ pub fn grpc(input: &[u8]) {
 
 /// The openings of HTTP/1.1, HTTP/2, and the two kinds of connection between servers.
 pub fn socket_samples() -> Vec<Vec<u8>> {
-    let knock = b"\0\x03a:1\0\x01\x01\0";
+    let join_request = b"\0\x03a:1\0\x01\x01\0";
     vec![
         http("GET", "/v1/collections/%63?x", b""),
         http("GET", "/metrics", b""),
         b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0\0\0\x03\x01\x05\0\0\0\x01\x82\x84\x86".into(),
-        [&b"\xf7TR\x02\x0d\0\0\0"[..], knock, &crc32fast::hash(knock).to_le_bytes()].concat(),
+        [&b"\xf7TR\x02\x0d\0\0\0"[..], join_request, &crc32fast::hash(join_request).to_le_bytes()].concat(),
         b"\xf8TR\x02clusterserver\0\0\0\0\0\x04\x01\x01\0\x01".into(),
     ]
 }

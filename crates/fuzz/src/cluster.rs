@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_node::{Config, Input, Node, Reply, Request, RequestId, Standing, WiringTicket};
-use trellis_search::{Endpoint, Engine, Read, Ticket, View};
+use trellis_node::{ApiView, Config, Input, LinkingTicket, Node, Reply, Request, RequestId};
+use trellis_search::{Engine, Read, SearchTicket, ThreadId, View};
 use trellis_store::{MemoryDisk, PAGE_BYTES};
 use trellis_types::Moment;
 use trellis_types::format;
@@ -23,7 +23,7 @@ pub enum Plane {
 }
 
 pub struct Cluster<'a> {
-    servers: Vec<Server>,
+    servers: Vec<FuzzedServer>,
     now: Moment,
     in_flight: VecDeque<(Plane, usize, Vec<u8>)>,
     tamper: &'a mut dyn FnMut(Plane, &mut Vec<u8>),
@@ -32,14 +32,14 @@ pub struct Cluster<'a> {
     pub full_answers: usize,
 }
 
-struct Server {
+struct FuzzedServer {
     /// `None` if it refused to start.
     node: Option<Node>,
     inputs: Vec<Input>,
-    standing: Option<Arc<Standing>>,
+    api_view: Option<Arc<ApiView>>,
     view: Arc<View>,
     engine: Option<Engine>,
-    wirings: BTreeMap<Ticket, WiringTicket>,
+    wirings: BTreeMap<SearchTicket, LinkingTicket>,
 }
 
 impl<'a> Cluster<'a> {
@@ -55,16 +55,16 @@ impl<'a> Cluster<'a> {
             config.log_bytes = 16 << 10;
             let seed = disk.used_bytes() + position as u64;
             let node = Node::open(config, Arc::new(disk.clone()), seed, now).ok();
-            let (inputs, standing, view, engine, wirings) = Default::default();
-            Server { node, inputs, standing, view, engine, wirings }
+            let (inputs, api_view, view, engine, wirings) = Default::default();
+            FuzzedServer { node, inputs, api_view, view, engine, wirings }
         };
         let servers = disks.iter().enumerate().map(start).collect();
         let (in_flight, requests, replies, full_answers) = Default::default();
         Self { servers, now, in_flight, tamper, requests, replies, full_answers }
     }
 
-    pub fn standing(&self, server: usize) -> Option<&Standing> {
-        self.servers[server].standing.as_deref()
+    pub fn api_view(&self, server: usize) -> Option<&ApiView> {
+        self.servers[server].api_view.as_deref()
     }
 
     pub fn request(&mut self, server: usize, request: Request) {
@@ -72,8 +72,8 @@ impl<'a> Cluster<'a> {
         self.servers[server].inputs.push(Input::Request(RequestId(self.requests), request));
     }
 
-    pub fn search(&mut self, server: usize, request: trellis_search::Request) {
-        if let Server { engine: Some(engine), view, .. } = &mut self.servers[server] {
+    pub fn search(&mut self, server: usize, request: trellis_search::EngineRequest) {
+        if let FuzzedServer { engine: Some(engine), view, .. } = &mut self.servers[server] {
             engine.search(view, request, self.now);
         }
     }
@@ -91,7 +91,7 @@ impl<'a> Cluster<'a> {
     fn take_turns(&mut self) -> bool {
         while let Some((plane, to, mut bytes)) = self.in_flight.pop_front() {
             (self.tamper)(plane, &mut bytes);
-            let Some(Server { inputs, engine, view, .. }) = self.servers.get_mut(to) else {
+            let Some(FuzzedServer { inputs, engine, view, .. }) = self.servers.get_mut(to) else {
                 continue;
             };
             if plane == Plane::Control {
@@ -108,14 +108,19 @@ impl<'a> Cluster<'a> {
     }
 }
 
-type Network = VecDeque<(Plane, usize, Vec<u8>)>;
+type InFlightMessages = VecDeque<(Plane, usize, Vec<u8>)>;
 
-impl Server {
+impl FuzzedServer {
     fn is_due(&self, now: Moment) -> bool {
         self.node.as_ref().is_some_and(|node| !self.inputs.is_empty() || node.next_timeout() <= now)
     }
 
-    fn control_turn(&mut self, now: Moment, network: &mut Network, replies: &mut Vec<Reply>) {
+    fn control_turn(
+        &mut self,
+        now: Moment,
+        network: &mut InFlightMessages,
+        replies: &mut Vec<Reply>,
+    ) {
         use trellis_node::Output;
         let (true, Some(node)) = (self.is_due(now), &mut self.node) else { return };
         self.inputs.drain(..).for_each(|input| node.handle(input, now));
@@ -125,18 +130,18 @@ impl Server {
                     network.extend(to.parse().map(|to| (Plane::Control, to, message.into())));
                 }
                 Output::Job(job) => self.inputs.push(Input::Done(job.run())),
-                Output::Wire(ticket, request) => {
-                    let engine = self.engine.as_mut().expect("only a member wires");
-                    self.wirings.insert(engine.wire(&self.view, request, now), ticket);
+                Output::Link(ticket, request) => {
+                    let engine = self.engine.as_mut().expect("only a member links");
+                    self.wirings.insert(engine.link(&self.view, request, now), ticket);
                 }
                 Output::Reply(_, reply) => replies.push(reply),
                 Output::View(view) => self.view = view,
-                Output::Standing(standing) => {
-                    if let (Some(standing), None) = (&standing, &self.engine) {
-                        let me = Endpoint { server: standing.server, thread: 0 };
+                Output::ApiView(api_view) => {
+                    if let (Some(api_view), None) = (&api_view, &self.engine) {
+                        let me = ThreadId { server: api_view.server, thread: 0 };
                         self.engine = Some(Engine::new(me, 0));
                     }
-                    self.standing = standing;
+                    self.api_view = api_view;
                 }
                 Output::Stopped => {}
             }
@@ -144,7 +149,7 @@ impl Server {
     }
 
     /// Returns how many searches were answered in full.
-    fn search_turn(&mut self, now: Moment, network: &mut Network) -> usize {
+    fn search_turn(&mut self, now: Moment, network: &mut InFlightMessages) -> usize {
         use trellis_search::Output;
         let (Some(engine), view) = (&mut self.engine, &self.view) else { return 0 };
         engine.resume_walk(view, (), now);
@@ -155,7 +160,7 @@ impl Server {
                 Output::Send { to, message } => {
                     let bytes = format::encode(&message);
                     let peer =
-                        self.standing.as_ref().and_then(|s| s.metadata.servers.get(&to.server));
+                        self.api_view.as_ref().and_then(|s| s.metadata.servers.get(&to.server));
                     let to = peer.and_then(|peer| peer.endpoint.parse().ok());
                     network.extend(to.map(|to| (Plane::Search, to, bytes)));
                 }
@@ -173,7 +178,7 @@ impl Server {
                 }
                 Output::Neighbours { ticket, neighbours } => {
                     let ticket = self.wirings.remove(&ticket).expect("one answer");
-                    self.inputs.push(Input::Wired(ticket, neighbours));
+                    self.inputs.push(Input::Linked(ticket, neighbours));
                 }
             }
         }

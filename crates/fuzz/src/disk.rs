@@ -31,7 +31,7 @@ pub fn log(script: &[u8]) {
     });
 }
 
-/// Graphs, segments, directories, ledgers and routers.
+/// Graphs, segments, directories, protocol states and routers.
 pub fn blobs(script: &[u8]) {
     restart_after(|disk| {
         rewrite(disk, "blob-", |nth, count, file| {

@@ -7,7 +7,7 @@ use std::sync::{Arc, LazyLock};
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use trellis_import::{Builder, Delivery, Error, Peers, Plan, Result, Wanted};
+use trellis_import::{Builder, BuilderPeers, Delivery, Error, Plan, Result, Wanted};
 use trellis_store::{Blobs, Disk, Manifest, MemoryDisk};
 use trellis_types::{PartitionId, ServerId};
 
@@ -29,7 +29,7 @@ fn import(script: &[u8], count: usize) -> Result<usize> {
     });
     let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new());
     let builder = &Builder::new(SERVER, SCHEMA, PLAN.clone(), &disk, 64 << 20)?;
-    let line = Line { builder, script, count, sent: AtomicUsize::new(0) };
+    let line = Loopback { builder, script, count, sent: AtomicUsize::new(0) };
     let (ids, vectors) = rows();
     builder.route(&ids, &vectors, &line)?;
     let sizes = builder.seal(&line)?.sizes;
@@ -44,14 +44,14 @@ fn import(script: &[u8], count: usize) -> Result<usize> {
 }
 
 /// Joins a builder to itself.
-struct Line<'a> {
+struct Loopback<'a> {
     builder: &'a Builder,
     script: &'a [u8],
     count: usize,
     sent: AtomicUsize,
 }
 
-impl Line<'_> {
+impl Loopback<'_> {
     fn carry<T: Serialize + DeserializeOwned>(&self, message: T) -> Result<T> {
         let mut bytes = postcard::to_stdvec(&message).expect("a message is plain data");
         let nth = self.sent.fetch_add(1, Ordering::Relaxed);
@@ -60,10 +60,10 @@ impl Line<'_> {
     }
 }
 
-impl Peers for Line<'_> {
-    fn deliver(&self, _: ServerId, Delivery { parcel, runs, bytes }: Delivery) -> Result<()> {
-        let (parcel, runs, bytes) = self.carry((parcel, runs, bytes))?;
-        self.builder.accept(&Delivery { parcel, runs, bytes })
+impl BuilderPeers for Loopback<'_> {
+    fn deliver(&self, _: ServerId, Delivery { payload, runs, bytes }: Delivery) -> Result<()> {
+        let (payload, runs, bytes) = self.carry((payload, runs, bytes))?;
+        self.builder.accept(&Delivery { payload, runs, bytes })
     }
 
     fn fetch(&self, _: ServerId, wanted: &[Wanted]) -> Result<Bytes> {

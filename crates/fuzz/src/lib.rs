@@ -22,39 +22,39 @@ pub use allocator::Frugal;
 use crate::edit::Edit;
 use crate::lies::may_stop;
 
-pub struct Target {
+pub struct FuzzTarget {
     pub name: &'static str,
     /// Inputs to start from.
     pub samples: fn() -> Vec<Vec<u8>>,
     pub run: fn(&[u8]),
 }
 
-pub const TARGETS: &[Target] = &[
-    Target {
+pub const TARGETS: &[FuzzTarget] = &[
+    FuzzTarget {
         name: "control",
         samples: Edit::samples,
         run: |input| may_stop(peers::control, input),
     },
-    Target { name: "batons", samples: Edit::samples, run: peers::batons },
-    Target { name: "deliveries", samples: Edit::samples, run: import::deliveries },
-    Target { name: "json", samples: api::json_samples, run: api::json },
-    Target { name: "grpc", samples: api::grpc_samples, run: api::grpc },
-    Target { name: "socket", samples: api::socket_samples, run: api::socket },
-    Target { name: "files", samples: Edit::samples, run: disk::files },
-    Target { name: "log", samples: Edit::samples, run: |input| may_stop(disk::log, input) },
-    Target { name: "blobs", samples: Edit::samples, run: |input| may_stop(disk::blobs, input) },
-    Target {
+    FuzzTarget { name: "batons", samples: Edit::samples, run: peers::batons },
+    FuzzTarget { name: "deliveries", samples: Edit::samples, run: import::deliveries },
+    FuzzTarget { name: "json", samples: api::json_samples, run: api::json },
+    FuzzTarget { name: "grpc", samples: api::grpc_samples, run: api::grpc },
+    FuzzTarget { name: "socket", samples: api::socket_samples, run: api::socket },
+    FuzzTarget { name: "files", samples: Edit::samples, run: disk::files },
+    FuzzTarget { name: "log", samples: Edit::samples, run: |input| may_stop(disk::log, input) },
+    FuzzTarget { name: "blobs", samples: Edit::samples, run: |input| may_stop(disk::blobs, input) },
+    FuzzTarget {
         name: "enrolment",
         samples: Edit::samples,
         run: |input| may_stop(disk::enrolment, input),
     },
-    Target { name: "router", samples: formats::router_samples, run: formats::router },
-    Target { name: "fbin", samples: formats::fbin_samples, run: formats::fbin },
-    Target { name: "npy", samples: formats::npy_samples, run: formats::npy },
-    Target { name: "parquet", samples: formats::parquet_samples, run: formats::parquet },
+    FuzzTarget { name: "router", samples: formats::router_samples, run: formats::router },
+    FuzzTarget { name: "fbin", samples: formats::fbin_samples, run: formats::fbin },
+    FuzzTarget { name: "npy", samples: formats::npy_samples, run: formats::npy },
+    FuzzTarget { name: "parquet", samples: formats::parquet_samples, run: formats::parquet },
 ];
 
-impl Target {
+impl FuzzTarget {
     pub fn named(name: &str) -> &'static Self {
         TARGETS.iter().find(|target| target.name == name).expect("one of the targets' names")
     }

@@ -6,9 +6,9 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
-use crate::{Edit, Target};
+use crate::{Edit, FuzzTarget};
 
-impl Target {
+impl FuzzTarget {
     /// Runs this many inputs, times `FUZZ_SCALE`. One that fails may take the process with it, so
     /// it is left in `directory` under the target's name, for `scripts/fuzz TARGET FILE`.
     pub fn run_mutations(&self, inputs: usize, directory: &str) {

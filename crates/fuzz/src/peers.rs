@@ -8,13 +8,13 @@ use crate::Edit;
 use crate::cluster::{Cluster, Plane};
 use crate::story::{go_on, used_disks};
 
-/// Raft, mail, metadata, joining and the transfer of blobs.
+/// Raft, outbox messages, metadata, joining and the transfer of blobs.
 pub fn control(script: &[u8]) {
     static MESSAGES: OnceLock<usize> = OnceLock::new();
     play(Plane::Control, script, *MESSAGES.get_or_init(|| play(Plane::Control, &[], 1)));
 }
 
-/// Searches for hits and for wiring, and their news.
+/// Searches for hits and for linking, and their news.
 pub fn batons(script: &[u8]) {
     static MESSAGES: OnceLock<usize> = OnceLock::new();
     play(Plane::Search, script, *MESSAGES.get_or_init(|| play(Plane::Search, &[], 1)));

@@ -4,8 +4,8 @@
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use trellis_cluster::{Command, Metadata, Settings};
-use trellis_import::{Options, Shape, build_in_process};
+use trellis_cluster::{Metadata, MetadataCommand, Settings};
+use trellis_import::{BuildOptions, Shape, build_in_process};
 use trellis_node::{Reply, Request, Write};
 use trellis_replica::complete_first_checkpoint;
 use trellis_store::{Blobs, Disk, Manifest, MemoryDisk};
@@ -57,7 +57,7 @@ pub fn go_on(cluster: &mut Cluster) {
         cluster.request(server, Request::Get { collection, ids: vec![1, 50, 89, 999], timeout });
         for k in [1, 10] {
             let (vector, deadline) = (vector(server as u64), SECOND / 4);
-            let search = trellis_search::Request::new(collection, vector, k, deadline);
+            let search = trellis_search::EngineRequest::new(collection, vector, k, deadline);
             cluster.search(server, search);
         }
     }
@@ -99,10 +99,11 @@ fn import(cluster: &mut Cluster, disks: &[MemoryDisk]) {
     let weak = Arc::downgrade(&importer);
     change(cluster, 0, Request::Reserve { settings, importer: weak });
 
-    let id_of = |server| cluster.standing(server).expect("a member").server;
+    let id_of = |server| cluster.api_view(server).expect("a member").server;
     let servers: Vec<ServerId> = (0..SERVERS).map(id_of).collect();
     let shared = || disks.iter().map(|disk| Arc::new(disk.clone()) as Arc<dyn Disk>);
-    let mut options = Options { shape: Some(SHAPE), ..Options::new(SCHEMA, SERVERS as u32) };
+    let mut options =
+        BuildOptions { shape: Some(SHAPE), ..BuildOptions::new(SCHEMA, SERVERS as u32) };
     options.servers = servers.iter().copied().zip(options.servers.into_values()).collect();
     // The partitions get their ids from the layout, so a first build is only for its plan.
     let (ids, vectors) = rows();
@@ -112,12 +113,12 @@ fn import(cluster: &mut Cluster, disks: &[MemoryDisk]) {
     let router = blobs.write(&router).expect("a sound disk");
     let owners = plan.owners.clone();
     let placements = plan.placement.clone();
-    let lay_out = Command::LayOut { collection: COLLECTION, router, owners, placements };
+    let lay_out = MetadataCommand::LayOut { collection: COLLECTION, router, owners, placements };
     change(cluster, 0, Request::Change(lay_out));
 
     options.servers = servers.iter().copied().zip(shared()).collect();
     options.first_partition =
-        cluster.standing(0).expect("a member").layouts[&COLLECTION].partitions[0];
+        cluster.api_view(0).expect("a member").layouts[&COLLECTION].partitions[0];
     let built = build_in_process(&options, &ids, &vectors).expect("valid rows");
     for (partition, placement) in built.partitions.into_iter().zip(&plan.placement) {
         let (blobs, parts) = (partition.blobs, partition.assembled);
@@ -127,7 +128,7 @@ fn import(cluster: &mut Cluster, disks: &[MemoryDisk]) {
         cluster.request(builder, Request::Attach(partition.id, manifest.expect("a sound disk")));
     }
     cluster.run_for(2 * SECOND);
-    change(cluster, 0, Request::Change(Command::Publish(COLLECTION)));
+    change(cluster, 0, Request::Change(MetadataCommand::Publish(COLLECTION)));
 }
 
 fn change(cluster: &mut Cluster, server: usize, request: Request) {

@@ -1,12 +1,12 @@
 //! Seeded mutations of requests. They have their own process, since a server aborts on any panic.
 
-use trellis_fuzz::{Frugal, Target};
+use trellis_fuzz::{Frugal, FuzzTarget};
 
 #[global_allocator]
 static ALLOCATOR: Frugal = Frugal;
 
 fn survives(target: &str, inputs: usize) {
-    Target::named(target).run_mutations(inputs, env!("CARGO_TARGET_TMPDIR"));
+    FuzzTarget::named(target).run_mutations(inputs, env!("CARGO_TARGET_TMPDIR"));
 }
 
 #[test]

@@ -11,7 +11,7 @@ use crate::{GUIDE, Store};
 
 /// The parts of a format, in order. No word of one has spaces.
 #[derive(Clone, Default)]
-pub struct Layout(Vec<Part>);
+pub struct FieldLayout(Vec<Part>);
 
 #[derive(Clone)]
 struct Part {
@@ -28,7 +28,7 @@ pub enum Additions {
     AreCompatible,
 }
 
-impl Layout {
+impl FieldLayout {
     pub fn add(&mut self, position: impl ToString, kind: impl ToString, name: impl ToString) {
         let (position, kind, name) = (position.to_string(), kind.to_string(), name.to_string());
         self.0.push(Part { position, kind, name });
@@ -69,11 +69,11 @@ impl Store {
     pub(crate) fn reconcile_layout(
         &self,
         name: &str,
-        layout: &Layout,
+        layout: &FieldLayout,
         additions: Additions,
     ) -> Result<(), String> {
         let newest = FormatVersion::NEWEST;
-        if let Some((released, version)) = Layout::parse(&self.read(name, "layout"))
+        if let Some((released, version)) = FieldLayout::parse(&self.read(name, "layout"))
             && self.is_released
         {
             layout.check_extends(&released)?;

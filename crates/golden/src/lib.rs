@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use trellis_types::format::{self, Format};
 
 pub use self::bytes::Samples;
-pub use self::layout::{Additions, Layout};
+pub use self::layout::{Additions, FieldLayout};
 
 /// Checks a serde format. Its layout and its samples are traced from the type itself, with one
 /// sample for each variant of each enum in it, so they cannot fall behind the code.
@@ -33,7 +33,7 @@ pub fn check<T: Format>() {
 }
 
 #[track_caller]
-pub fn check_layout(name: &str, layout: &Layout, additions: Additions) {
+pub fn check_layout(name: &str, layout: &FieldLayout, additions: Additions) {
     or_fail(name, Store::from_environment().reconcile_layout(name, layout, additions));
 }
 

@@ -11,13 +11,13 @@ use serde::de::value::{Error, U32Deserializer};
 use serde::de::{self, DeserializeSeed, Deserializer, Visitor};
 use trellis_types::format::{self, Format};
 
-use crate::{Layout, Samples};
+use crate::{FieldLayout, Samples};
 
 type Position = Vec<u32>;
 
 /// The layout of `T`, and a sample for each variant at each position. A sample's label is its
 /// format version and that position.
-pub fn trace<T: Format>() -> (Layout, Samples) {
+pub fn trace<T: Format>() -> (FieldLayout, Samples) {
     let (mut tracer, mut samples) = (Tracer::default(), Samples::new());
     let (mut targets, mut done) = (vec![Position::new()], BTreeSet::new());
     while let Some(target) = targets.pop() {
@@ -29,7 +29,7 @@ pub fn trace<T: Format>() -> (Layout, Samples) {
             targets.append(&mut tracer.other_variants);
         }
     }
-    let mut layout = Layout::default();
+    let mut layout = FieldLayout::default();
     for (position, (kind, name)) in tracer.parts {
         layout.add(dotted(&position), kind, name);
     }

@@ -7,8 +7,8 @@ use std::hint::black_box;
 use std::time::Instant;
 
 use rayon::prelude::*;
-use trellis_graph::{DEFAULT_MAX_DEGREE, Router, Vertex, build_cell};
-use trellis_standin::{DIM, Standin, Stream};
+use trellis_graph::{BuiltVertex, DEFAULT_MAX_DEGREE, Router, build_cell};
+use trellis_standin::{DIM, RowStream, Standin};
 use trellis_types::{CellId, Datatype, Metric, Schema};
 use trellis_vector::{Scorer, Scoring, Space, code_bytes, encode, squared_distance};
 
@@ -21,8 +21,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         let rows = Standin::new(1).rows(stream, 0..(SAMPLE_PER_CELL * cells) as u64);
         rows.par_chunks(DIM).map(|row| space.point(row)).collect()
     };
-    let sample = draw(Stream::BASE).concat();
-    let points = draw(Stream::queries(0));
+    let sample = draw(RowStream::BASE).concat();
+    let points = draw(RowStream::queries(0));
     time("point", &points, |vector| space.point(vector));
 
     let started = Instant::now();
@@ -65,18 +65,18 @@ fn measure_router(router: &Router, points: &[Vec<f32>], homes: &[CellId]) {
 
 /// Everything here is in the processor's cache.
 fn measure_codes(points: &[Vec<f32>]) {
-    let vertex = |point| Vertex { point, neighbours: &[], place: 0 };
+    let vertex = |point| BuiltVertex { point, neighbours: &[], place: 0 };
     let vertices: Vec<_> =
         points.iter().cycle().take(1000).map(Vec::as_slice).map(vertex).collect();
-    let shelf = &build_cell(CellId(0), DEFAULT_MAX_DEGREE, &vertices)[0];
+    let slab = &build_cell(CellId(0), DEFAULT_MAX_DEGREE, &vertices)[0];
     let (mut scorer, mut code) = (Scorer::default(), [0; code_bytes(DIM)]);
-    time("encode", points, |point| encode(point, shelf.main_anchor(), &mut code));
-    time("prepare", points, |point| scorer.prepare(Scoring::L2, point, shelf.main_anchor()));
-    time("score 1000", points, |_| (0..1000).map(|i| scorer.score(shelf.code(i))).sum::<f32>());
-    time("scan 1000", points, |point| drop(black_box(shelf.scan(Scoring::L2, point, 0..1000))));
+    time("encode", points, |point| encode(point, slab.main_anchor(), &mut code));
+    time("prepare", points, |point| scorer.prepare(Scoring::L2, point, slab.main_anchor()));
+    time("score 1000", points, |_| (0..1000).map(|i| scorer.score(slab.code(i))).sum::<f32>());
+    time("scan 1000", points, |point| drop(black_box(slab.scan(Scoring::L2, point, 0..1000))));
 
     let error = |(index, point): (usize, &Vec<f32>)| {
-        squared_distance(point, &shelf.point(index)) / squared_distance(point, shelf.main_anchor())
+        squared_distance(point, &slab.point(index)) / squared_distance(point, slab.main_anchor())
     };
     let mean = points.iter().enumerate().map(error).sum::<f32>() / points.len() as f32;
     println!("a code's error is {:.3} of the distance to its anchor", mean.sqrt());

@@ -1,4 +1,4 @@
-//! One partition's cells, and the life of a slot: inserted, wired, deleted, freed.
+//! One partition's cells, and the life of a slot: inserted, linked, deleted, freed.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -11,23 +11,23 @@ use trellis_vector::squared_distance;
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::anchor;
+use crate::cell_refs::CellRefCounts;
 use crate::journal::Journal;
-use crate::mentions::Mentions;
-use crate::shelf::{Changes, Counts, DEGREE_LIMIT, Edge, Shelf, ShelfId, State};
+use crate::slab::{DEGREE_LIMIT, Edge, Slab, SlabChanges, SlabId, SlotCounts, SlotState};
 
 /// The part of a collection's graph that one partition holds.
 ///
-/// A clone shares its shelves with the original until one of the two changes them.
+/// A clone shares its slabs with the original until one of the two changes them.
 #[derive(Clone, Debug)]
 pub struct Graph {
     /// The round of reclaiming that the partition is in. Its replica advances it.
     pub epoch: u64,
     dim: usize,
     max_degree: usize,
-    cells: FxHashMap<CellId, SmallVec<[Arc<Shelf>; 2]>>,
-    counts: Counts,
-    mentions: Mentions,
-    /// Every change of a shelf is made in this file, and noted here.
+    cells: FxHashMap<CellId, SmallVec<[Arc<Slab>; 2]>>,
+    counts: SlotCounts,
+    cell_refs: CellRefCounts,
+    /// Every change of a slab is made in this file, and noted here.
     pub(crate) journal: Option<Journal>,
 }
 
@@ -43,39 +43,39 @@ impl Graph {
             dim,
             max_degree,
             cells: FxHashMap::default(),
-            counts: Counts::default(),
-            mentions: Mentions::default(),
+            counts: SlotCounts::default(),
+            cell_refs: CellRefCounts::default(),
             journal: None,
         }
     }
 
-    /// Adds a cell, which may have no shelves yet.
-    pub fn put_cell(&mut self, cell: CellId, shelves: Vec<Arc<Shelf>>) {
-        for (number, shelf) in (0..).zip(&shelves) {
-            assert_eq!(shelf.id(), ShelfId { cell, number });
-            assert_eq!((shelf.dim(), shelf.max_degree()), (self.dim, self.max_degree));
-            self.mentions.add(shelf.palette());
+    /// Adds a cell, which may have no slabs yet.
+    pub fn put_cell(&mut self, cell: CellId, slabs: Vec<Arc<Slab>>) {
+        for (number, slab) in (0..).zip(&slabs) {
+            assert_eq!(slab.id(), SlabId { cell, number });
+            assert_eq!((slab.dim(), slab.max_degree()), (self.dim, self.max_degree));
+            self.cell_refs.add(slab.dictionary());
         }
-        self.counts = shelves.iter().map(|shelf| shelf.counts()).chain([self.counts]).sum();
-        assert!(self.cells.insert(cell, shelves.into()).is_none(), "cell {cell} is already here");
-        for number in 0..self.shelves(cell).len() as u32 {
-            self.note(ShelfId { cell, number }, Changes::image);
+        self.counts = slabs.iter().map(|slab| slab.counts()).chain([self.counts]).sum();
+        assert!(self.cells.insert(cell, slabs.into()).is_none(), "cell {cell} is already here");
+        for number in 0..self.slabs(cell).len() as u32 {
+            self.note(SlabId { cell, number }, SlabChanges::image);
         }
     }
 
     /// Adds an empty cell, whose first codes will be residuals from its centroid.
     pub fn open_cell(&mut self, cell: CellId, centroid: Vec<f32>) {
-        let shelf = Shelf::new(ShelfId { cell, number: 0 }, centroid, self.max_degree);
-        self.put_cell(cell, vec![Arc::new(shelf)]);
+        let slab = Slab::new(SlabId { cell, number: 0 }, centroid, self.max_degree);
+        self.put_cell(cell, vec![Arc::new(slab)]);
     }
 
     /// Gives back the memory of a cell, if all of its slots are free.
     pub fn release_if_empty(&mut self, cell: CellId) {
-        let Some(shelves) = self.cells.get_mut(&cell) else { return };
-        if shelves.iter().all(|shelf| shelf.counts().free == shelf.slots()) {
-            for shelf in shelves.drain(..) {
-                self.counts.free -= shelf.slots();
-                self.mentions.remove(shelf.palette());
+        let Some(slabs) = self.cells.get_mut(&cell) else { return };
+        if slabs.iter().all(|slab| slab.counts().free == slab.slots()) {
+            for slab in slabs.drain(..) {
+                self.counts.free -= slab.slots();
+                self.cell_refs.remove(slab.dictionary());
             }
         }
     }
@@ -88,7 +88,7 @@ impl Graph {
         self.max_degree
     }
 
-    pub fn counts(&self) -> Counts {
+    pub fn counts(&self) -> SlotCounts {
         self.counts
     }
 
@@ -104,94 +104,93 @@ impl Graph {
         self.cells.contains_key(&cell)
     }
 
-    /// Whether any palette names a shelf of `cell`. If none does, no edge leads there.
-    pub fn mentions(&self, cell: CellId) -> bool {
-        self.mentions.has(cell)
+    /// Whether any dictionary names a slab of `cell`. If none does, no edge leads there.
+    pub fn refers_to(&self, cell: CellId) -> bool {
+        self.cell_refs.has(cell)
     }
 
-    /// A cell's shelves. One of another partition has none here.
+    /// A cell's slabs. One of another partition has none here.
     #[inline]
-    pub fn shelves(&self, cell: CellId) -> &[Arc<Shelf>] {
+    pub fn slabs(&self, cell: CellId) -> &[Arc<Slab>] {
         self.cells.get(&cell).map_or(&[], SmallVec::as_slice)
     }
 
-    /// Every shelf, in order of address.
-    pub fn all_shelves(&self) -> impl Iterator<Item = &Arc<Shelf>> {
-        self.cells().into_iter().flat_map(|cell| self.shelves(cell))
+    /// Every slab, in order of address.
+    pub fn all_slabs(&self) -> impl Iterator<Item = &Arc<Slab>> {
+        self.cells().into_iter().flat_map(|cell| self.slabs(cell))
     }
 
     #[inline]
-    pub fn shelf(&self, id: ShelfId) -> Option<&Shelf> {
-        self.shelves(id.cell).get(id.number as usize).map(Arc::as_ref)
+    pub fn slab(&self, id: SlabId) -> Option<&Slab> {
+        self.slabs(id.cell).get(id.number as usize).map(Arc::as_ref)
     }
 
-    /// The shelf and index of the vertex at `address`, unless there is none in this partition.
+    /// The slab and index of the vertex at `address`, unless there is none in this partition.
     #[inline]
-    pub fn find(&self, address: Address) -> Option<(&Shelf, usize)> {
-        let (id, index) = ShelfId::of(address);
-        let shelf = self.shelf(id)?;
-        (index < shelf.slots() && shelf.state(index) != State::Free).then_some((shelf, index))
+    pub fn find(&self, address: Address) -> Option<(&Slab, usize)> {
+        let (id, index) = SlabId::of(address);
+        let slab = self.slab(id)?;
+        (index < slab.slots() && slab.state(index) != SlotState::Free).then_some((slab, index))
     }
 
     /// The state of a slot. One that this partition does not have counts as free.
-    pub fn state(&self, address: Address) -> State {
-        self.find(address).map_or(State::Free, |(shelf, index)| shelf.state(index))
+    pub fn state(&self, address: Address) -> SlotState {
+        self.find(address).map_or(SlotState::Free, |(slab, index)| slab.state(index))
     }
 
     pub fn place(&self, address: Address) -> Option<u32> {
-        self.find(address).map(|(shelf, index)| shelf.place(index))
+        self.find(address).map(|(slab, index)| slab.place(index))
     }
 
     /// The point that the vertex's code stands for.
     pub fn point(&self, address: Address) -> Option<Vec<f32>> {
-        self.find(address).map(|(shelf, index)| shelf.point(index))
+        self.find(address).map(|(slab, index)| slab.point(index))
     }
 
     pub fn neighbours(&self, address: Address) -> impl Iterator<Item = Address> {
-        let found = self.find(address).map(|(shelf, index)| (shelf.edges(index), shelf.palette()));
-        let (edges, palette) = found.unwrap_or_default();
-        edges.iter().map(|edge| edge.target(palette))
+        let found = self.find(address).map(|(slab, index)| (slab.edges(index), slab.dictionary()));
+        let (edges, dictionary) = found.unwrap_or_default();
+        edges.iter().map(|edge| edge.target(dictionary))
     }
 
     /// The addresses of all slots in `state`, in ascending order.
-    pub fn addresses(&self, state: State) -> impl Iterator<Item = Address> {
-        let shelves = self.all_shelves().filter(move |shelf| *shelf.counts().of(state) > 0);
-        shelves.flat_map(move |shelf| {
-            let indexes = (0..shelf.slots()).filter(move |&index| shelf.state(index) == state);
-            indexes.map(|index| shelf.id().address(index))
+    pub fn addresses(&self, state: SlotState) -> impl Iterator<Item = Address> {
+        let slabs = self.all_slabs().filter(move |slab| *slab.counts().of(state) > 0);
+        slabs.flat_map(move |slab| {
+            let indexes = (0..slab.slots()).filter(move |&index| slab.state(index) == state);
+            indexes.map(|index| slab.id().address(index))
         })
     }
 
     /// As [`Self::addresses`] of the tombstones, but it reads no row.
     pub fn tombstones(&self) -> impl Iterator<Item = Address> {
-        self.all_shelves()
-            .flat_map(|shelf| shelf.tombstones().map(|index| shelf.id().address(index)))
+        self.all_slabs().flat_map(|slab| slab.tombstones().map(|index| slab.id().address(index)))
     }
 
     /// Stores a fresh vertex in `cell`, which must be the router's home for `point`.
     pub fn insert(&mut self, cell: CellId, point: &[f32], place: u32) -> Address {
-        let id = self.shelf_for(cell, point);
-        let shelf = self.shelf_mut(id);
-        let reused = shelf.has_free_slot();
-        let (index, is_new_anchor) = shelf.insert(point, place);
+        let id = self.slab_for(cell, point);
+        let slab = self.slab_mut(id);
+        let reused = slab.has_free_slot();
+        let (index, is_new_anchor) = slab.insert(point, place);
         self.counts.free -= usize::from(reused);
         self.counts.fresh += 1;
-        self.note(id, |changes, shelf| changes.insert(shelf, index, is_new_anchor));
+        self.note(id, |changes, slab| changes.insert(slab, index, is_new_anchor));
         self.journal.iter_mut().for_each(|journal| journal.inserted.push(id.address(index)));
         id.address(index)
     }
 
     /// Records that the store has moved a vertex's record.
     pub fn set_place(&mut self, address: Address, place: u32) {
-        let (id, index) = ShelfId::of(address);
-        self.shelf_mut(id).set_place(index, place);
+        let (id, index) = SlabId::of(address);
+        self.slab_mut(id).set_place(index, place);
     }
 
     /// Marks a vertex as deleted. Returns whether it was live.
     pub fn tombstone(&mut self, address: Address) -> bool {
         let live = self.state(address).is_live();
         if live {
-            self.set_state(address, State::Tombstone);
+            self.set_state(address, SlotState::Tombstone);
         }
         live
     }
@@ -199,42 +198,43 @@ impl Graph {
     /// Gives up a tombstone's slot for reuse. No edge, in any partition, may still point at it.
     #[track_caller]
     pub fn free(&mut self, address: Address) {
-        assert_eq!(self.state(address), State::Tombstone, "{address:?} cannot be freed");
+        assert_eq!(self.state(address), SlotState::Tombstone, "{address:?} cannot be freed");
         self.set_neighbours(address, &[]);
-        self.set_state(address, State::Free);
+        self.set_state(address, SlotState::Free);
     }
 
     /// A hash of all that replicas must agree on. It reads the whole graph.
     pub fn digest(&self) -> u64 {
         let mut hasher = Xxh3::with_seed(self.epoch);
-        self.all_shelves().for_each(|shelf| shelf.digest(&mut hasher));
+        self.all_slabs().for_each(|slab| slab.digest(&mut hasher));
         hasher.digest()
     }
 
-    /// The bytes that the shelves have allocated.
+    /// The bytes that the slabs have allocated.
     pub fn memory_bytes(&self) -> usize {
-        self.cells.values().flatten().map(|shelf| shelf.memory_bytes()).sum()
+        self.cells.values().flatten().map(|slab| slab.memory_bytes()).sum()
     }
 
-    pub(crate) fn set_state(&mut self, address: Address, state: State) {
+    pub(crate) fn set_state(&mut self, address: Address, state: SlotState) {
         *self.counts.of(self.state(address)) -= 1;
         *self.counts.of(state) += 1;
-        let (id, index) = ShelfId::of(address);
-        self.shelf_mut(id).set_state(index, state);
+        let (id, index) = SlabId::of(address);
+        self.slab_mut(id).set_state(index, state);
         self.note(id, |changes, _| changes.set_state(index, state));
     }
 
     pub(crate) fn set_neighbours(&mut self, address: Address, targets: &[Address]) {
-        let (id, index) = ShelfId::of(address);
-        let shelf = self.shelf_mut(id);
-        let old: ArrayVec<Edge, DEGREE_LIMIT> = shelf.edges(index).iter().copied().collect();
-        let old_entries = shelf.palette().len();
-        shelf.set_neighbours(index, targets);
+        let (id, index) = SlabId::of(address);
+        let slab = self.slab_mut(id);
+        let old: ArrayVec<Edge, DEGREE_LIMIT> = slab.edges(index).iter().copied().collect();
+        let old_entries = slab.dictionary().len();
+        slab.set_neighbours(index, targets);
         self.note_new_entries(id, old_entries);
-        self.note(id, |changes, shelf| changes.set_edges(index, &old, shelf.edges(index)));
+        self.note(id, |changes, slab| changes.set_edges(index, &old, slab.edges(index)));
     }
 
-    /// As [`Shelf::add_edge`]. Nearly all changes are these, so they skip the work of the general case.
+    /// As [`Slab::add_edge`]. Nearly all changes are these, so they skip the work of the general
+    /// case.
     pub(crate) fn add_edge(
         &mut self,
         from: Address,
@@ -242,60 +242,60 @@ impl Graph {
         evicted: Option<usize>,
         position: usize,
     ) {
-        let (id, index) = ShelfId::of(from);
-        let shelf = self.shelf_mut(id);
-        let old_entries = shelf.palette().len();
-        let Some(position) = shelf.add_edge(index, to, evicted, position) else { return };
-        if shelf.palette().len() > old_entries {
+        let (id, index) = SlabId::of(from);
+        let slab = self.slab_mut(id);
+        let old_entries = slab.dictionary().len();
+        let Some(position) = slab.add_edge(index, to, evicted, position) else { return };
+        if slab.dictionary().len() > old_entries {
             self.note_new_entries(id, old_entries);
         }
-        self.note(id, |changes, shelf| {
+        self.note(id, |changes, slab| {
             evicted.into_iter().for_each(|evicted| changes.remove_edge(index, evicted as u8));
-            changes.add_edge(index, position as u8, shelf.edges(index)[position]);
+            changes.add_edge(index, position as u8, slab.edges(index)[position]);
         });
     }
 
-    pub(crate) fn compact_palette(&mut self, id: ShelfId) {
-        self.mentions.remove(self.cells[&id.cell][id.number as usize].palette());
-        self.shelf_mut(id).compact_palette();
-        self.mentions.add(self.cells[&id.cell][id.number as usize].palette());
-        self.note(id, |changes, _| changes.compact_palette());
+    pub(crate) fn compact_dictionary(&mut self, id: SlabId) {
+        self.cell_refs.remove(self.cells[&id.cell][id.number as usize].dictionary());
+        self.slab_mut(id).compact_dictionary();
+        self.cell_refs.add(self.cells[&id.cell][id.number as usize].dictionary());
+        self.note(id, |changes, _| changes.compact_dictionary());
     }
 
-    fn note_new_entries(&mut self, id: ShelfId, old_entries: usize) {
-        self.mentions.add(&self.cells[&id.cell][id.number as usize].palette()[old_entries..]);
-        self.note(id, |changes, shelf| changes.extend_palette(&shelf.palette()[old_entries..]));
+    fn note_new_entries(&mut self, id: SlabId, old_entries: usize) {
+        self.cell_refs.add(&self.cells[&id.cell][id.number as usize].dictionary()[old_entries..]);
+        self.note(id, |changes, slab| changes.extend_dictionary(&slab.dictionary()[old_entries..]));
     }
 
-    /// Adds to the journal, if one is kept. `write` is shown the shelf as it now is.
-    fn note(&mut self, id: ShelfId, write: impl FnOnce(&mut Changes, &Shelf)) {
+    /// Adds to the journal, if one is kept. `write` is shown the slab as it now is.
+    fn note(&mut self, id: SlabId, write: impl FnOnce(&mut SlabChanges, &Slab)) {
         if let Some(journal) = &mut self.journal {
             journal.note(id, |changes| write(changes, &self.cells[&id.cell][id.number as usize]));
         }
     }
 
-    fn shelf_mut(&mut self, id: ShelfId) -> &mut Shelf {
-        let shelves = self.cells.get_mut(&id.cell).expect("a cell of this partition");
-        Arc::make_mut(&mut shelves[id.number as usize])
+    fn slab_mut(&mut self, id: SlabId) -> &mut Slab {
+        let slabs = self.cells.get_mut(&id.cell).expect("a cell of this partition");
+        Arc::make_mut(&mut slabs[id.number as usize])
     }
 
-    /// Chooses a shelf for a new point. Free slots go first, so that memory levels off under churn.
-    fn shelf_for(&mut self, cell: CellId, point: &[f32]) -> ShelfId {
-        let shelves = self.cells.entry(cell).or_default();
-        let reusable = (shelves.iter().filter(|shelf| shelf.has_free_slot()))
-            .map(|shelf| (squared_distance(point, shelf.main_anchor()), shelf))
+    /// Chooses a slab for a new point. Free slots go first, so that memory levels off under churn.
+    fn slab_for(&mut self, cell: CellId, point: &[f32]) -> SlabId {
+        let slabs = self.cells.entry(cell).or_default();
+        let reusable = (slabs.iter().filter(|slab| slab.has_free_slot()))
+            .map(|slab| (squared_distance(point, slab.main_anchor()), slab))
             .min_by(|a, b| a.0.total_cmp(&b.0));
-        if let Some((_, shelf)) = reusable {
-            return shelf.id();
+        if let Some((_, slab)) = reusable {
+            return slab.id();
         }
-        let anchor = match shelves.last() {
+        let anchor = match slabs.last() {
             Some(last) if !anchor::is_closed(last) => return last.id(),
             Some(last) => anchor::after(last),
             None => point.to_vec(),
         };
-        let id = ShelfId { cell, number: shelves.len() as u32 };
-        shelves.push(Arc::new(Shelf::new(id, anchor, self.max_degree)));
-        self.note(id, Changes::image);
+        let id = SlabId { cell, number: slabs.len() as u32 };
+        slabs.push(Arc::new(Slab::new(id, anchor, self.max_degree)));
+        self.note(id, SlabChanges::image);
         id
     }
 }

@@ -1,23 +1,23 @@
-//! What has changed in a graph, shelf by shelf, so that a checkpoint need save nothing else.
+//! What has changed in a graph, slab by slab, so that a checkpoint need save nothing else.
 
 use rustc_hash::FxHashMap;
 use trellis_types::Address;
 
 use crate::graph::Graph;
-use crate::shelf::{Changes, ShelfId};
+use crate::slab::{SlabChanges, SlabId};
 
 /// Every change but those of places, which the store itself makes and saves.
 #[derive(Clone, Debug, Default)]
 pub struct Journal {
-    shelves: FxHashMap<ShelfId, Changes>,
+    slabs: FxHashMap<SlabId, SlabChanges>,
     pub(crate) inserted: Vec<Address>,
     bytes: usize,
 }
 
 impl Journal {
-    /// A shelf's changes, as [`Shelf::replay`](crate::Shelf::replay) takes them.
-    pub fn changes(&self, shelf: ShelfId) -> &[u8] {
-        self.shelves.get(&shelf).map_or(&[], |changes| &changes.0)
+    /// A slab's changes, as [`Slab::replay`](crate::Slab::replay) takes them.
+    pub fn changes(&self, slab: SlabId) -> &[u8] {
+        self.slabs.get(&slab).map_or(&[], |changes| &changes.0)
     }
 
     /// Where vertices were inserted. They may have gone since.
@@ -25,13 +25,13 @@ impl Journal {
         &self.inserted
     }
 
-    /// The size of all shelves' changes.
+    /// The size of all slabs' changes.
     pub fn bytes(&self) -> usize {
         self.bytes
     }
 
-    pub(crate) fn note(&mut self, shelf: ShelfId, write: impl FnOnce(&mut Changes)) {
-        let changes = self.shelves.entry(shelf).or_default();
+    pub(crate) fn note(&mut self, slab: SlabId, write: impl FnOnce(&mut SlabChanges)) {
+        let changes = self.slabs.entry(slab).or_default();
         let before = changes.0.len();
         write(changes);
         self.bytes += changes.0.len() - before;

@@ -1,6 +1,6 @@
 //! The search graph as it lies in memory, and the router that says which cell a point belongs to.
 //!
-//! A [`Graph`] is one partition's cells, a cell is a list of shelves, and a [`Shelf`] holds the
+//! A [`Graph`] is one partition's cells, a cell is a list of slabs, and a [`Slab`] holds the
 //! codes and edges of up to 4,096 vertices. Nothing here reads a full vector or knows anything
 //! about a vertex of another partition but its address.
 //!
@@ -8,28 +8,29 @@
 //! changes in the same order stay identical.
 
 mod anchor;
+mod back_edge;
+mod cell_refs;
 mod graph;
 mod journal;
-mod link;
+mod linking;
 mod longest;
-mod mentions;
 mod reach;
 mod router;
-mod shelf;
+mod slab;
 mod sweep;
-mod wiring;
 
+pub use back_edge::Splice;
 pub use graph::Graph;
 pub use journal::Journal;
-pub use link::Splice;
+pub use linking::{LINKING_CANDIDATES, Neighbour, prune};
 pub use longest::{LongVectors, Longest};
-pub use reach::{Adoption, StraySearch};
+pub use reach::{Adoption, OrphanSearch};
 pub use router::Router;
-pub use shelf::{
-    BadShelf, Changes, Counts, Edge, SHELF_SLOTS, Shelf, ShelfId, State, Vertex, build_cell,
+pub use slab::{
+    BadSlab, BuiltVertex, Edge, SLAB_SLOTS, Slab, SlabChanges, SlabId, SlotCounts, SlotState,
+    build_cell,
 };
-pub use sweep::Link;
-pub use wiring::{Neighbour, WIRING_CANDIDATES, prune};
+pub use sweep::EdgeRef;
 
 /// The most edges that a vertex of a new collection has. With their number they fill one cache line.
 pub const DEFAULT_MAX_DEGREE: usize = 21;

@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::Xxh3;
 use zerocopy::IntoBytes;
 
 use crate::graph::Graph;
-use crate::shelf::{Shelf, ShelfId};
+use crate::slab::{Slab, SlabId};
 
 /// How many vectors a partition lists.
 const LISTED: usize = 64;
@@ -53,11 +53,11 @@ impl LongVectors {
     }
 }
 
-/// Keeps track of a graph's longest vectors. It makes one pass over the shelves, a slice at a time,
+/// Keeps track of a graph's longest vectors. It makes one pass over the slabs, a slice at a time,
 /// and must be shown every insert from its creation on.
 pub struct Longest {
-    /// The shelves that the pass has yet to look at.
-    unseen: Vec<ShelfId>,
+    /// The slabs that the pass has yet to look at.
+    unseen: Vec<SlabId>,
     /// Squared lengths, the greatest first. Some of these vertices may since have been deleted.
     best: Vec<(f32, Address)>,
     /// No vertex outside `best` has a greater squared length than this.
@@ -69,7 +69,7 @@ pub struct Longest {
 impl Longest {
     /// Begins a pass.
     pub fn new(graph: &Graph) -> Self {
-        let unseen = graph.all_shelves().map(|shelf| shelf.id()).collect();
+        let unseen = graph.all_slabs().map(|slab| slab.id()).collect();
         Self { unseen, best: Vec::new(), longest_untracked: 0.0, squared_lengths: 0.0, vectors: 0 }
     }
 
@@ -85,9 +85,9 @@ impl Longest {
         while slots > 0
             && let Some(id) = self.unseen.pop()
         {
-            let Some(shelf) = graph.shelf(id) else { continue };
-            self.look_at_slots(shelf, 0..shelf.slots());
-            slots = slots.saturating_sub(shelf.slots());
+            let Some(slab) = graph.slab(id) else { continue };
+            self.look_at_slots(slab, 0..slab.slots());
+            slots = slots.saturating_sub(slab.slots());
         }
         self.unseen.is_empty()
     }
@@ -96,20 +96,20 @@ impl Longest {
     pub fn look_at_vertex(&mut self, graph: &Graph, address: Address) {
         self.best.retain(|&(_, tracked)| tracked != address);
         // `unseen` is in order of address, and the pass will come to such a vertex anyway.
-        let is_ahead = self.unseen.binary_search(&ShelfId::of(address).0).is_ok();
-        if let Some((shelf, index)) = graph.find(address).filter(|_| !is_ahead) {
-            self.look_at_slots(shelf, index..index + 1);
+        let is_ahead = self.unseen.binary_search(&SlabId::of(address).0).is_ok();
+        if let Some((slab, index)) = graph.find(address).filter(|_| !is_ahead) {
+            self.look_at_slots(slab, index..index + 1);
         }
     }
 
-    fn look_at_slots(&mut self, shelf: &Shelf, slots: std::ops::Range<usize>) {
-        let from_origin = shelf.scan(Scoring::L2, &vec![0.0; shelf.dim()], slots.clone());
-        for (index, length) in slots.zip(from_origin).filter(|&(at, _)| shelf.state(at).is_live()) {
+    fn look_at_slots(&mut self, slab: &Slab, slots: std::ops::Range<usize>) {
+        let from_origin = slab.scan(Scoring::L2, &vec![0.0; slab.dim()], slots.clone());
+        for (index, length) in slots.zip(from_origin).filter(|&(at, _)| slab.state(at).is_live()) {
             self.squared_lengths += f64::from(length);
             self.vectors += 1;
             if length > self.longest_untracked {
                 let rank = self.best.partition_point(|other| other.0 >= length);
-                self.best.insert(rank, (length, shelf.id().address(index)));
+                self.best.insert(rank, (length, slab.id().address(index)));
                 if let Some((dropped, _)) = self.best.drain(TRACKED.min(self.best.len())..).next() {
                     self.longest_untracked = dropped;
                 }

@@ -1,69 +1,69 @@
 //! Removing the edges that point at condemned tombstones, so that their slots can be used again.
 //!
-//! Finding them reads every edge of a shelf and removing them touches few, so the two are separate
-//! steps: only the second needs to change the shelf.
+//! Finding them reads every edge of a slab and removing them touches few, so the two are separate
+//! steps: only the second needs to change the slab.
 
 use trellis_types::Address;
 
 use crate::graph::Graph;
-use crate::shelf::{SHELF_SLOTS, Shelf, ShelfId};
+use crate::slab::{SLAB_SLOTS, Slab, SlabId};
 
-/// A vertex left with less than this share of the maximum degree is wired again.
-const FRAYED_BELOW_PERCENT: usize = 70;
+/// A vertex left with less than this share of the maximum degree is linked again.
+const UNDER_LINKED_BELOW_PERCENT: usize = 70;
 
 /// An edge, named by both its ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Link {
+pub struct EdgeRef {
     pub from: Address,
     pub to: Address,
 }
 
-impl Shelf {
-    /// The edges to condemned slots, in order of their source. `condemned` lists those on a shelf.
-    pub fn links_to<'a>(&self, condemned: impl Fn(ShelfId) -> &'a [Address]) -> Vec<Link> {
-        // A bit for every value that an edge of this shelf can have.
-        let mut bits = vec![[0u64; SHELF_SLOTS / 64]; self.palette().len()];
-        for (bits, &target) in bits.iter_mut().zip(self.palette()) {
-            for index in condemned(target).iter().map(|&slot| ShelfId::of(slot).1) {
+impl Slab {
+    /// The edges to condemned slots, in order of their source. `condemned` lists those on a slab.
+    pub fn edges_to<'a>(&self, condemned: impl Fn(SlabId) -> &'a [Address]) -> Vec<EdgeRef> {
+        // A bit for every value that an edge of this slab can have.
+        let mut bits = vec![[0u64; SLAB_SLOTS / 64]; self.dictionary().len()];
+        for (bits, &target) in bits.iter_mut().zip(self.dictionary()) {
+            for index in condemned(target).iter().map(|&slot| SlabId::of(slot).1) {
                 bits[index / 64] |= 1 << (index % 64);
             }
         }
-        let mut links = Vec::new();
+        let mut edge_refs = Vec::new();
         for source in 0..self.slots() {
             for (entry, index) in self.edges(source).iter().map(|e| (e.entry(), e.index())) {
                 if bits[entry][index / 64] >> (index % 64) & 1 == 1 {
-                    let to = self.palette()[entry].address(index);
-                    links.push(Link { from: self.id().address(source), to });
+                    let to = self.dictionary()[entry].address(index);
+                    edge_refs.push(EdgeRef { from: self.id().address(source), to });
                 }
             }
         }
-        links
+        edge_refs
     }
 }
 
 impl Graph {
-    /// Removes what [`Shelf::links_to`] found. Returns the live vertices that are left with so few
-    /// edges that they should be wired again.
-    pub fn unlink(&mut self, links: &[Link]) -> Vec<Address> {
-        let shelf_of = |link: &Link| ShelfId::of(link.from).0;
-        let mut frayed = Vec::new();
-        for on_shelf in links.chunk_by(|a, b| shelf_of(a) == shelf_of(b)) {
-            for lost in on_shelf.chunk_by(|a, b| a.from == b.from) {
+    /// Removes what [`Slab::edges_to`] found. Returns the live vertices that are left with so few
+    /// edges that they should be linked again.
+    pub fn remove_edges(&mut self, edge_refs: &[EdgeRef]) -> Vec<Address> {
+        let slab_of = |edge: &EdgeRef| SlabId::of(edge.from).0;
+        let mut under_linked = Vec::new();
+        for on_slab in edge_refs.chunk_by(|a, b| slab_of(a) == slab_of(b)) {
+            for lost in on_slab.chunk_by(|a, b| a.from == b.from) {
                 let from = lost[0].from;
-                let is_kept = |&target: &Address| lost.iter().all(|link| link.to != target);
+                let is_kept = |&target: &Address| lost.iter().all(|edge| edge.to != target);
                 let kept: Vec<Address> = self.neighbours(from).filter(is_kept).collect();
                 self.set_neighbours(from, &kept);
-                if 100 * kept.len() < FRAYED_BELOW_PERCENT * self.max_degree()
+                if 100 * kept.len() < UNDER_LINKED_BELOW_PERCENT * self.max_degree()
                     && self.state(from).is_live()
                 {
-                    frayed.push(from);
+                    under_linked.push(from);
                 }
             }
-            let swept = shelf_of(&on_shelf[0]);
-            if self.shelf(swept).is_some_and(Shelf::is_palette_wasteful) {
-                self.compact_palette(swept);
+            let swept = slab_of(&on_slab[0]);
+            if self.slab(swept).is_some_and(Slab::is_dictionary_wasteful) {
+                self.compact_dictionary(swept);
             }
         }
-        frayed
+        under_linked
     }
 }

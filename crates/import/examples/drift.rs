@@ -9,7 +9,7 @@ use clap::Parser;
 use rayon::prelude::*;
 use trellis_graph::Router;
 use trellis_import::{Plan, Shape, Tolerance};
-use trellis_standin::{DIM, Standin, Stream, exact_neighbours};
+use trellis_standin::{DIM, RowStream, Standin, exact_neighbours};
 use trellis_types::{CellId, Datatype, Metric, Schema, ServerId};
 use trellis_vector::Space;
 
@@ -33,10 +33,10 @@ fn main() {
     let servers: Vec<_> = (0..servers).map(|server| (ServerId(server), None)).collect();
     let mut ids: Vec<u64> = (0..rows as u64).collect();
     if !even {
-        ids.sort_by_cached_key(|&id| standin.region_of(Stream::BASE, id));
+        ids.sort_by_cached_key(|&id| standin.region_of(RowStream::BASE, id));
     }
     let vectors: Vec<f32> =
-        ids.par_iter().flat_map_iter(|&id| standin.row(Stream::BASE, id)).collect();
+        ids.par_iter().flat_map_iter(|&id| standin.row(RowStream::BASE, id)).collect();
     let points: Vec<f32> = vectors.par_chunks(DIM).flat_map_iter(|row| space.point(row)).collect();
 
     let placement = vec![servers.iter().take(3).map(|&(server, _)| server).collect()];
@@ -68,7 +68,7 @@ fn main() {
     let shape = Shape::new(rows as u64, servers.len());
     let sample = sample(&vectors, shape);
     let fresh = Plan::new(SCHEMA, shape, &ids[..sample.len() / DIM], &sample, &servers).unwrap();
-    let queries = standin.rows(Stream::queries(0), 0..QUERIES);
+    let queries = standin.rows(RowStream::queries(0), 0..QUERIES);
     let nearest = exact_neighbours(Metric::L2, DIM, &vectors, &queries, 10);
     let nearest: Vec<Vec<_>> =
         nearest.iter().map(|near| near.iter().map(|n| n.id as usize).collect()).collect();

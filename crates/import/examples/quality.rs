@@ -13,7 +13,7 @@ use std::time::Instant;
 use clap::Parser;
 use rayon::prelude::*;
 use rustc_hash::FxHashSet;
-use trellis_import::{BuiltCollection, Options, build_in_process};
+use trellis_import::{BuildOptions, BuiltCollection, build_in_process};
 use trellis_standin::{Fbin, read_truth};
 use trellis_store::SegmentWriter;
 use trellis_types::{Address, CellId, Datatype, Metric, Schema, ServerId};
@@ -44,7 +44,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let schema = Schema { dim: base.dim, metric: Metric::L2, datatype: Datatype::F32 };
     let (ids, base): (Vec<u64>, _) = ((0..base.rows).collect(), base.read_all()?);
     let started = Instant::now();
-    let built = build_in_process(&Options::new(schema, args.servers), &ids, &base)?;
+    let built = build_in_process(&BuildOptions::new(schema, args.servers), &ids, &base)?;
     println!("built in {:.1?} on {} threads", started.elapsed(), rayon::current_num_threads());
 
     let subject = Subject::new(built, schema, base);

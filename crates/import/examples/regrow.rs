@@ -10,7 +10,10 @@ use std::error::Error;
 use std::path::Path;
 use std::sync::Arc;
 
-use trellis_cluster::{ClusterId, Command, Metadata, Origin, Registry, Server, Settings, Ticket};
+use trellis_cluster::{
+    ClusterId, Metadata, MetadataCommand, PartitionOrigin, ProposalTicket, Registry,
+    ServerMetadata, Settings,
+};
 use trellis_import::{Plan, Shape};
 use trellis_standin::{Fbin, read_truth};
 use trellis_store::{Blobs, MemoryDisk};
@@ -49,8 +52,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         let to = to.parse()?;
         let dealt = even_out(schema, &first, from, to);
         report(to, "evened out", &first, &dealt, &neighbours);
-        let regathered = first.regather(&dealt, &servers(to)).ok_or("too few servers")?;
-        report(to, "regathered", &first, &regathered, &neighbours);
+        let relocated = first.relocate(&dealt, &servers(to)).ok_or("too few servers")?;
+        report(to, "relocated", &first, &relocated, &neighbours);
         let fresh = import(to)?;
         report(to, "imported", &fresh, &fresh.placement, &neighbours);
     }
@@ -63,7 +66,7 @@ fn servers(count: u32) -> Vec<(ServerId, Option<&'static str>)> {
 
 /// What the cluster would deal out, by counts alone.
 fn even_out(schema: Schema, plan: &Plan, from: u32, to: u32) -> Placement {
-    let server = |id: u32| Server {
+    let server = |id: u32| ServerMetadata {
         build: trellis_cluster::Build::current(""),
         endpoint: id.to_string().into(),
         zone: None,
@@ -73,23 +76,29 @@ fn even_out(schema: Schema, plan: &Plan, from: u32, to: u32) -> Placement {
     let mut registry = Registry::new(Arc::new(Metadata::found(ClusterId(0), server(0)).0));
     let mut numbers = 0..;
     let mut apply = |command| {
-        let ticket = Ticket { server: ServerId(0), number: numbers.next().unwrap() };
+        let ticket = ProposalTicket { server: ServerId(0), number: numbers.next().unwrap() };
         (registry.apply(ticket, command).unwrap(), registry.metadata().clone())
     };
-    (1..from.max(to)).for_each(|id| drop(apply(Command::Admit(server(id)))));
+    (1..from.max(to)).for_each(|id| drop(apply(MetadataCommand::Admit(server(id)))));
     let settings = Settings { name: "c".into(), schema, target_recall: 0.95 };
-    let collection = apply(Command::Reserve(settings)).0.unwrap();
+    let collection = apply(MetadataCommand::Reserve(settings)).0.unwrap();
     let router = Blobs::new(Arc::new(MemoryDisk::new()), PartitionId(1)).write(b"unread").unwrap();
     let owners = plan.owners.clone();
     let placements = plan.placement.clone();
-    let (_, metadata) = apply(Command::LayOut { collection, router, owners, placements });
-    let origin =
-        Origin { founders: Vec::new(), manifest: Default::default(), builder: ServerId(0) };
-    metadata.partitions.keys().for_each(|&id| drop(apply(Command::Attach(id, origin.clone()))));
-    let (_, metadata) = apply(Command::Publish(collection));
-    let goal =
+    let (_, metadata) = apply(MetadataCommand::LayOut { collection, router, owners, placements });
+    let origin = PartitionOrigin {
+        initial_members: Vec::new(),
+        manifest: Default::default(),
+        builder: ServerId(0),
+    };
+    metadata
+        .partitions
+        .keys()
+        .for_each(|&id| drop(apply(MetadataCommand::Attach(id, origin.clone()))));
+    let (_, metadata) = apply(MetadataCommand::Publish(collection));
+    let target_placement =
         trellis_cluster::balance::even_out(&metadata, &Vec::from_iter((0..to).map(ServerId)));
-    goal.placements.into_values().collect()
+    target_placement.placements.into_values().collect()
 }
 
 /// The columns are defined in journal/rebalancing.md. The neighbours also serve as a sample of rows.

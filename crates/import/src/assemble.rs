@@ -4,19 +4,19 @@
 use std::sync::Arc;
 
 use rayon::prelude::*;
-use trellis_graph::{DEFAULT_MAX_DEGREE, Graph, Shelf, Vertex, build_cell};
+use trellis_graph::{BuiltVertex, DEFAULT_MAX_DEGREE, Graph, Slab, build_cell};
 use trellis_store::{Blobs, SegmentEntry, SegmentWriter};
 use trellis_types::Address;
 
-use crate::builder::{Builder, Offer, Parcel, Workpiece, records, split_row};
+use crate::builder::{BackEdgeOffer, Builder, PartitionBuild, Payload, records, split_row};
 use crate::error::{Error, Result, expect};
 use crate::link::{Edges, NO_EDGE};
-use crate::seal::Slot;
+use crate::seal::SealedSlot;
 
 /// How many of its own edges a vertex keeps, however many it is offered.
 const EDGES_KEPT: usize = 11;
-/// How many of the twins after it a twin has edges to.
-const TWIN_EDGES: usize = 4;
+/// How many of the duplicates after it a duplicate has edges to.
+const DUPLICATE_EDGES: usize = 4;
 
 /// All that a partition's first checkpoint is made from.
 pub struct Assembled {
@@ -26,35 +26,37 @@ pub struct Assembled {
     pub directory: Vec<(u64, Address)>,
 }
 
-/// A cell's shelves, and its rows with the order in which to write them.
+/// A cell's slabs, and its rows with the order in which to write them.
 struct AssembledCell {
-    shelves: Vec<Arc<Shelf>>,
+    slabs: Vec<Arc<Slab>>,
     rows: Vec<u8>,
-    slots: Vec<Slot>,
+    slots: Vec<SealedSlot>,
 }
 
 impl Builder {
     /// Call for each of [`Self::partitions`], once every builder has linked.
     pub fn assemble(&self, partition: u32, blobs: &Blobs) -> Result<Assembled> {
         // What is no longer needed goes at once, to leave the disk and the memory to the results.
-        let workpiece = self.workpiece(partition)?;
-        self.workpieces.lock().remove(&partition);
+        let partition_build = self.partition_build(partition)?;
+        self.partition_builds.lock().remove(&partition);
         self.codes.lock().take();
 
         let schema = self.space.schema();
-        let row_bytes = self.record_bytes(Parcel::Rows);
+        let row_bytes = self.record_bytes(Payload::Rows);
         let mut next_row = 0;
         let mut number_rows = |position| {
             let first_row = next_row;
-            next_row += (workpiece.rows.len(position) / row_bytes) as u32;
+            next_row += (partition_build.rows.len(position) / row_bytes) as u32;
             (position, first_row)
         };
-        let cells: Vec<(usize, u32)> = (0..workpiece.cells.len()).map(&mut number_rows).collect();
+        let cells: Vec<(usize, u32)> =
+            (0..partition_build.cells.len()).map(&mut number_rows).collect();
 
         let mut graph = Graph::new(schema.dim, DEFAULT_MAX_DEGREE);
         let mut writer = SegmentWriter::new(blobs, &schema)?;
         for cells in cells.chunks(2 * rayon::current_num_threads()) {
-            let assemble = |&(position, row): &_| self.assemble_cell(&workpiece, position, row);
+            let assemble =
+                |&(position, row): &_| self.assemble_cell(&partition_build, position, row);
             let assembled = cells.par_iter().map(assemble).collect::<Result<Vec<_>>>()?;
             for (&(position, _), cell) in cells.iter().zip(assembled) {
                 for slot in &cell.slots {
@@ -63,57 +65,62 @@ impl Builder {
                     );
                     writer.push(id, 0, stored)?;
                 }
-                graph.put_cell(workpiece.cells[position], cell.shelves);
+                graph.put_cell(partition_build.cells[position], cell.slabs);
                 self.advance(cell.slots.len())?;
             }
         }
-        let adopted = graph.adopt_strays().len();
+        let adopted = graph.adopt_orphans().len();
         tracing::debug!(partition, rows = next_row, adopted, "assembled a partition");
-        Ok(Assembled { graph, segment: writer.finish()?, directory: self.directory(&workpiece)? })
+        Ok(Assembled {
+            graph,
+            segment: writer.finish()?,
+            directory: self.directory(&partition_build)?,
+        })
     }
 
     fn assemble_cell(
         &self,
-        workpiece: &Workpiece,
+        partition_build: &PartitionBuild,
         position: usize,
         first_row: u32,
     ) -> Result<AssembledCell> {
-        let slots: Vec<Slot> = workpiece.slots.with(position, |bytes| records(bytes).to_vec())?;
-        let rows = workpiece.rows.read(position)?;
-        let row_bytes = self.record_bytes(Parcel::Rows);
+        let slots: Vec<SealedSlot> =
+            partition_build.slots.with(position, |bytes| records(bytes).to_vec())?;
+        let rows = partition_build.rows.read(position)?;
+        let row_bytes = self.record_bytes(Payload::Rows);
         expect(rows.len() == slots.len() * row_bytes, "rows came after sealing")?;
-        let point = |slot: &Slot| {
+        let point = |slot: &SealedSlot| {
             let row = &rows[slot.arrival.get() as usize * row_bytes..][..row_bytes];
             self.space.point_of_stored(split_row(row).1)
         };
         let points: Vec<Vec<f32>> = slots.iter().map(point).collect();
-        let neighbours = self.neighbours(workpiece, position, &slots)?;
-        let vertices: Vec<Vertex> = (first_row..)
+        let neighbours = self.neighbours(partition_build, position, &slots)?;
+        let vertices: Vec<BuiltVertex> = (first_row..)
             .zip(points.iter().zip(&neighbours))
-            .map(|(row, (point, neighbours))| Vertex {
+            .map(|(row, (point, neighbours))| BuiltVertex {
                 point,
                 neighbours,
                 place: SegmentWriter::place_of_row(row),
             })
             .collect();
-        let shelves = build_cell(workpiece.cells[position], DEFAULT_MAX_DEGREE, &vertices);
-        Ok(AssembledCell { shelves, rows, slots })
+        let slabs = build_cell(partition_build.cells[position], DEFAULT_MAX_DEGREE, &vertices);
+        Ok(AssembledCell { slabs, rows, slots })
     }
 
     /// The final edges of each of a cell's slots.
     fn neighbours(
         &self,
-        workpiece: &Workpiece,
+        partition_build: &PartitionBuild,
         position: usize,
-        slots: &[Slot],
+        slots: &[SealedSlot],
     ) -> Result<Vec<Vec<Address>>> {
         let numbering = self.numbering.get().ok_or(Error::Malformed("linking has not begun"))?;
-        let cell = workpiece.cells[position];
-        let edges = workpiece.edges.read(position)?;
+        let cell = partition_build.cells[position];
+        let edges = partition_build.edges.read(position)?;
         let edges: &[Edges] = records(&edges);
         expect(edges.len() == numbering.of(cell).len(), "linking has not ended")?;
-        let mut offers: Vec<Offer> =
-            workpiece.offers.with(position, |bytes| records(bytes).to_vec())?;
+        let mut offers: Vec<BackEdgeOffer> =
+            partition_build.offers.with(position, |bytes| records(bytes).to_vec())?;
         expect(offers.iter().all(|offer| offer.from.get() < numbering.total()), "an offer")?;
         offers.sort_unstable_by_key(|offer| (offer.slot.get(), offer.rank, offer.from.get()));
 
@@ -126,15 +133,17 @@ impl Builder {
             neighbours.push(addresses.collect::<Vec<_>>());
         }
 
-        // Twins form a chain from their original, and each has the original's ways out as well.
+        // Duplicates form a chain from their original, and each has the original's ways out as
+        // well.
         let mut first = edges.len();
-        for twins in slots[first..].chunk_by(|a, b| a.original == b.original) {
-            let original = twins[0].original.get() as usize;
-            let end = first + twins.len();
+        for duplicates in slots[first..].chunk_by(|a, b| a.original == b.original) {
+            let original = duplicates[0].original.get() as usize;
+            let end = first + duplicates.len();
             let outside = neighbours[original].clone();
             let chained = |next: usize| {
-                let chain =
-                    (next..end).take(TWIN_EDGES).map(|slot| Address { cell, slot: slot as u32 });
+                let chain = (next..end)
+                    .take(DUPLICATE_EDGES)
+                    .map(|slot| Address { cell, slot: slot as u32 });
                 chain.chain(outside.iter().copied()).take(DEFAULT_MAX_DEGREE).collect()
             };
             let mut chain = (first..=end).map(chained);
@@ -148,7 +157,7 @@ impl Builder {
 
 /// Takes a vertex's own best edges, then the edges back to those that value it most, and then its
 /// other edges. The edges back are what makes a vertex reachable that is nobody's near neighbour.
-fn merge(own: &Edges, offers: &[Offer]) -> Vec<u32> {
+fn merge(own: &Edges, offers: &[BackEdgeOffer]) -> Vec<u32> {
     let own = own.iter().take_while(|&&edge| edge != NO_EDGE).map(|edge| edge.get());
     let back = offers.iter().map(|offer| offer.from.get());
     let mut merged = Vec::with_capacity(DEFAULT_MAX_DEGREE);

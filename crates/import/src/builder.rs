@@ -15,7 +15,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, LE, U32, U64, Unali
 
 use crate::codes::code_bytes;
 use crate::error::{Error, Result, expect};
-use crate::link::Numbering;
+use crate::link::VertexNumbering;
 use crate::plan::{Plan, ROWS_PER_CELL};
 use crate::spool::Spool;
 
@@ -24,7 +24,7 @@ pub(crate) const MESSAGE_BYTES: usize = 1 << 20;
 pub(crate) const ID_BYTES: usize = 8;
 
 /// How a builder reaches the others, and itself. Calls block, and come from many threads.
-pub trait Peers: Sync {
+pub trait BuilderPeers: Sync {
     /// Has `server` call [`Builder::accept`].
     fn deliver(&self, server: ServerId, delivery: Delivery) -> Result<()>;
 
@@ -34,11 +34,11 @@ pub trait Peers: Sync {
 
 /// What a delivery holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Parcel {
+pub enum Payload {
     /// For cells: an id and a stored vector each.
     Rows,
     /// For partitions: the addresses of ids that their directories list.
-    Listings,
+    DirEntries,
     /// For cells: edges that their vertices could have back to those that chose them.
     Offers,
 }
@@ -46,7 +46,7 @@ pub enum Parcel {
 /// Fixed-size records for cells or partitions that one server builds.
 #[derive(Clone, Debug)]
 pub struct Delivery {
-    pub parcel: Parcel,
+    pub payload: Payload,
     /// Each run of `bytes`: the number of its cell or partition, and its length.
     pub runs: Vec<(u32, u32)>,
     pub bytes: Bytes,
@@ -61,7 +61,7 @@ pub struct Wanted {
 
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
-pub(crate) struct Listing {
+pub(crate) struct DirectoryRow {
     pub id: U64<LE>,
     pub cell: U32<LE>,
     pub slot: U32<LE>,
@@ -70,14 +70,14 @@ pub(crate) struct Listing {
 /// Tells the vertex in `slot` that vertex number `from` made it its edge number `rank`.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
-pub(crate) struct Offer {
+pub(crate) struct BackEdgeOffer {
     pub slot: U32<LE>,
     pub from: U32<LE>,
     pub rank: u8,
 }
 
 /// A partition that is being built. Each spool but the directory has a bucket for each cell.
-pub(crate) struct Workpiece {
+pub(crate) struct PartitionBuild {
     pub cells: Vec<CellId>,
     /// In the order in which they arrived.
     pub rows: Spool,
@@ -97,10 +97,10 @@ pub struct Builder {
     pub(crate) memory_bytes: usize,
     /// Each cell's position among those of its partition.
     pub(crate) positions: Vec<u32>,
-    pub(crate) workpieces: Mutex<BTreeMap<u32, Arc<Workpiece>>>,
+    pub(crate) partition_builds: Mutex<BTreeMap<u32, Arc<PartitionBuild>>>,
     /// A bucket for each cell of the collection, until every builder has linked.
     pub(crate) codes: Mutex<Option<Arc<Spool>>>,
-    pub(crate) numbering: OnceLock<Numbering>,
+    pub(crate) numbering: OnceLock<VertexNumbering>,
     /// How much each cell's bucket may gather before a write.
     pub(crate) buffer_bytes: usize,
     work_done: AtomicU64,
@@ -123,7 +123,7 @@ impl Builder {
             positions.push(cells[owner as usize].len() as u32);
             cells[owner as usize].push(CellId(cell));
         }
-        let mut workpieces = BTreeMap::new();
+        let mut partition_builds = BTreeMap::new();
         let own = (0..).zip(cells).filter(|&(partition, _)| plan.builder(partition) == me);
         for (partition, cells) in own {
             let spool = || Spool::new(disk, cells.len());
@@ -132,15 +132,16 @@ impl Builder {
             let edges = spool()?;
             let offers = spool()?;
             let directory = Spool::new(disk, 1)?;
-            let workpiece = Workpiece { cells, rows, slots, edges, offers, directory };
-            workpieces.insert(partition, Arc::new(workpiece));
+            let partition_build = PartitionBuild { cells, rows, slots, edges, offers, directory };
+            partition_builds.insert(partition, Arc::new(partition_build));
         }
-        let own_cells: usize = workpieces.values().map(|workpiece| workpiece.cells.len()).sum();
+        let own_cells: usize =
+            partition_builds.values().map(|partition_build| partition_build.cells.len()).sum();
         Ok(Self {
             space: Space::new(schema),
             memory_bytes,
             positions,
-            workpieces: Mutex::new(workpieces),
+            partition_builds: Mutex::new(partition_builds),
             codes: Mutex::new(Some(Arc::new(Spool::new(disk, plan.owners.len())?))),
             numbering: OnceLock::new(),
             buffer_bytes: (memory_bytes / 16 / own_cells.max(1)).clamp(8 << 10, 256 << 10),
@@ -158,7 +159,7 @@ impl Builder {
 
     /// The partitions that it has yet to assemble, as positions in the plan.
     pub fn partitions(&self) -> Vec<u32> {
-        self.workpieces.lock().keys().copied().collect()
+        self.partition_builds.lock().keys().copied().collect()
     }
 
     /// Rises by about one for each row in each of sealing, linking and assembling.
@@ -172,7 +173,7 @@ impl Builder {
     }
 
     /// Checks rows, and sends each to the builder of its home cell. Any builder can take any rows.
-    pub fn route(&self, ids: &[u64], vectors: &[f32], peers: &dyn Peers) -> Result<()> {
+    pub fn route(&self, ids: &[u64], vectors: &[f32], peers: &dyn BuilderPeers) -> Result<()> {
         let dim = self.space.schema().dim;
         expect(vectors.len() == ids.len() * dim, "the rows' length")?;
         let home = |(&id, vector): (&u64, &[f32])| {
@@ -183,7 +184,7 @@ impl Builder {
         let rows = ids.par_iter().zip(vectors.par_chunks_exact(dim)).with_min_len(256).map(home);
         let mut rows: Vec<(u32, Vec<u8>)> = rows.collect::<Result<_>>()?;
         rows.sort_by_key(|&(cell, _)| cell);
-        self.post(Parcel::Rows, rows.iter().map(|(cell, row)| (*cell, &row[..])), peers)
+        self.post(Payload::Rows, rows.iter().map(|(cell, row)| (*cell, &row[..])), peers)
     }
 
     /// Keeps what another builder has sent.
@@ -192,15 +193,18 @@ impl Builder {
         for &(key, len) in &delivery.runs {
             let run;
             (run, rest) = rest.split_at_checked(len as usize).ok_or(Error::Malformed("a run"))?;
-            expect(run.len().is_multiple_of(self.record_bytes(delivery.parcel)), "a run's length")?;
-            if delivery.parcel == Parcel::Listings {
-                self.workpiece(key)?.directory.append(0, run, 256 << 10)?;
+            expect(
+                run.len().is_multiple_of(self.record_bytes(delivery.payload)),
+                "a run's length",
+            )?;
+            if delivery.payload == Payload::DirEntries {
+                self.partition_build(key)?.directory.append(0, run, 256 << 10)?;
                 continue;
             }
             let owner = self.plan.owners.get(key as usize).ok_or(Error::Malformed("a cell"))?;
-            let workpiece = self.workpiece(*owner)?;
-            let is_rows = delivery.parcel == Parcel::Rows;
-            let spool = if is_rows { &workpiece.rows } else { &workpiece.offers };
+            let partition_build = self.partition_build(*owner)?;
+            let is_rows = delivery.payload == Payload::Rows;
+            let spool = if is_rows { &partition_build.rows } else { &partition_build.offers };
             spool.append(self.positions[key as usize] as usize, run, self.buffer_bytes)?;
         }
         Ok(())
@@ -231,16 +235,16 @@ impl Builder {
     /// Delivers records to the builders of their cells or partitions. Equal keys should be adjacent.
     pub(crate) fn post<'a>(
         &self,
-        parcel: Parcel,
+        payload: Payload,
         records: impl IntoIterator<Item = (u32, &'a [u8])>,
-        peers: &dyn Peers,
+        peers: &dyn BuilderPeers,
     ) -> Result<()> {
         let mut open = BTreeMap::<ServerId, (Vec<(u32, u32)>, Vec<u8>)>::new();
         let mut full = Vec::new();
         for (key, record) in records {
-            let server = match parcel {
-                Parcel::Listings => self.plan.builder(key),
-                Parcel::Rows | Parcel::Offers => self.plan.builder_of_cell(CellId(key)),
+            let server = match payload {
+                Payload::DirEntries => self.plan.builder(key),
+                Payload::Rows | Payload::Offers => self.plan.builder_of_cell(CellId(key)),
             };
             let (runs, bytes) = open.entry(server).or_default();
             match runs.last_mut() {
@@ -254,32 +258,36 @@ impl Builder {
         }
         full.extend(open);
         full.into_par_iter().try_for_each(|(server, (runs, bytes))| {
-            peers.deliver(server, Delivery { parcel, runs, bytes: bytes.into() })
+            peers.deliver(server, Delivery { payload, runs, bytes: bytes.into() })
         })
     }
 
-    pub(crate) fn post_listings(&self, listings: &[Listing], peers: &dyn Peers) -> Result<()> {
+    pub(crate) fn post_dir_entries(
+        &self,
+        dir_entries: &[DirectoryRow],
+        peers: &dyn BuilderPeers,
+    ) -> Result<()> {
         let share = |id: U64<LE>| directory_share(id.get(), self.plan.placement.len()) as u32;
         let mut keyed: Vec<_> =
-            listings.iter().map(|one| (share(one.id), one.as_bytes())).collect();
+            dir_entries.iter().map(|one| (share(one.id), one.as_bytes())).collect();
         keyed.sort_unstable_by_key(|&(partition, _)| partition);
-        self.post(Parcel::Listings, keyed, peers)
+        self.post(Payload::DirEntries, keyed, peers)
     }
 
-    pub(crate) fn workpiece(&self, partition: u32) -> Result<Arc<Workpiece>> {
-        let workpiece = self.workpieces.lock().get(&partition).cloned();
-        workpiece.ok_or(Error::Malformed("that partition is not being built here"))
+    pub(crate) fn partition_build(&self, partition: u32) -> Result<Arc<PartitionBuild>> {
+        let partition_build = self.partition_builds.lock().get(&partition).cloned();
+        partition_build.ok_or(Error::Malformed("that partition is not being built here"))
     }
 
     pub(crate) fn code_spool(&self) -> Result<Arc<Spool>> {
         self.codes.lock().clone().ok_or(Error::Malformed("linking is over"))
     }
 
-    pub(crate) fn record_bytes(&self, parcel: Parcel) -> usize {
-        match parcel {
-            Parcel::Rows => ID_BYTES + self.space.schema().vector_bytes(),
-            Parcel::Listings => size_of::<Listing>(),
-            Parcel::Offers => size_of::<Offer>(),
+    pub(crate) fn record_bytes(&self, payload: Payload) -> usize {
+        match payload {
+            Payload::Rows => ID_BYTES + self.space.schema().vector_bytes(),
+            Payload::DirEntries => size_of::<DirectoryRow>(),
+            Payload::Offers => size_of::<BackEdgeOffer>(),
         }
     }
 
@@ -312,13 +320,13 @@ mod tests {
 
     #[test]
     fn golden_bytes_are_unchanged() {
-        let listing = Listing { id: 1.into(), cell: 2.into(), slot: 3.into() };
-        let offer = Offer { slot: 4.into(), from: 5.into(), rank: 6 };
+        let dir_entry = DirectoryRow { id: 1.into(), cell: 2.into(), slot: 3.into() };
+        let offer = BackEdgeOffer { slot: 4.into(), from: 5.into(), rank: 6 };
         let [point, centroid] =
             [1, 2].map(|seed| Vec::from_iter(trellis_golden::floats(seed).take(9)));
         let mut code = Vec::new();
         crate::codes::encode(&point, &centroid, &mut code);
-        let samples = [listing.as_bytes(), offer.as_bytes(), &code].map(<[u8]>::to_vec);
+        let samples = [dir_entry.as_bytes(), offer.as_bytes(), &code].map(<[u8]>::to_vec);
         trellis_golden::pin(
             "import-records",
             ["directory", "edge", "code"].into_iter().zip(samples),

@@ -10,12 +10,14 @@
 //!    are, prunes the best into edges, and offers an edge back to each of their targets.
 //! 4. [`Builder::assemble`] merges the two kinds of edge, and writes a partition's records.
 //!
-//! Builders reach each other through [`Peers`]. [`build_in_process`] joins them without sockets.
+//! Builders reach each other through [`BuilderPeers`]. [`build_in_process`] joins them without
+//! sockets.
 
 mod assemble;
 mod builder;
 mod codes;
 mod dense;
+mod duplicates;
 mod error;
 mod link;
 mod local;
@@ -23,11 +25,10 @@ mod pack;
 mod plan;
 mod seal;
 mod spool;
-mod twins;
 
 pub use assemble::Assembled;
-pub use builder::{Builder, Delivery, Parcel, Peers, Wanted};
+pub use builder::{Builder, BuilderPeers, Delivery, Payload, Wanted};
 pub use error::{Error, Result};
-pub use local::{BuiltCollection, BuiltPartition, Options, build_in_process};
+pub use local::{BuildOptions, BuiltCollection, BuiltPartition, build_in_process};
 pub use plan::{Plan, Shape, Tolerance};
 pub use seal::Sealed;

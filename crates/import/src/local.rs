@@ -10,13 +10,13 @@ use trellis_store::{Blobs, Disk, Index, Manifest, MemoryDisk};
 use trellis_types::{PartitionId, Schema, ServerId};
 
 use crate::assemble::Assembled;
-use crate::builder::{Builder, Delivery, Peers, Wanted};
+use crate::builder::{Builder, BuilderPeers, Delivery, Wanted};
 use crate::error::{Result, expect};
 use crate::plan::{Plan, Shape};
 use crate::seal::Sealed;
 
-/// How to build. Start from [`Options::new`].
-pub struct Options {
+/// How to build. Start from [`BuildOptions::new`].
+pub struct BuildOptions {
     pub schema: Schema,
     /// Each server, and the disk on which it writes the partitions that it builds.
     pub servers: BTreeMap<ServerId, Arc<dyn Disk>>,
@@ -28,7 +28,7 @@ pub struct Options {
     pub memory_bytes: usize,
 }
 
-impl Options {
+impl BuildOptions {
     /// For servers numbered from 1, each with a disk in memory.
     pub fn new(schema: Schema, servers: u32) -> Self {
         let disk = || Arc::new(MemoryDisk::default()) as Arc<dyn Disk>;
@@ -66,7 +66,7 @@ impl BuiltPartition {
 
 /// Imports `vectors`, which holds a row for each of `ids`. The same input gives the same result.
 pub fn build_in_process(
-    options: &Options,
+    options: &BuildOptions,
     ids: &[u64],
     vectors: &[f32],
 ) -> Result<BuiltCollection> {
@@ -101,7 +101,7 @@ pub fn build_in_process(
     Ok(BuiltCollection { plan, partitions })
 }
 
-fn plan(options: &Options, ids: &[u64], vectors: &[f32]) -> Result<Plan> {
+fn plan(options: &BuildOptions, ids: &[u64], vectors: &[f32]) -> Result<Plan> {
     let dim = options.schema.dim;
     let shape =
         options.shape.unwrap_or_else(|| Shape::new(ids.len() as u64, options.servers.len()));
@@ -115,7 +115,7 @@ fn plan(options: &Options, ids: &[u64], vectors: &[f32]) -> Result<Plan> {
 
 struct Builders(BTreeMap<ServerId, Builder>);
 
-impl Peers for Builders {
+impl BuilderPeers for Builders {
     fn deliver(&self, server: ServerId, delivery: Delivery) -> Result<()> {
         self.0[&server].accept(&delivery)
     }

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use trellis_import::{BuiltCollection, Error, Options, Plan, Shape, build_in_process};
-use trellis_standin::{DIM, Standin, Stream, exact_neighbours};
+use trellis_import::{BuildOptions, BuiltCollection, Error, Plan, Shape, build_in_process};
+use trellis_standin::{DIM, RowStream, Standin, exact_neighbours};
 use trellis_store::{Index, Located, directory_share};
 use trellis_types::{Address, Datatype, Metric, Schema, ServerId};
 use trellis_vector::{BadVector, Scoring, Space};
@@ -15,7 +15,7 @@ fn l2(dim: usize) -> Schema {
 }
 
 fn standin(rows: u64) -> Vec<f32> {
-    Standin::new(1).rows(Stream::BASE, 0..rows)
+    Standin::new(1).rows(RowStream::BASE, 0..rows)
 }
 
 fn uniform(count: usize) -> Vec<f32> {
@@ -34,7 +34,7 @@ struct Subject {
 
 impl Subject {
     /// Builds, and checks all that must hold of any build.
-    fn new(options: &Options, vectors: &[f32]) -> Self {
+    fn new(options: &BuildOptions, vectors: &[f32]) -> Self {
         let ids: Vec<u64> = (0..(vectors.len() / options.schema.dim) as u64).collect();
         let built = build_in_process(options, &ids, vectors).unwrap();
         let space = Space::new(options.schema);
@@ -50,7 +50,7 @@ impl Subject {
         }
         assert!(listed.keys().eq(&ids));
         assert_eq!(
-            indexes.iter().map(|index| index.graph.counts().wired).sum::<usize>(),
+            indexes.iter().map(|index| index.graph.counts().linked).sum::<usize>(),
             ids.len()
         );
         let addresses = listed.into_values().collect();
@@ -71,7 +71,7 @@ impl Subject {
             assert!(targets.iter().all(|to| *to != address && subject.stored.contains_key(to)));
             assert_eq!(BTreeSet::from_iter(&targets).len(), targets.len());
         }
-        assert!(subject.indexes.iter().all(|index| index.graph.strays().is_empty()));
+        assert!(subject.indexes.iter().all(|index| index.graph.orphans().is_empty()));
         subject
     }
 
@@ -119,13 +119,13 @@ impl Subject {
 
 #[test]
 fn the_partitions_form_one_graph_that_a_short_walk_can_search() {
-    let subject = Subject::new(&Options::new(l2(DIM), 5), &standin(20_000));
+    let subject = Subject::new(&BuildOptions::new(l2(DIM), 5), &standin(20_000));
     assert_eq!(subject.indexes.len(), 20);
     let crosses = |&from: &Address| {
         subject.neighbours(from).iter().any(|to| !subject.index(from).graph.holds(to.cell))
     };
     assert!(subject.addresses.iter().filter(|from| crosses(from)).count() > 10_000);
-    let recall = subject.recall(&Standin::new(1).rows(Stream::queries(0), 0..200), 32);
+    let recall = subject.recall(&Standin::new(1).rows(RowStream::queries(0), 0..200), 32);
     assert!(recall >= 0.96, "recall {recall}");
 }
 
@@ -133,17 +133,17 @@ fn the_partitions_form_one_graph_that_a_short_walk_can_search() {
 fn scarce_memory_changes_nothing_but_the_time() {
     let vectors = uniform(6000 * 8);
     let shape = Some(Shape { cells: 24, partitions: 3 });
-    let ample = Options { shape, ..Options::new(l2(8), 2) };
+    let ample = BuildOptions { shape, ..BuildOptions::new(l2(8), 2) };
     // The least that still affords every row as the sample, so that the plans agree.
-    let scarce = Options { shape, memory_bytes: 6000 * 364, ..Options::new(l2(8), 2) };
+    let scarce = BuildOptions { shape, memory_bytes: 6000 * 364, ..BuildOptions::new(l2(8), 2) };
     assert_eq!(Subject::new(&ample, &vectors).digests(), Subject::new(&scarce, &vectors).digests());
 }
 
 #[test]
 fn a_builder_with_almost_no_memory_works_from_its_spools() {
-    let options = Options { memory_bytes: 64 << 10, ..Options::new(l2(DIM), 2) };
+    let options = BuildOptions { memory_bytes: 64 << 10, ..BuildOptions::new(l2(DIM), 2) };
     let subject = Subject::new(&options, &standin(4000));
-    let recall = subject.recall(&Standin::new(1).rows(Stream::queries(0), 0..100), 32);
+    let recall = subject.recall(&Standin::new(1).rows(RowStream::queries(0), 0..100), 32);
     assert!(recall >= 0.96, "recall {recall}");
     for disk in options.servers.values() {
         assert!(disk.list().unwrap().iter().all(|name| name.starts_with("blob-")));
@@ -162,7 +162,7 @@ fn every_metric_datatype_and_awkward_dimension_gives_a_searchable_graph() {
     ];
     for (dim, metric, datatype, rows) in cases {
         let schema = Schema { dim, metric, datatype };
-        let subject = Subject::new(&Options::new(schema, 3), &uniform(rows * dim));
+        let subject = Subject::new(&BuildOptions::new(schema, 3), &uniform(rows * dim));
         let recall = subject.recall(&uniform(40 * dim), 64);
         assert!(recall >= 0.95, "recall {recall} for {schema:?}");
     }
@@ -176,7 +176,8 @@ fn a_walk_can_leave_a_clump_that_holds_all_of_its_members_candidates() {
     let vectors: Vec<f32> = centres.iter().cycle().zip(noise).map(|(x, dx)| x + 0.3 * dx).collect();
     for metric in [Metric::L2, Metric::Dot] {
         let shape = Some(Shape { cells: 9, partitions: 3 });
-        let options = Options { shape, ..Options::new(Schema { metric, ..l2(CLUMP_DIM) }, 3) };
+        let options =
+            BuildOptions { shape, ..BuildOptions::new(Schema { metric, ..l2(CLUMP_DIM) }, 3) };
         // These queries lie between the clumps, so the one that a walk starts in is seldom the best.
         let recall = Subject::new(&options, &vectors).recall(&uniform(60 * CLUMP_DIM), 400);
         assert!(recall >= 0.9, "recall {recall} under {metric:?}");
@@ -186,7 +187,7 @@ fn a_walk_can_leave_a_clump_that_holds_all_of_its_members_candidates() {
 #[test]
 fn a_handful_of_rows_is_enough() {
     for rows in [1, 2, 3, 17, 130] {
-        let subject = Subject::new(&Options::new(l2(4), 10), &uniform(rows * 4));
+        let subject = Subject::new(&BuildOptions::new(l2(4), 10), &uniform(rows * 4));
         assert_eq!(subject.search(&[0.0; 4], 200).len(), rows);
     }
 }
@@ -196,18 +197,18 @@ fn thousands_of_duplicates_are_all_found_and_hide_nothing_else() {
     let mut vectors = standin(3000);
     let copy = vectors[..DIM].to_vec();
     vectors.extend(copy.repeat(5000));
-    let subject = Subject::new(&Options::new(l2(DIM), 3), &vectors);
+    let subject = Subject::new(&BuildOptions::new(l2(DIM), 3), &vectors);
     assert_eq!(subject.search(&copy, 1000), [0.0; 1000]);
-    let recall = subject.recall(&Standin::new(1).rows(Stream::queries(0), 0..100), 32);
+    let recall = subject.recall(&Standin::new(1).rows(RowStream::queries(0), 0..100), 32);
     assert!(recall >= 0.95, "recall {recall}");
 
-    let all_equal = Subject::new(&Options::new(l2(3), 3), &[1.5; 3 * 2000]);
+    let all_equal = Subject::new(&BuildOptions::new(l2(3), 3), &[1.5; 3 * 2000]);
     assert_eq!(all_equal.search(&[1.5; 3], 100), [0.0; 100]);
 }
 
 #[test]
 fn a_failed_build_names_the_row_and_leaves_no_file() {
-    let options = Options { memory_bytes: 64 << 10, ..Options::new(l2(4), 3) };
+    let options = BuildOptions { memory_bytes: 64 << 10, ..BuildOptions::new(l2(4), 3) };
     let (mut ids, mut vectors): (Vec<u64>, _) = ((0..5000).collect(), uniform(5000 * 4));
     ids[4000] = 7;
     assert_eq!(build_in_process(&options, &ids, &vectors).err(), Some(Error::RepeatedId(7)));
@@ -240,8 +241,8 @@ fn a_plan_shares_out_rows_and_building_evenly_and_keeps_neighbours_together() {
     }
     assert!(plan.placement.iter().all(|replicas| BTreeSet::from_iter(replicas).len() == 3));
 
-    let queries = Standin::new(1).rows(Stream::queries(0), 0..200);
-    let on_best_server = |near: &Vec<trellis_standin::Neighbour>| {
+    let queries = Standin::new(1).rows(RowStream::queries(0), 0..200);
+    let on_best_server = |near: &Vec<trellis_standin::ExactNeighbour>| {
         let held = |server| near.iter().filter(|hit| holders(hit.id).contains(server)).count();
         servers.iter().map(|(server, _)| held(server)).max().unwrap()
     };
@@ -255,7 +256,7 @@ fn no_server_is_the_best_for_far_more_than_its_share_of_queries() {
     let servers: Vec<_> = (0..20).map(|id| (ServerId(id), None)).collect();
     let (plan, space) = (plan(&servers), Space::new(l2(DIM)));
     let mut loads = [0.0; 20];
-    for query in Standin::new(1).rows(Stream::queries(0), 0..20_000).chunks(DIM) {
+    for query in Standin::new(1).rows(RowStream::queries(0), 0..20_000).chunks(DIM) {
         let mut held = [0; 20];
         let near = plan.router.nearest(Scoring::L2, &space.point(query), 8);
         for ((cell, _), weight) in near.into_iter().zip([12, 7, 5, 4, 3, 3, 2, 2]) {

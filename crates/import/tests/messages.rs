@@ -5,7 +5,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use trellis_import::{Builder, Delivery, Error, Parcel, Peers, Plan, Result, Shape, Wanted};
+use trellis_import::{
+    Builder, BuilderPeers, Delivery, Error, Payload, Plan, Result, Shape, Wanted,
+};
 use trellis_store::{Blobs, Disk, MemoryDisk};
 use trellis_types::{CellId, Datatype, Metric, PartitionId, Schema, ServerId};
 
@@ -13,7 +15,7 @@ const SCHEMA: Schema = Schema { dim: 2, metric: Metric::L2, datatype: Datatype::
 
 struct Alone(Builder);
 
-impl Peers for Alone {
+impl BuilderPeers for Alone {
     fn deliver(&self, _: ServerId, delivery: Delivery) -> Result<()> {
         self.0.accept(&delivery)
     }
@@ -57,8 +59,8 @@ fn random_messages_and_stages_out_of_order_give_errors_and_no_panic() {
 }
 
 fn random_delivery(rng: &mut SmallRng) -> Delivery {
-    let parcel = [Parcel::Rows, Parcel::Listings, Parcel::Offers][rng.random_range(0..3)];
+    let payload = [Payload::Rows, Payload::DirEntries, Payload::Offers][rng.random_range(0..3)];
     let runs = vec![(rng.random_range(0..5), [9, 16, 32, 40][rng.random_range(0..4)])];
     let bytes = (0..32).map(|_| [0, 0, 0, 1, 0x7f, 0xff][rng.random_range(0..6)]).collect();
-    Delivery { parcel, runs, bytes }
+    Delivery { payload, runs, bytes }
 }

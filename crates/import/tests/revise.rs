@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use trellis_graph::Router;
 use trellis_import::{Plan, Shape, Tolerance};
-use trellis_standin::{DIM, Standin, Stream};
+use trellis_standin::{DIM, RowStream, Standin};
 use trellis_types::{CellId, ServerId};
 
 const SERVERS: usize = 6;
@@ -27,7 +27,7 @@ impl Collection {
     fn add(&mut self, region: usize, rows: u64) {
         let standin = Standin::new(1);
         self.points
-            .extend((0..rows).flat_map(|row| standin.row_in_region(Stream::BASE, row, region)));
+            .extend((0..rows).flat_map(|row| standin.row_in_region(RowStream::BASE, row, region)));
     }
 
     fn homes(&self) -> Vec<CellId> {

@@ -14,8 +14,8 @@ use rustix::process::Signal;
 use serde::Deserialize;
 use trellis_store::read_depth;
 
-use crate::process::{self, State};
-use crate::roster::Roster;
+use crate::cluster_file::ClusterFile;
+use crate::process::{self, ProcessState};
 use crate::{Credentials, LocalServer, ports};
 
 const START_TIMEOUT: Duration = Duration::from_secs(180);
@@ -26,7 +26,7 @@ const LOG_TAIL_LINES: usize = 10;
 
 /// What a new cluster should be like.
 #[derive(Clone, Debug)]
-pub struct Options {
+pub struct ClusterOptions {
     /// The `trellis` program.
     pub binary: PathBuf,
     pub servers: usize,
@@ -49,7 +49,7 @@ pub struct Options {
     pub detached: bool,
 }
 
-impl Options {
+impl ClusterOptions {
     pub fn new(binary: impl Into<PathBuf>, servers: usize) -> Self {
         Self {
             binary: binary.into(),
@@ -71,25 +71,25 @@ pub struct LocalCluster {
     dir: PathBuf,
     binary: PathBuf,
     detached: bool,
-    roster: Roster,
+    cluster_file: ClusterFile,
     /// The processes that this value started, and must reap.
     children: BTreeMap<usize, Child>,
 }
 
 /// What a server says of itself, as far as it matters here.
 #[derive(Deserialize)]
-struct Health {
+struct HealthReply {
     server: Option<u32>,
     ready: bool,
 }
 
 impl LocalCluster {
     /// Makes a new cluster in `dir`, and returns when every server is ready.
-    pub fn up(dir: &Path, options: Options) -> Result<Self> {
+    pub fn up(dir: &Path, options: ClusterOptions) -> Result<Self> {
         let count = options.servers;
         ensure!(count > 0, "a cluster needs at least one server");
         ensure!(
-            !Roster::path(dir).exists(),
+            !ClusterFile::path(dir).exists(),
             "{} already holds a cluster; use `trellis cluster start`, or another directory",
             dir.display()
         );
@@ -97,7 +97,7 @@ impl LocalCluster {
         fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
         let host = rustix::system::sysinfo();
         let host_bytes = host.totalram * u64::from(host.mem_unit);
-        let mut roster = Roster {
+        let mut cluster_file = ClusterFile {
             servers: Vec::new(),
             memory_bytes: options.memory_bytes.unwrap_or(host_bytes / 2 / count as u64),
             threads: options.threads.unwrap_or((available_parallelism()?.get() / count).max(1)),
@@ -106,14 +106,14 @@ impl LocalCluster {
             flags: options.flags,
             credentials: None,
         };
-        let Options { binary, detached, .. } = options;
+        let ClusterOptions { binary, detached, .. } = options;
         let dir = dir.canonicalize()?;
         if options.tls {
             let (credentials, flags) = Credentials::make(&dir)?;
-            roster.credentials = Some(credentials);
-            roster.flags.extend(flags);
+            cluster_file.credentials = Some(credentials);
+            cluster_file.flags.extend(flags);
         }
-        let mut cluster = Self { dir, binary, detached, roster, children: BTreeMap::new() };
+        let mut cluster = Self { dir, binary, detached, cluster_file, children: BTreeMap::new() };
         if let Err(error) = cluster.grow(ports) {
             cluster.discard()?;
             return Err(error);
@@ -123,12 +123,12 @@ impl LocalCluster {
 
     /// Takes charge of the detached cluster in `dir`, whether or not it is running.
     pub fn open(dir: &Path, binary: impl Into<PathBuf>) -> Result<Self> {
-        let (roster, binary) = (Roster::load(dir)?, binary.into());
+        let (cluster_file, binary) = (ClusterFile::load(dir)?, binary.into());
         Ok(Self {
             dir: dir.canonicalize()?,
             binary,
             detached: true,
-            roster,
+            cluster_file,
             children: BTreeMap::new(),
         })
     }
@@ -140,7 +140,7 @@ impl LocalCluster {
 
     /// Replaces the flags of `trellis serve`, for the servers that are started from now on.
     pub fn set_flags(&mut self, flags: &[&str]) {
-        self.roster.flags = flags.iter().map(|&flag| flag.to_owned()).collect();
+        self.cluster_file.flags = flags.iter().map(|&flag| flag.to_owned()).collect();
     }
 
     pub fn dir(&self) -> &Path {
@@ -148,11 +148,11 @@ impl LocalCluster {
     }
 
     pub fn servers(&self) -> &[LocalServer] {
-        &self.roster.servers
+        &self.cluster_file.servers
     }
 
     pub fn credentials(&self) -> Option<&Credentials> {
-        self.roster.credentials.as_ref()
+        self.cluster_file.credentials.as_ref()
     }
 
     pub fn urls(&self) -> Vec<String> {
@@ -166,7 +166,7 @@ impl LocalCluster {
         let all_ready = poll_until(START_TIMEOUT, || {
             // Looking again on every pass catches a server that was killed a moment before.
             for (index, started) in started.iter_mut().enumerate() {
-                if self.state(index) == State::Gone {
+                if self.state(index) == ProcessState::Gone {
                     ensure!(!*started, self.complaint(index, "exited"));
                     *started = true;
                     self.launch(index)?;
@@ -187,7 +187,7 @@ impl LocalCluster {
         let last_port =
             self.servers().iter().filter_map(port).max().context("no server is listed")?;
         let any_running =
-            (0..self.servers().len()).any(|index| self.state(index) == State::Running);
+            (0..self.servers().len()).any(|index| self.state(index) == ProcessState::Running);
         ensure!(any_running, "the cluster is down; run `trellis cluster start` first");
         self.grow(ports::above(last_port, count)?)
     }
@@ -199,26 +199,28 @@ impl LocalCluster {
             process::signal(server, Signal::TERM)?;
             process::signal(server, Signal::CONT)?;
         }
-        poll_until(STOP_TIMEOUT, || Ok(all.clone().all(|index| self.state(index) == State::Gone)))?;
+        poll_until(STOP_TIMEOUT, || {
+            Ok(all.clone().all(|index| self.state(index) == ProcessState::Gone))
+        })?;
         self.kill_all()
     }
 
     /// Starts one server if it is not running, and does not wait for it.
     pub fn launch(&mut self, index: usize) -> Result<()> {
-        if self.state(index) != State::Gone {
+        if self.state(index) != ProcessState::Gone {
             return Ok(());
         }
         let child = self.command(index)?.spawn();
         let child = child.with_context(|| format!("cannot run {}", self.binary.display()))?;
-        self.roster.servers[index].pid = child.id();
+        self.cluster_file.servers[index].pid = child.id();
         self.children.insert(index, child);
-        self.roster.save(&self.dir)
+        self.cluster_file.save(&self.dir)
     }
 
     /// Asks a server to stop, and returns when it has.
     pub fn stop(&mut self, index: usize) -> Result<()> {
         process::signal(&self.servers()[index], Signal::TERM)?;
-        let gone = poll_until(STOP_TIMEOUT, || Ok(self.state(index) == State::Gone))?;
+        let gone = poll_until(STOP_TIMEOUT, || Ok(self.state(index) == ProcessState::Gone))?;
         ensure!(gone, self.complaint(index, "does not stop"));
         Ok(())
     }
@@ -250,7 +252,7 @@ impl LocalCluster {
             ensure!(!data_dir.exists(), "{} is in the way; remove it", data_dir.display());
             let scheme = if self.credentials().is_some() { "https" } else { "http" };
             let url = format!("{scheme}://127.0.0.1:{port}");
-            self.roster.servers.push(LocalServer { id: 0, pid: 0, url, data_dir });
+            self.cluster_file.servers.push(LocalServer { id: 0, pid: 0, url, data_dir });
             self.launch(index)?;
             self.wait_for(index, |health| health.server.is_some())?;
         }
@@ -264,7 +266,7 @@ impl LocalCluster {
         for server in self.servers() {
             fs::remove_dir_all(&server.data_dir).ok();
         }
-        fs::remove_file(Roster::path(&self.dir)).ok();
+        fs::remove_file(ClusterFile::path(&self.dir)).ok();
         Ok(())
     }
 
@@ -274,21 +276,22 @@ impl LocalCluster {
         let mut command = Command::new(&self.binary);
         command.arg("serve").arg("--data").arg(&server.data_dir);
         command.args(["--listen", server.address()]);
-        command.args(["--memory", &self.roster.memory_bytes.to_string()]);
-        command.args(["--threads", &self.roster.threads.to_string()]);
-        let depth = read_depth(self.roster.threads * self.servers().len());
+        command.args(["--memory", &self.cluster_file.memory_bytes.to_string()]);
+        command.args(["--threads", &self.cluster_file.threads.to_string()]);
+        let depth = read_depth(self.cluster_file.threads * self.servers().len());
         command.args(["--read-depth", &depth.to_string()]);
-        // The founder too is told of its peers, lest it found a second cluster on an empty disk.
+        // The bootstrap server too is told of its peers, lest it found a second cluster on an empty
+        // disk.
         for peer in self.servers().iter().filter(|peer| peer.url != server.url) {
             command.args(["--join", peer.address()]);
         }
-        if self.roster.share_files {
+        if self.cluster_file.share_files {
             command.arg("--share-files");
         }
-        if let Some(zones) = self.roster.zones {
+        if let Some(zones) = self.cluster_file.zones {
             command.args(["--zone", &format!("zone-{}", index % zones)]);
         }
-        command.args(&self.roster.flags);
+        command.args(&self.cluster_file.flags);
         if self.detached {
             command.stdin(Stdio::null());
         } else {
@@ -307,28 +310,28 @@ impl LocalCluster {
             }
         }
         indexes.try_for_each(|index| {
-            let gone = poll_until(STOP_TIMEOUT, || Ok(self.state(index) == State::Gone))?;
+            let gone = poll_until(STOP_TIMEOUT, || Ok(self.state(index) == ProcessState::Gone))?;
             ensure!(gone, self.complaint(index, "does not die"));
             Ok(())
         })
     }
 
-    fn state(&mut self, index: usize) -> State {
-        let seen = process::state(&self.roster.servers[index]);
+    fn state(&mut self, index: usize) -> ProcessState {
+        let seen = process::state(&self.cluster_file.servers[index]);
         match self.children.get_mut(&index).map(Child::try_wait) {
             // A child that was started a moment ago has no command line yet.
-            Some(Ok(None)) if seen == State::Gone => State::Running,
+            Some(Ok(None)) if seen == ProcessState::Gone => ProcessState::Running,
             _ => seen,
         }
     }
 
     fn is_ready_or_paused(&mut self, index: usize) -> Result<bool> {
-        Ok(self.state(index) == State::Paused || self.probe(index)?.is_some_and(|h| h.ready))
+        Ok(self.state(index) == ProcessState::Paused || self.probe(index)?.is_some_and(|h| h.ready))
     }
 
-    fn wait_for(&mut self, index: usize, wanted: impl Fn(Health) -> bool) -> Result<()> {
+    fn wait_for(&mut self, index: usize, wanted: impl Fn(HealthReply) -> bool) -> Result<()> {
         let reached = poll_until(START_TIMEOUT, || match self.state(index) {
-            State::Gone => bail!(self.complaint(index, "exited")),
+            ProcessState::Gone => bail!(self.complaint(index, "exited")),
             _ => Ok(self.probe(index)?.is_some_and(&wanted)),
         })?;
         ensure!(reached, self.complaint(index, "is not ready"));
@@ -336,15 +339,16 @@ impl LocalCluster {
     }
 
     /// Asks a server how it is, and records its id. `None` if it does not answer.
-    fn probe(&mut self, index: usize) -> Result<Option<Health>> {
-        let server = &mut self.roster.servers[index];
+    fn probe(&mut self, index: usize) -> Result<Option<HealthReply>> {
+        let server = &mut self.cluster_file.servers[index];
         let request = ureq::get(format!("http://{}/healthz", server.address()));
         let request = request.config().proxy(None).timeout_global(Some(PROBE_TIMEOUT)).build();
         let body = request.call().and_then(|mut reply| reply.body_mut().read_to_vec());
-        let health: Option<Health> = body.ok().and_then(|body| serde_json::from_slice(&body).ok());
+        let health: Option<HealthReply> =
+            body.ok().and_then(|body| serde_json::from_slice(&body).ok());
         if let Some(id) = health.as_ref().and_then(|h| h.server).filter(|&id| id != server.id) {
             server.id = id;
-            self.roster.save(&self.dir)?;
+            self.cluster_file.save(&self.dir)?;
         }
         Ok(health)
     }

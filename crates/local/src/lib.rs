@@ -4,11 +4,11 @@
 //! `cluster.json`, which lists them and is rewritten whenever a process starts.
 
 mod cluster;
+mod cluster_file;
 mod credentials;
 mod ports;
 mod process;
-mod roster;
 
-pub use cluster::{LocalCluster, Options};
+pub use cluster::{ClusterOptions, LocalCluster};
+pub use cluster_file::LocalServer;
 pub use credentials::Credentials;
-pub use roster::LocalServer;

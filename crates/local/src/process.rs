@@ -13,7 +13,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use crate::LocalServer;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum State {
+pub enum ProcessState {
     Running,
     Paused,
     /// It has no memory and so no command line, but may still hold its port and its files.
@@ -21,7 +21,7 @@ pub enum State {
     Gone,
 }
 
-pub fn state(server: &LocalServer) -> State {
+pub fn state(server: &LocalServer) -> ProcessState {
     let read = |file| fs::read(format!("/proc/{}/{file}", server.pid)).unwrap_or_default();
     let (command, status) = (read("cmdline"), read("status"));
     let status = String::from_utf8_lossy(&status);
@@ -29,19 +29,23 @@ pub fn state(server: &LocalServer) -> State {
 
     let expected = [b"serve", &b"--data"[..], server.data_dir.as_os_str().as_bytes()];
     if command.split(|&byte| byte == 0).skip(1).take(expected.len()).eq(expected) {
-        return if field("State:").starts_with('T') { State::Paused } else { State::Running };
+        return if field("State:").starts_with('T') {
+            ProcessState::Paused
+        } else {
+            ProcessState::Running
+        };
     }
     let only_awaits_reaping = field("State:").starts_with('Z') && field("Threads:") == "1";
     if command.is_empty() && field("Name:").starts_with("trellis") && !only_awaits_reaping {
-        State::Exiting
+        ProcessState::Exiting
     } else {
-        State::Gone
+        ProcessState::Gone
     }
 }
 
 /// Does nothing if the server is not running.
 pub fn signal(server: &LocalServer, signal: Signal) -> Result<()> {
-    if matches!(state(server), State::Exiting | State::Gone) {
+    if matches!(state(server), ProcessState::Exiting | ProcessState::Gone) {
         return Ok(());
     }
     let pid = i32::try_from(server.pid).ok().and_then(Pid::from_raw).context("not a pid")?;
@@ -59,7 +63,7 @@ mod tests {
     fn a_pid_that_now_belongs_to_another_program_is_left_alone() {
         let pid = std::process::id();
         let stale = LocalServer { id: 1, pid, url: String::new(), data_dir: "/data/1".into() };
-        assert_eq!(state(&stale), State::Gone);
+        assert_eq!(state(&stale), ProcessState::Gone);
         signal(&stale, Signal::KILL).unwrap();
     }
 }

@@ -4,14 +4,14 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_cluster::{Build, Endpoint, Server};
+use trellis_cluster::{Build, Endpoint, ServerMetadata};
 use trellis_store::{Gate, Log, NoGate};
 use trellis_types::ServerId;
 
 #[derive(Clone, Debug)]
 pub struct Config {
     /// What the cluster is told about this server.
-    pub server: Server,
+    pub server: ServerMetadata,
     /// Servers of the cluster to join. If there are none, or the first is this server itself, it
     /// may found a cluster, unless one claims it.
     pub join: Vec<Endpoint>,
@@ -61,7 +61,7 @@ impl Default for Growth {
 impl Config {
     pub fn new(endpoint: impl Into<Endpoint>) -> Self {
         Self {
-            server: Server {
+            server: ServerMetadata {
                 endpoint: endpoint.into(),
                 zone: None,
                 memory_bytes: 1 << 30,

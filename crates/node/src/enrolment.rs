@@ -129,8 +129,8 @@ pub fn recover(
             if placements.any(|servers| servers.contains(server) && servers.len() < REPLICAS) {
                 return Err(OpenError::Irreplaceable(damage.to_string()));
             }
-            // With no log the server has a new life, and its groups rebuild it. The blobs stay,
-            // since those that are sound need not be copied again.
+            // With no log the server has a new incarnation, and its groups rebuild it. The blobs
+            // stay, since those that are sound need not be copied again.
             tracing::error!("{damage}; this server's replicas will be rebuilt from its peers");
             Log::erase(&**disk)?;
             open()?

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trellis_cluster::{Endpoint, Metadata};
-use trellis_replica::{Layout, RequestId, WiringTicket};
-use trellis_search::{Neighbour, View, WiringRequest};
+use trellis_replica::{LinkingTicket, RequestId, WriteLayout};
+use trellis_search::{LinkCandidate, LinkingRequest, View};
 use trellis_store::BlobId;
 use trellis_types::{CollectionId, ServerId};
 
@@ -20,13 +20,13 @@ pub enum Input {
     Disconnected(Endpoint),
     Request(RequestId, Request),
     Done(Done),
-    /// The answer to [`Output::Wire`]. It is `None` if the search failed.
-    Wired(WiringTicket, Option<Vec<Neighbour>>),
+    /// The answer to [`Output::Link`]. It is `None` if the search failed.
+    Linked(LinkingTicket, Option<Vec<LinkCandidate>>),
     /// A search could not read this blob.
     Damaged(BlobId),
     /// The busy share of the search threads, from 0 to 1.
     Load(f32),
-    /// The part of that which is for clients, and not for wiring or trials.
+    /// The part of that which is for clients, and not for linking or shadow searches.
     SearchLoad(f32),
     /// Hand over leadership, and then give [`Output::Stopped`].
     Shutdown,
@@ -41,13 +41,13 @@ pub enum Output {
     },
     /// To be run on any thread, and answered with [`Input::Done`]. Jobs may end in any order.
     Job(Job),
-    Wire(WiringTicket, WiringRequest),
+    Link(LinkingTicket, LinkingRequest),
     /// Every request gets exactly one.
     Reply(RequestId, Reply),
     /// Searches should use this from now on.
     View(Arc<View>),
     /// `None` while the server belongs to no cluster, or is reading its disk again.
-    Standing(Option<Arc<Standing>>),
+    ApiView(Option<Arc<ApiView>>),
     /// The node has shut down, and has no job left running.
     Stopped,
 }
@@ -60,11 +60,11 @@ pub enum Channel {
 }
 
 /// A server's place in its cluster.
-pub struct Standing {
+pub struct ApiView {
     pub server: ServerId,
     pub metadata: Arc<Metadata>,
     /// The collections whose routers have arrived.
-    pub layouts: BTreeMap<CollectionId, Arc<Layout>>,
+    pub layouts: BTreeMap<CollectionId, Arc<WriteLayout>>,
     /// Whether every replica placed on this server may answer searches.
     pub ready: bool,
     /// The servers that are about to stop, and that clients should turn away from.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use trellis_cluster::Metadata;
-use trellis_cluster::balance::Goal;
+use trellis_cluster::balance::TargetPlacement;
 use trellis_store::BlobId;
 use trellis_types::{CollectionId, PartitionId};
 
@@ -27,15 +27,15 @@ pub enum Lane {
 
 pub struct Job {
     lane: Lane,
-    work: Box<dyn FnOnce() -> Sequel + Send>,
+    work: Box<dyn FnOnce() -> JobResult + Send>,
 }
 
 /// A job's result, for the node that gave it out.
-pub struct Done(pub(crate) Box<Sequel>);
+pub struct Done(pub(crate) Box<JobResult>);
 
 /// What a job has found or done. All but the first are for one part of a member.
 #[expect(clippy::large_enum_variant, reason = "it travels in a box")]
-pub(crate) enum Sequel {
+pub(crate) enum JobResult {
     /// The disk has been read, and the node can start from it.
     Recovered(Result<Option<Recovered>, OpenError>),
     Appended(log_writer::Appended),
@@ -51,12 +51,12 @@ pub(crate) enum Sequel {
     BlobOwners(Vec<PartitionId>),
     /// The blobs in which the scrub has found a bad block.
     Scrubbed(Vec<BlobId>),
-    Goal(Goal),
+    TargetPlacement(TargetPlacement),
     Growth(growth::Done),
 }
 
 impl Job {
-    pub(crate) fn new(lane: Lane, work: impl FnOnce() -> Sequel + Send + 'static) -> Self {
+    pub(crate) fn new(lane: Lane, work: impl FnOnce() -> JobResult + Send + 'static) -> Self {
         Self { lane, work: Box::new(work) }
     }
 

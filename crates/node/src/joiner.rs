@@ -11,28 +11,28 @@ use std::time::Duration;
 use trellis_cluster::{ClusterId, Endpoint, Metadata};
 use trellis_types::Moment;
 use trellis_types::format::{self, FormatVersion, Unreadable};
-use trellis_types::timing::{DISTANT_BEAT_TICKS, ticks};
+use trellis_types::timing::{DISTANT_HEARTBEAT_TICKS, ticks};
 
 use crate::enrolment::Enrolment;
 use crate::wire::Envelope;
 use crate::{Config, Output};
 
-const KNOCK_EVERY: Duration = Duration::from_millis(50);
+const JOIN_REQUEST_EVERY: Duration = Duration::from_millis(50);
 /// Long enough for two of the slowest heartbeats.
-const LISTEN_BEFORE_FOUNDING: Duration = ticks(2 * DISTANT_BEAT_TICKS + 2);
+const LISTEN_BEFORE_FOUNDING: Duration = ticks(2 * DISTANT_HEARTBEAT_TICKS + 2);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
 const MAX_DOORS: usize = 16;
 
 pub struct Joiner {
     config: Arc<Config>,
-    /// Where to knock.
+    /// Where to send join requests.
     doors: Vec<Endpoint>,
     /// The other `join` servers that are known to have no cluster either.
-    knockers: BTreeSet<Endpoint>,
-    knock_at: Moment,
+    joining_peers: BTreeSet<Endpoint>,
+    join_request_at: Moment,
     found_at: Moment,
     complain_at: Moment,
-    pass: Option<u64>,
+    cookie: Option<u64>,
     welcome: Option<Enrolment>,
     /// The format of a cluster that has turned this build away.
     pub incompatible: Option<FormatVersion>,
@@ -45,11 +45,11 @@ impl Joiner {
         let others = config.join.iter().filter(|&door| *door != config.server.endpoint);
         Self {
             doors: others.cloned().collect(),
-            knockers: BTreeSet::new(),
-            knock_at: now,
+            joining_peers: BTreeSet::new(),
+            join_request_at: now,
             found_at: if may_found { now + LISTEN_BEFORE_FOUNDING } else { Moment::NEVER },
             complain_at: now + COMPLAIN_EVERY,
-            pass: None,
+            cookie: None,
             welcome: None,
             incompatible: None,
             unreadable: None,
@@ -59,7 +59,7 @@ impl Joiner {
 
     pub fn handle_message(&mut self, mut bytes: &[u8]) {
         match format::take(&mut bytes) {
-            Ok(Envelope::Mail(header)) => {
+            Ok(Envelope::Messages(header)) => {
                 self.found_at = Moment::NEVER;
                 if !self.doors.contains(&header.endpoint) {
                     self.doors.insert(0, header.endpoint);
@@ -71,11 +71,13 @@ impl Joiner {
                 self.welcome = server.map(|server| Enrolment { server, metadata });
             }
             Ok(Envelope::Incompatible(format)) => self.incompatible = Some(format),
-            Ok(Envelope::Pass(pass)) if self.pass.replace(pass).is_none() => {
-                self.knock_at = Moment::ZERO
+            Ok(Envelope::Cookie(cookie)) if self.cookie.replace(cookie).is_none() => {
+                self.join_request_at = Moment::ZERO
             }
-            Ok(Envelope::Knock { server, .. }) if self.config.join.contains(&server.endpoint) => {
-                self.knockers.insert(server.endpoint);
+            Ok(Envelope::JoinRequest { server, .. })
+                if self.config.join.contains(&server.endpoint) =>
+            {
+                self.joining_peers.insert(server.endpoint);
             }
             Ok(_) => {}
             Err(error) => {
@@ -86,23 +88,24 @@ impl Joiner {
         }
     }
 
-    /// Knocks, and returns the server's enrolment once it has one.
+    /// Asks to join, and returns the server's enrolment once it has one.
     pub fn poll(&mut self, seed: u64, now: Moment, outputs: &mut Vec<Output>) -> Option<Enrolment> {
         if let Some(enrolment) = self.welcome.take() {
             tracing::info!(cluster = %enrolment.metadata.cluster, id = %enrolment.server, "joined");
             return Some(enrolment);
         }
-        let most_have_no_cluster = 2 * (self.knockers.len() + 1) > self.config.join.len();
+        let most_have_no_cluster = 2 * (self.joining_peers.len() + 1) > self.config.join.len();
         if now >= self.found_at && most_have_no_cluster {
             let (metadata, server) = Metadata::found(ClusterId(seed), self.config.server.clone());
             let cluster = metadata.cluster;
             tracing::info!(%cluster, "no cluster claims this server; founding one");
             return Some(Enrolment { server, metadata: Arc::new(metadata) });
         }
-        if now >= self.knock_at {
-            self.knock_at = now + KNOCK_EVERY;
-            let knock = Envelope::Knock { server: self.config.server.clone(), pass: self.pass };
-            outputs.extend(self.doors.iter().map(|door| knock.send_to(door.clone())));
+        if now >= self.join_request_at {
+            self.join_request_at = now + JOIN_REQUEST_EVERY;
+            let join_request =
+                Envelope::JoinRequest { server: self.config.server.clone(), cookie: self.cookie };
+            outputs.extend(self.doors.iter().map(|door| join_request.send_to(door.clone())));
         }
         if now >= self.complain_at {
             self.complain_at = now + COMPLAIN_EVERY;
@@ -119,6 +122,6 @@ impl Joiner {
     }
 
     pub fn next_timeout(&self) -> Moment {
-        self.knock_at
+        self.join_request_at
     }
 }

@@ -17,11 +17,11 @@ mod wire;
 
 pub use config::{Config, Growth};
 pub use enrolment::{Incompatible, OpenError};
-pub use io::{Channel, Input, Output, Standing};
+pub use io::{ApiView, Channel, Input, Output};
 pub use job::{Done, Job, Lane};
 pub use node::Node;
 pub use request::{Error, Reply, Request};
 pub use status::{PartitionStatus, ServerStatus, Status};
 pub use trellis_replica::{
-    Found, Outcome, Refusal, Report, RequestId, WiringTicket, Write, Written,
+    CheckSummary, LinkingTicket, Refusal, RequestId, StoredVector, Write, WriteOutcome, Written,
 };

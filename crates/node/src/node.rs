@@ -1,9 +1,9 @@
-//! The stages of a server's life: joining, being a member, and starting over.
+//! The stages of a server's life cycle: joining, being a member, and starting over.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_cluster::planner::Health;
+use trellis_cluster::planner::ClusterHealth;
 use trellis_consensus::Groups;
 use trellis_store::Disk;
 use trellis_types::Moment;
@@ -11,9 +11,9 @@ use trellis_types::format::FormatVersion;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::enrolment::{self, Enrolment, Incompatible, OpenError, Recovered};
-use crate::job::Sequel;
+use crate::job::JobResult;
 use crate::joiner::Joiner;
-use crate::member::{Ending, Member};
+use crate::member::{Member, MemberEnding};
 use crate::{Config, Done, Error, Input, Job, Lane, Output, Reply};
 
 /// The pause before a disk that has failed is tried again.
@@ -23,7 +23,7 @@ pub struct Node {
     config: Arc<Config>,
     disk: Arc<dyn Disk>,
     seed: u64,
-    state: State,
+    state: NodeState,
     outputs: Vec<Output>,
     running_jobs: usize,
     /// Never once the disk has been seen to hold anything.
@@ -32,7 +32,7 @@ pub struct Node {
     failure: Option<Incompatible>,
 }
 
-enum State {
+enum NodeState {
     Joining(Joiner),
     Member(Box<Member>),
     /// The disk will be read again at this time, or once the last job has stopped touching it.
@@ -57,7 +57,7 @@ impl Node {
             config: Arc::new(config),
             disk,
             seed,
-            state: State::Recovering,
+            state: NodeState::Recovering,
             outputs: Vec::new(),
             running_jobs: 0,
             may_found: false,
@@ -77,13 +77,13 @@ impl Node {
         }
         self.shutting_down |= matches!(input, Input::Shutdown);
         match (&mut self.state, input) {
-            (State::Member(member), input) => member.handle(input, now),
-            (State::Joining(joiner), Input::Message(bytes)) => joiner.handle_message(&bytes),
-            (State::Recovering, Input::Done(Done(sequel))) => match *sequel {
-                Sequel::Recovered(Ok(recovered)) => self.start(recovered, now),
-                Sequel::Recovered(Err(error)) => {
+            (NodeState::Member(member), input) => member.handle(input, now),
+            (NodeState::Joining(joiner), Input::Message(bytes)) => joiner.handle_message(&bytes),
+            (NodeState::Recovering, Input::Done(Done(job_result))) => match *job_result {
+                JobResult::Recovered(Ok(recovered)) => self.start(recovered, now),
+                JobResult::Recovered(Err(error)) => {
                     tracing::error!("cannot use the data directory: {error}");
-                    self.state = State::Resting { until: now + RETRY_DISK_AFTER };
+                    self.state = NodeState::Resting { until: now + RETRY_DISK_AFTER };
                 }
                 _ => {}
             },
@@ -96,37 +96,42 @@ impl Node {
 
     /// Ends a turn: runs the timers that are due, and returns all that the inputs so far call for.
     pub fn poll(&mut self, now: Moment) -> Vec<Output> {
-        if self.shutting_down && !matches!(self.state, State::Member(_) | State::Stopped) {
-            self.state = State::Stopping;
+        if self.shutting_down && !matches!(self.state, NodeState::Member(_) | NodeState::Stopped) {
+            self.state = NodeState::Stopping;
         }
         let is_idle = self.running_jobs == 0;
         match &mut self.state {
-            State::Joining(joiner) => {
+            NodeState::Joining(joiner) => {
                 if let Some(format) = joiner.incompatible {
                     self.state = self.fail(format);
                 } else if let Some(enrolment) = joiner.poll(self.seed, now, &mut self.outputs) {
                     self.recover(Some(enrolment), now);
                 }
             }
-            State::Member(member) => {
+            NodeState::Member(member) => {
                 if let Some(ending) = member.poll(now, &mut self.outputs) {
-                    self.outputs.extend([Output::Standing(None), Output::View(Arc::default())]);
+                    self.outputs.extend([Output::ApiView(None), Output::View(Arc::default())]);
                     self.state = match ending {
-                        Ending::Left => State::Stopping,
-                        Ending::Incompatible(format) => self.fail(format),
-                        Ending::LogFailed => State::Resting { until: now + RETRY_DISK_AFTER },
-                        Ending::Claimed => {
-                            State::Joining(Joiner::new(self.config.clone(), false, now))
+                        MemberEnding::Left => NodeState::Stopping,
+                        MemberEnding::Incompatible(format) => self.fail(format),
+                        MemberEnding::LogFailed => {
+                            NodeState::Resting { until: now + RETRY_DISK_AFTER }
+                        }
+                        MemberEnding::Claimed => {
+                            NodeState::Joining(Joiner::new(self.config.clone(), false, now))
                         }
                     };
                 }
             }
-            State::Resting { until } if is_idle && now >= *until => self.recover(None, now),
-            State::Stopping if is_idle => {
-                self.state = State::Stopped;
+            NodeState::Resting { until } if is_idle && now >= *until => self.recover(None, now),
+            NodeState::Stopping if is_idle => {
+                self.state = NodeState::Stopped;
                 self.outputs.push(Output::Stopped);
             }
-            State::Resting { .. } | State::Recovering | State::Stopping | State::Stopped => {}
+            NodeState::Resting { .. }
+            | NodeState::Recovering
+            | NodeState::Stopping
+            | NodeState::Stopped => {}
         }
         self.running_jobs += self.outputs.iter().filter(|o| matches!(o, Output::Job(_))).count();
         std::mem::take(&mut self.outputs)
@@ -135,13 +140,14 @@ impl Node {
     /// When to poll again if no input comes.
     pub fn next_timeout(&self) -> Moment {
         match &self.state {
-            State::Joining(joiner) => joiner.next_timeout(),
-            State::Member(member) => member.next_timeout(),
-            State::Resting { until } if self.running_jobs == 0 => *until,
-            State::Stopping if self.running_jobs == 0 => Moment::ZERO,
-            State::Resting { .. } | State::Recovering | State::Stopping | State::Stopped => {
-                Moment::NEVER
-            }
+            NodeState::Joining(joiner) => joiner.next_timeout(),
+            NodeState::Member(member) => member.next_timeout(),
+            NodeState::Resting { until } if self.running_jobs == 0 => *until,
+            NodeState::Stopping if self.running_jobs == 0 => Moment::ZERO,
+            NodeState::Resting { .. }
+            | NodeState::Recovering
+            | NodeState::Stopping
+            | NodeState::Stopped => Moment::NEVER,
         }
     }
 
@@ -150,17 +156,17 @@ impl Node {
         self.failure.as_ref()
     }
 
-    fn fail(&mut self, format: FormatVersion) -> State {
+    fn fail(&mut self, format: FormatVersion) -> NodeState {
         let failure = Incompatible::with_cluster(&self.config, format);
         tracing::error!("stopping: {failure}");
         self.failure = Some(failure);
-        State::Stopping
+        NodeState::Stopping
     }
 
     /// A member's Raft groups, and what its planner would be told of its peers. The simulator checks
     /// invariants against these.
-    pub fn inspect(&self) -> Option<(&Groups, &impl Health)> {
-        let State::Member(member) = &self.state else { return None };
+    pub fn inspect(&self) -> Option<(&Groups, &impl ClusterHealth)> {
+        let NodeState::Member(member) = &self.state else { return None };
         Some(member.inspect())
     }
 
@@ -169,9 +175,9 @@ impl Node {
         let config = self.config.clone();
         self.state = match recovered {
             Some(recovered) => {
-                State::Member(Box::new(Member::new(config, self.disk.clone(), recovered, now)))
+                NodeState::Member(Box::new(Member::new(config, self.disk.clone(), recovered, now)))
             }
-            None => State::Joining(Joiner::new(config, self.may_found, now)),
+            None => NodeState::Joining(Joiner::new(config, self.may_found, now)),
         };
     }
 
@@ -184,11 +190,11 @@ impl Node {
         let config = self.config.clone();
         let disk = self.disk.clone();
         let seed = self.next_seed();
-        self.state = State::Recovering;
+        self.state = NodeState::Recovering;
         self.outputs.push(Output::Job(Job::new(Lane::Log, move || {
             let begun = enrolment.map_or(Ok(()), |enrolment| enrolment.begin(&disk));
             let recover = |()| enrolment::recover(&config, &disk, seed, now);
-            Sequel::Recovered(begun.map_err(OpenError::from).and_then(recover))
+            JobResult::Recovered(begun.map_err(OpenError::from).and_then(recover))
         })));
     }
 

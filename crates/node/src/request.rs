@@ -3,8 +3,8 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use trellis_cluster::{Command, Metadata, Rejection, Settings};
-use trellis_replica::{Found, IdPage, Report, Write, Written};
+use trellis_cluster::{Metadata, MetadataCommand, Rejection, Settings};
+use trellis_replica::{CheckSummary, IdPage, StoredVector, Write, Written};
 use trellis_store::Manifest;
 use trellis_types::{CollectionId, PartitionId};
 
@@ -50,7 +50,7 @@ pub enum Request {
     Attach(PartitionId, Manifest),
     /// Any change to the metadata that needs nothing added by the node. A drop is answered only
     /// once its collection is gone.
-    Change(Command),
+    Change(MetadataCommand),
 }
 
 #[derive(Debug)]
@@ -58,9 +58,9 @@ pub enum Reply {
     /// One for each write, in the order given.
     Written(Vec<Written>),
     /// In the order asked for, with absent ids left out.
-    Found(Vec<Found>),
+    Found(Vec<StoredVector>),
     Listed(IdPage),
-    Report(Report),
+    Report(CheckSummary),
     Status(Status),
     /// What was looked up was as this shows it, at some moment between the request and the reply.
     Metadata(Arc<Metadata>),
@@ -119,9 +119,9 @@ impl From<Rejection> for Error {
     }
 }
 
-impl From<trellis_replica::Reply> for Reply {
-    fn from(reply: trellis_replica::Reply) -> Self {
-        use trellis_replica::{Error as Failure, Reply as Answer};
+impl From<trellis_replica::WritePathReply> for Reply {
+    fn from(reply: trellis_replica::WritePathReply) -> Self {
+        use trellis_replica::{Error as Failure, WritePathReply as Answer};
         match reply {
             Answer::Written(written) => Self::Written(written),
             Answer::Found(found) => Self::Found(found),

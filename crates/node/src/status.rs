@@ -50,7 +50,7 @@ pub struct PartitionStatus {
     pub replicas: Vec<ServerId>,
     /// The servers with an extra replica that has no vote: one that is moving there, or that a hot
     /// partition was given.
-    pub readers: Vec<ServerId>,
+    pub read_replicas: Vec<ServerId>,
     /// Those of `replicas` that may answer searches now, and a replica that is moving if it may.
     pub serving: Vec<ServerId>,
     pub leader: Option<ServerId>,
@@ -59,10 +59,10 @@ pub struct PartitionStatus {
     pub count_is_current: bool,
     /// How many log entries the slowest replica is behind.
     pub lag: u64,
-    /// Vectors that are saved and wait to be wired.
-    pub unwired: u64,
-    /// Letters to other partitions that wait for a receipt.
-    pub letters: u64,
+    /// Vectors that are saved and wait to be linked.
+    pub unlinked: u64,
+    /// Messages to other partitions that wait for an ack.
+    pub outbox_messages: u64,
     /// Deleted vectors whose slots are not yet free.
     pub tombstones: u64,
     /// The moves to new cells that its directory has made.

@@ -1,4 +1,4 @@
-//! What nodes send one another: an [`Envelope`], and after [`Envelope::Mail`] any number of
+//! What nodes send one another: an [`Envelope`], and after [`Envelope::Messages`] any number of
 //! [`Message`]s.
 
 use std::collections::BTreeMap;
@@ -7,11 +7,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use trellis_cluster::readers::Usage;
-use trellis_cluster::{ClusterId, Command, Endpoint, Metadata, Outcome, Server, Ticket};
+use trellis_cluster::read_replicas::Usage;
+use trellis_cluster::{
+    ClusterId, CommandOutcome, Endpoint, Metadata, MetadataCommand, ProposalTicket, ServerMetadata,
+};
 use trellis_consensus::Packet;
 use trellis_graph::LongVectors;
-use trellis_replica::{Figures, Progress};
+use trellis_replica::{GrowthProgress, ReplicaFigures};
 use trellis_store::BlobId;
 use trellis_types::format::{self, Format, FormatVersion};
 use trellis_types::{CollectionId, PartitionId, ServerId, Stage};
@@ -21,21 +23,22 @@ use crate::{Channel, Output};
 #[derive(Serialize, Deserialize)]
 pub enum Envelope {
     /// From a server that belongs to no cluster, or has forgotten which.
-    Knock {
-        server: Server,
-        pass: Option<u64>,
+    JoinRequest {
+        server: ServerMetadata,
+        cookie: Option<u64>,
     },
-    /// The answer to a newcomer's first knock. By knocking again with it, the newcomer shows that
-    /// it can be reached, so a wrong address or stray bytes never become a member.
-    Pass(u64),
-    /// The answer to a knock, once the metadata lists the endpoint that knocked.
+    /// The answer to a newcomer's first join request. By asking again with it, the newcomer shows
+    /// that it can be reached, so a wrong address or stray bytes never become a member.
+    Cookie(u64),
+    /// The answer to a join request, once the metadata lists the endpoint that asked.
     Welcome(Arc<Metadata>),
-    Mail(Header),
+    Messages(Header),
     /// Pass the bytes that follow on to this server, which the sender cannot reach.
     Relay(ServerId, Channel),
-    /// Mail follows, which did not come straight from its sender.
+    /// Messages follow, which did not come straight from their sender.
     Relayed,
-    /// The answer to a knock from a build that cannot read the cluster's format, which is this.
+    /// The answer to a join request from a build that cannot read the cluster's format, which is
+    /// this.
     Incompatible(FormatVersion),
 }
 
@@ -58,9 +61,9 @@ pub struct Header {
     /// The sender's, so that it can be answered by a server whose metadata is stale or lost.
     pub endpoint: Endpoint,
     /// Drawn at random each time the sender starts.
-    pub run: u64,
-    /// The receiver's run, as the sender last heard it.
-    pub to_run: u64,
+    pub boot_id: u64,
+    /// The receiver's boot, as the sender last heard it.
+    pub to_boot_id: u64,
     pub sequence: u64,
     /// Whoever sees a version newer than its own asks for it. That is all the gossip there is.
     pub metadata_version: u64,
@@ -75,14 +78,14 @@ pub struct Header {
 #[derive(Serialize, Deserialize)]
 pub enum Message {
     Consensus(Packet),
-    Replica(trellis_replica::Message),
+    Replica(trellis_replica::ReplicaPacket),
     Metadata(MetadataMessage),
     Transfer(TransferMessage),
-    Loan(LoanMessage),
+    PeerCheckpoint(PeerCheckpointMessage),
     Growth(GrowthMessage),
     Usage(Usage),
-    Survey { round: u64 },
-    Summary { round: u64, summary: Summary },
+    StatusPoll { round: u64 },
+    Summary { round: u64, summary: ServerSummary },
     LongVectors(PartitionId, LongVectorsMessage),
 }
 
@@ -95,10 +98,10 @@ pub enum MetadataMessage {
     Want,
     Copy(Arc<Metadata>),
     /// For the leader of the metadata's group.
-    Propose(Ticket, Command),
+    Propose(ProposalTicket, MetadataCommand),
     Decided {
-        ticket: Ticket,
-        outcome: Outcome,
+        ticket: ProposalTicket,
+        outcome: CommandOutcome,
         version: u64,
     },
     /// Asks the metadata's leader for the newest version, or a replica of `collection` whether that
@@ -138,7 +141,7 @@ pub enum TransferMessage {
 }
 
 #[derive(Serialize, Deserialize)]
-pub enum LoanMessage {
+pub enum PeerCheckpointMessage {
     /// From a damaged replica, which has the entries after `at_least`.
     Want {
         partition: PartitionId,
@@ -184,23 +187,23 @@ pub struct GrowthReport {
     /// The stage by which it searches and writes.
     pub stage: Stage,
     pub latest_router: Option<BlobId>,
-    pub led: Vec<(PartitionId, Progress)>,
+    pub led: Vec<(PartitionId, GrowthProgress)>,
 }
 
 /// What a server says of itself on every heartbeat.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Pulse {
+pub struct HeartbeatPayload {
     pub load_percent: u8,
     /// The newest format that its build reads. After a roll-back, the metadata is briefly wrong.
     pub newest_format: FormatVersion,
     pub condition: Condition,
 }
 
-impl Format for Pulse {
+impl Format for HeartbeatPayload {
     const NAME: &'static str = "heartbeat payload";
 }
 
-/// The part of a [`Pulse`] that seldom changes.
+/// The part of a [`HeartbeatPayload`] that seldom changes.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Condition {
     pub disk_full: bool,
@@ -222,7 +225,7 @@ pub struct Condition {
 
 /// What a server says of itself when it is asked.
 #[derive(Default, Serialize, Deserialize)]
-pub struct Summary {
+pub struct ServerSummary {
     pub metadata_version: u64,
     pub ready: bool,
     pub served: Vec<CollectionId>,
@@ -240,7 +243,7 @@ pub struct ReplicaSummary {
     pub applied: u64,
     pub lag: u64,
     pub disk_bytes: u64,
-    pub figures: Figures,
+    pub figures: ReplicaFigures,
 }
 
 pub fn encode(value: &impl Format) -> Bytes {
@@ -255,6 +258,6 @@ mod tests {
     fn golden_bytes_are_unchanged() {
         trellis_golden::check::<Envelope>();
         trellis_golden::check::<Message>();
-        trellis_golden::check::<Pulse>();
+        trellis_golden::check::<HeartbeatPayload>();
     }
 }

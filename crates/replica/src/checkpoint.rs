@@ -1,19 +1,21 @@
 //! Saving and loading a replica's state, and deciding when a checkpoint is worth its cost.
 //!
-//! The store saves the index. Two attachments hold the rest: the directory's table, and an annex.
+//! The store saves the index. Two attachments hold the rest: the directory's table, and a sidecar.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use trellis_graph::{DEFAULT_MAX_DEGREE, Graph};
-use trellis_store::{BlobId, Blobs, Index, Manifest, Manner, Result};
+use trellis_store::{BlobId, Blobs, CheckpointOptions, Index, Manifest, Result};
 use trellis_types::format::{self, Format, FormatVersion, Unreadable};
 use trellis_types::{Address, Moment};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Layout;
-use crate::context::Context;
-use crate::state::{Directory, Ledger, Listing, State, Supplement, TableWriter, Totals};
+use crate::WriteLayout;
+use crate::context::WriteContext;
+use crate::state::{
+    Directory, DirectoryDelta, DirectoryEntry, PartitionState, ProtocolState, TableWriter, Totals,
+};
 
 /// The version of every record that an import writes. Later writes have higher ones.
 pub const IMPORTED_VERSION: u64 = 0;
@@ -28,19 +30,19 @@ const INSTALL_PAUSE: Duration = Duration::from_millis(5);
 
 /// The second attachment.
 #[derive(Serialize, Deserialize)]
-struct Annex {
-    ledger: Ledger,
-    supplement: Supplement,
+struct Sidecar {
+    protocol: ProtocolState,
+    delta: DirectoryDelta,
 }
 
-impl Format for Annex {
-    const NAME: &'static str = "checkpoint annex";
+impl Format for Sidecar {
+    const NAME: &'static str = "checkpoint sidecar";
 }
 
-fn attach(blobs: &Blobs, directory: &Directory, ledger: Ledger) -> Result<Vec<BlobId>> {
-    let (table, supplement) = directory.saved_form();
-    let annex = format::encode(&Annex { ledger, supplement });
-    Ok(vec![table, blobs.write(&annex)?])
+fn attach(blobs: &Blobs, directory: &Directory, protocol: ProtocolState) -> Result<Vec<BlobId>> {
+    let (table, delta) = directory.saved_form();
+    let sidecar = format::encode(&Sidecar { protocol, delta });
+    Ok(vec![table, blobs.write(&sidecar)?])
 }
 
 /// Adds a directory to the checkpoint of an index that was built in bulk. `listed` holds the ids
@@ -52,9 +54,10 @@ pub fn complete_first_checkpoint(
 ) -> Result<Manifest> {
     let mut writer = TableWriter::new(blobs)?;
     for (id, address) in listed {
-        writer.push(id, Listing { address, version: IMPORTED_VERSION })?;
+        writer.push(id, DirectoryEntry { address, version: IMPORTED_VERSION })?;
     }
-    let attachments = attach(blobs, &Directory::new(writer.finish(blobs)?), Ledger::default())?;
+    let attachments =
+        attach(blobs, &Directory::new(writer.finish(blobs)?), ProtocolState::default())?;
     Ok(Manifest { attachments, ..manifest })
 }
 
@@ -62,57 +65,61 @@ pub fn complete_first_checkpoint(
 pub struct Stored {
     pub(crate) index: Index,
     pub(crate) directory: Directory,
-    pub(crate) ledger: Ledger,
+    pub(crate) protocol: ProtocolState,
 }
 
 impl Stored {
     /// Blocks on the disk. With no manifest, the partition is empty.
-    pub fn load(blobs: &Blobs, layout: &Layout, manifest: Option<&Manifest>) -> Result<Self> {
+    pub fn load(blobs: &Blobs, layout: &WriteLayout, manifest: Option<&Manifest>) -> Result<Self> {
         let schema = layout.space.schema();
         let Some(manifest) = manifest else {
             let index = Index::new(schema, Graph::new(schema.dim, DEFAULT_MAX_DEGREE));
-            return Ok(Self { index, directory: Directory::default(), ledger: Ledger::default() });
+            return Ok(Self {
+                index,
+                directory: Directory::default(),
+                protocol: ProtocolState::default(),
+            });
         };
-        let [table, annex] = manifest.attachments.as_slice() else {
+        let [table, sidecar] = manifest.attachments.as_slice() else {
             return Err(Unreadable::new(Manifest::NAME, "it has unknown attachments").into());
         };
-        let Annex { ledger, supplement } = format::decode(&blobs.read(annex)?)?;
-        let directory = Directory::open(blobs, table, supplement)?;
-        Ok(Self { index: Index::load(blobs, schema, manifest)?, directory, ledger })
+        let Sidecar { protocol, delta } = format::decode(&blobs.read(sidecar)?)?;
+        let directory = Directory::open(blobs, table, delta)?;
+        Ok(Self { index: Index::load(blobs, schema, manifest)?, directory, protocol })
     }
 }
 
 /// What a replica had not saved at one moment. Writing it does not hold the replica up.
-pub struct Capture {
-    incarnation: u64,
+pub struct ReplicaCapture {
+    saver_id: u64,
     patience: f64,
-    index: trellis_store::Capture,
+    index: trellis_store::IndexCapture,
     directory: Directory,
-    ledger: Ledger,
+    protocol: ProtocolState,
 }
 
 /// A checkpoint whose blobs are durable.
-pub struct Checkpoint {
-    incarnation: u64,
-    index: trellis_store::Checkpoint,
+pub struct ReplicaCheckpoint {
+    saver_id: u64,
+    index: trellis_store::IndexCheckpoint,
     captured: Directory,
     written: Directory,
     totals: Totals,
 }
 
-impl Capture {
+impl ReplicaCapture {
     /// Blocks on the disk.
-    pub fn write(self, blobs: &Blobs) -> Result<Checkpoint> {
-        let Self { incarnation, patience, index, directory: captured, ledger } = self;
+    pub fn write(self, blobs: &Blobs) -> Result<ReplicaCheckpoint> {
+        let Self { saver_id, patience, index, directory: captured, protocol } = self;
         let mut index = index.write(blobs)?;
         let written = captured.write(blobs, patience)?;
-        let totals = ledger.totals;
-        index.manifest.attachments = attach(blobs, &written, ledger)?;
-        Ok(Checkpoint { incarnation, index, captured, written, totals })
+        let totals = protocol.totals;
+        index.manifest.attachments = attach(blobs, &written, protocol)?;
+        Ok(ReplicaCheckpoint { saver_id, index, captured, written, totals })
     }
 }
 
-impl Checkpoint {
+impl ReplicaCheckpoint {
     pub fn manifest(&self) -> &Manifest {
         &self.index.manifest
     }
@@ -121,24 +128,24 @@ impl Checkpoint {
 /// One replica's progress from checkpoint to checkpoint.
 pub(crate) struct Saver {
     /// Tells this replica's checkpoints from those of one that it has replaced.
-    incarnation: u64,
+    saver_id: u64,
     saved: Totals,
-    step: Step,
+    step: SaveStep,
 }
 
-enum Step {
+enum SaveStep {
     Idle,
     Writing,
-    Installing { index: Box<trellis_store::Checkpoint>, at: Moment },
+    Installing { index: Box<trellis_store::IndexCheckpoint>, at: Moment },
 }
 
 impl Saver {
-    pub fn new(incarnation: u64, state: &State) -> Self {
-        Self { incarnation, saved: state.ledger.totals, step: Step::Idle }
+    pub fn new(saver_id: u64, state: &PartitionState) -> Self {
+        Self { saver_id, saved: state.protocol.totals, step: SaveStep::Idle }
     }
 
-    pub fn is_due(&self, state: &State) -> bool {
-        let (now, then) = (state.ledger.totals, self.saved);
+    pub fn is_due(&self, state: &PartitionState) -> bool {
+        let (now, then) = (state.protocol.totals, self.saved);
         let changes = (now.inserts + now.deletes - then.inserts - then.deletes) as f64;
         let live = state.index.read().graph.counts().live();
         self.is_idle() && changes >= (CHANGED_SHARE * live as f64).max(MIN_CHANGES)
@@ -146,48 +153,49 @@ impl Saver {
 
     /// The entries that a restart would apply, and what they did to the graph: a sweep does much in
     /// a few bytes. The RAM that a checkpoint would free is less than this.
-    pub fn unsaved_bytes(&self, state: &State) -> u64 {
-        let entry_bytes = state.ledger.totals.entry_bytes - self.saved.entry_bytes;
+    pub fn unsaved_bytes(&self, state: &PartitionState) -> u64 {
+        let entry_bytes = state.protocol.totals.entry_bytes - self.saved.entry_bytes;
         if self.is_idle() { entry_bytes + state.index.read().journal_bytes() as u64 } else { 0 }
     }
 
     pub fn capture(
         &mut self,
-        state: &State,
+        state: &PartitionState,
         afresh: bool,
         format: FormatVersion,
-    ) -> Option<Capture> {
+    ) -> Option<ReplicaCapture> {
         if !self.is_idle() {
             return None;
         }
-        self.step = Step::Writing;
+        self.step = SaveStep::Writing;
         // Replicas that change alike would otherwise all come to their rewrites at once.
-        let seed = [self.incarnation, state.partition.0.into()].map(u64::to_le_bytes);
+        let seed = [self.saver_id, state.partition.0.into()].map(u64::to_le_bytes);
         let patience = 1.0 - (xxh3_64(seed.as_flattened()) % 400) as f64 / 1000.0;
-        Some(Capture {
-            incarnation: self.incarnation,
+        Some(ReplicaCapture {
+            saver_id: self.saver_id,
             patience,
-            index: state.index.capture(Manner { afresh, patience, format }),
+            index: state.index.capture(CheckpointOptions { afresh, patience, format }),
             directory: state.directory.clone(),
-            ledger: state.ledger.clone(),
+            protocol: state.protocol.clone(),
         })
     }
 
-    pub fn finish(&mut self, state: &mut State, checkpoint: Option<Checkpoint>) {
-        self.step = Step::Idle;
-        if let Some(checkpoint) = checkpoint.filter(|done| done.incarnation == self.incarnation) {
+    pub fn finish(&mut self, state: &mut PartitionState, checkpoint: Option<ReplicaCheckpoint>) {
+        self.step = SaveStep::Idle;
+        if let Some(checkpoint) = checkpoint.filter(|done| done.saver_id == self.saver_id) {
             state.directory.install(&checkpoint.captured, checkpoint.written);
             self.saved = checkpoint.totals;
-            self.step = Step::Installing { index: Box::new(checkpoint.index), at: Moment::ZERO };
+            self.step =
+                SaveStep::Installing { index: Box::new(checkpoint.index), at: Moment::ZERO };
         }
     }
 
-    pub fn poll(&mut self, cx: &mut Context, state: &State) {
-        if let Step::Installing { index, at } = &mut self.step
+    pub fn poll(&mut self, cx: &mut WriteContext, state: &PartitionState) {
+        if let SaveStep::Installing { index, at } = &mut self.step
             && cx.due(*at)
         {
             if state.index.install(index) {
-                self.step = Step::Idle;
+                self.step = SaveStep::Idle;
             } else {
                 *at = cx.now + INSTALL_PAUSE;
                 cx.wake_at(*at);
@@ -197,7 +205,7 @@ impl Saver {
     }
 
     fn is_idle(&self) -> bool {
-        matches!(self.step, Step::Idle)
+        matches!(self.step, SaveStep::Idle)
     }
 }
 
@@ -207,6 +215,6 @@ mod tests {
 
     #[test]
     fn golden_bytes_are_unchanged() {
-        trellis_golden::check::<Annex>();
+        trellis_golden::check::<Sidecar>();
     }
 }

@@ -5,19 +5,19 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_search::WiringRequest;
+use trellis_search::LinkingRequest;
 use trellis_store::{Gate, NoGate};
 use trellis_types::format::FormatVersion;
 use trellis_types::{Moment, PartitionId, ServerId};
 
-use crate::job::Work;
-use crate::leader::Shipment;
-use crate::message::{Note, Ticket, Verdict};
-use crate::topology::Atlas;
-use crate::{Job, Message, Reply, RequestId, WiringTicket};
+use crate::job::JobWork;
+use crate::leader::MoveBatch;
+use crate::message::{ItemResponse, ItemTicket, ReplicaMessage};
+use crate::topology::TopologyCache;
+use crate::{LinkingTicket, ReplicaJob, ReplicaPacket, RequestId, WritePathReply};
 
-/// Notes for one server are packed into messages of about this size.
-const MESSAGE_BYTES: usize = 256 << 10;
+/// Messages for one server are packed into packets of about this size.
+const PACKET_BYTES: usize = 256 << 10;
 
 /// How often leaders see to what no client waits for.
 pub(crate) const ROUND: Duration = Duration::from_millis(100);
@@ -27,13 +27,13 @@ pub enum Output {
     /// Never to this server itself.
     Send {
         to: ServerId,
-        message: Message,
+        message: ReplicaPacket,
     },
     /// Run it on any thread, and give the result to [`Partitions::handle_done`](crate::Partitions).
-    Job(Job),
+    Job(ReplicaJob),
     /// Answer with [`Partitions::handle_neighbours`](crate::Partitions).
-    Wire(WiringTicket, WiringRequest),
-    Reply(RequestId, Reply),
+    Link(LinkingTicket, LinkingRequest),
+    Reply(RequestId, WritePathReply),
     /// The replica's files could not be read, and must be repaired or rebuilt.
     Damaged {
         partition: PartitionId,
@@ -41,52 +41,52 @@ pub enum Output {
     },
 }
 
-pub(crate) struct Context {
+pub(crate) struct WriteContext {
     pub me: ServerId,
     pub now: Moment,
     /// The cluster's format version. No command or message may use anything newer. Applying a
     /// command must never depend on it, since replicas learn of a new version at different times.
     pub format: FormatVersion,
-    pub atlas: Atlas,
+    pub topology_cache: TopologyCache,
     pub gate: Arc<dyn Gate>,
-    /// Notes from this server to itself, which are handled within the turn.
-    pub loopback: VecDeque<Note>,
-    /// How many vertices this server's leaders have to wire.
-    pub wiring_backlog: usize,
+    /// Messages from this server to itself, which are handled within the turn.
+    pub loopback: VecDeque<ReplicaMessage>,
+    /// How many vertices this server's leaders have to link.
+    pub linking_backlog: usize,
     /// What leaders have for the gateway to move.
-    pub shipments: Vec<Shipment>,
+    pub move_batches: Vec<MoveBatch>,
     /// The pace of all of this server's movers together, and when it next allows a move.
     pub move_interval: Duration,
     next_move: Moment,
     next_round: Moment,
-    notes: BTreeMap<ServerId, Vec<Note>>,
+    messages: BTreeMap<ServerId, Vec<ReplicaMessage>>,
     outputs: Vec<Output>,
     next_number: u64,
     wake: Moment,
 }
 
-impl Context {
+impl WriteContext {
     pub fn new(me: ServerId, seed: u64) -> Self {
         Self {
             me,
             now: Moment::ZERO,
             format: FormatVersion::OLDEST,
-            atlas: Atlas::default(),
+            topology_cache: TopologyCache::default(),
             gate: Arc::new(NoGate),
             loopback: VecDeque::new(),
-            wiring_backlog: 0,
-            shipments: Vec::new(),
+            linking_backlog: 0,
+            move_batches: Vec::new(),
             move_interval: Duration::ZERO,
             next_move: Moment::ZERO,
             next_round: Moment::ZERO,
-            notes: BTreeMap::new(),
+            messages: BTreeMap::new(),
             outputs: Vec::new(),
             next_number: seed >> 1,
             wake: Moment::NEVER,
         }
     }
 
-    /// A number that has not been used in this run, nor, very nearly surely, in an earlier one.
+    /// A number that has not been used in this boot, nor, very nearly surely, in an earlier one.
     pub fn number(&mut self) -> u64 {
         self.next_number += 1;
         self.next_number
@@ -96,24 +96,24 @@ impl Context {
         self.outputs.push(output);
     }
 
-    pub fn spawn(&mut self, partition: PartitionId, work: Work) {
-        self.output(Output::Job(Job::new(partition, work)));
+    pub fn spawn(&mut self, partition: PartitionId, work: JobWork) {
+        self.output(Output::Job(ReplicaJob::new(partition, work)));
     }
 
-    pub fn reply(&mut self, request: RequestId, reply: Reply) {
+    pub fn reply(&mut self, request: RequestId, reply: WritePathReply) {
         self.output(Output::Reply(request, reply));
     }
 
-    pub fn send(&mut self, to: ServerId, note: Note) {
+    pub fn send(&mut self, to: ServerId, message: ReplicaMessage) {
         if to == self.me {
-            self.loopback.push_back(note);
+            self.loopback.push_back(message);
         } else {
-            self.notes.entry(to).or_default().push(note);
+            self.messages.entry(to).or_default().push(message);
         }
     }
 
-    pub fn verdict(&mut self, ticket: Ticket, verdict: Verdict) {
-        self.send(ticket.gateway, Note::Verdict { number: ticket.number, verdict });
+    pub fn respond(&mut self, ticket: ItemTicket, response: ItemResponse) {
+        self.send(ticket.gateway, ReplicaMessage::Response { number: ticket.number, response });
     }
 
     /// Makes sure of a turn at `moment`, if that is still to come.
@@ -130,7 +130,7 @@ impl Context {
     }
 
     /// Whether a round has begun since `seen` was last given to this. All of a server's leaders
-    /// make theirs together, so it wakes once for them, and their mail shares packets.
+    /// make theirs together, so it wakes once for them, and their outbox messages share packets.
     pub fn is_new_round(&mut self, seen: &mut Moment) -> bool {
         if self.now >= self.next_round {
             self.next_round = self.now + ROUND;
@@ -162,24 +162,24 @@ impl Context {
     pub fn begin_poll(&mut self, now: Moment) {
         self.now = now;
         self.wake = Moment::NEVER;
-        self.atlas.watch_elections(now);
+        self.topology_cache.watch_elections(now);
     }
 
     pub fn wake(&self) -> Moment {
         self.wake
     }
 
-    /// Packs the turn's notes into messages, and returns all that is to be done.
+    /// Packs the turn's messages into packets, and returns all that is to be done.
     pub fn end_poll(&mut self) -> Vec<Output> {
-        for (to, notes) in std::mem::take(&mut self.notes) {
+        for (to, messages) in std::mem::take(&mut self.messages) {
             let (mut packed, mut bytes) = (Vec::new(), 0);
-            let mut notes = notes.into_iter().peekable();
-            while let Some(note) = notes.next() {
-                bytes += note.bytes();
-                packed.push(note);
-                if bytes >= MESSAGE_BYTES || notes.peek().is_none() {
-                    let message = Message(std::mem::take(&mut packed));
-                    self.outputs.push(Output::Send { to, message });
+            let mut messages = messages.into_iter().peekable();
+            while let Some(message) = messages.next() {
+                bytes += message.bytes();
+                packed.push(message);
+                if bytes >= PACKET_BYTES || messages.peek().is_none() {
+                    let packet = ReplicaPacket(std::mem::take(&mut packed));
+                    self.outputs.push(Output::Send { to, message: packet });
                     bytes = 0;
                 }
             }

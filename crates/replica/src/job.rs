@@ -7,29 +7,29 @@ use trellis_store::{OwnedRecord, RecordHandle, Result};
 use trellis_types::{Address, PartitionId, ServerId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::check::{self, Answer, Finding, Occupancy};
+use crate::check::{self, CheckResponse, CheckResult, Occupancy};
 use crate::leader::{Inspection, Misplaced};
-use crate::message::Ticket;
-use crate::state::{Excerpt, IdPage, Listing, Table, UnreadPage};
+use crate::message::ItemTicket;
+use crate::state::{DirectoryEntry, DirectoryTable, IdPage, RangeScan, UnreadPage};
 
 /// It may be run on any thread, at any later time.
-pub struct Job {
+pub struct ReplicaJob {
     partition: PartitionId,
-    work: Work,
+    work: JobWork,
 }
 
-pub(crate) enum Work {
-    LookUp { reign: u64, lookups: Vec<(u64, Arc<Table>)> },
-    List { reign: u64, ticket: Ticket, page: UnreadPage },
-    Excerpt { reign: u64, excerpt: Excerpt },
-    Fetch { wanted: Wanted, record: RecordHandle },
-    Inspect { reign: u64, inspection: Inspection },
+pub(crate) enum JobWork {
+    LookUp { leader_epoch: u64, lookups: Vec<(u64, Arc<DirectoryTable>)> },
+    List { leader_epoch: u64, ticket: ItemTicket, page: UnreadPage },
+    RangeScan { leader_epoch: u64, range_scan: RangeScan },
+    Fetch { wanted: WantedVersion, record: RecordHandle },
+    Inspect { leader_epoch: u64, inspection: Inspection },
     Audit { asker: Asker, entries: u64, graph: Graph, audit: Audit },
 }
 
 /// The version that a get has located.
-pub(crate) struct Wanted {
-    pub ticket: Ticket,
+pub(crate) struct WantedVersion {
+    pub ticket: ItemTicket,
     pub id: u64,
     pub version: u64,
 }
@@ -42,7 +42,7 @@ pub(crate) struct Asker {
 
 pub(crate) enum Audit {
     /// `rest` is the state apart from the graph, encoded. `listed` is set if a census is wanted.
-    Survey {
+    Inventory {
         rest: Vec<u8>,
         listed: Option<u64>,
     },
@@ -51,23 +51,23 @@ pub(crate) enum Audit {
     },
 }
 
-/// What a [`Job`] came to.
+/// What a [`ReplicaJob`] came to.
 pub struct Done {
     pub(crate) partition: PartitionId,
     pub(crate) product: Product,
 }
 
 pub(crate) enum Product {
-    Listings { reign: u64, listings: Vec<(u64, Result<Option<Listing>>)> },
-    Page { reign: u64, ticket: Ticket, page: Result<IdPage> },
-    Excerpt { reign: u64, listings: Result<Vec<(u64, Listing)>> },
-    Record { wanted: Wanted, record: Result<OwnedRecord> },
-    Misplaced { reign: u64, found: Result<Vec<Misplaced>> },
-    Finding { asker: Asker, finding: Finding },
+    DirEntries { leader_epoch: u64, dir_entries: Vec<(u64, Result<Option<DirectoryEntry>>)> },
+    Page { leader_epoch: u64, ticket: ItemTicket, page: Result<IdPage> },
+    RangeScan { leader_epoch: u64, dir_entries: Result<Vec<(u64, DirectoryEntry)>> },
+    Record { wanted: WantedVersion, record: Result<OwnedRecord> },
+    Misplaced { leader_epoch: u64, found: Result<Vec<Misplaced>> },
+    CheckResponse { asker: Asker, response: CheckResponse },
 }
 
-impl Job {
-    pub(crate) fn new(partition: PartitionId, work: Work) -> Self {
+impl ReplicaJob {
+    pub(crate) fn new(partition: PartitionId, work: JobWork) -> Self {
         Self { partition, work }
     }
 
@@ -75,42 +75,46 @@ impl Job {
     pub fn is_quick(&self) -> bool {
         matches!(
             self.work,
-            Work::LookUp { .. } | Work::Excerpt { .. } | Work::List { .. } | Work::Fetch { .. }
+            JobWork::LookUp { .. }
+                | JobWork::RangeScan { .. }
+                | JobWork::List { .. }
+                | JobWork::Fetch { .. }
         )
     }
 
     pub fn run(self) -> Done {
         let product = match self.work {
-            Work::LookUp { reign, lookups } => {
-                let listings = lookups.into_iter().map(|(id, table)| (id, table.find(id)));
-                Product::Listings { reign, listings: listings.collect() }
+            JobWork::LookUp { leader_epoch, lookups } => {
+                let dir_entries = lookups.into_iter().map(|(id, table)| (id, table.find(id)));
+                Product::DirEntries { leader_epoch, dir_entries: dir_entries.collect() }
             }
-            Work::List { reign, ticket, page } => {
-                Product::Page { reign, ticket, page: page.read() }
+            JobWork::List { leader_epoch, ticket, page } => {
+                Product::Page { leader_epoch, ticket, page: page.read() }
             }
-            Work::Excerpt { reign, excerpt } => {
-                Product::Excerpt { reign, listings: excerpt.read() }
+            JobWork::RangeScan { leader_epoch, range_scan } => {
+                Product::RangeScan { leader_epoch, dir_entries: range_scan.read() }
             }
-            Work::Fetch { wanted, record } => Product::Record { wanted, record: record.read() },
-            Work::Inspect { reign, inspection } => {
-                Product::Misplaced { reign, found: inspection.run() }
+            JobWork::Fetch { wanted, record } => Product::Record { wanted, record: record.read() },
+            JobWork::Inspect { leader_epoch, inspection } => {
+                Product::Misplaced { leader_epoch, found: inspection.run() }
             }
-            Work::Audit { asker, entries, graph, audit } => {
-                Product::Finding { asker, finding: Finding { entries, answer: audit.run(&graph) } }
-            }
+            JobWork::Audit { asker, entries, graph, audit } => Product::CheckResponse {
+                asker,
+                response: CheckResponse { entries, answer: audit.run(&graph) },
+            },
         };
         Done { partition: self.partition, product }
     }
 }
 
 impl Audit {
-    fn run(self, graph: &Graph) -> Answer {
+    fn run(self, graph: &Graph) -> CheckResult {
         match self {
-            Self::Survey { rest, listed } => Answer::Surveyed {
+            Self::Inventory { rest, listed } => CheckResult::Inventoried {
                 digest: xxh3_64_with_seed(&rest, graph.digest()),
                 census: listed.map(|listed| check::census(graph, listed)),
             },
-            Self::Tally { targets } => Answer::Tallied(check::tally(graph, &targets)),
+            Self::Tally { targets } => CheckResult::Tallied(check::tally(graph, &targets)),
         }
     }
 }

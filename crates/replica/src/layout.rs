@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use trellis_graph::Router;
-use trellis_search::Former;
+use trellis_search::FormerLayout;
 use trellis_store::directory_share;
 use trellis_types::{CellId, CollectionId, PartitionId, Phase, Stage};
 use trellis_vector::Space;
 
 /// How a collection is divided, at one stage. Later stages only add cells and partitions, so a
 /// server that is behind knows less than the others but nothing false.
-pub struct Layout {
+pub struct WriteLayout {
     pub collection: CollectionId,
     pub space: Space,
     pub router: Arc<Router>,
@@ -21,11 +21,11 @@ pub struct Layout {
     /// How many partitions the first generation had.
     pub first_partitions: usize,
     pub stage: Stage,
-    /// Present unless the stage is settled.
-    pub former: Option<Former>,
+    /// Present unless the stage is stable.
+    pub former: Option<FormerLayout>,
 }
 
-impl Layout {
+impl WriteLayout {
     /// The cell that a vector, given in its stored form, is to be written to.
     pub fn home(&self, stored: &[u8]) -> CellId {
         let former = self.former.as_ref().filter(|_| self.stage.phase < Phase::Switched);
@@ -40,23 +40,23 @@ impl Layout {
 
     /// The partition whose directory lists `id`, and which orders its writes. While ids are being
     /// handed over, it is the one to ask first.
-    pub fn registrar(&self, id: u64) -> PartitionId {
-        self.registrars()[directory_share(id, self.registrars().len())]
+    pub fn directory_owner(&self, id: u64) -> PartitionId {
+        self.directory_owners()[directory_share(id, self.directory_owners().len())]
     }
 
     /// The partitions that share out the ids.
-    pub fn registrars(&self) -> &[PartitionId] {
+    pub fn directory_owners(&self) -> &[PartitionId] {
         let former = self.former.as_ref().filter(|_| self.stage.phase < Phase::Moving);
         former.map_or(&self.partitions, |former| &self.partitions[..former.partitions])
     }
 
     /// The partitions that may hold vectors.
     pub fn partitions_in_use(&self) -> &[PartitionId] {
-        let former = self.former.as_ref().filter(|_| self.stage.phase == Phase::Posted);
+        let former = self.former.as_ref().filter(|_| self.stage.phase == Phase::Preparing);
         former.map_or(&self.partitions, |former| &self.partitions[..former.partitions])
     }
 
-    /// The cells numbered from here on are new in a generation that has yet to settle.
+    /// The cells numbered from here on are new in a generation that is not yet stable.
     pub(crate) fn first_new_cell(&self) -> CellId {
         let router = self.former.as_ref().map_or(&self.router, |former| &former.router);
         CellId(router.cell_count() as u32)

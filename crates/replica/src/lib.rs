@@ -1,18 +1,20 @@
-//! The write path: how a write is saved, wired into the graph, and in the end reclaimed.
+//! The write path: how a write is saved, linked into the graph, and in the end reclaimed.
 //!
 //! An upsert goes through these steps, and a delete through the first three.
 //!
 //! 1. Any server's `gateway` sends it to the leader of the partition that its id hashes to.
-//! 2. That leader's `registrar` looks the id up in the `directory`, and commits an intent.
-//! 3. The intent posts `mail`: a `Put` to the partition of the vector's home cell, and then a `Drop`
-//!    to that of the old vector, if any, after which a `Confirm` lets searches return the new one.
-//!    The last receipt shows that every search sees the write, and the client is told so.
-//! 4. The vertex is fresh, and searches find it by scanning. Its leader has it wired by a search
-//!    of its own. Mail offers back-edges to other partitions, whose leaders place them (`linking`).
+//! 2. That leader's `directory_owner` looks the id up in the `directory`, and commits an intent.
+//! 3. The intent enqueues a message in an `outbox`: a `Put` to the partition of the vector's home
+//!    cell, and then a `Drop` to that of the old vector, if any, after which a `Confirm` lets
+//!    searches return the new one. The last ack shows that every search sees the write, and the
+//!    client is told so.
+//! 4. The vertex is fresh, and searches find it by scanning. Its leader has it linked by a search
+//!    of its own. Outbox messages offer back-edges to other partitions, whose leaders place them
+//!    (`back_edges`).
 //! 5. A dropped vertex is a tombstone until every partition has swept its edges to it (`reclaim`).
 //!
 //! When a collection's cells change, each leader's `mover` sends the vectors whose homes have
-//! changed through the same steps. Before that its `giver` hands new partitions their shares of
+//! changed through the same steps. Before that its `donor` hands new partitions their shares of
 //! the directory.
 //!
 //! `state` is what replicas agree on, and `leader` decides which commands change it. Nothing here
@@ -34,15 +36,18 @@ mod request;
 mod state;
 mod topology;
 
-pub use checkpoint::{Capture, Checkpoint, IMPORTED_VERSION, Stored, complete_first_checkpoint};
+pub use checkpoint::{
+    IMPORTED_VERSION, ReplicaCapture, ReplicaCheckpoint, Stored, complete_first_checkpoint,
+};
 pub use context::Output;
-pub use job::{Done, Job};
-pub use layout::Layout;
-pub use leader::WiringTicket;
-pub use message::Message;
+pub use job::{Done, ReplicaJob};
+pub use layout::WriteLayout;
+pub use leader::LinkingTicket;
+pub use message::ReplicaPacket;
 pub use partitions::Partitions;
 pub use request::{
-    Error, Figures, Found, Outcome, Progress, Refusal, Reply, Report, RequestId, Write, Written,
+    CheckSummary, Error, GrowthProgress, Refusal, ReplicaFigures, RequestId, StoredVector, Write,
+    WriteOutcome, WritePathReply, Written,
 };
 pub use state::IdPage;
-pub use topology::{Placement, Topology};
+pub use topology::{KnownPlacement, Topology};

@@ -9,8 +9,8 @@ use std::time::Duration;
 use trellis_graph::{LongVectors, Longest};
 use trellis_types::{Address, Metric, Moment};
 
-use crate::context::Context;
-use crate::state::State;
+use crate::context::WriteContext;
+use crate::state::PartitionState;
 
 /// A slice of a pass scores about this many components, in a fraction of a millisecond.
 const SLICE_COMPONENTS: usize = 2 << 20;
@@ -28,7 +28,7 @@ pub(crate) struct LongVectorTracker {
 
 impl LongVectorTracker {
     /// `None` unless the collection ranks by dot product.
-    pub fn new(state: &State) -> Option<Self> {
+    pub fn new(state: &PartitionState) -> Option<Self> {
         (state.layout.space.schema().metric == Metric::Dot).then(|| Self {
             longest: Longest::new(&state.index.read().graph),
             list: None,
@@ -41,12 +41,12 @@ impl LongVectorTracker {
         self.list.as_ref()
     }
 
-    pub fn handle_inserted(&mut self, state: &State, vertex: Address) {
+    pub fn handle_inserted(&mut self, state: &PartitionState, vertex: Address) {
         self.longest.look_at_vertex(&state.index.read().graph, vertex);
     }
 
-    pub fn poll(&mut self, cx: &mut Context, state: &State) {
-        let changes = Some(state.ledger.totals.inserts + state.ledger.totals.deletes);
+    pub fn poll(&mut self, cx: &mut WriteContext, state: &PartitionState) {
+        let changes = Some(state.protocol.totals.inserts + state.protocol.totals.deletes);
         if self.revised_at_changes == changes || !cx.due(self.next_revision) {
             return;
         }

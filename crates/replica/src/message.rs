@@ -7,19 +7,19 @@ use serde::{Deserialize, Serialize};
 use trellis_types::{CellId, PartitionId, ServerId};
 
 use crate::Refusal;
-use crate::check::{Finding, Question};
-use crate::state::{IdPage, Listing, Parcel, Receipt};
+use crate::check::{CheckRequest, CheckResponse};
+use crate::state::{DirectoryEntry, IdPage, OutboxAck, OutboxBatch};
 
-/// It may be lost or late, but must not arrive twice: a repeated order would be a second write.
+/// It may be lost or late, but must not arrive twice: a repeated request would be a second write.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Message(pub(crate) Vec<Note>);
+pub struct ReplicaPacket(pub(crate) Vec<ReplicaMessage>);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Note {
+pub(crate) enum ReplicaMessage {
     /// From a gateway to the leader of the id's directory, who has `patience` to take it.
-    Order {
+    Request {
         partition: PartitionId,
-        order: Order,
+        request: ItemRequest,
         patience: Duration,
     },
     /// From a gateway to a replica of the partition that stores the vector.
@@ -27,64 +27,65 @@ pub(crate) enum Note {
         partition: PartitionId,
         number: u64,
         id: u64,
-        listing: Listing,
+        dir_entry: DirectoryEntry,
     },
     /// To the gateway that issued the ticket with this number.
-    Verdict {
+    Response {
         number: u64,
-        verdict: Verdict,
+        response: ItemResponse,
     },
-    Parcel {
+    Batch {
         from: PartitionId,
         to: PartitionId,
-        parcel: Parcel,
+        batch: OutboxBatch,
     },
-    Receipt {
+    Ack {
         from: PartitionId,
         to: PartitionId,
-        receipt: Receipt,
+        ack: OutboxAck,
     },
     /// The sender does not lead this partition.
     Redirect {
         partition: PartitionId,
         leader: Option<ServerId>,
     },
-    /// From a leader to every server: how far behind its wiring is.
+    /// From a leader to every server: how far behind its linking is.
     Congestion {
         partition: PartitionId,
-        backlog: Backlog,
+        backlog: BacklogLevel,
     },
-    Question {
+    CheckRequest {
         partition: PartitionId,
         attempt: u64,
-        question: Question,
+        request: CheckRequest,
     },
-    Finding {
+    CheckResponse {
         partition: PartitionId,
         attempt: u64,
-        finding: Finding,
+        response: CheckResponse,
     },
 }
 
-impl Note {
+impl ReplicaMessage {
     /// About how large it is once encoded.
     pub fn bytes(&self) -> usize {
         64 + match self {
-            Self::Order {
-                order: Order { action: Action::Upsert(upsert) | Action::Move(_, upsert), .. },
+            Self::Request {
+                request:
+                    ItemRequest { action: Action::Upsert(upsert) | Action::Move(_, upsert), .. },
                 ..
             } => upsert.vector.len(),
-            Self::Verdict { verdict: Verdict::Fetched(Some(vector)), .. } => vector.len(),
-            Self::Verdict { verdict: Verdict::Listed(page), .. } => 8 * page.ids.len(),
-            Self::Parcel { parcel, .. } => parcel.letters.iter().map(|l| l.bytes()).sum(),
+            Self::Response { response: ItemResponse::Fetched(Some(vector)), .. } => vector.len(),
+            Self::Response { response: ItemResponse::Listed(page), .. } => 8 * page.ids.len(),
+            Self::Batch { batch, .. } => batch.messages.iter().map(|l| l.bytes()).sum(),
             _ => 0,
         }
     }
 }
 
-/// What a partition's unwired vertices call for.
+/// What a partition's unlinked vertices call for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Backlog {
+pub(crate) enum BacklogLevel {
     #[default]
     Small,
     /// Moves to it must make way for clients' upserts.
@@ -95,14 +96,14 @@ pub(crate) enum Backlog {
 
 /// Names one item of a client's request, throughout the cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Ticket {
+pub(crate) struct ItemTicket {
     pub gateway: ServerId,
     pub number: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Order {
-    pub ticket: Ticket,
+pub(crate) struct ItemRequest {
+    pub ticket: ItemTicket,
     pub id: u64,
     pub action: Action,
 }
@@ -110,13 +111,14 @@ pub(crate) struct Order {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Action {
     Upsert(Upsert),
-    /// Write the id's own vector again, in its new home, unless it has a listing other than this.
-    Move(Listing, Upsert),
+    /// Write the id's own vector again, in its new home, unless it has a directory entry other than
+    /// this.
+    Move(DirectoryEntry, Upsert),
     Delete,
     /// Say where the id's vector is.
     Locate,
-    /// List the directory from this id on. The order is for no id of its own. It has gone to all of
-    /// the directories, of which the gateway takes there to be `shares`.
+    /// List the directory from this id on. The request is for no id of its own. It has gone to all
+    /// of the directories, of which the gateway takes there to be `shares`.
     List {
         from: u64,
         shares: usize,
@@ -132,17 +134,17 @@ pub(crate) struct Upsert {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Verdict {
+pub(crate) enum ItemResponse {
     /// The vector is, or was, in this partition.
     Saved(PartitionId),
     Refused(Refusal),
-    /// The order will never take effect, so it is safe to send again.
+    /// The request will never take effect, so it is safe to send again.
     NotTaken,
-    /// Likewise, and the id is in the custody of this other partition.
+    /// Likewise, and the id is owned by this other partition.
     Elsewhere(PartitionId),
     /// The write has begun, and cannot end until a partition has its majority back.
     Stalled,
-    Located(Option<Listing>),
+    Located(Option<DirectoryEntry>),
     Listed(IdPage),
     /// `None` if this replica does not hold that version.
     Fetched(Option<Bytes>),

@@ -5,7 +5,7 @@ use trellis_types::{CellId, PartitionId, ServerId, Stage};
 
 use crate::IdPage;
 
-/// The caller's name for a request. Its [`Reply`] carries the same one.
+/// The caller's name for a request. Its [`WritePathReply`] carries the same one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RequestId(pub u64);
 
@@ -27,14 +27,14 @@ impl Write {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Written {
     pub id: u64,
-    pub outcome: Outcome,
+    pub outcome: WriteOutcome,
     /// The partition that stores the vector, or stored the deleted one. Where a delete found no
     /// vector or never got so far, the partition whose directory would list the id.
     pub partition: PartitionId,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Outcome {
+pub enum WriteOutcome {
     Saved,
     /// It will never take effect.
     Refused(Refusal),
@@ -69,7 +69,7 @@ impl Refusal {
 
 /// A stored vector.
 #[derive(Clone, Debug, PartialEq)]
-pub struct Found {
+pub struct StoredVector {
     pub id: u64,
     pub vector: Vec<f32>,
     pub partition: PartitionId,
@@ -77,7 +77,7 @@ pub struct Found {
 
 /// What `check` found in one collection.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Report {
+pub struct CheckSummary {
     pub live: u64,
     pub edges: u64,
     /// Edges from one partition to another.
@@ -94,13 +94,13 @@ pub struct Report {
 
 /// Every request gets exactly one.
 #[derive(Clone, Debug, PartialEq)]
-pub enum Reply {
+pub enum WritePathReply {
     /// One for each write, in the order given.
     Written(Vec<Written>),
     /// In the order asked for, with absent ids left out.
-    Found(Vec<Found>),
+    Found(Vec<StoredVector>),
     Listed(IdPage),
-    Report(Report),
+    Report(CheckSummary),
     /// The request changed nothing.
     Failed(Error),
 }
@@ -123,12 +123,12 @@ pub enum Error {
 
 /// One replica's size and backlogs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Figures {
+pub struct ReplicaFigures {
     pub live: u64,
-    /// Vertices that wait to be wired, for the first time or again.
-    pub unwired: u64,
-    /// Letters to other partitions that wait for a receipt.
-    pub letters: u64,
+    /// Vertices that wait to be linked, for the first time or again.
+    pub unlinked: u64,
+    /// Messages to other partitions that wait for an ack.
+    pub outbox_messages: u64,
     /// Deleted vertices whose slots are not yet free.
     pub tombstones: u64,
     pub moves: u64,
@@ -137,7 +137,7 @@ pub struct Figures {
 
 /// What a partition's leader says of its part in the collection's growth.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Progress {
+pub struct GrowthProgress {
     /// The partition has done all that this stage asks of it.
     pub finished: Option<Stage>,
     /// How many writes by clients its directory has taken since the generation was announced.
@@ -147,7 +147,7 @@ pub struct Progress {
     pub cells: Vec<(CellId, u64)>,
 }
 
-impl Progress {
+impl GrowthProgress {
     pub fn rows(&self) -> u64 {
         self.cells.iter().fold(0, |sum, &(_, rows)| sum.saturating_add(rows))
     }

@@ -11,7 +11,7 @@ use crate::Refusal;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Topology {
-    pub partitions: BTreeMap<PartitionId, Placement>,
+    pub partitions: BTreeMap<PartitionId, KnownPlacement>,
     /// Includes this server.
     pub up: BTreeSet<ServerId>,
     /// Those that are up, and finishing what they have taken before they stop.
@@ -21,7 +21,7 @@ pub struct Topology {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Placement {
+pub struct KnownPlacement {
     /// The voters of the partition's group.
     pub replicas: Vec<ServerId>,
     pub leader: Option<ServerId>,
@@ -29,18 +29,18 @@ pub struct Placement {
 
 /// The topology, corrected by what messages have revealed since.
 #[derive(Default)]
-pub(crate) struct Atlas {
+pub(crate) struct TopologyCache {
     topology: Topology,
     leaders: BTreeMap<PartitionId, ServerId>,
     /// Since when each partition with enough servers up has had no leader.
     electing_since: BTreeMap<PartitionId, Moment>,
     /// Those for which that is too long.
     stranded: BTreeSet<PartitionId>,
-    /// Until when each partition's wiring is taken to be behind.
+    /// Until when each partition's linking is taken to be behind.
     busy_until: BTreeMap<PartitionId, Moment>,
 }
 
-impl Atlas {
+impl TopologyCache {
     pub fn set_topology(&mut self, topology: Topology, now: Moment) {
         // What was learned from messages stands until the topology has news of that partition.
         self.leaders.retain(|partition, _| {
@@ -181,14 +181,15 @@ mod tests {
         let (partition, replicas) = (PartitionId(1), [0, 1, 2].map(ServerId));
         let writable_under = |leader| {
             let topology = Topology {
-                partitions: [(partition, Placement { replicas: replicas.into(), leader })].into(),
+                partitions: [(partition, KnownPlacement { replicas: replicas.into(), leader })]
+                    .into(),
                 up: replicas.into(),
                 disk_full: [replicas[0]].into(),
                 ..Topology::default()
             };
-            let mut atlas = Atlas::default();
-            atlas.set_topology(topology, Moment::ZERO);
-            atlas.writable(partition)
+            let mut topology_cache = TopologyCache::default();
+            topology_cache.set_topology(topology, Moment::ZERO);
+            topology_cache.writable(partition)
         };
         assert_eq!(writable_under(Some(replicas[0])), Err(Refusal::DiskFull(partition)));
         assert_eq!(writable_under(Some(replicas[1])), Ok(()));

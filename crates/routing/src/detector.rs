@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use trellis_types::{Moment, ServerId};
 
-use crate::prospects::strain;
+use crate::server_gains::load_score;
 
 /// How many overdue requests in a row eject a server.
 const MISSES_TO_EJECT: u32 = 3;
@@ -27,7 +27,7 @@ const LATE_FOR: Duration = MIN_EJECTION.saturating_mul(4);
 
 /// What one client, or one search thread, has seen of the servers.
 pub struct FailureDetector {
-    servers: BTreeMap<ServerId, Record>,
+    servers: BTreeMap<ServerId, ServerRecord>,
     /// How much longer an ejection lasts if nothing is heard from the server.
     silence_extends_by: Duration,
     /// No ejection lasts beyond this, so that in calm times no record need be looked at.
@@ -37,7 +37,7 @@ pub struct FailureDetector {
 }
 
 #[derive(Default)]
-struct Record {
+struct ServerRecord {
     heard: Moment,
     /// The searches that the server had in hand when it was last heard from.
     backlog: u32,
@@ -90,7 +90,7 @@ impl FailureDetector {
         now: Moment,
     ) -> Diagnosis {
         let is_silent = self.servers.get(&server).is_none_or(|record| record.heard <= sent);
-        let is_late = |&(&other, record): &(&ServerId, &Record)| {
+        let is_late = |&(&other, record): &(&ServerId, &ServerRecord)| {
             other != server && (now < record.late_until || self.keeps_out(record, now))
         };
         let are_most_late = 2 * (1 + self.servers.iter().filter(is_late).count()) > servers;
@@ -148,13 +148,13 @@ impl FailureDetector {
     ///
     /// The load is a mean that arrives some tenths of a second late. Steering by that alone sends
     /// everything to one replica, and then everything to another. See journal/hot-regions.md.
-    pub fn strain(&self, server: ServerId, load: f32, now: Moment) -> f32 {
+    pub fn load_score(&self, server: ServerId, load: f32, now: Moment) -> f32 {
         let record = self.servers.get(&server);
         let (backlog, heard) = record.map_or((0, now), |record| (record.backlog, record.heard));
-        strain(load, backlog, now - heard)
+        load_score(load, backlog, now - heard)
     }
 
-    fn keeps_out(&self, record: &Record, now: Moment) -> bool {
+    fn keeps_out(&self, record: &ServerRecord, now: Moment) -> bool {
         now < record.ejected_until
             || record.is_silent_since_ejection
                 && now < record.ejected_until + self.silence_extends_by
@@ -229,7 +229,7 @@ mod tests {
     fn a_backlog_outweighs_any_load_at_first_and_then_fades() {
         let mut detector = FailureDetector::new(Duration::MAX);
         detector.hear(A, 30, at(0));
-        assert!(detector.strain(A, 0.0, at(0)) > 1.0);
-        assert!(detector.strain(A, 0.0, at(1000)) < 0.1);
+        assert!(detector.load_score(A, 0.0, at(0)) > 1.0);
+        assert!(detector.load_score(A, 0.0, at(1000)) < 0.1);
     }
 }

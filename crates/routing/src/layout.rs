@@ -7,32 +7,32 @@ use trellis_graph::Router;
 use trellis_types::{CellId, PartitionId, Phase, ServerId, Stage};
 use trellis_vector::{Scoring, Space};
 
-use crate::{Prospects, add, appeal};
+use crate::{ServerGains, add, preference};
 
 /// How many of its nearest cells a search knows at first, and how many of those say where it begins
 /// and how far apart cells are.
-const SEEDS: usize = 32;
-pub const SPREAD_SEEDS: usize = 16;
+const NEAR_CELLS: usize = 32;
+pub const SPREAD_NEAR_CELLS: usize = 16;
 /// A cell is close if its centroid is no more than this much farther than home's.
 const CLOSE: f32 = 1.02;
 const CLOSE_NEW_CELLS: usize = 8;
 
 #[derive(Clone)]
-pub struct Layout {
+pub struct RoutingLayout {
     pub space: Arc<Space>,
     pub router: Arc<Router>,
     /// For each cell, its partition's position in `partitions`.
     pub cells: Arc<[u32]>,
     /// In ascending order of id.
-    pub partitions: Vec<Placement>,
+    pub partitions: Vec<ServingReplicas>,
     pub stage: Stage,
-    /// Present unless the stage is settled.
-    pub former: Option<Former>,
+    /// Present unless the stage is stable.
+    pub former: Option<FormerLayout>,
 }
 
 /// The generation that a collection is leaving.
 #[derive(Clone)]
-pub struct Former {
+pub struct FormerLayout {
     pub router: Arc<Router>,
     /// How many of the partitions it had.
     pub partitions: usize,
@@ -40,14 +40,14 @@ pub struct Former {
 
 /// A partition, and the servers whose replicas of it are believed to hold a read lease.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Placement {
+pub struct ServingReplicas {
     pub id: PartitionId,
     pub servers: Vec<ServerId>,
 }
 
 /// One of the cells that are nearest to a query.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Seed {
+pub struct NearCell {
     pub cell: CellId,
     /// The score of its centroid.
     pub score: f32,
@@ -58,26 +58,29 @@ pub struct Seed {
 }
 
 /// What the router alone says about a point. Home, and its partition, come first in the lists.
-pub struct Survey {
-    pub seeds: Vec<Seed>,
+pub struct CellRanking {
+    pub near_cells: Vec<NearCell>,
     /// A guess at each partition's share of the point's neighbours.
     pub shares: Vec<(PartitionId, f32)>,
 }
 
-impl Layout {
+impl RoutingLayout {
     /// The server that should begin a search for a checked `vector`, if any holds a nearby cell.
     ///
-    /// `strain` gives a server's [`strain`](crate::strain), or `None` to rule it out.
+    /// `load_score` gives a server's [`load_score`](crate::load_score), or `None` to rule it out.
     pub fn first_server(
         &self,
         vector: &[f32],
-        strain: impl Fn(ServerId) -> Option<f32>,
+        load_score: impl Fn(ServerId) -> Option<f32>,
     ) -> Option<ServerId> {
         let point = self.space.point(vector);
-        let Survey { shares, .. } = self.survey_of(SPREAD_SEEDS, self.space.scoring(), &point);
-        let appeal = |server| Some(appeal(strain(server)?));
-        let prospects = Prospects::new(self, &shares);
-        shares.iter().find_map(|&(first, _)| prospects.best_of(self.servers_of(first), appeal))
+        let CellRanking { shares, .. } =
+            self.rank_cells_of(SPREAD_NEAR_CELLS, self.space.scoring(), &point);
+        let preference = |server| Some(preference(load_score(server)?));
+        let server_gains = ServerGains::new(self, &shares);
+        shares
+            .iter()
+            .find_map(|&(first, _)| server_gains.best_of(self.servers_of(first), preference))
     }
 
     #[inline]
@@ -98,9 +101,9 @@ impl Layout {
     }
 
     /// The partitions that may hold vectors.
-    pub fn partitions_in_use(&self) -> &[Placement] {
+    pub fn partitions_in_use(&self) -> &[ServingReplicas] {
         match &self.former {
-            Some(former) if self.stage.phase == Phase::Posted => {
+            Some(former) if self.stage.phase == Phase::Preparing => {
                 &self.partitions[..former.partitions]
             }
             _ => &self.partitions,
@@ -118,20 +121,20 @@ impl Layout {
     ///
     /// A vector that has just moved has no edges yet, and a new cell may have no others. So a few
     /// new cells count as close, if they are as near as the former home, whose score is `home`.
-    pub fn next_seeds(
+    pub fn next_near_cells(
         &self,
         generation: u32,
         scoring: Scoring,
         point: &[f32],
         home: f32,
-    ) -> Vec<Seed> {
+    ) -> Vec<NearCell> {
         let Some(former) = self.former.as_ref().filter(|_| generation == self.stage.generation)
         else {
             return Vec::new();
         };
-        let seed = |(rank, (cell, score)): (usize, (CellId, f32))| {
+        let near_cell = |(rank, (cell, score)): (usize, (CellId, f32))| {
             let is_new = cell.0 as usize >= former.router.cell_count();
-            Seed {
+            NearCell {
                 cell,
                 score,
                 live: None,
@@ -141,15 +144,15 @@ impl Layout {
             }
         };
         self.router
-            .nearest(scoring, point, SPREAD_SEEDS)
+            .nearest(scoring, point, SPREAD_NEAR_CELLS)
             .into_iter()
             .enumerate()
-            .map(seed)
+            .map(near_cell)
             .collect()
     }
 
-    pub fn survey(&self, scoring: Scoring, point: &[f32]) -> Survey {
-        self.survey_of(SEEDS, scoring, point)
+    pub fn rank_cells(&self, scoring: Scoring, point: &[f32]) -> CellRanking {
+        self.rank_cells_of(NEAR_CELLS, scoring, point)
     }
 
     /// About `count` cells in which a point's results are likeliest, with their scores, best first.
@@ -169,7 +172,7 @@ impl Layout {
             // A query's length says nothing, but its results are at least as long as any centroid.
             let length = |point: &[f32]| (-scoring.score(point, point)).sqrt();
             let lengths =
-                cells.iter().take(SPREAD_SEEDS).map(|cell| length(router.centroid(cell.0)));
+                cells.iter().take(SPREAD_NEAR_CELLS).map(|cell| length(router.centroid(cell.0)));
             let stretch = lengths.fold(0.0, f32::max) / length(point).max(f32::MIN_POSITIVE);
             let stretched = Vec::from_iter(point.iter().map(|x| x * stretch.max(1.0)));
             let by_distance = router.nearest(Scoring::L2, &stretched, count / 2);
@@ -185,20 +188,20 @@ impl Layout {
         cells
     }
 
-    fn survey_of(&self, count: usize, scoring: Scoring, point: &[f32]) -> Survey {
+    fn rank_cells_of(&self, count: usize, scoring: Scoring, point: &[f32]) -> CellRanking {
         let nearest = self.nearest_cells(scoring, point, count);
-        let (home, farthest) = (nearest[0].1, nearest[nearest.len().min(SPREAD_SEEDS) - 1].1);
+        let (home, farthest) = (nearest[0].1, nearest[nearest.len().min(SPREAD_NEAR_CELLS) - 1].1);
         let spread = (farthest - home).max(f32::MIN_POSITIVE);
-        let mut seeds = Vec::with_capacity(nearest.len());
+        let mut near_cells = Vec::with_capacity(nearest.len());
         let mut shares: Vec<(PartitionId, f32)> = Vec::new();
         for (rank, &(cell, score)) in nearest.iter().enumerate() {
             let is_close = rank == 0 || rank < 3 && score <= home.max(CLOSE * home);
-            seeds.push(Seed { cell, score, live: None, is_close });
+            near_cells.push(NearCell { cell, score, live: None, is_close });
             let share = (-3.0 * ((score - home) / spread).max(0.0)).exp();
-            if let Some(partition) = self.partition_of(cell).filter(|_| rank < SPREAD_SEEDS) {
+            if let Some(partition) = self.partition_of(cell).filter(|_| rank < SPREAD_NEAR_CELLS) {
                 add(&mut shares, partition, share);
             }
         }
-        Survey { seeds, shares }
+        CellRanking { near_cells, shares }
     }
 }

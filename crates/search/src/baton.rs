@@ -4,29 +4,30 @@ use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
-use trellis_routing::{Layout, SPREAD_SEEDS, Seed, add};
+use trellis_routing::{NearCell, RoutingLayout, SPREAD_NEAR_CELLS, add};
 use trellis_types::{Address, CellId, CollectionId, MAX_K, PartitionId, ServerId};
 use trellis_vector::Scoring;
 
 use crate::effort::{Effort, FEWEST_JUDGED, MAX_BEAM};
-use crate::findings::Findings;
-use crate::message::{Endpoint, Ticket};
-use crate::provisional::{Doubt, Inquiry};
-use crate::request::{Request, WiringRequest};
+use crate::forwarded_hit::ForwardedHits;
+use crate::message::{SearchTicket, ThreadId};
+use crate::provisional::{PendingHit, Resolution};
+use crate::request::{EngineRequest, LinkingRequest};
+use crate::result_set::ResultSet;
 use crate::stopping::depth_for;
-use crate::trail::Trails;
-use crate::view::Collection;
+use crate::view::CollectionView;
 
-/// The survey knows nothing of a second home. This keeps it in mind, should no search begin.
+/// The ranking of cells knows nothing of a second home. This keeps it in mind, should no search
+/// begin.
 const SECOND_HOME_SHARE: f32 = 1e-3;
-/// The most seeds that a search asks for. A trial has this many from the start.
-const MOST_SEEDS: usize = 1024;
-const WIRING_TIME: Duration = Duration::from_secs(1);
+/// The most near cells that a search asks for. A shadow search has this many from the start.
+const MOST_NEAR_CELLS: usize = 1024;
+const LINKING_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Baton {
-    pub ticket: Ticket,
-    pub coordinator: Endpoint,
+    pub ticket: SearchTicket,
+    pub coordinator: ThreadId,
     /// The coordinator wants to hear of each hand-off.
     pub report_moves: bool,
     /// An earlier baton was lost with its holder. Its search was admitted, and is not turned away.
@@ -42,14 +43,14 @@ pub(crate) struct Baton {
 
     pub collection: CollectionId,
     pub purpose: Purpose,
-    /// The client's vector, or when wiring the vertex's point.
+    /// The client's vector, or when linking the vertex's point.
     pub query: Vec<f32>,
     /// How many results are wanted.
     pub k: usize,
     pub effort: Effort,
     /// It checks the answer of another search, and nobody waits for it.
-    pub is_trial: bool,
-    /// The vertex that is being wired.
+    pub is_shadow: bool,
+    /// The vertex that is being linked.
     pub ignore: Option<Address>,
 
     /// The best live vertices so far, nearest first, all of them expanded. No visited set travels:
@@ -64,20 +65,20 @@ pub(crate) struct Baton {
     /// The newest generation that `homes` allows for.
     pub generation: u32,
     /// The query's nearest cells, its homes first.
-    pub seeds: Vec<Seed>,
-    /// Whether the router has no more seeds to give.
-    pub has_all_seeds: bool,
+    pub near_cells: Vec<NearCell>,
+    /// Whether the router has no more near cells to give.
+    pub has_all_near_cells: bool,
     /// Under the dot product, the best of the collection's long vectors that no holder has had yet.
     pub long: Vec<Scored>,
     /// The partitions whose long vectors no holder has had a list of. The search is not complete
     /// without them, so it goes there.
     pub unlisted: Vec<PartitionId>,
     /// Edges into partitions that no holder has had yet.
-    pub leads: Vec<Lead>,
+    pub remote_candidates: Vec<RemoteCandidate>,
     /// For each partition still worth a thought, the share of the results that it is expected to hold.
     pub gains: Vec<(PartitionId, f32)>,
     /// The partitions that have been searched.
-    pub drained: Vec<PartitionId>,
+    pub searched: Vec<PartitionId>,
     /// Servers that have lost a baton of this search, or given one up.
     pub ruled_out: Vec<ServerId>,
     /// Servers that were sent the baton, each with a partition that it could do nothing about.
@@ -86,20 +87,21 @@ pub(crate) struct Baton {
     pub avoid: Vec<ServerId>,
 
     /// Hits that are set aside, because they are the new vectors of overwrites under way.
-    pub doubts: Vec<Doubt>,
+    pub pending_hits: Vec<PendingHit>,
     /// Would-be results that were overwritten while the search ran, or just before.
-    pub trails: Trails,
-    /// Present while the walk is over, and the baton travels only for its doubts and trails.
-    pub inquiry: Option<Inquiry>,
+    pub forwarded_hits: ForwardedHits,
+    /// Present while the walk is over, and the baton travels only for its pending hits and
+    /// forwarded hits.
+    pub resolution: Option<Resolution>,
 
-    pub findings: Findings,
+    pub result_set: ResultSet,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Purpose {
     #[default]
     Hits,
-    Wiring,
+    Linking,
 }
 
 /// A vertex with the score that its code gave.
@@ -111,20 +113,20 @@ pub(crate) struct Scored {
 
 /// A remote vertex. All that is known of it is the score of the vertex whose edge led to it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Lead {
+pub(crate) struct RemoteCandidate {
     pub address: Address,
     pub parent_score: f32,
 }
 
 impl Baton {
     pub fn for_hits(
-        ticket: Ticket,
-        coordinator: Endpoint,
-        request: Request,
-        collection: &Collection,
+        ticket: SearchTicket,
+        coordinator: ThreadId,
+        request: EngineRequest,
+        collection: &CollectionView,
     ) -> Self {
         let effort = Effort::for_hits(&request, collection.target_recall);
-        let Request { vector, k, deadline, is_trial, .. } = request;
+        let EngineRequest { vector, k, deadline, is_shadow, .. } = request;
         let mut baton = Self {
             ticket,
             coordinator,
@@ -135,51 +137,51 @@ impl Baton {
             lifetime: deadline + deadline / 8,
             k,
             effort,
-            is_trial,
+            is_shadow,
             ..Self::default()
         };
-        baton.survey(&collection.layout);
+        baton.rank_cells(&collection.layout);
         baton.score_long_vectors(collection, |_| true);
         let is_written = |partition: &&PartitionId| collection.layout.is_written(**partition);
         baton.unlisted = collection.unlisted.iter().filter(is_written).copied().collect();
-        if is_trial {
-            baton.seed_for_trial(&collection.layout);
+        if is_shadow {
+            baton.near_cells_for_shadow(&collection.layout);
         }
         baton
     }
 
-    pub fn for_wiring(
-        ticket: Ticket,
-        coordinator: Endpoint,
-        request: WiringRequest,
-        collection: &Collection,
+    pub fn for_linking(
+        ticket: SearchTicket,
+        coordinator: ThreadId,
+        request: LinkingRequest,
+        collection: &CollectionView,
     ) -> Self {
-        let WiringRequest { vertex, point, count, .. } = request;
+        let LinkingRequest { vertex, point, count, .. } = request;
         let mut baton = Self {
             ticket,
             coordinator,
             collection: request.collection,
-            purpose: Purpose::Wiring,
+            purpose: Purpose::Linking,
             query: point,
-            time_left: WIRING_TIME,
+            time_left: LINKING_TIME,
             k: count,
-            effort: Effort::for_wiring(count),
+            effort: Effort::for_linking(count),
             ignore: Some(vertex),
             ..Self::default()
         };
-        baton.survey(&collection.layout);
+        baton.rank_cells(&collection.layout);
         baton
     }
 
     /// Asks the router where to begin.
-    fn survey(&mut self, layout: &Layout) {
+    fn rank_cells(&mut self, layout: &RoutingLayout) {
         let point = self.point(layout);
-        let survey = layout.survey(self.scoring(layout), &point);
-        self.seeds = survey.seeds;
-        self.gains = survey.shares;
+        let ranking = layout.rank_cells(self.scoring(layout), &point);
+        self.near_cells = ranking.near_cells;
+        self.gains = ranking.shares;
         self.set_homes(
             layout,
-            (self.seeds[0].cell, self.seeds[0].score),
+            (self.near_cells[0].cell, self.near_cells[0].score),
             layout.stage.searched_generation(),
             &point,
         );
@@ -188,22 +190,23 @@ impl Baton {
         }
     }
 
-    /// A trial must not share the walk's blind spots, so it also scans all of the nearest cells.
-    fn seed_for_trial(&mut self, layout: &Layout) {
+    /// A shadow search must not share the walk's blind spots, so it also scans all of the nearest
+    /// cells.
+    fn near_cells_for_shadow(&mut self, layout: &RoutingLayout) {
         let (scoring, point) = (self.scoring(layout), self.point(layout));
         // While cells change, either router's may hold vectors. The partitions of a generation that
         // is not searched yet may not be running.
         let is_searched = layout.stage.searched_generation() == layout.stage.generation;
         let latest = is_searched.then_some(&layout.router);
         for router in [layout.starting_router()].into_iter().chain(latest) {
-            self.append_seeds(router.nearest_widely(scoring, &point, MOST_SEEDS));
+            self.append_near_cells(router.nearest_widely(scoring, &point, MOST_NEAR_CELLS));
         }
-        self.seeds.iter_mut().for_each(|seed| seed.is_close = true);
-        self.has_all_seeds = true;
+        self.near_cells.iter_mut().for_each(|near_cell| near_cell.is_close = true);
+        self.has_all_near_cells = true;
     }
 
     /// Scores the long vectors that this server has lists of, and earlier holders had not.
-    pub fn take_up_lists(&mut self, collection: &Collection) {
+    pub fn take_up_lists(&mut self, collection: &CollectionView) {
         let listed = self.unlisted.extract_if(.., |id| !collection.unlisted.contains(id));
         let listed = Vec::from_iter(listed);
         if !listed.is_empty() {
@@ -214,7 +217,7 @@ impl Baton {
         }
     }
 
-    fn score_long_vectors(&mut self, collection: &Collection, is_new: impl Fn(CellId) -> bool) {
+    fn score_long_vectors(&mut self, collection: &CollectionView, is_new: impl Fn(CellId) -> bool) {
         if collection.long.is_empty() {
             return;
         }
@@ -230,49 +233,56 @@ impl Baton {
     }
 
     /// Starts again on the homes, with the newest generation that this server knows.
-    pub fn renew_homes(&mut self, layout: &Layout, point: &[f32]) {
+    pub fn renew_homes(&mut self, layout: &RoutingLayout, point: &[f32]) {
         let first = layout.starting_router().nearest(self.scoring(layout), point, 1)[0];
         self.set_homes(layout, first, layout.stage.generation, point);
     }
 
     /// `first` is the home under the starting router, with its score.
-    fn set_homes(&mut self, layout: &Layout, first: (CellId, f32), generation: u32, point: &[f32]) {
-        let next = layout.next_seeds(generation, self.scoring(layout), point, first.1);
-        let second = next.first().map(|seed| (seed.cell, seed.score));
+    fn set_homes(
+        &mut self,
+        layout: &RoutingLayout,
+        first: (CellId, f32),
+        generation: u32,
+        point: &[f32],
+    ) {
+        let next = layout.next_near_cells(generation, self.scoring(layout), point, first.1);
+        let second = next.first().map(|near_cell| (near_cell.cell, near_cell.score));
         let homes = [first].into_iter().chain(second.filter(|second| second.0 != first.0));
         self.homes = homes.clone().map(|(cell, _)| cell).collect();
         self.generation = generation;
-        // Wiring has no need of fresh vertices, which will find this one when their turn comes.
-        for seed in next.into_iter().filter(|_| self.purpose == Purpose::Hits) {
-            if self.seeds.iter().all(|known| known.cell != seed.cell) {
-                self.seeds.push(seed);
+        // Linking has no need of fresh vertices, which will find this one when their turn comes.
+        for near_cell in next.into_iter().filter(|_| self.purpose == Purpose::Hits) {
+            if self.near_cells.iter().all(|known| known.cell != near_cell.cell) {
+                self.near_cells.push(near_cell);
             }
         }
-        self.seeds.retain(|seed| !self.homes.contains(&seed.cell));
-        let seed = |(cell, score)| Seed { cell, score, live: None, is_close: true };
-        self.seeds.splice(..0, homes.map(seed));
+        self.near_cells.retain(|near_cell| !self.homes.contains(&near_cell.cell));
+        let near_cell = |(cell, score)| NearCell { cell, score, live: None, is_close: true };
+        self.near_cells.splice(..0, homes.map(near_cell));
     }
 
     /// Asks the router for more of the nearest cells, unless it has given all that it can.
-    pub fn add_seeds(&mut self, layout: &Layout, point: &[f32]) -> bool {
-        if self.has_all_seeds {
+    pub fn add_near_cells(&mut self, layout: &RoutingLayout, point: &[f32]) -> bool {
+        if self.has_all_near_cells {
             return false;
         }
-        let (scoring, wanted) = (self.scoring(layout), 3 * self.seeds.len());
+        let (scoring, wanted) = (self.scoring(layout), 3 * self.near_cells.len());
         let mut nearest = layout.nearest_cells(scoring, point, wanted);
         // The router's usual search looks in a few groups of cells only.
-        self.has_all_seeds = nearest.len() < wanted || 2 * wanted > MOST_SEEDS;
-        if self.has_all_seeds {
-            nearest = layout.starting_router().nearest_widely(scoring, point, MOST_SEEDS);
+        self.has_all_near_cells = nearest.len() < wanted || 2 * wanted > MOST_NEAR_CELLS;
+        if self.has_all_near_cells {
+            nearest = layout.starting_router().nearest_widely(scoring, point, MOST_NEAR_CELLS);
         }
-        self.append_seeds(nearest);
+        self.append_near_cells(nearest);
         true
     }
 
-    fn append_seeds(&mut self, cells: Vec<(CellId, f32)>) {
-        let known: FxHashSet<CellId> = self.seeds.iter().map(|seed| seed.cell).collect();
+    fn append_near_cells(&mut self, cells: Vec<(CellId, f32)>) {
+        let known: FxHashSet<CellId> =
+            self.near_cells.iter().map(|near_cell| near_cell.cell).collect();
         let new = cells.into_iter().filter(|(cell, _)| !known.contains(cell));
-        self.seeds.extend(new.map(|(cell, score)| Seed {
+        self.near_cells.extend(new.map(|(cell, score)| NearCell {
             cell,
             score,
             live: None,
@@ -281,13 +291,15 @@ impl Baton {
     }
 
     /// How much worse the sixteenth nearest centroid scores than the nearest.
-    pub fn seed_spread(&self) -> f32 {
-        (self.seeds[self.seeds.len().min(SPREAD_SEEDS) - 1].score - self.home_score()).max(0.0)
+    pub fn near_cell_spread(&self) -> f32 {
+        (self.near_cells[self.near_cells.len().min(SPREAD_NEAR_CELLS) - 1].score
+            - self.home_score())
+        .max(0.0)
     }
 
     /// The score of the nearest centroid.
     pub fn home_score(&self) -> f32 {
-        self.seeds.iter().map(|seed| seed.score).fold(f32::INFINITY, f32::min)
+        self.near_cells.iter().map(|near_cell| near_cell.score).fold(f32::INFINITY, f32::min)
     }
 
     /// How many of the best vertices the stopping rule and the gain rule take for the results.
@@ -295,7 +307,7 @@ impl Baton {
         match self.purpose {
             Purpose::Hits => self.k.max(FEWEST_JUDGED),
             // Most edges go to the nearest third of the candidates.
-            Purpose::Wiring => (self.k / 3).max(FEWEST_JUDGED),
+            Purpose::Linking => (self.k / 3).max(FEWEST_JUDGED),
         }
     }
 
@@ -304,8 +316,8 @@ impl Baton {
     pub fn is_short_of_hits(&self) -> bool {
         let expected = self.k.min(self.vertices_found());
         self.purpose == Purpose::Hits
-            && self.findings.hits.len() < expected
-            && !self.findings.partial
+            && self.result_set.hits.len() < expected
+            && !self.result_set.partial
     }
 
     fn vertices_found(&self) -> usize {
@@ -319,19 +331,19 @@ impl Baton {
 
     /// Goes back to the start, keeping the hits, so that holders read further down their lists.
     /// A search does so only once, and so this says whether it has.
-    pub fn begin_again(&mut self, layout: &Layout) -> bool {
+    pub fn begin_again(&mut self, layout: &RoutingLayout) -> bool {
         if std::mem::replace(&mut self.is_second_try, true) {
             // If there are fewer vertices than that, all were read, and there are no more.
-            self.findings.partial = self.vertices_found() >= self.ranks_to_list();
+            self.result_set.partial = self.vertices_found() >= self.ranks_to_list();
             return false;
         }
         self.beam.clear();
         self.copies = 0;
-        self.leads.clear();
-        self.drained.clear();
+        self.remote_candidates.clear();
+        self.searched.clear();
         self.effort.width = self.effort.width.max(self.ranks_to_list());
-        self.has_all_seeds = false;
-        self.survey(layout);
+        self.has_all_near_cells = false;
+        self.rank_cells(layout);
         true
     }
 
@@ -342,32 +354,32 @@ impl Baton {
     }
 
     /// Edges are chosen by Euclidean distance, whatever the collection's metric.
-    pub fn scoring(&self, layout: &Layout) -> Scoring {
+    pub fn scoring(&self, layout: &RoutingLayout) -> Scoring {
         match self.purpose {
             Purpose::Hits => layout.space.scoring(),
-            Purpose::Wiring => Scoring::L2,
+            Purpose::Linking => Scoring::L2,
         }
     }
 
-    pub fn point(&self, layout: &Layout) -> Vec<f32> {
+    pub fn point(&self, layout: &RoutingLayout) -> Vec<f32> {
         match self.purpose {
             Purpose::Hits => layout.space.point(&self.query),
-            Purpose::Wiring => self.query.clone(),
+            Purpose::Linking => self.query.clone(),
         }
     }
 
     pub fn is_for_client(&self) -> bool {
-        self.purpose == Purpose::Hits && !self.is_trial
+        self.purpose == Purpose::Hits && !self.is_shadow
     }
 
     pub fn has_begun(&self) -> bool {
-        !self.drained.is_empty()
+        !self.searched.is_empty()
     }
 
     /// What changes when a turn has done some good. It can change only so many times.
     pub fn progress(&self) -> (usize, u32, usize, usize) {
-        let untaken = self.seeds.iter().filter(|seed| seed.live.is_none()).count();
-        (self.drained.len(), self.generation, self.homes.len(), untaken + self.long.len())
+        let untaken = self.near_cells.iter().filter(|near_cell| near_cell.live.is_none()).count();
+        (self.searched.len(), self.generation, self.homes.len(), untaken + self.long.len())
     }
 
     /// How much of its time the search has spent.
@@ -389,7 +401,7 @@ impl Baton {
             && [1, self.k, self.effort.width, MAX_BEAM].is_sorted()
             && self.k <= MAX_K
             && self.beam.len() <= MAX_BEAM
-            && !self.seeds.is_empty()
-            && self.findings.trace.steps < u32::MAX / 2
+            && !self.near_cells.is_empty()
+            && self.result_set.trace.steps < u32::MAX / 2
     }
 }

@@ -11,7 +11,7 @@ use std::collections::BinaryHeap;
 use rustc_hash::FxHashMap;
 
 use crate::effort::MAX_BEAM;
-use crate::terrain::Vertex;
+use crate::local_graph::WalkVertex;
 
 /// The most vertices in the pool, which then takes a megabyte.
 const MAX_POOL: usize = 1 << 17;
@@ -26,7 +26,7 @@ pub(crate) struct Candidate {
 impl Candidate {
     /// The vertex, unless an earlier holder found it.
     #[inline]
-    pub fn here(&self) -> Option<Vertex> {
+    pub fn here(&self) -> Option<WalkVertex> {
         let Origin::Here(vertex) = self.origin else { return None };
         Some(vertex)
     }
@@ -34,7 +34,7 @@ impl Candidate {
 
 #[derive(Clone, Copy)]
 pub(crate) enum Origin {
-    Here(Vertex),
+    Here(WalkVertex),
     /// From an earlier holder, at this position in the baton's beam.
     Carried(u32),
 }
@@ -57,7 +57,7 @@ pub(crate) struct Discovery {
 
 /// What the stopping rule wants to know of a vertex that has been in the beam.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct History {
+pub(crate) struct VertexHistory {
     pub discovery: Discovery,
     /// How many more edges have led to the vertex since.
     pub sightings: u8,
@@ -76,10 +76,10 @@ pub(crate) struct Beam {
     tombstones: BinaryHeap<Reverse<u64>>,
     /// Every vertex that has been scored. One that has left the pool has an infinite score here.
     pool_scores: Vec<f32>,
-    pool_vertices: Vec<Vertex>,
+    pool_vertices: Vec<WalkVertex>,
     /// How much of the pool [`Self::admit`] has looked through.
     considered: usize,
-    histories: FxHashMap<Vertex, History>,
+    histories: FxHashMap<WalkVertex, VertexHistory>,
     /// What the vertices that are being admitted have in common.
     discovery: Discovery,
 }
@@ -136,14 +136,14 @@ impl Beam {
     }
 
     /// The vertices that have been scored and are not in the beam, in no order.
-    pub fn pool(&self) -> impl Iterator<Item = (Vertex, f32)> {
+    pub fn pool(&self) -> impl Iterator<Item = (WalkVertex, f32)> {
         let all = self.pool_vertices.iter().copied().zip(self.pool_scores.iter().copied());
         all.filter(|(_, score)| score.is_finite())
     }
 
     /// Adds newly scored vertices to the pool. Call [`Self::admit`] next.
     #[inline]
-    pub fn offer(&mut self, vertices: impl Iterator<Item = Vertex>, scores: &[f32]) {
+    pub fn offer(&mut self, vertices: impl Iterator<Item = WalkVertex>, scores: &[f32]) {
         self.pool_vertices.extend(vertices);
         self.pool_scores.extend_from_slice(scores);
         debug_assert_eq!(self.pool_vertices.len(), self.pool_scores.len());
@@ -159,7 +159,11 @@ impl Beam {
     }
 
     /// Moves the vertices that are good enough from the pool into the beam.
-    pub fn admit(&mut self, discovery: Discovery, mut examine: impl FnMut(Vertex, f32) -> Entrant) {
+    pub fn admit(
+        &mut self,
+        discovery: Discovery,
+        mut examine: impl FnMut(WalkVertex, f32) -> Entrant,
+    ) {
         self.discovery = discovery;
         let new = self.considered..self.pool_scores.len();
         // Of very many, the best go first, and the bound that they set spares most of the rest.
@@ -189,7 +193,7 @@ impl Beam {
         &mut self,
         cut: f32,
         positions: std::ops::Range<usize>,
-        examine: &mut impl FnMut(Vertex, f32) -> Entrant,
+        examine: &mut impl FnMut(WalkVertex, f32) -> Entrant,
     ) {
         let vertices = &self.pool_vertices[positions.clone()];
         for (run, vertices) in self.pool_scores[positions].chunks_mut(32).zip(vertices.chunks(32)) {
@@ -231,7 +235,7 @@ impl Beam {
             }
             live[older + ahead] = arrival;
             if older + ahead < self.depth {
-                let history = History { discovery: self.discovery, sightings: 0 };
+                let history = VertexHistory { discovery: self.discovery, sightings: 0 };
                 self.histories.insert(from_sort_key(key).0, history);
             }
         }
@@ -248,18 +252,18 @@ impl Beam {
 
     /// Counts an edge that led to a vertex which had been scored already.
     #[inline]
-    pub fn count_sighting(&mut self, vertex: Vertex) {
-        if let Some(History { sightings, .. }) = self.histories.get_mut(&vertex) {
+    pub fn count_sighting(&mut self, vertex: WalkVertex) {
+        if let Some(VertexHistory { sightings, .. }) = self.histories.get_mut(&vertex) {
             *sightings = sightings.saturating_add(1);
         }
     }
 
-    pub fn history(&self, vertex: Vertex) -> History {
+    pub fn history(&self, vertex: WalkVertex) -> VertexHistory {
         self.histories.get(&vertex).copied().unwrap_or_default()
     }
 
     /// Takes the best vertex within the width that has yet to be expanded, with its score.
-    pub fn take_next(&mut self) -> Option<(Vertex, f32)> {
+    pub fn take_next(&mut self) -> Option<(WalkVertex, f32)> {
         while self.live.get(self.cursor).is_some_and(|candidate| candidate.expanded) {
             self.cursor += 1;
         }
@@ -289,17 +293,17 @@ fn likely_cut(scores: &[f32], count: usize) -> f32 {
 
 /// An integer that sorts as the score does, since integers sort several times as fast.
 #[inline]
-fn sort_key(vertex: Vertex, score: f32) -> u64 {
+fn sort_key(vertex: WalkVertex, score: f32) -> u64 {
     let bits = score.to_bits();
     let ordered = if score.is_sign_negative() { !bits } else { bits | SIGN };
     u64::from(ordered) << 32 | u64::from(vertex.0)
 }
 
 #[inline]
-fn from_sort_key(key: u64) -> (Vertex, f32) {
+fn from_sort_key(key: u64) -> (WalkVertex, f32) {
     let ordered = (key >> 32) as u32;
     let bits = if ordered & SIGN == 0 { !ordered } else { ordered ^ SIGN };
-    (Vertex(key as u32), f32::from_bits(bits))
+    (WalkVertex(key as u32), f32::from_bits(bits))
 }
 
 const SIGN: u32 = 1 << 31;
@@ -309,7 +313,7 @@ mod tests {
     use super::*;
 
     fn offer(beam: &mut Beam, scores: &[f32]) {
-        beam.offer(scores.iter().map(|_| Vertex(0)), scores);
+        beam.offer(scores.iter().map(|_| WalkVertex(0)), scores);
         beam.admit(Discovery::default(), |_, _| Entrant::Live);
     }
 

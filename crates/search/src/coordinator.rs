@@ -2,8 +2,9 @@
 //! copy of its baton, and where that baton went. A search leaves them once, so it is answered once.
 //!
 //! A baton that is lost is replaced. One that is overdue is hedged with a second, if the [`Hedger`]
-//! allows. Holders report their hand-offs only while the coordinator is *wary*, which it becomes
-//! when a baton is overdue. Until then it cannot tell where a baton stopped, and blames nobody.
+//! allows. Holders report their hand-offs only while the coordinator is *tracking* them, which it
+//! does when a baton is overdue. Until then it cannot tell where a baton stopped, and blames
+//! nobody.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -13,37 +14,37 @@ use trellis_routing::{Diagnosis, FailureDetector, Hedger, OWN_PAUSE};
 use trellis_types::{Moment, ServerId};
 
 use crate::baton::Baton;
-use crate::findings::Findings;
-use crate::message::Ticket;
+use crate::message::SearchTicket;
 use crate::request::SearchError;
+use crate::result_set::ResultSet;
 use crate::view::View;
 
 /// A baton is never overdue sooner than this, however quick the others have been.
 pub(crate) const MIN_HEDGE_DELAY: Duration = OWN_PAUSE.saturating_mul(2);
 /// However slow searches have become, a lost baton is noticed this soon.
 const MAX_HEDGE_DELAY: Duration = Duration::from_millis(400);
-/// Nobody waits for wiring or for a trial, so their batons are hedged only this late.
-const UPKEEP_HEDGE_DELAY: Duration = Duration::from_millis(250);
+/// Nobody waits for linking or for a shadow search, so their batons are hedged only this late.
+const BACKGROUND_HEDGE_DELAY: Duration = Duration::from_millis(250);
 const HEDGE_BURST: u32 = 24;
 /// How long after an overdue baton the coordinator wants to hear of every hand-off.
-const WARY_FOR: Duration = Duration::from_secs(1);
+const TRACKING_FOR: Duration = Duration::from_secs(1);
 /// A coordinator sends no probes, so it tries a silent server again after this long. It is then
-/// still wary, and one overdue baton ejects the server again.
+/// still tracking, and one overdue baton ejects the server again.
 const RETRY_SILENT_AFTER: Duration = Duration::from_millis(250);
 
 pub(crate) struct Coordinator {
     me: ServerId,
-    searches: FxHashMap<Ticket, Search>,
-    alarms: BTreeSet<(Moment, Ticket)>,
+    searches: FxHashMap<SearchTicket, CoordinatedSearch>,
+    alarms: BTreeSet<(Moment, SearchTicket)>,
     pub detector: FailureDetector,
     hedger: Hedger,
-    wary_until: Moment,
+    tracking_until: Moment,
     /// A running mean of how long searches take, and their mean deviation from it, as TCP keeps.
     mean_s: f32,
     deviation_s: f32,
 }
 
-struct Search {
+struct CoordinatedSearch {
     /// The baton as it last left this thread, or as it began. A restart carries on from here.
     baton: Baton,
     holder: ServerId,
@@ -68,10 +69,10 @@ pub(crate) enum Overdue {
 
 impl Coordinator {
     pub fn new(me: ServerId) -> Self {
-        let (searches, alarms, wary_until, mean_s, deviation_s) = Default::default();
+        let (searches, alarms, tracking_until, mean_s, deviation_s) = Default::default();
         let (detector, hedger) =
             (FailureDetector::new(RETRY_SILENT_AFTER), Hedger::new(HEDGE_BURST));
-        Self { me, searches, alarms, detector, hedger, wary_until, mean_s, deviation_s }
+        Self { me, searches, alarms, detector, hedger, tracking_until, mean_s, deviation_s }
     }
 
     pub fn len(&self) -> usize {
@@ -86,11 +87,11 @@ impl Coordinator {
 
     pub fn admit(&mut self, baton: &mut Baton, view: &View, now: Moment) {
         self.hedger.record_request();
-        baton.report_moves = now < self.wary_until;
+        baton.report_moves = now < self.tracking_until;
         let deadline = now + baton.time_left;
         let alarm = deadline.min(now + self.hedge_delay(baton));
         self.alarms.insert((alarm, baton.ticket));
-        let search = Search {
+        let search = CoordinatedSearch {
             baton: baton.clone(),
             holder: self.me,
             started: now,
@@ -107,14 +108,14 @@ impl Coordinator {
     pub fn record_departure(&mut self, baton: &Baton, to: ServerId) {
         if let Some(search) = self.searches.get_mut(&baton.ticket) {
             search.holder = to;
-            if baton.drained.len() > search.baton.drained.len() {
+            if baton.searched.len() > search.baton.searched.len() {
                 let Baton { avoid, ruled_out, .. } = std::mem::take(&mut search.baton);
                 search.baton = Baton { avoid, ruled_out, ..baton.clone() };
             }
         }
     }
 
-    pub fn record_move(&mut self, ticket: Ticket, to: ServerId) {
+    pub fn record_move(&mut self, ticket: SearchTicket, to: ServerId) {
         if let Some(search) = self.searches.get_mut(&ticket) {
             search.holder = to;
         }
@@ -123,8 +124,8 @@ impl Coordinator {
     /// Closes a search with this outcome, unless it is closed already or can still do better.
     pub fn finish(
         &mut self,
-        ticket: Ticket,
-        outcome: &Result<Findings, SearchError>,
+        ticket: SearchTicket,
+        outcome: &Result<ResultSet, SearchError>,
         now: Moment,
     ) -> Option<Baton> {
         let search = self.searches.get_mut(&ticket)?;
@@ -135,20 +136,20 @@ impl Coordinator {
         }
         let search = self.searches.remove(&ticket)?;
         self.alarms.remove(&(search.alarm, ticket));
-        if let (Ok(findings), true) = (outcome, search.baton.is_for_client()) {
+        if let (Ok(result_set), true) = (outcome, search.baton.is_for_client()) {
             const WEIGHT: f32 = 1.0 / 64.0;
             let error = (now - search.started).as_secs_f32() - self.mean_s;
             self.mean_s += WEIGHT * error;
             self.deviation_s += WEIGHT * (error.abs() - self.deviation_s);
             if search.restarts == 0 {
-                findings.trace.servers.iter().for_each(|&s| self.detector.record_on_time(s));
+                result_set.trace.servers.iter().for_each(|&s| self.detector.record_on_time(s));
             }
         }
         Some(search.baton)
     }
 
     /// Makes a search overdue at once, and keeps its next baton away from `server`.
-    pub fn record_drop(&mut self, ticket: Ticket, server: ServerId, now: Moment) {
+    pub fn record_drop(&mut self, ticket: SearchTicket, server: ServerId, now: Moment) {
         let Some(search) = self.searches.get_mut(&ticket) else { return };
         if !search.baton.ruled_out.contains(&server) {
             search.baton.ruled_out.push(server);
@@ -161,7 +162,7 @@ impl Coordinator {
 
     /// Gives up every baton that was last seen on `server`.
     pub fn record_lost(&mut self, server: ServerId, now: Moment) {
-        self.wary_until = now + WARY_FOR;
+        self.tracking_until = now + TRACKING_FOR;
         self.detector.eject(server, now);
         let held = self.searches.iter().filter(|(_, search)| search.holder == server);
         for ticket in held.map(|(&ticket, _)| ticket).collect::<Vec<_>>() {
@@ -197,7 +198,7 @@ impl Coordinator {
 
     fn restart_if_worthwhile(
         &mut self,
-        search: &mut Search,
+        search: &mut CoordinatedSearch,
         view: &View,
         is_behind: bool,
         now: Moment,
@@ -221,15 +222,15 @@ impl Coordinator {
         if !self.hedger.try_hedge(diagnosis) {
             return None;
         }
-        self.wary_until = now + WARY_FOR;
+        self.tracking_until = now + TRACKING_FOR;
         search.baton.replaces_lost = is_lost;
         search.baton.is_spare = !is_lost;
         search.batons_out += u32::from(!is_lost);
         search.servers_up = view.loads.len();
         search.baton.shun(search.holder);
         search.baton.report_moves = true;
-        // An inquiry would give up at once, if its reserve were now all the time that is left.
-        search.baton.inquiry = None;
+        // A resolution would give up at once, if its reserve were now all the time that is left.
+        search.baton.resolution = None;
         search.baton.time_left = search.deadline - now;
         search.holder = self.me;
         search.started = now;
@@ -240,7 +241,7 @@ impl Coordinator {
     /// How long to wait for a baton before starting another.
     fn hedge_delay(&self, baton: &Baton) -> Duration {
         if !baton.is_for_client() {
-            return UPKEEP_HEDGE_DELAY;
+            return BACKGROUND_HEDGE_DELAY;
         }
         let usual = Duration::from_secs_f32(1.5 * self.mean_s + 5.0 * self.deviation_s);
         // A wide search takes longer than the usual ones, and is not overdue for it.

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use trellis_types::MAX_K;
 use trellis_vector::{code_signs, squared_distance, squared_offset};
 
-use crate::terrain::{Terrain, Vertex};
+use crate::local_graph::{LocalGraph, WalkVertex};
 
 /// Two vertices are copies if their squared distance is under this share of the scale that matters.
 /// The error of two codes alone makes up 0.02 of a cell's scale.
@@ -19,15 +19,15 @@ const DIFFERING_SIGNS: u32 = 5;
 const BUCKETS: usize = 512;
 /// The best this many copies are always kept, which is enough for the most results and their doubt.
 const COPIES_KEPT: usize = 4 * MAX_K;
-const VACANT: (Vertex, u32) = (Vertex(u32::MAX), 0);
+const VACANT: (WalkVertex, u32) = (WalkVertex(u32::MAX), 0);
 
 pub(crate) struct Copies {
     /// Originals with their codes' signs, by a hash of each half of those. Copies nearly always
     /// share a half, and other vertices seldom do. A collision only lets a copy into the beam.
-    originals: Vec<[(Vertex, u32); 2]>,
-    counts: FxHashMap<Vertex, u32>,
+    originals: Vec<[(WalkVertex, u32); 2]>,
+    counts: FxHashMap<WalkVertex, u32>,
     /// The best of the copies, with their scores.
-    pub all: Vec<(Vertex, f32)>,
+    pub all: Vec<(WalkVertex, f32)>,
     /// The squared distance between neighbouring centroids.
     spacing: f32,
 }
@@ -40,26 +40,32 @@ impl Copies {
     }
 
     /// How many vertices one in the beam stands for.
-    pub fn count(&self, original: Vertex) -> usize {
+    pub fn count(&self, original: WalkVertex) -> usize {
         1 + self.counts.get(&original).map_or(0, |&copies| copies as usize)
     }
 
     /// Lists a vertex if it is a copy of an earlier one, and says whether it is. `distance` is its
     /// squared distance from the query: from among them, copies do not look alike.
     #[inline]
-    pub fn take(&mut self, terrain: &Terrain, vertex: Vertex, score: f32, distance: f32) -> bool {
-        let shelf = terrain.site(vertex).shelf;
-        let (code, anchor) = (shelf.code(vertex.index()), shelf.anchor_number(vertex.index()));
+    pub fn take(
+        &mut self,
+        local_graph: &LocalGraph,
+        vertex: WalkVertex,
+        score: f32,
+        distance: f32,
+    ) -> bool {
+        let slab = local_graph.local_slab(vertex).slab;
+        let (code, anchor) = (slab.code(vertex.index()), slab.anchor_number(vertex.index()));
         let offset = squared_offset(code);
         let scale = match anchor {
             0 => self.spacing.max(offset),
-            clump => self.spacing.max(squared_distance(shelf.anchor(clump), shelf.main_anchor())),
+            clump => self.spacing.max(squared_distance(slab.anchor(clump), slab.main_anchor())),
         };
         let reach = COPY_SHARE * scale.min(distance);
         // All that lie close around one anchor are copies, on whichever side of it.
         let signs = if 4.0 * offset < reach { 0 } else { code_signs(code) };
 
-        let group = (vertex.site() as u32) << 8 | u32::from(anchor);
+        let group = (vertex.local_slab() as u32) << 8 | u32::from(anchor);
         let mask = self.originals.len() - 1;
         let bucket = |half: u32| {
             ((u64::from(group) << 16 | u64::from(half)).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40)
@@ -69,9 +75,9 @@ impl Copies {
         let buckets = [bucket(signs & 0xffff), bucket(signs >> 16)];
         for (half, bucket) in buckets.into_iter().enumerate() {
             let (original, its_signs) = self.originals[bucket][half];
-            if original.site() == vertex.site()
+            if original.local_slab() == vertex.local_slab()
                 && (signs ^ its_signs).count_ones() <= DIFFERING_SIGNS
-                && squared_distance(&shelf.point(vertex.index()), &shelf.point(original.index()))
+                && squared_distance(&slab.point(vertex.index()), &slab.point(original.index()))
                     <= reach
             {
                 // A vertex comes again when the beam widens, after having been pushed out.
@@ -88,7 +94,7 @@ impl Copies {
         false
     }
 
-    fn list(&mut self, copy: Vertex, score: f32) {
+    fn list(&mut self, copy: WalkVertex, score: f32) {
         if self.all.len() == 2 * COPIES_KEPT {
             self.all.select_nth_unstable_by(COPIES_KEPT, |a, b| a.1.total_cmp(&b.1));
             self.all.truncate(COPIES_KEPT);

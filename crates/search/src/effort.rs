@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::request::Request;
+use crate::request::EngineRequest;
 
 /// The widest beam. One that is asked to be wider gets this.
 pub(crate) const MAX_BEAM: usize = 10_000;
@@ -23,10 +23,10 @@ const READS_PART: f32 = 0.2;
 const HANDOFFS_PART: f32 = 0.4;
 /// A search for one result scores all or nothing, so it allows itself this many times fewer misses.
 const STRICTER_FOR_ONE: f32 = 12.0;
-/// A trial's search allows itself this many times fewer.
-const STRICTER_FOR_TRIAL: f32 = 10.0;
-/// Wiring can do without this share of its nearest candidates.
-const WIRING_ALLOWANCE: f32 = 0.05;
+/// A shadow search allows itself this many times fewer.
+const STRICTER_FOR_SHADOW: f32 = 10.0;
+/// Linking can do without this share of its nearest candidates.
+const LINKING_ALLOWANCE: f32 = 0.05;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Effort {
@@ -42,8 +42,8 @@ pub(crate) struct Effort {
 }
 
 impl Effort {
-    pub fn for_hits(request: &Request, target_recall: f32) -> Self {
-        let strictness = if request.is_trial { STRICTER_FOR_TRIAL } else { request.strictness };
+    pub fn for_hits(request: &EngineRequest, target_recall: f32) -> Self {
+        let strictness = if request.is_shadow { STRICTER_FOR_SHADOW } else { request.strictness };
         Self {
             width: request
                 .beam
@@ -56,8 +56,8 @@ impl Effort {
         }
     }
 
-    pub fn for_wiring(count: usize) -> Self {
-        let allowance = WIRING_ALLOWANCE;
+    pub fn for_linking(count: usize) -> Self {
+        let allowance = LINKING_ALLOWANCE;
         Self { width: count, is_fixed: true, distinct_results: count, allowance, used: 0.0 }
     }
 

@@ -6,24 +6,24 @@ use std::collections::{BTreeMap, VecDeque};
 use std::mem::take;
 use std::time::Duration;
 
-use trellis_routing::{Layout, OWN_PAUSE};
+use trellis_routing::{OWN_PAUSE, RoutingLayout};
 use trellis_types::{Moment, ServerId};
 
 use crate::baton::{Baton, Purpose};
 use crate::coordinator::{Coordinator, MIN_HEDGE_DELAY, Overdue};
-use crate::findings::Findings;
 use crate::gain;
-use crate::io::{Output, Read, ReadId, Work};
-use crate::message::{Body, Endpoint, Message, News, Ticket};
-use crate::provisional::{self, Step};
-use crate::request::{Request, SearchError, WiringRequest};
+use crate::io::{Output, Read, RecordReadId, WorkCounts};
+use crate::local_graph::Scratch;
+use crate::message::{MessageBody, News, SearchMessage, SearchTicket, ThreadId};
+use crate::provisional::{self, ResolutionStep};
+use crate::request::{EngineRequest, LinkingRequest, SearchError};
 use crate::rerank::Shortlist;
+use crate::result_set::ResultSet;
 use crate::route::next_stop;
 use crate::shedding::Shedder;
-use crate::slices::{SLICE_EDGES, Saved, SlicedWalk, Suspended};
+use crate::slices::{SLICE_EDGES, SavedWalk, SlicedWalk, Suspended};
 use crate::stopping::Recorder;
-use crate::terrain::Scratch;
-use crate::view::{Collection, View};
+use crate::view::{CollectionView, View};
 use crate::visit::Visit;
 use crate::walk::{Tools, Walked, walk};
 
@@ -32,18 +32,18 @@ const MAX_SEARCHES: usize = 8192;
 /// How long a thread counts as behind after a pause or a slow read. With little to do, it may have
 /// no read in flight to show that its disk is still late.
 const BEHIND_FOR: Duration = MIN_HEDGE_DELAY;
-/// The pause between an inquiry's rounds.
+/// The pause between a resolution's rounds.
 const PAUSE: Duration = Duration::from_millis(1);
 
 /// The host gives it events with `handle_*`, and then drains [`Self::poll_output`].
 pub struct Engine {
-    me: Endpoint,
+    me: ThreadId,
     next_ticket: u64,
     coordinator: Coordinator,
     /// The batons that are waiting for records, oldest first.
     visits: BTreeMap<u64, Visit>,
     next_visit: u64,
-    /// The batons whose inquiries are pausing, and since when, oldest first.
+    /// The batons whose resolutions are pausing, and since when, oldest first.
     paused: VecDeque<(Moment, Box<Baton>)>,
     suspended: Suspended,
     next_walk: u64,
@@ -52,7 +52,7 @@ pub struct Engine {
     queue_wait: Duration,
     behind_until: Moment,
     queue_len: usize,
-    work: Work,
+    work: WorkCounts,
     scratch: Scratch,
     outputs: VecDeque<Output>,
     /// Set this to record what the stopping rule sees, for fitting its model.
@@ -70,7 +70,7 @@ enum Turn {
 
 impl Engine {
     /// `first_ticket` should be random, so that a baton from before a restart matches no search.
-    pub fn new(me: Endpoint, first_ticket: u64) -> Self {
+    pub fn new(me: ThreadId, first_ticket: u64) -> Self {
         Self {
             me,
             next_ticket: first_ticket,
@@ -85,7 +85,7 @@ impl Engine {
             queue_wait: Duration::ZERO,
             behind_until: Moment::ZERO,
             queue_len: 0,
-            work: Work::default(),
+            work: WorkCounts::default(),
             scratch: Scratch::default(),
             outputs: VecDeque::new(),
             recorder: None,
@@ -97,7 +97,7 @@ impl Engine {
         Self { slice_edges: edges.max(1), ..self }
     }
 
-    pub fn search(&mut self, view: &View, mut request: Request, now: Moment) -> Ticket {
+    pub fn search(&mut self, view: &View, mut request: EngineRequest, now: Moment) -> SearchTicket {
         let ticket = self.issue_ticket();
         // Timers fire a little late. The reply's journey is for the caller to allow for.
         request.deadline -= request.deadline / 40;
@@ -120,18 +120,18 @@ impl Engine {
         ticket
     }
 
-    pub fn wire(&mut self, view: &View, request: WiringRequest, now: Moment) -> Ticket {
+    pub fn link(&mut self, view: &View, request: LinkingRequest, now: Moment) -> SearchTicket {
         let ticket = self.issue_ticket();
         match view.collections.get(&request.collection) {
             Some(collection) => {
-                self.start(view, Baton::for_wiring(ticket, self.me, request, collection), now);
+                self.start(view, Baton::for_linking(ticket, self.me, request, collection), now);
             }
             None => self.outputs.push_back(Output::Neighbours { ticket, neighbours: None }),
         }
         ticket
     }
 
-    pub fn handle_message(&mut self, view: &View, mut message: Message, now: Moment) {
+    pub fn handle_message(&mut self, view: &View, mut message: SearchMessage, now: Moment) {
         if let Some(to) = message.forward_to.take() {
             return self.outputs.push_back(Output::Send { to, message });
         }
@@ -139,12 +139,12 @@ impl Engine {
             self.coordinator.detector.hear(message.sender, message.backlog, now);
         }
         match message.body {
-            Body::Baton(baton) => self.hold(view, baton, now),
-            Body::News { ticket, news } => self.hear(ticket, news, now),
+            MessageBody::Baton(baton) => self.hold(view, baton, now),
+            MessageBody::News { ticket, news } => self.hear(ticket, news, now),
         }
     }
 
-    pub fn handle_record(&mut self, view: &View, id: ReadId, read: Read, now: Moment) {
+    pub fn handle_record(&mut self, view: &View, id: RecordReadId, read: Read, now: Moment) {
         let visit = self.visits.get_mut(&id.visit).expect("a read is answered once");
         self.work.reads += u64::from(matches!(read, Read::Fetched(_)));
         self.work.cache_hits += u64::from(matches!(read, Read::Cached(_)));
@@ -186,9 +186,9 @@ impl Engine {
             match overdue {
                 Overdue::Restart(baton) => self.pass(view, Box::new(baton), Turn::Queued, now),
                 Overdue::Expired(mut baton) => {
-                    let mut findings = take(&mut baton.findings);
-                    findings.partial = true;
-                    let outcome = baton.has_begun().then_some(findings);
+                    let mut result_set = take(&mut baton.result_set);
+                    result_set.partial = true;
+                    let outcome = baton.has_begun().then_some(result_set);
                     self.answer(&baton, outcome.ok_or(SearchError::DeadlineExceeded), now);
                 }
             }
@@ -225,7 +225,7 @@ impl Engine {
         now < self.behind_until || self.coordinator.is_long(wait)
     }
 
-    pub fn endpoint(&self) -> Endpoint {
+    pub fn endpoint(&self) -> ThreadId {
         self.me
     }
 
@@ -233,7 +233,7 @@ impl Engine {
         self.shedder
     }
 
-    pub fn work(&self) -> Work {
+    pub fn work(&self) -> WorkCounts {
         self.work
     }
 
@@ -247,9 +247,9 @@ impl Engine {
         self.outputs.pop_front()
     }
 
-    fn issue_ticket(&mut self) -> Ticket {
+    fn issue_ticket(&mut self) -> SearchTicket {
         self.next_ticket = self.next_ticket.wrapping_add(1);
-        Ticket(self.next_ticket)
+        SearchTicket(self.next_ticket)
     }
 
     fn start(&mut self, view: &View, mut baton: Baton, now: Moment) {
@@ -263,9 +263,9 @@ impl Engine {
             return self.turn_away(view, &baton, SearchError::UnknownCollection, now);
         };
         match self.next_step(view, &collection.layout, &mut baton, now) {
-            Some(Step::Stay) => self.hold(view, baton, now),
-            Some(Step::Pause) => self.paused.push_back((now, baton)),
-            Some(Step::Go(server)) if !baton.time_left.is_zero() => {
+            Some(ResolutionStep::Stay) => self.hold(view, baton, now),
+            Some(ResolutionStep::Pause) => self.paused.push_back((now, baton)),
+            Some(ResolutionStep::Go(server)) if !baton.time_left.is_zero() => {
                 if server == self.me.server && turn == Turn::AtOnce {
                     self.hold(view, baton, now);
                 } else {
@@ -273,9 +273,9 @@ impl Engine {
                 }
             }
             untaken => {
-                let mut findings = take(&mut baton.findings);
-                findings.partial |= untaken.is_some();
-                self.tell_coordinator(view, &baton, News::Finished(Ok(findings)), now);
+                let mut result_set = take(&mut baton.result_set);
+                result_set.partial |= untaken.is_some();
+                self.tell_coordinator(view, &baton, News::Finished(Ok(result_set)), now);
             }
         }
     }
@@ -285,25 +285,25 @@ impl Engine {
     fn next_step(
         &self,
         view: &View,
-        layout: &Layout,
+        layout: &RoutingLayout,
         baton: &mut Baton,
         now: Moment,
-    ) -> Option<Step> {
+    ) -> Option<ResolutionStep> {
         for server in self.coordinator.detector.ejected(now) {
             baton.shun(server);
         }
         let me = self.me.server;
         let detector = &self.coordinator.detector;
-        let strain = |server| Some(detector.strain(server, *view.loads.get(&server)?, now));
-        if let Some(server) = next_stop(baton, layout, strain, me) {
-            baton.inquiry = None;
-            return Some(Step::Go(server));
+        let load_score = |server| Some(detector.load_score(server, *view.loads.get(&server)?, now));
+        if let Some(server) = next_stop(baton, layout, load_score, me) {
+            baton.resolution = None;
+            return Some(ResolutionStep::Go(server));
         }
         if let Some(step) = provisional::next_step(baton, layout, view, me) {
             return Some(step);
         }
         if baton.is_short_of_hits() && baton.begin_again(layout) {
-            return next_stop(baton, layout, strain, me).map(Step::Go);
+            return next_stop(baton, layout, load_score, me).map(ResolutionStep::Go);
         }
         None
     }
@@ -314,7 +314,7 @@ impl Engine {
         } else if baton.report_moves {
             self.tell_coordinator(view, &baton, News::Moved(server), now);
         }
-        self.send(view, Endpoint { server, thread: self.me.thread }, Body::Baton(baton));
+        self.send(view, ThreadId { server, thread: self.me.thread }, MessageBody::Baton(baton));
     }
 
     /// Takes this server's turn: walks, and then reads what the walk turned up.
@@ -327,9 +327,9 @@ impl Engine {
         if baton.generation > collection.layout.stage.generation {
             return self.tell_coordinator(view, &baton, News::Dropped(self.me.server), now);
         }
-        if baton.inquiry.is_some() {
+        if baton.resolution.is_some() {
             let point = baton.point(&collection.layout);
-            let shortlist = provisional::inquire(&mut baton, collection, self.me.server, now);
+            let shortlist = provisional::resolve(&mut baton, collection, self.me.server, now);
             return self.visit(view, baton, &point, shortlist, collection, now);
         }
         baton.take_up_lists(collection);
@@ -366,15 +366,15 @@ impl Engine {
                 }
             },
         };
-        let (point, steps) = (baton.point(&collection.layout), baton.findings.trace.steps);
+        let (point, steps) = (baton.point(&collection.layout), baton.result_set.trace.steps);
         let (scratch, recorder) = (&mut self.scratch, self.recorder.as_mut());
         let tools = Tools { scratch, slice_edges: self.slice_edges, recorder };
         let walked = walk(&mut baton, &point, &collection, progress, tools, now);
         let is_first_slice = pass.is_none();
         drop(pass);
-        let Work { steps: for_clients, upkeep_steps, .. } = &mut self.work;
-        let total = if baton.is_for_client() { for_clients } else { upkeep_steps };
-        *total += u64::from(baton.findings.trace.steps - steps);
+        let WorkCounts { steps: for_clients, background_steps, .. } = &mut self.work;
+        let total = if baton.is_for_client() { for_clients } else { background_steps };
+        *total += u64::from(baton.result_set.trace.steps - steps);
 
         match walked {
             Walked::Done(shortlist, evidence) => {
@@ -395,7 +395,7 @@ impl Engine {
                     return self.turn_away(view, &baton, SearchError::Overloaded, now);
                 }
                 let (collection, scratch) = (collection.into_owned(), take(&mut self.scratch));
-                sliced.saved = Some(Box::new(Saved { baton, collection, scratch, progress }));
+                sliced.saved = Some(Box::new(SavedWalk { baton, collection, scratch, progress }));
                 self.suspended.push(sliced);
             }
             Walked::Invalidated => self.suspended.push(sliced),
@@ -409,11 +409,11 @@ impl Engine {
         mut baton: Box<Baton>,
         point: &[f32],
         shortlist: Shortlist,
-        collection: &Collection,
+        collection: &CollectionView,
         now: Moment,
     ) {
-        let servers = &mut baton.findings.trace.servers;
-        if !baton.drained.is_empty() && servers.last() != Some(&self.me.server) {
+        let servers = &mut baton.result_set.trace.servers;
+        if !baton.searched.is_empty() && servers.last() != Some(&self.me.server) {
             servers.push(self.me.server);
         }
         self.next_visit += 1;
@@ -428,7 +428,7 @@ impl Engine {
         view: &'v View,
         baton: &Baton,
         now: Moment,
-    ) -> Result<&'v Collection, SearchError> {
+    ) -> Result<&'v CollectionView, SearchError> {
         let wait = self.wait(now);
         if self.visits.len() + self.paused.len() + self.suspended.len() >= MAX_SEARCHES
             || baton.is_spare && self.is_behind(now)
@@ -456,7 +456,7 @@ impl Engine {
         if !round.is_empty() {
             let began = visit.began();
             self.outputs.extend(round.into_iter().map(|(partition, record)| Output::Read {
-                id: ReadId { visit: number, partition, began },
+                id: RecordReadId { visit: number, partition, began },
                 record,
             }));
             return;
@@ -478,11 +478,11 @@ impl Engine {
         if baton.coordinator == self.me {
             self.hear(baton.ticket, news, now);
         } else {
-            self.send(view, baton.coordinator, Body::News { ticket: baton.ticket, news });
+            self.send(view, baton.coordinator, MessageBody::News { ticket: baton.ticket, news });
         }
     }
 
-    fn hear(&mut self, ticket: Ticket, news: News, now: Moment) {
+    fn hear(&mut self, ticket: SearchTicket, news: News, now: Moment) {
         match news {
             News::Moved(server) => self.coordinator.record_move(ticket, server),
             News::Dropped(server) => self.coordinator.record_drop(ticket, server, now),
@@ -494,7 +494,7 @@ impl Engine {
         }
     }
 
-    fn answer(&mut self, baton: &Baton, outcome: Result<Findings, SearchError>, now: Moment) {
+    fn answer(&mut self, baton: &Baton, outcome: Result<ResultSet, SearchError>, now: Moment) {
         let ticket = baton.ticket;
         if baton.is_for_client() {
             self.shedder.record(matches!(outcome, Err(SearchError::Overloaded)), now);
@@ -503,7 +503,7 @@ impl Engine {
             Purpose::Hits => {
                 Output::Answer { ticket, result: outcome.map(|found| found.into_answer(baton.k)) }
             }
-            Purpose::Wiring => {
+            Purpose::Linking => {
                 let neighbours = outcome.ok().and_then(|found| found.into_neighbours(&baton.query));
                 Output::Neighbours { ticket, neighbours }
             }
@@ -511,12 +511,13 @@ impl Engine {
     }
 
     /// Sends a message, by way of a third server if the link to its receiver is broken.
-    fn send(&mut self, view: &View, to: Endpoint, body: Body) {
+    fn send(&mut self, view: &View, to: ThreadId, body: MessageBody) {
         let (to, forward_to) = match view.relays.get(&to.server) {
-            Some(&server) => (Endpoint { server, thread: self.me.thread }, Some(to)),
+            Some(&server) => (ThreadId { server, thread: self.me.thread }, Some(to)),
             None => (to, None),
         };
-        let message = Message { body, sender: self.me.server, backlog: self.backlog(), forward_to };
+        let message =
+            SearchMessage { body, sender: self.me.server, backlog: self.backlog(), forward_to };
         self.outputs.push_back(Output::Send { to, message });
     }
 }

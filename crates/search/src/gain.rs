@@ -7,12 +7,14 @@
 //! is estimated by the [stopping rule](crate::stopping)'s model, which also knows how the walk went.
 
 use rustc_hash::FxHashMap;
-use trellis_routing::{Layout, add};
+use trellis_routing::{RoutingLayout, add};
 use trellis_types::{CellId, PartitionId};
 use trellis_vector::prefetch;
 
-use crate::baton::{Baton, Lead};
-use crate::stopping::{Evidence, Prior, Question, Record, Recorder, Tail, depth_for, model};
+use crate::baton::{Baton, RemoteCandidate};
+use crate::stopping::{
+    Evidence, Prior, Question, RecordedAssessment, Recorder, ScoreTail, depth_for, model,
+};
 
 /// The gain of a partition that a search cannot be complete without.
 const CERTAIN: f32 = 100.0;
@@ -20,49 +22,50 @@ const CERTAIN: f32 = 100.0;
 const CLOSE: f32 = 0.1;
 
 /// The results that an edge from the best vertex leads to, if its cell is as near as home.
-const BEST_LEAD: f32 = 0.17;
-/// A wider beam has more leads to the same results, so each counts less, by this power of the width.
+const BEST_REMOTE_CANDIDATE: f32 = 0.17;
+/// A wider beam has more remote candidates to the same results, so each counts less, by this power
+/// of the width.
 const WIDTH_POWER: f32 = -0.35;
-/// A lead's worth falls by e when its cell is as much farther than home as those of the best vertices
-/// are, plus this share of the spread of the nearest centroids.
+/// A remote candidate's worth falls by e when its cell is as much farther than home as those of the
+/// best vertices are, plus this share of the spread of the nearest centroids.
 const SPREAD_SHARE: f32 = 0.2;
-/// A lead to fewer results than this is not worth its bytes in the baton.
+/// A remote candidate to fewer results than this is not worth its bytes in the baton.
 const NEGLIGIBLE: f32 = 5e-4;
-/// What the router's bold and cautious guesses count for beside the leads.
+/// What the router's bold and cautious guesses count for beside the remote candidates.
 const GUESS_WEIGHTS: [f32; 2] = [0.1, 0.05];
 /// The model may raise the formula's total at most this many times. Beyond that, nothing points to
 /// where the missing results would be.
 const MOST_RAISED: f32 = 30.0;
 
-/// Sets the baton's gains, best first, and drops the leads that no longer matter.
+/// Sets the baton's gains, best first, and drops the remote candidates that no longer matter.
 pub(crate) fn estimate(
     baton: &mut Baton,
-    layout: &Layout,
+    layout: &RoutingLayout,
     point: &[f32],
     evidence: &Evidence,
     recorder: Option<&mut Recorder>,
 ) {
-    let found = Tail::of(baton.judged(), baton.beam.len(), |rank| baton.beam[rank - 1].score);
-    let tail = found.unwrap_or(Tail::UNKNOWN);
-    // A lead into a drained partition draws the baton nowhere, but a later holder that has the
-    // partition anyway follows it.
-    let mut gains = weigh_leads(baton, layout, point);
-    gains.retain(|(partition, _)| !baton.drained.contains(partition));
-    let open = |cell| layout.partition_of(cell).filter(|found| !baton.drained.contains(found));
+    let found = ScoreTail::of(baton.judged(), baton.beam.len(), |rank| baton.beam[rank - 1].score);
+    let tail = found.unwrap_or(ScoreTail::UNKNOWN);
+    // A remote candidate into a searched partition draws the baton nowhere, but a later holder that
+    // has the partition anyway follows it.
+    let mut gains = weigh_remote_candidates(baton, layout, point);
+    gains.retain(|(partition, _)| !baton.searched.contains(partition));
+    let open = |cell| layout.partition_of(cell).filter(|found| !baton.searched.contains(found));
 
     let mut guesses = [total(&gains), 0.0, 0.0];
     let prior = Prior::new(baton, tail);
-    for seed in baton.seeds.iter().filter(|seed| seed.live.is_none()) {
-        let Some(partition) = open(seed.cell) else { continue };
-        let [bold, cautious] = prior.shares(seed.score, prior.usual_size);
+    for near_cell in baton.near_cells.iter().filter(|near_cell| near_cell.live.is_none()) {
+        let Some(partition) = open(near_cell.cell) else { continue };
+        let [bold, cautious] = prior.shares(near_cell.score, prior.usual_size);
         guesses = [guesses[0], guesses[1] + bold, guesses[2] + cautious];
         add(&mut gains, partition, GUESS_WEIGHTS[0] * bold + GUESS_WEIGHTS[1] * cautious);
     }
     if let Some(recorder) = recorder {
-        recorder.records.push(Record {
-            holder: baton.findings.trace.servers.len(),
+        recorder.records.push(RecordedAssessment {
+            holder: baton.result_set.trace.servers.len(),
             inputs: model::inputs_elsewhere(evidence, guesses).to_vec(),
-            question: Question::HandOff { searched: baton.drained.clone() },
+            question: Question::HandOff { searched: baton.searched.clone() },
         });
     }
     if let Some(tail) = found {
@@ -76,18 +79,21 @@ pub(crate) fn estimate(
     let fewest = if baton.is_second_try { baton.ranks_to_list() } else { baton.k };
     if baton.beam.len() < fewest {
         let unsearched =
-            layout.partitions_in_use().iter().filter(|p| !baton.drained.contains(&p.id));
+            layout.partitions_in_use().iter().filter(|p| !baton.searched.contains(&p.id));
         unsearched.for_each(|placement| add(&mut gains, placement.id, CERTAIN));
     }
     let kth = baton.beam.get(baton.k - 1).map_or(f32::INFINITY, |kth| kth.score);
     let home = baton.homes.first().map(|&home| (home, CERTAIN));
-    let close = baton.seeds.iter().filter(|seed| seed.is_close && seed.live.is_none());
+    let close =
+        baton.near_cells.iter().filter(|near_cell| near_cell.is_close && near_cell.live.is_none());
     // A long vector's code is known, so it is a result if it scores well enough, and else hardly.
     let long = baton
         .long
         .iter()
         .map(|long| (long.address.cell, tail.fall(2.0 * (long.score - kth)) / baton.k as f32));
-    for (cell, gain) in home.into_iter().chain(close.map(|seed| (seed.cell, CLOSE))).chain(long) {
+    for (cell, gain) in
+        home.into_iter().chain(close.map(|near_cell| (near_cell.cell, CLOSE))).chain(long)
+    {
         if let Some(partition) = layout.partition_of(cell) {
             add(&mut gains, partition, gain);
         }
@@ -97,16 +103,22 @@ pub(crate) fn estimate(
     baton.gains = gains;
 }
 
-/// What the leads say of each partition. Drops those that say next to nothing.
-fn weigh_leads(baton: &mut Baton, layout: &Layout, point: &[f32]) -> Vec<(PartitionId, f32)> {
+/// What the remote candidates say of each partition. Drops those that say next to nothing.
+fn weigh_remote_candidates(
+    baton: &mut Baton,
+    layout: &RoutingLayout,
+    point: &[f32],
+) -> Vec<(PartitionId, f32)> {
     let (scoring, k, home) = (baton.scoring(layout), baton.judged(), baton.home_score());
-    let spread = baton.seed_spread();
-    let best_lead = BEST_LEAD * (baton.effort.width as f32 / k as f32).powf(WIDTH_POWER);
-    let Baton { beam, leads, .. } = baton;
+    let spread = baton.near_cell_spread();
+    let best_remote_candidate =
+        BEST_REMOTE_CANDIDATE * (baton.effort.width as f32 / k as f32).powf(WIDTH_POWER);
+    let Baton { beam, remote_candidates, .. } = baton;
 
     // Each cell is measured once, when all of their centroids are on their way from memory.
-    let mut cells: Vec<(CellId, PartitionId)> = Vec::with_capacity(leads.len());
-    let mut numbers = FxHashMap::with_capacity_and_hasher(leads.len(), Default::default());
+    let mut cells: Vec<(CellId, PartitionId)> = Vec::with_capacity(remote_candidates.len());
+    let mut numbers =
+        FxHashMap::with_capacity_and_hasher(remote_candidates.len(), Default::default());
     let mut number = |cell: CellId| {
         *numbers.entry(cell).or_insert_with(|| {
             cells.push((cell, layout.partition_of(cell)?));
@@ -116,25 +128,29 @@ fn weigh_leads(baton: &mut Baton, layout: &Layout, point: &[f32]) -> Vec<(Partit
     };
     let best = beam.iter().take(depth_for(k));
     let of_best: Vec<usize> = best.filter_map(|found| number(found.address.cell)).collect();
-    let mut of_leads =
-        Vec::from_iter(leads.iter().map(|lead| number(lead.address.cell))).into_iter();
+    let mut of_remote_candidates = Vec::from_iter(
+        remote_candidates.iter().map(|remote_candidate| number(remote_candidate.address.cell)),
+    )
+    .into_iter();
     let excess =
         |&(cell, _): &_| (scoring.score(point, layout.router.centroid(cell)) - home).max(0.0);
     let mut weights: Vec<f32> = cells.iter().map(excess).collect();
     let found_excess =
         of_best.iter().map(|&cell| weights[cell]).sum::<f32>() / of_best.len().max(1) as f32;
     let scale = (found_excess + SPREAD_SHARE * spread).max(f32::MIN_POSITIVE);
-    weights.iter_mut().for_each(|weight| *weight = best_lead * (-*weight / scale).exp());
+    weights
+        .iter_mut()
+        .for_each(|weight| *weight = best_remote_candidate * (-*weight / scale).exp());
 
     let mut sums = vec![0.0; cells.len()];
     let mut parent = (f32::NAN, 0.0);
-    leads.retain(|&Lead { parent_score, .. }| {
-        // A vertex's leads are adjacent.
+    remote_candidates.retain(|&RemoteCandidate { parent_score, .. }| {
+        // A vertex's remote candidates are adjacent.
         if parent.0 != parent_score {
             let rank = beam.partition_point(|other| other.score < parent_score);
             parent = (parent_score, 1.0 / (k + rank) as f32);
         }
-        of_leads.next().flatten().is_some_and(|cell| {
+        of_remote_candidates.next().flatten().is_some_and(|cell| {
             let gain = parent.1 * weights[cell];
             sums[cell] += gain;
             gain * k as f32 >= NEGLIGIBLE

@@ -3,41 +3,42 @@
 use trellis_store::{Record, RecordHandle};
 use trellis_types::{Moment, PartitionId};
 
-use crate::message::{Endpoint, Message, Ticket};
-use crate::request::{Answer, Neighbour, SearchError};
+use crate::message::{SearchMessage, SearchTicket, ThreadId};
+use crate::request::{Answer, LinkCandidate, SearchError};
 
 /// What the engine wants done.
 pub enum Output {
     Send {
-        to: Endpoint,
-        message: Message,
+        to: ThreadId,
+        message: SearchMessage,
     },
     /// Answer with [`Engine::handle_record`](crate::Engine::handle_record), exactly once.
     Read {
-        id: ReadId,
+        id: RecordReadId,
         record: RecordHandle,
     },
     /// The one answer to [`Engine::search`](crate::Engine::search).
     Answer {
-        ticket: Ticket,
+        ticket: SearchTicket,
         result: Result<Answer, SearchError>,
     },
-    /// The one answer to [`Engine::wire`](crate::Engine::wire): nearest first, and as many as could be found.
-    /// An empty list means that the collection has no other vertex. A search that failed gives `None`.
+    /// The one answer to [`Engine::link`](crate::Engine::link): nearest first, and as many as could
+    /// be found. An empty list means that the collection has no other vertex. A search that failed
+    /// gives `None`.
     Neighbours {
-        ticket: Ticket,
-        neighbours: Option<Vec<Neighbour>>,
+        ticket: SearchTicket,
+        neighbours: Option<Vec<LinkCandidate>>,
     },
 }
 
 #[derive(Clone, Copy, Debug)]
-pub struct ReadId {
+pub struct RecordReadId {
     pub(crate) visit: u64,
     pub(crate) partition: PartitionId,
     pub(crate) began: Moment,
 }
 
-impl ReadId {
+impl RecordReadId {
     pub fn partition(self) -> PartitionId {
         self.partition
     }
@@ -59,12 +60,12 @@ pub enum Read<'a> {
 
 /// What a thread has done as a holder of batons, since it started.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Work {
+pub struct WorkCounts {
     /// Turns with the baton of a client's search, and the vertices that those expanded.
     pub turns: u64,
     pub steps: u64,
-    /// Those expanded for wiring and for trials.
-    pub upkeep_steps: u64,
+    /// Those expanded for linking and for shadow searches.
+    pub background_steps: u64,
     pub reads: u64,
     pub cache_hits: u64,
 }

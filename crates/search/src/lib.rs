@@ -11,13 +11,13 @@
 //! |---|---|
 //! | It is taken, or shed. | `shedding`, `coordinator` |
 //! | The router says where to begin. | `baton`, and the crate `routing` |
-//! | A holder walks its part of the graph. | `walk`, `beam`, `copies`, `terrain`, `slices` |
+//! | A holder walks its part of the graph. | `walk`, `beam`, `copies`, `local_graph`, `slices` |
 //! | It stops when it expects to have missed little enough. | `stopping`, `effort` |
-//! | It reads the best vertices' records. | `visit`, `rerank`, `findings` |
+//! | It reads the best vertices' records. | `visit`, `rerank`, `result_set` |
 //! | The baton moves on, or goes home. | `gain`, `route` |
-//! | Seldom, a hit is in the middle of an overwrite. | `provisional`, `trail` |
+//! | Seldom, a hit is in the middle of an overwrite. | `provisional`, `forwarded_hit` |
 //!
-//! `watch` measures the recall of live searches.
+//! `recall_monitor` measures the recall of live searches.
 
 mod baton;
 mod beam;
@@ -25,32 +25,34 @@ mod coordinator;
 mod copies;
 mod effort;
 mod engine;
-mod findings;
+mod forwarded_hit;
 mod gain;
 mod io;
+mod local_graph;
 mod message;
 mod nearby;
 mod numbering;
 mod provisional;
+mod recall_monitor;
 mod request;
 mod rerank;
+mod result_set;
 mod route;
 mod shedding;
 mod slices;
 mod stopping;
-mod terrain;
-mod trail;
 mod view;
 mod visit;
 mod walk;
-mod watch;
 
 pub use engine::Engine;
-pub use io::{Output, Read, ReadId, Work};
-pub use message::{Endpoint, Message, Ticket};
-pub use request::{Answer, Hit, Neighbour, Request, SearchError, Trace, WiringRequest};
+pub use io::{Output, Read, RecordReadId, WorkCounts};
+pub use message::{SearchMessage, SearchTicket, ThreadId};
+pub use recall_monitor::{RecallMonitor, recall};
+pub use request::{
+    Answer, EngineHit, EngineRequest, LinkCandidate, LinkingRequest, SearchError, Trace,
+};
 pub use shedding::{Shedder, affordable_wait};
-pub use stopping::{Question, Record, Recorder};
-pub use trellis_routing::{Former, Layout, Placement};
-pub use view::{Collection, View};
-pub use watch::{RecallWatch, recall};
+pub use stopping::{Question, RecordedAssessment, Recorder};
+pub use trellis_routing::{FormerLayout, RoutingLayout, ServingReplicas};
+pub use view::{CollectionView, View};

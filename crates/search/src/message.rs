@@ -7,13 +7,13 @@ use trellis_types::ServerId;
 use trellis_types::format::Format;
 
 use crate::baton::Baton;
-use crate::findings::Findings;
 use crate::request::SearchError;
+use crate::result_set::ResultSet;
 use crate::shedding::affordable_wait;
 
 /// One search thread of one server.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Endpoint {
+pub struct ThreadId {
     pub server: ServerId,
     pub thread: u16,
 }
@@ -22,40 +22,40 @@ pub struct Endpoint {
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
-pub struct Ticket(pub(crate) u64);
+pub struct SearchTicket(pub(crate) u64);
 
 /// It may be lost, delayed or repeated.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Message {
-    pub(crate) body: Body,
+pub struct SearchMessage {
+    pub(crate) body: MessageBody,
     pub(crate) sender: ServerId,
     /// The searches that the sending thread had in hand.
     pub(crate) backlog: u32,
     /// Where the receiver should forward the message, because the sender has no link to there.
-    pub(crate) forward_to: Option<Endpoint>,
+    pub(crate) forward_to: Option<ThreadId>,
 }
 
-impl Format for Message {
+impl Format for SearchMessage {
     const NAME: &'static str = "search message";
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Body {
+pub(crate) enum MessageBody {
     Baton(Box<Baton>),
-    News { ticket: Ticket, news: News },
+    News { ticket: SearchTicket, news: News },
 }
 
 /// What a holder tells a baton's coordinator.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum News {
-    /// The baton has gone on to this server. Only a wary coordinator is told.
+    /// The baton has gone on to this server. Only a tracking coordinator is told.
     Moved(ServerId),
     /// This server could not read a record, or is a generation behind, and has given the baton up.
     Dropped(ServerId),
-    Finished(Result<Findings, SearchError>),
+    Finished(Result<ResultSet, SearchError>),
 }
 
-impl Message {
+impl SearchMessage {
     /// How long this can afford to wait for a busy thread. `None` if it takes no time to handle.
     /// A search that is under way is more pressing than one that may yet be turned away.
     pub fn affordable_wait(&self) -> Option<Duration> {
@@ -64,21 +64,22 @@ impl Message {
         Some(if baton.is_new_search() { wait } else { wait / 8 })
     }
 
-    /// Whether this is the baton of a wiring search or of a trial, for which no client waits.
-    pub fn is_upkeep(&self) -> bool {
+    /// Whether this is the baton of a linking search or of a shadow search, for which no client
+    /// waits.
+    pub fn is_background(&self) -> bool {
         self.baton_to_walk().is_some_and(|baton| !baton.is_for_client())
     }
 
     fn baton_to_walk(&self) -> Option<&Baton> {
         match &self.body {
-            Body::Baton(baton) if self.forward_to.is_none() => Some(baton),
+            MessageBody::Baton(baton) if self.forward_to.is_none() => Some(baton),
             _ => None,
         }
     }
 
     /// Charges a wait to the search's deadline.
     pub fn spend(&mut self, waited: Duration) {
-        if let Body::Baton(baton) = &mut self.body {
+        if let MessageBody::Baton(baton) = &mut self.body {
             baton.time_left = baton.time_left.saturating_sub(waited);
         }
     }
@@ -90,6 +91,6 @@ mod tests {
 
     #[test]
     fn golden_bytes_are_unchanged() {
-        trellis_golden::check::<Message>();
+        trellis_golden::check::<SearchMessage>();
     }
 }

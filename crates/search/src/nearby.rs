@@ -1,10 +1,11 @@
-//! The neighbours that a wiring search has found, packed for the trip. Each point is an offset from
-//! the query in a byte a dimension, and all lie in one buffer, so that a hand-off merely copies it.
+//! The neighbours that a linking search has found, packed for the trip. Each point is an offset
+//! from the query in a byte a dimension, and all lie in one buffer, so that a hand-off merely
+//! copies it.
 
 use serde::{Deserialize, Serialize};
 use trellis_types::Address;
 
-use crate::request::Neighbour;
+use crate::request::LinkCandidate;
 
 const ZERO: f32 = 128.0;
 /// Adding this to a small number rounds it into the lowest bits. Unlike a cast, that is done a
@@ -48,10 +49,14 @@ impl Nearby {
         }
     }
 
-    pub fn unpack(&self, query: &[f32]) -> Vec<Neighbour> {
+    pub fn unpack(&self, query: &[f32]) -> Vec<LinkCandidate> {
         let unpack = |(&Label { address, epoch, unit }, offset): (_, &[u8])| {
             let component = |(&byte, q): (&u8, &f32)| q + unit * (f32::from(byte) - ZERO);
-            Neighbour { address, epoch, point: offset.iter().zip(query).map(component).collect() }
+            LinkCandidate {
+                address,
+                epoch,
+                point: offset.iter().zip(query).map(component).collect(),
+            }
         };
         self.rows(query.len()).map(unpack).collect()
     }
@@ -75,8 +80,9 @@ mod tests {
         earlier.push(at(0), 5, &query, &query);
         earlier.push(at(1), 6, &point, &query);
         [1, 2, 0].into_iter().for_each(|slot| later.carry(at(slot), &earlier, query.len()));
-        let rounded = Neighbour { address: at(1), epoch: 6, point: vec![128.0, -125.0, 3.0, 3.0] };
-        let same = Neighbour { address: at(0), epoch: 5, point: query.to_vec() };
+        let rounded =
+            LinkCandidate { address: at(1), epoch: 6, point: vec![128.0, -125.0, 3.0, 3.0] };
+        let same = LinkCandidate { address: at(0), epoch: 5, point: query.to_vec() };
         assert_eq!(later.unpack(&query), [rounded, same]);
     }
 }

@@ -7,7 +7,7 @@ use trellis_types::{Address, CollectionId, PartitionId, ServerId};
 
 /// A search for the `k` nearest vectors.
 #[derive(Clone, Debug)]
-pub struct Request {
+pub struct EngineRequest {
     pub collection: CollectionId,
     /// As the client gave it, and already validated against the collection's schema.
     pub vector: Vec<f32>,
@@ -18,20 +18,21 @@ pub struct Request {
     pub beam: Option<u32>,
     /// The search allows itself this many times fewer misses than the collection's target does.
     pub strictness: f32,
-    /// Makes it a trial: a search that is nearly exact and slow, for checking the answer of another.
-    pub is_trial: bool,
+    /// Makes it a shadow search: a search that is nearly exact and slow, for checking the answer of
+    /// another.
+    pub is_shadow: bool,
 }
 
-impl Request {
+impl EngineRequest {
     /// A search at the collection's own settings.
     pub fn new(collection: CollectionId, vector: Vec<f32>, k: usize, deadline: Duration) -> Self {
-        Self { collection, vector, k, deadline, beam: None, strictness: 1.0, is_trial: false }
+        Self { collection, vector, k, deadline, beam: None, strictness: 1.0, is_shadow: false }
     }
 }
 
 /// A search for the vertices that `vertex` could have edges to. It reads nothing from disk.
 #[derive(Clone, Debug)]
-pub struct WiringRequest {
+pub struct LinkingRequest {
     pub collection: CollectionId,
     /// Left out of the answer.
     pub vertex: Address,
@@ -43,7 +44,7 @@ pub struct WiringRequest {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Answer {
     /// Distinct ids, nearest first.
-    pub hits: Vec<Hit>,
+    pub hits: Vec<EngineHit>,
     /// The search ended for a reason other than its stopping rule.
     pub partial: bool,
     /// The partitions that it needed and could not reach.
@@ -52,14 +53,14 @@ pub struct Answer {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Hit {
+pub struct EngineHit {
     pub id: u64,
     pub distance: f32,
 }
 
-/// A live vertex near the one being wired.
+/// A live vertex near the one being linked.
 #[derive(Clone, Debug, PartialEq)]
-pub struct Neighbour {
+pub struct LinkCandidate {
     pub address: Address,
     /// Decoded from its code, so only approximate.
     pub point: Vec<f32>,

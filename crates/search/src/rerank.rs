@@ -7,8 +7,8 @@ use trellis_types::PartitionId;
 use trellis_vector::{Scoring, Space};
 
 use crate::baton::Baton;
-use crate::findings::Found;
-use crate::request::Hit;
+use crate::request::EngineHit;
+use crate::result_set::VersionedHit;
 
 /// The k-th exact distance is not known when the shortlist is drawn up, so that casts wider.
 pub(crate) const SHORTLIST_SIGMAS: f32 = 3.0;
@@ -67,11 +67,12 @@ impl Shortlist {
     /// likely stay unread, as far as their chances fit the allowance. A cached record goes with any
     /// round, and may spare some reads in the next.
     pub fn next_round(&mut self, baton: &Baton, space: &Space) -> Vec<(PartitionId, RecordHandle)> {
-        let hits = &baton.findings.hits;
+        let hits = &baton.result_set.hits;
         let exact = |rank: usize| hits.get(rank).map(|found| space.to_score(found.hit.distance));
-        // An inquiry draws conclusions from what it does not find, so it reads all that it asked for.
+        // A resolution draws conclusions from what it does not find, so it reads all that it asked
+        // for.
         let is_perfect = exact(baton.k - 1) == Some(0.0) && space.scoring() == Scoring::L2;
-        if is_perfect && baton.inquiry.is_none() {
+        if is_perfect && baton.resolution.is_none() {
             return Vec::new();
         }
         let is_first_round = !std::mem::replace(&mut self.begun, true);
@@ -114,6 +115,6 @@ impl Shortlist {
 
 /// Measures a record exactly, for the engine to screen and add to the hits.
 pub(crate) fn rank(baton: &mut Baton, space: &Space, record: Record) {
-    let hit = Hit { id: record.id, distance: space.distance(&baton.query, record.vector) };
-    baton.findings.ranked.push(Found { hit, version: record.version });
+    let hit = EngineHit { id: record.id, distance: space.distance(&baton.query, record.vector) };
+    baton.result_set.ranked.push(VersionedHit { hit, version: record.version });
 }

@@ -1,7 +1,7 @@
 //! The gain rule: the baton moves on while the partitions that it has not been to are expected to
 //! hold more of the results than the search allows itself to miss.
 
-use trellis_routing::{Layout, Prospects, appeal};
+use trellis_routing::{RoutingLayout, ServerGains, preference};
 use trellis_types::ServerId;
 
 use crate::baton::Baton;
@@ -14,36 +14,36 @@ const ROUNDING: f32 = 0.4;
 const MISSED_SHARE: f32 = 0.5;
 /// Staying saves a trip, which is worth this share of the gain in sight.
 const STAYING: f32 = 0.15;
-/// More than any difference in gain or strain can make up for.
+/// More than any difference in gain or load score can make up for.
 const AVOIDED: f32 = 10.0;
 
 /// The server that should hold the baton next. If there is none the search is over, and it has
 /// been marked partial if it needed a partition that is out of reach. A server that is down has no
-/// [strain](trellis_routing::FailureDetector::strain).
+/// [load score](trellis_routing::FailureDetector::load_score).
 pub(crate) fn next_stop(
     baton: &mut Baton,
-    layout: &Layout,
-    strain: impl Fn(ServerId) -> Option<f32>,
+    layout: &RoutingLayout,
+    load_score: impl Fn(ServerId) -> Option<f32>,
     me: ServerId,
 ) -> Option<ServerId> {
-    let appeal = |server: ServerId| {
-        let strain = strain(server).filter(|_| !baton.ruled_out.contains(&server))?;
+    let preference = |server: ServerId| {
+        let load_score = load_score(server).filter(|_| !baton.ruled_out.contains(&server))?;
         let staying = if server == me { STAYING } else { 0.0 };
         let avoided = if baton.avoid.contains(&server) { AVOIDED } else { 0.0 };
-        Some(appeal(strain) + staying - avoided)
+        Some(preference(load_score) + staying - avoided)
     };
     // Before the first walk the gains are only guesses, and some server must take the baton.
     let allowance = if baton.has_begun() { baton.effort.for_handoffs() } else { 0.0 };
-    let prospects = Prospects::new(layout, &baton.gains);
-    let (mut missing, mut left) = (Vec::new(), prospects.total());
+    let server_gains = ServerGains::new(layout, &baton.gains);
+    let (mut missing, mut left) = (Vec::new(), server_gains.total());
     for &(partition, gain) in &baton.gains {
         let holders = layout.servers_of(partition);
-        let appeal =
-            |server| appeal(server).filter(|_| !baton.fruitless.contains(&(server, partition)));
-        if holders.iter().all(|&server| appeal(server).is_none()) {
+        let preference =
+            |server| preference(server).filter(|_| !baton.fruitless.contains(&(server, partition)));
+        if holders.iter().all(|&server| preference(server).is_none()) {
             missing.extend((left > MISSED_SHARE * allowance).then_some(partition));
-        } else if let Some(server) = prospects.best_of(holders, appeal)
-            && left - ROUNDING * prospects.gain_at(server).min(left) > allowance
+        } else if let Some(server) = server_gains.best_of(holders, preference)
+            && left - ROUNDING * server_gains.gain_at(server).min(left) > allowance
         {
             return Some(server);
         }
@@ -54,10 +54,10 @@ pub(crate) fn next_stop(
         let mut servers =
             layout.partitions_in_use().iter().flat_map(|placement| &placement.servers);
         let is_untried = |server| baton.fruitless.iter().all(|&(tried, _)| tried != server);
-        if let Some(&server) = servers.find(|&&s| appeal(s).is_some() && is_untried(s)) {
+        if let Some(&server) = servers.find(|&&s| preference(s).is_some() && is_untried(s)) {
             return Some(server);
         }
     }
-    missing.into_iter().for_each(|partition| baton.findings.miss(partition));
+    missing.into_iter().for_each(|partition| baton.result_set.miss(partition));
     None
 }

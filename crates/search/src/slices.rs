@@ -10,10 +10,10 @@ use std::time::Duration;
 use trellis_types::Moment;
 
 use crate::baton::Baton;
+use crate::local_graph::Scratch;
 use crate::shedding::Shedder;
-use crate::terrain::Scratch;
-use crate::view::Collection;
-use crate::walk::Progress;
+use crate::view::CollectionView;
+use crate::walk::WalkProgress;
 
 /// The work in one slice, in edges followed. That is several ordinary walks.
 pub(crate) const SLICE_EDGES: usize = 8192;
@@ -27,16 +27,16 @@ pub(crate) struct SlicedWalk {
     pub number: u64,
     /// The baton as it arrived. The walk starts from this again if it loses its progress.
     pub original: Box<Baton>,
-    pub saved: Option<Box<Saved>>,
+    pub saved: Option<Box<SavedWalk>>,
 }
 
 /// All that a walk needs to go on where it stopped.
-pub(crate) struct Saved {
+pub(crate) struct SavedWalk {
     pub baton: Box<Baton>,
     /// The layout and the replicas that the walk began with. Each slice checks their leases anew.
-    pub collection: Collection,
+    pub collection: CollectionView,
     pub scratch: Scratch,
-    pub progress: Box<Progress>,
+    pub progress: Box<WalkProgress>,
 }
 
 impl SlicedWalk {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use trellis_graph::LongVectors;
-use trellis_routing::Layout;
+use trellis_routing::RoutingLayout;
 use trellis_store::SharedIndex;
 use trellis_types::format::FormatVersion;
 use trellis_types::{CellId, CollectionId, Moment, PartitionId, ServerId};
@@ -18,7 +18,7 @@ pub struct View {
     /// The cluster's format version. No message may use anything newer.
     pub format: FormatVersion,
     /// Includes collections that are still being imported, which clients cannot name yet.
-    pub collections: BTreeMap<CollectionId, Collection>,
+    pub collections: BTreeMap<CollectionId, CollectionView>,
     /// The load of every server that is up, as the busy share of its search threads, from 0 to 1.
     pub loads: BTreeMap<ServerId, f32>,
     /// For each server that is up but that this one has no link to, a server that reaches both.
@@ -26,8 +26,8 @@ pub struct View {
 }
 
 #[derive(Clone)]
-pub struct Collection {
-    pub layout: Layout,
+pub struct CollectionView {
+    pub layout: RoutingLayout,
     pub target_recall: f32,
     /// Under the dot product, the longest vectors of each partition that has told of any.
     pub long: Vec<Arc<LongVectors>>,
@@ -37,7 +37,7 @@ pub struct Collection {
     pub local: BTreeMap<PartitionId, Arc<SharedIndex>>,
 }
 
-impl Collection {
+impl CollectionView {
     /// This server's replica of a cell's partition, if it may answer.
     pub(crate) fn leased(&self, cell: CellId, now: Moment) -> Option<(PartitionId, &SharedIndex)> {
         let partition = self.layout.partition_of(cell)?;

@@ -8,11 +8,11 @@ use trellis_types::{Moment, PartitionId};
 use trellis_vector::Space;
 
 use crate::baton::Baton;
+use crate::forwarded_hit::PointerSources;
 use crate::io::Read;
 use crate::provisional::{self, Screen};
 use crate::rerank::{self, Shortlist};
-use crate::trail::Forwarders;
-use crate::view::Collection;
+use crate::view::CollectionView;
 
 pub(crate) struct Visit {
     pub arrived: Moment,
@@ -22,7 +22,7 @@ pub(crate) struct Visit {
     space: Arc<Space>,
     shortlist: Shortlist,
     screen: Option<Screen>,
-    forwarders: Option<Forwarders>,
+    pointer_sources: Option<PointerSources>,
     reads_out: usize,
 }
 
@@ -32,7 +32,7 @@ impl Visit {
         mut baton: Box<Baton>,
         point: &[f32],
         shortlist: Shortlist,
-        collection: &Collection,
+        collection: &CollectionView,
         now: Moment,
     ) -> Self {
         Self {
@@ -41,7 +41,7 @@ impl Visit {
             space: collection.layout.space.clone(),
             shortlist,
             screen: Screen::after_turn(collection, point),
-            forwarders: Forwarders::after_turn(&mut baton, collection, point),
+            pointer_sources: PointerSources::after_turn(&mut baton, collection, point),
             reads_out: 0,
             baton,
         }
@@ -60,10 +60,10 @@ impl Visit {
         if let Some(screen) = &self.screen {
             screen.set_aside(&mut self.baton);
         }
-        self.baton.findings.add_ranked(self.baton.k);
+        self.baton.result_set.add_ranked(self.baton.k);
         let mut round = self.shortlist.next_round(&self.baton, &self.space);
         if self.is_spoiled || self.time_left(now).is_zero() {
-            self.baton.findings.partial |= !round.is_empty();
+            self.baton.result_set.partial |= !round.is_empty();
             round.clear();
         }
         self.reads_out = round.len();
@@ -72,7 +72,7 @@ impl Visit {
 
     /// Measures a record's true distance. Returns whether it was the last of its round.
     pub fn handle_read(&mut self, read: Read) -> bool {
-        let trace = &mut self.baton.findings.trace;
+        let trace = &mut self.baton.result_set.trace;
         match read {
             Read::Fetched(_) => trace.reads = trace.reads.saturating_add(1),
             Read::Cached(_) => trace.cache_hits = trace.cache_hits.saturating_add(1),
@@ -88,8 +88,8 @@ impl Visit {
 
     /// Gives the baton back, charged with the time that it has spent here.
     pub fn end(mut self, now: Moment) -> Box<Baton> {
-        if let Some(forwarders) = &self.forwarders {
-            forwarders.take_up(&mut self.baton, &self.space, self.arrived);
+        if let Some(pointer_sources) = &self.pointer_sources {
+            pointer_sources.take_up(&mut self.baton, &self.space, self.arrived);
         }
         self.baton.time_left = self.time_left(now);
         self.baton

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use trellis_cluster::{Build, Endpoint, Server};
+use trellis_cluster::{Build, Endpoint, ServerMetadata};
 use trellis_node::Growth;
 use trellis_security::{Identity, Keys};
 use trellis_types::ServerId;
@@ -136,7 +136,7 @@ impl Config {
 
         let shared_dir = self.share_files.then(|| std::path::absolute(&self.data_dir));
         Ok(trellis_node::Config {
-            server: Server {
+            server: ServerMetadata {
                 endpoint: endpoint.clone(),
                 zone: self.zone.clone(),
                 memory_bytes,

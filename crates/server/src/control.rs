@@ -11,15 +11,15 @@ use std::time::{Duration, Instant};
 
 use mio::{Events, Poll};
 use trellis_node::{Input, Node, Output, RequestId};
-use trellis_search::Work;
+use trellis_search::WorkCounts;
 use trellis_types::Moment;
 use trellis_types::timing::ticks;
 
 use crate::Handle;
 use crate::clock::now;
-use crate::inbox::{Caller, Event};
+use crate::inbox::{Caller, InboxEvent};
 use crate::jobs::Jobs;
-use crate::peers::Peers;
+use crate::peers::PeerConnections;
 use crate::priority::Priority;
 
 /// The mean time between turns never falls below this. A write takes about a dozen in a row.
@@ -38,14 +38,14 @@ const MEASURE_LOAD_EVERY: Duration = ticks(9).checked_div(10).unwrap();
 pub struct Control {
     node: Node,
     poll: Poll,
-    peers: Peers,
+    peers: PeerConnections,
     jobs: Jobs,
     handle: Handle,
     callers: HashMap<RequestId, Caller>,
     last_request: u64,
     measure_load_at: Moment,
     /// What the search threads had done when their load was last measured.
-    work: Work,
+    work: WorkCounts,
     /// When the turns so far would have ended, had they all been evenly spaced.
     paced_until: Moment,
     search_load: f32,
@@ -61,14 +61,14 @@ fn turn_spacing(search_load: f32, peers_written: usize) -> Duration {
 impl Control {
     pub fn new(node: Node, poll: Poll, handle: Handle) -> io::Result<Self> {
         let (inbox, transport) = (handle.inbox().clone(), handle.transport().clone());
-        let badge = getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?;
+        let nonce = getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?;
         Ok(Self {
-            peers: Peers::new(poll.registry().try_clone()?, inbox, transport, badge),
+            peers: PeerConnections::new(poll.registry().try_clone()?, inbox, transport, nonce),
             jobs: Jobs::spawn(handle.inbox(), handle.threads())?,
             callers: HashMap::new(),
             last_request: 0,
             measure_load_at: Moment::ZERO,
-            work: Work::default(),
+            work: WorkCounts::default(),
             paced_until: Moment::ZERO,
             search_load: 0.0,
             node,
@@ -115,8 +115,9 @@ impl Control {
     fn clients_share(&mut self) -> f32 {
         let work = self.handle.searchers().work();
         let before = std::mem::replace(&mut self.work, work);
-        let (steps, upkeep) = (work.steps - before.steps, work.upkeep_steps - before.upkeep_steps);
-        steps as f32 / (steps + upkeep).max(1) as f32
+        let (steps, background) =
+            (work.steps - before.steps, work.background_steps - before.background_steps);
+        steps as f32 / (steps + background).max(1) as f32
     }
 
     fn wait(&mut self, spacing: Duration, ready: &mut Events) -> io::Result<()> {
@@ -135,16 +136,16 @@ impl Control {
         }
     }
 
-    fn handle_event(&mut self, event: Event, turn: Moment) {
+    fn handle_event(&mut self, event: InboxEvent, turn: Moment) {
         match event {
-            Event::Input(input) => self.node.handle(input, turn),
-            Event::Request(request, caller) => {
+            InboxEvent::Input(input) => self.node.handle(input, turn),
+            InboxEvent::Request(request, caller) => {
                 self.last_request += 1;
                 self.callers.insert(RequestId(self.last_request), caller);
                 self.node.handle(Input::Request(RequestId(self.last_request), request), turn);
             }
-            Event::Accepted(stream, _seat) => self.peers.accept(stream),
-            Event::Dialed(token, stream) => self.peers.handle_dialed(token, stream),
+            InboxEvent::Accepted(stream, _permit) => self.peers.accept(stream),
+            InboxEvent::Dialed(token, stream) => self.peers.handle_dialed(token, stream),
         }
     }
 
@@ -170,10 +171,10 @@ impl Control {
         match output {
             Output::Send { to, channel, message } => self.peers.send(to, channel, &message),
             Output::Job(job) => self.jobs.run(job),
-            Output::Wire(ticket, request) => {
+            Output::Link(ticket, request) => {
                 let inbox = self.handle.inbox().clone();
-                self.handle.searchers().wire(request, move |found| {
-                    inbox.push(Event::Input(Input::Wired(ticket, found)))
+                self.handle.searchers().link(request, move |found| {
+                    inbox.push(InboxEvent::Input(Input::Linked(ticket, found)))
                 });
             }
             Output::Reply(id, reply) => {
@@ -182,7 +183,7 @@ impl Control {
                 let _ = caller.reply.send(reply);
             }
             Output::View(view) => self.handle.shared_view().store(view),
-            Output::Standing(standing) => self.handle.set_standing(standing),
+            Output::ApiView(api_view) => self.handle.set_api_view(api_view),
             Output::Stopped => {}
         }
     }

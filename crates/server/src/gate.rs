@@ -21,13 +21,13 @@ const MAX_SPELL: Duration = Duration::from_millis(4);
 
 #[derive(Debug, Default)]
 pub struct WalkGate {
-    state: Mutex<State>,
+    state: Mutex<GateState>,
     opened: Condvar,
     emptied: Condvar,
 }
 
 #[derive(Debug, Default)]
-struct State {
+struct GateState {
     closed_since: Option<Instant>,
     /// How long the gate last took to close.
     delay: Duration,
@@ -35,7 +35,7 @@ struct State {
     /// The walks under way, in two shifts: the present one, and the stragglers of the last.
     walks: [usize; 2],
     shift: usize,
-    is_keeper_waiting: bool,
+    is_control_waiting: bool,
 }
 
 /// No replica changes while this lasts.
@@ -58,7 +58,7 @@ impl WalkGate {
         Pass { gate: self, shift }
     }
 
-    fn admit(&self, mut state: MutexGuard<State>) {
+    fn admit(&self, mut state: MutexGuard<GateState>) {
         let is_awaited = state.closed_since.take().is_some() && state.waiting > 0;
         drop(state);
         if is_awaited {
@@ -66,7 +66,7 @@ impl WalkGate {
         }
     }
 
-    fn lock(&self) -> MutexGuard<'_, State> {
+    fn lock(&self) -> MutexGuard<'_, GateState> {
         self.state.lock().expect(SOUND)
     }
 }
@@ -84,10 +84,10 @@ impl Gate for WalkGate {
         }
         let mut patience = PATIENCE;
         let asked = Instant::now();
-        state.is_keeper_waiting = true;
+        state.is_control_waiting = true;
         loop {
             let shift = state.shift;
-            let has_walks = |state: &mut State| state.walks[shift] > 0;
+            let has_walks = |state: &mut GateState| state.walks[shift] > 0;
             state.closed_since = Some(Instant::now());
             state = self.emptied.wait_timeout_while(state, patience, has_walks).expect(SOUND).0;
             if !has_walks(&mut state) {
@@ -99,7 +99,7 @@ impl Gate for WalkGate {
             patience *= 4;
         }
         state.delay = asked.elapsed();
-        (state.closed_since, state.is_keeper_waiting) = (Some(Instant::now()), false);
+        (state.closed_since, state.is_control_waiting) = (Some(Instant::now()), false);
     }
 
     fn open(&self) {
@@ -120,7 +120,7 @@ impl Drop for Pass<'_> {
     fn drop(&mut self) {
         let mut state = self.gate.lock();
         state.walks[self.shift] -= 1;
-        let is_awaited = state.is_keeper_waiting && state.walks[self.shift] == 0;
+        let is_awaited = state.is_control_waiting && state.walks[self.shift] == 0;
         drop(state);
         if is_awaited {
             self.gate.emptied.notify_one();
@@ -145,7 +145,7 @@ mod tests {
                 gate.close();
                 changed.store(true, SeqCst);
             });
-            while !gate.lock().is_keeper_waiting {
+            while !gate.lock().is_control_waiting {
                 yield_now();
             }
             (0..100).for_each(|_| drop(gate.enter()));

@@ -6,9 +6,12 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::{Instant, sleep};
-use trellis_cluster::{ClusterSettings, Command, Endpoint, Metadata, Server, Settings};
+use trellis_cluster::{
+    ClusterSettings, Endpoint, Metadata, MetadataCommand, ServerMetadata, Settings,
+};
 use trellis_node::{
-    Error, Found, Reply, Report, Request, ServerStatus, Standing, Status, Write, Written,
+    ApiView, CheckSummary, Error, Reply, Request, ServerStatus, Status, StoredVector, Write,
+    Written,
 };
 use trellis_replica::IdPage;
 use trellis_search::View;
@@ -17,7 +20,7 @@ use trellis_types::timing::LOOKUP_TIMEOUT;
 use trellis_types::{CollectionId, ServerId};
 
 use crate::Searchers;
-use crate::inbox::{Caller, Event, Inbox};
+use crate::inbox::{Caller, ControlInbox, InboxEvent};
 use crate::memory::Memory;
 use crate::transport::Transport;
 
@@ -30,21 +33,21 @@ const SHORTEST_POLL: Duration = Duration::from_millis(10);
 const LONGEST_POLL: Duration = Duration::from_millis(200);
 
 #[derive(Clone)]
-pub struct Handle(Arc<Shared>);
+pub struct Handle(Arc<HandleState>);
 
-struct Shared {
-    server: Server,
+struct HandleState {
+    server: ServerMetadata,
     disk: Arc<dyn Disk>,
     transport: Transport,
     memory: Arc<Memory>,
-    inbox: Inbox,
+    inbox: ControlInbox,
     /// Set before any connection is accepted. The search threads need a handle to start.
     searchers: OnceLock<Searchers>,
     /// Reads have their own, so that no flood of them can have a write turned away.
     read_permits: Arc<Semaphore>,
     permits: Arc<Semaphore>,
     view: Arc<ArcSwap<View>>,
-    standing: watch::Sender<Option<Arc<Standing>>>,
+    api_view: watch::Sender<Option<Arc<ApiView>>>,
 }
 
 /// Sends a request, and unwraps the one kind of reply that it can have.
@@ -60,18 +63,18 @@ macro_rules! ask {
 /// What the server is, and what it knows.
 impl Handle {
     pub(crate) fn new(
-        server: Server,
+        server: ServerMetadata,
         disk: Arc<dyn Disk>,
         transport: Transport,
-        inbox: Inbox,
+        inbox: ControlInbox,
     ) -> Self {
-        Self(Arc::new(Shared {
+        Self(Arc::new(HandleState {
             memory: Arc::new(Memory::new(server.memory_bytes)),
             read_permits: Arc::new(Semaphore::new(MAX_REQUESTS)),
             permits: Arc::new(Semaphore::new(MAX_REQUESTS)),
             view: Arc::default(),
             searchers: OnceLock::new(),
-            standing: watch::Sender::new(None),
+            api_view: watch::Sender::new(None),
             server,
             disk,
             transport,
@@ -104,11 +107,11 @@ impl Handle {
     }
 
     pub fn id(&self) -> Result<ServerId, Error> {
-        Ok(self.standing()?.server)
+        Ok(self.api_view()?.server)
     }
 
     pub fn metadata(&self) -> Result<Arc<Metadata>, Error> {
-        Ok(self.standing()?.metadata.clone())
+        Ok(self.api_view()?.metadata.clone())
     }
 
     pub fn view(&self) -> Arc<View> {
@@ -117,16 +120,16 @@ impl Handle {
 
     /// Whether this server has joined, and every replica placed on it may answer searches.
     pub fn is_ready(&self) -> bool {
-        self.standing().is_ok_and(|standing| standing.ready)
+        self.api_view().is_ok_and(|api_view| api_view.ready)
     }
 
-    pub(crate) fn standing(&self) -> Result<Arc<Standing>, Error> {
-        self.0.standing.borrow().clone().ok_or_else(Error::not_a_member)
+    pub(crate) fn api_view(&self) -> Result<Arc<ApiView>, Error> {
+        self.0.api_view.borrow().clone().ok_or_else(Error::not_a_member)
     }
 
-    /// Waits for a standing in which `find` finds something.
-    pub(crate) async fn standing_with<T>(&self, mut find: impl FnMut(&Standing) -> Option<T>) -> T {
-        let mut changes = self.0.standing.subscribe();
+    /// Waits for an API view in which `find` finds something.
+    pub(crate) async fn api_view_with<T>(&self, mut find: impl FnMut(&ApiView) -> Option<T>) -> T {
+        let mut changes = self.0.api_view.subscribe();
         loop {
             if let Some(found) = changes.borrow_and_update().as_deref().and_then(&mut find) {
                 return found;
@@ -135,8 +138,8 @@ impl Handle {
         }
     }
 
-    pub(crate) fn set_standing(&self, standing: Option<Arc<Standing>>) {
-        self.0.standing.send_replace(standing);
+    pub(crate) fn set_api_view(&self, api_view: Option<Arc<ApiView>>) {
+        self.0.api_view.send_replace(api_view);
     }
 
     pub(crate) fn shared_view(&self) -> &Arc<ArcSwap<View>> {
@@ -147,7 +150,7 @@ impl Handle {
         &self.0.transport
     }
 
-    pub(crate) fn inbox(&self) -> &Inbox {
+    pub(crate) fn inbox(&self) -> &ControlInbox {
         &self.0.inbox
     }
 
@@ -185,7 +188,7 @@ impl Handle {
         let has_begun = |metadata: Arc<Metadata>| {
             metadata.collections.get(&id).is_some_and(|collection| collection.is_dropping)
         };
-        match self.change_everywhere(Command::Drop(id)).await {
+        match self.change_everywhere(MetadataCommand::Drop(id)).await {
             Err(Error::TimedOut(_)) if force && self.metadata().is_ok_and(has_begun) => {
                 // Whatever becomes of this step, the drop has begun and may yet end.
                 self.forget_collection(id).await.or_else(|error| match error {
@@ -202,7 +205,7 @@ impl Handle {
     /// client from them, but one that has not may be merely cut off, and still serving.
     async fn forget_collection(&self, id: CollectionId) -> Result<(), Error> {
         match self.server_that_lacks(self.metadata()?.version).await? {
-            None => self.change_everywhere(Command::Forget(id)).await,
+            None => self.change_everywhere(MetadataCommand::Forget(id)).await,
             Some(server) => Err(Error::TimedOut(format!(
                 "the collection is being deleted, but server {server} has not heard so; start it, \
                  with an empty directory if its disk is lost, and repeat this call"
@@ -216,13 +219,13 @@ impl Handle {
         if metadata.draining.contains(&server) || metadata.has_removed(server) {
             return Ok(());
         }
-        ask!(self, Request::Change(Command::Drain(server)), Reply::Changed { .. } => ())
+        ask!(self, Request::Change(MetadataCommand::Drain(server)), Reply::Changed { .. } => ())
     }
 
     /// Changes the cluster's settings. Turning `require_witness` on succeeds only once every server
     /// has saved it, since one that lacks it could not tell a server with an old disk to wait.
     pub async fn configure(&self, settings: ClusterSettings) -> Result<(), Error> {
-        let request = Request::Change(Command::Configure(settings));
+        let request = Request::Change(MetadataCommand::Configure(settings));
         let version = ask!(self, request, Reply::Changed { version, .. } => version)?;
         match self.server_that_lacks(version).await? {
             Some(id) if settings.require_witness => Err(Error::TimedOut(format!(
@@ -235,7 +238,7 @@ impl Handle {
 
     /// Forbids or allows finalizing. Once a hold has succeeded, the format cannot rise.
     pub async fn hold_format(&self, is_held: bool) -> Result<(), Error> {
-        let request = Request::Change(Command::HoldFormat(is_held));
+        let request = Request::Change(MetadataCommand::HoldFormat(is_held));
         let version = ask!(self, request, Reply::Changed { version, .. } => version)?;
         self.everywhere(SPREAD_TIMEOUT, |server| server.metadata_version >= version).await;
         Ok(())
@@ -258,7 +261,7 @@ impl Handle {
         collection: CollectionId,
         ids: Vec<u64>,
         timeout: Duration,
-    ) -> Result<Vec<Found>, Error> {
+    ) -> Result<Vec<StoredVector>, Error> {
         ask!(self, Request::Get { collection, ids, timeout }, Reply::Found(found) => found)
     }
 
@@ -275,7 +278,7 @@ impl Handle {
         ask!(self, Request::Status, Reply::Status(status) => status)
     }
 
-    pub async fn check(&self, collection: CollectionId) -> Result<Report, Error> {
+    pub async fn check(&self, collection: CollectionId) -> Result<CheckSummary, Error> {
         let request = Request::Check { collection, timeout: CHECK_TIMEOUT };
         ask!(self, request, Reply::Report(report) => report)
     }
@@ -285,7 +288,7 @@ impl Handle {
         ask!(self, request, Reply::Changed { collection: Some(id), version } => (id, version))
     }
 
-    pub(crate) async fn change_everywhere(&self, command: Command) -> Result<(), Error> {
+    pub(crate) async fn change_everywhere(&self, command: MetadataCommand) -> Result<(), Error> {
         let (_, version) = self.change(Request::Change(command)).await?;
         self.everywhere(SPREAD_TIMEOUT, |server| server.metadata_version >= version).await;
         Ok(())
@@ -328,7 +331,7 @@ impl Handle {
         };
         let permit = permits.clone().try_acquire_owned().map_err(|_| Error::Overloaded)?;
         let (reply, answer) = oneshot::channel();
-        self.0.inbox.push(Event::Request(request, Caller { reply, _permit: permit }));
+        self.0.inbox.push(InboxEvent::Request(request, Caller { reply, _permit: permit }));
         match answer.await {
             Ok(Reply::Failed(error)) => Err(error),
             Ok(reply) => Ok(reply),

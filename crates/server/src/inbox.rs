@@ -11,16 +11,16 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use trellis_node::{Input, Reply, Request};
 
-use crate::connections::Seat;
+use crate::connections::ConnectionPermit;
 use crate::peers::Socket;
 
 pub const WAKE_TOKEN: Token = Token(0);
 
-pub enum Event {
+pub enum InboxEvent {
     Input(Input),
     Request(Request, Caller),
-    /// The seat is given up once the socket counts among the peers' connections.
-    Accepted(Socket, Seat),
+    /// The permit is given up once the socket counts among the peers' connections.
+    Accepted(Socket, ConnectionPermit),
     Dialed(Token, io::Result<Socket>),
 }
 
@@ -32,21 +32,21 @@ pub struct Caller {
 }
 
 #[derive(Clone)]
-pub struct Inbox(Arc<(Mutex<Queue>, Waker)>);
+pub struct ControlInbox(Arc<(Mutex<InboxQueue>, Waker)>);
 
 #[derive(Default)]
-struct Queue {
-    events: Vec<Event>,
+struct InboxQueue {
+    events: Vec<InboxEvent>,
     asleep: bool,
 }
 
-impl Inbox {
+impl ControlInbox {
     pub fn new(registry: &Registry) -> io::Result<Self> {
         Ok(Self(Arc::new((Mutex::default(), Waker::new(registry, WAKE_TOKEN)?))))
     }
 
     /// Makes a system call only if the control thread is asleep.
-    pub fn push(&self, event: Event) {
+    pub fn push(&self, event: InboxEvent) {
         let (queue, waker) = &*self.0;
         let mut queue = queue.lock();
         queue.events.push(event);
@@ -63,7 +63,7 @@ impl Inbox {
         queue.asleep
     }
 
-    pub fn take(&self) -> Vec<Event> {
+    pub fn take(&self) -> Vec<InboxEvent> {
         let mut queue = self.0.0.lock();
         queue.asleep = false;
         std::mem::take(&mut queue.events)

@@ -9,23 +9,23 @@ use std::thread;
 use parking_lot::{Condvar, Mutex};
 use trellis_node::{Done, Input, Job, Lane};
 
-use crate::inbox::{Event, Inbox};
+use crate::inbox::{ControlInbox, InboxEvent};
 use crate::priority::Priority;
 
 /// The queues have no bound of their own, because the node bounds the jobs that it has out.
 pub struct Jobs {
-    queues: BTreeMap<Lane, Arc<Queue>>,
+    queues: BTreeMap<Lane, Arc<JobQueue>>,
 }
 
 /// Unlike a channel's receiver, a thread that finds this empty sleeps at once. It would otherwise
 /// yield its core several times after every sync, to no purpose.
 #[derive(Default)]
-struct Queue {
+struct JobQueue {
     jobs: Mutex<VecDeque<Job>>,
     posted: Condvar,
 }
 
-impl Queue {
+impl JobQueue {
     fn take(&self) -> Job {
         let mut jobs = self.jobs.lock();
         self.posted.wait_while(&mut jobs, |jobs| jobs.is_empty());
@@ -34,7 +34,7 @@ impl Queue {
 }
 
 impl Jobs {
-    pub fn spawn(inbox: &Inbox, search_threads: usize) -> io::Result<Self> {
+    pub fn spawn(inbox: &ControlInbox, search_threads: usize) -> io::Result<Self> {
         let mut jobs = Self { queues: BTreeMap::new() };
         for (lane, name, threads) in [
             (Lane::Log, "log", 1),
@@ -54,7 +54,7 @@ impl Jobs {
                     }
                     loop {
                         let job = queue.take();
-                        inbox.push(Event::Input(Input::Done(run(job, search_threads))));
+                        inbox.push(InboxEvent::Input(Input::Done(run(job, search_threads))));
                     }
                 })?;
             }

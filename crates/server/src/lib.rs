@@ -48,14 +48,14 @@ use crate::connections::{Budget, Connections};
 use crate::control::Control;
 use crate::gate::WalkGate;
 use crate::handle::Handle;
-use crate::inbox::{Event, Inbox};
+use crate::inbox::{ControlInbox, InboxEvent};
 use crate::memory::MemoryLoan;
 use crate::reservation::Reservation;
 use crate::searcher::Searchers;
 pub use crate::signals::log_fatal_signals;
 
-/// Runs a server until a signal such as SIGTERM stops it, and returns once it has handed over its leads. It takes
-/// charge of the process, which should exit afterwards.
+/// Runs a server until a signal such as SIGTERM stops it, and returns once it has handed over its
+/// leaderships. It takes charge of the process, which should exit afterwards.
 pub fn serve(config: Config) -> anyhow::Result<()> {
     prepare_process();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -71,11 +71,11 @@ async fn run(config: Config) -> anyhow::Result<()> {
     let build = config.build_name.clone();
     let (handle, mut stopped) = start(config, &listener)?;
     let memory_mib = handle.memory_bytes() >> 20;
-    let seats = connections::seats(max_connections, descriptors(), handle.memory_bytes());
+    let permits = connections::permits(max_connections, descriptors(), handle.memory_bytes());
     let endpoint = handle.endpoint();
-    tracing::info!(%endpoint, memory_mib, max_connections = seats, build, "listening");
+    tracing::info!(%endpoint, memory_mib, max_connections = permits, build, "listening");
 
-    let connections = Connections::new(seats, Budget::new(handle.memory().clone()));
+    let connections = Connections::new(permits, Budget::new(handle.memory().clone()));
     tokio::spawn(connections.clone().keep_time());
     tokio::spawn(listener::accept_all(listener, handle.clone(), connections));
     let memory = handle.memory().clone();
@@ -85,7 +85,7 @@ async fn run(config: Config) -> anyhow::Result<()> {
             signal = stop_signals.next() => tracing::info!(signal, "shutting down"),
             result = &mut stopped => return result?.context("the server cannot go on"),
         }
-        handle.inbox().push(Event::Input(Input::Shutdown));
+        handle.inbox().push(InboxEvent::Input(Input::Shutdown));
     }
 }
 
@@ -107,7 +107,7 @@ fn start(config: Config, listener: &TcpListener) -> anyhow::Result<(Handle, Stop
         .with_context(|| format!("cannot start from {}", config.data_dir.display()))?;
 
     let poll = mio::Poll::new()?;
-    let handle = Handle::new(server, disk, transport, Inbox::new(poll.registry())?);
+    let handle = Handle::new(server, disk, transport, ControlInbox::new(poll.registry())?);
     handle.set_searchers(spawn_searchers(&config, &handle, gate, keys)?);
     let control = Control::new(node, poll, handle.clone())?;
     let (report, stopped) = oneshot::channel();
@@ -136,15 +136,15 @@ fn spawn_searchers(
         cache: handle.memory().cache().clone(),
         transport: handle.transport().clone(),
         identity: Box::new(move || {
-            let standing = for_identity.standing().ok()?;
-            Some((standing.metadata.cluster.0, standing.server))
+            let api_view = for_identity.api_view().ok()?;
+            Some((api_view.metadata.cluster.0, api_view.server))
         }),
         address_of: Box::new(move |server| {
             Some(for_addresses.metadata().ok()?.servers.get(&server)?.endpoint.to_string())
         }),
         on_damage: Box::new(move |_, error| {
             if let trellis_store::Error::BadBlob { blob, .. } = error {
-                inbox.push(Event::Input(Input::Damaged(blob)));
+                inbox.push(InboxEvent::Input(Input::Damaged(blob)));
             }
         }),
         api: Box::new(move |searcher| {

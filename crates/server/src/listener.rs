@@ -7,9 +7,9 @@ use std::time::Duration;
 use anyhow::Context;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
-use crate::api::Client;
-use crate::connections::{Connections, Seat};
-use crate::inbox::Event;
+use crate::api::ApiClient;
+use crate::connections::{ConnectionPermit, Connections};
+use crate::inbox::InboxEvent;
 use crate::peers::{PEER_PREFIX, Socket};
 use crate::searcher::BATON_PREFIX;
 use crate::transport::{Accepted, Trust};
@@ -37,9 +37,9 @@ pub async fn accept_all(listener: TcpListener, handle: Handle, connections: Arc<
     loop {
         match listener.accept().await {
             Ok((socket, from)) => {
-                let (handle, seat) = (handle.clone(), connections.seat(from).await);
+                let (handle, permit) = (handle.clone(), connections.permit(from).await);
                 tokio::spawn(async move {
-                    if let Err(why) = hand_over(socket, &handle, seat).await {
+                    if let Err(why) = hand_over(socket, &handle, permit).await {
                         refusals::report(Some(from), why);
                     }
                 });
@@ -55,8 +55,8 @@ pub async fn accept_all(listener: TcpListener, handle: Handle, connections: Arc<
     }
 }
 
-async fn hand_over(socket: TcpStream, handle: &Handle, seat: Seat) -> io::Result<()> {
-    let accepted = seat.connection().unless_closed(handle.transport().accept(socket)).await;
+async fn hand_over(socket: TcpStream, handle: &Handle, permit: ConnectionPermit) -> io::Result<()> {
+    let accepted = permit.connection().unless_closed(handle.transport().accept(socket)).await;
     let Some(Accepted { stream, trust, first_byte }) = accepted.unwrap_or(Ok(None))? else {
         return Ok(());
     };
@@ -64,9 +64,9 @@ async fn hand_over(socket: TcpStream, handle: &Handle, seat: Seat) -> io::Result
         PEER_PREFIX | BATON_PREFIX if trust != Trust::Peer => {
             return Err(io::Error::other("it speaks as a server, without a server's certificate"));
         }
-        PEER_PREFIX => handle.inbox().push(Event::Accepted(Socket::accepted(stream)?, seat)),
-        BATON_PREFIX => handle.searchers().accept_batons(stream, seat),
-        _ => handle.searchers().accept_api(Client { stream, trust, seat }),
+        PEER_PREFIX => handle.inbox().push(InboxEvent::Accepted(Socket::accepted(stream)?, permit)),
+        BATON_PREFIX => handle.searchers().accept_batons(stream, permit),
+        _ => handle.searchers().accept_api(ApiClient { stream, trust, permit }),
     }
     Ok(())
 }

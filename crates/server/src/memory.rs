@@ -22,8 +22,8 @@ const RELEASE_EVERY: Duration = Duration::from_secs(5);
 const SLACK_DIVISOR: u64 = 40;
 const MIN_SLACK_BYTES: u64 = 16 << 20;
 const MAX_SLACK_BYTES: u64 = 64 << 20;
-/// Holes between the shelves keep their huge pages whole. That is worth this share of the budget,
-/// which is about what growing shelves leave, but only so many times what the cache is left with.
+/// Holes between the slabs keep their huge pages whole. That is worth this share of the budget,
+/// which is about what growing slabs leave, but only so many times what the cache is left with.
 const HOLES_DIVISOR: u64 = 24;
 const HOLES_PER_SPARE_BYTE: u64 = 4;
 

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::sleep;
-use trellis_cluster::{Command, Metadata, Settings};
+use trellis_cluster::{Metadata, MetadataCommand, Settings};
 use trellis_graph::Router;
-use trellis_node::{Error, Request, Standing};
-use trellis_replica::Layout;
+use trellis_node::{ApiView, Error, Request};
+use trellis_replica::WriteLayout;
 use trellis_store::{Blobs, Manifest};
 use trellis_types::format;
 use trellis_types::{CollectionId, PartitionId, Schema, ServerId};
@@ -48,15 +48,15 @@ impl Handle {
     }
 
     /// Waits until a collection's layout and router have reached this server.
-    pub async fn layout(&self, collection: CollectionId) -> Result<Arc<Layout>, Error> {
-        let known = self.standing_with(|standing| {
-            let is_listed = standing.metadata.collections.contains_key(&collection);
-            (is_listed || is_dropped(standing, collection)).then_some(())
+    pub async fn layout(&self, collection: CollectionId) -> Result<Arc<WriteLayout>, Error> {
+        let known = self.api_view_with(|api_view| {
+            let is_listed = api_view.metadata.collections.contains_key(&collection);
+            (is_listed || is_dropped(api_view, collection)).then_some(())
         });
         tokio::time::timeout(GOSSIP_TIMEOUT, known).await.map_err(|_| Error::NoSuchCollection)?;
-        self.standing_with(|standing| match standing.layouts.get(&collection) {
+        self.api_view_with(|api_view| match api_view.layouts.get(&collection) {
             Some(layout) => Some(Ok(layout.clone())),
-            None => is_dropped(standing, collection).then_some(Err(Error::NoSuchCollection)),
+            None => is_dropped(api_view, collection).then_some(Err(Error::NoSuchCollection)),
         })
         .await
     }
@@ -69,8 +69,8 @@ impl Handle {
     /// Gives a partition its first state, whose blobs are on this server. Its replicas fetch them
     /// and start.
     pub async fn attach(&self, partition: PartitionId, manifest: Manifest) -> Result<(), Error> {
-        let is_attached = |standing: &Standing| {
-            standing.metadata.partitions.get(&partition)?.origin.is_some().then_some(())
+        let is_attached = |api_view: &ApiView| {
+            api_view.metadata.partitions.get(&partition)?.origin.is_some().then_some(())
         };
         let insist = async {
             for _ in 1..ATTACH_TRIES {
@@ -84,7 +84,7 @@ impl Handle {
         // An earlier try may take effect late, and a later one is then rejected.
         tokio::select! {
             biased;
-            () = self.standing_with(is_attached) => Ok(()),
+            () = self.api_view_with(is_attached) => Ok(()),
             outcome = insist => outcome,
         }
     }
@@ -97,7 +97,7 @@ impl Handle {
 
     /// Resolves when the collection has been published or aborted.
     pub async fn import_ended(&self, collection: CollectionId) {
-        self.standing_with(|standing| has_ended(standing, collection).then_some(())).await;
+        self.api_view_with(|api_view| has_ended(api_view, collection).then_some(())).await;
     }
 
     /// How much memory a build could have, if the block cache were emptied.
@@ -131,7 +131,12 @@ impl Reservation {
             .expect("a panic aborts the server");
         let router = written.map_err(|error| Error::Unavailable(error.to_string()))?;
         self.handle
-            .change(Request::Change(Command::LayOut { collection, router, owners, placements }))
+            .change(Request::Change(MetadataCommand::LayOut {
+                collection,
+                router,
+                owners,
+                placements,
+            }))
             .await?;
         Ok(self.handle.layout(collection).await?.partitions.clone())
     }
@@ -152,16 +157,16 @@ impl Reservation {
 
     /// Returns once every live server shows the collection.
     pub async fn publish(self) -> Result<(), Error> {
-        self.handle.change_everywhere(Command::Publish(self.collection)).await
+        self.handle.change_everywhere(MetadataCommand::Publish(self.collection)).await
     }
 }
 
-fn is_dropped(standing: &Standing, collection: CollectionId) -> bool {
-    standing.metadata.is_dropped(Metadata::router_owner(collection))
+fn is_dropped(api_view: &ApiView, collection: CollectionId) -> bool {
+    api_view.metadata.is_dropped(Metadata::router_owner(collection))
 }
 
-fn has_ended(standing: &Standing, collection: CollectionId) -> bool {
-    let known = standing.metadata.collections.get(&collection);
-    is_dropped(standing, collection)
+fn has_ended(api_view: &ApiView, collection: CollectionId) -> bool {
+    let known = api_view.metadata.collections.get(&collection);
+    is_dropped(api_view, collection)
         || known.is_some_and(|collection| collection.importer.is_none())
 }

@@ -6,12 +6,12 @@
 use std::time::Duration;
 
 use rayon::prelude::*;
-use trellis_node::Outcome;
+use trellis_node::WriteOutcome;
 
 use crate::checks;
-use crate::dice::Dice;
-use crate::history::{Call, Operation, Response};
+use crate::history::{ClientCall, Operation, Response};
 use crate::nemesis::GRACE;
+use crate::rng::SeededRng;
 use crate::run::wait_until_whole;
 use crate::scenario::Scenario;
 use crate::world::World;
@@ -44,7 +44,7 @@ impl Tally {
 /// Holds a fault, and returns the requests that were sent after its grace period. The fault is given
 /// a server to harm, and returns one whose own clients are not counted.
 fn hold(seed: u64, fault: fn(&mut World, usize) -> Option<usize>) -> Vec<Operation> {
-    let mut dice = Dice::new(seed);
+    let mut rng = SeededRng::new(seed);
     let scenario = Scenario {
         servers: SERVERS,
         partitions: 6,
@@ -57,9 +57,9 @@ fn hold(seed: u64, fault: fn(&mut World, usize) -> Option<usize>) -> Vec<Operati
         growth: None,
         slice_edges: None,
         life_cycle_gap: None,
-        ..Scenario::draw(seed, &mut dice)
+        ..Scenario::draw(seed, &mut rng)
     };
-    let mut world = World::of(scenario, dice);
+    let mut world = World::of(scenario, rng);
     (0..SERVERS).try_for_each(|server| world.start(server)).unwrap();
     wait_until_whole(&mut world).unwrap();
     world.create_lasting_collection().unwrap();
@@ -89,14 +89,14 @@ fn tally(fault: fn(&mut World, usize) -> Option<usize>) -> (Tally, Tally) {
     for operation in &operations {
         let (_, response) = operation.response().expect("every request is answered");
         match (&operation.call, response) {
-            (Call::Search { .. }, _) => {
+            (ClientCall::Search { .. }, _) => {
                 searches.count(matches!(response, Response::Hits(answer) if !answer.partial));
             }
-            (Call::Write(_), Response::Written(outcomes)) => {
-                outcomes.iter().for_each(|outcome| writes.count(*outcome == Outcome::Saved));
+            (ClientCall::Write(_), Response::Written(outcomes)) => {
+                outcomes.iter().for_each(|outcome| writes.count(*outcome == WriteOutcome::Saved));
             }
-            (Call::Write(items), _) => items.iter().for_each(|_| writes.count(false)),
-            (Call::Get(_), _) => {}
+            (ClientCall::Write(items), _) => items.iter().for_each(|_| writes.count(false)),
+            (ClientCall::Get(_), _) => {}
         }
     }
     println!("searches: {searches:?}, written items: {writes:?}");

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use trellis_node::{Outcome, Write};
+use trellis_node::{Write, WriteOutcome};
 use trellis_search::Answer;
 use trellis_types::{CollectionId, PartitionId};
 
@@ -13,7 +13,7 @@ use crate::nemesis::GRACE;
 pub type Time = Duration;
 
 #[derive(Clone, Debug)]
-pub enum Call {
+pub enum ClientCall {
     /// No id is in a batch twice.
     Write(Vec<Write>),
     Get(u64),
@@ -25,7 +25,7 @@ pub enum Call {
 
 #[derive(Clone, Debug)]
 pub enum Response {
-    Written(Vec<Outcome>),
+    Written(Vec<WriteOutcome>),
     Got(Option<Vec<f32>>),
     Hits(Answer),
     /// The server said that it did nothing.
@@ -39,7 +39,7 @@ pub struct Operation {
     pub server: usize,
     /// What the server took the collection's name to stand for.
     pub collection: CollectionId,
-    pub call: Call,
+    pub call: ClientCall,
     pub sent: Time,
     pub deadline: Duration,
     /// There should be exactly one.
@@ -87,7 +87,7 @@ pub enum NameResponse {
 
 /// One write to one id. A delete has no vector.
 #[derive(Clone, Copy, Debug)]
-pub struct Change<'a> {
+pub struct RecordedWrite<'a> {
     pub vector: Option<&'a [f32]>,
     pub sent: Time,
     pub refused: bool,
@@ -96,7 +96,7 @@ pub struct Change<'a> {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub struct Reading<'a> {
+pub struct RecordedRead<'a> {
     pub vector: Option<&'a [f32]>,
     pub sent: Time,
     pub answered: Time,
@@ -104,9 +104,9 @@ pub struct Reading<'a> {
 
 /// What happened to one id. It begins absent, and an import is its first write.
 #[derive(Debug, Default)]
-pub struct Story<'a> {
-    pub changes: Vec<Change<'a>>,
-    pub readings: Vec<Reading<'a>>,
+pub struct IdHistory<'a> {
+    pub changes: Vec<RecordedWrite<'a>>,
+    pub readings: Vec<RecordedRead<'a>>,
 }
 
 /// A time when every write must be saved and every search full, except through a troubled server.
@@ -133,7 +133,7 @@ pub struct History {
     pub name_operations: Vec<NameOperation>,
     pub calm: Vec<Calm>,
     /// When a server loaded a replica, or went on to another stage of changing cells, in order. A
-    /// search may then miss the forwards that were left before.
+    /// search may then miss the forwarding pointers that were left before.
     pub reloads: Vec<(CollectionId, Time)>,
 }
 
@@ -189,9 +189,10 @@ impl History {
     pub fn possible_vectors(&self, collection: CollectionId, id: u64) -> Vec<&[f32]> {
         let (mut vectors, mut replaced_before) = (Vec::new(), Time::ZERO);
         for operation in self.operations.iter().rev().filter(|o| o.collection == collection) {
-            let Call::Write(writes) = &operation.call else { continue };
+            let ClientCall::Write(writes) = &operation.call else { continue };
             let Some(item) = writes.iter().position(|write| write.id() == id) else { continue };
-            let change = Change::of(&writes[item], item, operation.sent, operation.response());
+            let change =
+                RecordedWrite::of(&writes[item], item, operation.sent, operation.response());
             if !change.refused && change.saved >= replaced_before {
                 vectors.extend(change.vector);
             }
@@ -202,32 +203,32 @@ impl History {
         vectors
     }
 
-    pub fn stories(&self) -> BTreeMap<u64, Story<'_>> {
-        let mut stories = BTreeMap::<u64, Story>::new();
+    pub fn id_histories(&self) -> BTreeMap<u64, IdHistory<'_>> {
+        let mut id_histories = BTreeMap::<u64, IdHistory>::new();
         for operation in &self.operations {
             let sent = operation.sent;
             match (&operation.call, operation.response()) {
-                (Call::Write(writes), response) => {
+                (ClientCall::Write(writes), response) => {
                     for (item, write) in writes.iter().enumerate() {
-                        let change = Change::of(write, item, sent, response);
-                        stories.entry(write.id()).or_default().changes.push(change);
+                        let change = RecordedWrite::of(write, item, sent, response);
+                        id_histories.entry(write.id()).or_default().changes.push(change);
                     }
                 }
-                (Call::Get(id), Some((answered, Response::Got(vector)))) => {
-                    let reading = Reading { vector: vector.as_deref(), sent, answered };
-                    stories.entry(*id).or_default().readings.push(reading);
+                (ClientCall::Get(id), Some((answered, Response::Got(vector)))) => {
+                    let reading = RecordedRead { vector: vector.as_deref(), sent, answered };
+                    id_histories.entry(*id).or_default().readings.push(reading);
                 }
                 _ => {}
             }
         }
-        stories
+        id_histories
     }
 
     /// Every search that was answered: the operation, its query, and when and what the answer was.
     pub fn searches(&self) -> impl Iterator<Item = (&Operation, &[f32], Time, &Answer)> {
         self.operations.iter().filter_map(|operation| {
             match (&operation.call, operation.response()) {
-                (Call::Search { vector, .. }, Some((at, Response::Hits(answer)))) => {
+                (ClientCall::Search { vector, .. }, Some((at, Response::Hits(answer)))) => {
                     Some((operation, vector.as_slice(), at, answer))
                 }
                 _ => None,
@@ -236,7 +237,7 @@ impl History {
     }
 }
 
-impl<'a> Change<'a> {
+impl<'a> RecordedWrite<'a> {
     fn of(write: &'a Write, item: usize, sent: Time, response: Option<(Time, &Response)>) -> Self {
         let vector = match write {
             Write::Upsert { vector, .. } => Some(vector.as_slice()),
@@ -245,9 +246,9 @@ impl<'a> Change<'a> {
         let mut change = Self { vector, sent, saved: Time::MAX, refused: false };
         match response {
             Some((at, Response::Written(outcomes))) => match outcomes[item] {
-                Outcome::Saved => change.saved = at,
-                Outcome::Refused(_) => change.refused = true,
-                Outcome::Unknown => {}
+                WriteOutcome::Saved => change.saved = at,
+                WriteOutcome::Refused(_) => change.refused = true,
+                WriteOutcome::Unknown => {}
             },
             Some((_, Response::Failed(_))) => change.refused = true,
             _ => {}

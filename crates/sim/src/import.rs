@@ -3,15 +3,15 @@
 
 use std::sync::Arc;
 
-use trellis_cluster::{Command, Metadata, REPLICAS, Settings};
-use trellis_graph::{Graph, Router, Vertex, build_cell, prune};
-use trellis_node::{Outcome, Reply, Request, Write};
+use trellis_cluster::{Metadata, MetadataCommand, REPLICAS, Settings};
+use trellis_graph::{BuiltVertex, Graph, Router, build_cell, prune};
+use trellis_node::{Reply, Request, Write, WriteOutcome};
 use trellis_replica::{IMPORTED_VERSION, complete_first_checkpoint};
 use trellis_store::{Blobs, Manifest, SegmentWriter, directory_share};
 use trellis_types::{Address, CellId, CollectionId, PartitionId, format};
 use trellis_vector::{Scoring, Space};
 
-use crate::history::{Call, Operation, Response, Time};
+use crate::history::{ClientCall, Operation, Response, Time};
 use crate::world::World;
 
 const CELLS_PER_PARTITION: usize = 3;
@@ -25,14 +25,14 @@ pub struct Import {
     vectors: Vec<Vec<f32>>,
     partitions: usize,
     collection: CollectionId,
-    rows: Vec<Row>,
+    rows: Vec<ImportedRow>,
     /// The machine that builds each partition.
     builders: Vec<usize>,
-    step: Step,
+    step: ImportStep,
 }
 
 #[derive(Clone, Copy)]
-enum Step {
+enum ImportStep {
     Reserving,
     /// This many partitions have been built.
     Building(usize),
@@ -50,7 +50,7 @@ pub enum Next {
     End(Reply),
 }
 
-struct Row {
+struct ImportedRow {
     id: u64,
     stored: Vec<u8>,
     point: Vec<f32>,
@@ -68,7 +68,7 @@ impl Import {
             collection: CollectionId::default(),
             rows: Vec::new(),
             builders: Vec::new(),
-            step: Step::Reserving,
+            step: ImportStep::Reserving,
         }
     }
 
@@ -80,23 +80,26 @@ impl Import {
     /// A step that cannot be taken, say on a failing disk, is waited for until the caller gives up.
     pub fn advance(&mut self, world: &mut World, reply: Option<Reply>) -> Next {
         let next = match (self.step, reply) {
-            (Step::Publishing, Some(reply)) | (_, Some(reply @ Reply::Failed(_))) => {
+            (ImportStep::Publishing, Some(reply)) | (_, Some(reply @ Reply::Failed(_))) => {
                 return Next::End(reply);
             }
-            (Step::Reserving, Some(Reply::Changed { collection: Some(collection), .. })) => {
+            (ImportStep::Reserving, Some(Reply::Changed { collection: Some(collection), .. })) => {
                 self.collection = collection;
                 self.lay_out(world)
             }
-            (Step::Building(built), _) if built < self.partitions => self.attach(world, built),
-            (Step::Building(_) | Step::Replicating, None) | (Step::Building(_), Some(_)) => {
-                self.step = Step::Replicating;
+            (ImportStep::Building(built), _) if built < self.partitions => {
+                self.attach(world, built)
+            }
+            (ImportStep::Building(_) | ImportStep::Replicating, None)
+            | (ImportStep::Building(_), Some(_)) => {
+                self.step = ImportStep::Replicating;
                 Some((self.machine, Request::Status))
             }
-            (Step::Replicating, Some(Reply::Status(status))) => {
+            (ImportStep::Replicating, Some(Reply::Status(status))) => {
                 let mut live = status.servers.iter().filter(|server| server.up);
                 live.all(|server| server.served.contains(&self.collection)).then(|| {
-                    self.step = Step::Publishing;
-                    (self.machine, Request::Change(Command::Publish(self.collection)))
+                    self.step = ImportStep::Publishing;
+                    (self.machine, Request::Change(MetadataCommand::Publish(self.collection)))
                 })
             }
             _ => None,
@@ -107,11 +110,11 @@ impl Import {
     fn lay_out(&mut self, world: &mut World) -> Option<(usize, Request)> {
         let router = self.route(world);
         let owners = (0..router.cell_count()).map(|cell| (cell % self.partitions) as u32).collect();
-        let id_of = |machine| Some((machine, world.standing(machine)?.server));
+        let id_of = |machine| Some((machine, world.api_view(machine)?.server));
         let mut members: Vec<_> = (0..world.scenario.servers).filter_map(id_of).collect();
         let mut placements = Vec::new();
         for _ in 0..self.partitions {
-            world.dice.shuffle(&mut members);
+            world.rng.shuffle(&mut members);
             placements.push(members.get(..REPLICAS)?.iter().map(|&(_, id)| id).collect());
             self.builders.push(members[0].0);
         }
@@ -119,17 +122,17 @@ impl Import {
         let router = format::encode(&router);
         let blobs = blobs(world, self.machine, Metadata::router_owner(collection));
         let router = blobs.write(&router).ok()?;
-        self.step = Step::Building(0);
-        let command = Command::LayOut { collection, router, owners, placements };
+        self.step = ImportStep::Building(0);
+        let command = MetadataCommand::LayOut { collection, router, owners, placements };
         Some((self.machine, Request::Change(command)))
     }
 
     fn attach(&mut self, world: &World, share: usize) -> Option<(usize, Request)> {
         let builder = self.builders[share];
-        let partition = world.standing(builder)?.layouts.get(&self.collection)?.partitions[share];
+        let partition = world.api_view(builder)?.layouts.get(&self.collection)?.partitions[share];
         let blobs = blobs(world, builder, partition);
         let manifest = build(world, &blobs, &self.rows, share, self.partitions).ok()?;
-        self.step = Step::Building(share + 1);
+        self.step = ImportStep::Building(share + 1);
         Some((builder, Request::Attach(partition, manifest)))
     }
 
@@ -140,14 +143,22 @@ impl Import {
         for (id, vector) in (0..).zip(std::mem::take(&mut self.vectors)) {
             let stored = space.store(&vector).expect("a valid vector");
             let address = Address { cell: CellId(0), slot: 0 };
-            self.rows.push(Row { id, point: space.point_of_stored(&stored), stored, address });
+            self.rows.push(ImportedRow {
+                id,
+                point: space.point_of_stored(&stored),
+                stored,
+                address,
+            });
             writes.push(Write::Upsert { id, vector });
         }
         world.history.operations.push(Operation {
             server: self.machine,
             collection: self.collection,
-            responses: vec![(Time::ZERO, Response::Written(vec![Outcome::Saved; writes.len()]))],
-            call: Call::Write(writes),
+            responses: vec![(
+                Time::ZERO,
+                Response::Written(vec![WriteOutcome::Saved; writes.len()]),
+            )],
+            call: ClientCall::Write(writes),
             sent: Time::ZERO,
             deadline: Time::ZERO,
             stalled: false,
@@ -171,13 +182,13 @@ impl Import {
 fn build(
     world: &World,
     blobs: &Blobs,
-    rows: &[Row],
+    rows: &[ImportedRow],
     share: usize,
     count: usize,
 ) -> trellis_store::Result<Manifest> {
     let schema = world.scenario.schema;
     let max_degree = world.scenario.max_degree;
-    let neighbours_of = |row: &Row| -> Vec<Address> {
+    let neighbours_of = |row: &ImportedRow| -> Vec<Address> {
         let others = rows.iter().filter(|other| other.id != row.id);
         let edges =
             prune(&row.point, others.map(|o| (o.address, &o.point[..])), max_degree, Scoring::L2);
@@ -191,11 +202,11 @@ fn build(
         let mut vertices = Vec::new();
         for (row, neighbours) in &members {
             let place = segment.push(row.id, IMPORTED_VERSION, &row.stored)?;
-            vertices.push(Vertex { point: &row.point, neighbours, place });
+            vertices.push(BuiltVertex { point: &row.point, neighbours, place });
         }
         graph.put_cell(cell, build_cell(cell, max_degree, &vertices));
     }
-    graph.adopt_strays();
+    graph.adopt_orphans();
     let listed = rows.iter().filter(|row| directory_share(row.id, count) == share);
     let manifest = Manifest::first(blobs, &graph, segment.finish()?)?;
     complete_first_checkpoint(blobs, manifest, listed.map(|row| (row.id, row.address)))

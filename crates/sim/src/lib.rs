@@ -27,15 +27,15 @@
 #[cfg(test)]
 mod bad_networks;
 mod checks;
-mod dice;
 mod history;
 mod import;
 mod nemesis;
+mod rng;
 mod run;
 mod scenario;
 mod workload;
 mod world;
 
 pub use checks::{Breach, Rule};
-pub use run::{Summary, run};
+pub use run::{RunSummary, run};
 pub use world::{LifeCycles, Reshaping};

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use clap::Parser;
 use rayon::iter::{ParallelBridge, ParallelIterator};
-use trellis_sim::Summary;
+use trellis_sim::RunSummary;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Simulates a Trellis cluster through faults, and checks its promises.
@@ -32,7 +32,7 @@ fn main() -> ExitCode {
         tracing_subscriber::fmt().with_env_filter(filter).without_time().with_ansi(false).init();
     }
     let (start, failures) = (Instant::now(), AtomicUsize::new(0));
-    let passed: Vec<Summary> = (args.first..args.first + args.count)
+    let passed: Vec<RunSummary> = (args.first..args.first + args.count)
         .take_while(|_| failures.load(Ordering::Relaxed) < args.max_failures)
         .par_bridge()
         .filter_map(|seed| {
@@ -45,7 +45,7 @@ fn main() -> ExitCode {
         .collect();
 
     let failures = failures.into_inner();
-    let total = |field: fn(&Summary) -> u64| passed.iter().map(field).sum::<u64>();
+    let total = |field: fn(&RunSummary) -> u64| passed.iter().map(field).sum::<u64>();
     println!("{} seeds passed and {failures} failed in {:.0?}", passed.len(), start.elapsed());
     println!(
         "{} simulated seconds, {} events, {} faults, {} generations",
@@ -84,7 +84,7 @@ fn main() -> ExitCode {
         total(|run| run.handoffs),
     );
     // A sum does not depend on the order in which the seeds ended.
-    let hash = |run: &Summary| xxh3_64_with_seed(&run.events.to_le_bytes(), run.fingerprint);
+    let hash = |run: &RunSummary| xxh3_64_with_seed(&run.events.to_le_bytes(), run.fingerprint);
     let digest = passed.iter().map(hash).fold(0, u64::wrapping_add);
     println!("digest of the passing seeds' traces: {digest:016x}");
     if failures == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }

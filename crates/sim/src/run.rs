@@ -3,15 +3,15 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
-use trellis_cluster::{ClusterSettings, Command, REPLICAS};
+use trellis_cluster::{ClusterSettings, MetadataCommand, REPLICAS};
 use trellis_node::{PartitionStatus, Reply, Request};
 use trellis_types::CollectionId;
 use trellis_types::Metric;
 
 use crate::checks::{self, Breach, Rule};
-use crate::history::{Call, Calm, Response, Time};
+use crate::history::{Calm, ClientCall, Response, Time};
 use crate::nemesis::{GRACE, Nemesis};
-use crate::world::{LifeCycles, Reshaping, SECOND_NAME, Upgrade, World};
+use crate::world::{LifeCycles, Reshaping, SECOND_NAME, UpgradeProgress, World};
 
 const TROUBLED_FOR: Duration = Duration::from_secs(15);
 /// How long a cluster with no fault left may take to become whole.
@@ -21,12 +21,12 @@ const LAST_REPLIES: Duration = Duration::from_millis(3500);
 
 /// What a run did, to show that it was worth passing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Summary {
+pub struct RunSummary {
     pub simulated: Duration,
     pub events: u64,
     pub faults: u64,
     /// How often a replica without a vote was seen to hold a lease.
-    pub readers_seen: u64,
+    pub read_replicas_seen: u64,
     pub reshaping: Reshaping,
     pub life_cycles: LifeCycles,
     /// How often a partition had four voters in three zones, in the middle of a move.
@@ -45,11 +45,11 @@ pub struct Summary {
 }
 
 /// Runs one seed. The same seed always gives the same result.
-pub fn run(seed: u64) -> Result<Summary, Breach> {
+pub fn run(seed: u64) -> Result<RunSummary, Breach> {
     run_world(World::new(seed))
 }
 
-pub(crate) fn run_world(mut world: World) -> Result<Summary, Breach> {
+pub(crate) fn run_world(mut world: World) -> Result<RunSummary, Breach> {
     tracing::info!("{:?}", world.scenario);
     let mut nemesis = Nemesis::default();
     let played = catch_unwind(AssertUnwindSafe(|| play(&mut world, &mut nemesis)));
@@ -64,9 +64,9 @@ pub(crate) fn run_world(mut world: World) -> Result<Summary, Breach> {
         Rule::Runs.broken(format!("at {:?}: {text}", world.now()))
     })?;
     checks::timeliness(&world.history, lasting)?;
-    Ok(Summary {
+    Ok(RunSummary {
         faults: nemesis.faults,
-        readers_seen: world.readers_seen,
+        read_replicas_seen: world.read_replicas_seen,
         reshaping: world.reshaping,
         life_cycles: world.owner.counts,
         moves_within_zones: world.spread.moves_within_zones,
@@ -81,7 +81,7 @@ fn play(world: &mut World, nemesis: &mut Nemesis) -> Result<(), Breach> {
     world.create_lasting_collection()?;
     if world.scenario.require_witness {
         let settings = ClusterSettings { require_witness: true };
-        let reply = world.ask(0, Request::Change(Command::Configure(settings)))?;
+        let reply = world.ask(0, Request::Change(MetadataCommand::Configure(settings)))?;
         assert!(matches!(reply, Reply::Changed { .. }), "{reply:?}");
     }
     wait_until_whole(world)?;
@@ -91,11 +91,11 @@ fn play(world: &mut World, nemesis: &mut Nemesis) -> Result<(), Breach> {
         world.owner.is_active = true;
         nemesis.roll_back_unwitnessed(world)?;
     }
-    world.advance_upgrade(Upgrade::Held)?;
+    world.advance_upgrade(UpgradeProgress::Held)?;
     let end = world.now() + TROUBLED_FOR;
     while world.now() < end {
         if world.now() + TROUBLED_FOR / 2 > end {
-            world.advance_upgrade(Upgrade::Released)?;
+            world.advance_upgrade(UpgradeProgress::Released)?;
         }
         world.owner.is_active = true;
         nemesis.episode(world)?;
@@ -104,8 +104,8 @@ fn play(world: &mut World, nemesis: &mut Nemesis) -> Result<(), Breach> {
     world.wait_for("the owner", RECOVERY, |world| {
         world.owner.has_finished(&world.history.name_operations).then_some(())
     })?;
-    world.advance_upgrade(Upgrade::Released)?;
-    world.advance_upgrade(Upgrade::Finishing)?;
+    world.advance_upgrade(UpgradeProgress::Released)?;
+    world.advance_upgrade(UpgradeProgress::Finishing)?;
     wait_until_whole(world)?;
     let from = world.now() + GRACE;
     world.history.calm.push(Calm { from, to: Time::MAX, troubled: Vec::new(), lost: Vec::new() });
@@ -136,7 +136,7 @@ pub(crate) fn wait_until_whole(world: &mut World) -> Result<(), Breach> {
     world.owner.is_active = false;
     let (limit, mut whole_since) = (world.now() + RECOVERY, None);
     loop {
-        let server = world.dice.below(world.scenario.servers);
+        let server = world.rng.below(world.scenario.servers);
         let reply = world.ask(server, Request::Status)?;
         if let Reply::Status(status) = &reply {
             world.reshaping.moves = status.partitions.iter().map(|p| p.moves).sum();
@@ -170,7 +170,7 @@ fn defect(reply: &Reply, servers: usize) -> Option<String> {
 /// Has the graph checked, and then reads every id and looks for every vector one last time.
 fn audit(world: &mut World, collection: CollectionId) -> Result<(), Breach> {
     let check = Request::Check { collection, timeout: RECOVERY };
-    let server = world.dice.below(world.scenario.servers);
+    let server = world.rng.below(world.scenario.servers);
     let report = match world.ask(server, check)? {
         Reply::Report(report) => report,
         other => return Rule::Recovers.broken(format!("check ended in {other:?}")),
@@ -179,13 +179,13 @@ fn audit(world: &mut World, collection: CollectionId) -> Result<(), Breach> {
     let mut live = 0;
     for ids in Vec::from_iter(0..world.workload.ids).chunks(32) {
         let gets: Vec<_> =
-            ids.iter().flat_map(|&id| world.call_about(collection, Call::Get(id))).collect();
+            ids.iter().flat_map(|&id| world.call_about(collection, ClientCall::Get(id))).collect();
         wait_for_replies(world)?;
         for get in gets {
             if let Some((_, Response::Got(Some(vector)))) = world.history.operations[get].response()
             {
                 live += 1;
-                world.call_about(collection, Call::Search { vector: vector.clone(), k: 1 });
+                world.call_about(collection, ClientCall::Search { vector: vector.clone(), k: 1 });
                 world.run_for(Duration::from_millis(2));
             }
         }
@@ -207,13 +207,13 @@ fn wait_for_replies(world: &mut World) -> Result<(), Breach> {
     waited.or_else(|_| Rule::OneReplyInTime.broken(format!("{:?}", pending(world))))
 }
 
-fn summarise(world: &World) -> Summary {
+fn summarise(world: &World) -> RunSummary {
     let simulated = world.now();
     let events = world.events;
     let fingerprint = world.fingerprint;
-    let mut summary = Summary { simulated, events, fingerprint, ..Summary::default() };
+    let mut summary = RunSummary { simulated, events, fingerprint, ..RunSummary::default() };
     summary.generations = world.layout.as_ref().map_or(0, |layout| layout.stage.generation.into());
-    for change in world.history.stories().values().flat_map(|story| &story.changes) {
+    for change in world.history.id_histories().values().flat_map(|id_history| &id_history.changes) {
         match (change.is_saved(), change.refused) {
             (true, _) => summary.saved_writes += u64::from(change.sent > Time::ZERO),
             (_, true) => summary.refused_writes += 1,

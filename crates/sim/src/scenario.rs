@@ -6,8 +6,8 @@ use std::time::Duration;
 use trellis_node::Growth;
 use trellis_types::{Datatype, Metric, Schema};
 
-use crate::dice::Dice;
-use crate::nemesis::Trouble;
+use crate::nemesis::Fault;
+use crate::rng::SeededRng;
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -28,13 +28,13 @@ pub struct Scenario {
     pub rebuild_after: Duration,
     /// Whether the log is kept so short that checkpoints and snapshots happen all the time.
     pub short_log: bool,
-    pub troubles: Vec<Trouble>,
+    pub fault_kinds: Vec<Fault>,
     /// There is one fault at a time, so the service is held to being available too.
     pub gentle: bool,
     /// Generations follow one another all through the run.
     pub growth: Option<Growth>,
-    /// Readers are added and retired all through the run, as if the heat kept moving.
-    pub readers: bool,
+    /// Read replicas are added and retired all through the run, as if the heat kept moving.
+    pub read_replicas: bool,
     /// Machines are dealt into this many zones in turn. With `None` they have no zone.
     pub zones: Option<usize>,
     /// The cluster's setting of that name is turned on before the faults begin.
@@ -50,43 +50,44 @@ pub struct Scenario {
 }
 
 impl Scenario {
-    pub fn draw(seed: u64, dice: &mut Dice) -> Self {
-        let gentle = dice.chance(0.2);
-        let possible = if gentle { Trouble::GENTLE } else { Trouble::ALL };
-        let mut troubles: Vec<_> = possible.iter().copied().filter(|_| dice.chance(0.4)).collect();
-        troubles.push(dice.pick(possible));
+    pub fn draw(seed: u64, rng: &mut SeededRng) -> Self {
+        let gentle = rng.chance(0.2);
+        let possible = if gentle { Fault::GENTLE } else { Fault::ALL };
+        let mut fault_kinds: Vec<_> =
+            possible.iter().copied().filter(|_| rng.chance(0.4)).collect();
+        fault_kinds.push(rng.pick(possible));
         let slowest_us = if gentle { 1000 } else { 8000 };
         let mut scenario = Self {
-            servers: dice.pick(&[3, 3, 4, 4, 5, 6]),
+            servers: rng.pick(&[3, 3, 4, 4, 5, 6]),
             schema: Schema {
-                dim: dice.pick(&[4, 8, 13]),
-                metric: dice.pick(&[Metric::L2, Metric::L2, Metric::Cosine]),
-                datatype: dice.pick(&[Datatype::F32, Datatype::F16]),
+                dim: rng.pick(&[4, 8, 13]),
+                metric: rng.pick(&[Metric::L2, Metric::L2, Metric::Cosine]),
+                datatype: rng.pick(&[Datatype::F32, Datatype::F16]),
             },
-            beam: dice.pick(&[12, 24]),
-            target_recall: dice.pick(&[0.99, 0.95]),
-            partitions: dice.pick(&[0, 1, 2, 3, 3, 4, 4, 6]),
-            max_degree: dice.pick(&[6, 12]),
-            imported: dice.pick(&[40, 150]),
-            request_gap: Duration::from_millis(dice.pick(&[10, 20, 60])),
-            network_delay: Duration::from_micros(dice.pick(&[200, 1000, slowest_us])),
-            disk_delay: Duration::from_micros(dice.pick(&[300, 1000, 2 * slowest_us])),
-            rebuild_after: Duration::from_secs(dice.pick(&[2, 300])),
-            short_log: dice.chance(0.7),
-            troubles,
+            beam: rng.pick(&[12, 24]),
+            target_recall: rng.pick(&[0.99, 0.95]),
+            partitions: rng.pick(&[0, 1, 2, 3, 3, 4, 4, 6]),
+            max_degree: rng.pick(&[6, 12]),
+            imported: rng.pick(&[40, 150]),
+            request_gap: Duration::from_millis(rng.pick(&[10, 20, 60])),
+            network_delay: Duration::from_micros(rng.pick(&[200, 1000, slowest_us])),
+            disk_delay: Duration::from_micros(rng.pick(&[300, 1000, 2 * slowest_us])),
+            rebuild_after: Duration::from_secs(rng.pick(&[2, 300])),
+            short_log: rng.chance(0.7),
+            fault_kinds,
             gentle,
             slice_edges: seed.is_multiple_of(2).then_some(8 << (seed / 2 % 4)),
-            readers: seed % 3 == 2,
+            read_replicas: seed % 3 == 2,
             upgrades: seed % 8 == 5,
             zones: [Some(3), None, Some(3), None, Some(4), None, None][seed as usize % 7],
             require_witness: seed % 5 == 4,
             unwitnessed_rollback: seed % 10 == 9 && !gentle,
             life_cycle_gap: (seed % 2 == 1)
-                .then(|| Duration::from_millis(dice.pick(&[150, 600, 1500]))),
-            growth: dice.chance(0.5).then(|| Growth {
-                min_writes: dice.pick(&[10, 40]),
-                moves_per_s: dice.pick(&[100, 2000]),
-                magnification: dice.pick(&[4, 8, 12]),
+                .then(|| Duration::from_millis(rng.pick(&[150, 600, 1500]))),
+            growth: rng.chance(0.5).then(|| Growth {
+                min_writes: rng.pick(&[10, 40]),
+                moves_per_s: rng.pick(&[100, 2000]),
+                magnification: rng.pick(&[4, 8, 12]),
             }),
         };
         // Few seeds rank by dot product, under which no search is bound to find its own vector.

@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use trellis_node::Write;
 use trellis_types::CollectionId;
 
-use crate::dice::Dice;
-use crate::history::Call;
+use crate::history::ClientCall;
+use crate::rng::SeededRng;
 use crate::scenario::Scenario;
 
 const CLUSTERS: usize = 6;
@@ -35,8 +35,8 @@ pub struct Workload {
 }
 
 impl Workload {
-    pub fn new(scenario: &Scenario, dice: &mut Dice) -> Self {
-        let mut centre = || (0..scenario.schema.dim).map(|_| around(0, 256, dice)).collect();
+    pub fn new(scenario: &Scenario, rng: &mut SeededRng) -> Self {
+        let mut centre = || (0..scenario.schema.dim).map(|_| around(0, 256, rng)).collect();
         Self {
             collection: CollectionId::default(),
             is_running: false,
@@ -48,46 +48,46 @@ impl Workload {
         }
     }
 
-    pub fn next_call(&mut self, dice: &mut Dice) -> Call {
-        let id = self.id(dice);
-        match dice.below(10) {
-            0..4 => Call::Write(vec![self.write(id, dice)]),
+    pub fn next_call(&mut self, rng: &mut SeededRng) -> ClientCall {
+        let id = self.id(rng);
+        match rng.below(10) {
+            0..4 => ClientCall::Write(vec![self.write(id, rng)]),
             4 => {
-                let ids: BTreeSet<u64> = (0..dice.between(2..=8)).map(|_| self.id(dice)).collect();
-                Call::Write(ids.into_iter().map(|id| self.write(id, dice)).collect())
+                let ids: BTreeSet<u64> = (0..rng.between(2..=8)).map(|_| self.id(rng)).collect();
+                ClientCall::Write(ids.into_iter().map(|id| self.write(id, rng)).collect())
             }
-            5..7 => Call::Get(id),
+            5..7 => ClientCall::Get(id),
             _ => {
                 let latest = self.latest_vectors(id).next().cloned();
-                search(latest.unwrap_or_else(|| self.new_vector(dice)), dice)
+                search(latest.unwrap_or_else(|| self.new_vector(rng)), rng)
             }
         }
     }
 
     /// Looks for an id where it was last put, and where it was before that.
-    pub fn probes(&self, id: u64, dice: &mut Dice) -> Vec<Call> {
-        let get = dice.chance(0.3).then_some(Call::Get(id));
-        self.latest_vectors(id).take(2).map(|v| search(v.clone(), dice)).chain(get).collect()
+    pub fn probes(&self, id: u64, rng: &mut SeededRng) -> Vec<ClientCall> {
+        let get = rng.chance(0.3).then_some(ClientCall::Get(id));
+        self.latest_vectors(id).take(2).map(|v| search(v.clone(), rng)).chain(get).collect()
     }
 
     /// Now and then, a search for the vector that an upsert is about to replace.
-    pub fn rival_of(&self, call: &Call, dice: &mut Dice) -> Option<Call> {
-        let Call::Write(writes) = call else { return None };
+    pub fn rival_of(&self, call: &ClientCall, rng: &mut SeededRng) -> Option<ClientCall> {
+        let ClientCall::Write(writes) = call else { return None };
         let Write::Upsert { id, .. } = writes[0] else { return None };
-        let old = self.latest_vectors(id).nth(1).filter(|_| dice.chance(0.5))?;
-        Some(search(old.clone(), dice))
+        let old = self.latest_vectors(id).nth(1).filter(|_| rng.chance(0.5))?;
+        Some(search(old.clone(), rng))
     }
 
     /// The rows of an import, whose ids are their positions.
-    pub fn rows(&mut self, dice: &mut Dice) -> Vec<Vec<f32>> {
-        (0..self.ids / 2).map(|id| self.vector_for(id, dice)).collect()
+    pub fn rows(&mut self, rng: &mut SeededRng) -> Vec<Vec<f32>> {
+        (0..self.ids / 2).map(|id| self.vector_for(id, rng)).collect()
     }
 
-    fn vector_for(&mut self, id: u64, dice: &mut Dice) -> Vec<f32> {
-        let last = self.latest_vectors(id).next().filter(|_| dice.chance(STEP_ASIDE_SHARE));
+    fn vector_for(&mut self, id: u64, rng: &mut SeededRng) -> Vec<f32> {
+        let last = self.latest_vectors(id).next().filter(|_| rng.chance(STEP_ASIDE_SHARE));
         let vector = match last.cloned() {
-            Some(last) => self.vector_beside(&last, dice),
-            None => self.new_vector(dice),
+            Some(last) => self.vector_beside(&last, rng),
+            None => self.new_vector(rng),
         };
         self.sent.entry(id).or_default().push(vector.clone());
         vector
@@ -97,36 +97,36 @@ impl Workload {
         self.sent.get(&id).into_iter().flatten().rev()
     }
 
-    fn id(&self, dice: &mut Dice) -> u64 {
-        let ids = if dice.chance(0.2) { HOT_IDS } else { self.ids as usize };
-        dice.below(ids) as u64
+    fn id(&self, rng: &mut SeededRng) -> u64 {
+        let ids = if rng.chance(0.2) { HOT_IDS } else { self.ids as usize };
+        rng.below(ids) as u64
     }
 
-    fn write(&mut self, id: u64, dice: &mut Dice) -> Write {
-        match dice.chance(0.3) {
+    fn write(&mut self, id: u64, rng: &mut SeededRng) -> Write {
+        match rng.chance(0.3) {
             true => Write::Delete { id },
-            false => Write::Upsert { id, vector: self.vector_for(id, dice) },
+            false => Write::Upsert { id, vector: self.vector_for(id, rng) },
         }
     }
 
     /// Mostly from a cluster, and now and then an outlier.
-    fn new_vector(&mut self, dice: &mut Dice) -> Vec<f32> {
+    fn new_vector(&mut self, rng: &mut SeededRng) -> Vec<f32> {
         loop {
-            let spread = if dice.chance(0.03) { 1700 } else { 200 };
+            let spread = if rng.chance(0.03) { 1700 } else { 200 };
             let drifted = self.used.len() / VECTORS_PER_DRIFT % CLUSTERS;
-            let centre = &self.centres[if self.drifts { drifted } else { dice.below(CLUSTERS) }];
-            let steps: Vec<i32> = centre.iter().map(|&at| around(at, spread, dice)).collect();
+            let centre = &self.centres[if self.drifts { drifted } else { rng.below(CLUSTERS) }];
+            let steps: Vec<i32> = centre.iter().map(|&at| around(at, spread, rng)).collect();
             if let Some(vector) = self.take_if_unused(steps) {
                 return vector;
             }
         }
     }
 
-    fn vector_beside(&mut self, vector: &[f32], dice: &mut Dice) -> Vec<f32> {
+    fn vector_beside(&mut self, vector: &[f32], rng: &mut SeededRng) -> Vec<f32> {
         loop {
-            let spread = dice.pick(&[30, 100, 200]);
+            let spread = rng.pick(&[30, 100, 200]);
             let step =
-                |&x: &f32| around((x * GRID) as i32, spread, dice).clamp(-MAX_STEPS, MAX_STEPS);
+                |&x: &f32| around((x * GRID) as i32, spread, rng).clamp(-MAX_STEPS, MAX_STEPS);
             if let Some(vector) = self.take_if_unused(vector.iter().map(step).collect()) {
                 return vector;
             }
@@ -139,10 +139,10 @@ impl Workload {
     }
 }
 
-fn around(centre: i32, spread: usize, dice: &mut Dice) -> i32 {
-    centre + dice.between(0..=2 * spread) as i32 - spread as i32
+fn around(centre: i32, spread: usize, rng: &mut SeededRng) -> i32 {
+    centre + rng.between(0..=2 * spread) as i32 - spread as i32
 }
 
-fn search(vector: Vec<f32>, dice: &mut Dice) -> Call {
-    Call::Search { vector, k: dice.pick(&[1, 5, 10]) }
+fn search(vector: Vec<f32>, rng: &mut SeededRng) -> ClientCall {
+    ClientCall::Search { vector, k: rng.pick(&[1, 5, 10]) }
 }

@@ -1,9 +1,9 @@
 //! A short share of the simulator's seeds. `cargo run -p trellis-sim -- --count 10000` runs more.
 
 use rayon::prelude::*;
-use trellis_sim::{Summary, run};
+use trellis_sim::{RunSummary, run};
 
-fn pass(seed: u64) -> Summary {
+fn pass(seed: u64) -> RunSummary {
     run(seed).unwrap_or_else(|breach| {
         panic!("{breach}\nreplay: cargo run -p trellis-sim -- {seed} --log info")
     })
@@ -11,12 +11,12 @@ fn pass(seed: u64) -> Summary {
 
 #[test]
 fn every_promise_holds_through_faults_that_really_bite() {
-    let runs: Vec<Summary> = (0..48).into_par_iter().map(pass).collect();
+    let runs: Vec<RunSummary> = (0..48).into_par_iter().map(pass).collect();
     assert!(runs.iter().all(|run| run.faults > 0 && run.saved_writes > 0 && run.bound_to_find > 0));
     assert!(runs.iter().any(|run| run.refused_writes > 0 && run.unknown_writes > 0));
     assert!(runs.iter().any(|run| run.handoffs > 0));
     assert!(runs.iter().any(|run| run.generations > 2));
-    assert!(runs.iter().any(|run| run.readers_seen > 100));
+    assert!(runs.iter().any(|run| run.read_replicas_seen > 100));
     let life_cycles = || runs.iter().map(|run| run.life_cycles);
     assert!(life_cycles().any(|run| run.creates > 1 && run.imports > 0 && run.drops > 1));
     assert!(life_cycles().any(|run| run.failed_imports > 0));
@@ -30,7 +30,7 @@ fn every_promise_holds_through_faults_that_really_bite() {
 
 #[test]
 fn every_server_learns_the_long_vectors_through_faults_under_the_dot_product() {
-    let runs: Vec<Summary> = (48..53).into_par_iter().map(pass).collect();
+    let runs: Vec<RunSummary> = (48..53).into_par_iter().map(pass).collect();
     assert!(runs.iter().all(|run| run.faults > 0 && run.saved_writes > 0 && run.searches > 0));
 }
 

@@ -8,7 +8,7 @@ use std::path::Path;
 
 use zerocopy::IntoBytes;
 
-use crate::Neighbour;
+use crate::ExactNeighbour;
 
 const HEADER_BYTES: u64 = 8;
 
@@ -49,7 +49,7 @@ pub fn write_fbin(
     blocks.into_iter().try_for_each(|block| file.write_all(block.as_bytes()))
 }
 
-pub fn write_truth(path: impl AsRef<Path>, truth: &[Vec<Neighbour>]) -> io::Result<()> {
+pub fn write_truth(path: impl AsRef<Path>, truth: &[Vec<ExactNeighbour>]) -> io::Result<()> {
     let k = truth.first().map_or(0, Vec::len);
     assert!(truth.iter().all(|neighbours| neighbours.len() == k));
     let mut words = vec![narrow(truth.len() as u64)?, narrow(k as u64)?];
@@ -60,12 +60,13 @@ pub fn write_truth(path: impl AsRef<Path>, truth: &[Vec<Neighbour>]) -> io::Resu
     fs::write(path, words.as_bytes())
 }
 
-pub fn read_truth(path: impl AsRef<Path>) -> io::Result<Vec<Vec<Neighbour>>> {
+pub fn read_truth(path: impl AsRef<Path>) -> io::Result<Vec<Vec<ExactNeighbour>>> {
     let (file, queries, k) = open_table(path.as_ref(), 8)?;
     let mut words = vec![0u32; 2 * queries as usize * k];
     file.read_exact_at(words.as_mut_bytes(), HEADER_BYTES)?;
     let (ids, distances) = words.split_at(words.len() / 2);
-    let neighbour = |(&id, &bits)| Neighbour { id: u64::from(id), distance: f32::from_bits(bits) };
+    let neighbour =
+        |(&id, &bits)| ExactNeighbour { id: u64::from(id), distance: f32::from_bits(bits) };
     let lists = ids.chunks(k).zip(distances.chunks(k));
     Ok(lists.map(|(ids, distances)| ids.iter().zip(distances).map(neighbour).collect()).collect())
 }
@@ -101,7 +102,7 @@ mod tests {
         Fbin::open(&file).unwrap().fill(1, &mut last_two).unwrap();
         assert_eq!(last_two, [3.0, 4.0, 5.0, 6.0]);
 
-        let truth = [7, 9].map(|id| vec![Neighbour { id, distance: id as f32 / 2.0 }]);
+        let truth = [7, 9].map(|id| vec![ExactNeighbour { id, distance: id as f32 / 2.0 }]);
         write_truth(&file, &truth).unwrap();
         assert_eq!(read_truth(&file).unwrap(), truth);
     }

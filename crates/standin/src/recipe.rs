@@ -24,9 +24,9 @@ const NOISE: f32 = 0.06;
 
 /// One of many independent, endless sequences of rows from the same distribution.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Stream(u64);
+pub struct RowStream(u64);
 
-impl Stream {
+impl RowStream {
     /// The rows that are stored.
     pub const BASE: Self = Self(0);
 
@@ -40,13 +40,13 @@ impl Stream {
 /// any range can be made on its own and a large set needs no file.
 pub struct Standin {
     seed: u64,
-    clusters: Vec<Cluster>,
+    clusters: Vec<Gaussian>,
     everywhere: WeightedIndex<f64>,
     regions: Vec<Region>,
     bend: Box<Bend>,
 }
 
-struct Cluster {
+struct Gaussian {
     region: usize,
     centre: [f32; LATENT],
     scale: [f32; LATENT],
@@ -62,7 +62,7 @@ impl Standin {
         let random = &mut Random::seed_from_u64(seed);
         let topics: Vec<[f32; LATENT]> =
             (0..REGIONS).map(|_| array::from_fn(|_| normal(random))).collect();
-        let clusters: Vec<_> = (0..CLUSTERS).map(|_| Cluster::draw(&topics, random)).collect();
+        let clusters: Vec<_> = (0..CLUSTERS).map(|_| Gaussian::draw(&topics, random)).collect();
         let regions = (0..REGIONS)
             .map(|region| {
                 let own: Vec<_> = (0..CLUSTERS).filter(|&c| clusters[c].region == region).collect();
@@ -79,25 +79,25 @@ impl Standin {
         Self { seed, clusters, everywhere: by_popularity(0..CLUSTERS), regions, bend }
     }
 
-    pub fn row(&self, stream: Stream, row: u64) -> [f32; DIM] {
+    pub fn row(&self, stream: RowStream, row: u64) -> [f32; DIM] {
         let random = &mut self.random_for(stream, row);
         self.draw_from(random.sample(&self.everywhere), random)
     }
 
     /// Which of the [`REGIONS`] [`Self::row`] draws a row from.
-    pub fn region_of(&self, stream: Stream, row: u64) -> usize {
+    pub fn region_of(&self, stream: RowStream, row: u64) -> usize {
         self.clusters[self.random_for(stream, row).sample(&self.everywhere)].region
     }
 
     /// Like [`Self::row`], but drawn from one of the [`REGIONS`] alone.
-    pub fn row_in_region(&self, stream: Stream, row: u64, region: usize) -> [f32; DIM] {
+    pub fn row_in_region(&self, stream: RowStream, row: u64, region: usize) -> [f32; DIM] {
         let random = &mut self.random_for(stream, row);
         let region = &self.regions[region];
         self.draw_from(region.clusters[random.sample(&region.choice)], random)
     }
 
     /// Fills `out` with consecutive rows, on the calling thread.
-    pub fn fill(&self, stream: Stream, first_row: u64, out: &mut [f32]) {
+    pub fn fill(&self, stream: RowStream, first_row: u64, out: &mut [f32]) {
         assert!(out.len().is_multiple_of(DIM), "room for whole rows only");
         for (vector, row) in out.chunks_exact_mut(DIM).zip(first_row..) {
             vector.copy_from_slice(&self.row(stream, row));
@@ -105,7 +105,7 @@ impl Standin {
     }
 
     /// A range of rows, one after another, made on all of rayon's threads.
-    pub fn rows(&self, stream: Stream, rows: Range<u64>) -> Vec<f32> {
+    pub fn rows(&self, stream: RowStream, rows: Range<u64>) -> Vec<f32> {
         const TASK_ROWS: usize = 256;
         let mut out = vec![0.0; (rows.end - rows.start) as usize * DIM];
         out.par_chunks_mut(TASK_ROWS * DIM).enumerate().for_each(|(task, out)| {
@@ -114,12 +114,12 @@ impl Standin {
         out
     }
 
-    fn random_for(&self, stream: Stream, row: u64) -> Random {
+    fn random_for(&self, stream: RowStream, row: u64) -> Random {
         Random::seed_from_u64(mix(mix(mix(self.seed) ^ stream.0) ^ row))
     }
 
     fn draw_from(&self, cluster: usize, random: &mut Random) -> [f32; DIM] {
-        let Cluster { centre, scale, .. } = &self.clusters[cluster];
+        let Gaussian { centre, scale, .. } = &self.clusters[cluster];
         let latent = array::from_fn(|axis| centre[axis] + scale[axis] * normal(random));
         let mut vector = self.bend.onto_sphere(&latent);
         for component in &mut vector {
@@ -130,7 +130,7 @@ impl Standin {
     }
 }
 
-impl Cluster {
+impl Gaussian {
     fn draw(topics: &[[f32; LATENT]], random: &mut Random) -> Self {
         let region = random.random_range(0..topics.len());
         let log_size = 0.25 * normal(random);
@@ -168,19 +168,19 @@ mod tests {
 
     #[test]
     fn a_row_is_the_same_in_whichever_range_it_is_made() {
-        let whole = Standin::new(7).rows(Stream::BASE, 0..1000);
-        assert_eq!(Standin::new(7).rows(Stream::BASE, 333..700), whole[333 * DIM..700 * DIM]);
+        let whole = Standin::new(7).rows(RowStream::BASE, 0..1000);
+        assert_eq!(Standin::new(7).rows(RowStream::BASE, 333..700), whole[333 * DIM..700 * DIM]);
     }
 
     #[test]
     fn seeds_streams_and_rows_all_give_different_unit_vectors() {
         let (one, two) = (Standin::new(1), Standin::new(2));
         let vectors = [
-            one.row(Stream::BASE, 0),
-            one.row(Stream::BASE, 1),
-            one.row(Stream::queries(0), 0),
-            one.row(Stream::queries(1), 0),
-            two.row(Stream::BASE, 0),
+            one.row(RowStream::BASE, 0),
+            one.row(RowStream::BASE, 1),
+            one.row(RowStream::queries(0), 0),
+            one.row(RowStream::queries(1), 0),
+            two.row(RowStream::BASE, 0),
         ];
         for (index, vector) in vectors.iter().enumerate() {
             assert!((distance(Metric::Dot, vector, vector) + 1.0).abs() < 1e-5);
@@ -194,7 +194,7 @@ mod tests {
         let spread = |row: &dyn Fn(u64) -> [f32; DIM]| -> f32 {
             (0..500).map(|pair| distance(Metric::L2, &row(2 * pair), &row(2 * pair + 1))).sum()
         };
-        let regional = spread(&|row| standin.row_in_region(Stream::BASE, row, 3));
-        assert!(regional < 0.85 * spread(&|row| standin.row(Stream::BASE, row)));
+        let regional = spread(&|row| standin.row_in_region(RowStream::BASE, row, 3));
+        assert!(regional < 0.85 * spread(&|row| standin.row(RowStream::BASE, row)));
     }
 }

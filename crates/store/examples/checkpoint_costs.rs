@@ -8,8 +8,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use trellis_graph::{DEFAULT_MAX_DEGREE, Graph, Neighbour, ShelfId, State, Vertex, build_cell};
-use trellis_store::{Blobs, Index, Manifest, Manner, RealDisk, SegmentWriter, SharedIndex};
+use trellis_graph::{
+    BuiltVertex, DEFAULT_MAX_DEGREE, Graph, Neighbour, SlabId, SlotState, build_cell,
+};
+use trellis_store::{
+    Blobs, CheckpointOptions, Index, Manifest, RealDisk, SegmentWriter, SharedIndex,
+};
 use trellis_types::{Address, CellId, Datatype, Metric, PartitionId, Schema};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -26,9 +30,9 @@ fn main() -> Result {
     let directory = PathBuf::from(arguments.next().ok_or("name a directory")?);
     let vertices: u32 = arguments.next().ok_or("say how many vertices")?.parse()?;
     let blobs = Blobs::new(Arc::new(RealDisk::open(&directory)?), PartitionId(1));
-    let mut dice = Dice { cells: vertices / CELL_VERTICES, draws: 0 };
+    let mut rng = SeededRng { cells: vertices / CELL_VERTICES, draws: 0 };
 
-    let mut manifest = import(&blobs, &mut dice)?;
+    let mut manifest = import(&blobs, &mut rng)?;
     let shared = SharedIndex::new(Index::load(&blobs, SCHEMA, &manifest)?);
     let (mut written_bytes, mut longest_hold) = (0, Duration::ZERO);
     let checkpoints = vertices as usize / 4 / INSERTS_PER_CHECKPOINT;
@@ -50,10 +54,10 @@ fn main() -> Result {
                 longest_hold.as_secs_f64() * 1e3,
             );
         }
-        churn(&mut shared.write(), &mut dice);
+        churn(&mut shared.write(), &mut rng);
 
         let start = Instant::now();
-        let capture = shared.capture(Manner::default());
+        let capture = shared.capture(CheckpointOptions::default());
         longest_hold = longest_hold.max(start.elapsed());
         let mut checkpoint = capture.write(&blobs)?;
         let mut is_installed = false;
@@ -70,12 +74,12 @@ fn main() -> Result {
     Ok(blobs.retain([])?)
 }
 
-struct Dice {
+struct SeededRng {
     cells: u32,
     draws: u64,
 }
 
-impl Dice {
+impl SeededRng {
     fn below(&mut self, bound: u32) -> u32 {
         self.draws += 1;
         xxh3_64(&self.draws.to_le_bytes()) as u32 % bound
@@ -95,15 +99,15 @@ impl Dice {
     }
 }
 
-fn import(blobs: &Blobs, dice: &mut Dice) -> Result<Manifest> {
+fn import(blobs: &Blobs, rng: &mut SeededRng) -> Result<Manifest> {
     let mut graph = Graph::new(SCHEMA.dim, DEFAULT_MAX_DEGREE);
     let mut segment = SegmentWriter::new(blobs, &SCHEMA)?;
-    for cell in (0..dice.cells).map(CellId) {
+    for cell in (0..rng.cells).map(CellId) {
         let mut parts = Vec::new();
         for _ in 0..CELL_VERTICES {
-            parts.push((dice.point(), dice.neighbours(cell), segment.push(0, 0, VECTOR)?));
+            parts.push((rng.point(), rng.neighbours(cell), segment.push(0, 0, VECTOR)?));
         }
-        let vertices = parts.iter().map(|(point, neighbours, place)| Vertex {
+        let vertices = parts.iter().map(|(point, neighbours, place)| BuiltVertex {
             point,
             neighbours,
             place: *place,
@@ -113,26 +117,28 @@ fn import(blobs: &Blobs, dice: &mut Dice) -> Result<Manifest> {
     Ok(Manifest::first(blobs, &graph, segment.finish()?)?)
 }
 
-fn churn(Index { graph, records, .. }: &mut Index, dice: &mut Dice) {
+fn churn(Index { graph, records, .. }: &mut Index, rng: &mut SeededRng) {
     for insert in 0..INSERTS_PER_CHECKPOINT {
-        let cell = CellId(dice.below(dice.cells));
-        let address = graph.insert(cell, &dice.point(), records.append(0, 0, VECTOR));
-        let live = dice.neighbours(cell).into_iter().filter(|&to| graph.state(to).is_live());
+        let cell = CellId(rng.below(rng.cells));
+        let address = graph.insert(cell, &rng.point(), records.append(0, 0, VECTOR));
+        let live = rng.neighbours(cell).into_iter().filter(|&to| graph.state(to).is_live());
         let chosen: Vec<_> = live.map(|address| Neighbour { address, distance: 0.0 }).collect();
-        graph.wire(address, &chosen);
-        chosen.iter().for_each(|to| graph.link(to.address, Neighbour { address, distance: 0.0 }));
+        graph.link(address, &chosen);
+        chosen
+            .iter()
+            .for_each(|to| graph.add_back_edge(to.address, Neighbour { address, distance: 0.0 }));
         if insert % 2 == 0 {
-            graph.tombstone(dice.near(cell));
+            graph.tombstone(rng.near(cell));
         }
     }
     if graph.counts().tombstones > graph.counts().live() / 50 {
-        let dead: Vec<_> = graph.addresses(State::Tombstone).collect();
-        let dead_on = |shelf| {
-            let rest = &dead[dead.partition_point(|&slot| ShelfId::of(slot).0 < shelf)..];
-            &rest[..rest.partition_point(|&slot| ShelfId::of(slot).0 == shelf)]
+        let dead: Vec<_> = graph.addresses(SlotState::Tombstone).collect();
+        let dead_on = |slab| {
+            let rest = &dead[dead.partition_point(|&slot| SlabId::of(slot).0 < slab)..];
+            &rest[..rest.partition_point(|&slot| SlabId::of(slot).0 == slab)]
         };
-        let links: Vec<_> = graph.all_shelves().flat_map(|shelf| shelf.links_to(dead_on)).collect();
-        graph.unlink(&links);
+        let edge_refs: Vec<_> = graph.all_slabs().flat_map(|slab| slab.edges_to(dead_on)).collect();
+        graph.remove_edges(&edge_refs);
         dead.iter().for_each(|&slot| graph.free(slot));
     }
 }

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use trellis_graph::Graph;
 use trellis_types::{Address, Moment, Schema};
 
-use crate::checkpoint::Saved;
-use crate::{Forwards, Gate, Located, NoGate, Records};
+use crate::checkpoint::SavedLayers;
+use crate::{ForwardingPointers, Gate, Located, NoGate, Records};
 
 /// A clone is cheap, and is not affected by later changes.
 #[derive(Clone)]
@@ -21,7 +21,7 @@ pub struct Index {
     pub generation: u32,
     /// No vertex has been dropped after this index of the partition's log.
     pub last_drop: u64,
-    pub(crate) saved: Saved,
+    pub(crate) saved: SavedLayers,
 }
 
 impl Index {
@@ -33,17 +33,17 @@ impl Index {
             records: Records::new(schema),
             generation: 0,
             last_drop: 0,
-            saved: Saved::default(),
+            saved: SavedLayers::default(),
         }
     }
 
     /// Finds the record of the vertex at `address`, if that is live.
     pub fn locate(&self, address: Address) -> Option<Located<'_>> {
-        let (shelf, index) = self.graph.find(address)?;
-        shelf.state(index).is_live().then(|| self.records.locate(shelf.place(index)))?
+        let (slab, index) = self.graph.find(address)?;
+        slab.state(index).is_live().then(|| self.records.locate(slab.place(index)))?
     }
 
-    /// All RAM but cached blocks. It visits every shelf.
+    /// All RAM but cached blocks. It visits every slab.
     pub fn memory_bytes(&self) -> usize {
         self.graph.memory_bytes() + self.journal_bytes() + self.records.memory_bytes()
     }
@@ -70,14 +70,14 @@ pub struct SharedIndex {
     /// By id. It is mostly empty, and searches can tell so without taking a lock.
     provisional: RwLock<BTreeMap<u64, Provisional>>,
     has_provisional: AtomicBool,
-    pub forwards: Forwards,
+    pub forwarding_pointers: ForwardingPointers,
 }
 
 impl SharedIndex {
     /// It starts with no lease.
     pub fn new(index: Index) -> Self {
         Self {
-            forwards: Forwards::new(index.graph.dim()),
+            forwarding_pointers: ForwardingPointers::new(index.graph.dim()),
             index: RwLock::new(index),
             gate: Arc::new(NoGate),
             lease_until_nanos: AtomicU64::new(0),

@@ -6,7 +6,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use zerocopy::little_endian::U64;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use crate::disk::Draft;
+use crate::disk::TemporaryFile;
 use crate::{Disk, Error, PAGE_BYTES, Pages, Result};
 
 /// Names the format and its version.
@@ -14,13 +14,13 @@ const MAGIC: [u8; 8] = *b"TRLSFIL1";
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout, PartialEq)]
 #[repr(C)]
-struct Header {
+struct SmallFileHeader {
     magic: [u8; 8],
     len: U64,
     checksum: U64,
 }
 
-impl Header {
+impl SmallFileHeader {
     fn of(name: &str, contents: &[u8]) -> Self {
         let checksum = xxh3_64_with_seed(contents, xxh3_64(name.as_bytes()));
         Self { magic: MAGIC, len: U64::new(contents.len() as u64), checksum: checksum.into() }
@@ -29,11 +29,11 @@ impl Header {
 
 /// Durably replaces a file. A crash leaves either the old contents or the new.
 pub fn write_small_file(disk: &Arc<dyn Disk>, name: &str, contents: &[u8]) -> Result<()> {
-    let mut pages = Pages::zeroed(size_of::<Header>() + contents.len());
-    let (header, body) = pages.split_at_mut(size_of::<Header>());
-    header.copy_from_slice(Header::of(name, contents).as_bytes());
+    let mut pages = Pages::zeroed(size_of::<SmallFileHeader>() + contents.len());
+    let (header, body) = pages.split_at_mut(size_of::<SmallFileHeader>());
+    header.copy_from_slice(SmallFileHeader::of(name, contents).as_bytes());
     body[..contents.len()].copy_from_slice(contents);
-    let draft = Draft::new(disk)?;
+    let draft = TemporaryFile::new(disk)?;
     draft.file.write_at(&pages, 0)?;
     draft.publish(name).map(drop)
 }
@@ -46,9 +46,9 @@ pub fn read_small_file(disk: &Arc<dyn Disk>, name: &str) -> Result<Option<Vec<u8
     };
     let mut pages = Pages::zeroed(file.size_bytes()? as usize / PAGE_BYTES * PAGE_BYTES);
     file.read_at(&mut pages, 0)?;
-    let verified = Header::ref_from_prefix(&pages).ok().and_then(|(header, body)| {
+    let verified = SmallFileHeader::ref_from_prefix(&pages).ok().and_then(|(header, body)| {
         let contents = body.get(..header.len.get() as usize)?;
-        (*header == Header::of(name, contents)).then(|| contents.to_vec())
+        (*header == SmallFileHeader::of(name, contents)).then(|| contents.to_vec())
     });
     verified.map(Some).ok_or_else(|| Error::damaged(name, "wrong checksum or unknown format"))
 }

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use proptest::prelude::*;
-use trellis_graph::{DEFAULT_MAX_DEGREE, Graph, Neighbour, Vertex, build_cell};
+use trellis_graph::{BuiltVertex, DEFAULT_MAX_DEGREE, Graph, Neighbour, build_cell};
 use trellis_store::{
-    BlobId, Blobs, Capture, Error, Faults, Index, Located, Manifest, Manner, MemoryDisk,
-    SegmentWriter, SharedIndex,
+    BlobId, Blobs, CheckpointOptions, Error, Faults, Index, IndexCapture, Located, Manifest,
+    MemoryDisk, SegmentWriter, SharedIndex,
 };
 use trellis_types::{Address, CellId, Datatype, Metric, PartitionId, Schema};
 
@@ -57,16 +57,16 @@ impl Replica {
     }
 
     /// Offers edges between live vertices that `seed` picks.
-    fn link(&mut self, count: usize, seed: usize) {
+    fn add_back_edge(&mut self, count: usize, seed: usize) {
         let live: Vec<Address> = self.model.keys().copied().collect();
         let pick = |number: usize| live[(number * 7919 + seed * 104_729) % live.len()];
         for number in 0..count {
             let to = Neighbour { address: pick(count + number), distance: 1.0 };
-            self.shared.write().graph.link(pick(number), to);
+            self.shared.write().graph.add_back_edge(pick(number), to);
         }
     }
 
-    /// Gives a cell one shelf with a free slot, and then perhaps none.
+    /// Gives a cell one slab with a free slot, and then perhaps none.
     fn use_cell_briefly(&mut self, releases: bool) {
         let (graph, cell) = (&mut self.shared.write().graph, CellId(1000));
         let address = graph.insert(cell, &vec![0.0; self.schema.dim], 0);
@@ -77,7 +77,7 @@ impl Replica {
         }
     }
 
-    fn finish(&self, capture: Capture) -> Manifest {
+    fn finish(&self, capture: IndexCapture) -> Manifest {
         let mut checkpoint = capture.write(&self.blobs).unwrap();
         while !self.shared.install(&mut checkpoint) {}
         let manifest = checkpoint.manifest;
@@ -86,7 +86,7 @@ impl Replica {
     }
 
     fn checkpoint(&self) -> Manifest {
-        let capture = self.shared.capture(Manner::default());
+        let capture = self.shared.capture(CheckpointOptions::default());
         self.finish(capture)
     }
 
@@ -133,7 +133,7 @@ proptest! {
                 Step::Delete { every, free } => replica.delete(|id| id % every == 0, free),
                 Step::Capture { afresh } => {
                     let digest = replica.shared.read().graph.digest();
-                    let capture = replica.shared.capture(Manner { afresh, ..Manner::default() });
+                    let capture = replica.shared.capture(CheckpointOptions { afresh, ..CheckpointOptions::default() });
                     captured = Some((capture, replica.model.clone(), digest));
                 }
                 Step::Finish => if let Some((capture, model, digest)) = captured.take() {
@@ -177,7 +177,7 @@ fn small_changes_to_a_large_graph_are_saved_as_layers_that_are_merged_and_at_las
     for round in 0..100 {
         replica.delete(|id| id % 1000 == round, round % 2 == 0);
         replica.insert(10);
-        replica.link(400, round as usize);
+        replica.add_back_edge(400, round as usize);
         replica.use_cell_briefly(round % 3 == 0);
         let manifest = replica.checkpoint();
         let loaded = Index::load(&replica.blobs, replica.schema, &manifest).unwrap();
@@ -201,10 +201,11 @@ fn a_checkpoint_taken_afresh_needs_no_earlier_layer() {
     replica.insert(100);
     replica.blobs.remove(&replica.checkpoint().layers[0]).unwrap();
     replica.insert(500);
-    let failure = replica.shared.capture(Manner::default()).write(&replica.blobs).err();
+    let failure = replica.shared.capture(CheckpointOptions::default()).write(&replica.blobs).err();
     assert!(matches!(failure, Some(Error::BadBlob { .. })));
 
-    let capture = replica.shared.capture(Manner { afresh: true, ..Manner::default() });
+    let capture =
+        replica.shared.capture(CheckpointOptions { afresh: true, ..CheckpointOptions::default() });
     let loaded = Index::load(&replica.blobs, replica.schema, &replica.finish(capture)).unwrap();
     replica.assert_holds(&loaded, &replica.model);
 }
@@ -233,7 +234,7 @@ fn a_partition_built_in_bulk_loads_and_takes_under_600_bytes_a_vector() {
             let id = u64::from(row);
             let place = writer.push(id, id + 1, &replica.vector(id)).unwrap();
             assert_eq!(place, SegmentWriter::place_of_row(row));
-            Vertex { point: &[1.0; 96], neighbours: &[], place }
+            BuiltVertex { point: &[1.0; 96], neighbours: &[], place }
         })
         .collect();
     let mut graph = Graph::new(96, DEFAULT_MAX_DEGREE);

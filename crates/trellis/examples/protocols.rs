@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use trellis_api::proto::{self, trellis_client::TrellisClient};
 use trellis_client::{Client, CollectionSettings, Point, SearchRequest};
-use trellis_standin::{DIM, Standin, Stream};
+use trellis_standin::{DIM, RowStream, Standin};
 
 const RUN: Duration = Duration::from_secs(3);
 const DEADLINE_MS: u32 = 1000;
@@ -25,7 +25,7 @@ async fn main() -> Result<()> {
         None => ten_points(&client, &standin).await?,
     };
     client.prepare(&collection).await?;
-    let queries = standin.rows(Stream::queries(0), 0..10_000);
+    let queries = standin.rows(RowStream::queries(0), 0..10_000);
     let sent = Cell::new(0);
     let next_query = || queries[sent.replace((sent.get() + 1) % 10_000) * DIM..][..DIM].to_vec();
     let request = || SearchRequest { deadline_ms: DEADLINE_MS, ..SearchRequest::new(next_query()) };
@@ -61,7 +61,7 @@ async fn main() -> Result<()> {
 }
 
 async fn ten_points(client: &Client, standin: &Standin) -> Result<String> {
-    let point = |id| Point { id, vector: standin.row(Stream::BASE, id).to_vec() };
+    let point = |id| Point { id, vector: standin.row(RowStream::BASE, id).to_vec() };
     client.create_collection("ten", CollectionSettings::new(DIM as u32)).await?;
     client.upsert("ten", (0..10).map(point).collect()).await?;
     Ok("ten".to_owned())

@@ -7,30 +7,30 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use bytesize::ByteSize;
-use trellis_local::{Credentials, LocalCluster, Options};
+use trellis_local::{ClusterOptions, Credentials, LocalCluster};
 
 use crate::remote::{print, table};
 
 #[derive(clap::Subcommand)]
-pub enum Command {
+pub enum ClusterCommand {
     /// Make a new cluster, and return when it is ready
     Up(Up),
     /// Start again whichever servers are not running
-    Start(Place),
+    Start(DirArgs),
     /// Add servers to a running cluster
     Add {
         #[command(flatten)]
-        place: Place,
+        place: DirArgs,
         /// How many to add
         #[arg(long, value_name = "N", default_value = "1")]
         servers: NonZeroUsize,
     },
     /// Stop every server, keeping the data
-    Down(Place),
+    Down(DirArgs),
 }
 
 #[derive(clap::Args)]
-pub struct Place {
+pub struct DirArgs {
     /// Holds cluster.json, and each server's data and log
     #[arg(long)]
     dir: PathBuf,
@@ -39,7 +39,7 @@ pub struct Place {
 #[derive(clap::Args)]
 pub struct Up {
     #[command(flatten)]
-    place: Place,
+    place: DirArgs,
     /// How many servers; fewer than 3 cannot survive the loss of one
     #[arg(long, value_name = "N", default_value = "3")]
     servers: NonZeroUsize,
@@ -63,10 +63,10 @@ pub struct Up {
     tls: bool,
 }
 
-pub fn run(command: Command) -> Result<()> {
+pub fn run(command: ClusterCommand) -> Result<()> {
     match command {
-        Command::Up(up) => {
-            let options = Options {
+        ClusterCommand::Up(up) => {
+            let options = ClusterOptions {
                 base_port: up.base_port,
                 memory_bytes: up.memory.map(|size| size.as_u64()),
                 threads: up.threads.map(NonZeroUsize::get),
@@ -74,22 +74,22 @@ pub fn run(command: Command) -> Result<()> {
                 zones: up.zones,
                 tls: up.tls,
                 detached: true,
-                ..Options::new(current_exe()?, up.servers.get())
+                ..ClusterOptions::new(current_exe()?, up.servers.get())
             };
             list(&LocalCluster::up(&up.place.dir, options)?)
         }
-        Command::Start(place) => list(&place.change(LocalCluster::start)?),
-        Command::Add { place, servers } => {
+        ClusterCommand::Start(place) => list(&place.change(LocalCluster::start)?),
+        ClusterCommand::Add { place, servers } => {
             list(&place.change(|cluster| cluster.add(servers.get()))?)
         }
-        Command::Down(place) => {
+        ClusterCommand::Down(place) => {
             let dir = place.change(LocalCluster::down)?.dir().display().to_string();
             print(&format!("Stopped. `trellis cluster start --dir {dir}` brings it back."))
         }
     }
 }
 
-impl Place {
+impl DirArgs {
     /// Commands take turns, or two could start one server and record the loser's pid.
     fn change(&self, change: impl FnOnce(&mut LocalCluster) -> Result<()>) -> Result<LocalCluster> {
         let _turn = File::open(&self.dir).and_then(|dir| dir.lock().map(|()| dir));

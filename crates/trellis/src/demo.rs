@@ -14,8 +14,8 @@ use trellis_client::{
     Client, Error, ImportOptions, Metric, Outcome, Point, RowSource, Rows, SearchReply,
     SearchRequest, SourceError, WriteResult,
 };
-use trellis_local::{LocalCluster, Options};
-use trellis_standin::{DIM, Neighbour, Standin, Stream, exact_neighbours};
+use trellis_local::{ClusterOptions, LocalCluster};
+use trellis_standin::{DIM, ExactNeighbour, RowStream, Standin, exact_neighbours};
 
 use crate::import::import;
 use crate::remote::print;
@@ -62,13 +62,15 @@ pub async fn run(args: Args) -> Result<()> {
 async fn tour(dir: &Path, vectors: u64) -> Result<()> {
     say!("1. Start {SERVERS} servers, each a process with its own port and data directory");
     let memory_bytes = Some(SERVER_MEMORY_BYTES);
-    let mut cluster =
-        LocalCluster::up(dir, Options { memory_bytes, ..Options::new(current_exe()?, SERVERS) })?;
+    let mut cluster = LocalCluster::up(
+        dir,
+        ClusterOptions { memory_bytes, ..ClusterOptions::new(current_exe()?, SERVERS) },
+    )?;
     let urls = cluster.urls();
     say!("  {} to {}", urls[0], urls[SERVERS - 1]);
 
     say!("\n2. Import {} generated vectors of {DIM} dimensions", HumanCount(vectors));
-    let data = Arc::new(Generated { standin: Standin::new(1), rows: vectors });
+    let data = Arc::new(GeneratedRows { standin: Standin::new(1), rows: vectors });
     let client = Client::connect(&urls[0]).await?;
     let summary = import(&client, COLLECTION, ImportOptions::default(), data.clone()).await?;
     say!("  one graph in {} partitions, each on 3 servers", summary.partitions);
@@ -101,12 +103,12 @@ async fn tour(dir: &Path, vectors: u64) -> Result<()> {
     Ok(())
 }
 
-struct Generated {
+struct GeneratedRows {
     standin: Standin,
     rows: u64,
 }
 
-impl RowSource for Generated {
+impl RowSource for GeneratedRows {
     fn dim(&self) -> usize {
         DIM
     }
@@ -116,22 +118,25 @@ impl RowSource for Generated {
     }
 
     fn read(&self, range: Range<u64>) -> Result<Rows, SourceError> {
-        Ok(Rows { vectors: self.standin.rows(Stream::BASE, range.clone()), ids: range.collect() })
+        Ok(Rows {
+            vectors: self.standin.rows(RowStream::BASE, range.clone()),
+            ids: range.collect(),
+        })
     }
 }
 
 struct Demo {
     client: Client,
-    data: Arc<Generated>,
+    data: Arc<GeneratedRows>,
     queries: Vec<f32>,
-    truth: Vec<Vec<Neighbour>>,
+    truth: Vec<Vec<ExactNeighbour>>,
     next_id: u64,
 }
 
 impl Demo {
-    fn new(client: Client, data: Arc<Generated>) -> Self {
-        let base = data.standin.rows(Stream::BASE, 0..data.rows);
-        let queries = data.standin.rows(Stream::queries(0), 0..QUERIES);
+    fn new(client: Client, data: Arc<GeneratedRows>) -> Self {
+        let base = data.standin.rows(RowStream::BASE, 0..data.rows);
+        let queries = data.standin.rows(RowStream::queries(0), 0..QUERIES);
         let truth = exact_neighbours(Metric::L2, DIM, &base, &queries, K);
         Self { client, next_id: data.rows, data, queries, truth }
     }
@@ -176,7 +181,7 @@ impl Demo {
     async fn write(&mut self) -> Result<()> {
         let ids = self.next_id..self.next_id + NEW_POINTS;
         self.next_id = ids.end;
-        let point = |id| Point { id, vector: self.data.standin.row(Stream::BASE, id).to_vec() };
+        let point = |id| Point { id, vector: self.data.standin.row(RowStream::BASE, id).to_vec() };
         let points: Vec<Point> = ids.clone().map(point).collect();
 
         let took = save(|| self.client.upsert(COLLECTION, points.clone())).await?.as_millis();

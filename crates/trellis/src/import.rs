@@ -36,7 +36,7 @@ pub struct Args {
     #[arg(long, value_name = "RECALL")]
     target_recall: Option<f32>,
     #[command(flatten)]
-    reading: files::Options,
+    reading: files::ReadOptions,
 }
 
 /// Parses a flag's value by the name that it has in JSON.
@@ -95,7 +95,7 @@ pub async fn import(
     options: ImportOptions,
     source: Arc<dyn RowSource>,
 ) -> Result<ImportSummary> {
-    let stages = Arc::new(Mutex::new(Stages::default()));
+    let stages = Arc::new(Mutex::new(ProgressBars::default()));
     let shown = stages.clone();
     let imported = client.import(collection, options, source, move |p| shown.lock().show(p)).await;
     stages.lock().end_stage(imported.is_ok());
@@ -103,11 +103,11 @@ pub async fn import(
 }
 
 #[derive(Default)]
-struct Stages {
+struct ProgressBars {
     current: Option<(&'static str, ProgressBar)>,
 }
 
-impl Stages {
+impl ProgressBars {
     fn show(&mut self, Progress { stage, done, total }: Progress) {
         if self.current.as_ref().is_some_and(|(current, _)| *current != stage) {
             self.end_stage(true);

@@ -37,7 +37,7 @@ enum Command {
     Key(secrets::Key),
     /// Run a cluster of servers on this host
     #[command(subcommand)]
-    Cluster(cluster::Command),
+    Cluster(cluster::ClusterCommand),
     /// Create a collection from a .fbin, .npy or Parquet file
     Import(import::Args),
     /// Write a collection to a Parquet file, which `import` restores

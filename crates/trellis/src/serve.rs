@@ -17,7 +17,7 @@ const DEFAULT_LISTEN: &str = "127.0.0.1:7700";
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    settings: Settings,
+    settings: ServeSettings,
     /// A TOML file whose keys are the flags above, with `_` for `-`
     #[arg(long, env = "TRELLIS_CONFIG", value_name = "FILE")]
     config: Option<PathBuf>,
@@ -34,7 +34,7 @@ pub struct Args {
 
 #[derive(clap::Args, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-struct Settings {
+struct ServeSettings {
     /// The directory for this server's data, which no other server may use
     #[arg(long, env = "TRELLIS_DATA", value_name = "DIR")]
     data: Option<PathBuf>,
@@ -102,7 +102,7 @@ struct Settings {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let file = args.config.as_deref().map(Settings::read).transpose()?.unwrap_or_default();
+    let file = args.config.as_deref().map(ServeSettings::read).transpose()?.unwrap_or_default();
     let log_json = args.settings.log_json || file.log_json;
     let (revive, without_witnesses) = (args.revive, args.without_witnesses);
     let config = Config { revive, without_witnesses, ..args.settings.over(file)? };
@@ -125,7 +125,7 @@ pub fn run(args: Args) -> Result<()> {
     trellis_server::serve(config)
 }
 
-impl Settings {
+impl ServeSettings {
     fn read(path: &Path) -> Result<Self> {
         let read = || anyhow::Ok(toml::from_str(&fs::read_to_string(path)?)?);
         read().with_context(|| format!("cannot use {}", path.display()))
@@ -178,7 +178,7 @@ mod tests {
     #[test]
     fn flags_beat_the_file_and_the_file_beats_the_defaults() {
         let file = "data = '/d'\nzone = 'a'\nmemory = '2GiB'\njoin = ['http://peer:1/']";
-        let flags = Settings { zone: Some("b".into()), ..Settings::default() };
+        let flags = ServeSettings { zone: Some("b".into()), ..ServeSettings::default() };
         let config = flags.over(toml::from_str(file).unwrap()).unwrap();
         assert_eq!((config.zone.as_deref(), config.memory_bytes), (Some("b"), Some(2 << 30)));
         assert_eq!((config.join, &*config.listen), (vec!["peer:1".to_owned()], DEFAULT_LISTEN));
@@ -192,13 +192,13 @@ mod tests {
         ];
         for (guide, opening, closing) in guides {
             let (file, _) = guide.split_once(opening).unwrap().1.split_once(closing).unwrap();
-            let config = Settings::default().over(toml::from_str(file).unwrap()).unwrap();
+            let config = ServeSettings::default().over(toml::from_str(file).unwrap()).unwrap();
             assert!(config.tls_dir.is_some() && config.keys_file.is_some(), "{file}");
         }
     }
 
     #[test]
     fn a_misspelt_key_is_refused() {
-        assert!(toml::from_str::<Settings>("memroy = '2GiB'").is_err());
+        assert!(toml::from_str::<ServeSettings>("memroy = '2GiB'").is_err());
     }
 }

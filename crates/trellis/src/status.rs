@@ -9,9 +9,9 @@ use trellis_client::{ClusterStatus, PartitionStatus, ServerStatus};
 
 use crate::remote::{Remote, print, table};
 
-const SERVER_HEADER: &str = "SERVER URL ZONE STATE REPLICAS LEADS VECTORS DISK MEMORY SEARCHES";
+const SERVER_HEADER: &str = "SERVER URL ZONE STATE REPLICAS LEADING VECTORS DISK MEMORY SEARCHES";
 const PARTITION_HEADER: &str =
-    "PARTITION COLLECTION REPLICAS LEADER VECTORS LAG UNWIRED MAIL TOMBSTONES";
+    "PARTITION COLLECTION REPLICAS LEADER VECTORS LAG UNLINKED OUTBOX TOMBSTONES";
 const TEXT_COLUMNS: usize = 4;
 
 #[derive(clap::Args)]
@@ -39,7 +39,7 @@ fn describe(status: &ClusterStatus) -> String {
     if status.partitions.iter().any(|p| p.replicas.iter().any(|id| !p.serving.contains(id))) {
         sections.push("A replica in parentheses is not answering searches.".to_owned());
     }
-    if status.partitions.iter().any(|partition| !partition.readers.is_empty()) {
+    if status.partitions.iter().any(|partition| !partition.read_replicas.is_empty()) {
         let note = "A replica with a plus has no vote: it is moving there, or searches are many.";
         sections.push(note.to_owned());
     }
@@ -118,15 +118,18 @@ fn server_row(server: &ServerStatus, status: &ClusterStatus) -> Vec<String> {
 fn partition_row(partition: &PartitionStatus) -> Vec<String> {
     let replica =
         |id| if partition.serving.contains(id) { format!("{id}") } else { format!("({id})") };
-    let readers = partition.readers.iter().map(|id| format!("+{id}"));
+    let read_replicas = partition.read_replicas.iter().map(|id| format!("+{id}"));
     let mut row = vec![
         partition.id.to_string(),
         partition.collection.clone(),
-        partition.replicas.iter().map(replica).chain(readers).collect::<Vec<_>>().join(" "),
+        partition.replicas.iter().map(replica).chain(read_replicas).collect::<Vec<_>>().join(" "),
         partition.leader.map_or_else(|| "NONE".to_owned(), |leader| leader.to_string()),
     ];
-    let PartitionStatus { count, lag, wiring_backlog, mail_backlog, tombstones, .. } = *partition;
+    let PartitionStatus { count, lag, linking_backlog, outbox_backlog, tombstones, .. } =
+        *partition;
     row.push(format!("{}{}", HumanCount(count), if partition.count_is_current { "" } else { "?" }));
-    row.extend([lag, wiring_backlog, mail_backlog, tombstones].map(|n| HumanCount(n).to_string()));
+    row.extend(
+        [lag, linking_backlog, outbox_backlog, tombstones].map(|n| HumanCount(n).to_string()),
+    );
     row
 }

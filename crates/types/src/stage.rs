@@ -14,7 +14,7 @@ pub struct Stage {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Phase {
     /// Servers load the new router and found the new partitions. Nothing uses either yet.
-    Posted,
+    Preparing,
     /// Partitions learn of the new cells, and from then on make searches look in both homes.
     Announced,
     /// Writes go to the new homes, and those on their way to the former ones finish. Directories
@@ -24,23 +24,23 @@ pub enum Phase {
     Moving,
     /// Every vector is in its home, and the former router is forgotten.
     #[default]
-    Settled,
+    Stable,
 }
 
 impl Stage {
     pub fn next(self) -> Self {
         let phase = match self.phase {
-            Phase::Posted => Phase::Announced,
+            Phase::Preparing => Phase::Announced,
             Phase::Announced => Phase::Switched,
             Phase::Switched => Phase::Moving,
-            Phase::Moving => Phase::Settled,
-            Phase::Settled => Phase::Posted,
+            Phase::Moving => Phase::Stable,
+            Phase::Stable => Phase::Preparing,
         };
-        Self { generation: self.generation + u32::from(phase == Phase::Posted), phase }
+        Self { generation: self.generation + u32::from(phase == Phase::Preparing), phase }
     }
 
-    pub fn is_settled(self) -> bool {
-        self.phase == Phase::Settled
+    pub fn is_stable(self) -> bool {
+        self.phase == Phase::Stable
     }
 
     /// The newest generation in whose homes searches look.

@@ -27,7 +27,7 @@ pub const fn despite_drift(span: Duration) -> Duration {
 
 pub const TICKS_PER_SECOND: u64 = (1000 / TICK.as_millis()) as u64;
 /// The shortest heartbeat period between servers that share no group.
-pub const DISTANT_BEAT_TICKS: u32 = LEASE_TICKS / 2;
+pub const DISTANT_HEARTBEAT_TICKS: u32 = LEASE_TICKS / 2;
 
 /// How long a grant lasts for its holder, from the moment that it asked.
 pub const LEASE: Duration = ticks(LEASE_TICKS);
@@ -62,7 +62,7 @@ pub const READ_TIMEOUT: Duration = LOOKUP_TIMEOUT.saturating_mul(2);
 pub const CALL_TIMEOUT: Duration = CHANGE_TIMEOUT.saturating_mul(5);
 
 /// How often a client asks for routes.
-pub const ROUTES_PERIOD: Duration = ticks(DISTANT_BEAT_TICKS);
+pub const ROUTES_PERIOD: Duration = ticks(DISTANT_HEARTBEAT_TICKS);
 /// A client ejects a server that takes this long to give it routes.
 pub const ROUTES_TIMEOUT: Duration = ROUTES_PERIOD.saturating_mul(2);
 

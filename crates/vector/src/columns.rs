@@ -39,12 +39,12 @@ impl Columns {
 
 /// Any number of points, as [`Columns`].
 #[derive(Clone, Debug)]
-pub struct Table {
+pub struct ColumnTable {
     count: usize,
     parts: Vec<Columns>,
 }
 
-impl Table {
+impl ColumnTable {
     pub fn new(dim: usize, rows: &[f32]) -> Self {
         let part = |rows: &[f32]| {
             let mut part = Columns::new(dim);

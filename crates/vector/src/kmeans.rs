@@ -6,7 +6,7 @@
 use rayon::prelude::*;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::columns::Table;
+use crate::columns::ColumnTable;
 use crate::distance::{Scoring, dot};
 
 /// A cluster is split to replace one that is this many times smaller.
@@ -28,7 +28,7 @@ pub fn kmeans(points: &[&[f32]], count: usize, rounds: usize) -> Clustering {
     order.sort_by_cached_key(|&i| xxh3_64(&(i as u64).to_le_bytes()));
     let seeds = order.iter().cycle().take(count).flat_map(|&i| points[i]).copied().collect();
     let assign = |centroids: Vec<f32>| {
-        let table = Table::new(points[0].len(), &centroids);
+        let table = ColumnTable::new(points[0].len(), &centroids);
         let homes: Vec<u32> =
             points.par_iter().with_min_len(64).map(|point| nearest(point, &table)).collect();
         Clustering::new(points, centroids, &homes)
@@ -111,7 +111,7 @@ fn halve(points: &[&[f32]], members: &[u32]) -> [Vec<u32>; 2] {
     [order, right]
 }
 
-fn nearest(point: &[f32], centroids: &Table) -> u32 {
+fn nearest(point: &[f32], centroids: &ColumnTable) -> u32 {
     let distances = centroids.scores(Scoring::L2, point);
     // Non-negative floats order as their bits do, and an integer minimum vectorises.
     let least = distances.iter().map(|distance| distance.to_bits() as i32).min();

@@ -19,7 +19,7 @@ mod simd;
 mod space;
 
 pub use code::{code_bytes, code_signs, decode, encode, squared_offset};
-pub use columns::{COLUMNS, Columns, Table};
+pub use columns::{COLUMNS, ColumnTable, Columns};
 pub use distance::{Scoring, dot, squared_distance};
 pub use kmeans::{Clustering, kmeans, mean};
 pub use scorer::Scorer;

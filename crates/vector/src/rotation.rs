@@ -11,13 +11,13 @@ const ROUNDS: u64 = 3;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Rotation {
-    rounds: Vec<Round>,
+    rounds: Vec<RotationRound>,
 }
 
 /// A shuffle, then a Hadamard transform of the first and of the last 2^n components, each after
 /// its own random change of signs.
 #[derive(Clone, Debug)]
-struct Round {
+struct RotationRound {
     order: Vec<u16>,
     /// The signs, times the factor that makes the transform keep lengths.
     factors: [Vec<f32>; 2],
@@ -34,14 +34,14 @@ impl Rotation {
             order.sort_by_key(|&i| random(2, i));
             let factor = |stream, i| if random(stream, i) & 1 == 0 { scale } else { -scale };
             let factors = [0, 1].map(|stream| (0..block).map(|i| factor(stream, i)).collect());
-            Round { order, factors }
+            RotationRound { order, factors }
         });
         Self { rounds: rounds.collect() }
     }
 
     pub fn apply(&self, mut vector: Vec<f32>) -> Vec<f32> {
         let mut next = vec![0.0; vector.len()];
-        for Round { order, factors: [head, tail] } in &self.rounds {
+        for RotationRound { order, factors: [head, tail] } in &self.rounds {
             assert_eq!(order.len(), vector.len());
             for (to, &from) in next.iter_mut().zip(order) {
                 *to = vector[usize::from(from)];

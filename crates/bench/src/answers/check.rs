@@ -3,12 +3,12 @@
 use serde::{Deserialize, Serialize};
 use trellis_api::Hit;
 
-use super::{FIRST_PROBE_ID, Ledger, Span};
+use super::{FIRST_PROBE_ID, SearchSpan, WriteHistory};
 
 /// A way in which an answer can be wrong, as opposed to approximate.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
-pub enum Breach {
+pub enum AnswerBreach {
     TooManyHits {
         hits: usize,
     },
@@ -42,15 +42,15 @@ pub enum Breach {
 
 /// How many answers were wrong, with the first few of them.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Breaches {
+pub struct AnswerBreaches {
     pub count: u64,
-    pub examples: Vec<Breach>,
+    pub examples: Vec<AnswerBreach>,
 }
 
-impl Breaches {
+impl AnswerBreaches {
     const MAX_EXAMPLES: usize = 5;
 
-    pub fn record(&mut self, breach: Breach) {
+    pub fn record(&mut self, breach: AnswerBreach) {
         self.merge(Self { count: 1, examples: vec![breach] });
     }
 
@@ -62,31 +62,36 @@ impl Breaches {
 }
 
 /// Checks a reply's order, and that each of its ids could have been live during the search.
-pub fn check(hits: &[Hit], k: usize, search: Span, ledger: &Ledger) -> Result<(), Breach> {
+pub fn check(
+    hits: &[Hit],
+    k: usize,
+    search: SearchSpan,
+    write_history: &WriteHistory,
+) -> Result<(), AnswerBreach> {
     check_order(hits, k)?;
     for &Hit { id, .. } in hits.iter().filter(|hit| hit.id < FIRST_PROBE_ID) {
-        if !ledger.may_exist(id, search) {
-            return Err(Breach::NeverWritten { id });
+        if !write_history.may_exist(id, search) {
+            return Err(AnswerBreach::NeverWritten { id });
         }
-        if ledger.was_deleted(id, search) {
-            return Err(Breach::Deleted { id });
+        if write_history.was_deleted(id, search) {
+            return Err(AnswerBreach::Deleted { id });
         }
     }
     Ok(())
 }
 
 /// Checks that there are at most `k` hits, distinct and nearest first.
-pub fn check_order(hits: &[Hit], k: usize) -> Result<(), Breach> {
+pub fn check_order(hits: &[Hit], k: usize) -> Result<(), AnswerBreach> {
     if hits.len() > k {
-        return Err(Breach::TooManyHits { hits: hits.len() });
+        return Err(AnswerBreach::TooManyHits { hits: hits.len() });
     }
     for (rank, &Hit { id, distance }) in hits.iter().enumerate() {
         let earlier = &hits[..rank];
         if earlier.iter().any(|hit| hit.id == id) {
-            return Err(Breach::Duplicate { id });
+            return Err(AnswerBreach::Duplicate { id });
         }
         if distance.is_nan() || earlier.last().is_some_and(|hit| hit.distance > distance) {
-            return Err(Breach::OutOfOrder { id });
+            return Err(AnswerBreach::OutOfOrder { id });
         }
     }
     Ok(())
@@ -94,9 +99,9 @@ pub fn check_order(hits: &[Hit], k: usize) -> Result<(), Breach> {
 
 #[cfg(test)]
 mod tests {
-    use super::super::ledger::tests::{span_ms, write_from_10_to_20_ms};
+    use super::super::write_history::tests::{span_ms, write_from_10_to_20_ms};
     use super::*;
-    use crate::data::{Population, Write};
+    use crate::data::{Population, WriteKind};
 
     fn hits(pairs: &[(u64, f32)]) -> Vec<Hit> {
         pairs.iter().map(|&(id, distance)| Hit { id, distance }).collect()
@@ -106,41 +111,47 @@ mod tests {
     fn ties_pass_but_duplicates_disorder_and_surplus_hits_do_not() {
         let verdict = |pairs| check_order(&hits(pairs), 3);
         assert_eq!(verdict(&[(1, 0.1), (3, 0.1), (2, 0.1)]), Ok(()));
-        assert_eq!(verdict(&[(1, 0.1), (2, 0.2), (1, 0.3)]), Err(Breach::Duplicate { id: 1 }));
-        assert_eq!(verdict(&[(1, 0.1), (2, 0.3), (3, 0.2)]), Err(Breach::OutOfOrder { id: 3 }));
-        assert_eq!(verdict(&[(1, f32::NAN)]), Err(Breach::OutOfOrder { id: 1 }));
+        assert_eq!(
+            verdict(&[(1, 0.1), (2, 0.2), (1, 0.3)]),
+            Err(AnswerBreach::Duplicate { id: 1 })
+        );
+        assert_eq!(
+            verdict(&[(1, 0.1), (2, 0.3), (3, 0.2)]),
+            Err(AnswerBreach::OutOfOrder { id: 3 })
+        );
+        assert_eq!(verdict(&[(1, f32::NAN)]), Err(AnswerBreach::OutOfOrder { id: 1 }));
         assert_eq!(
             verdict(&[(1, 0.1), (2, 0.2), (3, 0.3), (4, 0.4)]),
-            Err(Breach::TooManyHits { hits: 4 })
+            Err(AnswerBreach::TooManyHits { hits: 4 })
         );
     }
 
     #[test]
     fn a_deleted_id_is_rejected_once_the_delete_is_saved_and_not_before() {
-        let ledger = Ledger::new(Population::new(1, 100), 0, 5);
-        let id = write_from_10_to_20_ms(&ledger, Write::Delete, 3);
-        let verdict = |search| check(&hits(&[(id, 0.5)]), 10, search, &ledger);
+        let write_history = WriteHistory::new(Population::new(1, 100), 0, 5);
+        let id = write_from_10_to_20_ms(&write_history, WriteKind::Delete, 3);
+        let verdict = |search| check(&hits(&[(id, 0.5)]), 10, search, &write_history);
         assert_eq!(verdict(span_ms(19, 30)), Ok(()));
-        assert_eq!(verdict(span_ms(21, 30)), Err(Breach::Deleted { id }));
+        assert_eq!(verdict(span_ms(21, 30)), Err(AnswerBreach::Deleted { id }));
     }
 
     #[test]
     fn an_id_that_an_earlier_run_deleted_is_rejected() {
         let mut population = Population::new(1, 100);
-        population.progress_mut(Write::Delete).next = 7;
-        let [id, spared] = [6, 7].map(|number| population.id_of(Write::Delete, number));
-        let ledger = Ledger::new(population, 0, 0);
-        let verdict = check(&hits(&[(spared, 0.1), (id, 0.5)]), 10, span_ms(0, 1), &ledger);
-        assert_eq!(verdict, Err(Breach::Deleted { id }));
+        population.progress_mut(WriteKind::Delete).next = 7;
+        let [id, spared] = [6, 7].map(|number| population.id_of(WriteKind::Delete, number));
+        let write_history = WriteHistory::new(population, 0, 0);
+        let verdict = check(&hits(&[(spared, 0.1), (id, 0.5)]), 10, span_ms(0, 1), &write_history);
+        assert_eq!(verdict, Err(AnswerBreach::Deleted { id }));
     }
 
     #[test]
     fn an_id_is_rejected_until_its_insert_has_been_sent() {
-        let ledger = Ledger::new(Population::new(1, 100), 5, 0);
-        let id = write_from_10_to_20_ms(&ledger, Write::Insert, 0);
-        let verdict = |id, search| check(&hits(&[(id, 0.5)]), 10, search, &ledger);
+        let write_history = WriteHistory::new(Population::new(1, 100), 5, 0);
+        let id = write_from_10_to_20_ms(&write_history, WriteKind::Insert, 0);
+        let verdict = |id, search| check(&hits(&[(id, 0.5)]), 10, search, &write_history);
         assert_eq!(verdict(id, span_ms(5, 11)), Ok(()));
-        assert_eq!(verdict(id, span_ms(5, 9)), Err(Breach::NeverWritten { id }));
-        assert_eq!(verdict(9999, span_ms(5, 11)), Err(Breach::NeverWritten { id: 9999 }));
+        assert_eq!(verdict(id, span_ms(5, 9)), Err(AnswerBreach::NeverWritten { id }));
+        assert_eq!(verdict(9999, span_ms(5, 11)), Err(AnswerBreach::NeverWritten { id: 9999 }));
     }
 }

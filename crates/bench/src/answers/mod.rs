@@ -1,9 +1,9 @@
 //! Judging answers: a cheap check of every one, and exact scoring of a sample.
 
 mod check;
-mod ledger;
 mod score;
+mod write_history;
 
-pub use check::{Breach, Breaches, check, check_order};
-pub use ledger::{FIRST_PROBE_ID, Ledger, Span};
-pub use score::{Grade, Sample, Scorer, verify_distance};
+pub use check::{AnswerBreach, AnswerBreaches, check, check_order};
+pub use score::{Grade, RecallScorer, Sample, verify_distance};
+pub use write_history::{FIRST_PROBE_ID, SearchSpan, WriteHistory};

@@ -10,7 +10,7 @@ use trellis_api::Hit;
 use trellis_standin::{ExactSearch, distance};
 use trellis_types::{Datatype, Metric, Schema};
 
-use super::{Breach, FIRST_PROBE_ID, Ledger, Span};
+use super::{AnswerBreach, FIRST_PROBE_ID, SearchSpan, WriteHistory};
 use crate::data::{Queries, Vectors};
 
 /// A search that was kept for scoring.
@@ -18,7 +18,7 @@ use crate::data::{Queries, Vectors};
 pub struct Sample {
     pub number: u64,
     pub due: Duration,
-    pub span: Span,
+    pub span: SearchSpan,
     /// Empty if the search failed, was late or broke a rule, so that it scores nothing.
     pub hits: Vec<Hit>,
 }
@@ -26,28 +26,28 @@ pub struct Sample {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Grade {
     pub recall: f64,
-    pub breach: Option<Breach>,
+    pub breach: Option<AnswerBreach>,
 }
 
-pub struct Scorer<'a> {
+pub struct RecallScorer<'a> {
     pub schema: Schema,
     pub k: usize,
     pub vectors: &'a Vectors,
     pub queries: &'a Queries,
 }
 
-impl Scorer<'_> {
+impl RecallScorer<'_> {
     /// For each sample, the distance of the k-th nearest id that was live throughout its search.
-    pub fn radii(&self, samples: &[Sample], ledger: &Ledger) -> Vec<f32> {
+    pub fn radii(&self, samples: &[Sample], write_history: &WriteHistory) -> Vec<f32> {
         if samples.is_empty() {
             return Vec::new();
         }
         let queries: Vec<f32> = samples.iter().flat_map(|sample| self.query(sample)).collect();
         let Schema { metric, dim, .. } = self.schema;
         let truth = ExactSearch { metric, dim, queries: &queries, k: self.k }.run(
-            ledger.ids(),
+            write_history.ids(),
             |first, out| self.vectors.fill(first, out),
-            |query, id| ledger.was_live(id, samples[query].span),
+            |query, id| write_history.was_live(id, samples[query].span),
         );
         let kth = truth.iter().map(|nearest| nearest.get(self.k - 1));
         kth.map(|neighbour| neighbour.map_or(f32::INFINITY, |kth| kth.distance)).collect()
@@ -86,7 +86,7 @@ pub fn verify_distance(
     query: &[f32],
     vector: &[f32],
     hit: Hit,
-) -> Result<f32, Breach> {
+) -> Result<f32, AnswerBreach> {
     let precision = match schema.datatype {
         Datatype::F32 => 1e-5,
         Datatype::F16 => 1e-3,
@@ -99,7 +99,7 @@ pub fn verify_distance(
     if (hit.distance - actual).abs() <= precision * scale {
         Ok(actual)
     } else {
-        Err(Breach::WrongDistance { id: hit.id, reported: hit.distance, actual })
+        Err(AnswerBreach::WrongDistance { id: hit.id, reported: hit.distance, actual })
     }
 }
 
@@ -107,9 +107,9 @@ pub fn verify_distance(
 mod tests {
     use trellis_standin::{Fbin, write_fbin};
 
-    use super::super::ledger::tests::{span_ms, write_from_10_to_20_ms};
+    use super::super::write_history::tests::{span_ms, write_from_10_to_20_ms};
     use super::*;
-    use crate::data::{Population, Write};
+    use crate::data::{Population, WriteKind};
 
     /// Points on a line, which is searched from 0 for the nearest two. The first five are imported.
     /// Id 0 is deleted, and id 5 inserted, between 10 and 20 ms.
@@ -119,19 +119,22 @@ mod tests {
         ids.iter().map(|&id| Hit { id, distance: LINE[id as usize].powi(2) }).collect()
     }
 
-    fn grade(hits: Vec<Hit>, span: Span) -> Grade {
+    fn grade(hits: Vec<Hit>, span: SearchSpan) -> Grade {
         let file = tempfile::NamedTempFile::new().unwrap();
         write_fbin(&file, 6, 1, [LINE.to_vec()]).unwrap();
-        let ledger = Ledger::new(Population::new(1, 5), 1, 1);
-        assert_eq!(Write::BOTH.map(|write| write_from_10_to_20_ms(&ledger, write, 0)), [5, 0]);
-        let scorer = Scorer {
+        let write_history = WriteHistory::new(Population::new(1, 5), 1, 1);
+        assert_eq!(
+            WriteKind::BOTH.map(|write| write_from_10_to_20_ms(&write_history, write, 0)),
+            [5, 0]
+        );
+        let scorer = RecallScorer {
             schema: Schema { dim: 1, metric: Metric::L2, datatype: Datatype::F32 },
             k: 2,
             vectors: &Vectors::File(Fbin::open(&file).unwrap()),
             queries: &Queries::Listed { dim: 1, vectors: vec![0.0] },
         };
         let samples = [Sample { span, hits, ..Sample::default() }];
-        scorer.grade_all(&samples, &scorer.radii(&samples, &ledger))[0]
+        scorer.grade_all(&samples, &scorer.radii(&samples, &write_history))[0]
     }
 
     #[test]
@@ -160,7 +163,7 @@ mod tests {
     fn a_far_id_with_a_doctored_distance_is_a_breach_and_scores_nothing() {
         let mut hits = honest(&[0, 1]);
         hits[1].id = 4;
-        let breach = Breach::WrongDistance { id: 4, reported: 4.0, actual: 16.0 };
+        let breach = AnswerBreach::WrongDistance { id: 4, reported: 4.0, actual: 16.0 };
         assert_eq!(grade(hits, span_ms(1, 2)), Grade { recall: 0.0, breach: Some(breach) });
     }
 }

@@ -4,6 +4,6 @@ mod population;
 mod traffic;
 mod vectors;
 
-pub use population::{Population, StateFile, Write};
-pub use traffic::{Queries, Shape, Traffic};
+pub use population::{Population, StateFile, WriteKind};
+pub use traffic::{Queries, Traffic, TrafficShape};
 pub use vectors::{LiveRows, Vectors};

@@ -12,12 +12,12 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Write {
+pub enum WriteKind {
     Insert,
     Delete,
 }
 
-impl Write {
+impl WriteKind {
     /// In the order in which owed writes are safe to make.
     pub const BOTH: [Self; 2] = [Self::Insert, Self::Delete];
 }
@@ -27,21 +27,21 @@ pub struct Population {
     pub seed: u64,
     imported: u64,
     shuffle: Shuffle,
-    inserts: Progress,
-    deletes: Progress,
+    inserts: WriteProgress,
+    deletes: WriteProgress,
     query_sets_used: u32,
 }
 
 /// How far one kind of write has come. Each kind is numbered from zero.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Progress {
+pub struct WriteProgress {
     /// No write with this number or a later one has been sent.
     pub next: u64,
     /// Earlier writes that are not known to be saved. Repeating them removes the doubt.
     pub owed: Vec<Range<u64>>,
 }
 
-impl Progress {
+impl WriteProgress {
     pub fn owe_up_to(&mut self, end: u64) {
         self.owed.push(self.next..end);
         self.next = end;
@@ -66,17 +66,17 @@ impl Population {
         self.imported + self.inserts.next - self.deletes.next
     }
 
-    pub fn progress(&self, write: Write) -> &Progress {
+    pub fn progress(&self, write: WriteKind) -> &WriteProgress {
         match write {
-            Write::Insert => &self.inserts,
-            Write::Delete => &self.deletes,
+            WriteKind::Insert => &self.inserts,
+            WriteKind::Delete => &self.deletes,
         }
     }
 
-    pub fn progress_mut(&mut self, write: Write) -> &mut Progress {
+    pub fn progress_mut(&mut self, write: WriteKind) -> &mut WriteProgress {
         match write {
-            Write::Insert => &mut self.inserts,
-            Write::Delete => &mut self.deletes,
+            WriteKind::Insert => &mut self.inserts,
+            WriteKind::Delete => &mut self.deletes,
         }
     }
 
@@ -84,18 +84,18 @@ impl Population {
     ///
     /// Deletes work through one generation of `imported` ids after another. Within a generation
     /// they jump about, since deleting in order would flatter anything that is sorted by id.
-    pub fn id_of(&self, write: Write, number: u64) -> u64 {
+    pub fn id_of(&self, write: WriteKind, number: u64) -> u64 {
         match write {
-            Write::Insert => self.imported + number,
-            Write::Delete => self.scale_within_generation(number, self.shuffle.stride),
+            WriteKind::Insert => self.imported + number,
+            WriteKind::Delete => self.scale_within_generation(number, self.shuffle.stride),
         }
     }
 
     /// The inverse of [`Self::id_of`]. An imported id has no insert.
-    pub fn number_of(&self, write: Write, id: u64) -> Option<u64> {
+    pub fn number_of(&self, write: WriteKind, id: u64) -> Option<u64> {
         match write {
-            Write::Insert => id.checked_sub(self.imported),
-            Write::Delete => Some(self.scale_within_generation(id, self.shuffle.inverse)),
+            WriteKind::Insert => id.checked_sub(self.imported),
+            WriteKind::Delete => Some(self.scale_within_generation(id, self.shuffle.inverse)),
         }
     }
 
@@ -113,7 +113,7 @@ impl Population {
     pub fn live_id(&self, index: u64) -> u64 {
         let number = self.deletes.next + index;
         let partly_deleted = number < self.deletes.next.next_multiple_of(self.imported);
-        if partly_deleted { self.id_of(Write::Delete, number) } else { number }
+        if partly_deleted { self.id_of(WriteKind::Delete, number) } else { number }
     }
 
     /// A set of queries that this collection, and so its caches, has never seen.
@@ -189,11 +189,15 @@ mod tests {
         for imported in [1, 2, 30, 97, 100] {
             let mut population = Population::new(1, imported);
             let mut live: BTreeSet<u64> = (0..imported).collect();
-            for write in [Write::Insert, Write::Insert, Write::Delete].repeat(250) {
+            for write in [WriteKind::Insert, WriteKind::Insert, WriteKind::Delete].repeat(250) {
                 let number = population.progress(write).next;
                 let id = population.id_of(write, number);
                 assert_eq!(population.number_of(write, id), Some(number));
-                assert!(if write == Write::Insert { live.insert(id) } else { live.remove(&id) });
+                assert!(if write == WriteKind::Insert {
+                    live.insert(id)
+                } else {
+                    live.remove(&id)
+                });
                 population.progress_mut(write).next += 1;
 
                 let listed = (0..population.live()).map(|index| population.live_id(index));
@@ -218,7 +222,7 @@ mod tests {
         assert_eq!(file.load().unwrap(), None);
 
         let mut population = Population::new(5, 1000);
-        population.progress_mut(Write::Delete).owe_up_to(40);
+        population.progress_mut(WriteKind::Delete).owe_up_to(40);
         let spent = population.take_query_set();
         file.save(&population).unwrap();
 

@@ -7,7 +7,7 @@ use rand::distr::weighted::WeightedIndex;
 use rand::rngs::Xoshiro256PlusPlus as Random;
 use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
-use trellis_standin::{REGIONS, Standin, Stream};
+use trellis_standin::{REGIONS, RowStream, Standin};
 
 /// How long the same region stays hottest.
 const HEAT_MOVES_EVERY: Duration = Duration::from_secs(30);
@@ -17,7 +17,7 @@ const HOT_SPOT_SHARE: f64 = 0.4;
 /// Where searches are aimed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
-pub enum Shape {
+pub enum TrafficShape {
     /// Drawn like the data.
     Even,
     /// Zipf 1.0 over 64 regions, the hottest moving every 30 s.
@@ -56,18 +56,18 @@ impl Queries {
 pub struct Traffic {
     standin: Arc<Standin>,
     pub set: u32,
-    pub shape: Shape,
+    pub shape: TrafficShape,
     zipf: WeightedIndex<f64>,
 }
 
 impl Traffic {
-    pub fn new(standin: Arc<Standin>, set: u32, shape: Shape) -> Self {
+    pub fn new(standin: Arc<Standin>, set: u32, shape: TrafficShape) -> Self {
         let zipf = WeightedIndex::new((1..=REGIONS).map(|rank| 1.0 / rank as f64));
         Self { standin, set, shape, zipf: zipf.expect("the weights are positive") }
     }
 
     fn query(&self, number: u64, due: Duration) -> Vec<f32> {
-        let stream = Stream::queries(self.set);
+        let stream = RowStream::queries(self.set);
         match self.region(number, due) {
             Some(region) => self.standin.row_in_region(stream, number, region).to_vec(),
             None => self.standin.row(stream, number).to_vec(),
@@ -77,9 +77,9 @@ impl Traffic {
     fn region(&self, number: u64, due: Duration) -> Option<usize> {
         let mut random = Random::seed_from_u64(number);
         match self.shape {
-            Shape::Even => None,
-            Shape::HotSpot => random.random_bool(HOT_SPOT_SHARE).then_some(0),
-            Shape::Skewed => {
+            TrafficShape::Even => None,
+            TrafficShape::HotSpot => random.random_bool(HOT_SPOT_SHARE).then_some(0),
+            TrafficShape::Skewed => {
                 // Far enough that the next hottest region was a cold one, and coprime to their
                 // number so that all have a turn. Each run starts somewhere new as well.
                 const STEP: usize = 23;
@@ -98,7 +98,7 @@ mod tests {
 
     const DRAWS: u64 = 50_000;
 
-    fn traffic(shape: Shape) -> Traffic {
+    fn traffic(shape: TrafficShape) -> Traffic {
         Traffic::new(Arc::new(Standin::new(1)), 1, shape)
     }
 
@@ -114,7 +114,7 @@ mod tests {
 
     #[test]
     fn skewed_traffic_follows_zipf_and_its_hottest_region_moves_every_30_seconds() {
-        let traffic = traffic(Shape::Skewed);
+        let traffic = traffic(TrafficShape::Skewed);
         let first = heat(&traffic, 0);
         for (rank, expected) in [(0, 0.211), (1, 0.105), (3, 0.053)] {
             assert!((first[rank].1 - expected).abs() < 0.01, "{:?}", first[rank]);
@@ -125,7 +125,7 @@ mod tests {
 
     #[test]
     fn a_hot_spot_takes_its_share_and_still_no_query_repeats() {
-        let traffic = traffic(Shape::HotSpot);
+        let traffic = traffic(TrafficShape::HotSpot);
         assert!((heat(&traffic, 0)[0].1 - HOT_SPOT_SHARE).abs() < 0.01);
         let bits = |n| traffic.query(n, Duration::ZERO).iter().map(|x| x.to_bits()).collect();
         assert_eq!((0..5000).map(bits).collect::<BTreeSet<Vec<u32>>>().len(), 5000);

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use trellis_client::{RowSource, Rows, SourceError};
-use trellis_standin::{DIM, Fbin, Standin, Stream};
+use trellis_standin::{DIM, Fbin, RowStream, Standin};
 
 use super::Population;
 
@@ -24,7 +24,7 @@ impl Vectors {
     /// Fills `out` with the vectors of consecutive ids.
     pub fn fill(&self, first_id: u64, out: &mut [f32]) {
         match self {
-            Self::Standin(standin) => standin.fill(Stream::BASE, first_id, out),
+            Self::Standin(standin) => standin.fill(RowStream::BASE, first_id, out),
             Self::File(file) => file.fill(first_id, out).expect("the base file stays readable"),
         }
     }
@@ -53,7 +53,7 @@ impl RowSource for LiveRows {
 
     fn read(&self, range: Range<u64>) -> Result<Rows, SourceError> {
         let ids: Vec<u64> = range.map(|index| self.population.live_id(index)).collect();
-        let rows: Vec<_> = ids.iter().map(|&id| self.standin.row(Stream::BASE, id)).collect();
+        let rows: Vec<_> = ids.iter().map(|&id| self.standin.row(RowStream::BASE, id)).collect();
         Ok(Rows { ids, vectors: rows.into_flattened() })
     }
 }

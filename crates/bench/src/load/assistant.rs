@@ -4,8 +4,8 @@
 //! assistants send equal shares of the searches, check what can be checked without that knowledge,
 //! and hand over their tallies. Recall is sampled from the principal's share.
 //!
-//! A trial is one connection, which carries lines of JSON: an [`Order`], the assistant's word that
-//! it is ready, the principal's word to start, and the tally.
+//! A trial is one connection, which carries lines of JSON: an [`Assignment`], the assistant's word
+//! that it is ready, the principal's word to start, and the tally.
 
 use std::io::{BufRead, BufReader, Write};
 use std::net::{TcpListener, TcpStream};
@@ -18,37 +18,37 @@ use serde::{Deserialize, Serialize};
 use trellis_client::Access;
 use trellis_standin::Standin;
 
-use super::pace::Clock;
+use super::pace::TrialClock;
 use super::searches::{Searches, connect_threads};
 use super::trial::Trial;
-use crate::data::{Queries, Shape, Traffic};
+use crate::data::{Queries, Traffic, TrafficShape};
 use crate::measure::SearchTally;
 use crate::target::Target;
 
 #[derive(Serialize, Deserialize)]
-struct Order {
+struct Assignment {
     collection: String,
     seed: u64,
     query_set: u32,
-    shape: Shape,
+    shape: TrafficShape,
     trial: Trial,
     /// The assistant's number among the generators. The principal's is 0.
     generator: u64,
 }
 
 /// The principal's end of one trial's connection.
-pub struct Assistant(Line);
+pub struct Assistant(AssistantConnection);
 
 impl Assistant {
     /// Returns once all of the target's assistants have connected to the cluster.
-    pub fn brief_all(target: &Target, trial: &Trial, queries: &Queries) -> Result<Vec<Self>> {
+    pub fn assign_all(target: &Target, trial: &Trial, queries: &Queries) -> Result<Vec<Self>> {
         let Queries::Endless(traffic) = queries else { return Ok(Vec::new()) };
-        let brief = |(generator, address): (u64, &String)| {
+        let assign = |(generator, address): (u64, &String)| {
             let stream = TcpStream::connect(address).with_context(|| {
                 format!("reaching {address}; start `trellis bench assist` there")
             })?;
-            let mut line = Line::new(stream)?;
-            line.send(&Order {
+            let mut line = AssistantConnection::new(stream)?;
+            line.send(&Assignment {
                 collection: target.name.clone(),
                 seed: target.population.seed,
                 query_set: traffic.set,
@@ -58,7 +58,7 @@ impl Assistant {
             })?;
             Ok(Self(line))
         };
-        let mut all: Vec<_> = (1..).zip(&target.assistants).map(brief).collect::<Result<_>>()?;
+        let mut all: Vec<_> = (1..).zip(&target.assistants).map(assign).collect::<Result<_>>()?;
         all.iter_mut().try_for_each(|assistant| assistant.0.receive::<()>())?;
         Ok(all)
     }
@@ -84,8 +84,8 @@ pub fn assist(access: &Access, address: &str) -> Result<()> {
 }
 
 fn take_part(access: &Access, stream: TcpStream) -> Result<()> {
-    let mut line = Line::new(stream)?;
-    let Order { collection, seed, query_set, shape, trial, generator } = line.receive()?;
+    let mut line = AssistantConnection::new(stream)?;
+    let Assignment { collection, seed, query_set, shape, trial, generator } = line.receive()?;
     let traffic = Traffic::new(Arc::new(Standin::new(seed)), query_set, shape);
     let connections = connect_threads(&trial, access, &collection)?;
     line.send(&())?;
@@ -94,17 +94,17 @@ fn take_part(access: &Access, stream: TcpStream) -> Result<()> {
         trial: &trial,
         collection: &collection,
         queries: &Queries::Endless(traffic),
-        ledger: None,
-        clock: Clock::start(),
+        write_history: None,
+        clock: TrialClock::start(),
         stop: &AtomicBool::new(false),
         generator,
     };
     line.send(&searches.drive(&connections)?)
 }
 
-struct Line(BufReader<TcpStream>);
+struct AssistantConnection(BufReader<TcpStream>);
 
-impl Line {
+impl AssistantConnection {
     fn new(stream: TcpStream) -> Result<Self> {
         stream.set_nodelay(true)?;
         Ok(Self(BufReader::new(stream)))

@@ -7,6 +7,6 @@ mod trial;
 mod writes;
 
 pub use assistant::assist;
-pub use pace::Clock;
+pub use pace::TrialClock;
 pub use trial::{Pace, Trial};
 pub use writes::Writer;

@@ -25,9 +25,9 @@ const MAX_BURST: usize = 256;
 
 /// Time since a run began.
 #[derive(Clone, Copy)]
-pub struct Clock(Instant);
+pub struct TrialClock(Instant);
 
-impl Clock {
+impl TrialClock {
     pub fn start() -> Self {
         Self(Instant::now())
     }
@@ -52,7 +52,7 @@ pub fn poisson(per_s: f64, end: Duration, seed: u64) -> impl Iterator<Item = Dur
 
 /// Starts `request(due)` at each time of the schedule and hands each result to `record`.
 pub async fn open_loop<F: Future>(
-    clock: Clock,
+    clock: TrialClock,
     schedule: impl Iterator<Item = Duration>,
     mut request: impl FnMut(Duration) -> F,
     mut record: impl FnMut(F::Output),
@@ -125,7 +125,7 @@ mod tests {
     async fn requests_keep_leaving_while_none_is_answered_and_none_leaves_early() {
         let schedule = poisson(20_000.0, Duration::from_millis(50), 1);
         let all_sent = &Barrier::new(schedule.clone().count());
-        let clock = Clock::start();
+        let clock = TrialClock::start();
         let request = |due| async move {
             assert!(clock.now() >= due);
             all_sent.wait().await;

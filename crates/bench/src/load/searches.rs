@@ -8,20 +8,20 @@ use anyhow::Result;
 use futures::StreamExt;
 use trellis_client::{Access, Client, SearchRequest};
 
-use super::pace::{Clock, open_loop, poisson};
+use super::pace::{TrialClock, open_loop, poisson};
 use super::trial::{Pace, Trial, join};
-use crate::answers::{Ledger, Sample, Span, check, check_order};
+use crate::answers::{Sample, SearchSpan, WriteHistory, check, check_order};
 use crate::data::Queries;
 use crate::measure::{Ending, SearchTally};
-use crate::target::Connection;
+use crate::target::BenchClient;
 
 pub struct Searches<'a> {
     pub trial: &'a Trial,
     pub collection: &'a str,
     pub queries: &'a Queries,
     /// Only the generator that makes the writes has one.
-    pub ledger: Option<&'a Ledger>,
-    pub clock: Clock,
+    pub write_history: Option<&'a WriteHistory>,
+    pub clock: TrialClock,
     pub stop: &'a AtomicBool,
     /// Which of the trial's generators this is.
     pub generator: u64,
@@ -32,9 +32,9 @@ pub fn connect_threads(
     trial: &Trial,
     access: &Access,
     collection: &str,
-) -> Result<Vec<Connection>> {
+) -> Result<Vec<BenchClient>> {
     let connect = |_| {
-        let connection = Connection::for_one_thread(access)?;
+        let connection = BenchClient::for_one_thread(access)?;
         connection.runtime.block_on(connection.client.prepare(collection))?;
         Ok(connection)
     };
@@ -43,12 +43,12 @@ pub fn connect_threads(
 
 impl Searches<'_> {
     /// Runs a thread on each connection, and returns when all have ended.
-    pub fn drive(&self, connections: &[Connection]) -> Result<SearchTally> {
+    pub fn drive(&self, connections: &[BenchClient]) -> Result<SearchTally> {
         let first = self.generator * self.trial.threads();
         let tallies: Result<Vec<_>> = thread::scope(|scope| {
             let threads: Vec<_> = (first..)
                 .zip(connections)
-                .map(|(thread, Connection { client, runtime })| {
+                .map(|(thread, BenchClient { client, runtime })| {
                     scope.spawn(move || runtime.block_on(self.drive_thread(client, thread)))
                 })
                 .collect();
@@ -96,7 +96,7 @@ impl Searches<'_> {
     }
 
     async fn search(&self, client: &Client, number: u64, due: Duration) -> (Sample, Ending) {
-        let Self { trial, collection, queries, ledger, clock, .. } = self;
+        let Self { trial, collection, queries, write_history, clock, .. } = self;
         let asking = trial.asking;
         let too_late = due + asking.deadline();
         let failed = |span, reason| {
@@ -105,7 +105,7 @@ impl Searches<'_> {
         // Giving up on what can no longer be in time bounds the work of a generator that is behind.
         let now = clock.now();
         if now > too_late {
-            return failed(Span { sent: now, answered: now }, "generator_behind");
+            return failed(SearchSpan { sent: now, answered: now }, "generator_behind");
         }
         let request = SearchRequest {
             vector: queries.get(number, due),
@@ -116,13 +116,13 @@ impl Searches<'_> {
         };
         let sent = clock.now();
         let result = client.search(collection, request).await;
-        let span = Span { sent, answered: clock.now() };
+        let span = SearchSpan { sent, answered: clock.now() };
         let reply = match result {
             Ok(reply) => reply,
             Err(error) => return failed(span, error.code.name()),
         };
-        let checked = match ledger {
-            Some(ledger) => check(&reply.hits, asking.k as usize, span, ledger),
+        let checked = match write_history {
+            Some(write_history) => check(&reply.hits, asking.k as usize, span, write_history),
             None => check_order(&reply.hits, asking.k as usize),
         };
         match checked {

@@ -9,14 +9,14 @@ use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::assistant::Assistant;
-use super::pace::{Clock, poisson};
+use super::pace::{TrialClock, poisson};
 use super::searches::{Searches, connect_threads};
 use super::writes::Writer;
-use crate::answers::Ledger;
-use crate::args::{Asking, Job};
-use crate::data::{Queries, Write};
+use crate::answers::WriteHistory;
+use crate::args::{Asking, JobArgs};
+use crate::data::{Queries, WriteKind};
 use crate::measure::{Monitor, Observed, P99_UNDER_MS, WriteTally};
-use crate::target::{Connection, Target};
+use crate::target::{BenchClient, Target};
 
 /// Keeps a thread about half idle, so that searches seldom queue in the generator.
 const SEARCHES_PER_THREAD_S: f64 = 6_000.0;
@@ -49,16 +49,16 @@ pub struct Trial {
 }
 
 /// What the threads of a trial share while it runs.
-pub struct Run<'a> {
+pub struct RunningTrial<'a> {
     pub trial: &'a Trial,
     pub target: &'a Target,
-    pub ledger: &'a Ledger,
-    pub clock: Clock,
+    pub write_history: &'a WriteHistory,
+    pub clock: TrialClock,
     pub unanswered_writes: AtomicU64,
     stop: &'a AtomicBool,
 }
 
-impl Run<'_> {
+impl RunningTrial<'_> {
     pub fn is_stopped(&self) -> bool {
         self.stop.load(Ordering::Relaxed)
     }
@@ -66,7 +66,7 @@ impl Run<'_> {
 
 impl Trial {
     /// The main job at `per_s` searches a second.
-    pub fn of_job(job: &Job, per_s: f64, duration: Duration) -> Self {
+    pub fn of_job(job: &JobArgs, per_s: f64, duration: Duration) -> Self {
         Self {
             pace: Pace::Open { per_s },
             asking: job.asking,
@@ -102,10 +102,10 @@ impl Trial {
     }
 
     /// When each call of one kind of write is due.
-    pub fn writes(&self, write: Write) -> impl Iterator<Item = Duration> + use<> {
+    pub fn writes(&self, write: WriteKind) -> impl Iterator<Item = Duration> + use<> {
         let (per_s, seed) = match write {
-            Write::Insert => (self.inserts_per_s, u64::MAX),
-            Write::Delete => (self.deletes_per_s, u64::MAX - 1),
+            WriteKind::Insert => (self.inserts_per_s, u64::MAX),
+            WriteKind::Delete => (self.deletes_per_s, u64::MAX - 1),
         };
         poisson(per_s / self.write_batch as f64, self.end(), seed)
     }
@@ -121,25 +121,32 @@ impl Trial {
         target: &mut Target,
         queries: &Queries,
     ) -> Result<Observed> {
-        let ledger = self.blank_ledger(target)?;
-        let writing = Connection::for_one_thread(&target.access)?;
+        let write_history = self.blank_write_history(target)?;
+        let writing = BenchClient::for_one_thread(&target.access)?;
         let searching = connect_threads(self, &target.access, &target.name)?;
-        let mut assistants = Assistant::brief_all(target, self, queries)?;
+        let mut assistants = Assistant::assign_all(target, self, queries)?;
         let mut monitor = Monitor::start(target)?;
 
         assistants.iter_mut().try_for_each(Assistant::start)?;
-        let clock = Clock::start();
+        let clock = TrialClock::start();
         let unanswered_writes = AtomicU64::new(0);
         if let Pace::Open { .. } = self.pace {
             // `scripts/outage` times its fault from this line.
             eprintln!("sending {}", self.pace);
         }
-        let run = &Run { trial: self, target, ledger: &ledger, clock, unanswered_writes, stop };
+        let run = &RunningTrial {
+            trial: self,
+            target,
+            write_history: &write_history,
+            clock,
+            unanswered_writes,
+            stop,
+        };
         let searches = Searches {
             trial: self,
             collection: &target.name,
             queries,
-            ledger: Some(&ledger),
+            write_history: Some(&write_history),
             clock,
             stop,
             generator: 0,
@@ -155,10 +162,10 @@ impl Trial {
         });
 
         let [(inserts, inserts_end), (deletes, deletes_end)] = writes?;
-        for (write, end) in [(Write::Insert, inserts_end), (Write::Delete, deletes_end)] {
+        for (write, end) in [(WriteKind::Insert, inserts_end), (WriteKind::Delete, deletes_end)] {
             let progress = target.population.progress_mut(write);
             progress.next = end;
-            progress.owed = ledger.unsaved(write, end);
+            progress.owed = write_history.unsaved(write, end);
         }
         target.save(&target.population)?;
         let mut searches = searches?;
@@ -166,19 +173,19 @@ impl Trial {
             searches = searches.merge(assistant.finish()?);
         }
         let measured = elapsed.min(self.end()).saturating_sub(self.warm_up);
-        Ok(Observed { trial: *self, measured, searches, inserts, deletes, monitor, ledger })
+        Ok(Observed { trial: *self, measured, searches, inserts, deletes, monitor, write_history })
     }
 
-    fn blank_ledger(&self, target: &Target) -> Result<Ledger> {
+    fn blank_write_history(&self, target: &Target) -> Result<WriteHistory> {
         let [inserts, deletes] =
-            Write::BOTH.map(|write| self.writes(write).count() as u64 * self.write_batch);
+            WriteKind::BOTH.map(|write| self.writes(write).count() as u64 * self.write_batch);
         let population = &target.population;
-        let [inserted, deleted] = Write::BOTH.map(|write| population.progress(write).next);
+        let [inserted, deleted] = WriteKind::BOTH.map(|write| population.progress(write).next);
         ensure!(
             population.can_reach(inserted + inserts, deleted + deletes),
             "deletes would run out of ids; insert more, delete less or load a larger collection"
         );
-        Ok(Ledger::new(population.clone(), inserts, deletes))
+        Ok(WriteHistory::new(population.clone(), inserts, deletes))
     }
 
     /// How many threads each generator searches with.
@@ -197,10 +204,16 @@ impl Trial {
     }
 }
 
-async fn write_both(run: &Run<'_>, connection: &Connection) -> Result<[(WriteTally, u64); 2]> {
+async fn write_both(
+    run: &RunningTrial<'_>,
+    connection: &BenchClient,
+) -> Result<[(WriteTally, u64); 2]> {
     let reserved = RefCell::new(run.target.population.clone());
-    let [inserts, deletes] =
-        Write::BOTH.map(|write| Writer { target: run.target, client: &connection.client, write });
+    let [inserts, deletes] = WriteKind::BOTH.map(|write| Writer {
+        target: run.target,
+        client: &connection.client,
+        write,
+    });
     Ok(futures::try_join!(inserts.drive(run, &reserved), deletes.drive(run, &reserved))?.into())
 }
 

@@ -10,8 +10,8 @@ use futures::{StreamExt, TryStreamExt};
 use trellis_client::{Client, Outcome, Point, WriteResult};
 
 use super::pace::open_loop;
-use super::trial::Run;
-use crate::data::{Population, Write};
+use super::trial::RunningTrial;
+use crate::data::{Population, WriteKind};
 use crate::measure::WriteTally;
 use crate::target::Target;
 
@@ -28,7 +28,7 @@ const BULK_PATIENCE: Duration = Duration::from_secs(120);
 pub struct Writer<'a> {
     pub target: &'a Target,
     pub client: &'a Client,
-    pub write: Write,
+    pub write: WriteKind,
 }
 
 impl Writer<'_> {
@@ -38,7 +38,7 @@ impl Writer<'_> {
     /// says: if the process is killed, the next one repeats all that may have been sent.
     pub async fn drive(
         &self,
-        run: &Run<'_>,
+        run: &RunningTrial<'_>,
         reserved: &RefCell<Population>,
     ) -> Result<(WriteTally, u64)> {
         let mut next = self.target.population.progress(self.write).next;
@@ -70,27 +70,27 @@ impl Writer<'_> {
 
     async fn send_once(
         &self,
-        run: &Run<'_>,
+        run: &RunningTrial<'_>,
         numbers: Range<u64>,
         calls: &Cell<usize>,
     ) -> Vec<Outcome> {
-        let Run { ledger, clock, unanswered_writes, .. } = run;
+        let RunningTrial { write_history, clock, unanswered_writes, .. } = run;
         let ids = self.ids(numbers.clone());
         let count = ids.len();
-        let overtakes_insert = self.write == Write::Delete
-            && !ids.iter().all(|&id| ledger.is_saved(Write::Insert, id));
+        let overtakes_insert = self.write == WriteKind::Delete
+            && !ids.iter().all(|&id| write_history.is_saved(WriteKind::Insert, id));
         if overtakes_insert || calls.get() >= MAX_CALLS {
             return vec![Outcome::Refused; count];
         }
         calls.update(|calls| calls + 1);
         unanswered_writes.fetch_add(count as u64, Ordering::Relaxed);
-        numbers.clone().for_each(|number| ledger.note_sent(self.write, number, clock.now()));
+        numbers.clone().for_each(|number| write_history.note_sent(self.write, number, clock.now()));
         let outcomes: Vec<_> = match self.send(ids).await {
             Ok(results) => results.iter().map(|result| result.outcome).collect(),
             Err(_) => vec![Outcome::Refused; count],
         };
         for (number, _) in numbers.zip(&outcomes).filter(|item| *item.1 == Outcome::Saved) {
-            ledger.note_saved(self.write, number, clock.now());
+            write_history.note_saved(self.write, number, clock.now());
         }
         unanswered_writes.fetch_sub(count as u64, Ordering::Relaxed);
         calls.update(|calls| calls - 1);
@@ -132,11 +132,11 @@ impl Writer<'_> {
     async fn send(&self, ids: Vec<u64>) -> Result<Vec<WriteResult>> {
         let Target { name, vectors, .. } = self.target;
         let results = match self.write {
-            Write::Insert => {
+            WriteKind::Insert => {
                 let points = ids.iter().map(|&id| Point { id, vector: vectors.of(id) }).collect();
                 self.client.upsert(name, points).await?
             }
-            Write::Delete => self.client.delete(name, ids.clone()).await?,
+            WriteKind::Delete => self.client.delete(name, ids.clone()).await?,
         };
         ensure!(results.iter().map(|result| result.id).eq(ids), "results do not match the request");
         Ok(results)

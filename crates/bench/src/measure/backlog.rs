@@ -14,23 +14,23 @@ const MAX_TOMBSTONE_SHARE: f64 = 0.1;
 const MIN_TOMBSTONE_CEILING: f64 = 10_000.0;
 
 #[derive(Clone, Copy, Debug, Default, Serialize)]
-pub struct Backlog {
+pub struct Backlogs {
     /// Writes that have been sent and have not ended: where a cluster's push-back shows.
     pub unanswered: u64,
-    pub unwired: u64,
-    pub letters: u64,
+    pub unlinked: u64,
+    pub outbox_messages: u64,
     /// Log entries that replicas have yet to apply.
     pub lag: u64,
     pub tombstones: u64,
     pub live: u64,
 }
 
-impl Backlog {
+impl Backlogs {
     pub fn of(cluster: &ClusterStatus, collection: &str) -> Self {
         let mut backlog = Self::default();
         for partition in cluster.partitions.iter().filter(|p| p.collection == collection) {
-            backlog.unwired += partition.wiring_backlog;
-            backlog.letters += partition.mail_backlog;
+            backlog.unlinked += partition.linking_backlog;
+            backlog.outbox_messages += partition.outbox_backlog;
             backlog.lag += partition.lag;
             backlog.tombstones += partition.tombstones;
             backlog.live += partition.count;
@@ -42,13 +42,13 @@ impl Backlog {
 /// The usual backlog in the first third of a trial and in the last.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Trend {
-    pub early: Backlog,
-    pub late: Backlog,
+    pub early: Backlogs,
+    pub late: Backlogs,
     pub growing: Vec<&'static str>,
 }
 
 impl Trend {
-    pub fn of(series: &[Backlog], writes_per_s: f64) -> Self {
+    pub fn of(series: &[Backlogs], writes_per_s: f64) -> Self {
         let third = series.len().div_ceil(3);
         let early = median(&series[..third]);
         let late = median(&series[series.len() - third..]);
@@ -57,8 +57,8 @@ impl Trend {
         let ceiling = (MAX_TOMBSTONE_SHARE * late.live as f64).max(MIN_TOMBSTONE_CEILING);
         let verdicts = [
             ("unanswered writes", grew(early.unanswered, late.unanswered)),
-            ("unwired vectors", grew(early.unwired, late.unwired)),
-            ("letters", grew(early.letters, late.letters)),
+            ("unlinked vectors", grew(early.unlinked, late.unlinked)),
+            ("outbox messages", grew(early.outbox_messages, late.outbox_messages)),
             ("replica lag", grew(early.lag, late.lag)),
             ("tombstones", late.tombstones as f64 > ceiling),
         ];
@@ -69,16 +69,16 @@ impl Trend {
 }
 
 /// Medians, because batches and checkpoints make every queue spike now and then.
-fn median(series: &[Backlog]) -> Backlog {
-    let of = |field: fn(&Backlog) -> u64| {
+fn median(series: &[Backlogs]) -> Backlogs {
+    let of = |field: fn(&Backlogs) -> u64| {
         let mut values: Vec<u64> = series.iter().map(field).collect();
         values.sort_unstable();
         values.get(values.len() / 2).copied().unwrap_or(0)
     };
-    Backlog {
+    Backlogs {
         unanswered: of(|backlog| backlog.unanswered),
-        unwired: of(|backlog| backlog.unwired),
-        letters: of(|backlog| backlog.letters),
+        unlinked: of(|backlog| backlog.unlinked),
+        outbox_messages: of(|backlog| backlog.outbox_messages),
         lag: of(|backlog| backlog.lag),
         tombstones: of(|backlog| backlog.tombstones),
         live: of(|backlog| backlog.live),
@@ -90,28 +90,31 @@ mod tests {
     use super::*;
 
     /// What grows in a minute of 1,000 writes a second, given the backlog at each second.
-    fn growing(backlog_at: impl Fn(u64) -> Backlog) -> Vec<&'static str> {
+    fn growing(backlog_at: impl Fn(u64) -> Backlogs) -> Vec<&'static str> {
         Trend::of(&(0..60).map(backlog_at).collect::<Vec<_>>(), 1000.0).growing
     }
 
     #[test]
     fn a_queue_that_falls_one_percent_behind_is_growing() {
-        let wiring = |second| Backlog { unwired: 50 + 10 * second, ..Backlog::default() };
-        assert_eq!(growing(wiring), ["unwired vectors"]);
-        let push_back = |second| Backlog { unanswered: 10 * second, ..Backlog::default() };
+        let linking = |second| Backlogs { unlinked: 50 + 10 * second, ..Backlogs::default() };
+        assert_eq!(growing(linking), ["unlinked vectors"]);
+        let push_back = |second| Backlogs { unanswered: 10 * second, ..Backlogs::default() };
         assert_eq!(growing(push_back), ["unanswered writes"]);
     }
 
     #[test]
     fn a_sawtooth_with_a_spike_at_the_end_is_not() {
-        let letters = |second| if second > 56 { 50_000 } else { 2000 + second % 4 * 500 };
-        assert!(growing(|s| Backlog { letters: letters(s), ..Backlog::default() }).is_empty());
+        let outbox_messages = |second| if second > 56 { 50_000 } else { 2000 + second % 4 * 500 };
+        assert!(
+            growing(|s| Backlogs { outbox_messages: outbox_messages(s), ..Backlogs::default() })
+                .is_empty()
+        );
     }
 
     #[test]
     fn tombstones_may_rise_but_only_to_a_ceiling() {
         let rising = |per_s: u64| {
-            move |s| Backlog { tombstones: per_s * s, live: 1_000_000, ..Backlog::default() }
+            move |s| Backlogs { tombstones: per_s * s, live: 1_000_000, ..Backlogs::default() }
         };
         assert!(growing(rising(500)).is_empty());
         assert_eq!(growing(rising(3000)), ["tombstones"]);

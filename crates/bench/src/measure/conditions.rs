@@ -36,15 +36,15 @@ pub fn unmet(figures: &Figures, p99_under_ms: f64) -> Vec<String> {
 
 #[cfg(test)]
 mod tests {
-    use super::super::report::Recall;
+    use super::super::report::RecallFigures;
     use super::*;
-    use crate::answers::Breach;
+    use crate::answers::AnswerBreach;
 
     /// Figures on the passing edge of every condition, with one change.
     fn unmet_after(change: impl FnOnce(&mut Figures)) -> Vec<String> {
         let mut figures = Figures::default();
         let Figures { recall, searches, writes, .. } = &mut figures;
-        *recall = Some(Recall { mean: 0.95, ..Recall::default() });
+        *recall = Some(RecallFigures { mean: 0.95, ..RecallFigures::default() });
         searches.sent = 10_000;
         searches.partial = 5;
         searches.errors = 5;
@@ -65,8 +65,11 @@ mod tests {
             ["0.11% of searches partial or errors"]
         );
         assert_eq!(unmet_after(|f| f.writes.unknown = 1), ["0.20% of writes not saved"]);
-        assert_eq!(unmet_after(|f| f.backlog.growing = vec!["letters"]), ["letters piling up"]);
-        let wrong = Breach::Duplicate { id: 1 };
+        assert_eq!(
+            unmet_after(|f| f.backlog.growing = vec!["outbox messages"]),
+            ["outbox messages piling up"]
+        );
+        let wrong = AnswerBreach::Duplicate { id: 1 };
         assert_eq!(unmet_after(|f| f.wrong_answers.record(wrong)), ["1 wrong answers"]);
     }
 }

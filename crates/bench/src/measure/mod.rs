@@ -9,11 +9,11 @@ mod servers;
 mod table;
 mod tally;
 
-pub use backlog::Backlog;
+pub use backlog::Backlogs;
 pub use conditions::{MIN_RECALL, P99_UNDER_MS};
 pub use distribution::{Latencies, Latency};
 pub use monitor::Monitor;
-pub use report::{Observed, Report};
+pub use report::{Observed, TrialReport};
 pub(crate) use table::row;
 pub use table::{mebibytes, verdict};
 pub use tally::{Ending, SearchTally, WriteTally};

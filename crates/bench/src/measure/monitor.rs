@@ -9,8 +9,8 @@ use anyhow::Result;
 use rustix::time::{ClockId, clock_gettime};
 use trellis_api::ClusterStatus;
 
-use super::{Backlog, Latencies};
-use crate::load::Clock;
+use super::{Backlogs, Latencies};
+use crate::load::TrialClock;
 use crate::target::Target;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -19,7 +19,7 @@ pub struct Monitor {
     /// At the end of the warm-up.
     pub first: Reading,
     pub last: Reading,
-    pub backlogs: Vec<Backlog>,
+    pub backlogs: Vec<Backlogs>,
     pub peak_rss_bytes: BTreeMap<u32, u64>,
     /// Of the idle network.
     pub round_trips: Latencies,
@@ -55,7 +55,7 @@ impl Monitor {
     pub fn watch(
         &mut self,
         target: &Target,
-        clock: Clock,
+        clock: TrialClock,
         warm_up: Duration,
         unanswered_writes: &AtomicU64,
         is_over: impl Fn() -> bool,
@@ -72,8 +72,8 @@ impl Monitor {
                     if std::mem::take(&mut warming_up) {
                         self.first = reading.clone();
                     }
-                    let backlog = Backlog::of(&reading.cluster, &target.name);
-                    self.record(reading, Backlog { unanswered, ..backlog });
+                    let backlog = Backlogs::of(&reading.cluster, &target.name);
+                    self.record(reading, Backlogs { unanswered, ..backlog });
                 }
             }
             if over {
@@ -83,7 +83,7 @@ impl Monitor {
         }
     }
 
-    fn record(&mut self, reading: Reading, backlog: Backlog) {
+    fn record(&mut self, reading: Reading, backlog: Backlogs) {
         for server in &reading.cluster.servers {
             let peak = self.peak_rss_bytes.entry(server.id).or_default();
             *peak = server.rss_bytes.max(*peak);

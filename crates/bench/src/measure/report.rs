@@ -9,9 +9,9 @@ use super::backlog::Trend;
 use super::conditions;
 use super::distribution::Spread;
 use super::servers::{Costs, ratio};
-use super::tally::{MOMENT, Stretch, WINDOW};
+use super::tally::{IntervalTally, MOMENT, WINDOW};
 use super::{Latency, Monitor, SearchTally, WriteTally};
-use crate::answers::{Breaches, Grade, Ledger, Scorer};
+use crate::answers::{AnswerBreaches, Grade, RecallScorer, WriteHistory};
 use crate::data::Queries;
 use crate::load::{Pace, Trial};
 use crate::target::Target;
@@ -25,11 +25,11 @@ pub struct Observed {
     pub inserts: WriteTally,
     pub deletes: WriteTally,
     pub monitor: Monitor,
-    pub ledger: Ledger,
+    pub write_history: WriteHistory,
 }
 
 #[derive(Clone, Debug, Serialize)]
-pub struct Report {
+pub struct TrialReport {
     pub pace: Pace,
     pub seconds: f64,
     pub k: u32,
@@ -41,9 +41,9 @@ pub struct Report {
     pub servers: Costs,
     pub generator: Generator,
     pub network_round_trip_ms: Latency,
-    pub windows: Vec<Window>,
+    pub windows: Vec<ReportWindow>,
     /// Only in JSON.
-    pub timeline: Vec<Moment>,
+    pub timeline: Vec<TimelinePoint>,
     /// The conditions of the rated load that the trial did not meet.
     pub unmet: Vec<String>,
 }
@@ -52,22 +52,22 @@ pub struct Report {
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Figures {
     /// Absent if no search was scored.
-    pub recall: Option<Recall>,
-    pub searches: Searches,
+    pub recall: Option<RecallFigures>,
+    pub searches: SearchFigures,
     pub writes: Writes,
     pub backlog: Trend,
-    pub wrong_answers: Breaches,
+    pub wrong_answers: AnswerBreaches,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize)]
-pub struct Recall {
+pub struct RecallFigures {
     pub mean: f64,
     pub standard_error: f64,
     pub samples: usize,
 }
 
 #[derive(Clone, Debug, Default, Serialize)]
-pub struct Searches {
+pub struct SearchFigures {
     pub sent: u64,
     pub partial: u64,
     pub errors: u64,
@@ -102,18 +102,18 @@ pub struct Generator {
 }
 
 #[derive(Clone, Debug, Serialize)]
-pub struct Window {
+pub struct ReportWindow {
     pub from_second: u64,
     pub sent: u64,
     pub partial: u64,
     pub errors: u64,
     pub p99_ms: f64,
-    pub recall: Option<Recall>,
+    pub recall: Option<RecallFigures>,
 }
 
 /// The searches that were due in half a second.
 #[derive(Clone, Debug, Serialize)]
-pub struct Moment {
+pub struct TimelinePoint {
     pub from_second: f64,
     pub sent: u64,
     pub partial: u64,
@@ -122,16 +122,16 @@ pub struct Moment {
     pub p99_ms: f64,
 }
 
-impl Moment {
-    fn of((index, stretch): (usize, &Stretch)) -> Self {
-        let Stretch { sent, partial, errors, .. } = *stretch;
+impl TimelinePoint {
+    fn of((index, stretch): (usize, &IntervalTally)) -> Self {
+        let IntervalTally { sent, partial, errors, .. } = *stretch;
         let Latency { p50: p50_ms, p99: p99_ms, .. } = stretch.latencies.in_ms();
         let from_second = index as f64 * MOMENT.as_secs_f64();
         Self { from_second, sent, partial, errors, p50_ms, p99_ms }
     }
 }
 
-impl Recall {
+impl RecallFigures {
     fn of<'a>(grades: impl Iterator<Item = &'a Grade> + Clone) -> Option<Self> {
         let samples = grades.clone().count();
         let mean = grades.clone().map(|grade| grade.recall).sum::<f64>() / samples as f64;
@@ -146,14 +146,14 @@ impl Recall {
 
 impl Observed {
     /// Scores the samples by exact search over the data of their time, and reports.
-    pub fn score(&self, target: &Target, queries: &Queries) -> Report {
+    pub fn score(&self, target: &Target, queries: &Queries) -> TrialReport {
         let scorer = self.scorer(target, queries);
-        self.score_within(&scorer, &scorer.radii(&self.searches.samples, &self.ledger))
+        self.score_within(&scorer, &scorer.radii(&self.searches.samples, &self.write_history))
     }
 
     /// Like [`Self::score`], but a trial that has failed whatever its recall gets none, because
     /// exact search over 100M rows takes about as long as a hold. Its distances are still checked.
-    pub fn score_unless_failed(&self, target: &Target, queries: &Queries) -> Report {
+    pub fn score_unless_failed(&self, target: &Target, queries: &Queries) -> TrialReport {
         let anywhere = vec![f32::INFINITY; self.searches.samples.len()];
         let mut report = self.score_within(&self.scorer(target, queries), &anywhere);
         report.figures.recall = None;
@@ -162,17 +162,17 @@ impl Observed {
         if report.unmet.is_empty() { self.score(target, queries) } else { report }
     }
 
-    pub fn scorer<'a>(&self, target: &'a Target, queries: &'a Queries) -> Scorer<'a> {
+    pub fn scorer<'a>(&self, target: &'a Target, queries: &'a Queries) -> RecallScorer<'a> {
         let k = self.trial.asking.k as usize;
-        Scorer { schema: target.schema, k, vectors: &target.vectors, queries }
+        RecallScorer { schema: target.schema, k, vectors: &target.vectors, queries }
     }
 
     /// Reports, given the distance of each sample's true k-th neighbour.
-    pub fn score_within(&self, scorer: &Scorer, radii: &[f32]) -> Report {
+    pub fn score_within(&self, scorer: &RecallScorer, radii: &[f32]) -> TrialReport {
         let grades = scorer.grade_all(&self.searches.samples, radii);
         let seconds = self.measured.as_secs_f64();
         let mut figures = Figures {
-            recall: Recall::of(grades.iter()),
+            recall: RecallFigures::of(grades.iter()),
             searches: self.searches(seconds),
             writes: self.writes(seconds),
             backlog: Trend::of(
@@ -189,7 +189,7 @@ impl Observed {
         let Monitor { first, last, round_trips, .. } = &self.monitor;
         let sent = figures.searches.sent;
         let own_cpu_s = (last.own_cpu - first.own_cpu).as_secs_f64();
-        Report {
+        TrialReport {
             pace: self.trial.pace,
             seconds,
             k: self.trial.asking.k,
@@ -204,17 +204,17 @@ impl Observed {
             },
             network_round_trip_ms: round_trips.in_ms(),
             windows: self.windows(&grades),
-            timeline: self.searches.moments.iter().enumerate().map(Moment::of).collect(),
+            timeline: self.searches.moments.iter().enumerate().map(TimelinePoint::of).collect(),
             unmet: conditions::unmet(&figures, self.trial.p99_under_ms),
             figures,
         }
     }
 
-    fn searches(&self, seconds: f64) -> Searches {
+    fn searches(&self, seconds: f64) -> SearchFigures {
         let tally = &self.searches;
-        let mut all = Stretch::default();
+        let mut all = IntervalTally::default();
         tally.windows.iter().for_each(|window| all.merge(window));
-        Searches {
+        SearchFigures {
             sent: all.sent,
             partial: all.partial,
             errors: all.errors,
@@ -243,18 +243,18 @@ impl Observed {
         }
     }
 
-    fn windows(&self, grades: &[Grade]) -> Vec<Window> {
+    fn windows(&self, grades: &[Grade]) -> Vec<ReportWindow> {
         let tally = &self.searches;
-        let window = |(index, stretch): (usize, &Stretch)| {
+        let window = |(index, stretch): (usize, &IntervalTally)| {
             let graded = tally.samples.iter().zip(grades);
             let inside = graded.filter(|(sample, _)| tally.window_of(sample.due) == Some(index));
-            Window {
+            ReportWindow {
                 from_second: index as u64 * WINDOW.as_secs(),
                 sent: stretch.sent,
                 partial: stretch.partial,
                 errors: stretch.errors,
                 p99_ms: stretch.latencies.in_ms().p99,
-                recall: Recall::of(inside.map(|(_, grade)| grade)),
+                recall: RecallFigures::of(inside.map(|(_, grade)| grade)),
             }
         };
         tally.windows.iter().enumerate().map(window).collect()

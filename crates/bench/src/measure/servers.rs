@@ -23,12 +23,12 @@ pub struct Costs {
     /// By all replicas together.
     pub written_bytes_per_insert: f64,
     pub within_ssd_profile: bool,
-    pub each: Vec<Server>,
+    pub each: Vec<ServerCosts>,
 }
 
 /// One server. Counters cover the trial; sizes are as at its end.
 #[derive(Clone, Debug, Default, Serialize)]
-pub struct Server {
+pub struct ServerCosts {
     pub id: u32,
     pub cpu_seconds: f64,
     pub expansions: u64,
@@ -43,7 +43,7 @@ pub struct Server {
     pub ssd_profile_bytes: u64,
 }
 
-impl Server {
+impl ServerCosts {
     fn between(first: &ServerStatus, last: &ServerStatus, peak_rss_bytes: u64) -> Self {
         Self {
             id: last.id,
@@ -69,14 +69,14 @@ impl Costs {
         let each = monitor.last.cluster.servers.iter().filter(answered).filter_map(|last| {
             let mut before = monitor.first.cluster.servers.iter().filter(answered);
             let first = before.find(|first| first.id == last.id)?;
-            Some(Server::between(first, last, *monitor.peak_rss_bytes.get(&last.id)?))
+            Some(ServerCosts::between(first, last, *monitor.peak_rss_bytes.get(&last.id)?))
         });
         Self::over(each.collect(), seconds, searches as f64, inserts as f64)
     }
 
-    fn over(each: Vec<Server>, seconds: f64, searches: f64, inserts: f64) -> Self {
-        let total = |field: fn(&Server) -> u64| each.iter().map(field).sum::<u64>() as f64;
-        let imbalance = |work: fn(&Server) -> f64| {
+    fn over(each: Vec<ServerCosts>, seconds: f64, searches: f64, inserts: f64) -> Self {
+        let total = |field: fn(&ServerCosts) -> u64| each.iter().map(field).sum::<u64>() as f64;
+        let imbalance = |work: fn(&ServerCosts) -> f64| {
             let busiest = each.iter().map(work).fold(0.0, f64::max);
             ratio(busiest * each.len() as f64, each.iter().map(work).sum())
         };
@@ -116,7 +116,7 @@ mod tests {
             |((cpu_seconds, expansions), peak_mib)| {
                 let index_bytes = 1024 << 20;
                 let last = ServerStatus { cpu_seconds, expansions, index_bytes, ..first.clone() };
-                Server::between(&first, &last, peak_mib << 20)
+                ServerCosts::between(&first, &last, peak_mib << 20)
             },
         );
         Costs::over(each.collect(), 2.0, 8000.0, 0.0)

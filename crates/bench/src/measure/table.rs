@@ -3,9 +3,9 @@
 use std::fmt::{self, Display, Formatter};
 
 use super::distribution::{Latency, Spread};
-use super::report::{Figures, Recall, Report, Window};
+use super::report::{Figures, RecallFigures, ReportWindow, TrialReport};
 use super::servers::Costs;
-use crate::answers::Breaches;
+use crate::answers::AnswerBreaches;
 use crate::load::Pace;
 
 /// One line of a table: a label, then the arguments of `format!`.
@@ -24,7 +24,7 @@ pub fn verdict(unmet: &[String]) -> String {
     if unmet.is_empty() { "met".into() } else { format!("NOT met: {}", unmet.join(", ")) }
 }
 
-impl Display for Report {
+impl Display for TrialReport {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
         let Self { pace, seconds, k, replicas, figures, servers, generator, .. } = self;
         let Figures { recall, searches, writes, backlog, wrong_answers } = figures;
@@ -53,9 +53,13 @@ impl Display for Report {
             row!(f, "write latency", "{} (batches of {})", writes.latency_ms, writes.batch)?;
             row!(f, "written to disk", "{:.0} B an insert", servers.written_bytes_per_insert)?;
             for (label, b) in [("backlog, early", backlog.early), ("backlog, late", backlog.late)] {
-                let queues = format!("{} unanswered, {} unwired", b.unanswered, b.unwired);
-                let (letters, lag, tombstones) = (b.letters, b.lag, b.tombstones);
-                row!(f, label, "{queues}, {letters} letters, lag {lag}, {tombstones} tombstones")?;
+                let queues = format!("{} unanswered, {} unlinked", b.unanswered, b.unlinked);
+                let (outbox_messages, lag, tombstones) = (b.outbox_messages, b.lag, b.tombstones);
+                row!(
+                    f,
+                    label,
+                    "{queues}, {outbox_messages} outbox messages, lag {lag}, {tombstones} tombstones"
+                )?;
             }
         }
         servers.fmt(f)?;
@@ -79,7 +83,7 @@ impl Display for Report {
     }
 }
 
-impl Report {
+impl TrialReport {
     /// The trial on one line.
     pub fn summary(&self) -> String {
         let Figures { recall, searches, writes, .. } = &self.figures;
@@ -130,7 +134,7 @@ impl Display for Costs {
     }
 }
 
-impl Display for Window {
+impl Display for ReportWindow {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
         let Self { from_second, sent, partial, errors, p99_ms, recall } = self;
         write!(f, "{from_second:>6}{sent:>10}{partial:>9}{errors:>9}{p99_ms:>8.2}")?;
@@ -147,7 +151,7 @@ impl Display for Pace {
     }
 }
 
-impl Display for Recall {
+impl Display for RecallFigures {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
         write!(f, "{:.4} ± {:.4}", self.mean, self.standard_error)
     }
@@ -166,7 +170,7 @@ impl Display for Spread {
     }
 }
 
-impl Display for Breaches {
+impl Display for AnswerBreaches {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
         match self.count {
             0 => f.write_str("none"),

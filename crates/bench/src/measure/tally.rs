@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use trellis_api::{Outcome, Trace};
 
 use super::distribution::{Counts, Latencies};
-use crate::answers::{Breach, Breaches, Sample};
+use crate::answers::{AnswerBreach, AnswerBreaches, Sample};
 
 /// Long enough to measure recall in.
 pub const WINDOW: Duration = Duration::from_secs(10);
@@ -26,19 +26,19 @@ pub enum Ending {
     Failed {
         reason: &'static str,
     },
-    Wrong(Breach),
+    Wrong(AnswerBreach),
 }
 
 /// The searches that were due in some stretch of time.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Stretch {
+pub struct IntervalTally {
     pub sent: u64,
     pub partial: u64,
     pub errors: u64,
     pub latencies: Latencies,
 }
 
-impl Stretch {
+impl IntervalTally {
     fn coarse() -> Self {
         Self { sent: 0, partial: 0, errors: 0, latencies: Latencies::coarse() }
     }
@@ -65,9 +65,9 @@ pub struct SearchTally {
     warm_up: Duration,
     deadline: Duration,
     /// One for each [`WINDOW`] after the warm-up.
-    pub windows: Vec<Stretch>,
+    pub windows: Vec<IntervalTally>,
     /// The same searches, with one for each [`MOMENT`].
-    pub moments: Vec<Stretch>,
+    pub moments: Vec<IntervalTally>,
     pub error_reasons: BTreeMap<String, u64>,
     /// From a search's scheduled send to its real one.
     pub lateness: Latencies,
@@ -76,7 +76,7 @@ pub struct SearchTally {
     pub scanned: Counts,
     pub reads: Counts,
     /// The warm-up's too: it excuses slowness, but not a wrong answer.
-    pub breaches: Breaches,
+    pub breaches: AnswerBreaches,
     /// A uniform choice from all searches, failed ones included.
     #[serde(skip)]
     pub samples: Vec<Sample>,
@@ -104,7 +104,7 @@ impl SearchTally {
             steps: Counts::default(),
             scanned: Counts::default(),
             reads: Counts::default(),
-            breaches: Breaches::default(),
+            breaches: AnswerBreaches::default(),
             samples: Vec::new(),
             max_samples,
             seen: 0,
@@ -155,13 +155,13 @@ impl SearchTally {
         }
     }
 
-    fn window(&mut self, index: usize) -> &mut Stretch {
-        self.windows.resize_with(self.windows.len().max(index + 1), Stretch::default);
+    fn window(&mut self, index: usize) -> &mut IntervalTally {
+        self.windows.resize_with(self.windows.len().max(index + 1), IntervalTally::default);
         &mut self.windows[index]
     }
 
-    fn moment(&mut self, index: usize) -> &mut Stretch {
-        self.moments.resize_with(self.moments.len().max(index + 1), Stretch::coarse);
+    fn moment(&mut self, index: usize) -> &mut IntervalTally {
+        self.moments.resize_with(self.moments.len().max(index + 1), IntervalTally::coarse);
         &mut self.moments[index]
     }
 
@@ -224,7 +224,7 @@ impl WriteTally {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::answers::Span;
+    use crate::answers::SearchSpan;
 
     fn tally(max_samples: usize) -> SearchTally {
         SearchTally::new(Duration::from_secs(2), Duration::from_millis(50), max_samples, 0)
@@ -232,7 +232,7 @@ mod tests {
 
     fn search([due, sent, answered]: [u64; 3]) -> Sample {
         let [due, sent, answered] = [due, sent, answered].map(Duration::from_millis);
-        Sample { due, span: Span { sent, answered }, ..Sample::default() }
+        Sample { due, span: SearchSpan { sent, answered }, ..Sample::default() }
     }
 
     fn full() -> Ending {
@@ -259,7 +259,7 @@ mod tests {
     fn the_warm_up_excuses_errors_but_not_wrong_answers() {
         let mut tally = tally(5);
         tally.record(search([100, 100, 900]), Ending::Failed { reason: "late" });
-        tally.record(search([200, 200, 201]), Ending::Wrong(Breach::Deleted { id: 1 }));
+        tally.record(search([200, 200, 201]), Ending::Wrong(AnswerBreach::Deleted { id: 1 }));
         assert_eq!((tally.windows.len(), tally.samples.len(), tally.breaches.count), (0, 0, 1));
     }
 

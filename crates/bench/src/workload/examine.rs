@@ -8,12 +8,12 @@ use anyhow::{Result, ensure};
 use serde::Serialize;
 use trellis_client::{CheckReport, ImportOptions};
 
-use super::Finding;
+use super::WorkloadReport;
 use super::import::import_live_rows;
 use crate::args::Asking;
 use crate::data::Queries;
 use crate::load::Trial;
-use crate::measure::{Report, mebibytes};
+use crate::measure::{TrialReport, mebibytes};
 use crate::target::Target;
 
 const IN_FLIGHT: u64 = 16;
@@ -26,7 +26,7 @@ pub struct Examination {
     pub disk_bytes: u64,
     pub rss_bytes: u64,
     check: CheckReport,
-    report: Report,
+    report: TrialReport,
 }
 
 /// Audits the graph, and asks every query once.

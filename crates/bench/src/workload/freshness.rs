@@ -10,16 +10,16 @@ use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use serde::Serialize;
 use trellis_client::{Access, Client, Hit, Outcome, Point, SearchReply, SearchRequest};
-use trellis_standin::{Standin, Stream};
+use trellis_standin::{RowStream, Standin};
 use trellis_types::Schema;
 
-use super::Finding;
-use crate::answers::{Breach, Breaches, FIRST_PROBE_ID, check_order, verify_distance};
+use super::WorkloadReport;
+use crate::answers::{AnswerBreach, AnswerBreaches, FIRST_PROBE_ID, check_order, verify_distance};
 use crate::args::{Asking, Freshness};
 use crate::data::Queries;
 use crate::load::Trial;
-use crate::measure::{Report, row};
-use crate::target::{Connection, Target};
+use crate::measure::{TrialReport, row};
+use crate::target::{BenchClient, Target};
 
 /// The background load is planned for this long, and stopped when the rounds end.
 const LONGEST: Duration = Duration::from_secs(3600);
@@ -30,20 +30,20 @@ const MAX_ABANDONED: u64 = 1000;
 #[derive(Serialize)]
 pub struct Rounds {
     #[serde(flatten)]
-    counts: Counts,
+    counts: RoundCounts,
     seconds: f64,
-    background: Report,
+    background: TrialReport,
 }
 
 #[derive(Default, Serialize)]
-struct Counts {
+struct RoundCounts {
     /// Rounds in which every write was saved and every search got a full reply.
     completed: u64,
     /// Rounds that were given up for want of those. Others took their place.
     abandoned: u64,
     /// Steps that were tried again, and so came later after their write than they might have.
     repeated_steps: u64,
-    wrong_answers: Breaches,
+    wrong_answers: AnswerBreaches,
 }
 
 pub fn run(options: &Freshness) -> Result<Rounds> {
@@ -53,7 +53,7 @@ pub fn run(options: &Freshness) -> Result<Rounds> {
     let samples = options.job.samples.unwrap_or(5000);
     let trial = Trial { samples, ..Trial::of_job(&options.job, options.rate, LONGEST) };
 
-    let Connection { client, runtime } = Connection::for_one_thread(&target.access)?;
+    let BenchClient { client, runtime } = BenchClient::for_one_thread(&target.access)?;
     let prober = Prober {
         servers: runtime.block_on(pin_to_each_server(&client, &target))?,
         collection: target.name.clone(),
@@ -96,7 +96,7 @@ struct Prober<'a> {
     standin: &'a Standin,
     /// Gives this run vectors and ids of its own.
     set: u32,
-    counts: RefCell<Counts>,
+    counts: RefCell<RoundCounts>,
 }
 
 impl Prober<'_> {
@@ -106,7 +106,7 @@ impl Prober<'_> {
             while started.get() < rounds + self.counts.borrow().abandoned {
                 let number = started.replace(started.get() + 1);
                 let id = FIRST_PROBE_ID + (u64::from(self.set) << 32) + number;
-                let round = Round { prober: self, number, id, steps: Cell::new(0) };
+                let round = FreshnessRound { prober: self, number, id, steps: Cell::new(0) };
                 if round.play().await.is_some() {
                     self.counts.borrow_mut().completed += 1;
                 } else {
@@ -122,19 +122,20 @@ impl Prober<'_> {
     }
 }
 
-struct Round<'a> {
+struct FreshnessRound<'a> {
     prober: &'a Prober<'a>,
     number: u64,
     id: u64,
     steps: Cell<u64>,
 }
 
-impl Round<'_> {
+impl FreshnessRound<'_> {
     /// Gives nothing if a step could not be carried out.
     async fn play(&self) -> Option<()> {
         let Prober { standin, set, .. } = self.prober;
         // Drawn independently, the two usually belong to different partitions.
-        let [old, new] = &[0, 1].map(|n| standin.row(Stream::queries(*set), 2 * self.number + n));
+        let [old, new] =
+            &[0, 1].map(|n| standin.row(RowStream::queries(*set), 2 * self.number + n));
         self.write(Some(old)).await?;
         self.search(old, Some(old)).await?;
         self.write(Some(new)).await?;
@@ -211,19 +212,21 @@ fn judge(
     query: &[f32],
     stored: Option<&[f32]>,
     reply: &SearchReply,
-) -> Result<(), Breach> {
+) -> Result<(), AnswerBreach> {
     let hit: Option<&Hit> = reply.hits.iter().find(|hit| hit.id == id);
     match (hit, stored) {
-        (Some(_), None) => Err(Breach::Deleted { id }),
-        (Some(&hit), Some(stored)) => {
-            verify_distance(schema, query, stored, hit).map(drop).or(Err(Breach::Stale { id }))
+        (Some(_), None) => Err(AnswerBreach::Deleted { id }),
+        (Some(&hit), Some(stored)) => verify_distance(schema, query, stored, hit)
+            .map(drop)
+            .or(Err(AnswerBreach::Stale { id })),
+        (None, Some(stored)) if stored == query && !reply.partial => {
+            Err(AnswerBreach::Missed { id })
         }
-        (None, Some(stored)) if stored == query && !reply.partial => Err(Breach::Missed { id }),
         (None, _) => Ok(()),
     }
 }
 
-impl Finding for Rounds {
+impl WorkloadReport for Rounds {
     fn failure(&self) -> Option<String> {
         let wrong = &self.counts.wrong_answers;
         (wrong.count > 0).then(|| format!("wrong answers: {wrong}")).or(self.background.failure())
@@ -232,7 +235,7 @@ impl Finding for Rounds {
 
 impl Display for Rounds {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
-        let Counts { completed, abandoned, repeated_steps, wrong_answers } = &self.counts;
+        let RoundCounts { completed, abandoned, repeated_steps, wrong_answers } = &self.counts;
         row!(f, "rounds", "{completed} in {:.1} s", self.seconds)?;
         row!(f, "missed or stale", "{wrong_answers}")?;
         row!(f, "abandoned rounds", "{abandoned}")?;
@@ -255,7 +258,7 @@ mod tests {
         stored: Option<&[f32]>,
         distance: Option<f32>,
         partial: bool,
-    ) -> Result<(), Breach> {
+    ) -> Result<(), AnswerBreach> {
         let schema = Schema { dim: 1, metric: Default::default(), datatype: Default::default() };
         let hits = distance.map(|distance| Hit { id: ID, distance }).into_iter().collect();
         judge(schema, ID, query, stored, &SearchReply { hits, partial, ..Default::default() })
@@ -264,7 +267,7 @@ mod tests {
     #[test]
     fn only_a_partial_reply_may_lack_the_saved_vector() {
         assert_eq!(verdict(NEW, Some(NEW), Some(0.0), false), Ok(()));
-        assert_eq!(verdict(NEW, Some(NEW), None, false), Err(Breach::Missed { id: ID }));
+        assert_eq!(verdict(NEW, Some(NEW), None, false), Err(AnswerBreach::Missed { id: ID }));
         assert_eq!(verdict(NEW, Some(NEW), None, true), Ok(()));
     }
 
@@ -272,12 +275,12 @@ mod tests {
     fn after_an_overwrite_the_id_is_ranked_by_its_new_vector_or_is_absent() {
         assert_eq!(verdict(OLD, Some(NEW), None, false), Ok(()));
         assert_eq!(verdict(OLD, Some(NEW), Some(4.0), false), Ok(()));
-        assert_eq!(verdict(OLD, Some(NEW), Some(0.0), true), Err(Breach::Stale { id: ID }));
+        assert_eq!(verdict(OLD, Some(NEW), Some(0.0), true), Err(AnswerBreach::Stale { id: ID }));
     }
 
     #[test]
     fn not_even_a_partial_reply_may_hold_a_deleted_id() {
         assert_eq!(verdict(NEW, None, None, false), Ok(()));
-        assert_eq!(verdict(NEW, None, Some(0.0), true), Err(Breach::Deleted { id: ID }));
+        assert_eq!(verdict(NEW, None, Some(0.0), true), Err(AnswerBreach::Deleted { id: ID }));
     }
 }

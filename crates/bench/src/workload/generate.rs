@@ -5,10 +5,10 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use serde::Serialize;
-use trellis_standin::{DIM, ExactSearch, Standin, Stream, write_fbin, write_truth};
+use trellis_standin::{DIM, ExactSearch, RowStream, Standin, write_fbin, write_truth};
 use trellis_types::Metric;
 
-use super::Finding;
+use super::WorkloadReport;
 use crate::args::Generate;
 use crate::measure::row;
 
@@ -28,10 +28,10 @@ pub fn run(options: &Generate) -> Result<Generated> {
     let standin = Standin::new(*seed);
     let blocks = (0..*rows)
         .step_by(BLOCK_ROWS as usize)
-        .map(|first| standin.rows(Stream::BASE, first..(first + BLOCK_ROWS).min(*rows)));
-    let asked = standin.rows(Stream::queries(0), 0..options.queries);
+        .map(|first| standin.rows(RowStream::BASE, first..(first + BLOCK_ROWS).min(*rows)));
+    let asked = standin.rows(RowStream::queries(0), 0..options.queries);
     let exact = ExactSearch { metric: Metric::L2, dim: DIM, queries: &asked, k: TRUTH_K };
-    let fill = |first, out: &mut [f32]| standin.fill(Stream::BASE, first, out);
+    let fill = |first, out: &mut [f32]| standin.fill(RowStream::BASE, first, out);
     std::fs::create_dir_all(dir)
         .and_then(|()| write_fbin(&base, *rows, DIM, blocks))
         .and_then(|()| write_fbin(&queries, options.queries, DIM, [asked.clone()]))
@@ -40,7 +40,7 @@ pub fn run(options: &Generate) -> Result<Generated> {
     Ok(Generated { base, queries, truth })
 }
 
-impl Finding for Generated {}
+impl WorkloadReport for Generated {}
 
 impl Display for Generated {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {

@@ -8,16 +8,16 @@ use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt};
 use serde::Serialize;
 use trellis_client::{CollectionSettings, SearchRequest};
-use trellis_standin::{DIM, ExactSearch, Standin, Stream, distance};
+use trellis_standin::{DIM, ExactSearch, RowStream, Standin, distance};
 use trellis_types::Metric;
 
-use super::Finding;
+use super::WorkloadReport;
 use super::examine::{Examination, examine, examine_fresh_import};
 use crate::args::{Asking, Grow};
-use crate::data::{Population, Queries, Write};
+use crate::data::{Population, Queries, WriteKind};
 use crate::load::Writer;
-use crate::measure::{Backlog, MIN_RECALL, row, verdict};
-use crate::target::{Connection, Target};
+use crate::measure::{Backlogs, MIN_RECALL, row, verdict};
+use crate::target::{BenchClient, Target};
 
 const BATCH: usize = 100;
 const K: usize = 10;
@@ -51,7 +51,7 @@ pub struct Grown {
 pub fn run(options: &Grow) -> Result<Grown> {
     let Grow { place, rows, datatype, .. } = options;
     ensure!(*rows >= MIN_ROWS, "--rows must be at least {MIN_ROWS}");
-    let control = Connection::shared(&place.access)?;
+    let control = BenchClient::shared(&place.access)?;
     let started = Instant::now();
     let settings =
         CollectionSettings { datatype: *datatype, ..CollectionSettings::new(DIM as u32) };
@@ -75,16 +75,16 @@ pub fn run(options: &Grow) -> Result<Grown> {
         probes += found.len() as u64;
         missed += found.iter().filter(|&&found| !found).count() as u64;
         saved += lap.len();
-        let unwired = Backlog::of(&target.control.cluster()?, &target.name).unwired;
+        let unlinked = Backlogs::of(&target.control.cluster()?, &target.name).unlinked;
         let [recall, newest] =
             target.control.runtime.block_on(quiz.recalls(&target, lap, options.asking))?;
         least_recall = least_recall.min(recall);
         eprintln!(
-            "{:>6.1} s  {saved} vectors at {rate:.0}/s, {} moved, {} unwired; recall {recall:.3}, and \
+            "{:>6.1} s  {saved} vectors at {rate:.0}/s, {} moved, {} unlinked; recall {recall:.3}, and \
              {newest:.3} in the newest regions; the fullest server has {:.2} times the mean",
             started.elapsed().as_secs_f64(),
             moves(&target)?,
-            unwired,
+            unlinked,
             largest_server(&target)?,
         );
     }
@@ -119,7 +119,7 @@ pub fn run(options: &Grow) -> Result<Grown> {
 
 fn by_region(standin: &Standin, rows: u64) -> Vec<u64> {
     let mut ids: Vec<u64> = (0..rows).collect();
-    ids.sort_by_cached_key(|&id| standin.region_of(Stream::BASE, id));
+    ids.sort_by_cached_key(|&id| standin.region_of(RowStream::BASE, id));
     ids
 }
 
@@ -127,7 +127,7 @@ fn by_region(standin: &Standin, rows: u64) -> Vec<u64> {
 /// whether each full search found its own.
 async fn insert(target: &Target, ids: &[u64], earlier: &[u64], calls: u64) -> Result<Vec<bool>> {
     let client = &target.control.client;
-    let writer = &Writer { target, client, write: Write::Insert };
+    let writer = &Writer { target, client, write: WriteKind::Insert };
     let batches = futures::stream::iter(ids.chunks(BATCH)).map(async |batch| {
         writer.insist_on(batch.to_vec()).await?;
         // Recent vectors are the likeliest to move, since theirs are the cells that have swollen.
@@ -151,7 +151,7 @@ struct Quiz {
 
 impl Quiz {
     fn new(target: &mut Target, count: u64) -> Result<Self> {
-        let stream = Stream::queries(target.take_query_set()?);
+        let stream = RowStream::queries(target.take_query_set()?);
         let standin = target.standin();
         Ok(Self {
             queries: standin.rows(stream, 0..count),
@@ -176,7 +176,7 @@ impl Quiz {
 
     /// The recall in all of the regions that have begun to arrive, and in those of the last lap.
     async fn recalls(&self, target: &Target, lap: &[u64], asking: Asking) -> Result<[f64; 2]> {
-        let region_of = |id: u64| target.standin().region_of(Stream::BASE, id);
+        let region_of = |id: u64| target.standin().region_of(RowStream::BASE, id);
         let first = region_of(lap[0]);
         let last = region_of(lap[lap.len() - 1]);
         let asked = (0..self.regions.len()).filter(|&number| self.regions[number] <= last);
@@ -234,7 +234,7 @@ fn largest_server(target: &Target) -> Result<f64> {
     Ok(held.iter().copied().fold(0.0, f64::max) * held.len() as f64 / held.iter().sum::<f64>())
 }
 
-impl Finding for Grown {
+impl WorkloadReport for Grown {
     fn failure(&self) -> Option<String> {
         let missed =
             (self.missed > 0).then(|| format!("{} saved vectors were not found", self.missed));

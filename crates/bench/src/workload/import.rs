@@ -9,11 +9,11 @@ use serde::Serialize;
 use trellis_client::{ImportOptions, Progress};
 use trellis_standin::Standin;
 
-use super::Finding;
+use super::WorkloadReport;
 use crate::args::Load;
 use crate::data::{LiveRows, Population};
 use crate::measure::row;
-use crate::target::Connection;
+use crate::target::BenchClient;
 
 #[derive(Serialize)]
 pub struct Imported {
@@ -24,7 +24,7 @@ pub struct Imported {
 
 pub fn run(options: &Load) -> Result<Imported> {
     let Load { place, rows, metric, datatype, target_recall } = options;
-    let control = Connection::shared(&place.access)?;
+    let control = BenchClient::shared(&place.access)?;
     let population = Population::new(place.seed, *rows);
     let settings =
         ImportOptions { metric: *metric, datatype: *datatype, target_recall: Some(*target_recall) };
@@ -35,7 +35,7 @@ pub fn run(options: &Load) -> Result<Imported> {
 
 /// Creates the collection `name` with the rows that are live in `population`.
 pub fn import_live_rows(
-    control: &Connection,
+    control: &BenchClient,
     name: &str,
     settings: ImportOptions,
     population: &Population,
@@ -54,7 +54,7 @@ pub fn import_live_rows(
     Ok(Imported { rows: made.count, seconds, partitions: made.partitions })
 }
 
-impl Finding for Imported {}
+impl WorkloadReport for Imported {}
 
 impl Display for Imported {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {

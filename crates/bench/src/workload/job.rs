@@ -2,14 +2,14 @@
 
 use anyhow::Result;
 
-use super::Finding;
-use crate::args::Run;
-use crate::data::{Queries, Shape};
+use super::WorkloadReport;
+use crate::args::RunArgs;
+use crate::data::{Queries, TrafficShape};
 use crate::load::{Pace, Trial};
-use crate::measure::{Observed, Report};
+use crate::measure::{Observed, TrialReport};
 use crate::target::Target;
 
-pub fn run(options: &Run) -> Result<Report> {
+pub fn run(options: &RunArgs) -> Result<TrialReport> {
     let mut trial = Trial::of_job(&options.job, options.rate.unwrap_or(0.0), options.seconds);
     trial.pace = options.concurrency.map_or(trial.pace, |in_flight| Pace::Closed { in_flight });
     trial.inserts_per_s = options.inserts.unwrap_or(trial.inserts_per_s);
@@ -20,20 +20,24 @@ pub fn run(options: &Run) -> Result<Report> {
 }
 
 /// Runs a trial from rest, on queries that have not been asked before, and scores it.
-pub fn hold(target: &mut Target, trial: &Trial, shape: Shape) -> Result<Report> {
+pub fn hold(target: &mut Target, trial: &Trial, shape: TrafficShape) -> Result<TrialReport> {
     let (observed, queries) = observe(target, trial, shape)?;
     Ok(observed.score(target, &queries))
 }
 
 /// Like [`hold`], but leaves the scoring to the caller.
-pub fn observe(target: &mut Target, trial: &Trial, shape: Shape) -> Result<(Observed, Queries)> {
+pub fn observe(
+    target: &mut Target,
+    trial: &Trial,
+    shape: TrafficShape,
+) -> Result<(Observed, Queries)> {
     target.settle()?;
     let queries = Queries::Endless(target.new_traffic(shape)?);
     let trial = Trial { generators: 1 + target.assistants.len() as u64, ..*trial };
     Ok((trial.run(target, &queries)?, queries))
 }
 
-impl Finding for Report {
+impl WorkloadReport for TrialReport {
     /// Missing a condition is a measurement. A wrong answer is a bug.
     fn failure(&self) -> Option<String> {
         let wrong = &self.figures.wrong_answers;

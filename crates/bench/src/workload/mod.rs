@@ -15,7 +15,7 @@ use std::fmt::Display;
 use serde::Serialize;
 
 /// What a workload found. It is printed as a table or as JSON.
-pub trait Finding: Display + Serialize {
+pub trait WorkloadReport: Display + Serialize {
     /// Why the command should exit with an error, once this has been printed.
     fn failure(&self) -> Option<String> {
         None

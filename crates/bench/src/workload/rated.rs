@@ -5,12 +5,12 @@ use std::fmt::{self, Display, Formatter};
 use anyhow::{Result, anyhow};
 use serde::Serialize;
 
-use super::Finding;
+use super::WorkloadReport;
 use super::job::{hold, observe};
 use crate::args::Rated;
-use crate::data::Shape;
+use crate::data::TrafficShape;
 use crate::load::{Pace, Trial};
-use crate::measure::{Report, row};
+use crate::measure::{TrialReport, row};
 use crate::target::Target;
 
 /// Probing ends when a rate that fails is within this factor of one that passes.
@@ -25,7 +25,7 @@ const MIN_PER_S: f64 = 50.0;
 const HOLD_SHARES: [f64; 7] = [1.0, 0.93, 0.85, 0.75, 0.62, 0.45, 0.25];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Stage {
+enum RatingStage {
     Probe,
     Hold,
 }
@@ -34,9 +34,9 @@ enum Stage {
 pub struct Rating {
     /// Absent if no rate could be held.
     rated_per_s: Option<f64>,
-    traffic: Shape,
+    traffic: TrafficShape,
     /// Every trial, in order. If there is a rated load, the last is its hold.
-    trials: Vec<Report>,
+    trials: Vec<TrialReport>,
 }
 
 pub fn run(options: &Rated) -> Result<Rating> {
@@ -48,19 +48,19 @@ pub fn run(options: &Rated) -> Result<Rating> {
     let rated_per_s = find(options.from as f64, |stage, per_s| {
         let trial = match stage {
             // Exact search takes longer than a probe does, and recall hardly depends on the rate.
-            Stage::Probe => {
+            RatingStage::Probe => {
                 Trial { samples: 0, ..Trial::of_job(&options.job, per_s, options.probe_seconds) }
             }
-            Stage::Hold => Trial::of_job(&options.job, per_s, options.seconds),
+            RatingStage::Hold => Trial::of_job(&options.job, per_s, options.seconds),
         };
-        let mut attempt = || -> Result<Report> {
+        let mut attempt = || -> Result<TrialReport> {
             let (observed, queries) = observe(&mut target, &trial, traffic)?;
             let report = observed.score_unless_failed(&target, &queries);
             eprintln!("{}", report.summary());
             Ok(report)
         };
         let mut report = attempt()?;
-        if stage == Stage::Probe && may_be_a_hiccup(&report) {
+        if stage == RatingStage::Probe && may_be_a_hiccup(&report) {
             trials.push(std::mem::replace(&mut report, attempt()?));
         }
         // No lower rate excuses a wrong answer.
@@ -86,7 +86,7 @@ fn prime(target: &mut Target, options: &Rated) -> Result<()> {
 
 /// One stall can spoil the p99 of a short probe, and would then cap the whole search. Overload is
 /// different: it slows the median too.
-fn may_be_a_hiccup(report: &Report) -> bool {
+fn may_be_a_hiccup(report: &TrialReport) -> bool {
     const CALM_SHARE_OF_BOUND: f64 = 0.2;
     let calm = report.figures.searches.latency_ms.p50 < CALM_SHARE_OF_BOUND * report.p99_under_ms;
     calm && !report.unmet.is_empty() && report.failure().is_none()
@@ -95,7 +95,7 @@ fn may_be_a_hiccup(report: &Report) -> bool {
 /// Finds the highest rate whose hold passes. `passes` may end the search by giving no verdict.
 fn find(
     from: f64,
-    mut passes: impl FnMut(Stage, f64) -> Result<Option<bool>>,
+    mut passes: impl FnMut(RatingStage, f64) -> Result<Option<bool>>,
 ) -> Result<Option<f64>> {
     let (mut passed, mut failed) = (None, None);
     let best = loop {
@@ -107,14 +107,14 @@ fn find(
             (Some(passed), Some(failed)) if failed <= passed * RESOLUTION => break passed,
             (Some(passed), Some(failed)) => f64::sqrt(passed * failed),
         };
-        match passes(Stage::Probe, per_s.round())? {
+        match passes(RatingStage::Probe, per_s.round())? {
             Some(true) => passed = Some(per_s),
             Some(false) => failed = Some(per_s),
             None => return Ok(None),
         }
     };
     for per_s in HOLD_SHARES.map(|share| (share * best).round()) {
-        match passes(Stage::Hold, per_s)? {
+        match passes(RatingStage::Hold, per_s)? {
             Some(false) => {}
             verdict => return Ok(verdict.map(|_| per_s)),
         }
@@ -122,10 +122,10 @@ fn find(
     Ok(None)
 }
 
-impl Finding for Rating {
+impl WorkloadReport for Rating {
     fn failure(&self) -> Option<String> {
         let none = self.rated_per_s.is_none().then(|| "no rate met every condition".into());
-        self.trials.iter().find_map(Report::failure).or(none)
+        self.trials.iter().find_map(TrialReport::failure).or(none)
     }
 }
 
@@ -147,7 +147,7 @@ mod tests {
 
     /// The rating of a cluster that takes one rate in a burst and another for long.
     fn rate(from: f64, burst: f64, sustained: f64) -> Option<f64> {
-        let limit = |stage| if stage == Stage::Probe { burst } else { sustained };
+        let limit = |stage| if stage == RatingStage::Probe { burst } else { sustained };
         find(from, |stage, per_s| Ok(Some(per_s <= limit(stage)))).unwrap()
     }
 
@@ -171,8 +171,8 @@ mod tests {
     fn a_wrong_answer_in_a_hold_ends_the_search_with_no_rating() {
         let mut holds = 0;
         let found = find(1000.0, |stage, per_s| {
-            holds += u32::from(stage == Stage::Hold);
-            Ok((stage == Stage::Probe).then_some(per_s < 5000.0))
+            holds += u32::from(stage == RatingStage::Hold);
+            Ok((stage == RatingStage::Probe).then_some(per_s < 5000.0))
         });
         assert_eq!((found.unwrap(), holds), (None, 1));
     }

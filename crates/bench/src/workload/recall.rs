@@ -5,24 +5,24 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
-use trellis_standin::{DIM, Fbin, Stream, distance, read_truth};
+use trellis_standin::{DIM, Fbin, RowStream, distance, read_truth};
 
-use super::Finding;
-use crate::args::Recall;
+use super::WorkloadReport;
+use crate::args::RecallArgs;
 use crate::data::Queries;
 use crate::load::Trial;
-use crate::measure::Report;
+use crate::measure::TrialReport;
 use crate::target::Target;
 
 #[derive(Serialize)]
 pub struct Recalled {
     #[serde(flatten)]
-    report: Report,
+    report: TrialReport,
     #[serde(skip)]
     at_least: f64,
 }
 
-pub fn run(options: &Recall) -> Result<Recalled> {
+pub fn run(options: &RecallArgs) -> Result<Recalled> {
     let (mut target, queries) = match options.base.as_ref().zip(options.queries.as_ref()) {
         Some((base, queries)) => {
             let target = Target::of_file(&options.place, open(base)?)?;
@@ -55,7 +55,7 @@ pub fn run(options: &Recall) -> Result<Recalled> {
 
 /// Stand-in queries that no earlier run has asked.
 pub fn new_queries(target: &mut Target, count: u64) -> Result<Queries> {
-    let stream = Stream::queries(target.take_query_set()?);
+    let stream = RowStream::queries(target.take_query_set()?);
     Ok(Queries::Listed { dim: DIM, vectors: target.standin().rows(stream, 0..count) })
 }
 
@@ -88,7 +88,7 @@ fn read_radii(path: &Path, target: &Target, queries: &Queries, k: usize) -> Resu
     radii.with_context(|| format!("--truth must name {k} rows of --base for every query"))
 }
 
-impl Finding for Recalled {
+impl WorkloadReport for Recalled {
     fn failure(&self) -> Option<String> {
         let recall = self.report.figures.recall.unwrap_or_default().mean;
         let least = self.at_least;

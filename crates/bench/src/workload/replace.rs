@@ -6,11 +6,11 @@ use std::time::Instant;
 use anyhow::{Result, ensure};
 use serde::Serialize;
 
-use super::Finding;
+use super::WorkloadReport;
 use super::examine::{Examination, examine, examine_fresh_import};
 use super::recall::new_queries;
 use crate::args::Replace;
-use crate::data::Write;
+use crate::data::WriteKind;
 use crate::measure::{MIN_RECALL, row, verdict};
 use crate::target::Target;
 
@@ -52,11 +52,11 @@ pub fn run(options: &Replace) -> Result<Wear> {
 
 fn replace_all(target: &mut Target) -> Result<()> {
     let live = target.population.live();
-    let [inserted, deleted] = Write::BOTH.map(|write| target.population.progress(write).next);
+    let [inserted, deleted] = WriteKind::BOTH.map(|write| target.population.progress(write).next);
     ensure!(inserted >= deleted, "the collection has shrunk since its import; load it again");
     for done in (1..=TURNS).map(|turn| live * turn / TURNS) {
-        target.population.progress_mut(Write::Insert).owe_up_to(inserted + done);
-        target.population.progress_mut(Write::Delete).owe_up_to(deleted + done);
+        target.population.progress_mut(WriteKind::Insert).owe_up_to(inserted + done);
+        target.population.progress_mut(WriteKind::Delete).owe_up_to(deleted + done);
         target.catch_up()?;
     }
     Ok(())
@@ -82,7 +82,7 @@ fn unmet(stages: &[Examination], work_over_fresh: f64) -> Vec<String> {
     unmet
 }
 
-impl Finding for Wear {
+impl WorkloadReport for Wear {
     fn failure(&self) -> Option<String> {
         self.stages.iter().chain([&self.fresh]).find_map(Examination::failure)
     }

@@ -18,17 +18,17 @@ use trellis_api::proto::{
 };
 use trellis_api::{CollectionSettings, Datatype, Error, ErrorCode, Metric, pack_vector};
 
-use self::session::Session;
+use self::session::ImportSession;
 pub use self::source::{Progress, RowSource, Rows, SourceError};
 use crate::Client;
-use crate::access::Channel;
+use crate::access::GrpcChannel;
 
 const BATCH_BYTES: usize = 4 << 20;
 const OVERLOAD_PAUSE: Duration = Duration::from_millis(50);
 const OVERLOAD_PATIENCE: Duration = Duration::from_secs(300);
 const REACH_TIMEOUT: Duration = Duration::from_secs(5);
 
-type Stub = ImportClient<Channel>;
+type ImportStub = ImportClient<GrpcChannel>;
 
 /// The settings of an imported collection that its rows do not determine.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -63,7 +63,7 @@ impl Client {
         let settings = Some(settings.into());
         let start = ImportStart { collection: name.to_owned(), settings, rows: source.len() };
 
-        let mut session = Session::open(Stub::new(self.bulk_channel()?), start).await?;
+        let mut session = ImportSession::open(ImportStub::new(self.bulk_channel()?), start).await?;
         let outcome = run(self, &mut session, &source, &progress).await;
         session.close().await;
         outcome
@@ -72,7 +72,7 @@ impl Client {
 
 async fn run(
     client: &Client,
-    session: &mut Session,
+    session: &mut ImportSession,
     source: &Arc<dyn RowSource>,
     progress: &(impl Fn(Progress) + Sync),
 ) -> Result<ImportSummary, Error> {
@@ -103,9 +103,9 @@ async fn run(
 }
 
 /// The servers that take rows, if any. Behind a proxy, their own addresses may be of no use here.
-async fn reachable(client: &Client, intake: &ImportIntake) -> Option<Vec<Stub>> {
+async fn reachable(client: &Client, intake: &ImportIntake) -> Option<Vec<ImportStub>> {
     let reach = async |url: &String| {
-        let mut stub = Stub::new(client.bulk_channel_to(url).ok()?);
+        let mut stub = ImportStub::new(client.bulk_channel_to(url).ok()?);
         let nothing = SendRowsRequest { import: intake.import, rows: None };
         tokio::time::timeout(REACH_TIMEOUT, stub.send_rows(nothing)).await.ok()?.ok()?;
         Some(stub)
@@ -115,7 +115,7 @@ async fn reachable(client: &Client, intake: &ImportIntake) -> Option<Vec<Stub>> 
 }
 
 async fn send_rows(
-    servers: &[Stub],
+    servers: &[ImportStub],
     import: u32,
     source: &Arc<dyn RowSource>,
     progress: &(impl Fn(Progress) + Sync),
@@ -145,7 +145,7 @@ async fn send_rows(
 }
 
 /// A server that has no memory for a batch refuses it unread, so it is safe to send it again.
-async fn send_batch(server: &mut Stub, batch: SendRowsRequest) -> Result<(), Error> {
+async fn send_batch(server: &mut ImportStub, batch: SendRowsRequest) -> Result<(), Error> {
     let give_up_at = Instant::now() + OVERLOAD_PATIENCE;
     loop {
         match server.send_rows(batch.clone()).await.map_err(Error::from) {

@@ -11,19 +11,19 @@ use trellis_api::proto::import_event::Event;
 use trellis_api::proto::import_step::Step;
 use trellis_api::proto::{Empty, ImportEvent, ImportStart, ImportStep};
 
-use super::{Stub, out_of_turn};
+use super::{ImportStub, out_of_turn};
 
 const ALIVE_INTERVAL: Duration = Duration::from_secs(2);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(15);
 
-pub struct Session {
-    stub: Stub,
+pub struct ImportSession {
+    stub: ImportStub,
     steps: mpsc::Sender<Step>,
     events: Streaming<ImportEvent>,
 }
 
-impl Session {
-    pub async fn open(mut stub: Stub, start: ImportStart) -> Result<Self, Error> {
+impl ImportSession {
+    pub async fn open(mut stub: ImportStub, start: ImportStart) -> Result<Self, Error> {
         let (steps, queued) = mpsc::channel(2);
         steps.try_send(Step::Start(start)).expect("the queue is empty");
         let outgoing = stream::unfold(queued, |mut queued| async move {
@@ -36,7 +36,7 @@ impl Session {
     }
 
     /// The server that conducts the import.
-    pub fn stub(&self) -> Stub {
+    pub fn stub(&self) -> ImportStub {
         self.stub.clone()
     }
 

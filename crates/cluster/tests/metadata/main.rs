@@ -2,17 +2,17 @@
 
 mod golden;
 mod moves;
-mod readers;
+mod read_replicas;
 mod zones;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_cluster::planner::{self, Health};
+use trellis_cluster::planner::{self, ClusterHealth};
 use trellis_cluster::{
-    Build, ClusterId, Command, Generation, METADATA_GROUP, Metadata, Origin, Outcome, Registry,
-    Rejection, Server, Settings, Ticket,
+    Build, ClusterId, CommandOutcome, Generation, METADATA_GROUP, Metadata, MetadataCommand,
+    PartitionOrigin, ProposalTicket, Registry, Rejection, ServerMetadata, Settings,
 };
 use trellis_store::{Blobs, MemoryDisk};
 use trellis_types::format::FormatVersion;
@@ -27,7 +27,7 @@ struct Cluster {
     catching_up: BTreeSet<ServerId>,
 }
 
-impl Health for Cluster {
+impl ClusterHealth for Cluster {
     fn down_for(&self, server: ServerId) -> Option<Duration> {
         self.down.get(&server).copied()
     }
@@ -46,7 +46,7 @@ impl Health for Cluster {
 
     fn serves(&self, server: ServerId, group: PartitionId) -> bool {
         (self.metadata().placement(group).contains(&server)
-            || self.metadata().readers(group).contains(&server))
+            || self.metadata().read_replicas(group).contains(&server))
             && !self.down.contains_key(&server)
             && !self.catching_up.contains(&server)
     }
@@ -70,7 +70,8 @@ impl Cluster {
         let registry = Registry::new(Arc::new(metadata));
         let mut cluster =
             Self { registry, tickets: 0, down: BTreeMap::new(), catching_up: BTreeSet::new() };
-        servers.for_each(|server| assert_eq!(cluster.apply(Command::Admit(server)), Ok(None)));
+        servers
+            .for_each(|server| assert_eq!(cluster.apply(MetadataCommand::Admit(server)), Ok(None)));
         cluster
     }
 
@@ -78,13 +79,13 @@ impl Cluster {
         self.registry.metadata()
     }
 
-    fn apply(&mut self, command: Command) -> Outcome {
+    fn apply(&mut self, command: MetadataCommand) -> CommandOutcome {
         self.tickets += 1;
-        self.registry.apply(Ticket { server: ServerId(0), number: self.tickets }, command)
+        self.registry.apply(ProposalTicket { server: ServerId(0), number: self.tickets }, command)
     }
 
-    fn creation(&self, name: &str) -> Command {
-        Command::Create {
+    fn creation(&self, name: &str) -> MetadataCommand {
+        MetadataCommand::Create {
             settings: settings(name),
             placement: planner::place_new(self.metadata(), self),
             origin: origin(),
@@ -93,8 +94,8 @@ impl Cluster {
 
     fn drop_collection(&mut self, name: &str) {
         let (id, _) = self.metadata().collection_named(name).unwrap();
-        self.apply(Command::Drop(id)).unwrap();
-        self.apply(Command::Closed(self.metadata().partitions_of(id).collect())).unwrap();
+        self.apply(MetadataCommand::Drop(id)).unwrap();
+        self.apply(MetadataCommand::Closed(self.metadata().partitions_of(id).collect())).unwrap();
     }
 
     fn create(&mut self, name: &str) -> PartitionId {
@@ -102,13 +103,17 @@ impl Cluster {
         self.metadata().collections[&id].layout.as_ref().unwrap().partitions[0]
     }
 
-    fn lay_out(&mut self, collection: CollectionId, placements: Vec<Vec<ServerId>>) -> Outcome {
+    fn lay_out(
+        &mut self,
+        collection: CollectionId,
+        placements: Vec<Vec<ServerId>>,
+    ) -> CommandOutcome {
         let router =
             Blobs::new(Arc::new(MemoryDisk::new()), PartitionId(1)).write(b"router").unwrap();
-        self.apply(Command::LayOut { collection, router, owners: vec![0], placements })
+        self.apply(MetadataCommand::LayOut { collection, router, owners: vec![0], placements })
     }
 
-    fn plan(&self) -> Vec<Command> {
+    fn plan(&self) -> Vec<MetadataCommand> {
         planner::plan(self.metadata(), self, REBUILD_AFTER)
     }
 
@@ -124,8 +129,8 @@ impl Cluster {
     }
 }
 
-fn server(number: usize, zone: char) -> Server {
-    Server {
+fn server(number: usize, zone: char) -> ServerMetadata {
+    ServerMetadata {
         build: Build { name: "1.0".into(), formats: FormatVersion(3)..=FormatVersion(4) },
         endpoint: format!("host:{number}").into(),
         zone: Some(zone.into()),
@@ -139,8 +144,12 @@ fn settings(name: &str) -> Settings {
     Settings { name: name.into(), schema, target_recall: 0.95 }
 }
 
-fn origin() -> Origin {
-    Origin { founders: Vec::new(), manifest: Default::default(), builder: ServerId(0) }
+fn origin() -> PartitionOrigin {
+    PartitionOrigin {
+        initial_members: Vec::new(),
+        manifest: Default::default(),
+        builder: ServerId(0),
+    }
 }
 
 fn ids(servers: &[u32]) -> Vec<ServerId> {
@@ -148,17 +157,17 @@ fn ids(servers: &[u32]) -> Vec<ServerId> {
 }
 
 #[test]
-fn a_server_that_knocks_twice_is_admitted_once_and_only_five_keep_the_metadata() {
+fn a_server_that_asks_to_join_twice_is_admitted_once_and_only_five_keep_the_metadata() {
     let mut cluster = Cluster::in_zones("aaaaaaa");
-    cluster.apply(Command::Admit(server(3, 'a'))).unwrap();
+    cluster.apply(MetadataCommand::Admit(server(3, 'a'))).unwrap();
     assert_eq!(cluster.metadata().servers.len(), 7);
-    assert_eq!(cluster.metadata().keepers, ids(&[0, 1, 2, 3, 4]));
+    assert_eq!(cluster.metadata().voters, ids(&[0, 1, 2, 3, 4]));
 }
 
 #[test]
 fn a_late_repeat_of_a_creation_does_not_bring_a_deleted_collection_back() {
     let mut cluster = Cluster::in_zones("aaa");
-    let ticket = Ticket { server: ServerId(1), number: 1 };
+    let ticket = ProposalTicket { server: ServerId(1), number: 1 };
     let creation = cluster.creation("photos");
     let first = cluster.registry.apply(ticket, creation.clone());
     cluster.drop_collection("photos");
@@ -169,20 +178,20 @@ fn a_late_repeat_of_a_creation_does_not_bring_a_deleted_collection_back() {
 #[test]
 fn a_dropped_collection_keeps_its_name_until_its_last_partition_is_closed() {
     let mut cluster = Cluster::in_zones("aaa");
-    let id = cluster.apply(Command::Reserve(settings("photos"))).unwrap().unwrap();
+    let id = cluster.apply(MetadataCommand::Reserve(settings("photos"))).unwrap().unwrap();
     cluster.lay_out(id, vec![ids(&[0, 1, 2]); 2]).unwrap();
     let partitions = Vec::from_iter(cluster.metadata().partitions_of(id));
     for &partition in &partitions {
-        cluster.apply(Command::Attach(partition, origin())).unwrap();
+        cluster.apply(MetadataCommand::Attach(partition, origin())).unwrap();
     }
-    cluster.apply(Command::Publish(id)).unwrap();
-    assert_eq!(cluster.apply(Command::Forget(id)), Err(Rejection::OutOfOrder));
+    cluster.apply(MetadataCommand::Publish(id)).unwrap();
+    assert_eq!(cluster.apply(MetadataCommand::Forget(id)), Err(Rejection::OutOfOrder));
 
-    cluster.apply(Command::Drop(id)).unwrap();
-    assert_eq!(cluster.apply(Command::Drop(id)), Err(Rejection::NoSuchCollection));
+    cluster.apply(MetadataCommand::Drop(id)).unwrap();
+    assert_eq!(cluster.apply(MetadataCommand::Drop(id)), Err(Rejection::NoSuchCollection));
     for partition in partitions {
         assert_eq!(cluster.apply(cluster.creation("photos")), Err(Rejection::BeingDropped));
-        cluster.apply(Command::Closed(vec![partition])).unwrap();
+        cluster.apply(MetadataCommand::Closed(vec![partition])).unwrap();
     }
     assert!(cluster.apply(cluster.creation("photos")).is_ok_and(|new| new != Some(id)));
 }
@@ -192,36 +201,36 @@ fn creating_again_succeeds_only_with_the_same_settings() {
     let mut cluster = Cluster::in_zones("a");
     assert_eq!(cluster.create("photos"), cluster.create("photos"));
     let settings = Settings { target_recall: 0.5, ..settings("photos") };
-    let other = Command::Create { settings, placement: ids(&[0]), origin: origin() };
+    let other = MetadataCommand::Create { settings, placement: ids(&[0]), origin: origin() };
     assert_eq!(cluster.apply(other), Err(Rejection::NameTaken));
 }
 
 #[test]
 fn an_import_holds_its_name_unseen_until_every_partition_is_attached_and_it_is_published() {
     let mut cluster = Cluster::in_zones("aaa");
-    let id = cluster.apply(Command::Reserve(settings("photos"))).unwrap().unwrap();
+    let id = cluster.apply(MetadataCommand::Reserve(settings("photos"))).unwrap().unwrap();
     assert_eq!(cluster.apply(cluster.creation("photos")), Err(Rejection::NameTaken));
     assert_eq!(cluster.lay_out(id, vec![ids(&[0, 1, 1])]), Err(Rejection::BadPlacement));
     cluster.lay_out(id, vec![ids(&[0, 1, 2]); 2]).unwrap();
 
     for partition in Vec::from_iter(cluster.metadata().partitions.keys().copied()) {
-        assert_eq!(cluster.apply(Command::Publish(id)), Err(Rejection::OutOfOrder));
-        cluster.apply(Command::Attach(partition, origin())).unwrap();
+        assert_eq!(cluster.apply(MetadataCommand::Publish(id)), Err(Rejection::OutOfOrder));
+        cluster.apply(MetadataCommand::Attach(partition, origin())).unwrap();
     }
     assert!(cluster.metadata().collection_named("photos").is_none());
-    cluster.apply(Command::Publish(id)).unwrap();
-    assert_eq!(cluster.apply(Command::Abort(id)), Err(Rejection::OutOfOrder));
+    cluster.apply(MetadataCommand::Publish(id)).unwrap();
+    assert_eq!(cluster.apply(MetadataCommand::Abort(id)), Err(Rejection::OutOfOrder));
     assert!(cluster.metadata().collection_named("photos").is_some());
 }
 
 #[test]
 fn an_import_whose_server_stays_silent_is_aborted() {
     let mut cluster = Cluster::in_zones("aaa");
-    let id = cluster.apply(Command::Reserve(settings("photos"))).unwrap().unwrap();
+    let id = cluster.apply(MetadataCommand::Reserve(settings("photos"))).unwrap().unwrap();
     cluster.down.insert(ServerId(0), Duration::from_secs(2));
     assert_eq!(cluster.plan(), []);
     cluster.down.insert(ServerId(0), Duration::from_secs(20));
-    assert_eq!(cluster.plan(), [Command::Abort(id)]);
+    assert_eq!(cluster.plan(), [MetadataCommand::Abort(id)]);
 }
 
 #[test]
@@ -239,7 +248,7 @@ fn stale_metadata_does_not_take_a_newer_partition_for_a_dropped_one() {
 #[test]
 fn leaders_are_spread_even_if_every_placement_names_the_same_server_first() {
     let mut cluster = Cluster::in_zones("aaa");
-    let id = cluster.apply(Command::Reserve(settings("photos"))).unwrap().unwrap();
+    let id = cluster.apply(MetadataCommand::Reserve(settings("photos"))).unwrap().unwrap();
     cluster.lay_out(id, vec![ids(&[0, 1, 2]); 12]).unwrap();
     for server in ids(&[0, 1, 2]) {
         let partitions = cluster.metadata().partitions.values();
@@ -252,7 +261,7 @@ fn replicas_are_topped_up_to_three_as_servers_join() {
     let mut cluster = Cluster::in_zones("a");
     let partition = cluster.create("photos");
     for (number, replicas) in [(1, 2), (2, 3), (3, 3)] {
-        cluster.apply(Command::Admit(server(number, 'a'))).unwrap();
+        cluster.apply(MetadataCommand::Admit(server(number, 'a'))).unwrap();
         cluster.follow_plans();
         assert_eq!(cluster.metadata().placement(partition).len(), replicas);
     }
@@ -279,7 +288,7 @@ fn a_server_is_given_one_replica_at_a_time() {
     for name in ["one", "two", "three"] {
         cluster.create(name);
     }
-    cluster.apply(Command::Admit(server(3, 'a'))).unwrap();
+    cluster.apply(MetadataCommand::Admit(server(3, 'a'))).unwrap();
     cluster.down.insert(ServerId(0), REBUILD_AFTER);
     let [first] = cluster.plan().try_into().unwrap();
     cluster.apply(first).unwrap();
@@ -307,13 +316,14 @@ fn a_generation_passes_through_each_stage_once_however_often_a_command_is_repeat
     let partitions = vec![((1..4).map(ServerId).collect(), origin())];
     let generation = Generation { router, owners: vec![1, 0], partitions };
 
-    let mut command = Command::Post(id, layout(&cluster).stage, generation);
-    for phase in [Phase::Posted, Phase::Announced, Phase::Switched, Phase::Moving, Phase::Settled] {
+    let mut command = MetadataCommand::Prepare(id, layout(&cluster).stage, generation);
+    for phase in [Phase::Preparing, Phase::Announced, Phase::Switched, Phase::Moving, Phase::Stable]
+    {
         assert_eq!(cluster.apply(command.clone()), Ok(Some(id)));
         assert_eq!(cluster.apply(command), Err(Rejection::OutOfOrder));
         assert_eq!(layout(&cluster).stage, Stage { generation: 1, phase });
-        assert_eq!(layout(&cluster).former.is_some(), phase != Phase::Settled);
-        command = Command::Advance(id, layout(&cluster).stage);
+        assert_eq!(layout(&cluster).former.is_some(), phase != Phase::Stable);
+        command = MetadataCommand::Advance(id, layout(&cluster).stage);
     }
     assert_eq!(cluster.apply(command), Err(Rejection::OutOfOrder), "only a plan begins the next");
     let layout = layout(&cluster);

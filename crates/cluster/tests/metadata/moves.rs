@@ -13,35 +13,36 @@ impl Cluster {
     }
 
     pub fn import_onto(&mut self, name: &str, placements: Vec<Vec<ServerId>>) {
-        let id = self.apply(Command::Reserve(settings(name))).unwrap().unwrap();
+        let id = self.apply(MetadataCommand::Reserve(settings(name))).unwrap().unwrap();
         self.lay_out(id, placements).unwrap();
         for partition in self.metadata().collections[&id].layout.clone().unwrap().partitions.iter()
         {
-            self.apply(Command::Attach(*partition, origin())).unwrap();
+            self.apply(MetadataCommand::Attach(*partition, origin())).unwrap();
         }
-        self.apply(Command::Publish(id)).unwrap();
+        self.apply(MetadataCommand::Publish(id)).unwrap();
     }
 
     pub fn admit(&mut self, zones: &str) {
         for zone in zones.chars() {
-            self.apply(Command::Admit(server(100 + self.tickets as usize, zone))).unwrap();
+            self.apply(MetadataCommand::Admit(server(100 + self.tickets as usize, zone))).unwrap();
         }
     }
 
-    /// Sets a goal, and says whether one was needed.
+    /// Sets a target placement, and says whether one was needed.
     pub fn aim(&mut self) -> bool {
         let servers = balance::sharers(self.metadata(), self).unwrap();
-        let goal = balance::even_out(self.metadata(), &servers);
+        let target_placement = balance::even_out(self.metadata(), &servers);
         balance::is_uneven(self.metadata(), &servers)
-            && self.apply(Command::Aim(Some(goal))).is_ok()
+            && self.apply(MetadataCommand::Aim(Some(target_placement))).is_ok()
     }
 
-    /// Follows goals until none is needed, and returns how many replicas were copied.
+    /// Follows target placements until none is needed, and returns how many replicas were copied.
     pub fn settle(&mut self) -> usize {
         let mut copies = 0;
-        while self.metadata().goal.is_some() || self.aim() || !self.plan().is_empty() {
+        while self.metadata().target_placement.is_some() || self.aim() || !self.plan().is_empty() {
             for command in self.plan() {
-                copies += usize::from(matches!(&command, Command::Place { group, from, to }
+                copies +=
+                    usize::from(matches!(&command, MetadataCommand::Place { group, from, to }
                     if *group != METADATA_GROUP && to.len() > from.len()));
                 self.apply(command).unwrap();
                 let mut placements = self.metadata().partitions.values().map(|p| &p.placement);
@@ -89,7 +90,7 @@ fn collections_of_one_partition_are_shared_out_as_if_they_were_one() {
 }
 
 #[test]
-fn no_goal_is_set_until_every_partition_has_three_replicas() {
+fn no_target_placement_is_set_until_every_partition_has_three_replicas() {
     let mut cluster = Cluster::in_zones("a");
     for name in ["one", "two", "three", "four"] {
         cluster.create(name);
@@ -135,7 +136,10 @@ fn a_move_whose_receiver_dies_is_undone() {
     assert_eq!(cluster.shares(), [12, 12, 12, 12, 12, 1]);
     cluster.down.insert(ServerId(5), Duration::from_secs(1));
     cluster.follow_plans();
-    assert_eq!((cluster.shares(), &cluster.metadata().goal), (vec![12, 12, 12, 12, 12, 0], &None));
+    assert_eq!(
+        (cluster.shares(), &cluster.metadata().target_placement),
+        (vec![12, 12, 12, 12, 12, 0], &None)
+    );
 }
 
 #[test]
@@ -158,12 +162,12 @@ fn a_drained_server_gives_up_its_replicas_and_its_vote_and_its_id_is_not_used_ag
     let mut cluster = Cluster::in_zones("aaaaaa");
     cluster.import("photos", 10);
     for server in ids(&[5, 0]) {
-        cluster.apply(Command::Drain(server)).unwrap();
-        assert_eq!(cluster.apply(Command::Remove(server)), Err(Rejection::OutOfOrder));
+        cluster.apply(MetadataCommand::Drain(server)).unwrap();
+        assert_eq!(cluster.apply(MetadataCommand::Remove(server)), Err(Rejection::OutOfOrder));
     }
     assert_eq!(cluster.settle(), 10);
     assert!(matches!(cluster.shares()[..], [7..=8, 7..=8, 7..=8, 7..=8]));
-    assert_eq!(cluster.metadata().keepers, ids(&[1, 2, 3, 4]));
+    assert_eq!(cluster.metadata().voters, ids(&[1, 2, 3, 4]));
     cluster.admit("a");
     assert_eq!(Vec::from_iter(cluster.metadata().servers.keys().copied()), ids(&[1, 2, 3, 4, 6]));
 }
@@ -171,8 +175,8 @@ fn a_drained_server_gives_up_its_replicas_and_its_vote_and_its_id_is_not_used_ag
 #[test]
 fn no_drain_may_leave_fewer_than_three_servers() {
     let mut cluster = Cluster::in_zones("aaaa");
-    assert_eq!(cluster.apply(Command::Drain(ServerId(4))), Err(Rejection::NoSuchServer));
-    assert_eq!(cluster.apply(Command::Drain(ServerId(3))), Ok(None));
-    assert_eq!(cluster.apply(Command::Drain(ServerId(3))), Ok(None));
-    assert_eq!(cluster.apply(Command::Drain(ServerId(2))), Err(Rejection::TooFewServers));
+    assert_eq!(cluster.apply(MetadataCommand::Drain(ServerId(4))), Err(Rejection::NoSuchServer));
+    assert_eq!(cluster.apply(MetadataCommand::Drain(ServerId(3))), Ok(None));
+    assert_eq!(cluster.apply(MetadataCommand::Drain(ServerId(3))), Ok(None));
+    assert_eq!(cluster.apply(MetadataCommand::Drain(ServerId(2))), Err(Rejection::TooFewServers));
 }

@@ -2,7 +2,7 @@
 
 use proptest::prelude::*;
 use proptest::sample::Index;
-use trellis_cluster::balance::{self, Goal};
+use trellis_cluster::balance::{self, TargetPlacement};
 
 use super::*;
 
@@ -17,10 +17,11 @@ enum Event {
     Start(Index),
     /// A server begins to copy its replicas again, or is done with that.
     ToggleCatchingUp(Index),
-    AddReader(Index, Index),
-    /// The balancer sets a goal.
+    AddReadReplica(Index, Index),
+    /// The balancer sets a target placement.
     EvenOut,
-    /// A goal with no regard to zones. Annealing may change any number of a partition's replicas.
+    /// A target placement with no regard to zones. Annealing may change any number of a partition's
+    /// replicas.
     AimAnywhere(Vec<[Index; 3]>),
     Plan,
 }
@@ -34,7 +35,7 @@ fn event() -> impl Strategy<Value = Event> {
         2 => (index(), down_for).prop_map(|(server, span)| Event::Stop(server, span)),
         6 => index().prop_map(Event::Start),
         1 => index().prop_map(Event::ToggleCatchingUp),
-        1 => (index(), index()).prop_map(|(partition, server)| Event::AddReader(partition, server)),
+        1 => (index(), index()).prop_map(|(partition, server)| Event::AddReadReplica(partition, server)),
         2 => Just(Event::EvenOut),
         2 => placements().prop_map(Event::AimAnywhere),
         20 => Just(Event::Plan),
@@ -58,10 +59,12 @@ impl Cluster {
         match event {
             Event::Join(zone) => self.admit(&zone),
             // A refusal is as good an outcome as any.
-            Event::Drain(server) => drop(self.apply(Command::Drain(*server.get(&servers)))),
-            Event::AddReader(partition, server) => {
-                let _ = self
-                    .apply(Command::AddReader(*partition.get(&partitions), *server.get(&servers)));
+            Event::Drain(server) => drop(self.apply(MetadataCommand::Drain(*server.get(&servers)))),
+            Event::AddReadReplica(partition, server) => {
+                let _ = self.apply(MetadataCommand::AddReadReplica(
+                    *partition.get(&partitions),
+                    *server.get(&servers),
+                ));
             }
             Event::Stop(server, span) => drop(self.down.insert(*server.get(&servers), span)),
             Event::Start(server) => drop(self.down.remove(server.get(&servers))),
@@ -73,13 +76,14 @@ impl Cluster {
                 let Some(servers) = sharers else { return };
                 let chosen = choices.iter().map(|choices| three_of(&servers, choices));
                 let placements = partitions.into_iter().zip(chosen).collect();
-                self.apply(Command::Aim(Some(Goal { servers, placements }))).unwrap();
+                self.apply(MetadataCommand::Aim(Some(TargetPlacement { servers, placements })))
+                    .unwrap();
             }
             Event::Plan => self.plan().into_iter().for_each(|command| self.apply_checked(command)),
         }
     }
 
-    fn apply_checked(&mut self, command: Command) {
+    fn apply_checked(&mut self, command: MetadataCommand) {
         let survivable = |cluster: &Self| {
             let partitions = cluster.metadata().partitions.keys();
             BTreeSet::from_iter(partitions.flat_map(|&id| cluster.survivable_zones(id)))
@@ -122,8 +126,8 @@ proptest! {
         cluster.down.clear();
         cluster.catching_up.clear();
         for (id, partition) in cluster.metadata().partitions.clone() {
-            for reader in partition.readers {
-                cluster.apply(Command::RetireReader(id, reader)).unwrap();
+            for read_replica in partition.read_replicas {
+                cluster.apply(MetadataCommand::RetireReadReplica(id, read_replica)).unwrap();
             }
         }
         // In two zones, a repair may have left a drain with no way on. `status` then asks for servers.
@@ -131,7 +135,7 @@ proptest! {
         if has_a_death && !cluster.metadata().can_keep_spread_on(&staying) {
             cluster.admit("abc");
         }
-        while !cluster.plan().is_empty() || cluster.metadata().goal.is_some() || cluster.aim() {
+        while !cluster.plan().is_empty() || cluster.metadata().target_placement.is_some() || cluster.aim() {
             cluster.undergo(Event::Plan);
             cluster.tickets += 1;
             prop_assert!(cluster.tickets < 2000, "the moves never end");
@@ -179,14 +183,17 @@ fn a_lost_zone_is_rebuilt_in_the_others_unless_it_returns_before_the_copy_is_don
 }
 
 #[test]
-fn a_goal_is_given_up_once_it_wants_only_a_server_that_cannot_receive() {
+fn a_target_placement_is_given_up_once_it_wants_only_a_server_that_cannot_receive() {
     let mut cluster = Cluster::in_zones("aaaa");
     cluster.import("photos", 1);
-    cluster.apply(Command::Drain(ServerId(3))).unwrap();
+    cluster.apply(MetadataCommand::Drain(ServerId(3))).unwrap();
     let partition = *cluster.metadata().partitions.keys().next().unwrap();
-    let goal = Goal { servers: ids(&[0, 1, 2]), placements: [(partition, ids(&[0, 1, 3]))].into() };
-    cluster.apply(Command::Aim(Some(goal))).unwrap();
-    assert!(cluster.plan().contains(&Command::Aim(None)));
+    let target_placement = TargetPlacement {
+        servers: ids(&[0, 1, 2]),
+        placements: [(partition, ids(&[0, 1, 3]))].into(),
+    };
+    cluster.apply(MetadataCommand::Aim(Some(target_placement))).unwrap();
+    assert!(cluster.plan().contains(&MetadataCommand::Aim(None)));
 }
 
 #[test]
@@ -201,7 +208,7 @@ fn a_drain_is_refused_if_the_servers_that_stay_could_not_keep_the_spread() {
     ] {
         let mut cluster = Cluster::in_zones(zones);
         cluster.import("photos", 1);
-        let outcome = cluster.apply(Command::Drain(ServerId(drained)));
+        let outcome = cluster.apply(MetadataCommand::Drain(ServerId(drained)));
         assert_eq!(outcome.is_ok(), is_accepted, "server {drained} of {zones}");
     }
 }

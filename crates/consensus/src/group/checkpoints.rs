@@ -9,11 +9,11 @@ use raft::StateRole;
 use super::{Group, start_raft};
 use crate::GroupId;
 use crate::effects::Effects;
-use crate::log::{HardState, Record, RecoveredGroup};
+use crate::log::{HardState, LogRecord, RecoveredGroup};
 use crate::membership::MemberId;
 use crate::output::{Checkpoint, Mark, Output, Snapshot};
-use crate::wire::Note;
-use crate::witness::Run;
+use crate::wire::GroupMessage;
+use crate::witness::BootId;
 
 /// The share of the leader's tail that is kept regardless, for whoever leads next.
 const SPARE_TAIL_DIVISOR: u64 = 16;
@@ -22,7 +22,7 @@ const SPARE_TAIL_DIVISOR: u64 = 16;
 const CATCH_UP_TAIL_FACTOR: u64 = 8;
 
 /// What a restart would begin from.
-pub(super) struct Saved {
+pub(super) struct SavedCheckpoint {
     checkpoint: Checkpoint,
     /// The group's `applied_bytes` at the checkpoint.
     applied_bytes: u64,
@@ -32,7 +32,7 @@ pub(super) struct Saved {
     unsynced: VecDeque<(u64, u64)>,
 }
 
-impl Saved {
+impl SavedCheckpoint {
     pub fn new(durable: &RecoveredGroup) -> Self {
         Self {
             checkpoint: durable.checkpoint.clone(),
@@ -51,10 +51,15 @@ fn with_empty_log(member: MemberId, checkpoint: Checkpoint, vote: (u64, u64)) ->
 
 impl Group {
     /// Starts a member that has never run, from the group's first checkpoint or a snapshot.
-    pub fn create(snapshot: Snapshot, run: Run, tail_bytes: u64, effects: &mut Effects) -> Self {
+    pub fn create(
+        snapshot: Snapshot,
+        boot_id: BootId,
+        tail_bytes: u64,
+        effects: &mut Effects,
+    ) -> Self {
         let Snapshot { group, to, checkpoint } = snapshot;
         let durable = with_empty_log(to.id, checkpoint, (0, 0));
-        let mut group = Self::new(group, durable, run, tail_bytes);
+        let mut group = Self::new(group, durable, boot_id, tail_bytes);
         group.asleep_until = Some(group.save_checkpoint(effects));
         group.expect_first_leader();
         group
@@ -79,7 +84,7 @@ impl Group {
     /// Logs all that is durable about this replica but its entries, and returns the batch.
     pub fn restate(&self, effects: &mut Effects) -> u64 {
         let checkpoint = self.checkpoint().clone();
-        effects.log.push(Record::Base { group: self.id, member: self.me, checkpoint });
+        effects.log.push(LogRecord::Base { group: self.id, member: self.me, checkpoint });
         effects.log.push(self.state_record())
     }
 
@@ -157,7 +162,7 @@ impl Group {
         for to in stranded.into_iter().filter(|_| reachable).flat_map(|id| self.membership.get(id))
         {
             let snapshot = Snapshot { group: self.id, to, checkpoint: self.checkpoint().clone() };
-            self.send(to.id, Note::Offer(Box::new(snapshot)), effects);
+            self.send(to.id, GroupMessage::Offer(Box::new(snapshot)), effects);
         }
     }
 
@@ -208,7 +213,7 @@ impl Group {
         self.node = start_raft(with_empty_log(self.me, checkpoint, vote));
         self.unsynced.clear();
         self.held.clear();
-        effects.log.push(Record::Cleared { group: self.id });
+        effects.log.push(LogRecord::Cleared { group: self.id });
         self.asleep_until = Some(self.save_checkpoint(effects));
         true
     }

@@ -13,7 +13,7 @@ use super::tail::checksum;
 use crate::effects::Effects;
 use crate::membership::MemberId;
 use crate::output::Output;
-use crate::witness::Life;
+use crate::witness::Incarnation;
 
 impl Group {
     /// Whether an append shows that its leader's log is not of this replica's history. `previous`
@@ -35,7 +35,7 @@ impl Group {
                 || append.entries.iter().any(entry_differs))
     }
 
-    /// Takes no more part in this run. Even its grants would vouch for the wrong history.
+    /// Takes no more part in this boot. Even its grants would vouch for the wrong history.
     pub(super) fn secede(&mut self, leader: MemberId, effects: &mut Effects) {
         tracing::error!(
             group = %self.id,
@@ -49,9 +49,10 @@ impl Group {
         self.node.raft.become_follower(self.node.raft.term, raft::INVALID_ID);
     }
 
-    /// Notes a member that will never run again, if that is because its server has a new life.
-    pub(super) fn note_lost(&mut self, member: MemberId, life: Life) {
-        if self.membership.get(member).is_some_and(|seated| seated.life != life) {
+    /// Notes a member that will never run again, if that is because its server has a new
+    /// incarnation.
+    pub(super) fn note_lost(&mut self, member: MemberId, incarnation: Incarnation) {
+        if self.membership.get(member).is_some_and(|seated| seated.incarnation != incarnation) {
             self.wiped.insert(member);
         }
     }

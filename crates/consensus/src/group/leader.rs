@@ -13,8 +13,8 @@ use super::settle::Settlement;
 use crate::effects::Effects;
 use crate::membership::MemberId;
 use crate::output::{NotTaken, Output, ReadId, Urgency};
-use crate::wire::{Commit, Entry};
-use crate::witness::Life;
+use crate::wire::{Commit, LogEntry};
+use crate::witness::Incarnation;
 
 /// Proposals are refused during a transfer, so one that takes longer than this is abandoned.
 const TRANSFER_TICKS: u32 = 4;
@@ -40,8 +40,8 @@ pub(super) struct Leadership {
     transfer_ticks: u32,
     /// Members that have yet to be created.
     pub absent: BTreeSet<MemberId>,
-    /// Members that will never run again, with their server's present life.
-    pub lost: BTreeMap<MemberId, Life>,
+    /// Members that will never run again, with their server's present incarnation.
+    pub lost: BTreeMap<MemberId, Incarnation>,
     pub ticks_since_change: u32,
 }
 
@@ -75,13 +75,13 @@ impl Group {
     pub fn propose(&mut self, data: Bytes, urgency: Urgency) -> Result<u64, NotTaken> {
         assert!(!data.is_empty(), "an empty entry would never be applied");
         self.check_open()?;
-        self.propose_entry(Entry { term: 0, is_membership: false, data }, urgency)
+        self.propose_entry(LogEntry { term: 0, is_membership: false, data }, urgency)
     }
 
     /// Only appends, so that all proposals up to the next `advance` share one message.
     pub(super) fn propose_entry(
         &mut self,
-        entry: Entry,
+        entry: LogEntry,
         urgency: Urgency,
     ) -> Result<u64, NotTaken> {
         self.leadership_mut()?;
@@ -122,7 +122,7 @@ impl Group {
             tracing::info!(group = %self.id, "no longer leading");
             effects.emit(Output::Deposed { group: self.id });
         }
-        self.beat_soon();
+        self.heartbeat_soon();
     }
 
     /// Sends the entries and starts the reads that have gathered since the last `advance`.
@@ -130,7 +130,7 @@ impl Group {
         let Some(leadership) = &mut self.leadership else { return };
         if std::mem::take(&mut leadership.read_wanted) {
             // A context that came round again would let an old answer confirm a new read.
-            self.node.read_index([self.run.0, self.next_read].map(u64::to_le_bytes).concat());
+            self.node.read_index([self.boot_id.0, self.next_read].map(u64::to_le_bytes).concat());
             self.next_read += 1;
         }
         let raft = &mut self.node.raft;
@@ -164,7 +164,7 @@ impl Group {
             tracing::info!(%group, term = leadership.term, "leading");
             effects.emit(Output::Leading { group, term: leadership.term });
             // Its predecessor's clients are waiting for the news.
-            self.timers.beat_due = true;
+            self.timers.heartbeat_due = true;
         }
         while let Some((_, read)) = leadership.reads.pop_front_if(|(index, _)| *index <= applied) {
             effects.emit(Output::Readable { group, read });

@@ -1,18 +1,19 @@
 //! One replica of one group: Raft, its leases, and the loop that turns their work into outputs.
 //!
 //! The `raft` crate decides what is committed and who leads. It is never ticked: time-outs and
-//! heartbeats are in `beats`, where they are shared between groups and free of ambient randomness.
+//! heartbeats are in `heartbeats`, where they are shared between groups and free of ambient
+//! randomness.
 
-mod beats;
-mod caution;
 mod checkpoints;
 mod fork;
 mod halt;
+mod heartbeats;
 mod leader;
 mod ready;
 mod reconfigure;
 mod settle;
 mod tail;
+mod vote_guard;
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -20,20 +21,20 @@ use raft::eraftpb::{self, Message, MessageType};
 use raft::{RaftState, RawNode, StateRole};
 use trellis_types::{Moment, ServerId};
 
-use self::beats::Timers;
-use self::caution::Caution;
-use self::checkpoints::Saved;
+use self::checkpoints::SavedCheckpoint;
+use self::heartbeats::Timers;
 use self::leader::Leadership;
 use self::settle::{Announcements, Debts};
-use self::tail::Tail;
+use self::tail::LogTail;
+use self::vote_guard::VoteGuard;
 use crate::GroupId;
 use crate::effects::Effects;
 use crate::lease::Leases;
-use crate::log::{HardState, Record, RecoveredGroup};
+use crate::log::{HardState, LogRecord, RecoveredGroup};
 use crate::membership::{MemberId, Membership};
-use crate::output::{Output, Removal, ReplicaStatus, Status};
-use crate::wire::{Commit, Envelope, Note, RaftMessage};
-use crate::witness::Run;
+use crate::output::{GroupStatus, Output, Removal, ReplicaStatus};
+use crate::wire::{Commit, GroupEnvelope, GroupMessage, RaftMessage};
+use crate::witness::BootId;
 
 /// Messages that wait for a stalled disk beyond this many are dropped, as the network might.
 pub(crate) const MAX_HELD_MESSAGES: usize = 4096;
@@ -41,30 +42,30 @@ pub(crate) const MAX_HELD_MESSAGES: usize = 4096;
 pub(crate) struct Group {
     id: GroupId,
     me: MemberId,
-    run: Run,
-    node: RawNode<Tail>,
+    boot_id: BootId,
+    node: RawNode<LogTail>,
     /// As of the last applied entry.
     membership: Membership,
     /// The servers that the host wants as voters, if it has said.
     desired: Option<BTreeSet<ServerId>>,
-    /// The servers that it wants as readers, unless they are wanted as voters.
-    desired_readers: BTreeSet<ServerId>,
+    /// The servers that it wants as read replicas, unless they are wanted as voters.
+    desired_read_replicas: BTreeSet<ServerId>,
     /// The version of the placement that those two come from.
     desired_version: u64,
-    /// The voters and readers that were much slower than a majority at the last tick.
+    /// The voters and read replicas that were much slower than a majority at the last tick.
     slow: Vec<ServerId>,
     /// Servers outside the group that were up at the last tick.
-    pub bystanders: Vec<ServerId>,
+    pub outside_witnesses: Vec<ServerId>,
     leases: Leases,
     wants_lease: bool,
     published_lease: Moment,
     timers: Timers,
     /// Present from a restart until the group has a leader.
-    caution: Option<Caution>,
+    vote_guard: Option<VoteGuard>,
     leadership: Option<Leadership>,
     next_read: u64,
-    saved: Saved,
-    /// The size of all entries applied in this run.
+    saved: SavedCheckpoint,
+    /// The size of all entries applied in this boot.
     applied_bytes: u64,
     tail_bytes: u64,
     /// The replica is deaf and mute until this batch, which holds its snapshot, is synced.
@@ -81,7 +82,7 @@ pub(crate) struct Group {
     announcements: Announcements,
     /// It has led, and has yet to hear how much of what it proposed still stands.
     has_led: bool,
-    /// Members whose servers have begun new lives.
+    /// Members whose servers have begun new incarnations.
     wiped: BTreeSet<MemberId>,
     pub is_forked: bool,
     pub is_halted: bool,
@@ -90,7 +91,7 @@ pub(crate) struct Group {
     pub stirred: bool,
 }
 
-fn start_raft(durable: RecoveredGroup) -> RawNode<Tail> {
+fn start_raft(durable: RecoveredGroup) -> RawNode<LogTail> {
     let RecoveredGroup { member, checkpoint, state, entries } = durable;
     let HardState { term, vote, commit } = state;
     let hard_state = eraftpb::HardState { term, vote, commit, ..Default::default() };
@@ -107,31 +108,31 @@ fn start_raft(durable: RecoveredGroup) -> RawNode<Tail> {
         max_uncommitted_size: 8 << 20,
         ..Default::default()
     };
-    let tail = Tail::new(initial, (checkpoint.index, checkpoint.term), entries);
+    let tail = LogTail::new(initial, (checkpoint.index, checkpoint.term), entries);
     RawNode::new(&config, tail, &slog::Logger::root(slog::Discard, slog::o!()))
         .expect("the settings are fixed and the checkpoint was validated")
 }
 
 impl Group {
-    fn new(id: GroupId, durable: RecoveredGroup, run: Run, tail_bytes: u64) -> Self {
+    fn new(id: GroupId, durable: RecoveredGroup, boot_id: BootId, tail_bytes: u64) -> Self {
         Self {
             id,
             me: durable.member,
-            run,
+            boot_id,
             membership: durable.checkpoint.membership.clone(),
             desired: None,
             slow: Vec::new(),
-            bystanders: Vec::new(),
-            desired_readers: BTreeSet::new(),
+            outside_witnesses: Vec::new(),
+            desired_read_replicas: BTreeSet::new(),
             desired_version: 0,
             leases: Leases::new(durable.member, durable.checkpoint.index),
             wants_lease: true,
             published_lease: Moment::ZERO,
             timers: Timers::default(),
-            caution: None,
+            vote_guard: None,
             leadership: None,
             next_read: 0,
-            saved: Saved::new(&durable),
+            saved: SavedCheckpoint::new(&durable),
             applied_bytes: 0,
             tail_bytes,
             asleep_until: None,
@@ -154,14 +155,14 @@ impl Group {
     pub fn recover(
         id: GroupId,
         durable: RecoveredGroup,
-        run: Run,
+        boot_id: BootId,
         tail_bytes: u64,
         now: Moment,
     ) -> Self {
-        let mut group = Self::new(id, durable, run, tail_bytes);
+        let mut group = Self::new(id, durable, boot_id, tail_bytes);
         group.leases = Leases::after_restart(group.me, group.applied(), group.last_index(), now);
         group.expect_leader_soon();
-        group.caution = Some(Caution::default());
+        group.vote_guard = Some(VoteGuard::default());
         group
     }
 
@@ -191,10 +192,10 @@ impl Group {
         self.published_lease
     }
 
-    pub fn set_desired(&mut self, version: u64, voters: &[ServerId], readers: &[ServerId]) {
+    pub fn set_desired(&mut self, version: u64, voters: &[ServerId], read_replicas: &[ServerId]) {
         self.desired_version = version;
         self.desired = Some(voters.iter().copied().collect());
-        self.desired_readers = readers.iter().copied().collect();
+        self.desired_read_replicas = read_replicas.iter().copied().collect();
     }
 
     pub fn applied(&self) -> u64 {
@@ -209,24 +210,24 @@ impl Group {
         self.membership.ids().filter(|&id| id != self.me)
     }
 
-    fn send(&self, to: MemberId, note: Note, effects: &mut Effects) {
-        effects.send(Envelope { group: self.id, from: self.me, to, note });
+    fn send(&self, to: MemberId, message: GroupMessage, effects: &mut Effects) {
+        effects.send(GroupEnvelope { group: self.id, from: self.me, to, message });
     }
 
-    fn state_record(&self) -> Record {
+    fn state_record(&self) -> LogRecord {
         let raft = &self.node.raft;
         let state = HardState { term: raft.term, vote: raft.vote, commit: raft.raft_log.committed };
-        Record::State { group: self.id, state }
+        LogRecord::State { group: self.id, state }
     }
 
-    pub fn status(&self) -> Status {
+    pub fn status(&self) -> GroupStatus {
         let raft = &self.node.raft;
         let replica = |id: MemberId| ReplicaStatus {
             server: id.server,
             voter: self.membership.is_voter(id) && !self.membership.is_outgoing(id),
             lag: self.applied().saturating_sub(self.leases.applied_by(id)),
         };
-        Status {
+        GroupStatus {
             term: raft.term,
             leader: (raft.leader_id != 0).then(|| MemberId::from_raft(raft.leader_id).server),
             is_leaderless: self.is_leaderless(),
@@ -239,28 +240,38 @@ impl Group {
         }
     }
 
-    pub fn handle_note(&mut self, from: MemberId, note: Note, now: Moment, effects: &mut Effects) {
+    pub fn handle_group_message(
+        &mut self,
+        from: MemberId,
+        message: GroupMessage,
+        now: Moment,
+        effects: &mut Effects,
+    ) {
         if self.asleep_until.is_some() || self.is_forked || self.is_halted {
             return;
         }
         self.stirred = true;
-        match note {
-            Note::Raft(message) => self.handle_raft(from, message, effects),
-            Note::Beat(beat) => self.handle_beat(from, beat, now, effects),
-            Note::Settle(commit) => self.handle_settle(from, commit),
-            Note::Settled(index) => self.handle_settled(index),
-            Note::Release(run) => {
-                self.leases.handle_release(from, run, now);
-                self.beat_soon();
+        match message {
+            GroupMessage::Raft(message) => self.handle_raft(from, message, effects),
+            GroupMessage::Heartbeat(heartbeat) => {
+                self.handle_heartbeat(from, heartbeat, now, effects)
             }
-            Note::Report(report) => self.leases.handle_report(from, report),
-            Note::Witness(index) => self.handle_witness(from, index, effects),
-            Note::Summons(..) => unreachable!("it is for a server, and not for a member"),
-            Note::Witnessed(index) => self.handle_witnessed(from, index),
-            Note::Offer(snapshot) => self.handle_offer(from, *snapshot, effects),
-            Note::Absent => self.handle_absent(from),
-            Note::Lost(life) => self.handle_lost(from, life),
-            Note::Expelled => self.expelled = true,
+            GroupMessage::Settle(commit) => self.handle_settle(from, commit),
+            GroupMessage::Settled(index) => self.handle_settled(index),
+            GroupMessage::Release(boot_id) => {
+                self.leases.handle_release(from, boot_id, now);
+                self.heartbeat_soon();
+            }
+            GroupMessage::Report(report) => self.leases.handle_report(from, report),
+            GroupMessage::Witness(index) => self.handle_witness(from, index, effects),
+            GroupMessage::WitnessFromOutside(..) => {
+                unreachable!("it is for a server, and not for a member")
+            }
+            GroupMessage::Witnessed(index) => self.handle_witnessed(from, index),
+            GroupMessage::Offer(snapshot) => self.handle_offer(from, *snapshot, effects),
+            GroupMessage::Absent => self.handle_absent(from),
+            GroupMessage::Lost(incarnation) => self.handle_lost(from, incarnation),
+            GroupMessage::Expelled => self.expelled = true,
         }
     }
 
@@ -319,7 +330,7 @@ impl Group {
             self.stirred = true;
         }
         if self.asleep_until.take_if(|batch| log.is_synced(*batch)).is_some() {
-            self.beat_soon();
+            self.heartbeat_soon();
         }
         while let Some((_, message)) = self.held.pop_front_if(|(b, _)| effects.log.is_synced(*b)) {
             self.send_raft(message, effects);
@@ -361,7 +372,7 @@ impl Group {
             self.observe_settlement(effects);
             self.announce_settlement(effects);
             self.report_if_owed(effects);
-            self.beat_if_due(now, effects);
+            self.heartbeat_if_due(now, effects);
         }
     }
 }

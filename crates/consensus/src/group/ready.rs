@@ -6,10 +6,10 @@ use raft::eraftpb::{self, Message, MessageType};
 use super::tail::entry_bytes;
 use super::{Group, MAX_HELD_MESSAGES};
 use crate::effects::Effects;
-use crate::log::Record;
+use crate::log::LogRecord;
 use crate::membership::MemberId;
 use crate::output::Output;
-use crate::wire::{Entry, Note, RaftMessage};
+use crate::wire::{GroupMessage, LogEntry, RaftMessage};
 
 impl Group {
     pub(super) fn process_ready(&mut self, effects: &mut Effects) {
@@ -48,17 +48,18 @@ impl Group {
 
     fn append(&mut self, entries: Vec<eraftpb::Entry>, effects: &mut Effects) {
         let Some(first_index) = entries.first().map(|entry| entry.index) else { return };
-        let entries: Vec<_> = entries.into_iter().map(Entry::from_raft).collect();
+        let entries: Vec<_> = entries.into_iter().map(LogEntry::from_raft).collect();
         let batch = effects.log.next_batch();
         self.node.mut_store().append(first_index, &entries, batch);
         self.leases.log_cut_after(first_index - 1);
         self.saved.needs_batch.get_or_insert(batch);
-        effects.log.push(Record::Entries { group: self.id, first_index, entries });
+        effects.log.push(LogRecord::Entries { group: self.id, first_index, entries });
     }
 
     fn dispatch(&mut self, messages: Vec<Message>, after: Option<u64>, effects: &mut Effects) {
         for message in messages {
-            // Only reads need Raft's own answers to heartbeats. Beats stand in for the rest.
+            // Only reads need Raft's own answers to heartbeats. Group heartbeats stand in for the
+            // rest.
             if message.msg_type == MessageType::MsgHeartbeatResponse && message.context.is_empty() {
                 continue;
             }
@@ -73,7 +74,7 @@ impl Group {
     pub(super) fn send_raft(&self, message: Message, effects: &mut Effects) {
         let to = MemberId::from_raft(message.to);
         let checksum = self.node.store().checksum_of(message.index, message.log_term);
-        self.send(to, Note::Raft(RaftMessage::from_raft(message, checksum)), effects);
+        self.send(to, GroupMessage::Raft(RaftMessage::from_raft(message, checksum)), effects);
     }
 
     fn apply(&mut self, entry: eraftpb::Entry, effects: &mut Effects) {
@@ -81,7 +82,7 @@ impl Group {
             return;
         }
         let index = entry.index;
-        let Entry { is_membership, data, .. } = Entry::from_raft(entry);
+        let LogEntry { is_membership, data, .. } = LogEntry::from_raft(entry);
         self.leases.set_applied(index);
         self.applied_bytes += entry_bytes(&data);
         if is_membership {

@@ -5,8 +5,8 @@
 //! becomes a learner and is later removed. Promoting one before demoting the other would make four
 //! voters, two of which may share a zone, and losing that zone would then cost the majority.
 //!
-//! A replica that has lost its state is swapped for a learner. A reader comes and goes as a learner too.
-//! Closing a group is a change of membership as well.
+//! A replica that has lost its state is swapped for a learner. A read replica comes and goes as a
+//! learner too. Closing a group is a change of membership as well.
 
 use std::collections::BTreeSet;
 
@@ -18,32 +18,35 @@ use trellis_types::timing::{LINGER_TICKS, TICKS_PER_SECOND};
 use super::Group;
 use super::leader::Leadership;
 use crate::effects::Effects;
-use crate::membership::{Change, Member, MemberId, Membership};
+use crate::membership::{GroupMember, MemberId, Membership, MembershipChange};
 use crate::output::Urgency;
-use crate::wire::Entry;
-use crate::witness::Life;
+use crate::wire::LogEntry;
+use crate::witness::Incarnation;
 
 impl Group {
-    /// Proposes the next step, if this replica leads. `life_of` knows the servers that are up.
-    pub fn reconfigure(&mut self, life_of: impl Fn(ServerId) -> Option<Life>) {
+    /// Proposes the next step, if this replica leads. `incarnation_of` knows the servers that are
+    /// up.
+    pub fn reconfigure(&mut self, incarnation_of: impl Fn(ServerId) -> Option<Incarnation>) {
         let Some(leadership) = self.leadership_free_to_change() else { return };
         if self.membership.is_joint() {
             // A leader that left would have to step down, and writes would wait for an election.
             return match self.membership.is_outgoing(self.me) {
                 true => self.hand_over(|_| true),
-                false => self.propose_change(Change::LeaveJoint),
+                false => self.propose_change(MembershipChange::LeaveJoint),
             };
         }
-        let seated = |id: &MemberId| !self.membership.is_reader(*id);
+        let seated = |id: &MemberId| !self.membership.is_read_replica(*id);
         let seated = || self.membership.ids().filter(seated).map(|id| id.server).collect();
         let wanted = self.desired.clone().unwrap_or_else(seated);
-        let is_kept = |server| wanted.contains(&server) || self.desired_readers.contains(&server);
-        let newcomer = (wanted.iter().chain(&self.desired_readers))
+        let is_kept =
+            |server| wanted.contains(&server) || self.desired_read_replicas.contains(&server);
+        let newcomer = (wanted.iter().chain(&self.desired_read_replicas))
             .filter(|&&server| self.membership.on(server).is_none())
-            .find_map(|&server| Some((server, life_of(server)?)));
+            .find_map(|&server| Some((server, incarnation_of(server)?)));
 
         let change = (self.repair(leadership, is_kept))
-            .or(newcomer.map(|(server, life)| Change::AddLearner(server, life)))
+            .or(newcomer
+                .map(|(server, incarnation)| MembershipChange::AddLearner(server, incarnation)))
             .or_else(|| self.promotion(leadership, &wanted))
             .or_else(|| self.replacement(leadership, &wanted))
             .or_else(|| self.farewell(leadership, is_kept));
@@ -58,7 +61,7 @@ impl Group {
             return false;
         }
         if !self.membership.is_closed() {
-            self.propose_change(Change::Close);
+            self.propose_change(MembershipChange::Close);
         }
         self.membership.is_closed()
     }
@@ -70,31 +73,48 @@ impl Group {
         (leadership.settlement.settled >= self.node.raft.pending_conf_index).then_some(leadership)
     }
 
-    fn repair(&self, leadership: &Leadership, wanted: impl Fn(ServerId) -> bool) -> Option<Change> {
-        let (id, life) = self.others().find_map(|id| Some((id, *leadership.lost.get(&id)?)))?;
-        Some(if wanted(id.server) { Change::Rebuild(id, life) } else { Change::Remove(id) })
+    fn repair(
+        &self,
+        leadership: &Leadership,
+        wanted: impl Fn(ServerId) -> bool,
+    ) -> Option<MembershipChange> {
+        let (id, incarnation) =
+            self.others().find_map(|id| Some((id, *leadership.lost.get(&id)?)))?;
+        Some(if wanted(id.server) {
+            MembershipChange::Rebuild(id, incarnation)
+        } else {
+            MembershipChange::Remove(id)
+        })
     }
 
     fn has_caught_up(&self, leadership: &Leadership, id: MemberId) -> bool {
         leadership.is_responsive(id) && self.keeps_up(self.leases.applied_by(id))
     }
 
-    /// Makes a learner a voter if the group has too few, or a reader if it is wanted as one.
-    fn promotion(&self, leadership: &Leadership, wanted: &BTreeSet<ServerId>) -> Option<Change> {
+    /// Makes a learner a voter if the group has too few, or a read replica if it is wanted as one.
+    fn promotion(
+        &self,
+        leadership: &Leadership,
+        wanted: &BTreeSet<ServerId>,
+    ) -> Option<MembershipChange> {
         let ready = || self.membership.learners().filter(|&id| self.has_caught_up(leadership, id));
         let is_short = self.membership.voters().count() < wanted.len();
         let is_to_read = |&id: &MemberId| {
-            self.desired_readers.contains(&id.server) && !self.membership.is_reader(id)
+            self.desired_read_replicas.contains(&id.server) && !self.membership.is_read_replica(id)
         };
-        (ready().find(|id| is_short && wanted.contains(&id.server)).map(Change::Promote))
-            .or_else(|| ready().find(is_to_read).map(Change::License))
+        (ready().find(|id| is_short && wanted.contains(&id.server)).map(MembershipChange::Promote))
+            .or_else(|| ready().find(is_to_read).map(MembershipChange::License))
     }
 
     /// Replaces all unwanted voters at once, when every wanted server is ready to vote. The group so
     /// passes through no set of voters that the host did not choose.
-    fn replacement(&self, leadership: &Leadership, wanted: &BTreeSet<ServerId>) -> Option<Change> {
+    fn replacement(
+        &self,
+        leadership: &Leadership,
+        wanted: &BTreeSet<ServerId>,
+    ) -> Option<MembershipChange> {
         let is_ready = |&server: &ServerId| {
-            self.membership.on(server).is_some_and(|Member { id, .. }| {
+            self.membership.on(server).is_some_and(|GroupMember { id, .. }| {
                 self.membership.is_voter(id) || self.has_caught_up(leadership, id)
             })
         };
@@ -104,29 +124,33 @@ impl Group {
             && self.membership.voters().any(|id| !wanted.contains(&id.server))
             && !wanted.is_empty()
             && wanted.iter().all(is_ready);
-        let keeps_quorum = |change: &Change| {
+        let keeps_quorum = |change: &MembershipChange| {
             let after = self.membership.after(change.clone());
             after.majority_value(|id| id == self.me || leadership.is_responsive(id))
         };
         is_due
-            .then(|| Change::EnterJoint { voters: wanted.clone(), placement_version })
+            .then(|| MembershipChange::EnterJoint { voters: wanted.clone(), placement_version })
             .filter(keeps_quorum)
     }
 
-    /// Sees out a reader or a learner that is wanted in no role.
-    fn farewell(&self, leadership: &Leadership, kept: impl Fn(ServerId) -> bool) -> Option<Change> {
+    /// Sees out a read replica or a learner that is wanted in no role.
+    fn farewell(
+        &self,
+        leadership: &Leadership,
+        kept: impl Fn(ServerId) -> bool,
+    ) -> Option<MembershipChange> {
         let unwanted = || self.membership.learners().filter(|id| !kept(id.server));
-        if let Some(reader) = unwanted().find(|&id| self.membership.is_reader(id)) {
-            return Some(Change::Demote(reader));
+        if let Some(read_replica) = unwanted().find(|&id| self.membership.is_read_replica(id)) {
+            return Some(MembershipChange::Demote(read_replica));
         }
         let lingered = leadership.ticks_since_change >= LINGER_TICKS;
-        unwanted().next().filter(|_| lingered).map(Change::Remove)
+        unwanted().next().filter(|_| lingered).map(MembershipChange::Remove)
     }
 
-    fn propose_change(&mut self, change: Change) {
+    fn propose_change(&mut self, change: MembershipChange) {
         let next = self.membership.after(change.clone());
         let data = format::encode(&next).into();
-        let entry = Entry { term: 0, is_membership: true, data };
+        let entry = LogEntry { term: 0, is_membership: true, data };
         // If the group is busy, the next tick tries again.
         if let Ok(index) = self.propose_entry(entry, Urgency::Prompt) {
             tracing::info!(group = %self.id, ?change, "changing the membership");
@@ -163,7 +187,7 @@ impl Group {
         }
         // After a restart, the members that could say again that this is committed may be gone.
         effects.log.push(self.state_record());
-        self.beat_soon();
+        self.heartbeat_soon();
     }
 
     /// Whether a member has just been added and waits for a snapshot. Were it left to the next
@@ -182,10 +206,10 @@ impl Group {
         }
     }
 
-    pub(super) fn handle_lost(&mut self, member: MemberId, life: Life) {
-        self.note_lost(member, life);
+    pub(super) fn handle_lost(&mut self, member: MemberId, incarnation: Incarnation) {
+        self.note_lost(member, incarnation);
         if let Some(leadership) = &mut self.leadership {
-            leadership.lost.insert(member, life);
+            leadership.lost.insert(member, incarnation);
         } else if self.node.raft.leader_id == member.to_raft() {
             self.expect_leader_soon();
         }

@@ -3,17 +3,17 @@
 //!
 //! An entry that some voter lacks would be lost if another's disk were then rolled back unnoticed.
 //! So it also waits for **witnesses**: the leader saves how far its followers' logs have got, and
-//! enough followers save how far the leader's has. So does a **bystander**, a server outside the
-//! group, since the disk may come back while the only other one that has the entry is away.
+//! enough followers save how far the leader's has. So does an **outside witness**, a server outside
+//! the group, since the disk may come back while the only other one that has the entry is away.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use super::leader::Leadership;
 use super::{Group, MAX_HELD_MESSAGES};
 use crate::effects::Effects;
-use crate::membership::{Member, MemberId, Membership};
+use crate::membership::{GroupMember, MemberId, Membership};
 use crate::output::Output;
-use crate::wire::{Commit, Note};
+use crate::wire::{Commit, GroupMessage};
 
 /// The leader's side.
 #[derive(Default)]
@@ -27,7 +27,8 @@ pub(super) struct Settlement {
     saving: VecDeque<(u64, u64)>,
     /// How far each member, this one included, is a witness.
     witnessed: BTreeMap<MemberId, u64>,
-    /// How far a bystander is one, or has been waited for long enough. No write may depend on them.
+    /// How far an outside witness is one, or has been waited for long enough. No write may depend
+    /// on them.
     attested: u64,
     sought_at_last_tick: u64,
 }
@@ -55,7 +56,7 @@ pub(super) struct Debts {
     report: Option<(MemberId, u64)>,
     reported: u64,
     /// Requests to be a witness: the batch after which it can be answered, the leader, the index.
-    testimony: VecDeque<(u64, MemberId, u64)>,
+    witness_replies: VecDeque<(u64, MemberId, u64)>,
 }
 
 /// The news that entries have settled, for hosts that wait for it at any replica.
@@ -87,7 +88,7 @@ impl Group {
         let seeks_witnesses = wanted > on_every_disk.max(settlement.sought);
         if seeks_witnesses {
             settlement.sought = wanted;
-            if self.bystanders.is_empty() {
+            if self.outside_witnesses.is_empty() {
                 settlement.attested = wanted;
             }
             settlement.saving.push_back((wanted, effects.log.await_witness()));
@@ -103,7 +104,8 @@ impl Group {
             effects.emit(Output::Settled { group: self.id, index });
         }
         if newly_committed > 0 {
-            self.others().for_each(|to| self.send(to, Note::Settle(self.commit()), effects));
+            self.others()
+                .for_each(|to| self.send(to, GroupMessage::Settle(self.commit()), effects));
         }
         if seeks_witnesses {
             self.ask_for_witnesses(effects);
@@ -125,7 +127,7 @@ impl Group {
         let Announcements { wanted, made, .. } = self.announcements;
         if self.has_led && made < wanted.min(settled) {
             self.announcements.made = settled;
-            self.others().for_each(|to| self.send(to, Note::Settled(settled), effects));
+            self.others().for_each(|to| self.send(to, GroupMessage::Settled(settled), effects));
         }
     }
 
@@ -159,15 +161,17 @@ impl Group {
             return;
         };
         if sought > settled {
-            self.others().for_each(|to| self.send(to, Note::Witness(*sought), effects));
+            self.others().for_each(|to| self.send(to, GroupMessage::Witness(*sought), effects));
         }
         if sought > settled.max(attested) {
             let followers = self.others().filter_map(|id| self.membership.get(id));
-            let claim =
-                |Member { id, life }| Some((id.server, effects.witness.claim_of(id.server, life)?));
-            let summons = Note::Summons(*sought, followers.filter_map(claim).collect());
-            for &server in &self.bystanders {
-                self.send(MemberId::bystander(server), summons.clone(), effects);
+            let claim = |GroupMember { id, incarnation }| {
+                Some((id.server, effects.witness.claim_of(id.server, incarnation)?))
+            };
+            let witness_request =
+                GroupMessage::WitnessFromOutside(*sought, followers.filter_map(claim).collect());
+            for &server in &self.outside_witnesses {
+                self.send(MemberId::outside_witness(server), witness_request.clone(), effects);
             }
         }
     }
@@ -177,7 +181,7 @@ impl Group {
         if self.membership.is_voter(from) {
             let witnessed = settlement.witnessed.entry(from).or_default();
             *witnessed = index.max(*witnessed);
-        } else if from == MemberId::bystander(from.server) {
+        } else if from == MemberId::outside_witness(from.server) {
             settlement.attested = index.max(settlement.attested);
         }
     }
@@ -193,21 +197,21 @@ impl Group {
         let Some((leader, index)) = self.debts.report else { return };
         if self.debts.reported < index.min(self.applied()) {
             self.debts.reported = self.applied();
-            self.send(leader, Note::Report(self.leases.report(&self.membership)), effects);
+            self.send(leader, GroupMessage::Report(self.leases.report(&self.membership)), effects);
         }
     }
 
     pub(super) fn handle_witness(&mut self, leader: MemberId, index: u64, effects: &mut Effects) {
-        if self.debts.testimony.len() < MAX_HELD_MESSAGES {
-            self.debts.testimony.push_back((effects.log.await_witness(), leader, index));
+        if self.debts.witness_replies.len() < MAX_HELD_MESSAGES {
+            self.debts.witness_replies.push_back((effects.log.await_witness(), leader, index));
         }
     }
 
     pub(super) fn testify_if_synced(&mut self, effects: &mut Effects) {
         while let Some((_, leader, index)) =
-            self.debts.testimony.pop_front_if(|(batch, ..)| effects.log.is_synced(*batch))
+            self.debts.witness_replies.pop_front_if(|(batch, ..)| effects.log.is_synced(*batch))
         {
-            self.send(leader, Note::Witnessed(index), effects);
+            self.send(leader, GroupMessage::Witnessed(index), effects);
         }
     }
 }

@@ -6,21 +6,21 @@ use raft::eraftpb::{self, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::wire::Entry;
+use crate::wire::LogEntry;
 
-pub(super) struct Tail {
+pub(super) struct LogTail {
     /// What Raft starts from.
     initial: RaftState,
     /// The index and term of the entry before the first.
     before: (u64, u64),
     /// Each with the batch that holds it.
-    entries: VecDeque<(Entry, u64)>,
+    entries: VecDeque<(LogEntry, u64)>,
     bytes: u64,
 }
 
 /// What an entry with this data costs in RAM.
 pub(super) fn entry_bytes(data: &[u8]) -> u64 {
-    (data.len() + size_of::<(Entry, u64)>()) as u64
+    (data.len() + size_of::<(LogEntry, u64)>()) as u64
 }
 
 /// Tells an entry from another that was made for the same index and term.
@@ -29,8 +29,8 @@ pub(super) fn checksum(data: &[u8]) -> u32 {
     xxh3_64_with_seed(&data[..data.len().min(SAMPLE_BYTES)], data.len() as u64) as u32
 }
 
-impl Tail {
-    pub fn new(initial: RaftState, before: (u64, u64), entries: VecDeque<(Entry, u64)>) -> Self {
+impl LogTail {
+    pub fn new(initial: RaftState, before: (u64, u64), entries: VecDeque<(LogEntry, u64)>) -> Self {
         let bytes = entries.iter().map(|(entry, _)| entry_bytes(&entry.data)).sum();
         Self { initial, before, entries, bytes }
     }
@@ -39,7 +39,7 @@ impl Tail {
         self.before.0 + 1
     }
 
-    fn get(&self, index: u64) -> Option<&(Entry, u64)> {
+    fn get(&self, index: u64) -> Option<&(LogEntry, u64)> {
         self.entries.get(index.checked_sub(self.first())? as usize)
     }
 
@@ -53,7 +53,7 @@ impl Tail {
     }
 
     /// Replaces whatever is at or after `first_index`.
-    pub fn append(&mut self, first_index: u64, entries: &[Entry], batch: u64) {
+    pub fn append(&mut self, first_index: u64, entries: &[LogEntry], batch: u64) {
         let kept = (first_index - self.first()) as usize;
         self.bytes -= self.entries.drain(kept..).map(|(e, _)| entry_bytes(&e.data)).sum::<u64>();
         self.bytes += entries.iter().map(|entry| entry_bytes(&entry.data)).sum::<u64>();
@@ -73,7 +73,7 @@ impl Tail {
     }
 }
 
-impl Storage for Tail {
+impl Storage for LogTail {
     fn initial_state(&self) -> raft::Result<RaftState> {
         Ok(self.initial.clone())
     }

@@ -6,13 +6,13 @@ use std::time::Duration;
 use trellis_types::timing::{TICK, TICKS_PER_SECOND};
 use trellis_types::{Moment, ServerId};
 
-use super::{Groups, Standing};
+use super::{Admission, Groups};
 use crate::group::{Group, MAX_HELD_MESSAGES};
 use crate::lease::Stamp;
-use crate::log::Record;
+use crate::log::LogRecord;
 use crate::output::{Output, Removal};
-use crate::wire::{Envelope, Note, Packet, Roles};
-use crate::witness::{Claim, Life, Run, Verdict};
+use crate::wire::{GroupEnvelope, GroupMessage, Packet, Roles};
+use crate::witness::{BootId, Claim, DiskVerdict, Incarnation};
 
 impl Groups {
     pub fn handle_packet(&mut self, from: ServerId, packet: Packet, now: Moment) {
@@ -22,25 +22,30 @@ impl Groups {
         let verdict = self.effects.witness.judge(from, packet.claim);
         self.peers.set_verdict(from, verdict);
         // Even a server with an old disk remembers nothing that did not happen.
-        if let Some(own) = packet.beat.as_ref().and_then(|beat| beat.verdict) {
+        if let Some(own) = packet.heartbeat.as_ref().and_then(|heartbeat| heartbeat.verdict) {
             self.handle_verdict(from, own);
         }
         if verdict.old_disk {
             return;
         }
-        if let Some(beat) = packet.beat {
-            self.peers.handle_beat(from, packet.claim.life, beat, Stamp { run: self.run, at: now });
+        if let Some(heartbeat) = packet.heartbeat {
+            self.peers.handle_heartbeat(
+                from,
+                packet.claim.incarnation,
+                heartbeat,
+                Stamp { boot_id: self.boot_id, at: now },
+            );
         }
         if self.is_admitted() {
-            let genuine = |envelope: &Envelope| envelope.from.server == from;
+            let genuine = |envelope: &GroupEnvelope| envelope.from.server == from;
             for envelope in packet.envelopes.into_iter().filter(genuine) {
                 self.deliver(envelope, now);
             }
         }
     }
 
-    fn handle_verdict(&mut self, witness: ServerId, verdict: Verdict) {
-        if verdict.run != self.run {
+    fn handle_verdict(&mut self, witness: ServerId, verdict: DiskVerdict) {
+        if verdict.boot_id != self.boot_id {
             return;
         }
         if verdict.old_disk {
@@ -50,15 +55,15 @@ impl Groups {
                     "it had already taken part, so saved writes may have been lost; run `trellis check`"
                 );
             }
-            self.begin_new_life();
-        } else if let Standing::Restarted(probation) = &mut self.standing {
+            self.begin_new_incarnation();
+        } else if let Admission::Restarted(probation) = &mut self.admission {
             probation.vouch(witness);
             self.admit_if_vouched_for();
         }
     }
 
     fn admit_if_vouched_for(&mut self) {
-        if matches!(&self.standing, Standing::Restarted(wait) if wait.is_over(self.peers.servers()))
+        if matches!(&self.admission, Admission::Restarted(wait) if wait.is_over(self.peers.servers()))
         {
             self.admit();
         }
@@ -66,35 +71,36 @@ impl Groups {
 
     fn admit(&mut self) {
         tracing::info!(replicas = self.groups.len(), "taking part in the cluster");
-        self.standing = Standing::Admitted;
+        self.admission = Admission::Admitted;
         if self.directory.replace(self.config.directory) != self.directory {
-            self.effects.log.push(Record::Directory(self.config.directory));
+            self.effects.log.push(LogRecord::Directory(self.config.directory));
         }
-        self.groups.values_mut().for_each(Group::beat_soon);
+        self.groups.values_mut().for_each(Group::heartbeat_soon);
     }
 
-    fn begin_new_life(&mut self) {
+    fn begin_new_incarnation(&mut self) {
         for group in std::mem::take(&mut self.groups).into_values() {
             group.dissolve(Removal::OldDisk, &mut self.effects);
         }
         self.retired.clear();
         self.effects.outbox.clear();
         self.effects.log.discard_open_batch();
-        self.run = Run(self.run.draw("next run"));
-        self.life = Life(self.run.draw("life"));
-        self.standing = Standing::Newborn(self.effects.log.await_witness());
+        self.boot_id = BootId(self.boot_id.draw("next run"));
+        self.incarnation = Incarnation(self.boot_id.draw("life"));
+        self.admission = Admission::Newborn(self.effects.log.await_witness());
         self.roles_stale = true;
-        self.peers.beat_all_soon();
+        self.peers.heartbeat_all_soon();
     }
 
-    fn deliver(&mut self, envelope: Envelope, now: Moment) {
+    fn deliver(&mut self, envelope: GroupEnvelope, now: Moment) {
         let id = envelope.group;
-        if let Note::Summons(index, claims) = envelope.note {
+        if let GroupMessage::WitnessFromOutside(index, claims) = envelope.message {
             let (from, to) = (envelope.to, envelope.from);
-            let answer = Envelope { group: id, from, to, note: Note::Witnessed(index) };
+            let answer =
+                GroupEnvelope { group: id, from, to, message: GroupMessage::Witnessed(index) };
             return self.bear_witness(claims, answer);
         }
-        if let Note::Offer(snapshot) = &envelope.note
+        if let GroupMessage::Offer(snapshot) = &envelope.message
             && !(snapshot.checkpoint.is_valid()
                 && (snapshot.group, snapshot.to.id) == (id, envelope.to))
         {
@@ -103,34 +109,39 @@ impl Groups {
         let hosted = self.groups.get_mut(&id);
         let hosted_serial = hosted.as_ref().map(|group| group.me().serial);
         if let Some(group) = hosted.filter(|group| group.me() == envelope.to) {
-            return group.handle_note(envelope.from, envelope.note, now, &mut self.effects);
+            return group.handle_group_message(
+                envelope.from,
+                envelope.message,
+                now,
+                &mut self.effects,
+            );
         }
 
         let Some(member) = envelope.addressee() else { return };
         let answer = if !self.may_play(id, member) || hosted_serial > Some(member.id.serial) {
-            Note::Lost(self.life)
-        } else if let Note::Offer(snapshot) = envelope.note {
-            // A server has one seat in a group, so any earlier member here has been removed.
+            GroupMessage::Lost(self.incarnation)
+        } else if let GroupMessage::Offer(snapshot) = envelope.message {
+            // A server has one member in a group, so any earlier member here has been removed.
             self.retire(id);
             let from = envelope.from.server;
             return self.effects.emit(Output::Fetch { from, snapshot: *snapshot });
         } else {
-            Note::Absent
+            GroupMessage::Absent
         };
-        self.effects.send(Envelope {
+        self.effects.send(GroupEnvelope {
             group: id,
             from: envelope.to,
             to: envelope.from,
-            note: answer,
+            message: answer,
         });
     }
 
-    fn bear_witness(&mut self, claims: Vec<(ServerId, Claim)>, answer: Envelope) {
+    fn bear_witness(&mut self, claims: Vec<(ServerId, Claim)>, answer: GroupEnvelope) {
         for (server, claim) in claims.into_iter().filter(|&(of, _)| of != self.config.server) {
             self.effects.witness.judge(server, claim);
         }
-        if self.testimony.len() < MAX_HELD_MESSAGES {
-            self.testimony.push_back((self.effects.log.await_witness(), answer));
+        if self.witness_replies.len() < MAX_HELD_MESSAGES {
+            self.witness_replies.push_back((self.effects.log.await_witness(), answer));
         }
     }
 
@@ -139,14 +150,15 @@ impl Groups {
         if let Some(before_batch) = self.effects.log.handle_synced(batch) {
             self.effects.emit(Output::Obsolete { before_batch });
         }
-        if matches!(self.standing, Standing::Newborn(first) if self.effects.log.is_synced(first)) {
+        if matches!(self.admission, Admission::Newborn(first) if self.effects.log.is_synced(first))
+        {
             self.admit();
         }
         for group in self.groups.values_mut() {
             group.handle_synced(&mut self.effects);
         }
         while let Some((_, answer)) =
-            self.testimony.pop_front_if(|(b, _)| self.effects.log.is_synced(*b))
+            self.witness_replies.pop_front_if(|(b, _)| self.effects.log.is_synced(*b))
         {
             self.effects.send(answer);
         }
@@ -172,7 +184,7 @@ impl Groups {
         if self.ticks.is_multiple_of(TICKS_PER_SECOND) {
             self.save_witness();
         }
-        if let Standing::Restarted(probation) = &mut self.standing {
+        if let Admission::Restarted(probation) = &mut self.admission {
             probation.tick(self.peers.servers().next().is_none());
             let awaited = Vec::from_iter(probation.awaited());
             if !awaited.is_empty() && self.ticks % (10 * TICKS_PER_SECOND) == 20 {
@@ -181,25 +193,26 @@ impl Groups {
                     "this data directory may be old; start these servers, which can tell"
                 );
             }
-            self.peers.beat_all_soon();
+            self.peers.heartbeat_all_soon();
             self.admit_if_vouched_for();
         }
         if !self.is_admitted() {
             return;
         }
 
-        let life_of = |server| self.peers.status(server).filter(|peer| peer.up).map(|p| p.life);
+        let incarnation_of =
+            |server| self.peers.status(server).filter(|peer| peer.up).map(|p| p.incarnation);
         let disk_wait = self.disk_wait(now);
         for group in self.groups.values_mut() {
             let slow = self.peers.slow_in(group.membership(), disk_wait, now);
             group.tick(slow, now, &mut self.effects);
-            group.bystanders = self.peers.bystanders(group.id(), group.membership());
+            group.outside_witnesses = self.peers.outside_witnesses(group.id(), group.membership());
             if self.may_revive {
                 group.revive(&mut self.effects);
             }
-            group.tick_caution(life_of);
-            group.give_up_on_first_founder(life_of);
-            group.reconfigure(life_of);
+            group.tick_vote_guard(incarnation_of);
+            group.give_up_on_initial_leader(incarnation_of);
+            group.reconfigure(incarnation_of);
             let its_turn = (self.ticks + u64::from(group.id().0)).is_multiple_of(TICKS_PER_SECOND);
             if its_turn || group.has_fresh_learner() {
                 group.tend_checkpoint(&mut self.effects);
@@ -248,8 +261,8 @@ impl Groups {
     }
 
     fn save_witness(&mut self) {
-        for (server, lives) in self.effects.witness.take_unsaved() {
-            self.effects.log.push(Record::Witnessed { server, lives });
+        for (server, incarnations) in self.effects.witness.take_unsaved() {
+            self.effects.log.push(LogRecord::Witnessed { server, incarnations });
         }
     }
 
@@ -260,9 +273,9 @@ impl Groups {
         if self.effects.log.is_batch_due() {
             self.save_witness();
         }
-        self.effects.log.is_position_frozen = matches!(self.standing, Standing::Restarted(_));
+        self.effects.log.is_position_frozen = matches!(self.admission, Admission::Restarted(_));
         // The disk is the slowest step, so it starts first.
-        if let Some(write) = self.effects.log.seal(self.life, frees_before, now) {
+        if let Some(write) = self.effects.log.seal(self.incarnation, frees_before, now) {
             self.effects.outputs.push_front(write);
         }
     }
@@ -270,13 +283,13 @@ impl Groups {
     /// Logs everything but entries again, and returns the oldest batch that is still needed.
     fn restate(&mut self) -> u64 {
         for (&group, &serial) in &self.retired {
-            self.effects.log.push(Record::Retired { group, serial });
+            self.effects.log.push(LogRecord::Retired { group, serial });
         }
         for group in self.groups.values() {
             group.restate(&mut self.effects);
         }
         if let Some(identity) = self.directory {
-            self.effects.log.push(Record::Directory(identity));
+            self.effects.log.push(LogRecord::Directory(identity));
         }
         self.effects.witness.mark_all_unsaved();
         let batch = self.effects.log.await_witness();
@@ -284,23 +297,29 @@ impl Groups {
     }
 
     fn send_packets(&mut self, now: Moment) {
-        if matches!(self.standing, Standing::Newborn(_)) {
+        if matches!(self.admission, Admission::Newborn(_)) {
             return;
         }
         let synced = self.effects.log.synced_position();
-        let claim = Claim { life: self.life, run: self.run, started_at: self.started_at, synced };
+        let claim = Claim {
+            incarnation: self.incarnation,
+            boot_id: self.boot_id,
+            started_at: self.started_at,
+            synced,
+        };
         let disk_wait = self.disk_wait(now);
-        let mut beats = self.peers.take_beats(Stamp { run: self.run, at: now }, disk_wait);
-        if matches!(self.standing, Standing::Left) {
+        let mut heartbeats =
+            self.peers.take_heartbeats(Stamp { boot_id: self.boot_id, at: now }, disk_wait);
+        if matches!(self.admission, Admission::Left) {
             // A server that hears nobody is down, and this way its peers know that at once.
-            beats.values_mut().for_each(|beat| beat.echo = None);
+            heartbeats.values_mut().for_each(|heartbeat| heartbeat.echo = None);
         }
         while let Some((to, envelopes)) = self.effects.outbox.pop_first() {
-            let packet = Packet { claim, beat: beats.remove(&to), envelopes };
+            let packet = Packet { claim, heartbeat: heartbeats.remove(&to), envelopes };
             self.effects.emit(Output::Send { to, packet });
         }
-        for (to, beat) in beats {
-            let packet = Packet { claim, beat: Some(beat), envelopes: Vec::new() };
+        for (to, heartbeat) in heartbeats {
+            let packet = Packet { claim, heartbeat: Some(heartbeat), envelopes: Vec::new() };
             self.effects.emit(Output::Send { to, packet });
         }
     }

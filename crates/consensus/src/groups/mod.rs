@@ -12,34 +12,34 @@ use crate::GroupId;
 use crate::config::Config;
 use crate::effects::Effects;
 use crate::group::Group;
-use crate::log::{BadLog, Record, Recovery, Restart};
-use crate::membership::{Member, Membership};
+use crate::log::{BadLog, LogRecord, Recovery, Restart};
+use crate::membership::{GroupMember, Membership};
 use crate::output::{
-    Checkpoint, Mark, NotTaken, Output, ReadId, Removal, Snapshot, Status, Urgency,
+    Checkpoint, GroupStatus, Mark, NotTaken, Output, ReadId, Removal, Snapshot, Urgency,
 };
 use crate::peers::{PeerStatus, Peers};
-use crate::wire::Envelope;
-use crate::witness::{Life, Probation, RequiredWitnesses, Run};
+use crate::wire::GroupEnvelope;
+use crate::witness::{BootId, Incarnation, Probation, RequiredWitnesses};
 
 /// All of one server's Raft groups.
 ///
 /// After any call, or better after many, [`poll`](Self::poll) until it returns `None`.
 pub struct Groups {
     config: Config,
-    life: Life,
-    run: Run,
+    incarnation: Incarnation,
+    boot_id: BootId,
     /// The directory in which the log was last known to be up to date.
     directory: Option<u64>,
-    /// The log's position when this run began.
+    /// The log's position when this boot began.
     started_at: u64,
-    standing: Standing,
+    admission: Admission,
     groups: BTreeMap<GroupId, Group>,
-    /// For each group, the last member that this life has played and given up.
+    /// For each group, the last member that this incarnation has played and given up.
     retired: BTreeMap<GroupId, u32>,
     peers: Peers,
     effects: Effects,
-    /// Answers to other groups' summonses, each with the batch that must be synced first.
-    testimony: VecDeque<(u64, Envelope)>,
+    /// Answers to other groups' witness requests, each with the batch that must be synced first.
+    witness_replies: VecDeque<(u64, GroupEnvelope)>,
     is_disk_full: bool,
     may_revive: bool,
     ticks: u64,
@@ -49,8 +49,8 @@ pub struct Groups {
 }
 
 /// Whether this server may take part in its groups.
-enum Standing {
-    /// It says nothing until this batch, the first of a new life, is synced.
+enum Admission {
+    /// It says nothing until this batch, the first of a new incarnation, is synced.
     Newborn(u64),
     Restarted(Probation),
     Admitted,
@@ -61,11 +61,11 @@ impl Groups {
     /// Starts from what the log holds. Load the [`checkpoints`](Self::checkpoints) before the
     /// first poll, which begins to apply the entries after them.
     pub fn new(config: Config, recovery: Recovery, now: Moment) -> Result<Self, BadLog> {
-        let Restart { life, directory, mut log, groups, retired, witness } =
+        let Restart { incarnation, directory, mut log, groups, retired, witness } =
             recovery.finish(config.log_bytes)?;
-        let run = Run(config.seed);
+        let boot_id = BootId(config.seed);
         let recover =
-            |(id, durable)| (id, Group::recover(id, durable, run, config.tail_bytes, now));
+            |(id, durable)| (id, Group::recover(id, durable, boot_id, config.tail_bytes, now));
         let groups: BTreeMap<_, _> = groups.into_iter().map(recover).collect();
         let mut peers = Peers::new(config.server);
         let members = groups.values().flat_map(|group| group.membership().servers());
@@ -74,19 +74,19 @@ impl Groups {
         let is_copy = directory.is_some_and(|known| known != config.directory);
         let partners_of_copy = if is_copy { partners } else { BTreeSet::new() };
         Ok(Self {
-            life: life.unwrap_or(Life(run.draw("life"))),
-            run,
-            directory: life.map_or(Some(config.directory), |_| directory),
+            incarnation: incarnation.unwrap_or(Incarnation(boot_id.draw("life"))),
+            boot_id,
+            directory: incarnation.map_or(Some(config.directory), |_| directory),
             started_at: log.synced_position(),
-            standing: match life {
-                Some(_) => Standing::Restarted(Probation::new(partners_of_copy)),
-                None => Standing::Newborn(log.push(Record::Directory(config.directory))),
+            admission: match incarnation {
+                Some(_) => Admission::Restarted(Probation::new(partners_of_copy)),
+                None => Admission::Newborn(log.push(LogRecord::Directory(config.directory))),
             },
             groups,
             retired,
             peers,
             effects: Effects::new(log, witness),
-            testimony: VecDeque::new(),
+            witness_replies: VecDeque::new(),
             is_disk_full: false,
             may_revive: false,
             ticks: 0,
@@ -101,18 +101,19 @@ impl Groups {
         self.groups.iter().map(|(&id, group)| (id, group.checkpoint()))
     }
 
-    /// Starts this server's replica of a new group, from a checkpoint at index 1. Every founder
-    /// must be given the same founders and the same state. The first is to lead.
+    /// Starts this server's replica of a new group, from a checkpoint at index 1. Every initial
+    /// member must be given the same initial members and the same state. The first is to lead.
     ///
-    /// Returns `false`, and does nothing, unless this life of this server is a founder that has
-    /// never run. A crash may undo it, so the host must call it again after every restart.
+    /// Returns `false`, and does nothing, unless this incarnation of this server is an initial
+    /// member that has never run. A crash may undo it, so the host must call it again after every
+    /// restart.
     pub fn create(
         &mut self,
         group: GroupId,
-        founders: &[(ServerId, Life)],
+        initial_members: &[(ServerId, Incarnation)],
         manifest: Bytes,
     ) -> bool {
-        let membership = Membership::founding(founders);
+        let membership = Membership::founding(initial_members);
         let Some(to) = membership.on(self.config.server) else { return false };
         let checkpoint = Checkpoint { index: 1, term: 1, membership, manifest };
         !self.groups.contains_key(&group) && self.install(Snapshot { group, to, checkpoint })
@@ -129,7 +130,7 @@ impl Groups {
         }
         let Some(group) = self.groups.get_mut(&id) else {
             let group =
-                Group::create(snapshot, self.run, self.config.tail_bytes, &mut self.effects);
+                Group::create(snapshot, self.boot_id, self.config.tail_bytes, &mut self.effects);
             self.groups.insert(id, group);
             return true;
         };
@@ -144,9 +145,9 @@ impl Groups {
     }
 
     /// A member that has lost its state must never run again: it would break its promises.
-    fn may_play(&self, group: GroupId, member: Member) -> bool {
+    fn may_play(&self, group: GroupId, member: GroupMember) -> bool {
         member.id.server == self.config.server
-            && member.life == self.life
+            && member.incarnation == self.incarnation
             && member.id.serial > self.retired.get(&group).copied().unwrap_or(0)
     }
 
@@ -156,14 +157,14 @@ impl Groups {
         let Some(replica) = self.groups.remove(&group) else { return };
         let serial = replica.me().serial;
         self.retired.insert(group, serial);
-        self.effects.log.push(Record::Dropped { group });
-        self.effects.log.push(Record::Retired { group, serial });
+        self.effects.log.push(LogRecord::Dropped { group });
+        self.effects.log.push(LogRecord::Retired { group, serial });
         replica.dissolve(Removal::Retired, &mut self.effects);
         self.roles_stale = true;
     }
 
-    /// Stops the local replica for the rest of this run, and keeps its log. The host must call this
-    /// before its next poll if it cannot decode an entry that it was told to apply.
+    /// Stops the local replica for the rest of this boot, and keeps its log. The host must call
+    /// this before its next poll if it cannot decode an entry that it was told to apply.
     pub fn halt(&mut self, group: GroupId) {
         if let Some(group) = self.groups.get_mut(&group) {
             group.halt(&mut self.effects);
@@ -214,10 +215,10 @@ impl Groups {
         group: GroupId,
         version: u64,
         voters: &[ServerId],
-        readers: &[ServerId],
+        read_replicas: &[ServerId],
     ) {
         if let Some(group) = self.groups.get_mut(&group) {
-            group.set_desired(version, voters, readers);
+            group.set_desired(version, voters, read_replicas);
         }
     }
 
@@ -251,7 +252,7 @@ impl Groups {
         group.is_some_and(|group| group.checkpointed(mark, manifest, &mut self.effects))
     }
 
-    pub fn status(&self, group: GroupId) -> Option<Status> {
+    pub fn status(&self, group: GroupId) -> Option<GroupStatus> {
         self.groups.get(&group).map(Group::status)
     }
 
@@ -286,7 +287,7 @@ impl Groups {
         required: RequiredWitnesses,
         is_gone: impl Fn(ServerId) -> bool,
     ) {
-        if let Standing::Restarted(probation) = &mut self.standing {
+        if let Admission::Restarted(probation) = &mut self.admission {
             probation.required = required;
             probation.excuse(is_gone);
         }
@@ -294,8 +295,8 @@ impl Groups {
 
     /// The servers that this one is waiting for, with no time-out, to vouch for its disk.
     pub fn awaited_witnesses(&self) -> Vec<ServerId> {
-        match &self.standing {
-            Standing::Restarted(probation) => probation.awaited().collect(),
+        match &self.admission {
+            Admission::Restarted(probation) => probation.awaited().collect(),
             _ => Vec::new(),
         }
     }
@@ -315,9 +316,9 @@ impl Groups {
     /// for them to lapse. For a server that is about to stop.
     pub fn leave(&mut self) {
         if self.is_admitted() {
-            self.standing = Standing::Left;
+            self.admission = Admission::Left;
             self.groups.values_mut().for_each(|group| group.release_lease(&mut self.effects));
-            self.peers.beat_all_soon();
+            self.peers.heartbeat_all_soon();
             self.roles_stale = true;
         }
     }
@@ -338,15 +339,16 @@ impl Groups {
         self.peers.payload = payload;
     }
 
-    /// A new life is durable, and may be named as a founder, once the server is admitted.
-    pub fn life(&self) -> Life {
-        self.life
+    /// A new incarnation is durable, and may be named as an initial member, once the server is
+    /// admitted.
+    pub fn incarnation(&self) -> Incarnation {
+        self.incarnation
     }
 
     /// Whether this server takes part in its groups. After a restart it first asks its peers
     /// whether its disk is old.
     pub fn is_admitted(&self) -> bool {
-        matches!(self.standing, Standing::Admitted)
+        matches!(self.admission, Admission::Admitted)
     }
 
     /// Whether several servers keep stalling for a moment, as they do on a starved host.
@@ -354,7 +356,7 @@ impl Groups {
         self.peers.is_unsteady
     }
 
-    /// `None` if nothing has been heard from it in this run.
+    /// `None` if nothing has been heard from it in this boot.
     pub fn peer(&self, server: ServerId) -> Option<PeerStatus<'_>> {
         self.peers.status(server)
     }
@@ -369,7 +371,7 @@ impl Groups {
         self.peers.holds_lease(server, group)
     }
 
-    /// Changes whenever a peer's life or being up, a leader or a lease holder does.
+    /// Changes whenever a peer's incarnation or being up, a leader or a lease holder does.
     pub fn view_version(&self) -> u64 {
         self.peers.version()
     }

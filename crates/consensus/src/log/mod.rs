@@ -11,30 +11,30 @@ pub(crate) use recovery::{RecoveredGroup, Restart};
 use serde::{Deserialize, Serialize};
 use trellis_types::ServerId;
 use trellis_types::format::Format;
-pub(crate) use writer::LogWriter;
+pub(crate) use writer::LogBatcher;
 
 use crate::GroupId;
 use crate::membership::MemberId;
 use crate::output::Checkpoint;
-use crate::wire::Entry;
-use crate::witness::{Claim, Life};
+use crate::wire::LogEntry;
+use crate::witness::{Claim, Incarnation};
 
 #[derive(Debug, Serialize, Deserialize)]
-struct Batch {
+struct RecordBatch {
     number: u64,
     /// When this changes, all groups of earlier batches are void.
-    life: Life,
+    incarnation: Incarnation,
     /// One more than the number of the last batch that made a promise.
     position: u64,
-    records: Vec<Record>,
+    records: Vec<LogRecord>,
 }
 
-impl Format for Batch {
+impl Format for RecordBatch {
     const NAME: &'static str = "log batch";
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Record {
+pub(crate) enum LogRecord {
     /// The replica exists, and would restart from this checkpoint.
     Base {
         group: GroupId,
@@ -49,7 +49,7 @@ pub(crate) enum Record {
     Entries {
         group: GroupId,
         first_index: u64,
-        entries: Vec<Entry>,
+        entries: Vec<LogEntry>,
     },
     /// A snapshot has replaced all entries.
     Cleared {
@@ -69,7 +69,7 @@ pub(crate) enum Record {
     /// What a peer has claimed.
     Witnessed {
         server: ServerId,
-        lives: Vec<Claim>,
+        incarnations: Vec<Claim>,
     },
 }
 
@@ -84,9 +84,9 @@ pub(crate) struct HardState {
 /// A batch in which every change of membership has a byte too many.
 #[cfg(test)]
 pub(crate) fn garble_memberships(record: &[u8]) -> Vec<u8> {
-    let mut batch: Batch = trellis_types::format::decode(record).unwrap();
+    let mut batch: RecordBatch = trellis_types::format::decode(record).unwrap();
     for record in &mut batch.records {
-        let Record::Entries { entries, .. } = record else { continue };
+        let LogRecord::Entries { entries, .. } = record else { continue };
         for entry in entries.iter_mut().filter(|entry| entry.is_membership) {
             entry.data = [&entry.data[..], &[0]].concat().into();
         }
@@ -100,7 +100,7 @@ mod tests {
 
     #[test]
     fn golden_bytes_are_unchanged() {
-        trellis_golden::check::<Batch>();
+        trellis_golden::check::<RecordBatch>();
         trellis_golden::check::<crate::membership::Membership>();
     }
 }

@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, VecDeque};
 
 use trellis_types::format::{self, Unreadable};
 
-use super::{Batch, HardState, LogWriter, Record};
+use super::{HardState, LogBatcher, LogRecord, RecordBatch};
 use crate::GroupId;
 use crate::membership::MemberId;
 use crate::output::Checkpoint;
-use crate::wire::{Entry, MAX_COUNTER};
-use crate::witness::{Life, Witness};
+use crate::wire::{LogEntry, MAX_COUNTER};
+use crate::witness::{Incarnation, Witness};
 
 /// Why a server cannot start from its log.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -25,7 +25,7 @@ pub enum BadLog {
 /// The log, as read so far. The default is that of an empty disk.
 #[derive(Debug, Default)]
 pub struct Recovery {
-    life: Option<Life>,
+    incarnation: Option<Incarnation>,
     directory: Option<u64>,
     first_batch: u64,
     batch_bytes: Vec<u32>,
@@ -41,7 +41,7 @@ struct Fragments {
     base: Option<(MemberId, Checkpoint)>,
     state: HardState,
     first_index: u64,
-    entries: VecDeque<(Entry, u64)>,
+    entries: VecDeque<(LogEntry, u64)>,
 }
 
 /// A replica's durable state.
@@ -50,15 +50,15 @@ pub(crate) struct RecoveredGroup {
     pub checkpoint: Checkpoint,
     pub state: HardState,
     /// The entries after the checkpoint, each with the batch that holds it.
-    pub entries: VecDeque<(Entry, u64)>,
+    pub entries: VecDeque<(LogEntry, u64)>,
 }
 
 /// A server's durable state.
 pub(crate) struct Restart {
     /// `None` on an empty disk.
-    pub life: Option<Life>,
+    pub incarnation: Option<Incarnation>,
     pub directory: Option<u64>,
-    pub log: LogWriter,
+    pub log: LogBatcher,
     pub groups: BTreeMap<GroupId, RecoveredGroup>,
     pub retired: BTreeMap<GroupId, u32>,
     pub witness: Witness,
@@ -67,7 +67,7 @@ pub(crate) struct Restart {
 impl Recovery {
     /// Takes in the log's next record, which must be durable, and returns its batch number.
     pub fn replay(&mut self, record: &[u8]) -> Result<u64, BadLog> {
-        let batch: Batch = format::decode(record)?;
+        let batch: RecordBatch = format::decode(record)?;
         if self.batch_bytes.is_empty() {
             self.first_batch = batch.number.min(MAX_COUNTER);
         }
@@ -76,7 +76,7 @@ impl Recovery {
         }
         self.batch_bytes.push(u32::try_from(record.len()).unwrap_or(u32::MAX));
         self.position = batch.position;
-        if self.life.replace(batch.life) != Some(batch.life) {
+        if self.incarnation.replace(batch.incarnation) != Some(batch.incarnation) {
             self.groups.clear();
             self.retired.clear();
         }
@@ -86,17 +86,19 @@ impl Recovery {
         Ok(batch.number)
     }
 
-    fn replay_record(&mut self, record: Record, batch: u64) -> Result<(), BadLog> {
+    fn replay_record(&mut self, record: LogRecord, batch: u64) -> Result<(), BadLog> {
         match record {
-            Record::Base { group, member, checkpoint } => {
+            LogRecord::Base { group, member, checkpoint } => {
                 let group = self.groups.entry(group).or_default();
                 while group.first_index <= checkpoint.index && group.entries.pop_front().is_some() {
                     group.first_index += 1;
                 }
                 group.base = Some((member, checkpoint));
             }
-            Record::State { group, state } => self.groups.entry(group).or_default().state = state,
-            Record::Entries { group, first_index, entries } => {
+            LogRecord::State { group, state } => {
+                self.groups.entry(group).or_default().state = state
+            }
+            LogRecord::Entries { group, first_index, entries } => {
                 let group = self.groups.entry(group).or_default();
                 let kept = first_index.saturating_sub(group.first_index) as usize;
                 if first_index >= MAX_COUNTER {
@@ -109,15 +111,17 @@ impl Recovery {
                 group.entries.truncate(kept);
                 group.entries.extend(entries.into_iter().map(|entry| (entry, batch)));
             }
-            Record::Cleared { group } => self.groups.entry(group).or_default().entries.clear(),
-            Record::Dropped { group } => {
+            LogRecord::Cleared { group } => self.groups.entry(group).or_default().entries.clear(),
+            LogRecord::Dropped { group } => {
                 self.groups.remove(&group);
             }
-            Record::Retired { group, serial } => {
+            LogRecord::Retired { group, serial } => {
                 self.retired.insert(group, serial);
             }
-            Record::Directory(identity) => self.directory = Some(identity),
-            Record::Witnessed { server, lives } => self.witness.restore(server, lives),
+            LogRecord::Directory(identity) => self.directory = Some(identity),
+            LogRecord::Witnessed { server, incarnations } => {
+                self.witness.restore(server, incarnations)
+            }
         }
         Ok(())
     }
@@ -126,9 +130,9 @@ impl Recovery {
         let groups =
             self.groups.into_iter().map(|(id, group)| group.finish().map(|group| (id, group)));
         Ok(Restart {
-            life: self.life,
+            incarnation: self.incarnation,
             directory: self.directory,
-            log: LogWriter::resume(self.first_batch, &self.batch_bytes, self.position, log_bytes),
+            log: LogBatcher::resume(self.first_batch, &self.batch_bytes, self.position, log_bytes),
             groups: groups.collect::<Result<_, BadLog>>()?,
             retired: self.retired,
             witness: self.witness,

@@ -6,9 +6,9 @@ use std::time::Duration;
 use trellis_types::Moment;
 use trellis_types::format;
 
-use super::{Batch, Record};
+use super::{LogRecord, RecordBatch};
 use crate::output::Output;
-use crate::witness::Life;
+use crate::witness::Incarnation;
 
 /// How many times everything is restated while one log's worth is written.
 const RESTATEMENTS_PER_LOG: u64 = 16;
@@ -25,8 +25,8 @@ struct InFlight {
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct LogWriter {
-    records: Vec<Record>,
+pub(crate) struct LogBatcher {
+    records: Vec<LogRecord>,
     next_batch: u64,
     /// The open batch must be written even if it stays empty.
     awaited: bool,
@@ -44,7 +44,7 @@ pub(crate) struct LogWriter {
     restated_at: VecDeque<u64>,
 }
 
-impl LogWriter {
+impl LogBatcher {
     /// Continues a log whose batches, from `first_batch` on, have these sizes.
     pub fn resume(first_batch: u64, batch_bytes: &[u32], position: u64, target_bytes: u64) -> Self {
         let mut log = Self { position, synced_position: position, target_bytes, ..Self::default() };
@@ -60,7 +60,7 @@ impl LogWriter {
     }
 
     /// Adds a record to the open batch, and returns that batch's number.
-    pub fn push(&mut self, record: Record) -> u64 {
+    pub fn push(&mut self, record: LogRecord) -> u64 {
         self.records.push(record);
         self.next_batch
     }
@@ -122,7 +122,12 @@ impl LogWriter {
 
     /// Closes the open batch, unless there is no reason to write it. If it restates everything,
     /// `frees_before` is the oldest batch that still holds a needed entry.
-    pub fn seal(&mut self, life: Life, frees_before: Option<u64>, now: Moment) -> Option<Output> {
+    pub fn seal(
+        &mut self,
+        incarnation: Incarnation,
+        frees_before: Option<u64>,
+        now: Moment,
+    ) -> Option<Output> {
         if !self.is_batch_due() {
             return None;
         }
@@ -133,12 +138,12 @@ impl LogWriter {
         let number = self.next_batch;
         self.next_batch += 1;
         // Were witnessing to count, idle servers would for ever record each other's recording.
-        let is_promise = |record: &Record| !matches!(record, Record::Witnessed { .. });
+        let is_promise = |record: &LogRecord| !matches!(record, LogRecord::Witnessed { .. });
         if !self.is_position_frozen && self.records.iter().any(is_promise) {
             self.position = self.next_batch;
         }
         let records = std::mem::take(&mut self.records);
-        let batch = Batch { number, life, position: self.position, records };
+        let batch = RecordBatch { number, incarnation, position: self.position, records };
         let record = format::encode(&batch);
         let bytes = record.len() as u64;
         if frees_before.is_none() {
@@ -167,8 +172,8 @@ impl LogWriter {
         frees_before
     }
 
-    /// Drops the open batch's records, which belong to a life that has ended.
+    /// Drops the open batch's records, which belong to an incarnation that has ended.
     pub fn discard_open_batch(&mut self) {
-        self.records.retain(|record| matches!(record, Record::Witnessed { .. }));
+        self.records.retain(|record| matches!(record, LogRecord::Witnessed { .. }));
     }
 }

@@ -23,10 +23,10 @@ fn nobody_serves(cluster: &mut Cluster) -> bool {
 }
 
 #[test]
-fn an_empty_or_old_disk_is_rebuilt_under_a_new_life() {
+fn an_empty_or_old_disk_is_rebuilt_under_a_new_incarnation() {
     for (server, empty) in [(0, true), (0, false), (1, true), (1, false)] {
         let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
-        let life = cluster.groups(server).life();
+        let incarnation = cluster.groups(server).incarnation();
         let disk = if empty { Disk::new() } else { cluster.servers[server].disk.clone() };
         cluster.write();
         cluster.run_for(ms(200));
@@ -34,28 +34,29 @@ fn an_empty_or_old_disk_is_rebuilt_under_a_new_life() {
         cluster.restart_with(server, disk);
         assert!(cluster.write() < ms(2000));
         cluster.wait_until("it answers", |c| c.answers(server));
-        assert_ne!(cluster.groups(server).life(), life);
+        assert_ne!(cluster.groups(server).incarnation(), incarnation);
     }
 }
 
 #[test]
-fn a_plain_restart_keeps_the_life_and_needs_no_snapshot() {
+fn a_plain_restart_keeps_the_incarnation_and_needs_no_snapshot() {
     let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
-    let life = cluster.groups(1).life();
+    let incarnation = cluster.groups(1).incarnation();
     cluster.kill(1);
     cluster.start(1);
     assert!(!cluster.groups(1).is_admitted());
     cluster.wait_until("it answers", |c| c.answers(1));
-    assert_eq!((cluster.groups(1).life(), cluster.counts.snapshots), (life, 0));
+    assert_eq!((cluster.groups(1).incarnation(), cluster.counts.snapshots), (incarnation, 0));
 }
 
 #[test]
-fn a_wiped_founder_cannot_be_created_again() {
+fn a_wiped_initial_member_cannot_be_created_again() {
     let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
-    let founders = [0, 1, 2].map(|s| (ServerId(s), cluster.groups(s as usize).life()));
+    let initial_members =
+        [0, 1, 2].map(|s| (ServerId(s), cluster.groups(s as usize).incarnation()));
     cluster.restart_with(1, Disk::new());
     let manifest = State::default().to_manifest();
-    assert!(!cluster.act(1, |process| process.groups.create(GROUP, &founders, manifest)));
+    assert!(!cluster.act(1, |process| process.groups.create(GROUP, &initial_members, manifest)));
 }
 
 #[test]
@@ -86,7 +87,7 @@ fn a_server_outside_the_group_is_witness_enough() {
 fn the_leader_is_a_witness_even_after_a_power_cut_straight_after_the_write() {
     let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
     let old = write_on_a_bare_majority(&mut cluster);
-    let life = cluster.groups(1).life();
+    let incarnation = cluster.groups(1).incarnation();
     (0..3).for_each(|server| cluster.kill(server));
 
     // The two that lack the write come back first, but wait for the third.
@@ -96,7 +97,7 @@ fn the_leader_is_a_witness_even_after_a_power_cut_straight_after_the_write() {
     cluster.keep("nobody serves", ms(600), nobody_serves);
     cluster.start(0);
     cluster.wait_until("all answer", |c| (0..3).all(|server| c.answers(server)));
-    assert_ne!(cluster.groups(1).life(), life);
+    assert_ne!(cluster.groups(1).incarnation(), incarnation);
 }
 
 #[test]
@@ -105,14 +106,14 @@ fn a_follower_is_a_witness_for_its_leader_even_after_a_power_cut_straight_after_
     cluster.isolate(2);
     cluster.write();
     let old = cluster.servers[0].disk.clone();
-    let life = cluster.groups(0).life();
+    let incarnation = cluster.groups(0).incarnation();
     cluster.write();
     (0..3).for_each(|server| cluster.kill(server));
 
     cluster.cuts.clear();
     cluster.restart_with(0, old);
     (1..3).for_each(|server| cluster.start(server));
-    cluster.wait_until("it is found out", |c| c.groups(0).life() != life);
+    cluster.wait_until("it is found out", |c| c.groups(0).incarnation() != incarnation);
     cluster.wait_until("all answer", |c| (0..3).all(|server| c.answers(server)));
 }
 
@@ -138,7 +139,7 @@ fn a_copied_directory_waits_for_its_only_witness_however_long_and_across_restart
 fn an_old_disk_is_still_recognised_after_it_has_been_written_to_while_it_waited() {
     let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
     let old = write_on_a_bare_majority(&mut cluster);
-    let life = cluster.groups(1).life();
+    let incarnation = cluster.groups(1).incarnation();
     cluster.kill(0);
     cluster.servers[1].directory += 1;
     cluster.restart_with(1, old);
@@ -152,13 +153,13 @@ fn an_old_disk_is_still_recognised_after_it_has_been_written_to_while_it_waited(
     cluster.kill(1);
     cluster.start(1);
     cluster.start(0);
-    cluster.wait_until("it is found out", |c| c.groups(1).life() != life);
+    cluster.wait_until("it is found out", |c| c.groups(1).incarnation() != incarnation);
 }
 
 #[test]
 fn a_moved_directory_needs_all_its_partners_only_once() {
     let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
-    let life = cluster.groups(1).life();
+    let incarnation = cluster.groups(1).incarnation();
     cluster.kill(1);
     cluster.servers[1].directory += 1;
     cluster.start(1);
@@ -169,32 +170,32 @@ fn a_moved_directory_needs_all_its_partners_only_once() {
     cluster.kill(1);
     cluster.start(1);
     cluster.write();
-    assert_eq!(cluster.groups(1).life(), life);
+    assert_eq!(cluster.groups(1).incarnation(), incarnation);
 }
 
 #[test]
 fn a_witness_that_comes_late_is_still_believed() {
     let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
     let old = write_on_a_bare_majority(&mut cluster);
-    let life = cluster.groups(1).life();
+    let incarnation = cluster.groups(1).incarnation();
     cluster.kill(0);
     cluster.restart_with(1, old);
     cluster.cuts.clear();
     cluster.wait_until("it stops waiting", |c| c.groups(1).is_admitted());
 
     cluster.start(0);
-    cluster.wait_until("it is found out", |c| c.groups(1).life() != life);
+    cluster.wait_until("it is found out", |c| c.groups(1).incarnation() != incarnation);
 }
 
 #[test]
-fn a_bystander_is_a_witness_even_after_a_power_cut_straight_after_the_write() {
+fn an_outside_witness_counts_even_after_a_power_cut_straight_after_the_write() {
     for (victim, partner) in [(0, 1), (1, 0)] {
         let mut cluster = Cluster::with_group(4, &[0, 1, 2]);
         cluster.isolate(2);
         cluster.write();
         cluster.run_for(ms(2000));
         let old = cluster.servers[victim].disk.clone();
-        let life = cluster.groups(victim).life();
+        let incarnation = cluster.groups(victim).incarnation();
         assert!(cluster.write() < ms(20));
         (0..4).for_each(|server| cluster.kill(server));
 
@@ -202,7 +203,7 @@ fn a_bystander_is_a_witness_even_after_a_power_cut_straight_after_the_write() {
         cluster.restart_with(victim, old);
         (2..4).for_each(|server| cluster.start(server));
         cluster.keep("nobody serves", ms(5000), nobody_serves);
-        assert_ne!(cluster.groups(victim).life(), life);
+        assert_ne!(cluster.groups(victim).incarnation(), incarnation);
         cluster.start(partner);
         cluster.wait_until("all answer", |c| (0..3).all(|server| c.answers(server)));
     }
@@ -231,7 +232,7 @@ fn a_committed_entry_survives_an_old_disk_that_no_witness_had_time_to_note() {
 }
 
 #[test]
-fn a_write_does_not_depend_on_a_bystander() {
+fn a_write_does_not_depend_on_an_outside_witness() {
     let mut cluster = Cluster::with_group(4, &[0, 1, 2]);
     cluster.kill(2);
     cluster.write();

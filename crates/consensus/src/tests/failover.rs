@@ -360,7 +360,7 @@ fn a_suspected_server_is_down_until_it_is_heard_again() {
 }
 
 #[test]
-fn the_lead_is_handed_over_with_hardly_a_pause() {
+fn the_leadership_is_handed_over_with_hardly_a_pause() {
     let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
     cluster.act(0, |process| process.groups.transfer_leadership(GROUP, ServerId(2)));
     assert!(cluster.write() < ms(50));
@@ -379,7 +379,7 @@ fn a_slow_leader_learns_that_its_proposal_is_void_one_trip_after_it_is_replaced(
 }
 
 #[test]
-fn an_entry_is_seen_to_settle_while_the_lead_is_being_handed_over() {
+fn an_entry_is_seen_to_settle_while_the_leadership_is_being_handed_over() {
     let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
     cluster.run_for(ms(1000));
     // Server 2 is the last to apply the entry, and no vote for the heir is synced until later.

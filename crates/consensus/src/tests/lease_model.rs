@@ -13,9 +13,9 @@ use stateright::{Checker, Model, Property};
 use trellis_types::timing::{GRANT, LEASE};
 use trellis_types::{Moment, ServerId};
 
-use crate::lease::{Grant, Leases, Report, Stamp};
-use crate::membership::{Change, MemberId, Membership};
-use crate::witness::{Life, Run};
+use crate::lease::{Grant, LeaseReport, Leases, Stamp};
+use crate::membership::{MemberId, Membership, MembershipChange};
+use crate::witness::{BootId, Incarnation};
 
 const JUDGE: usize = 0;
 const FRESH: &str = "whoever may answer has applied all that is settled";
@@ -52,14 +52,14 @@ struct Scenario {
 struct Replica {
     leases: Leases,
     logged: u64,
-    run: Run,
+    boot_id: BootId,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Message {
     Request(usize, Stamp),
     Grant(usize, Grant),
-    Report(usize, Report),
+    Report(usize, LeaseReport),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -69,8 +69,8 @@ struct World {
     settled: u64,
     /// One message that the network may deliver at any later time, and repeatedly.
     delayed: Option<Message>,
-    /// The run in which the reader gave its grants back.
-    left: Option<Run>,
+    /// The boot in which the reader gave its grants back.
+    left: Option<BootId>,
     restarts: u8,
     lapses: u32,
 }
@@ -91,7 +91,7 @@ enum Action {
         to: usize,
     },
     Leave,
-    /// The network delivers a release from a run that has left, however long ago.
+    /// The network delivers a release from a boot that has left, however long ago.
     Release {
         to: usize,
     },
@@ -108,11 +108,12 @@ impl Scenario {
     /// `voters` lists the voters at first, and then after each entry.
     fn new(voters: &[&[usize]], reader: usize) -> Self {
         let replicas = voters.concat().into_iter().max().unwrap() + 1;
-        let everyone = Vec::from_iter((0..replicas).map(|r| (member(r).server, Life(0))));
+        let everyone = Vec::from_iter((0..replicas).map(|r| (member(r).server, Incarnation(0))));
         let membership = |voters: &&[usize]| {
             let learners = (0..replicas).filter(|replica| !voters.contains(replica));
-            learners
-                .fold(Membership::founding(&everyone), |m, r| m.after(Change::Demote(member(r))))
+            learners.fold(Membership::founding(&everyone), |m, r| {
+                m.after(MembershipChange::Demote(member(r)))
+            })
         };
         let memberships = voters.iter().map(membership).collect();
         Self {
@@ -133,7 +134,7 @@ impl Scenario {
         let mut scenario = Self::new(&[&[&everyone[..]], voters].concat(), reader);
         let memberships = scenario.memberships[1..].iter();
         scenario.memberships =
-            memberships.map(|m| m.after(Change::License(member(reader)))).collect();
+            memberships.map(|m| m.after(MembershipChange::License(member(reader)))).collect();
         scenario
     }
 
@@ -159,11 +160,12 @@ impl Scenario {
         let everyone = Vec::from_iter(0..4);
         let mut scenario = Self::new(&[&everyone, old_voters], reader);
         let unlicensed = &scenario.memberships[1];
-        let old =
-            unlicensed.learners().fold(unlicensed.clone(), |m, id| m.after(Change::License(id)));
+        let old = unlicensed
+            .learners()
+            .fold(unlicensed.clone(), |m, id| m.after(MembershipChange::License(id)));
         let voters = new_voters.iter().map(|&replica| member(replica).server).collect();
-        let joint = old.after(Change::EnterJoint { voters, placement_version: 1 });
-        let new = joint.after(Change::LeaveJoint);
+        let joint = old.after(MembershipChange::EnterJoint { voters, placement_version: 1 });
+        let new = joint.after(MembershipChange::LeaveJoint);
         scenario.memberships = vec![old, joint, new];
         Self { delays: false, ..scenario }
     }
@@ -183,7 +185,7 @@ impl Scenario {
 
     fn reader_answers(&self, world: &World) -> bool {
         let reader = &world.replicas[self.reader];
-        world.left != Some(reader.run)
+        world.left != Some(reader.boot_id)
             && reader.leases.lease_until(self.membership(reader)) > self.clock(world, self.reader)
     }
 
@@ -216,13 +218,13 @@ impl Scenario {
             }
             Message::Grant(by, mut grant) => {
                 let now = self.clock(world, self.reader);
-                let run = world.replicas[self.reader].run;
+                let boot_id = world.replicas[self.reader].boot_id;
                 match self.flaw {
                     Some(Flaw::GrantCountsFromArrival) => grant.asked.at = now,
                     Some(Flaw::NoFloor) => grant.floor = 0,
                     _ => {}
                 }
-                world.replicas[self.reader].leases.handle_grant(member(by), grant, run);
+                world.replicas[self.reader].leases.handle_grant(member(by), grant, boot_id);
             }
             Message::Report(by, mut report) => {
                 if self.has(Flaw::HoldersNotReported) {
@@ -238,7 +240,7 @@ impl Scenario {
         let replica = &mut world.replicas[index];
         let logged = if self.has(Flaw::RestartForgetsWhatWasApplied) { 0 } else { replica.logged };
         replica.leases = Leases::after_restart(member(index), 0, logged, now);
-        replica.run.0 += 1;
+        replica.boot_id.0 += 1;
         if self.has(Flaw::RestartForgetsHolders) {
             replica.leases.expire(Moment::NEVER);
         }
@@ -255,8 +257,11 @@ impl Model for Scenario {
     type Action = Action;
 
     fn init_states(&self) -> Vec<World> {
-        let replica =
-            |index| Replica { leases: Leases::new(member(index), 0), logged: 0, run: Run(0) };
+        let replica = |index| Replica {
+            leases: Leases::new(member(index), 0),
+            logged: 0,
+            boot_id: BootId(0),
+        };
         let replicas = (0..self.replicas).map(replica).collect();
         vec![World {
             replicas,
@@ -292,8 +297,10 @@ impl Model for Scenario {
 
     fn next_state(&self, world: &World, action: Action) -> Option<World> {
         let mut next = world.clone();
-        let asked =
-            Stamp { run: world.replicas[self.reader].run, at: self.clock(world, self.reader) };
+        let asked = Stamp {
+            boot_id: world.replicas[self.reader].boot_id,
+            at: self.clock(world, self.reader),
+        };
         match action {
             Action::Commit => next.committed += 1,
             Action::Apply(index) => {
@@ -317,12 +324,15 @@ impl Model for Scenario {
                 );
             }
             Action::DelayRequest { to } => self.send(&mut next, Message::Request(to, asked), true),
-            Action::Leave => next.left = Some(asked.run),
+            Action::Leave => next.left = Some(asked.boot_id),
             Action::Release { to } => {
-                let run =
-                    if self.has(Flaw::ReleaseOutlivesRestart) { asked.run } else { world.left? };
+                let boot_id = if self.has(Flaw::ReleaseOutlivesRestart) {
+                    asked.boot_id
+                } else {
+                    world.left?
+                };
                 let now = self.clock(world, to);
-                next.replicas[to].leases.handle_release(member(self.reader), run, now);
+                next.replicas[to].leases.handle_release(member(self.reader), boot_id, now);
             }
             Action::DeliverDelayed => self.send(&mut next, world.delayed.clone()?, false),
             Action::Restart(index) => self.restart(&mut next, index),
@@ -426,7 +436,7 @@ fn a_voter_must_not_be_swapped_without_a_joint_configuration() {
 }
 
 #[test]
-fn a_reader_without_a_vote_never_reads_stale() {
+fn a_read_replica_never_reads_stale() {
     let shrinking = || Scenario::without_a_vote(&[&[0, 1, 2], &[0, 2], &[0]], 3);
     assert_safe(Scenario { delays: false, ..shrinking() });
     assert_stale_read(Scenario { delays: false, ..shrinking() }, Flaw::ChangesDoNotWaitToSettle);
@@ -480,7 +490,7 @@ fn a_restarted_replica_must_assume_that_it_had_applied_its_log() {
 }
 
 #[test]
-fn a_release_must_cover_only_its_own_run() {
+fn a_release_must_cover_only_its_own_boot() {
     assert_stale_read(Scenario::releasing(), Flaw::ReleaseOutlivesRestart);
 }
 

@@ -4,8 +4,8 @@ use trellis_types::ServerId;
 
 use super::cluster::{Cluster, GROUP, ms};
 use crate::NotTaken;
-use crate::membership::{Change, Membership};
-use crate::witness::Life;
+use crate::membership::{Membership, MembershipChange};
+use crate::witness::Incarnation;
 
 /// Whether exactly `servers` hold replicas, and all of them answer.
 fn runs_on(cluster: &Cluster, servers: &[usize]) -> bool {
@@ -99,11 +99,11 @@ fn a_group_that_restarts_in_the_middle_of_a_swap_finishes_it() {
 
 #[test]
 fn closing_a_group_in_the_middle_of_a_swap_never_lets_raft_count_the_new_voters_alone() {
-    let old = Membership::founding(&[0, 1, 2].map(|server| (ServerId(server), Life(0))));
+    let old = Membership::founding(&[0, 1, 2].map(|server| (ServerId(server), Incarnation(0))));
     let voters = [0, 1, 3].map(ServerId).into();
-    let joint = (old.after(Change::AddLearner(ServerId(3), Life(0))))
-        .after(Change::EnterJoint { voters, placement_version: 1 });
-    assert_eq!(joint.raft_steps_to(&joint.after(Change::Close)), []);
+    let joint = (old.after(MembershipChange::AddLearner(ServerId(3), Incarnation(0))))
+        .after(MembershipChange::EnterJoint { voters, placement_version: 1 });
+    assert_eq!(joint.raft_steps_to(&joint.after(MembershipChange::Close)), []);
 }
 
 #[test]
@@ -131,8 +131,8 @@ fn a_retired_replica_is_rebuilt_on_the_same_server() {
     }
 }
 
-/// Three voters, and readers on the last two servers.
-fn with_readers() -> Cluster {
+/// Three voters, and read replicas on the last two servers.
+fn with_read_replicas() -> Cluster {
     let mut cluster = Cluster::with_group(5, &[0, 1, 2]);
     cluster.set_roles(GROUP, &[0, 1, 2], &[3, 4]);
     cluster.wait_until("all five answer", |c| runs_on(c, &[0, 1, 2, 3, 4]));
@@ -140,16 +140,16 @@ fn with_readers() -> Cluster {
 }
 
 #[test]
-fn readers_answer_without_a_vote_and_leave_without_stalling_writes() {
-    let mut cluster = with_readers();
+fn read_replicas_answer_without_a_vote_and_leave_without_stalling_writes() {
+    let mut cluster = with_read_replicas();
     let replicas = cluster.status(0).unwrap().replicas;
     assert_eq!(replicas.iter().filter(|replica| replica.voter).count(), 3);
     assert!(move_to(&mut cluster, &[0, 1, 2]) < 100);
 }
 
 #[test]
-fn readers_make_no_majority() {
-    let mut cluster = with_readers();
+fn read_replicas_make_no_majority() {
+    let mut cluster = with_read_replicas();
     cluster.kill(1);
     cluster.kill(2);
     assert_eq!(cluster.try_write(GROUP, ms(3000)), None);
@@ -157,8 +157,8 @@ fn readers_make_no_majority() {
 }
 
 #[test]
-fn a_reader_that_is_cut_off_stops_answering_before_a_write_settles_without_it() {
-    let mut cluster = with_readers();
+fn a_read_replica_that_is_cut_off_stops_answering_before_a_write_settles_without_it() {
+    let mut cluster = with_read_replicas();
     cluster.isolate(3);
     assert!(cluster.write() < ms(1500));
     assert!(!cluster.answers(3) && cluster.answers(4));

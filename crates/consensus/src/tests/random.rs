@@ -19,8 +19,8 @@ const GROUPS: [GroupId; 2] = [PartitionId(0), PartitionId(1)];
 struct Trial {
     cluster: Cluster,
     placement: BTreeMap<GroupId, Vec<usize>>,
-    /// Whether every server that does not vote in a group is to be a reader of it.
-    has_readers: bool,
+    /// Whether every server that does not vote in a group is to be a read replica of it.
+    has_read_replicas: bool,
 }
 
 impl Trial {
@@ -31,19 +31,19 @@ impl Trial {
         for server in 0..SERVERS {
             cluster.servers[server].clock_rate = cluster.rng.random_range(96..=104);
         }
-        Self { cluster, placement, has_readers: false }
+        Self { cluster, placement, has_read_replicas: false }
     }
 
-    fn readers(&self) -> Vec<usize> {
-        (0..SERVERS).filter(|_| self.has_readers).collect()
+    fn read_replicas(&self) -> Vec<usize> {
+        (0..SERVERS).filter(|_| self.has_read_replicas).collect()
     }
 
     fn load(&mut self, steps: u32) {
-        let readers = self.readers();
+        let read_replicas = self.read_replicas();
         let cluster = &mut self.cluster;
         for _ in 0..steps {
             for (&group, servers) in &self.placement {
-                cluster.set_roles(group, servers, &readers);
+                cluster.set_roles(group, servers, &read_replicas);
                 for leader in cluster.leaders(group) {
                     // A refusal is as good an outcome as any.
                     match cluster.rng.random_range(0..4) {
@@ -138,17 +138,20 @@ impl Trial {
     /// Heals everything, and waits until each group is whole, in its place, and takes writes.
     fn recover(&mut self) {
         self.heal();
-        let readers = self.readers();
+        let read_replicas = self.read_replicas();
         for (&group, servers) in &self.placement {
             self.cluster.wait_until("the group is whole", |c| {
-                c.set_roles(group, servers, &readers);
+                c.set_roles(group, servers, &read_replicas);
                 let in_place = |leader: usize| {
                     let replicas = c.groups(leader).status(group).unwrap().replicas;
-                    replicas.len() == servers.len().max(readers.len())
+                    replicas.len() == servers.len().max(read_replicas.len())
                         && replicas.iter().filter(|r| r.voter).count() == servers.len()
                 };
                 c.leaders(group).into_iter().any(in_place)
-                    && servers.iter().chain(&readers).all(|&server| c.answers_for(server, group))
+                    && servers
+                        .iter()
+                        .chain(&read_replicas)
+                        .all(|&server| c.answers_for(server, group))
             });
             self.cluster.try_write(group, ms(10_000)).expect("the group takes writes");
         }
@@ -168,12 +171,12 @@ impl Trial {
     }
 }
 
-/// `has_readers` is asked before each fault.
-fn run(seed: u64, has_readers: impl Fn(&mut Cluster) -> bool) -> Cluster {
+/// `has_read_replicas` is asked before each fault.
+fn run(seed: u64, has_read_replicas: impl Fn(&mut Cluster) -> bool) -> Cluster {
     let mut trial = Trial::new(seed);
     for _ in 0..3 {
         for _ in 0..20 {
-            trial.has_readers = has_readers(&mut trial.cluster);
+            trial.has_read_replicas = has_read_replicas(&mut trial.cluster);
             trial.inject_fault();
             let steps = trial.cluster.rng.random_range(0..60);
             trial.load(steps);
@@ -202,7 +205,7 @@ fn random_faults_never_lose_a_write_or_allow_a_stale_answer() {
 }
 
 #[test]
-fn random_faults_allow_no_stale_answer_while_readers_come_and_go() {
+fn random_faults_allow_no_stale_answer_while_read_replicas_come_and_go() {
     for seed in seeds().step_by(2) {
         println!("seed {seed}");
         run(seed, |cluster| cluster.rng.random_bool(0.8));
@@ -217,7 +220,7 @@ fn faults_in_the_middle_of_a_swap_never_lose_a_write_or_allow_a_stale_answer() {
         let mut trial = Trial::new(seed);
         let mut swaps_struck = 0;
         for _ in 0..12 {
-            trial.has_readers = trial.cluster.rng.random();
+            trial.has_read_replicas = trial.cluster.rng.random();
             trial.recover();
             trial.begin_swap();
             swaps_struck += usize::from(trial.is_swapping());
@@ -234,7 +237,7 @@ fn no_replica_answers_once_a_group_has_been_closed_amid_swaps_and_faults() {
     for seed in seeds() {
         println!("seed {seed}");
         let mut trial = Trial::new(seed);
-        trial.has_readers = trial.cluster.rng.random();
+        trial.has_read_replicas = trial.cluster.rng.random();
         trial.recover();
         trial.begin_swap();
         let mut is_closed = false;

@@ -6,14 +6,14 @@ use super::cluster::{Cluster, DELAY, GROUP, SYNC, ms};
 use crate::{NotTaken, Urgency};
 
 #[test]
-fn the_first_founder_leads_and_only_it_takes_proposals() {
+fn the_initial_leader_leads_and_only_it_takes_proposals() {
     let mut cluster = Cluster::with_group(3, &[2, 0, 1]);
     assert_eq!(cluster.leaders(GROUP), [2]);
     assert_eq!(cluster.propose(0, GROUP, Urgency::Prompt), Err(NotTaken::NotLeader));
 }
 
 #[test]
-fn a_new_group_does_not_wait_for_a_first_founder_that_is_cut_off() {
+fn a_new_group_does_not_wait_for_a_initial_leader_that_is_cut_off() {
     let mut cluster = Cluster::new(3, 1);
     cluster.isolate(0);
     let is_missed_by = |c: &Cluster, server| !c.groups(server).peer(ServerId(0)).unwrap().up;

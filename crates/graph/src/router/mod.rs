@@ -12,7 +12,7 @@ mod train;
 use serde::{Deserialize, Serialize, Serializer};
 use trellis_types::format::Format;
 use trellis_types::{CellId, MAX_DIM};
-use trellis_vector::{Scorer, Scoring, Table, code_bytes, encode, prefetch};
+use trellis_vector::{ColumnTable, Scorer, Scoring, code_bytes, encode, prefetch};
 
 // Vectors are stored in the cell that these choose, so a change is a change of file format.
 const GROUPS_SCANNED: usize = 16;
@@ -24,8 +24,8 @@ const RETIRED: u32 = u32::MAX;
 #[serde(try_from = "Centroids")]
 pub struct Router {
     centroids: Centroids,
-    groups: Vec<Group>,
-    group_centroids: Table,
+    groups: Vec<CentroidGroup>,
+    group_centroids: ColumnTable,
     spacing: f32,
 }
 
@@ -43,7 +43,7 @@ struct Centroids {
 }
 
 #[derive(Clone, Debug, Default)]
-struct Group {
+struct CentroidGroup {
     cells: Vec<CellId>,
     /// The codes of the cells' centroids, with the group's as their anchor.
     codes: Vec<u8>,
@@ -63,7 +63,7 @@ impl Router {
 
     fn new(centroids: Centroids) -> Self {
         let Centroids { dim, of_cells, of_groups, group_of_cell } = &centroids;
-        let mut groups = vec![Group::default(); of_groups.len() / dim];
+        let mut groups = vec![CentroidGroup::default(); of_groups.len() / dim];
         let mut code = vec![0; code_bytes(*dim)];
         for ((cell, centroid), &group) in (0..).zip(of_cells.chunks(*dim)).zip(group_of_cell) {
             if group == RETIRED {
@@ -73,7 +73,7 @@ impl Router {
             groups[group as usize].cells.push(CellId(cell));
             groups[group as usize].codes.extend(&code);
         }
-        let group_centroids = Table::new(*dim, of_groups);
+        let group_centroids = ColumnTable::new(*dim, of_groups);
         let mut router = Self { group_centroids, centroids, groups, spacing: 0.0 };
         router.spacing = router.measure_spacing();
         router
@@ -124,19 +124,19 @@ impl Router {
     /// Up to `count` cells whose centroids score best, with their scores, best first.
     /// Under L2 the first is always [`Router::home`].
     pub fn nearest(&self, scoring: Scoring, point: &[f32], count: usize) -> Vec<(CellId, f32)> {
-        let mut groups = Shortlist::new(GROUPS_SCANNED);
+        let mut groups = LowestScores::new(GROUPS_SCANNED);
         for (number, score) in (0..).zip(self.group_centroids.scores(scoring, point)) {
             if groups.would_take(score) && !self.groups[number as usize].cells.is_empty() {
                 groups.admit(number, score);
             }
         }
-        let mut cells = Shortlist::new(count.max(CONTENDERS).min(self.cell_count()));
+        let mut cells = LowestScores::new(count.max(CONTENDERS).min(self.cell_count()));
         let mut scorer = Scorer::default();
         let mut estimates = Vec::with_capacity(256);
         let anchor =
             |number: u32| &self.centroids.of_groups[number as usize * self.dim()..][..self.dim()];
         for &(number, _) in &groups.best {
-            let Group { cells, codes } = &self.groups[number as usize];
+            let CentroidGroup { cells, codes } = &self.groups[number as usize];
             prefetch(anchor(number));
             prefetch(&cells[..]);
             prefetch(&codes[..]);
@@ -209,14 +209,14 @@ impl TryFrom<Centroids> for Router {
 }
 
 /// The few lowest scores offered so far, in order. Of equal scores the earlier wins.
-struct Shortlist {
+struct LowestScores {
     best: Vec<(u32, f32)>,
     capacity: usize,
     /// The last of the best.
     bound: f32,
 }
 
-impl Shortlist {
+impl LowestScores {
     fn new(capacity: usize) -> Self {
         Self { best: Vec::with_capacity(capacity), capacity, bound: f32::INFINITY }
     }

@@ -1,7 +1,7 @@
-//! The bytes of a shelf and of its changes, and the cells that a router chooses.
+//! The bytes of a slab and of its changes, and the cells that a router chooses.
 
 use trellis_golden::{floats, pin, recorded};
-use trellis_graph::{Changes, Graph, Neighbour, Router, Shelf};
+use trellis_graph::{Graph, Neighbour, Router, Slab, SlabChanges};
 use trellis_types::{Address, CellId, format};
 
 use crate::{CELL, reclaim};
@@ -13,7 +13,7 @@ fn points(seed: u32, count: usize) -> Vec<f32> {
 }
 
 #[test]
-fn golden_shelf_and_its_changes_are_unchanged() {
+fn golden_slab_and_its_changes_are_unchanged() {
     let mut graph = Graph::new(DIM, 8);
     graph.turn_journal();
     graph.open_cell(CELL, points(1, 1));
@@ -25,19 +25,19 @@ fn golden_shelf_and_its_changes_are_unchanged() {
         Vec::from_iter(targets.iter().zip(1..).map(edge))
     };
     // Many edges are set at once, and a few are added or removed one by one.
-    graph.wire(all[0], &edges(&all[1..9]));
-    graph.wire(all[1], &edges(&[all[2], abroad]));
-    graph.wire(all[1], &edges(&[all[2], all[3]]));
+    graph.link(all[0], &edges(&all[1..9]));
+    graph.link(all[1], &edges(&[all[2], abroad]));
+    graph.link(all[1], &edges(&[all[2], all[3]]));
     graph.tombstone(all[2]);
     reclaim(&mut graph);
     graph.tombstone(all[9]);
 
-    let shelf = graph.shelves(CELL)[0].clone();
-    let mut changes = Changes(graph.turn_journal().changes(shelf.id()).to_vec());
-    (0..shelf.slots()).for_each(|index| changes.set_place(index, shelf.place(index)));
-    assert_eq!(Shelf::replay(&changes.0).unwrap().to_bytes(), shelf.to_bytes());
+    let slab = graph.slabs(CELL)[0].clone();
+    let mut changes = SlabChanges(graph.turn_journal().changes(slab.id()).to_vec());
+    (0..slab.slots()).for_each(|index| changes.set_place(index, slab.place(index)));
+    assert_eq!(Slab::replay(&changes.0).unwrap().to_bytes(), slab.to_bytes());
     let digest = graph.digest().to_le_bytes().to_vec();
-    pin("graph-block", [("image", shelf.to_bytes()), ("changes", changes.0), ("digest", digest)]);
+    pin("graph-slab", [("image", slab.to_bytes()), ("changes", changes.0), ("digest", digest)]);
 }
 
 /// Replicas apply inserts by themselves, so every build must give clumps the same anchors.
@@ -55,7 +55,7 @@ fn golden_clumps_get_the_same_anchors() {
         let centre = points(seed, 1).into_iter().cycle();
         Vec::from_iter(centre.zip(points(seed + 1, count)).map(|(at, off)| at + spread * off))
     };
-    // Young shelves and grown ones, with clumps on either side of the limits of size and spread.
+    // Young slabs and grown ones, with clumps on either side of the limits of size and spread.
     insert(&mut graph, [clump(10, 0.01, 4), points(2, 260)].concat());
     let freed = insert(&mut graph, clump(300, 0.001, 20));
     insert(&mut graph, [clump(700, 0.01, 8), clump(1100, 0.1, 30), clump(1500, 0.3, 30)].concat());
@@ -67,20 +67,20 @@ fn golden_clumps_get_the_same_anchors() {
     insert(&mut graph, clump(2300, 0.001, 20));
 
     let (journal, mut samples) = (graph.turn_journal(), Vec::new());
-    for (number, shelf) in graph.shelves(CELL).iter().enumerate() {
-        assert!(shelf.has_clumps());
-        let mut changes = Changes(journal.changes(shelf.id()).to_vec());
-        (0..shelf.slots()).for_each(|index| changes.set_place(index, shelf.place(index)));
-        assert_eq!(Shelf::replay(&changes.0).unwrap().to_bytes(), shelf.to_bytes());
-        let anchors = (0..shelf.slots()).map(|index| shelf.anchor_number(index)).collect();
+    for (number, slab) in graph.slabs(CELL).iter().enumerate() {
+        assert!(slab.has_clumps());
+        let mut changes = SlabChanges(journal.changes(slab.id()).to_vec());
+        (0..slab.slots()).for_each(|index| changes.set_place(index, slab.place(index)));
+        assert_eq!(Slab::replay(&changes.0).unwrap().to_bytes(), slab.to_bytes());
+        let anchors = (0..slab.slots()).map(|index| slab.anchor_number(index)).collect();
         samples.push((format!("anchor-numbers-{number}"), anchors));
-        // The first shelf is small, and enough to pin the bytes.
+        // The first slab is small, and enough to pin the bytes.
         if number == 0 {
-            samples.extend([("image".into(), shelf.to_bytes()), ("changes".into(), changes.0)]);
+            samples.extend([("image".into(), slab.to_bytes()), ("changes".into(), changes.0)]);
         }
     }
     samples.push(("digest".into(), graph.digest().to_le_bytes().to_vec()));
-    pin("graph-block-with-clumps", samples);
+    pin("graph-slab-with-clumps", samples);
 }
 
 /// A vector is looked for in the cell that it was once stored in, so every build must choose alike.

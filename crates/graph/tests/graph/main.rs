@@ -4,13 +4,13 @@ mod golden;
 mod longest;
 mod operations;
 mod router;
-mod shelves;
+mod slabs;
 mod upkeep;
 
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand_distr::StandardNormal;
-use trellis_graph::{Graph, Neighbour, ShelfId, State, prune};
+use trellis_graph::{Graph, Neighbour, SlabId, SlotState, prune};
 use trellis_types::{Address, CellId};
 use trellis_vector::Scoring;
 
@@ -20,30 +20,30 @@ fn near(centre: &[f32], spread: f32, rng: &mut StdRng) -> Vec<f32> {
     centre.iter().map(|x| x + spread * rng.sample::<f32, _>(StandardNormal)).collect()
 }
 
-/// Wires a vertex with every other wired one as a candidate.
-fn wire(graph: &mut Graph, address: Address) {
-    let others = graph.addresses(State::Wired).filter(|&other| other != address);
+/// Links a vertex with every other linked one as a candidate.
+fn link(graph: &mut Graph, address: Address) {
+    let others = graph.addresses(SlotState::Linked).filter(|&other| other != address);
     let others: Vec<_> = others.map(|other| (other, graph.point(other).unwrap())).collect();
     let candidates = others.iter().map(|(other, point)| (*other, &point[..]));
     let chosen = prune(&graph.point(address).unwrap(), candidates, graph.max_degree(), Scoring::L2);
-    graph.wire(address, &chosen);
+    graph.link(address, &chosen);
     for Neighbour { address: from, distance } in chosen {
-        graph.link(from, Neighbour { address, distance });
+        graph.add_back_edge(from, Neighbour { address, distance });
     }
 }
 
-/// Sweeps and frees every tombstone. Returns the vertices that are to be wired again.
+/// Sweeps and frees every tombstone. Returns the vertices that are to be linked again.
 fn reclaim(graph: &mut Graph) -> Vec<Address> {
-    let condemned: Vec<Address> = graph.addresses(State::Tombstone).collect();
-    let on_shelf = |shelf: ShelfId| {
-        let mut runs = condemned.chunk_by(|&a, &b| ShelfId::of(a).0 == ShelfId::of(b).0);
-        runs.find(|run| ShelfId::of(run[0]).0 == shelf).unwrap_or(&[])
+    let condemned: Vec<Address> = graph.addresses(SlotState::Tombstone).collect();
+    let on_slab = |slab: SlabId| {
+        let mut runs = condemned.chunk_by(|&a, &b| SlabId::of(a).0 == SlabId::of(b).0);
+        runs.find(|run| SlabId::of(run[0]).0 == slab).unwrap_or(&[])
     };
-    let mut frayed = Vec::new();
-    for shelf in graph.all_shelves().map(|shelf| shelf.id()).collect::<Vec<_>>() {
-        let links = graph.shelf(shelf).unwrap().links_to(on_shelf);
-        frayed.extend(graph.unlink(&links));
+    let mut under_linked = Vec::new();
+    for slab in graph.all_slabs().map(|slab| slab.id()).collect::<Vec<_>>() {
+        let edge_refs = graph.slab(slab).unwrap().edges_to(on_slab);
+        under_linked.extend(graph.remove_edges(&edge_refs));
     }
     condemned.iter().for_each(|&address| graph.free(address));
-    frayed
+    under_linked
 }

@@ -7,11 +7,11 @@ use std::sync::Arc;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
-use trellis_graph::{Changes, Graph, Neighbour, Shelf, ShelfId, State};
+use trellis_graph::{Graph, Neighbour, Slab, SlabChanges, SlabId, SlotState};
 use trellis_types::{Address, CellId};
 use trellis_vector::fingerprint;
 
-use crate::{reclaim, wire};
+use crate::{link, reclaim};
 
 const DIM: usize = 3;
 const MAX_DEGREE: usize = 4;
@@ -21,8 +21,8 @@ const CELLS: u32 = 3;
 enum Operation {
     /// Points lie on a small grid, so that many are equal.
     Insert(u32, [i8; DIM]),
-    Wire(Index),
-    LinkAbroad(Index, u32),
+    Link(Index),
+    AddRemoteEdge(Index, u32),
     Delete(Index),
     Reclaim,
     Adopt,
@@ -32,8 +32,8 @@ enum Operation {
 fn operation() -> impl Strategy<Value = Operation> {
     prop_oneof![
         6 => (0..CELLS, [-2..3i8, -2..3, -1..1]).prop_map(|(cell, at)| Operation::Insert(cell, at)),
-        8 => any::<Index>().prop_map(Operation::Wire),
-        2 => (any::<Index>(), 0..9u32).prop_map(|(from, to)| Operation::LinkAbroad(from, to)),
+        8 => any::<Index>().prop_map(Operation::Link),
+        2 => (any::<Index>(), 0..9u32).prop_map(|(from, to)| Operation::AddRemoteEdge(from, to)),
         3 => any::<Index>().prop_map(Operation::Delete),
         1 => Just(Operation::Reclaim),
         1 => Just(Operation::Adopt),
@@ -44,10 +44,10 @@ fn operation() -> impl Strategy<Value = Operation> {
 /// A graph, and the state and point that each of its vertices should have.
 struct Replica {
     graph: Graph,
-    model: BTreeMap<Address, (State, [f32; DIM])>,
+    model: BTreeMap<Address, (SlotState, [f32; DIM])>,
     place: u32,
-    /// All that the graph's journals have said of each shelf.
-    saved: BTreeMap<ShelfId, Changes>,
+    /// All that the graph's journals have said of each slab.
+    saved: BTreeMap<SlabId, SlabChanges>,
 }
 
 impl Replica {
@@ -65,27 +65,27 @@ impl Replica {
             Operation::Insert(cell, at) => {
                 let point = at.map(f32::from);
                 let address = graph.insert(CellId(cell), &point, *place);
-                assert_eq!(model.insert(address, (State::Fresh, point)), None);
+                assert_eq!(model.insert(address, (SlotState::Fresh, point)), None);
             }
-            Operation::Wire(which) if !live.is_empty() => {
-                wire(graph, *which.get(&live));
-                model.get_mut(which.get(&live)).unwrap().0 = State::Wired;
+            Operation::Link(which) if !live.is_empty() => {
+                link(graph, *which.get(&live));
+                model.get_mut(which.get(&live)).unwrap().0 = SlotState::Linked;
             }
-            Operation::LinkAbroad(which, to) if !live.is_empty() => {
+            Operation::AddRemoteEdge(which, to) if !live.is_empty() => {
                 let address = Address { cell: CellId(CELLS + to), slot: 1000 * to };
-                graph.link(*which.get(&live), Neighbour { address, distance: to as f32 });
+                graph.add_back_edge(*which.get(&live), Neighbour { address, distance: to as f32 });
             }
             Operation::Delete(which) if !live.is_empty() => {
                 assert!(graph.tombstone(*which.get(&live)));
-                model.get_mut(which.get(&live)).unwrap().0 = State::Tombstone;
+                model.get_mut(which.get(&live)).unwrap().0 = SlotState::Tombstone;
             }
             Operation::Reclaim => {
                 reclaim(graph);
                 model.retain(|_, (state, _)| state.is_live());
             }
             Operation::Adopt => {
-                graph.clone().adopt_strays().into_iter().for_each(|planned| graph.adopt(planned));
-                assert_eq!(graph.strays(), []);
+                graph.clone().adopt_orphans().into_iter().for_each(|planned| graph.adopt(planned));
+                assert_eq!(graph.orphans(), []);
             }
             _ => {}
         }
@@ -94,15 +94,15 @@ impl Replica {
     fn restart(&mut self) {
         let mut loaded = Graph::new(DIM, MAX_DEGREE);
         let journal = self.graph.turn_journal();
-        let mut reload = |shelf: &Arc<Shelf>| {
-            let changes = self.saved.entry(shelf.id()).or_default();
-            changes.0.extend(journal.changes(shelf.id()));
-            (0..shelf.slots()).for_each(|index| changes.set_place(index, shelf.place(index)));
-            let replayed = Shelf::replay(&changes.0).unwrap();
-            Arc::new(Shelf::from_bytes(&replayed.to_bytes()).unwrap())
+        let mut reload = |slab: &Arc<Slab>| {
+            let changes = self.saved.entry(slab.id()).or_default();
+            changes.0.extend(journal.changes(slab.id()));
+            (0..slab.slots()).for_each(|index| changes.set_place(index, slab.place(index)));
+            let replayed = Slab::replay(&changes.0).unwrap();
+            Arc::new(Slab::from_bytes(&replayed.to_bytes()).unwrap())
         };
         for cell in self.graph.cells() {
-            loaded.put_cell(cell, self.graph.shelves(cell).iter().map(&mut reload).collect());
+            loaded.put_cell(cell, self.graph.slabs(cell).iter().map(&mut reload).collect());
         }
         loaded.turn_journal();
         self.graph = loaded;
@@ -113,21 +113,21 @@ impl Replica {
         let in_state = |wanted| model.values().filter(|(state, _)| *state == wanted).count();
         let counts = graph.counts();
         assert_eq!(
-            [counts.fresh, counts.wired, counts.tombstones],
-            [State::Fresh, State::Wired, State::Tombstone].map(in_state)
+            [counts.fresh, counts.linked, counts.tombstones],
+            [SlotState::Fresh, SlotState::Linked, SlotState::Tombstone].map(in_state)
         );
-        assert_eq!(counts.free, graph.addresses(State::Free).count());
+        assert_eq!(counts.free, graph.addresses(SlotState::Free).count());
         for cell in (0..4 * CELLS).map(CellId) {
-            let mut entries = graph.all_shelves().flat_map(|shelf| shelf.palette());
-            assert_eq!(graph.mentions(cell), entries.any(|entry| entry.cell == cell), "{cell}");
+            let mut entries = graph.all_slabs().flat_map(|slab| slab.dictionary());
+            assert_eq!(graph.refers_to(cell), entries.any(|entry| entry.cell == cell), "{cell}");
         }
         for (&address, &(state, point)) in model {
             assert_eq!((graph.state(address), graph.place(address)), (state, Some(*place)));
-            let (id, index) = ShelfId::of(address);
-            let shelf = graph.shelf(id).unwrap();
-            assert_eq!(shelf.fresh().any(|fresh| fresh == index), state == State::Fresh);
-            let mut twins = shelf.with_fingerprint(fingerprint(&point));
-            assert_eq!(twins.any(|twin| twin == index), state.is_live());
+            let (id, index) = SlabId::of(address);
+            let slab = graph.slab(id).unwrap();
+            assert_eq!(slab.fresh().any(|fresh| fresh == index), state == SlotState::Fresh);
+            let mut duplicates = slab.with_fingerprint(fingerprint(&point));
+            assert_eq!(duplicates.any(|duplicate| duplicate == index), state.is_live());
 
             let targets: BTreeSet<Address> = graph.neighbours(address).collect();
             assert_eq!(targets.len(), graph.neighbours(address).count(), "an edge is repeated");

@@ -1,12 +1,12 @@
-//! Which edges are chosen, evicted and swept, and how strays are adopted.
+//! Which edges are chosen, evicted and swept, and how orphans are adopted.
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use trellis_graph::{Graph, Neighbour, State, prune};
+use trellis_graph::{Graph, Neighbour, SlotState, prune};
 use trellis_types::{Address, CellId};
 use trellis_vector::Scoring;
 
-use crate::{CELL, near, reclaim, wire};
+use crate::{CELL, link, near, reclaim};
 
 fn abroad(slot: u32) -> Address {
     Address { cell: CellId(9), slot }
@@ -16,10 +16,10 @@ fn abroad(slot: u32) -> Address {
 fn star(max_degree: usize, points: &[[f32; 2]]) -> (Graph, Address, Vec<Address>) {
     let mut graph = Graph::new(2, max_degree);
     let hub = graph.insert(CELL, &[0.0; 2], 0);
-    graph.wire(hub, &[]);
+    graph.link(hub, &[]);
     let rim: Vec<Address> = points.iter().map(|point| graph.insert(CELL, point, 0)).collect();
     for (&address, [x, y]) in rim.iter().zip(points) {
-        graph.link(hub, Neighbour { address, distance: x * x + y * y });
+        graph.add_back_edge(hub, Neighbour { address, distance: x * x + y * y });
     }
     (graph, hub, rim)
 }
@@ -51,7 +51,7 @@ fn a_full_vertex_gives_up_a_covered_edge_before_a_longer_one() {
 #[test]
 fn an_edge_to_another_partition_is_placed_by_its_stated_length() {
     let (mut graph, hub, rim) = star(4, &[[0.0, 3.0], [1.0, 0.0]]);
-    graph.link(hub, Neighbour { address: abroad(0), distance: 4.0 });
+    graph.add_back_edge(hub, Neighbour { address: abroad(0), distance: 4.0 });
     assert_eq!(graph.neighbours(hub).collect::<Vec<_>>(), [rim[1], abroad(0), rim[0]]);
 }
 
@@ -71,11 +71,11 @@ fn one_pass_adopts_thousands_of_duplicates_that_have_no_edge_to_spare() {
     let all: Vec<Address> = (0..5000).map(|_| graph.insert(CELL, &[1.0, 2.0], 0)).collect();
     let first_five = || all[..5].iter().map(|&address| Neighbour { address, distance: 0.0 });
     for &address in &all {
-        graph.wire(address, &first_five().collect::<Vec<_>>());
+        graph.link(address, &first_five().collect::<Vec<_>>());
     }
-    assert_eq!(graph.strays(), all[5..]);
-    graph.adopt_strays();
-    assert_eq!(graph.strays(), []);
+    assert_eq!(graph.orphans(), all[5..]);
+    graph.adopt_orphans();
+    assert_eq!(graph.orphans(), []);
 }
 
 #[test]
@@ -86,17 +86,18 @@ fn edges_and_slots_level_off_when_every_vertex_is_replaced_again_and_again() {
     let mut history = Vec::new();
     for round in 0..4 * LIVE {
         history.push(graph.insert(CELL, &near(&[0.0; 24], 1.0, rng), 0));
-        wire(&mut graph, history[round]);
+        link(&mut graph, history[round]);
         if round >= LIVE {
             graph.tombstone(history[round - LIVE]);
         }
         if round % 10 == 9 {
-            reclaim(&mut graph).into_iter().for_each(|frayed| wire(&mut graph, frayed));
+            reclaim(&mut graph).into_iter().for_each(|under_linked| link(&mut graph, under_linked));
         }
     }
-    let degrees = graph.addresses(State::Wired).map(|address| graph.neighbours(address).count());
+    let degrees =
+        graph.addresses(SlotState::Linked).map(|address| graph.neighbours(address).count());
     assert!(degrees.min() >= Some(12));
-    assert_eq!((graph.counts().wired, graph.counts().free), (LIVE, 10));
+    assert_eq!((graph.counts().linked, graph.counts().free), (LIVE, 10));
 }
 
 #[test]
@@ -107,10 +108,10 @@ fn a_vertex_that_replaces_one_right_beside_it_is_given_edges_from_its_neighbours
     let mut vertices = Vec::new();
     for point in &points {
         vertices.push(graph.insert(CELL, point, 0));
-        wire(&mut graph, vertices[vertices.len() - 1]);
+        link(&mut graph, vertices[vertices.len() - 1]);
     }
     let in_degree = |graph: &Graph, vertex| {
-        let sources = graph.addresses(State::Wired);
+        let sources = graph.addresses(SlotState::Linked);
         sources.filter(|&from| graph.neighbours(from).any(|to| to == vertex)).count()
     };
     let (mut before, mut after, mut cut_off) = (0, 0, 0);
@@ -118,7 +119,7 @@ fn a_vertex_that_replaces_one_right_beside_it_is_given_edges_from_its_neighbours
         let mut graph = graph.clone();
         let new = graph.insert(CELL, &near(point, 0.001, rng), 0);
         graph.tombstone(old);
-        wire(&mut graph, new);
+        link(&mut graph, new);
         let (had, has) = (in_degree(&graph, old), in_degree(&graph, new));
         before += had;
         after += has;

@@ -12,8 +12,8 @@ use std::path::PathBuf;
 
 use clap::Parser;
 use rayon::prelude::*;
-use trellis_graph::{DEFAULT_MAX_DEGREE, Graph, Router, State};
-use trellis_import::{Options, Shape, build_in_process};
+use trellis_graph::{DEFAULT_MAX_DEGREE, Graph, Router, SlotState};
+use trellis_import::{BuildOptions, Shape, build_in_process};
 use trellis_standin::Fbin;
 use trellis_types::{Address, Datatype, Metric, Schema};
 use trellis_vector::{Scoring, Space};
@@ -88,7 +88,7 @@ impl Experiment {
         let row = |id: u64| (first + id as usize) % self.rows.len();
         let ids: Vec<u64> = (0..self.live as u64).collect();
         let vectors = ids.iter().flat_map(|&id| &self.vectors[row(id) * dim..][..dim]);
-        let mut options = Options::new(self.space.schema(), 1);
+        let mut options = BuildOptions::new(self.space.schema(), 1);
         options.shape =
             Some(Shape { cells: self.live.div_ceil(CELL_SIZE), partitions: PARTITIONS });
         let built = build_in_process(&options, &ids, &vectors.copied().collect::<Vec<_>>());
@@ -113,7 +113,7 @@ impl Experiment {
         let inserts = turnovers * self.live;
         let first = (turnovers * self.rows.len() - inserts) % self.rows.len();
         let (mut world, mut addresses) = self.bulk(first);
-        let (mut rewired, mut adopted) = (0, 0);
+        let (mut relinked, mut adopted) = (0, 0);
         for done in 1..=inserts {
             let oldest = addresses.pop_front().expect("a live vertex");
             world.graph_mut(oldest.cell).tombstone(oldest);
@@ -121,21 +121,21 @@ impl Experiment {
                 self.insert(&mut world, (first + self.live + done - 1) % self.rows.len()),
             );
             if done % (self.live / RECLAIMS_PER_TURNOVER) == 0 {
-                for frayed in world.reclaim() {
-                    world.wire(frayed, self.scoring);
-                    rewired += 1;
+                for under_linked in world.reclaim() {
+                    world.link(under_linked, self.scoring);
+                    relinked += 1;
                 }
                 adopted += world
                     .partitions
                     .iter_mut()
-                    .map(|graph| graph.adopt_strays().len())
+                    .map(|graph| graph.adopt_orphans().len())
                     .sum::<usize>();
             }
         }
         let per_insert = |count: usize| count as f64 / inserts as f64;
         println!(
-            "{:.3} rewired and {:.3} adopted for each insert",
-            per_insert(rewired),
+            "{:.3} relinked and {:.3} adopted for each insert",
+            per_insert(relinked),
             per_insert(adopted)
         );
         world
@@ -150,14 +150,14 @@ impl Experiment {
         for row in 0..self.live {
             self.insert(&mut world, row);
         }
-        world.partitions.iter_mut().for_each(|graph| drop(graph.adopt_strays()));
+        world.partitions.iter_mut().for_each(|graph| drop(graph.adopt_orphans()));
         world
     }
 
     fn insert(&self, world: &mut World, row: usize) -> Address {
         let cell = world.router.home(&self.rows[row]);
         let address = world.graph_mut(cell).insert(cell, &self.rows[row], row as u32);
-        world.wire(address, self.scoring);
+        world.link(address, self.scoring);
         address
     }
 
@@ -176,7 +176,7 @@ impl Experiment {
     }
 
     fn report(&self, name: &str, world: &World) {
-        assert_eq!(world.addresses(State::Wired).count(), self.live);
+        assert_eq!(world.addresses(SlotState::Linked).count(), self.live);
         let mut width = K;
         let mut above = self.measure(world, width);
         let mut below = [0.0; 3];

@@ -34,7 +34,7 @@ pub struct Factors {
 }
 
 /// Queries in the form that the kernels take.
-pub struct Queries {
+pub struct PackedQueries {
     /// For each four components, those of every query.
     quads: Vec<[[u8; 4]; QUERIES]>,
     /// Each query's scale, times minus two.
@@ -46,7 +46,7 @@ pub struct Queries {
     levels: Vec<[u8; 4]>,
 }
 
-impl Queries {
+impl PackedQueries {
     pub fn new(dim: usize) -> Self {
         let depth = dim.div_ceil(4);
         Self {
@@ -93,7 +93,7 @@ impl Queries {
 /// Calls `hit(query, target, score)` for each score below its query's limit. That returns the new
 /// limit, which must be no higher.
 pub fn scan(
-    queries: &mut Queries,
+    queries: &mut PackedQueries,
     quads: &[Quads],
     factors: &[Factors],
     hit: impl FnMut(usize, usize, f32) -> f32,
@@ -111,7 +111,7 @@ pub fn scan(
 }
 
 fn scan_portable(
-    queries: &mut Queries,
+    queries: &mut PackedQueries,
     quads: &[Quads],
     factors: &[Factors],
     mut hit: impl FnMut(usize, usize, f32) -> f32,
@@ -144,7 +144,7 @@ mod x86 {
 
     use zerocopy::transmute;
 
-    use super::{Factors, LANES, QUERIES, Quads, Queries};
+    use super::{Factors, LANES, PackedQueries, QUERIES, Quads};
 
     pub fn has_vnni() -> bool {
         is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512vnni")
@@ -152,7 +152,7 @@ mod x86 {
 
     #[target_feature(enable = "avx512f,avx512vnni")]
     pub fn scan_vnni(
-        queries: &mut Queries,
+        queries: &mut PackedQueries,
         quads: &[Quads],
         factors: &[Factors],
         mut hit: impl FnMut(usize, usize, f32) -> f32,
@@ -185,7 +185,7 @@ mod x86 {
 
     #[target_feature(enable = "avx2")]
     pub fn scan_avx2(
-        queries: &mut Queries,
+        queries: &mut PackedQueries,
         quads: &[Quads],
         factors: &[Factors],
         mut hit: impl FnMut(usize, usize, f32) -> f32,
@@ -254,7 +254,9 @@ mod tests {
 
     type Hit<'a> = &'a mut dyn FnMut(usize, usize, f32) -> f32;
 
-    fn hits(kernel: impl Fn(&mut Queries, &[Quads], &[Factors], Hit)) -> Vec<(usize, usize, u32)> {
+    fn hits(
+        kernel: impl Fn(&mut PackedQueries, &[Quads], &[Factors], Hit),
+    ) -> Vec<(usize, usize, u32)> {
         let mut rng = SmallRng::seed_from_u64(1);
         // The extremes, at which a narrow sum would overflow, come up often.
         let mut draw =
@@ -269,7 +271,8 @@ mod tests {
                 norm: from_fn(|_| draw(1, 9999) as f32 / 3.0),
             })
             .collect();
-        let mut queries = Queries { quads: own, weight: [-0.3; QUERIES], ..Queries::new(28) };
+        let mut queries =
+            PackedQueries { quads: own, weight: [-0.3; QUERIES], ..PackedQueries::new(28) };
         let mut hits = Vec::new();
         kernel(&mut queries, &quads, &factors, &mut |query, target, score| {
             hits.push((query, target, score.to_bits()));
@@ -281,7 +284,8 @@ mod tests {
     #[test]
     fn the_widest_registers_make_the_same_query_as_the_narrowest() {
         let code = vec![0x3c; size_of::<f32>() + 6];
-        let (mut widest, mut narrowest, shift) = (Queries::new(6), Queries::new(6), [0.5; 6]);
+        let (mut widest, mut narrowest, shift) =
+            (PackedQueries::new(6), PackedQueries::new(6), [0.5; 6]);
         assert_eq!(widest.set(1, &code, &shift), narrowest.set_portable(1, &code, &shift));
         assert_eq!(widest.quads, narrowest.quads);
     }

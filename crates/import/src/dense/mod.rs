@@ -9,7 +9,7 @@ use std::array::from_fn;
 
 use trellis_vector::prefetch;
 
-use self::kernel::{Factors, LANES, QUERIES, QUERY_OFFSET, Quads, Queries};
+use self::kernel::{Factors, LANES, PackedQueries, QUERIES, QUERY_OFFSET, Quads};
 use crate::codes::{self, code_bytes};
 
 /// A cell's codes, arranged for the kernel.
@@ -75,7 +75,7 @@ impl Points<'_> {
         let code = |row: u32| &self.codes[row as usize * size..][..size];
         let shift: Vec<f32> =
             self.centroid.iter().zip(sets[0].0.centroid).map(|(own, other)| own - other).collect();
-        let mut queries = Queries::new(dim);
+        let mut queries = PackedQueries::new(dim);
         let mut ahead = rows.chunks(QUERIES).skip(1);
         for rows in rows.chunks(QUERIES) {
             for &row in ahead.next().unwrap_or_default() {

@@ -6,9 +6,9 @@
 
 mod candidates;
 mod halo;
-mod itinerary;
 mod numbering;
 mod prune;
+mod visit_plan;
 
 use std::array::from_fn;
 use std::collections::BTreeMap;
@@ -23,10 +23,12 @@ use zerocopy::{IntoBytes, LE, U32};
 
 use self::candidates::{Candidates, Visited};
 use self::halo::{Halo, Members};
-use self::itinerary::{Itinerary, cells_visited};
-pub use self::numbering::Numbering;
+pub use self::numbering::VertexNumbering;
 use self::prune::prune;
-use crate::builder::{Builder, MESSAGE_BYTES, Offer, Parcel, Peers, Wanted, Workpiece};
+use self::visit_plan::{VisitPlan, cells_visited};
+use crate::builder::{
+    BackEdgeOffer, Builder, BuilderPeers, MESSAGE_BYTES, PartitionBuild, Payload, Wanted,
+};
 use crate::codes::code_bytes;
 use crate::dense::Points;
 use crate::error::{Result, expect};
@@ -47,24 +49,31 @@ pub(crate) const NO_EDGE: U32<LE> = U32::MAX_VALUE;
 
 impl Builder {
     /// Call once every builder has sealed, with the sizes of all cells.
-    pub fn link(&self, sizes: &[u32], peers: &dyn Peers) -> Result<()> {
+    pub fn link(&self, sizes: &[u32], peers: &dyn BuilderPeers) -> Result<()> {
         expect(sizes.len() == self.positions.len(), "the cells' sizes")?;
-        expect(self.numbering.set(Numbering::new(sizes)?).is_ok(), "linking has begun already")?;
+        expect(
+            self.numbering.set(VertexNumbering::new(sizes)?).is_ok(),
+            "linking has begun already",
+        )?;
         let numbering = self.numbering.get().expect("it was just set");
         let linker = Linker { builder: self, numbering, peers };
-        let workpieces: Vec<_> = self.workpieces.lock().values().cloned().collect();
+        let partition_builds: Vec<_> = self.partition_builds.lock().values().cloned().collect();
         // A repeated id should end the import before its longest stage rather than after.
-        workpieces.iter().try_for_each(|workpiece| self.directory(workpiece).map(drop))?;
+        partition_builds
+            .iter()
+            .try_for_each(|partition_build| self.directory(partition_build).map(drop))?;
 
         let vertex_bytes =
             Candidates::BYTES_PER_VERTEX + linker.code_bytes() + 4 * cells_visited(sizes.len());
-        for workpiece in &workpieces {
+        for partition_build in &partition_builds {
             let vertices: usize =
-                workpiece.cells.iter().map(|&cell| numbering.of(cell).len()).sum();
+                partition_build.cells.iter().map(|&cell| numbering.of(cell).len()).sum();
             let batches = (vertices * vertex_bytes).div_ceil(self.memory_bytes * 2 / 5 + 1).max(1);
-            for cells in workpiece.cells.chunks(workpiece.cells.len().div_ceil(batches).max(1)) {
+            for cells in
+                partition_build.cells.chunks(partition_build.cells.len().div_ceil(batches).max(1))
+            {
                 let sources = linker.find_candidates(cells)?;
-                linker.choose_edges(workpiece, sources)?;
+                linker.choose_edges(partition_build, sources)?;
             }
         }
         Ok(())
@@ -73,27 +82,27 @@ impl Builder {
 
 struct Linker<'a> {
     builder: &'a Builder,
-    numbering: &'a Numbering,
-    peers: &'a dyn Peers,
+    numbering: &'a VertexNumbering,
+    peers: &'a dyn BuilderPeers,
 }
 
 /// A cell whose vertices are being linked.
-struct Source {
+struct SourceCell {
     cell: CellId,
     codes: Vec<u8>,
     /// The visits that have yet to be made.
-    itinerary: Itinerary,
+    visit_plan: VisitPlan,
     candidates: Candidates,
 }
 
 impl Linker<'_> {
-    fn find_candidates(&self, cells: &[CellId]) -> Result<Vec<Source>> {
-        let mut sources: Vec<Source> =
+    fn find_candidates(&self, cells: &[CellId]) -> Result<Vec<SourceCell>> {
+        let mut sources: Vec<SourceCell> =
             cells.par_iter().map(|&cell| self.start(cell)).collect::<Result<_>>()?;
         // The order of a hash mixes cells that many visit with cells that few do, and those of all
         // builders, so that every wave has its share of both the work and the waiting.
         let targets: FxHashSet<CellId> =
-            sources.iter().flat_map(|source| source.itinerary.keys().copied()).collect();
+            sources.iter().flat_map(|source| source.visit_plan.keys().copied()).collect();
         let targets: Vec<CellId> = targets.into_iter().collect();
         let bytes = |&cell: &CellId| self.numbering.of(cell).len() * self.code_bytes();
         let wave_bytes = WAVE_BYTES.min(self.builder.memory_bytes / 16);
@@ -116,7 +125,7 @@ impl Linker<'_> {
     }
 
     /// Compares a cell's vertices with each other, and finds which other cells each must visit.
-    fn start(&self, cell: CellId) -> Result<Source> {
+    fn start(&self, cell: CellId) -> Result<SourceCell> {
         self.builder.carry_on()?;
         let codes = self.builder.code_spool()?.read(cell.0 as usize)?;
         let slots: Vec<u32> = (0..self.numbering.of(cell).len() as u32).collect();
@@ -124,15 +133,15 @@ impl Linker<'_> {
         let points = Points { codes: &codes, centroid: self.centroid(cell) };
         let mut candidates = Candidates::new(slots.len());
         candidates.visit(&self.visited(cell, &codes), points, &slots);
-        let itinerary = itinerary::plan(&self.builder.plan.router, self.numbering, cell, points);
-        Ok(Source { cell, codes, itinerary, candidates })
+        let visit_plan = visit_plan::plan(&self.builder.plan.router, self.numbering, cell, points);
+        Ok(SourceCell { cell, codes, visit_plan, candidates })
     }
 
-    fn visit(&self, sources: &mut [Source], wave: &[(CellId, Visited)]) {
+    fn visit(&self, sources: &mut [SourceCell], wave: &[(CellId, Visited)]) {
         sources.par_iter_mut().with_max_len(1).for_each(|source| {
             let points = Points { codes: &source.codes, centroid: self.centroid(source.cell) };
             for (cell, visited) in wave {
-                if let Some(slots) = source.itinerary.remove(cell) {
+                if let Some(slots) = source.visit_plan.remove(cell) {
                     source.candidates.visit(visited, points, &slots);
                 }
             }
@@ -140,7 +149,11 @@ impl Linker<'_> {
     }
 
     /// Prunes as many cells at a time as there is room for the candidates of.
-    fn choose_edges(&self, workpiece: &Workpiece, mut sources: Vec<Source>) -> Result<()> {
+    fn choose_edges(
+        &self,
+        partition_build: &PartitionBuild,
+        mut sources: Vec<SourceCell>,
+    ) -> Result<()> {
         let room = self.builder.memory_bytes / 5 / self.code_bytes();
         while !sources.is_empty() {
             let mut members = Members::new(self.numbering.total());
@@ -157,12 +170,12 @@ impl Linker<'_> {
             }
             let halo = Halo::fetch(self, members)?;
             for sources in group.chunks(CELLS_PER_POST) {
-                let prune = |source| self.prune_cell(workpiece, source, &halo);
+                let prune = |source| self.prune_cell(partition_build, source, &halo);
                 let offers = sources.par_iter().with_max_len(1).map(prune);
                 let mut offers = offers.collect::<Result<Vec<_>>>()?.concat();
                 offers.par_sort_unstable_by_key(|&(cell, _)| cell);
                 let offers = offers.iter().map(|(cell, offer)| (cell.0, offer.as_bytes()));
-                self.builder.post(Parcel::Offers, offers, self.peers)?;
+                self.builder.post(Payload::Offers, offers, self.peers)?;
             }
         }
         Ok(())
@@ -171,10 +184,10 @@ impl Linker<'_> {
     /// Spools a cell's edges, and returns the offers of edges back.
     fn prune_cell(
         &self,
-        workpiece: &Workpiece,
-        source: &Source,
+        partition_build: &PartitionBuild,
+        source: &SourceCell,
         halo: &Halo,
-    ) -> Result<Vec<(CellId, Offer)>> {
+    ) -> Result<Vec<(CellId, BackEdgeOffer)>> {
         let mut all_edges = Vec::<Edges>::new();
         let mut offers = Vec::new();
         let mut columns = Columns::new(self.builder.plan.router.dim());
@@ -195,11 +208,11 @@ impl Linker<'_> {
             all_edges.push(from_fn(|rank| chosen.get(rank).map_or(NO_EDGE, |&to| to.into())));
             for (rank, &to) in (0..EDGES_OFFERED).zip(&chosen) {
                 let Address { cell, slot } = self.numbering.address(to);
-                offers.push((cell, Offer { slot: slot.into(), from: own.into(), rank }));
+                offers.push((cell, BackEdgeOffer { slot: slot.into(), from: own.into(), rank }));
             }
         }
         let position = self.builder.positions[source.cell.0 as usize] as usize;
-        workpiece.edges.append(position, all_edges.as_bytes(), 0)?;
+        partition_build.edges.append(position, all_edges.as_bytes(), 0)?;
         self.builder.carry_on()?;
         Ok(offers)
     }

@@ -6,12 +6,12 @@ use trellis_types::{Address, CellId};
 
 use crate::error::{Error, Result};
 
-pub struct Numbering {
+pub struct VertexNumbering {
     /// Each cell's first number, and last of all the total.
     starts: Vec<u32>,
 }
 
-impl Numbering {
+impl VertexNumbering {
     pub fn new(sizes: &[u32]) -> Result<Self> {
         let mut starts = vec![0u32];
         for (cell, &size) in sizes.iter().enumerate() {

@@ -23,7 +23,7 @@ pub struct Coverage {
 }
 
 /// The servers that lose some shares, and those that gain them. None does both.
-struct Move {
+struct CoverageChange {
     losers: Vec<usize>,
     gainers: Vec<usize>,
     /// All ones for each loser, and zero for every other server.
@@ -44,7 +44,7 @@ impl Coverage {
 
     /// Moves `shares` off some servers and onto others. Returns the rise in the sum of best holdings.
     pub fn shift(&mut self, shares: &[Share], from: &[u32], to: &[u32]) -> i32 {
-        let change = Move::new(from, to, self.stride);
+        let change = CoverageChange::new(from, to, self.stride);
         let mut gain = 0;
         for &Share { query, weight } in shares {
             let held = &mut self.held[query as usize * self.stride..][..self.stride];
@@ -59,7 +59,7 @@ impl Coverage {
 
     /// What [`Self::shift`] would return.
     pub fn gain(&self, shares: &[Share], from: &[u32], to: &[u32]) -> i32 {
-        let change = Move::new(from, to, self.stride);
+        let change = CoverageChange::new(from, to, self.stride);
         let gain = |&Share { query, weight }: &Share| {
             let held = &self.held[query as usize * self.stride..][..self.stride];
             let best = self.best[query as usize];
@@ -113,7 +113,7 @@ impl Coverage {
     }
 }
 
-impl Move {
+impl CoverageChange {
     fn new(from: &[u32], to: &[u32], stride: usize) -> Self {
         let only = |these: &[u32], those: &[u32]| -> Vec<usize> {
             these

@@ -30,7 +30,7 @@ pub fn cut(neighbourhoods: &Neighbourhoods, partitions: usize, rng: &mut SmallRn
     for (cell, &owner) in owners.iter().enumerate() {
         fills[owner as usize] += size(cell);
     }
-    let mut appeal = vec![0.0; partitions];
+    let mut affinity = vec![0.0; partitions];
     for sweep in 0..SWEEPS {
         let cooled = sweep as f32 / (SWEEPS - 1) as f32;
         let temperature =
@@ -38,13 +38,13 @@ pub fn cut(neighbourhoods: &Neighbourhoods, partitions: usize, rng: &mut SmallRn
         for (cell, ties) in ties.iter().enumerate() {
             fills[owners[cell] as usize] -= size(cell);
             let repulsion = STIFFNESS * size(cell) * total_tied / partitions as f32;
-            for (appeal, fill) in appeal.iter_mut().zip(&fills) {
-                *appeal = -repulsion * fill;
+            for (affinity, fill) in affinity.iter_mut().zip(&fills) {
+                *affinity = -repulsion * fill;
             }
             for &(other, weight) in ties {
-                appeal[owners[other as usize] as usize] += weight;
+                affinity[owners[other as usize] as usize] += weight;
             }
-            owners[cell] = draw(&mut appeal, temperature, rng);
+            owners[cell] = draw(&mut affinity, temperature, rng);
             fills[owners[cell] as usize] += size(cell);
         }
     }
@@ -64,18 +64,18 @@ fn ties(neighbourhoods: &Neighbourhoods) -> Vec<Vec<(u32, f32)>> {
     ties.into_iter().map(|ties| ties.into_iter().collect()).collect()
 }
 
-/// Picks an index with odds of `exp(appeal / temperature)`.
-pub fn draw(appeal: &mut [f32], temperature: f32, rng: &mut SmallRng) -> u32 {
+/// Picks an index with odds of `exp(affinity / temperature)`.
+pub fn draw(affinity: &mut [f32], temperature: f32, rng: &mut SmallRng) -> u32 {
     const NEGLIGIBLE: f32 = -10.0;
-    let best = appeal.iter().copied().fold(f32::MIN, f32::max);
+    let best = affinity.iter().copied().fold(f32::MIN, f32::max);
     let mut total = 0.0;
-    for appeal in appeal.iter_mut() {
-        let exponent = (*appeal - best) / temperature;
+    for affinity in affinity.iter_mut() {
+        let exponent = (*affinity - best) / temperature;
         if exponent > NEGLIGIBLE {
             total += exponent.exp();
         }
-        *appeal = total;
+        *affinity = total;
     }
     let ticket = rng.random::<f32>() * total;
-    appeal.partition_point(|&below| below <= ticket).min(appeal.len() - 1) as u32
+    affinity.partition_point(|&below| below <= ticket).min(affinity.len() - 1) as u32
 }

@@ -5,7 +5,7 @@ mod cut;
 mod neighbourhood;
 mod place;
 mod rebalance;
-mod regather;
+mod relocate;
 mod revise;
 
 use std::sync::Arc;

@@ -75,13 +75,13 @@ pub fn rebalance(
             let mut choices: Vec<u32> = neighbours.chain(origin).chain(strangers).collect();
             choices.sort_unstable();
             choices.dedup();
-            let appeal = |&to: &u32| {
+            let affinity = |&to: &u32| {
                 let gain = coverage.gain(&shares[cell], from, &placement[to as usize]) as f32;
                 let staying = if origin == Some(to) { moving_cost } else { 0.0 };
                 gain / (WHOLE * queries as f32 * size(cell)) + staying - fills.repulsion(to)
             };
-            let mut appeals: Vec<f32> = choices.iter().map(appeal).collect();
-            owners[cell] = choices[draw(&mut appeals, temperature, rng) as usize];
+            let mut affinities: Vec<f32> = choices.iter().map(affinity).collect();
+            owners[cell] = choices[draw(&mut affinities, temperature, rng) as usize];
             coverage.shift(&shares[cell], from, &placement[owners[cell] as usize]);
             fills.add(owners[cell], size(cell));
         }

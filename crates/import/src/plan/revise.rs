@@ -189,7 +189,7 @@ impl Plan {
 }
 
 /// When a cell is cut in two, the half nearer to its centroid stays. If it is cut in more, none
-/// does: its shelves would be mostly free slots, with codes whose anchors fit them badly.
+/// does: its slabs would be mostly free slots, with codes whose anchors fit them badly.
 fn split(cells: &mut Vec<Cell>, at: usize, size: f64, members: &[u32], points: &[&[f32]]) {
     let count = (size.round() as usize).min(members.len() / 2);
     if count < 2 {

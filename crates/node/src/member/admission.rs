@@ -2,29 +2,34 @@
 
 use std::time::Duration;
 
-use trellis_cluster::{Command, Metadata, Server};
+use trellis_cluster::{Metadata, MetadataCommand, ServerMetadata};
 use trellis_types::Moment;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::Context;
-use super::changes::Changes;
+use super::MemberContext;
+use super::changes::MetadataChanges;
 use crate::wire::{Envelope, Header};
 
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 
 /// Takes a server in: under its old id if its endpoint is known, and otherwise under a new one.
 /// The first needs no majority, since it changes nothing.
-pub fn handle_knock(cx: &mut Context, changes: &mut Changes, server: Server, pass: Option<u64>) {
-    let right_pass = xxh3_64_with_seed(server.endpoint.as_bytes(), cx.metadata.cluster.0);
+pub fn handle_join_request(
+    cx: &mut MemberContext,
+    changes: &mut MetadataChanges,
+    server: ServerMetadata,
+    cookie: Option<u64>,
+) {
+    let right_cookie = xxh3_64_with_seed(server.endpoint.as_bytes(), cx.metadata.cluster.0);
     let answer = match cx.metadata.server_at(&server.endpoint) {
         _ if !server.build.reads(cx.metadata.format) => Envelope::Incompatible(cx.metadata.format),
         // The id's owner has moved, and the metadata is about to say so.
-        Some(id) if id == cx.me || cx.post.endpoint_of(id) != Some(&server.endpoint) => return,
+        Some(id) if id == cx.me || cx.messenger.endpoint_of(id) != Some(&server.endpoint) => return,
         Some(_) => Envelope::Welcome(cx.metadata.clone()),
-        None if pass == Some(right_pass) => {
-            return changes.propose_unasked(cx, Command::Admit(server));
+        None if cookie == Some(right_cookie) => {
+            return changes.propose_unasked(cx, MetadataCommand::Admit(server));
         }
-        None => Envelope::Pass(right_pass),
+        None => Envelope::Cookie(right_cookie),
     };
     cx.outputs.push(answer.send_to(server.endpoint));
 }
@@ -37,10 +42,11 @@ pub struct Strangers {
 
 impl Strangers {
     /// Another cluster has sent a heartbeat to this address.
-    pub fn handle_mail(&mut self, cx: &mut Context, header: &Header) {
+    pub fn handle_messages(&mut self, cx: &mut MemberContext, header: &Header) {
         if is_unused(&cx.metadata) {
-            let knock = Envelope::Knock { server: cx.config.server.clone(), pass: None };
-            cx.outputs.push(knock.send_to(header.endpoint.clone()));
+            let join_request =
+                Envelope::JoinRequest { server: cx.config.server.clone(), cookie: None };
+            cx.outputs.push(join_request.send_to(header.endpoint.clone()));
         } else if cx.now >= self.complain_at {
             self.complain_at = cx.now + COMPLAIN_EVERY;
             tracing::error!(
@@ -54,9 +60,10 @@ impl Strangers {
     }
 }
 
-/// A founder that lost its disk while its peers could not be heard has founded a second cluster.
-/// It goes back to the first, whose metadata is `other`, as long as nothing is in the second.
-pub fn is_claimed_by(cx: &Context, other: &Metadata) -> bool {
+/// A bootstrap server that lost its disk while its peers could not be heard has founded a second
+/// cluster. It goes back to the first, whose metadata is `other`, as long as nothing is in the
+/// second.
+pub fn is_claimed_by(cx: &MemberContext, other: &Metadata) -> bool {
     let is_listed = other.server_at(&cx.config.server.endpoint).is_some();
     is_listed && other.cluster != cx.metadata.cluster && is_unused(&cx.metadata)
 }

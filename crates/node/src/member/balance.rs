@@ -1,19 +1,19 @@
-//! Runs the planner on the metadata's leader, and gives it a goal to work towards when the servers'
-//! shares have become uneven.
+//! Runs the planner on the metadata's leader, and gives it a target placement to work towards when
+//! the servers' shares have become uneven.
 
 use std::time::Duration;
 
-use trellis_cluster::balance::{self, Goal};
-use trellis_cluster::planner::{self, Health};
-use trellis_cluster::{Command, METADATA_GROUP, Metadata, REPLICAS};
+use trellis_cluster::balance::{self, TargetPlacement};
+use trellis_cluster::planner::{self, ClusterHealth};
+use trellis_cluster::{METADATA_GROUP, Metadata, MetadataCommand, REPLICAS};
 use trellis_import::Plan;
 use trellis_types::{PartitionId, ServerId};
 
-use super::Context;
-use super::changes::Changes;
+use super::MemberContext;
+use super::changes::MetadataChanges;
 use super::collections::Collections;
 use crate::Lane;
-use crate::job::Sequel;
+use crate::job::JobResult;
 
 /// Servers often come several together, and one that has just come back may not stay.
 const SHARE_AFTER: Duration = Duration::from_secs(3);
@@ -23,7 +23,8 @@ const DRAIN_NEEDS_A_ZONE: &str =
 
 #[derive(Default)]
 pub struct Balancer {
-    /// A goal is being worked out. Annealing can take seconds, so that is done as a job.
+    /// A target placement is being worked out. Annealing can take seconds, so that is done as a
+    /// job.
     is_aiming: bool,
 }
 
@@ -32,8 +33,8 @@ impl Balancer {
     /// of the metadata, since a small replica moves in a fraction of the time between rounds.
     pub fn continue_moves(
         &mut self,
-        cx: &mut Context,
-        changes: &mut Changes,
+        cx: &mut MemberContext,
+        changes: &mut MetadataChanges,
         collections: &Collections,
     ) {
         if is_moving(&cx.metadata) || !cx.metadata.draining.is_empty() {
@@ -42,12 +43,17 @@ impl Balancer {
     }
 
     /// Proposes what the cluster needs, if this server leads the metadata.
-    pub fn plan(&mut self, cx: &mut Context, changes: &mut Changes, collections: &Collections) {
+    pub fn plan(
+        &mut self,
+        cx: &mut MemberContext,
+        changes: &mut MetadataChanges,
+        collections: &Collections,
+    ) {
         if !cx.leads(METADATA_GROUP) || !changes.is_idle() {
             return;
         }
         changes.propose_plan(cx, planner::plan(&cx.metadata, cx, cx.config.rebuild_after));
-        let is_steady = |&server: &ServerId| cx.now - cx.roster.up_since(server) >= SHARE_AFTER;
+        let is_steady = |&server: &ServerId| cx.now - cx.liveness.up_since(server) >= SHARE_AFTER;
         let plan = |(id, _)| {
             let open = collections.open().get(&id)?;
             Some((open.layout.partitions.clone(), open.plan(|id| cx.metadata.placement(id))))
@@ -58,35 +64,44 @@ impl Balancer {
         {
             self.is_aiming = true;
             let metadata = cx.metadata.clone();
-            cx.spawn(Lane::Plan, move || Sequel::Goal(choose_goal(&metadata, &servers, plans)));
+            cx.spawn(Lane::Plan, move || {
+                JobResult::TargetPlacement(choose_target_placement(&metadata, &servers, plans))
+            });
         }
     }
 
-    pub fn handle_goal(&mut self, cx: &mut Context, changes: &mut Changes, goal: Goal) {
+    pub fn handle_target_placement(
+        &mut self,
+        cx: &mut MemberContext,
+        changes: &mut MetadataChanges,
+        target_placement: TargetPlacement,
+    ) {
         self.is_aiming = false;
-        if cx.leads(METADATA_GROUP) && servers_to_even_out(cx).as_ref() == Some(&goal.servers) {
-            tracing::info!(servers = ?goal.servers, "sharing the replicas out again");
-            changes.propose(cx, None, Command::Aim(Some(goal)));
+        if cx.leads(METADATA_GROUP)
+            && servers_to_even_out(cx).as_ref() == Some(&target_placement.servers)
+        {
+            tracing::info!(servers = ?target_placement.servers, "sharing the replicas out again");
+            changes.propose(cx, None, MetadataCommand::Aim(Some(target_placement)));
         }
     }
 }
 
 /// Whether replicas are moving, or are about to.
-pub fn is_sharing_out(cx: &Context) -> bool {
-    cx.metadata.goal.is_some() || servers_to_even_out(cx).is_some()
+pub fn is_sharing_out(cx: &MemberContext) -> bool {
+    cx.metadata.target_placement.is_some() || servers_to_even_out(cx).is_some()
 }
 
 fn is_moving(metadata: &Metadata) -> bool {
-    metadata.goal.is_some() || metadata.moving_partitions().next().is_some()
+    metadata.target_placement.is_some() || metadata.moving_partitions().next().is_some()
 }
 
-/// The servers to make a goal for, if one is needed and nothing is left of the last.
-fn servers_to_even_out(cx: &Context) -> Option<Vec<ServerId>> {
+/// The servers to make a target placement for, if one is needed and nothing is left of the last.
+fn servers_to_even_out(cx: &MemberContext) -> Option<Vec<ServerId>> {
     let sharers = (!is_moving(&cx.metadata)).then(|| balance::sharers(&cx.metadata, cx))?;
     sharers.filter(|servers| balance::is_uneven(&cx.metadata, servers))
 }
 
-pub fn warnings(cx: &Context) -> Vec<String> {
+pub fn warnings(cx: &MemberContext) -> Vec<String> {
     let draining = |&server: &ServerId| {
         let replicas = cx.metadata.replicas_on(server);
         format!("server {server} is being drained, and has {replicas} replicas left")
@@ -115,18 +130,23 @@ pub fn warnings(cx: &Context) -> Vec<String> {
 /// A collection's partitions, and its plan as it stands.
 type Planned = (Vec<PartitionId>, Plan);
 
-fn choose_goal(metadata: &Metadata, servers: &[ServerId], plans: Vec<Planned>) -> Goal {
-    let mut goal = balance::even_out(metadata, servers);
+fn choose_target_placement(
+    metadata: &Metadata,
+    servers: &[ServerId],
+    plans: Vec<Planned>,
+) -> TargetPlacement {
+    let mut target_placement = balance::even_out(metadata, servers);
     let zoned = |server: &ServerId| (*server, metadata.servers[server].zone.as_deref());
     let servers: Vec<_> = servers.iter().map(zoned).collect();
     for (partitions, plan) in plans {
-        let dealt: Vec<_> = partitions.iter().map(|id| goal.placements[id].clone()).collect();
+        let dealt: Vec<_> =
+            partitions.iter().map(|id| target_placement.placements[id].clone()).collect();
         // A collection that is even already is left alone, whatever might be gained.
         if dealt != plan.placement
-            && let Some(better) = plan.regather(&dealt, &servers)
+            && let Some(better) = plan.relocate(&dealt, &servers)
         {
-            goal.placements.extend(partitions.into_iter().zip(better));
+            target_placement.placements.extend(partitions.into_iter().zip(better));
         }
     }
-    goal
+    target_placement
 }

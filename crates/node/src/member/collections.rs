@@ -7,17 +7,17 @@ use std::sync::Arc;
 use trellis_cluster::Metadata;
 use trellis_graph::Router;
 use trellis_import::Plan;
-use trellis_replica::Layout;
-use trellis_search::Former;
+use trellis_replica::WriteLayout;
+use trellis_search::FormerLayout;
 use trellis_store::{BlobId, Error};
 use trellis_types::format;
 use trellis_types::{CollectionId, PartitionId, Phase, ServerId};
 use trellis_vector::Space;
 
-use super::Context;
-use super::transfer::{self, Purpose};
+use super::MemberContext;
+use super::transfer::{self, TransferPurpose};
 use crate::Lane;
-use crate::job::Sequel;
+use crate::job::JobResult;
 
 #[derive(Default)]
 pub struct Collections {
@@ -34,7 +34,7 @@ pub struct Collections {
 
 /// A collection's layout, in the forms that writes and searches want.
 pub struct Open {
-    pub layout: Arc<Layout>,
+    pub layout: Arc<WriteLayout>,
     pub space: Arc<Space>,
     /// For each cell, its partition's position in the layout.
     pub cells: Arc<[u32]>,
@@ -71,7 +71,7 @@ impl Collections {
     }
 
     /// Takes each collection to the stage that the metadata has, once its routers are here.
-    pub fn follow_metadata(&mut self, cx: &mut Context) {
+    pub fn follow_metadata(&mut self, cx: &mut MemberContext) {
         for (&id, collection) in &cx.metadata.clone().collections {
             let Some(layout) = &collection.layout else { continue };
             if self.open.get(&id).is_some_and(|open| open.layout.stage == layout.stage) {
@@ -85,7 +85,10 @@ impl Collections {
             };
             let Some(router) = router_in(layout.router) else { continue };
             let former = layout.former.and_then(|former| {
-                Some(Former { router: router_in(former.router)?, partitions: former.partitions })
+                Some(FormerLayout {
+                    router: router_in(former.router)?,
+                    partitions: former.partitions,
+                })
             });
             if former.is_some() == layout.former.is_some() {
                 self.use_layout(cx, id, layout, router, former);
@@ -93,7 +96,7 @@ impl Collections {
         }
     }
 
-    pub fn retain(&mut self, cx: &mut Context, is_kept: impl Fn(&CollectionId) -> bool) {
+    pub fn retain(&mut self, cx: &mut MemberContext, is_kept: impl Fn(&CollectionId) -> bool) {
         for (id, _) in self.open.extract_if(.., |id, _| !is_kept(id)) {
             cx.partitions.remove_collection(id);
         }
@@ -103,7 +106,7 @@ impl Collections {
     /// A router that is in memory. Otherwise it is fetched, from `source` first, for a later call.
     pub fn router(
         &mut self,
-        cx: &mut Context,
+        cx: &mut MemberContext,
         id: CollectionId,
         blob: BlobId,
         source: Option<ServerId>,
@@ -112,19 +115,23 @@ impl Collections {
         if known.is_some() || self.failed.contains(&id) || !self.busy.insert(id) {
             return known.map(|(_, router)| router.clone());
         }
-        let sources = source.into_iter().chain(cx.roster.live_servers()).collect();
-        let purpose = if self.suspect.contains(&id) { Purpose::Repair } else { Purpose::Start };
-        let then = move |_| Sequel::Collection(id, Done::Fetched(blob));
+        let sources = source.into_iter().chain(cx.liveness.live_servers()).collect();
+        let purpose = if self.suspect.contains(&id) {
+            TransferPurpose::Repair
+        } else {
+            TransferPurpose::Start
+        };
+        let then = move |_| JobResult::Collection(id, Done::Fetched(blob));
         transfer::fetch(cx, Metadata::router_owner(id), vec![blob], sources, purpose, then);
         None
     }
 
-    pub fn handle_done(&mut self, cx: &mut Context, id: CollectionId, done: Done) {
+    pub fn handle_done(&mut self, cx: &mut MemberContext, id: CollectionId, done: Done) {
         match done {
             Done::Fetched(blob) => {
                 let blobs = cx.blobs(Metadata::router_owner(id));
                 let read = move || Ok(Arc::new(format::decode(&blobs.read(&blob)?)?));
-                let read = move || Sequel::Collection(id, Done::Read(blob, read()));
+                let read = move || JobResult::Collection(id, Done::Read(blob, read()));
                 return cx.spawn(Lane::Transfer, read);
             }
             Done::Read(blob, Ok(router)) => {
@@ -150,7 +157,7 @@ impl Collections {
     }
 
     /// Returns the routers that the metadata names.
-    fn forget_unused_routers(&mut self, cx: &Context, id: CollectionId) -> Vec<BlobId> {
+    fn forget_unused_routers(&mut self, cx: &MemberContext, id: CollectionId) -> Vec<BlobId> {
         let layout = cx.metadata.collections.get(&id).and_then(|c| c.layout.as_ref());
         let named = layout.map(|l| [l.router, l.former.and_then(|former| former.router)]);
         let in_use: Vec<_> = named.into_iter().flatten().flatten().collect();
@@ -160,17 +167,17 @@ impl Collections {
 
     fn use_layout(
         &mut self,
-        cx: &mut Context,
+        cx: &mut MemberContext,
         id: CollectionId,
-        agreed: &trellis_cluster::Layout,
+        agreed: &trellis_cluster::StoredLayout,
         router: Arc<Router>,
-        former: Option<Former>,
+        former: Option<FormerLayout>,
     ) {
         let schema = cx.metadata.collections[&id].schema;
         let positions: BTreeMap<_, _> = agreed.partitions.iter().zip(0..).collect();
         let cells =
             agreed.owners.iter().map(|owner| positions.get(owner).copied().unwrap_or(0)).collect();
-        let layout = Arc::new(Layout {
+        let layout = Arc::new(WriteLayout {
             collection: id,
             space: Space::new(schema),
             router,
@@ -190,7 +197,7 @@ impl Collections {
         let in_use = self.forget_unused_routers(cx, id);
         if agreed.stage.phase == Phase::Moving && self.busy.insert(id) {
             let blobs = cx.blobs(Metadata::router_owner(id));
-            let remove = move || Sequel::Collection(id, Done::Removed(blobs.retain(in_use)));
+            let remove = move || JobResult::Collection(id, Done::Removed(blobs.retain(in_use)));
             cx.spawn(Lane::Transfer, remove);
         }
     }

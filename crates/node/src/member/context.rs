@@ -6,22 +6,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_cluster::Metadata;
-use trellis_cluster::planner::Health;
+use trellis_cluster::planner::ClusterHealth;
 use trellis_consensus::Groups;
 use trellis_replica::Partitions;
 use trellis_store::{Blobs, Disk};
 use trellis_types::format::{FormatVersion, Unreadable};
 use trellis_types::{Moment, PartitionId, ServerId};
 
-use super::post::Post;
-use super::roster::Roster;
+use super::liveness::LivenessTable;
+use super::messenger::Messenger;
 use super::unreadable::Unreadables;
 use crate::enrolment::Enrolment;
-use crate::job::Sequel;
+use crate::job::JobResult;
 use crate::wire::{Condition, Message};
 use crate::{Channel, Config, Job, Lane, Output, Reply, RequestId};
 
-pub struct Context {
+pub struct MemberContext {
     pub me: ServerId,
     pub config: Arc<Config>,
     pub disk: Arc<dyn Disk>,
@@ -30,17 +30,18 @@ pub struct Context {
     pub format: FormatVersion,
     /// The version that this server acts on.
     pub metadata: Arc<Metadata>,
-    pub roster: Roster,
+    pub liveness: LivenessTable,
     pub groups: Groups,
     pub partitions: Partitions,
-    pub post: Post,
+    pub messenger: Messenger,
     pub outputs: Vec<Output>,
     pub unreadables: Unreadables,
-    /// Something has changed that the view or the pulse may show, or that lets a replica start.
+    /// Something has changed that the view or the heartbeat payload may show, or that lets a
+    /// replica start.
     pub is_stale: bool,
 }
 
-impl Context {
+impl MemberContext {
     pub fn new(
         config: Arc<Config>,
         disk: Arc<dyn Disk>,
@@ -51,9 +52,9 @@ impl Context {
     ) -> Self {
         Self {
             format: metadata.format,
-            roster: Roster::new(me, config.server.build.newest_format(), now),
+            liveness: LivenessTable::new(me, config.server.build.newest_format(), now),
             partitions: Partitions::new(me, seed).behind(config.gate.clone()),
-            post: Post::new(me, config.server.endpoint.clone(), seed, metadata.clone()),
+            messenger: Messenger::new(me, config.server.endpoint.clone(), seed, metadata.clone()),
             outputs: Vec::new(),
             unreadables: Unreadables::new(me),
             is_stale: true,
@@ -67,7 +68,7 @@ impl Context {
     }
 
     pub fn send(&mut self, to: ServerId, message: Message) {
-        self.post.send(to, Channel::Control, &message);
+        self.messenger.send(to, Channel::Control, &message);
     }
 
     pub fn reply(&mut self, request: RequestId, reply: Reply) {
@@ -75,7 +76,7 @@ impl Context {
     }
 
     /// Has the host do `work`. Its result comes back in a later turn, unless the member has ended.
-    pub fn spawn(&mut self, lane: Lane, work: impl FnOnce() -> Sequel + Send + 'static) {
+    pub fn spawn(&mut self, lane: Lane, work: impl FnOnce() -> JobResult + Send + 'static) {
         self.outputs.push(Output::Job(Job::new(lane, work)));
     }
 
@@ -118,34 +119,34 @@ impl Context {
     }
 }
 
-impl Health for Context {
+impl ClusterHealth for MemberContext {
     fn down_for(&self, server: ServerId) -> Option<Duration> {
-        let never_heard = self.now - self.roster.started();
+        let never_heard = self.now - self.liveness.started();
         let silence = || self.groups.peer(server).map_or(never_heard, |peer| peer.silent_for);
-        (!self.roster.is_up(server)).then(silence)
+        (!self.liveness.is_up(server)).then(silence)
     }
 
     fn has_room(&self, server: ServerId) -> bool {
-        self.roster.condition(server).is_some_and(|condition| !condition.disk_full)
+        self.liveness.condition(server).is_some_and(|condition| !condition.disk_full)
     }
 
     fn has_memory(&self, server: ServerId) -> bool {
-        self.roster.condition(server).is_some_and(|condition| !condition.memory_full)
+        self.liveness.condition(server).is_some_and(|condition| !condition.memory_full)
     }
 
     fn is_empty(&self, server: ServerId) -> bool {
-        self.roster.condition(server).is_some_and(|condition| condition.empty)
+        self.liveness.condition(server).is_some_and(|condition| condition.empty)
     }
 
     fn serves(&self, server: ServerId, group: PartitionId) -> bool {
         let is_loaded = |condition: &Condition| !condition.unloaded.contains(&group);
         self.groups.holds_lease(server, group)
-            && self.roster.condition(server).is_some_and(is_loaded)
+            && self.liveness.condition(server).is_some_and(is_loaded)
     }
 
     fn votes(&self, server: ServerId, group: PartitionId) -> bool {
         let has_vote = |condition: &Condition| !condition.non_voting.contains(&group);
-        self.serves(server, group) && self.roster.condition(server).is_some_and(has_vote)
+        self.serves(server, group) && self.liveness.condition(server).is_some_and(has_vote)
     }
 
     fn has_leader(&self, group: PartitionId) -> bool {

@@ -1,15 +1,16 @@
 //! Stopping in good order, so that no search fails and no write waits.
 //!
 //! A server that is leaving says so in its heartbeats, and takes no more writes. Its peers send
-//! their batons elsewhere and tell their clients. It passes on its leads and finishes the writes
-//! that it has taken, answering searches all the while. Last of all it gives its leases back.
+//! their batons elsewhere and tell their clients. It passes on its leaderships and finishes the
+//! writes that it has taken, answering searches all the while. Last of all it gives its leases
+//! back.
 
 use std::time::Duration;
 
 use trellis_types::Moment;
 use trellis_types::timing::{ROUTES_PERIOD, ticks};
 
-use super::Context;
+use super::MemberContext;
 
 /// Longer than clients go without routes. One that had not heard might send a write just as the
 /// connection closed, and could not tell what became of it.
@@ -23,7 +24,7 @@ pub struct Departure {
 }
 
 impl Departure {
-    pub fn begin(&mut self, cx: &mut Context) {
+    pub fn begin(&mut self, cx: &mut MemberContext) {
         self.since.get_or_insert(cx.now);
         cx.is_stale = true;
     }
@@ -33,9 +34,10 @@ impl Departure {
     }
 
     /// Whether the server is leaving, and may go now.
-    pub fn is_over(&self, cx: &Context, is_handing_over: bool) -> bool {
+    pub fn is_over(&self, cx: &MemberContext, is_handing_over: bool) -> bool {
         let Some(waited) = self.since.map(|since| cx.now - since) else { return false };
-        let others_stay = cx.roster.pulses().any(|(_, pulse)| !pulse.condition.leaving);
+        let others_stay =
+            cx.liveness.heartbeats().any(|(_, heartbeat)| !heartbeat.condition.leaving);
         let is_needed =
             is_handing_over || cx.partitions.has_requests() || others_stay && waited < LINGER;
         !is_needed || waited >= LEAVE_WITHIN

@@ -8,8 +8,8 @@ use trellis_consensus::{Output as Event, Snapshot};
 use trellis_types::format::{self, FormatVersion};
 use trellis_types::{Moment, ServerId};
 
-use super::{Ending, Member, admission, growth, keeper};
-use crate::job::Sequel;
+use super::{Member, MemberEnding, admission, growth, metadata_voter};
+use crate::job::JobResult;
 use crate::wire::{Envelope, Header, Message, MetadataMessage};
 use crate::{Done, Error, Input, Lane, Output, Reply, Request, RequestId};
 
@@ -20,14 +20,17 @@ impl Member {
         match input {
             Input::Message(bytes) => self.handle_envelope(&bytes),
             Input::Request(id, request) => self.handle_request(id, request),
-            Input::Done(Done(sequel)) => self.handle_sequel(*sequel),
-            Input::Wired(ticket, found) => cx.partitions.handle_neighbours(ticket, found, now),
+            Input::Done(Done(job_result)) => self.handle_job_result(*job_result),
+            Input::Linked(ticket, found) => cx.partitions.handle_neighbours(ticket, found, now),
             Input::Disconnected(endpoint) => {
-                let is_direct = |&to: &ServerId| cx.post.detours.relay_for(to).is_none();
-                cx.post.servers_at(&endpoint).filter(is_direct).for_each(|to| cx.groups.suspect(to))
+                let is_direct = |&to: &ServerId| cx.messenger.relay_routes.relay_for(to).is_none();
+                cx.messenger
+                    .servers_at(&endpoint)
+                    .filter(is_direct)
+                    .for_each(|to| cx.groups.suspect(to))
             }
             Input::Damaged(blob) => self.replicas.handle_bad_blob(cx, &blob),
-            Input::Load(load) => cx.roster.set_load(load),
+            Input::Load(load) => cx.liveness.set_load(load),
             Input::SearchLoad(load) => {
                 self.usage.set_search_load(load);
                 growth::pace_moves(cx, load);
@@ -54,7 +57,7 @@ impl Member {
                 cx.partitions.check(id, collection, timeout, cx.now)
             }
             Request::Lookup { name, timeout } => self.lookups.begin(cx, id, name, timeout),
-            Request::Status => self.surveys.request(id),
+            Request::Status => self.status_polls.request(id),
             Request::Create(settings) => self.changes.create(cx, id, settings),
             Request::Reserve { settings, importer } => {
                 self.changes.reserve(cx, id, settings, importer)
@@ -66,36 +69,41 @@ impl Member {
 
     fn handle_envelope(&mut self, mut bytes: &[u8]) {
         match format::take(&mut bytes) {
-            Ok(Envelope::Knock { server, pass }) => {
-                admission::handle_knock(&mut self.cx, &mut self.changes, server, pass)
+            Ok(Envelope::JoinRequest { server, cookie }) => {
+                admission::handle_join_request(&mut self.cx, &mut self.changes, server, cookie)
             }
             Ok(Envelope::Welcome(other)) if admission::is_claimed_by(&self.cx, &other) => {
                 let cluster = other.cluster;
                 tracing::warn!(%cluster, "a cluster claims this server; going back to it");
-                self.ending = Some(Ending::Claimed);
+                self.ending = Some(MemberEnding::Claimed);
             }
-            Ok(Envelope::Mail(header)) => self.handle_mail(&header, bytes, true),
-            Ok(Envelope::Relay(to, channel)) => self.cx.post.relay(to, channel, bytes),
+            Ok(Envelope::Messages(header)) => self.handle_messages(&header, bytes, true),
+            Ok(Envelope::Relay(to, channel)) => self.cx.messenger.relay(to, channel, bytes),
             Ok(Envelope::Relayed) => match format::take(&mut bytes) {
-                Ok(Envelope::Mail(header)) => self.handle_mail(&header, bytes, false),
+                Ok(Envelope::Messages(header)) => self.handle_messages(&header, bytes, false),
                 Ok(_) => {}
                 Err(error) => self.cx.report_unreadable("a relayed message", &error),
             },
-            Ok(Envelope::Welcome(_) | Envelope::Pass(_) | Envelope::Incompatible(_)) => {}
+            Ok(Envelope::Welcome(_) | Envelope::Cookie(_) | Envelope::Incompatible(_)) => {}
             Err(error) => self.cx.report_unreadable("a message", &error),
         }
     }
 
-    fn handle_mail(&mut self, header: &Header, mut messages: &[u8], is_direct: bool) {
+    fn handle_messages(&mut self, header: &Header, mut messages: &[u8], is_direct: bool) {
         if header.cluster != self.cx.metadata.cluster {
-            return self.strangers.handle_mail(&mut self.cx, header);
+            return self.strangers.handle_messages(&mut self.cx, header);
         }
         if header.to == self.cx.me
             && header.from != self.cx.me
             && !self.stop_if_outdated(header.format)
         {
-            let is_new = self.cx.post.receive(header);
-            self.cx.post.detours.hear(header.from, &header.unheard, is_direct, self.cx.now);
+            let is_new = self.cx.messenger.receive(header);
+            self.cx.messenger.relay_routes.hear(
+                header.from,
+                &header.unheard,
+                is_direct,
+                self.cx.now,
+            );
             self.gossip.hear_of_version(&mut self.cx, header.from, header.metadata_version);
             self.witnesses.hear(&mut self.cx, header);
             while !messages.is_empty() {
@@ -110,27 +118,29 @@ impl Member {
         }
     }
 
-    /// `is_new` unless the mail that it came in may have been received before.
+    /// `is_new` unless the envelope that it came in may have been received before.
     fn handle_message(&mut self, from: ServerId, message: Message, is_new: bool) {
         let cx = &mut self.cx;
         match message {
             Message::Consensus(packet) => cx.groups.handle_packet(from, packet, cx.now),
             // A write that arrived twice could undo a later one. All else may safely be repeated.
-            Message::Replica(what) if is_new => cx.partitions.handle_message(from, what, cx.now),
+            Message::Replica(what) if is_new => cx.partitions.handle_packet(from, what, cx.now),
             Message::Replica(_) => {}
             Message::Metadata(what) => self.handle_metadata_message(from, what),
             Message::Transfer(what) => self.transfers.handle_message(cx, from, what),
-            Message::Loan(what) => self.replicas.handle_loan_message(cx, from, what),
+            Message::PeerCheckpoint(what) => {
+                self.replicas.handle_peer_checkpoint_message(cx, from, what)
+            }
             Message::Growth(what) => {
                 self.grower.handle_message(cx, &mut self.collections, from, what)
             }
             Message::LongVectors(id, what) => self.long_vectors.handle_message(cx, from, id, what),
             Message::Usage(usage) => self.usage.handle_report(cx, from, usage),
-            Message::Survey { round } => {
+            Message::StatusPoll { round } => {
                 self.cx.send(from, Message::Summary { round, summary: self.summary() })
             }
             Message::Summary { round, summary } => {
-                self.surveys.handle_summary(from, round, summary)
+                self.status_polls.handle_summary(from, round, summary)
             }
         }
     }
@@ -140,7 +150,9 @@ impl Member {
         match message {
             MetadataMessage::Want => self.gossip.send_copy(cx, from),
             MetadataMessage::Copy(metadata) => self.offer_metadata(metadata),
-            MetadataMessage::Propose(ticket, command) => keeper::append(cx, ticket, command),
+            MetadataMessage::Propose(ticket, command) => {
+                metadata_voter::append(cx, ticket, command)
+            }
             MetadataMessage::Decided { ticket, outcome, version } => {
                 self.changes.handle_decided(cx, ticket, outcome, version)
             }
@@ -161,9 +173,9 @@ impl Member {
                 Step::Send { to, message } => cx.send(to, Message::Replica(message)),
                 Step::Job(job) => {
                     let lane = if job.is_quick() { Lane::Quick } else { Lane::Slow };
-                    cx.spawn(lane, move || Sequel::Partitions(job.run()));
+                    cx.spawn(lane, move || JobResult::Partitions(job.run()));
                 }
-                Step::Wire(ticket, request) => cx.outputs.push(Output::Wire(ticket, request)),
+                Step::Link(ticket, request) => cx.outputs.push(Output::Link(ticket, request)),
                 Step::Reply(id, reply) => cx.reply(id, reply.into()),
                 Step::Damaged { partition: id, error } => {
                     self.replicas.handle_damage(cx, id, &error)
@@ -211,7 +223,9 @@ impl Member {
         let cx = &mut self.cx;
         match event {
             Event::Apply { index, data, .. } => {
-                let Some((proposer, decided)) = self.keeper.apply(cx, index, &data) else { return };
+                let Some((proposer, decided)) = self.metadata_voter.apply(cx, index, &data) else {
+                    return;
+                };
                 self.offer_kept_metadata();
                 match self.cx.leads(METADATA_GROUP) {
                     true if proposer == self.cx.me => {
@@ -222,32 +236,32 @@ impl Member {
                 }
             }
             Event::Fetch { snapshot, .. } => {
-                self.keeper.install(cx, snapshot);
+                self.metadata_voter.install(cx, snapshot);
                 self.offer_kept_metadata();
             }
             Event::Readable { read, .. } => {
-                if let Some(kept) = self.keeper.metadata() {
+                if let Some(kept) = self.metadata_voter.metadata() {
                     self.lookups.handle_readable(cx, read, kept.version);
                 }
             }
             Event::Deposed { .. } => self.lookups.handle_deposed(),
-            Event::CheckpointWanted { .. } => self.keeper.want_checkpoint(),
-            Event::Removed { .. } => self.keeper.handle_removed(cx),
+            Event::CheckpointWanted { .. } => self.metadata_voter.want_checkpoint(),
+            Event::Removed { .. } => self.metadata_voter.handle_removed(cx),
             _ => {}
         }
     }
 
-    pub(super) fn handle_sequel(&mut self, sequel: Sequel) {
+    pub(super) fn handle_job_result(&mut self, job_result: JobResult) {
         let cx = &mut self.cx;
-        match sequel {
-            Sequel::Recovered(_) => unreachable!("a member starts after recovery"),
-            Sequel::Appended(appended) => {
+        match job_result {
+            JobResult::Recovered(_) => unreachable!("a member starts after recovery"),
+            JobResult::Appended(appended) => {
                 if let Err(error) = self.log.handle_appended(cx, appended) {
                     tracing::error!("cannot write the log: {error}; starting again from the disk");
-                    self.ending = Some(Ending::LogFailed);
+                    self.ending = Some(MemberEnding::LogFailed);
                 }
             }
-            Sequel::MetadataSaved { metadata, is_saved } => {
+            JobResult::MetadataSaved { metadata, is_saved } => {
                 if is_saved {
                     cx.use_format(metadata.format);
                 }
@@ -257,14 +271,14 @@ impl Member {
                 }
                 self.gossip.handle_saved(&mut self.cx, is_saved);
             }
-            Sequel::Partitions(done) => cx.partitions.handle_done(done, cx.now),
-            Sequel::Transfer(owner, done) => {
+            JobResult::Partitions(done) => cx.partitions.handle_done(done, cx.now),
+            JobResult::Transfer(owner, done) => {
                 if let Some(bad) = self.transfers.handle_done(cx, owner, done) {
                     self.replicas.handle_bad_blob(cx, &bad);
                 }
             }
-            Sequel::Collection(id, done) => self.collections.handle_done(cx, id, done),
-            Sequel::Replica(id, done) => {
+            JobResult::Collection(id, done) => self.collections.handle_done(cx, id, done),
+            JobResult::Replica(id, done) => {
                 let arrived = self.replicas.handle_done(cx, id, done);
                 if let Some((arrival, stored)) = arrived {
                     // What Raft has yet to say of the old state must not reach the new.
@@ -272,19 +286,21 @@ impl Member {
                     self.replicas.install(&mut self.cx, id, arrival, stored);
                 }
             }
-            Sequel::FreeBytes(measured) => self.upkeep.handle_free_bytes(cx, measured),
-            Sequel::BlobOwners(mut owners) => {
-                self.upkeep.handle_owners(cx, &self.replicas, &self.gossip, &mut owners);
+            JobResult::FreeBytes(measured) => self.resource_monitor.handle_free_bytes(cx, measured),
+            JobResult::BlobOwners(mut owners) => {
+                self.resource_monitor.handle_owners(cx, &self.replicas, &self.gossip, &mut owners);
                 owners.into_iter().for_each(|id| self.replicas.collect(cx, &self.transfers, id));
             }
-            Sequel::Scrubbed(bad) => self.scrub.handle_read(cx, &mut self.replicas, &bad),
-            Sequel::Goal(goal) => self.balancer.handle_goal(cx, &mut self.changes, goal),
-            Sequel::Growth(done) => self.grower.handle_done(cx, &mut self.collections, done),
+            JobResult::Scrubbed(bad) => self.scrub.handle_read(cx, &mut self.replicas, &bad),
+            JobResult::TargetPlacement(target_placement) => {
+                self.balancer.handle_target_placement(cx, &mut self.changes, target_placement)
+            }
+            JobResult::Growth(done) => self.grower.handle_done(cx, &mut self.collections, done),
         }
     }
 
     pub(super) fn offer_kept_metadata(&mut self) {
-        if let Some(metadata) = self.keeper.metadata() {
+        if let Some(metadata) = self.metadata_voter.metadata() {
             self.offer_metadata(metadata);
         }
     }
@@ -300,7 +316,7 @@ impl Member {
     fn stop_if_outdated(&mut self, format: FormatVersion) -> bool {
         let is_outdated = format > self.cx.config.server.build.newest_format();
         if is_outdated {
-            self.ending = Some(Ending::Incompatible(format));
+            self.ending = Some(MemberEnding::Incompatible(format));
         }
         is_outdated
     }

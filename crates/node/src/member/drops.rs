@@ -12,10 +12,10 @@
 //! No one server drives this. Every step follows from the metadata, so a drop that has begun is
 //! finished through any crash, as soon as its partitions have majorities.
 
-use trellis_cluster::Command;
+use trellis_cluster::MetadataCommand;
 use trellis_types::{CollectionId, Moment, PartitionId};
 
-use super::Context;
+use super::MemberContext;
 use crate::{Error, Reply, RequestId};
 
 /// The requests for drops that the metadata has decided on, and that have yet to take effect.
@@ -31,12 +31,12 @@ pub struct PendingDrop {
 }
 
 impl Drops {
-    pub fn reply_when_dropped(&mut self, cx: &mut Context, drop: PendingDrop) {
+    pub fn reply_when_dropped(&mut self, cx: &mut MemberContext, drop: PendingDrop) {
         self.0.push(drop);
         self.answer(cx);
     }
 
-    pub fn answer(&mut self, cx: &mut Context) {
+    pub fn answer(&mut self, cx: &mut MemberContext) {
         let metadata = cx.metadata.clone();
         let is_gone = |drop: &mut PendingDrop| {
             metadata.collections.get(&drop.collection).is_none_or(|left| !left.is_dropping)
@@ -50,7 +50,7 @@ impl Drops {
     }
 
     /// Stops waiting for the drops whose time is up by `now`. The drops themselves go on.
-    pub fn fail_overdue(&mut self, cx: &mut Context, now: Moment) {
+    pub fn fail_overdue(&mut self, cx: &mut MemberContext, now: Moment) {
         for drop in self.0.extract_if(.., |drop| drop.deadline <= now) {
             let message = format!("the collection {}", progress(cx, drop.collection));
             cx.reply(drop.request, Reply::Failed(Error::TimedOut(message)));
@@ -59,20 +59,20 @@ impl Drops {
 }
 
 /// Does step 2 for the partitions that this server leads, and returns the report to propose.
-pub fn close_partitions(cx: &mut Context) -> Option<Command> {
+pub fn close_partitions(cx: &mut MemberContext) -> Option<MetadataCommand> {
     let dropping = cx.metadata.dropping_collections();
     let partitions = dropping.flat_map(|(id, _)| cx.metadata.partitions_of(id));
     let closed: Vec<_> = partitions.filter(|&partition| cx.groups.close(partition)).collect();
-    (!closed.is_empty()).then_some(Command::Closed(closed))
+    (!closed.is_empty()).then_some(MetadataCommand::Closed(closed))
 }
 
-pub fn warnings(cx: &Context) -> impl Iterator<Item = String> {
+pub fn warnings(cx: &MemberContext) -> impl Iterator<Item = String> {
     let dropping = cx.metadata.dropping_collections();
     dropping
         .map(|(id, collection)| format!("collection `{}` {}", collection.name, progress(cx, id)))
 }
 
-fn progress(cx: &Context, collection: CollectionId) -> String {
+fn progress(cx: &MemberContext, collection: CollectionId) -> String {
     let is_leaderless = |&partition: &PartitionId| cx.groups.leader(partition).is_none();
     match cx.metadata.partitions_of(collection).find(is_leaderless) {
         Some(partition) => format!(

@@ -9,16 +9,16 @@ use std::time::Duration;
 use trellis_cluster::Metadata;
 use trellis_types::{Moment, ServerId};
 
-use super::Context;
+use super::MemberContext;
 use crate::Lane;
 use crate::enrolment::Enrolment;
-use crate::job::Sequel;
+use crate::job::JobResult;
 use crate::wire::{Message, MetadataMessage};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
 /// How long a server makes do with a new copy. In a large cluster, changes can come faster than
-/// the keepers could send each of them to everyone.
+/// the metadata voters could send each of them to everyone.
 fn pause_after_copy(servers: usize) -> Duration {
     Duration::from_millis(10) * servers.saturating_sub(50) as u32
 }
@@ -46,11 +46,11 @@ impl Gossip {
     }
 
     /// Whether the version in use is as new as any that a peer is known to hold.
-    pub fn is_current(&self, cx: &Context) -> bool {
+    pub fn is_current(&self, cx: &MemberContext) -> bool {
         cx.metadata.version >= self.rumoured
     }
 
-    pub fn hear_of_version(&mut self, cx: &mut Context, holder: ServerId, version: u64) {
+    pub fn hear_of_version(&mut self, cx: &mut MemberContext, holder: ServerId, version: u64) {
         self.rumoured = self.rumoured.max(version);
         if version > self.newest.version && cx.now >= self.ask_at {
             self.ask_at = cx.now + ASK_AGAIN_AFTER;
@@ -58,7 +58,7 @@ impl Gossip {
         }
     }
 
-    pub fn send_copy(&self, cx: &mut Context, to: ServerId) {
+    pub fn send_copy(&self, cx: &mut MemberContext, to: ServerId) {
         cx.send(to, Message::Metadata(MetadataMessage::Copy(self.newest.clone())));
     }
 
@@ -67,14 +67,14 @@ impl Gossip {
     }
 
     /// Saves a version that [is news](Self::is_news).
-    pub fn accept(&mut self, cx: &mut Context, metadata: Arc<Metadata>) {
+    pub fn accept(&mut self, cx: &mut MemberContext, metadata: Arc<Metadata>) {
         self.ask_at = cx.now + pause_after_copy(metadata.servers.len());
         self.newest = metadata;
         self.save(cx);
     }
 
     /// Called once the saved version is in use. A newer one may have come meanwhile.
-    pub fn handle_saved(&mut self, cx: &mut Context, is_saved: bool) {
+    pub fn handle_saved(&mut self, cx: &mut MemberContext, is_saved: bool) {
         self.is_saving = false;
         self.is_unsaved = !is_saved;
         if self.newest.version > cx.metadata.version {
@@ -82,13 +82,13 @@ impl Gossip {
         }
     }
 
-    pub fn retry_failed_save(&mut self, cx: &mut Context) {
+    pub fn retry_failed_save(&mut self, cx: &mut MemberContext) {
         if self.is_unsaved {
             self.save(cx);
         }
     }
 
-    fn save(&mut self, cx: &mut Context) {
+    fn save(&mut self, cx: &mut MemberContext) {
         if std::mem::replace(&mut self.is_saving, true) {
             return;
         }
@@ -96,7 +96,7 @@ impl Gossip {
         let disk = cx.disk.clone();
         cx.spawn(Lane::Quick, move || {
             let is_saved = enrolment.save(&disk).is_ok();
-            Sequel::MetadataSaved { metadata: enrolment.metadata, is_saved }
+            JobResult::MetadataSaved { metadata: enrolment.metadata, is_saved }
         });
     }
 }

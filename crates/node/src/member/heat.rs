@@ -1,17 +1,19 @@
-//! Tells the leader of the metadata where searches go, and there gives hot partitions readers.
+//! Tells the leader of the metadata where searches go, and there gives hot partitions read
+//! replicas.
 
 use trellis_cluster::METADATA_GROUP;
-use trellis_cluster::readers::{Heat, ReplicaUsage, Usage};
+use trellis_cluster::read_replicas::{Heat, ReplicaUsage, Usage};
 use trellis_types::ServerId;
 
-use super::changes::Changes;
+use super::changes::MetadataChanges;
 use super::replicas::Replicas;
-use super::{Context, ROUNDS_EVERY};
+use super::{MemberContext, ROUNDS_EVERY};
 use crate::wire::Message;
 
 #[derive(Default)]
 pub struct UsageReports {
-    /// The share of the search threads that clients take. Readers would not help with the rest.
+    /// The share of the search threads that clients take. Read replicas would not help with the
+    /// rest.
     search_load: f32,
     /// As the metadata's leader: what the servers have reported.
     heat: Heat,
@@ -23,7 +25,7 @@ impl UsageReports {
     }
 
     /// Says what has happened here since it was last called.
-    pub fn take_own(&self, cx: &Context, replicas: &Replicas) -> Usage {
+    pub fn take_own(&self, cx: &MemberContext, replicas: &Replicas) -> Usage {
         let replica = |&id| {
             let turns = cx.partitions.index(id)?.take_turns();
             Some((
@@ -35,7 +37,7 @@ impl UsageReports {
         Usage { load_percent: (100.0 * self.search_load) as u8, replicas }
     }
 
-    pub fn report(&mut self, cx: &mut Context, changes: &mut Changes, usage: Usage) {
+    pub fn report(&mut self, cx: &mut MemberContext, changes: &mut MetadataChanges, usage: Usage) {
         if cx.leads(METADATA_GROUP) {
             self.heat.record(cx.me, usage);
             return changes.propose_plan(cx, self.heat.plan(&cx.metadata, cx, ROUNDS_EVERY));
@@ -46,7 +48,7 @@ impl UsageReports {
         }
     }
 
-    pub fn handle_report(&mut self, cx: &Context, from: ServerId, usage: Usage) {
+    pub fn handle_report(&mut self, cx: &MemberContext, from: ServerId, usage: Usage) {
         if cx.metadata.servers.contains_key(&from) {
             self.heat.record(from, usage);
         }

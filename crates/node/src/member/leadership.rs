@@ -3,17 +3,17 @@
 use std::time::Duration;
 
 use trellis_cluster::METADATA_GROUP;
-use trellis_cluster::planner::Health;
+use trellis_cluster::planner::ClusterHealth;
 use trellis_types::{PartitionId, ServerId};
 
-use super::Context;
+use super::MemberContext;
 
 /// A hand-over delays the writes that are under way, so a server that has just come back must
 /// first show that it will stay.
 const STEADY_AFTER: Duration = Duration::from_secs(3);
 
-/// Passes on every lead that this server is unfit for. Returns whether any is still to go.
-pub fn give_up_unfit_leads(cx: &mut Context) -> bool {
+/// Passes on every leadership that this server is unfit for. Returns whether any is still to go.
+pub fn give_up_unfit_leaderships(cx: &mut MemberContext) -> bool {
     let mut any = false;
     for group in led_groups(cx) {
         let mut voters = cx.metadata.voters(group).iter().copied();
@@ -27,8 +27,8 @@ pub fn give_up_unfit_leads(cx: &mut Context) -> bool {
     any
 }
 
-/// Gives leads back to the servers that the placement names first, which spreads them evenly.
-pub fn return_leads(cx: &mut Context) {
+/// Gives leaderships back to the servers that the placement names first, which spreads them evenly.
+pub fn return_leaderships(cx: &mut MemberContext) {
     // They would soon be lost again.
     if cx.groups.is_unsteady() {
         return;
@@ -37,19 +37,19 @@ pub fn return_leads(cx: &mut Context) {
         if let Some(&first) = cx.metadata.placement(group).first()
             && first != cx.me
             && is_fit_to_lead(cx, first, group)
-            && cx.now >= cx.roster.up_since(first) + STEADY_AFTER
+            && cx.now >= cx.liveness.up_since(first) + STEADY_AFTER
         {
             cx.groups.transfer_leadership(group, first);
         }
     }
 }
 
-fn led_groups(cx: &Context) -> Vec<PartitionId> {
+fn led_groups(cx: &MemberContext) -> Vec<PartitionId> {
     cx.metadata.groups().filter(|&group| cx.leads(group)).collect()
 }
 
-fn is_fit_to_lead(cx: &Context, server: ServerId, group: PartitionId) -> bool {
-    let is_fit = cx.roster.condition(server).is_some_and(|condition| {
+fn is_fit_to_lead(cx: &MemberContext, server: ServerId, group: PartitionId) -> bool {
+    let is_fit = cx.liveness.condition(server).is_some_and(|condition| {
         let troubled = condition.unloaded.contains(&group) || condition.damaged.contains(&group);
         !(troubled || condition.leaving || condition.disk_full)
     });

@@ -8,9 +8,9 @@ use std::time::Duration;
 use trellis_store::{Error, Log, PAGE_BYTES};
 use trellis_types::Moment;
 
-use super::Context;
+use super::MemberContext;
 use crate::Lane;
-use crate::job::Sequel;
+use crate::job::JobResult;
 
 const RETRY_FULL_DISK_AFTER: Duration = Duration::from_millis(200);
 const SYNC_SPACING: Duration = Duration::from_millis(2);
@@ -74,7 +74,7 @@ impl LogWriter {
         self.retry_at.unwrap_or(if fills_page { Moment::ZERO } else { self.paced_until })
     }
 
-    pub fn poll(&mut self, cx: &mut Context) {
+    pub fn poll(&mut self, cx: &mut MemberContext) {
         let is_due = cx.now >= self.next_timeout();
         let Some(mut log) = self.log.take_if(|_| is_due) else { return };
         let earliest = Moment::from_nanos(cx.now.as_nanos().saturating_sub(SYNC_CREDIT_NANOS));
@@ -83,13 +83,17 @@ impl LogWriter {
         log.release_before(self.obsolete_before_batch);
         cx.spawn(Lane::Log, move || {
             let next_position = log.append(&records);
-            Sequel::Appended(Appended { log, records, next_position })
+            JobResult::Appended(Appended { log, records, next_position })
         });
     }
 
     /// After an error nobody knows what the disk holds, and a second sync could succeed without
     /// having written it. Only reading the log again, as after a crash, can tell.
-    pub fn handle_appended(&mut self, cx: &mut Context, appended: Appended) -> Result<(), Error> {
+    pub fn handle_appended(
+        &mut self,
+        cx: &mut MemberContext,
+        appended: Appended,
+    ) -> Result<(), Error> {
         self.log = Some(appended.log);
         match appended.next_position {
             Ok(next_position) => {

@@ -15,7 +15,7 @@ use std::time::Duration;
 use trellis_graph::LongVectors;
 use trellis_types::{Metric, Moment, PartitionId, ServerId};
 
-use super::Context;
+use super::MemberContext;
 use super::collections::{Collections, Open};
 use crate::Channel;
 use crate::wire::{LongVectorsMessage, Message};
@@ -43,7 +43,7 @@ impl LongVectorLists {
     }
 
     /// Takes up and announces the local replicas' lists. Returns whether any list has changed.
-    pub fn poll(&mut self, cx: &mut Context) -> bool {
+    pub fn poll(&mut self, cx: &mut MemberContext) -> bool {
         let is_round = cx.now >= self.announce_at;
         if is_round {
             self.announce_at = cx.now + ANNOUNCE_EVERY;
@@ -52,15 +52,15 @@ impl LongVectorLists {
         for (id, list) in cx.partitions.long_vectors() {
             if cx.has_lease(id) && (self.keep(id, list) || is_round) && cx.leads(id) {
                 let message = Message::LongVectors(id, LongVectorsMessage::Announce(list.digest()));
-                for (server, _) in cx.roster.pulses().filter(|&(server, _)| server != cx.me) {
-                    cx.post.send(server, Channel::Control, &message);
+                for (server, _) in cx.liveness.heartbeats().filter(|&(server, _)| server != cx.me) {
+                    cx.messenger.send(server, Channel::Control, &message);
                 }
             }
         }
         std::mem::take(&mut self.is_unpublished)
     }
 
-    pub fn ask_for_missing(&mut self, cx: &mut Context, all: &Collections) {
+    pub fn ask_for_missing(&mut self, cx: &mut MemberContext, all: &Collections) {
         if cx.now < self.ask_at {
             return;
         }
@@ -73,7 +73,7 @@ impl LongVectorLists {
         for (partition, is_in_use) in Vec::from_iter(unlisted) {
             let mut servers = Vec::from_iter(cx.servers_serving(partition));
             if servers.is_empty() && is_in_use {
-                servers.extend(cx.roster.pulses().map(|(server, _)| server));
+                servers.extend(cx.liveness.heartbeats().map(|(server, _)| server));
             }
             let server = servers.get(self.attempts % servers.len().max(1));
             if let Some(&server) = server.filter(|&&server| server != cx.me) {
@@ -91,13 +91,13 @@ impl LongVectorLists {
     }
 
     /// Those of them whose lists it could get from a replica.
-    pub fn missing(&self, cx: &Context, open: &Open) -> impl Iterator<Item = PartitionId> {
+    pub fn missing(&self, cx: &MemberContext, open: &Open) -> impl Iterator<Item = PartitionId> {
         self.unlisted(open).filter(|&id| cx.servers_serving(id).next().is_some())
     }
 
     pub fn handle_message(
         &mut self,
-        cx: &mut Context,
+        cx: &mut MemberContext,
         from: ServerId,
         partition: PartitionId,
         message: LongVectorsMessage,

@@ -14,7 +14,7 @@ use trellis_cluster::METADATA_GROUP;
 use trellis_consensus::ReadId;
 use trellis_types::{CollectionId, Moment, ServerId};
 
-use super::Context;
+use super::MemberContext;
 use crate::wire::{Message, MetadataMessage};
 use crate::{Error, Reply, RequestId};
 
@@ -25,14 +25,14 @@ const UNCONFIRMED: &str = "this server cannot make sure which collections exist,
                            cut off or the metadata has no majority; try again, or try another";
 
 pub struct Lookups {
-    /// Starts from a random number, so that no answer to an earlier run of the server is mistaken.
+    /// Starts from a random number, so that no answer to an earlier boot of the server is mistaken.
     next_number: u64,
-    waiting: BTreeMap<u64, Lookup>,
+    waiting: BTreeMap<u64, MetadataLookup>,
     /// As the metadata's leader: the reads under way, each with who asked and the lookup's number.
     reads: VecDeque<(ReadId, ServerId, u64)>,
 }
 
-struct Lookup {
+struct MetadataLookup {
     request: RequestId,
     name: Option<String>,
     deadline: Moment,
@@ -52,7 +52,7 @@ impl Lookups {
 
     pub fn begin(
         &mut self,
-        cx: &mut Context,
+        cx: &mut MemberContext,
         id: RequestId,
         name: Option<String>,
         timeout: Duration,
@@ -66,13 +66,14 @@ impl Lookups {
         }
         let number = self.next_number;
         self.next_number = number.wrapping_add(1);
-        let lookup = Lookup { request: id, name, deadline: cx.now + timeout, version: None };
+        let lookup =
+            MetadataLookup { request: id, name, deadline: cx.now + timeout, version: None };
         self.waiting.insert(number, lookup);
         self.ask(cx, number, collection);
     }
 
     /// Asks again, since a message may have been lost, a leader replaced, or the copy updated.
-    pub fn repeat(&mut self, cx: &mut Context) {
+    pub fn repeat(&mut self, cx: &mut MemberContext) {
         let unconfirmed = self.waiting.iter().filter(|(_, l)| l.version.is_none());
         let due: Vec<_> =
             unconfirmed.map(|(&number, l)| (number, known_as(cx, l.name.as_deref()))).collect();
@@ -80,7 +81,7 @@ impl Lookups {
     }
 
     /// Asks the metadata's leader, and the replicas of one partition that is being served.
-    fn ask(&mut self, cx: &mut Context, lookup: u64, collection: Option<CollectionId>) {
+    fn ask(&mut self, cx: &mut MemberContext, lookup: u64, collection: Option<CollectionId>) {
         let partitions = collection.into_iter().flat_map(|id| cx.metadata.partitions_of(id));
         let replicas = partitions
             .map(|partition| Vec::from_iter(cx.servers_serving(partition)))
@@ -95,7 +96,7 @@ impl Lookups {
         }
     }
 
-    pub fn handle_confirmed(&mut self, cx: &mut Context, number: u64, version: u64) {
+    pub fn handle_confirmed(&mut self, cx: &mut MemberContext, number: u64, version: u64) {
         let Some(lookup) = self.waiting.get_mut(&number) else { return };
         lookup.version = Some(lookup.version.map_or(version, |earlier| earlier.min(version)));
         if version <= cx.metadata.version {
@@ -105,17 +106,17 @@ impl Lookups {
     }
 
     /// Answers the lookups that were waiting for the version that this server has just adopted.
-    pub fn handle_new_version(&mut self, cx: &mut Context) {
+    pub fn handle_new_version(&mut self, cx: &mut MemberContext) {
         let adopted = cx.metadata.version;
         let is_reached =
-            |_: &u64, lookup: &mut Lookup| lookup.version.is_some_and(|v| v <= adopted);
+            |_: &u64, lookup: &mut MetadataLookup| lookup.version.is_some_and(|v| v <= adopted);
         for (_, lookup) in self.waiting.extract_if(.., is_reached) {
             cx.reply(lookup.request, Reply::Metadata(cx.metadata.clone()));
         }
     }
 
     /// Fails the lookups whose time is up by `now`.
-    pub fn fail_overdue(&mut self, cx: &mut Context, now: Moment) {
+    pub fn fail_overdue(&mut self, cx: &mut MemberContext, now: Moment) {
         for (_, lookup) in self.waiting.extract_if(.., |_, lookup| lookup.deadline <= now) {
             cx.reply(lookup.request, Reply::Failed(Error::Unavailable(UNCONFIRMED.into())));
         }
@@ -126,7 +127,7 @@ impl Lookups {
 impl Lookups {
     pub fn handle_confirm(
         &mut self,
-        cx: &mut Context,
+        cx: &mut MemberContext,
         from: ServerId,
         lookup: u64,
         collection: Option<CollectionId>,
@@ -142,7 +143,7 @@ impl Lookups {
     }
 
     /// The reads up to `read` may be answered, and `version` is the newest that is committed.
-    pub fn handle_readable(&mut self, cx: &mut Context, read: ReadId, version: u64) {
+    pub fn handle_readable(&mut self, cx: &mut MemberContext, read: ReadId, version: u64) {
         while let Some((_, asker, lookup)) = self.reads.pop_front_if(|r| r.0 <= read) {
             self.confirm(cx, asker, lookup, version);
         }
@@ -153,7 +154,7 @@ impl Lookups {
         self.reads.clear();
     }
 
-    fn confirm(&mut self, cx: &mut Context, asker: ServerId, lookup: u64, version: u64) {
+    fn confirm(&mut self, cx: &mut MemberContext, asker: ServerId, lookup: u64, version: u64) {
         if asker == cx.me {
             self.handle_confirmed(cx, lookup, version);
         } else {
@@ -163,10 +164,10 @@ impl Lookups {
 }
 
 /// What a name stands for in this server's copy.
-fn known_as(cx: &Context, name: Option<&str>) -> Option<CollectionId> {
+fn known_as(cx: &MemberContext, name: Option<&str>) -> Option<CollectionId> {
     Some(cx.metadata.published_as(name?)?.0)
 }
 
-fn holds_lease_in(cx: &Context, collection: CollectionId) -> bool {
+fn holds_lease_in(cx: &MemberContext, collection: CollectionId) -> bool {
     cx.metadata.partitions_of(collection).any(|partition| cx.has_lease(partition))
 }

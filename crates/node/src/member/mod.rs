@@ -1,19 +1,20 @@
 //! A server that belongs to a cluster. This file holds its turn: the order in which work is done.
 //!
 //! A [`Member`] is made of parts that each keep their state to themselves. A part is given the
-//! [`Context`], and any other part that it needs, as an argument. It never sees the member, which
-//! only connects them: `dispatch` passes each input to a part, and `report` gathers their news.
+//! [`MemberContext`], and any other part that it needs, as an argument. It never sees the member,
+//! which only connects them: `dispatch` passes each input to a part, and `report` gathers their
+//! news.
 //!
 //! | For | Read |
 //! |---|---|
-//! | talking to peers | `post`, `detours`, `roster` |
+//! | talking to peers | `messenger`, `relay_routes`, `liveness` |
 //! | coming and going | `admission`, `witnesses`, `departure`, `upgrade` |
-//! | the metadata | `changes`, `keeper`, `gossip`, `collections` |
+//! | the metadata | `changes`, `metadata_voter`, `gossip`, `collections` |
 //! | what a collection's name means | `lookups`, `drops` |
-//! | a replica's life | `replicas`, `transfer`, `leadership` |
-//! | the disk | `log_writer`, `upkeep`, `scrub`, `unreadable` |
+//! | a replica's life cycle | `replicas`, `transfer`, `leadership` |
+//! | the disk | `log_writer`, `resource_monitor`, `scrub`, `unreadable` |
 //! | what the metadata's leader decides | `balance`, `heat`, `growth` |
-//! | what others see | `publish`, `long_vectors`, `survey`, `status` |
+//! | what others see | `publish`, `long_vectors`, `status_poll`, `status` |
 
 mod admission;
 mod balance;
@@ -21,42 +22,42 @@ mod changes;
 pub mod collections;
 mod context;
 mod departure;
-mod detours;
 mod dispatch;
 mod drops;
 mod gossip;
 pub mod growth;
 mod heat;
-mod keeper;
 mod leadership;
+mod liveness;
 pub mod log_writer;
 mod long_vectors;
 mod lookups;
-mod post;
+mod messenger;
+mod metadata_voter;
 mod publish;
+mod relay_routes;
 pub mod replicas;
 mod report;
-mod roster;
+mod resource_monitor;
 mod scrub;
 mod status;
-mod survey;
+mod status_poll;
 pub mod transfer;
 mod unreadable;
 mod upgrade;
-mod upkeep;
 mod witnesses;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_cluster::planner::Health;
+use trellis_cluster::planner::ClusterHealth;
 use trellis_cluster::{METADATA_GROUP, Metadata};
 use trellis_consensus::{Groups, MAX_PROMPT_SERVERS};
 use trellis_store::Disk;
 use trellis_types::Moment;
 use trellis_types::format::FormatVersion;
 
-use self::context::Context;
+use self::context::MemberContext;
 use crate::enrolment::Recovered;
 use crate::{Config, Output};
 
@@ -64,7 +65,7 @@ use crate::{Config, Output};
 const ROUNDS_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
-pub enum Ending {
+pub enum MemberEnding {
     /// It was asked to shut down, or its cluster has removed it.
     Left,
     LogFailed,
@@ -75,60 +76,60 @@ pub enum Ending {
 }
 
 pub struct Member {
-    cx: Context,
+    cx: MemberContext,
 
     strangers: admission::Strangers,
     witnesses: witnesses::Witnesses,
     departure: departure::Departure,
     upgrade: upgrade::Upgrade,
-    changes: changes::Changes,
-    keeper: keeper::Keeper,
+    changes: changes::MetadataChanges,
+    metadata_voter: metadata_voter::MetadataVoter,
     gossip: gossip::Gossip,
     collections: collections::Collections,
     lookups: lookups::Lookups,
     replicas: replicas::Replicas,
     transfers: transfer::Transfers,
     log: log_writer::LogWriter,
-    upkeep: upkeep::Upkeep,
+    resource_monitor: resource_monitor::ResourceMonitor,
     scrub: scrub::Scrub,
     balancer: balance::Balancer,
     usage: heat::UsageReports,
     grower: growth::Grower,
     published: publish::Published,
     long_vectors: long_vectors::LongVectorLists,
-    surveys: survey::Surveys,
+    status_polls: status_poll::StatusPolls,
 
-    /// The versions of Raft's and the roster's knowledge when the view was last made.
+    /// The versions of Raft's and the liveness table's knowledge when the view was last made.
     seen_versions: (u64, u64),
     rounds_at: Moment,
-    ending: Option<Ending>,
+    ending: Option<MemberEnding>,
 }
 
 impl Member {
     pub fn new(config: Arc<Config>, disk: Arc<dyn Disk>, found: Recovered, now: Moment) -> Self {
         let Recovered { enrolment, log, groups, seed } = found;
-        let cx = Context::new(config, disk, enrolment, groups, seed, now);
+        let cx = MemberContext::new(config, disk, enrolment, groups, seed, now);
         let mut member = Self {
             strangers: Default::default(),
             witnesses: Default::default(),
             departure: Default::default(),
             upgrade: Default::default(),
-            changes: changes::Changes::new(cx.me, seed),
-            keeper: Default::default(),
+            changes: changes::MetadataChanges::new(cx.me, seed),
+            metadata_voter: Default::default(),
             gossip: gossip::Gossip::new(cx.metadata.clone()),
             collections: Default::default(),
             lookups: lookups::Lookups::new(seed),
             replicas: replicas::Replicas::recover(&cx.groups),
             transfers: Default::default(),
             log: log_writer::LogWriter::new(log),
-            upkeep: Default::default(),
+            resource_monitor: Default::default(),
             scrub: Default::default(),
             balancer: Default::default(),
             usage: Default::default(),
             grower: Default::default(),
             published: Default::default(),
             long_vectors: Default::default(),
-            surveys: survey::Surveys::new(seed),
+            status_polls: status_poll::StatusPolls::new(seed),
             seen_versions: (0, 0),
             rounds_at: now,
             ending: None,
@@ -139,14 +140,15 @@ impl Member {
         }
         growth::pace_moves(&mut member.cx, 0.0);
         member.cx.use_format(member.cx.format);
-        member.keeper.open(&mut member.cx);
+        member.metadata_voter.open(&mut member.cx);
         member.offer_kept_metadata();
         member.adopt(member.cx.metadata.clone());
         member
     }
 
-    /// Ends a turn. After an [`Ending`] the member has answered every request, and must be dropped.
-    pub fn poll(&mut self, now: Moment, outputs: &mut Vec<Output>) -> Option<Ending> {
+    /// Ends a turn. After a [`MemberEnding`] the member has answered every request, and must be
+    /// dropped.
+    pub fn poll(&mut self, now: Moment, outputs: &mut Vec<Output>) -> Option<MemberEnding> {
         self.cx.now = now;
         let is_tick = now >= self.cx.groups.next_tick();
         self.cx.groups.handle_tick(now);
@@ -164,26 +166,26 @@ impl Member {
         self.cx.config.gate.open();
         self.drain_partitions();
         self.drain_groups();
-        for sequel in self.transfers.poll(&mut self.cx) {
-            self.handle_sequel(sequel);
+        for job_result in self.transfers.poll(&mut self.cx) {
+            self.handle_job_result(job_result);
         }
         if self.long_vectors.poll(&mut self.cx) {
             self.published.update_lists(&mut self.cx, &self.collections, &self.long_vectors);
-            self.update_standing();
+            self.update_api_view();
         }
-        while let Some(survey) = self.surveys.poll(&mut self.cx) {
+        while let Some(status_poll) = self.status_polls.poll(&mut self.cx) {
             let own = self.summary();
-            self.surveys.answer(&mut self.cx, &self.collections, survey, own);
+            self.status_polls.answer(&mut self.cx, &self.collections, status_poll, own);
         }
         self.lookups.fail_overdue(&mut self.cx, now);
         self.cx.config.gate.open();
         self.log.poll(&mut self.cx);
         outputs.append(&mut self.cx.outputs);
-        self.cx.post.flush(outputs);
+        self.cx.messenger.flush(outputs);
         self.ending
     }
 
-    pub fn inspect(&self) -> (&Groups, &impl Health) {
+    pub fn inspect(&self) -> (&Groups, &impl ClusterHealth) {
         (&self.cx.groups, &self.cx)
     }
 
@@ -203,15 +205,16 @@ impl Member {
         self.cx.is_stale || has_news && self.cx.metadata.servers.len() <= MAX_PROMPT_SERVERS
     }
 
-    /// Brings the pulse, the roster and all that is published up to date.
+    /// Brings the heartbeat payload, the liveness table and all that is published up to date.
     fn refresh(&mut self) {
         let own = self.condition();
         let cx = &mut self.cx;
-        if let Some((server, error)) = cx.roster.refresh(own, &cx.metadata, &mut cx.groups, cx.now)
+        if let Some((server, error)) =
+            cx.liveness.refresh(own, &cx.metadata, &mut cx.groups, cx.now)
         {
             cx.report_unreadable(format_args!("a heartbeat from server {server}"), &error);
         }
-        if cx.roster.version() != self.seen_versions.1 {
+        if cx.liveness.version() != self.seen_versions.1 {
             // A newcomer first looks for routers before it has heard from any server that has them.
             self.collections.retry_failures();
         }
@@ -220,7 +223,7 @@ impl Member {
         self.replicas.ask_for_leases(cx, self.published.was_ever_ready());
         self.long_vectors.ask_for_missing(cx, &self.collections);
 
-        let versions = (cx.groups.view_version(), cx.roster.version());
+        let versions = (cx.groups.view_version(), cx.liveness.version());
         let is_news = std::mem::replace(&mut self.seen_versions, versions) != versions;
         if std::mem::take(&mut cx.is_stale) || is_news {
             self.published.update_view(cx, &self.collections, &self.long_vectors);
@@ -228,28 +231,28 @@ impl Member {
         } else {
             self.published.update_loads(cx);
         }
-        self.update_standing();
+        self.update_api_view();
     }
 
-    fn update_standing(&mut self) {
+    fn update_api_view(&mut self) {
         let ready = self.is_ready();
-        self.published.update_standing(&mut self.cx, &self.collections, ready);
+        self.published.update_api_view(&mut self.cx, &self.collections, ready);
     }
 
     fn tick(&mut self) {
         let cx = &mut self.cx;
-        cx.is_stale |= cx.post.revise_detours(cx.now);
-        self.upkeep.measure_room(cx);
-        self.keeper.checkpoint_if_wanted(cx);
+        cx.is_stale |= cx.messenger.revise_relay_routes(cx.now);
+        self.resource_monitor.measure_room(cx);
+        self.metadata_voter.checkpoint_if_wanted(cx);
         self.replicas.checkpoint_next(cx);
         self.replicas.collect_garbage(cx, &self.transfers);
         self.replicas.repair(cx);
         self.changes.tick(cx);
         self.lookups.repeat(cx);
         self.grower.tick(cx, &mut self.collections, &mut self.changes);
-        let is_handing_over = leadership::give_up_unfit_leads(cx);
+        let is_handing_over = leadership::give_up_unfit_leaderships(cx);
         if self.departure.is_over(cx, is_handing_over) {
-            self.ending = Some(Ending::Left);
+            self.ending = Some(MemberEnding::Left);
         }
         if cx.now < self.rounds_at {
             return self.balancer.continue_moves(cx, &mut self.changes, &self.collections);
@@ -258,11 +261,11 @@ impl Member {
         self.rounds_at = cx.now + ROUNDS_EVERY;
         self.collections.retry_failures();
         self.gossip.retry_failed_save(cx);
-        self.upkeep.inspect_disk(cx, &self.replicas, &self.gossip);
+        self.resource_monitor.inspect_disk(cx, &self.replicas, &self.gossip);
         let usage = self.usage.take_own(cx, &self.replicas);
-        self.upkeep.inspect_memory(cx, usage.memory_bytes());
+        self.resource_monitor.inspect_memory(cx, usage.memory_bytes());
         self.scrub.read_on(cx, &self.replicas);
-        leadership::return_leads(cx);
+        leadership::return_leaderships(cx);
         self.changes.describe_self(cx);
         self.balancer.plan(cx, &mut self.changes, &self.collections);
         self.upgrade.finalize_when_due(cx, &mut self.changes);
@@ -276,10 +279,10 @@ impl Member {
         let cx = &mut self.cx;
         let servers: Vec<_> = metadata.servers.keys().copied().collect();
         cx.groups.set_servers(&servers);
-        cx.post.set_metadata(metadata.clone());
+        cx.messenger.set_metadata(metadata.clone());
         if cx.leads(METADATA_GROUP) {
             // The header tells of the new version sooner than the next heartbeat would.
-            servers.into_iter().filter(|&to| to != cx.me).for_each(|to| cx.post.greet(to));
+            servers.into_iter().filter(|&to| to != cx.me).for_each(|to| cx.messenger.greet(to));
         }
         cx.metadata = metadata.clone();
         cx.is_stale = true;
@@ -308,6 +311,6 @@ impl Member {
         self.collections.retain(cx, |_| false);
         self.changes.fail_overdue(cx, Moment::NEVER);
         self.lookups.fail_overdue(cx, Moment::NEVER);
-        self.surveys.fail_all(cx);
+        self.status_polls.fail_all(cx);
     }
 }

@@ -1,24 +1,24 @@
 //! What a member says of itself, which it gathers from all of its parts: on every heartbeat, to a
-//! load balancer, and in answer to a survey.
+//! load balancer, and in answer to a status poll.
 
 use std::time::Duration;
 
 use trellis_cluster::METADATA_GROUP;
-use trellis_cluster::planner::Health;
+use trellis_cluster::planner::ClusterHealth;
 use trellis_types::PartitionId;
 use trellis_types::timing::{LEASE, LONGEST_ELECTION};
 
 use super::Member;
 use super::collections::Open;
-use crate::wire::{Condition, ReplicaSummary, Summary};
+use crate::wire::{Condition, ReplicaSummary, ServerSummary};
 
 const READY_WITHOUT_LEASE: Duration = LONGEST_ELECTION.saturating_add(LEASE);
 
 impl Member {
     pub(super) fn condition(&self) -> Condition {
         Condition {
-            disk_full: self.upkeep.is_short_of_room() || self.log.is_full(),
-            memory_full: self.upkeep.is_short_of_memory(),
+            disk_full: self.resource_monitor.is_short_of_room() || self.log.is_full(),
+            memory_full: self.resource_monitor.is_short_of_memory(),
             leaving: self.departure.has_begun(),
             empty: self.replicas.all().is_empty(),
             unloaded: self.replicas.those(|replica| !replica.is_current()),
@@ -35,15 +35,13 @@ impl Member {
             || cx.metadata.visible_collections().map(|(id, _)| self.collections.open().get(&id));
         // On a starved host every server is always just short of some lease, and a load balancer
         // must not be left with none.
-        let has_only_stumbled = |id| {
+        let has_only_spiked = |id| {
             let replica = self.replicas.all().get(&id).filter(|_| was_ever_ready);
             replica.is_some_and(|replica| replica.had_lease_within(READY_WITHOUT_LEASE, cx.now))
         };
         // A replica that is moving here is still served where it comes from.
         let is_served = |&id: &PartitionId| {
-            !cx.metadata.voters(id).contains(&cx.me)
-                || cx.serves(cx.me, id)
-                || has_only_stumbled(id)
+            !cx.metadata.voters(id).contains(&cx.me) || cx.serves(cx.me, id) || has_only_spiked(id)
         };
         let serves_its_share = |open: &Open| open.layout.partitions_in_use().iter().all(is_served);
         // These are asked only at first, so that trouble with the metadata's group later on does
@@ -53,16 +51,16 @@ impl Member {
                 && !cx.unreadables.is_halted(METADATA_GROUP);
             self.gossip.is_current(cx)
                 && visible().flatten().all(|open| self.has_long_vectors(open))
-                && (votes || !cx.metadata.keepers.contains(&cx.me))
+                && (votes || !cx.metadata.voters.contains(&cx.me))
         };
         cx.groups.is_admitted()
             && !self.departure.has_begun()
-            && cx.roster.pulses().count() >= cx.metadata.servers.len().min(2)
+            && cx.liveness.heartbeats().count() >= cx.metadata.servers.len().min(2)
             && (was_ever_ready || has_settled_in())
             && visible().all(|open| open.is_some_and(serves_its_share))
     }
 
-    pub(super) fn summary(&self) -> Summary {
+    pub(super) fn summary(&self) -> ServerSummary {
         let cx = &self.cx;
         let is_served = |&id: &PartitionId| {
             let mut live = cx.metadata.placement(id).iter().filter(|&&server| cx.has_room(server));
@@ -84,7 +82,7 @@ impl Member {
                 figures: cx.partitions.figures(partition)?,
             })
         };
-        Summary {
+        ServerSummary {
             metadata_version: cx.metadata.version,
             ready: self.published.is_ready(),
             served: served.map(|(&id, _)| id).collect(),

@@ -5,10 +5,10 @@ use std::collections::BTreeSet;
 
 use trellis_store::{BlobId, Blobs};
 
-use super::Context;
+use super::MemberContext;
 use super::replicas::Replicas;
 use crate::Lane;
-use crate::job::Sequel;
+use crate::job::JobResult;
 
 /// A round is a second, so a pass over 100 GB takes about a day.
 const BYTES_PER_ROUND: u64 = 1 << 20;
@@ -22,7 +22,7 @@ pub struct Scrub {
 }
 
 impl Scrub {
-    pub fn read_on(&mut self, cx: &mut Context, replicas: &Replicas) {
+    pub fn read_on(&mut self, cx: &mut MemberContext, replicas: &Replicas) {
         if std::mem::replace(&mut self.is_reading, true) {
             return;
         }
@@ -37,11 +37,11 @@ impl Scrub {
             matches!(read, Err(trellis_store::Error::BadBlob { .. })).then_some(id)
         };
         cx.spawn(Lane::Transfer, || {
-            Sequel::Scrubbed(pieces.into_iter().filter_map(if_bad).collect())
+            JobResult::Scrubbed(pieces.into_iter().filter_map(if_bad).collect())
         });
     }
 
-    pub fn handle_read(&mut self, cx: &mut Context, replicas: &mut Replicas, bad: &[BlobId]) {
+    pub fn handle_read(&mut self, cx: &mut MemberContext, replicas: &mut Replicas, bad: &[BlobId]) {
         self.is_reading = false;
         bad.iter().for_each(|blob| replicas.handle_bad_blob(cx, blob));
     }

@@ -1,12 +1,13 @@
-//! Puts the servers' answers to a survey together as the cluster's status, and words its warnings.
+//! Puts the servers' answers to a status poll together as the cluster's status, and words its
+//! warnings.
 
 use std::collections::BTreeMap;
 
 use trellis_cluster::{METADATA_GROUP, REPLICAS};
 use trellis_types::{PartitionId, ServerId};
 
-use super::{Context, balance, drops};
-use crate::wire::{ReplicaSummary, Summary};
+use super::{MemberContext, balance, drops};
+use crate::wire::{ReplicaSummary, ServerSummary};
 use crate::{PartitionStatus, ServerStatus, Status};
 
 const ONE_SERVER: &str =
@@ -17,11 +18,11 @@ const NO_METADATA_LEADER: &str =
     "the metadata has no leader: collections cannot be created or deleted, nor servers added";
 
 pub fn status(
-    cx: &Context,
-    summaries: &BTreeMap<ServerId, Summary>,
+    cx: &MemberContext,
+    summaries: &BTreeMap<ServerId, ServerSummary>,
     last_counts: &BTreeMap<PartitionId, u64>,
 ) -> Status {
-    let silent = Summary::default();
+    let silent = ServerSummary::default();
     let servers: Vec<_> = (cx.metadata.servers.keys())
         .map(|&id| server_status(cx, id, summaries.get(&id).unwrap_or(&silent)))
         .collect();
@@ -49,21 +50,21 @@ pub fn status(
     status.warnings.extend(summaries.values().flat_map(|summary| summary.unreadable.clone()));
     status.warnings.extend(balance::warnings(cx));
     status.warnings.extend(drops::warnings(cx));
-    for server in cx.post.detours.indirect().filter(|&server| cx.roster.is_up(server)) {
+    for server in cx.messenger.relay_routes.indirect().filter(|&server| cx.liveness.is_up(server)) {
         let warning = format!("server {} reaches server {server} only by way of another", cx.me);
         status.warnings.push(warning);
     }
-    for (server, pulse) in cx.roster.pulses() {
-        status.warnings.extend(pulse.condition.damaged.iter().map(|partition| {
+    for (server, heartbeat) in cx.liveness.heartbeats() {
+        status.warnings.extend(heartbeat.condition.damaged.iter().map(|partition| {
             format!("server {server} is repairing a damaged replica of partition {partition}")
         }));
-        status.warnings.extend(pulse.condition.forked.iter().map(|partition| {
+        status.warnings.extend(heartbeat.condition.forked.iter().map(|partition| {
             format!(
                 "saved writes are at stake: server {server} has another history of partition \
                  {partition} than its peers; see \"Two histories\" in docs/operations.md"
             )
         }));
-        status.warnings.extend(pulse.condition.awaited_witnesses.iter().map(|witness| {
+        status.warnings.extend(heartbeat.condition.awaited_witnesses.iter().map(|witness| {
             format!(
                 "server {server} takes no part until server {witness} confirms that its disk \
                  is not old; see \"Requiring a witness\" in docs/operations.md"
@@ -73,7 +74,7 @@ pub fn status(
     status
 }
 
-fn server_status(cx: &Context, id: ServerId, summary: &Summary) -> ServerStatus {
+fn server_status(cx: &MemberContext, id: ServerId, summary: &ServerSummary) -> ServerStatus {
     let server = &cx.metadata.servers[&id];
     let sum = |of: fn(&ReplicaSummary) -> u64| {
         summary.replicas.iter().map(of).fold(0, u64::saturating_add)
@@ -84,10 +85,10 @@ fn server_status(cx: &Context, id: ServerId, summary: &Summary) -> ServerStatus 
         zone: server.zone.clone(),
         threads: server.threads,
         build: server.build.clone(),
-        up: cx.roster.is_up(id),
+        up: cx.liveness.is_up(id),
         ready: summary.ready,
-        disk_full: cx.roster.condition(id).is_some_and(|condition| condition.disk_full),
-        memory_full: cx.roster.condition(id).is_some_and(|condition| condition.memory_full),
+        disk_full: cx.liveness.condition(id).is_some_and(|condition| condition.disk_full),
+        memory_full: cx.liveness.condition(id).is_some_and(|condition| condition.memory_full),
         memory_budget_bytes: server.memory_bytes,
         index_bytes: sum(|replica| replica.disk_bytes),
         stored_vectors: sum(|replica| replica.figures.live),
@@ -97,7 +98,7 @@ fn server_status(cx: &Context, id: ServerId, summary: &Summary) -> ServerStatus 
 }
 
 fn partition_status(
-    cx: &Context,
+    cx: &MemberContext,
     id: PartitionId,
     speaker: Option<&ReplicaSummary>,
     last_count: u64,
@@ -111,14 +112,14 @@ fn partition_status(
         collection: partition.collection,
         collection_name: collection.name.clone(),
         replicas: cx.metadata.voters(id).to_vec(),
-        readers: cx.metadata.non_voters(id),
+        read_replicas: cx.metadata.non_voters(id),
         serving: cx.servers_serving(id).collect(),
         leader: cx.groups.leader(id),
         count: speaker.map_or(last_count, |replica| replica.figures.live),
         count_is_current: speaker.is_some_and(|replica| replica.serves),
         lag: speaker.map_or(0, |replica| replica.lag),
-        unwired: figures.unwired,
-        letters: figures.letters,
+        unlinked: figures.unlinked,
+        outbox_messages: figures.outbox_messages,
         tombstones: figures.tombstones,
         moves: figures.moves,
     })

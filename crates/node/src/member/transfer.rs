@@ -12,8 +12,8 @@ use bytes::Bytes;
 use trellis_store::{BLOCK_PAYLOAD_BYTES, BlobId, BlobWriter, Error};
 use trellis_types::{Moment, PartitionId, ServerId};
 
-use super::Context;
-use crate::job::Sequel;
+use super::MemberContext;
+use crate::job::JobResult;
 use crate::wire::{Message, TransferMessage};
 use crate::{Channel, Lane};
 
@@ -29,7 +29,7 @@ const KEEP_FOR_RECEIVER: Duration = Duration::from_secs(3);
 const MOVE_SLOWNESS: u32 = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Purpose {
+pub enum TransferPurpose {
     /// Something new, which a user waits for. It goes at full speed.
     Start,
     /// A rebuild or a repair. It is paced, and trusts no local copy that it has not read through.
@@ -39,7 +39,7 @@ pub enum Purpose {
 }
 
 #[derive(Debug, thiserror::Error)]
-pub enum Failure {
+pub enum TransferFailure {
     #[error("no peer could send blob {0}")]
     NoSource(BlobId),
     #[error(transparent)]
@@ -61,7 +61,7 @@ pub enum Done {
 pub struct Transfers {
     /// By the owner of their blobs.
     fetches: BTreeMap<PartitionId, Fetch>,
-    finished: Vec<Sequel>,
+    finished: Vec<JobResult>,
     /// When the pace of repairs allows the next chunk.
     next_repair_at: Moment,
     chunks_being_read: usize,
@@ -69,7 +69,7 @@ pub struct Transfers {
 }
 
 pub struct Fetch {
-    purpose: Purpose,
+    purpose: TransferPurpose,
     /// The one to ask comes first.
     sources: Vec<ServerId>,
     failures: usize,
@@ -77,12 +77,12 @@ pub struct Fetch {
     /// The one being copied comes last.
     missing: Vec<BlobId>,
     writer: Option<Box<BlobWriter>>,
-    step: Step,
-    then: Box<dyn FnOnce(Result<(), Failure>) -> Sequel + Send>,
+    step: FetchStep,
+    then: Box<dyn FnOnce(Result<(), TransferFailure>) -> JobResult + Send>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Step {
+enum FetchStep {
     /// A job is at work.
     OnDisk,
     ToAsk,
@@ -92,32 +92,32 @@ enum Step {
 }
 
 /// Gets those of one owner's blobs that are not here. An owner has one fetch at a time. Like a job,
-/// it ends in a [`Sequel`], which `then` makes.
+/// it ends in a [`JobResult`], which `then` makes.
 pub fn fetch(
-    cx: &mut Context,
+    cx: &mut MemberContext,
     owner: PartitionId,
     wanted: Vec<BlobId>,
     mut sources: Vec<ServerId>,
-    purpose: Purpose,
-    then: impl FnOnce(Result<(), Failure>) -> Sequel + Send + 'static,
+    purpose: TransferPurpose,
+    then: impl FnOnce(Result<(), TransferFailure>) -> JobResult + Send + 'static,
 ) {
     let mut seen = BTreeSet::from([cx.me]);
     sources.retain(|&source| seen.insert(source));
     let (blobs, mut may_link) = (cx.blobs(owner), cx.config.shared_dir.is_some());
-    let lane = if purpose != Purpose::Start { Lane::Slow } else { Lane::Transfer };
+    let lane = if purpose != TransferPurpose::Start { Lane::Slow } else { Lane::Transfer };
     cx.spawn(lane, move || {
         let is_missing = |id: &BlobId| {
             let Ok(blob) = blobs.open(id) else { return true };
-            let is_damaged = purpose != Purpose::Start && blob.verify().is_err();
+            let is_damaged = purpose != TransferPurpose::Start && blob.verify().is_err();
             // A link would not replace the damaged file, and may well be that very file.
             may_link &= !is_damaged;
             is_damaged
         };
         let missing = wanted.into_iter().filter(is_missing).collect();
-        let (step, then) = (Step::ToAsk, Box::new(then));
+        let (step, then) = (FetchStep::ToAsk, Box::new(then));
         let fetch =
             Fetch { purpose, sources, failures: 0, may_link, missing, writer: None, step, then };
-        Sequel::Transfer(owner, Done::Inspected(fetch))
+        JobResult::Transfer(owner, Done::Inspected(fetch))
     });
 }
 
@@ -128,7 +128,12 @@ impl Transfers {
     }
 
     /// Returns a blob that a peer asked for, if it could not be read.
-    pub fn handle_done(&mut self, cx: &mut Context, of: PartitionId, done: Done) -> Option<BlobId> {
+    pub fn handle_done(
+        &mut self,
+        cx: &mut MemberContext,
+        of: PartitionId,
+        done: Done,
+    ) -> Option<BlobId> {
         match done {
             Done::Read(to, blob, answer) => {
                 self.chunks_being_read -= 1;
@@ -138,14 +143,14 @@ impl Transfers {
                     self.wanted_until.insert(of, cx.now + KEEP_FOR_RECEIVER);
                 }
                 let answer = answer.unwrap_or(TransferMessage::Lacking { blob });
-                cx.post.send(to, Channel::Bulk, &Message::Transfer(answer));
+                cx.messenger.send(to, Channel::Bulk, &Message::Transfer(answer));
                 return bad;
             }
             Done::Inspected(fetch) => {
                 assert!(self.fetches.insert(of, fetch).is_none(), "two fetches for one owner")
             }
             Done::Written(Ok(writer)) => self.resume(of).advance(writer),
-            Done::Written(Err(error)) => self.finish(of, Err(Failure::Disk(error))),
+            Done::Written(Err(error)) => self.finish(of, Err(TransferFailure::Disk(error))),
             Done::Linked(true) => self.resume(of).advance(None),
             // The peer is on another host or file system after all.
             Done::Linked(false) => self.resume(of).may_link = false,
@@ -153,7 +158,12 @@ impl Transfers {
         None
     }
 
-    pub fn handle_message(&mut self, cx: &mut Context, from: ServerId, message: TransferMessage) {
+    pub fn handle_message(
+        &mut self,
+        cx: &mut MemberContext,
+        from: ServerId,
+        message: TransferMessage,
+    ) {
         match message {
             TransferMessage::Want { blob, offset, may_link } => {
                 self.serve(cx, from, blob, offset, may_link)
@@ -178,18 +188,18 @@ impl Transfers {
     }
 
     /// Asks for the chunks that are due, and returns the fetches that have ended.
-    pub fn poll(&mut self, cx: &mut Context) -> Vec<Sequel> {
+    pub fn poll(&mut self, cx: &mut MemberContext) -> Vec<JobResult> {
         let mut ended = Vec::new();
         for (&owner, fetch) in &mut self.fetches {
-            if matches!(fetch.step, Step::Asked { until } if cx.now >= until) {
+            if matches!(fetch.step, FetchStep::Asked { until } if cx.now >= until) {
                 fetch.turn_to_next_source();
             }
-            let is_paced = fetch.purpose != Purpose::Start;
+            let is_paced = fetch.purpose != TransferPurpose::Start;
             match fetch.missing.last().copied() {
-                _ if fetch.step != Step::ToAsk => {}
+                _ if fetch.step != FetchStep::ToAsk => {}
                 None => ended.push((owner, Ok(()))),
                 Some(blob) if fetch.failures >= TRIES_PER_SOURCE * fetch.sources.len() => {
-                    ended.push((owner, Err(Failure::NoSource(blob))));
+                    ended.push((owner, Err(TransferFailure::NoSource(blob))));
                 }
                 Some(_) if is_paced && cx.now < self.next_repair_at => {}
                 Some(blob) => {
@@ -198,12 +208,12 @@ impl Transfers {
                         let bytes = blob.len.saturating_sub(offset).min(CHUNK_BYTES as u64);
                         let nanos = bytes * 1_000_000_000 / cx.config.rebuild_bytes_per_s.max(1);
                         let slowness =
-                            if fetch.purpose == Purpose::Move { MOVE_SLOWNESS } else { 1 };
+                            if fetch.purpose == TransferPurpose::Move { MOVE_SLOWNESS } else { 1 };
                         self.next_repair_at = cx.now + slowness * Duration::from_nanos(nanos);
                     }
                     let want = TransferMessage::Want { blob, offset, may_link };
                     cx.send(fetch.sources[0], Message::Transfer(want));
-                    fetch.step = Step::Asked { until: cx.now + ANSWER_TIMEOUT };
+                    fetch.step = FetchStep::Asked { until: cx.now + ANSWER_TIMEOUT };
                 }
             }
         }
@@ -213,14 +223,21 @@ impl Transfers {
 
     pub fn next_timeout(&self) -> Moment {
         let timeout = |fetch: &Fetch| match fetch.step {
-            Step::OnDisk => Moment::NEVER,
-            Step::ToAsk => self.next_repair_at,
-            Step::Asked { until } => until,
+            FetchStep::OnDisk => Moment::NEVER,
+            FetchStep::ToAsk => self.next_repair_at,
+            FetchStep::Asked { until } => until,
         };
         self.fetches.values().map(timeout).min().unwrap_or(Moment::NEVER)
     }
 
-    fn serve(&mut self, cx: &mut Context, to: ServerId, blob: BlobId, offset: u64, may_link: bool) {
+    fn serve(
+        &mut self,
+        cx: &mut MemberContext,
+        to: ServerId,
+        blob: BlobId,
+        offset: u64,
+        may_link: bool,
+    ) {
         if self.chunks_being_read >= MAX_CHUNKS_BEING_READ {
             return;
         }
@@ -238,24 +255,24 @@ impl Transfers {
             })
         };
         cx.spawn(Lane::Transfer, move || {
-            Sequel::Transfer(blob.owner, Done::Read(to, blob, read()))
+            JobResult::Transfer(blob.owner, Done::Read(to, blob, read()))
         });
     }
 
     fn awaiting(&mut self, blob: &BlobId) -> Option<&mut Fetch> {
         let fetch = self.fetches.get_mut(&blob.owner)?;
-        (matches!(fetch.step, Step::Asked { .. }) && fetch.missing.last() == Some(blob))
+        (matches!(fetch.step, FetchStep::Asked { .. }) && fetch.missing.last() == Some(blob))
             .then_some(fetch)
     }
 
     /// The fetch whose job has just ended.
     fn resume(&mut self, owner: PartitionId) -> &mut Fetch {
         let fetch = self.fetches.get_mut(&owner).expect("a fetch outlives its jobs");
-        fetch.step = Step::ToAsk;
+        fetch.step = FetchStep::ToAsk;
         fetch
     }
 
-    fn finish(&mut self, owner: PartitionId, result: Result<(), Failure>) {
+    fn finish(&mut self, owner: PartitionId, result: Result<(), TransferFailure>) {
         self.finished.extend(self.fetches.remove(&owner).map(|fetch| (fetch.then)(result)));
     }
 }
@@ -268,7 +285,7 @@ impl Fetch {
     fn turn_to_next_source(&mut self) {
         self.sources.rotate_left(1);
         self.failures += 1;
-        self.step = Step::ToAsk;
+        self.step = FetchStep::ToAsk;
     }
 
     fn advance(&mut self, writer: Option<Box<BlobWriter>>) {
@@ -279,10 +296,10 @@ impl Fetch {
         self.failures = 0;
     }
 
-    fn write(&mut self, cx: &mut Context, blob: BlobId, bytes: Bytes) {
+    fn write(&mut self, cx: &mut MemberContext, blob: BlobId, bytes: Bytes) {
         let blobs = cx.blobs(blob.owner);
         let writer = self.writer.take();
-        self.step = Step::OnDisk;
+        self.step = FetchStep::OnDisk;
         let write = move || {
             let mut writer = writer.map_or_else(|| blobs.receiver(&blob).map(Box::new), Ok)?;
             writer.write(&bytes)?;
@@ -292,13 +309,13 @@ impl Fetch {
                 writer.finish().map(|_| None)
             }
         };
-        cx.spawn(Lane::Transfer, move || Sequel::Transfer(blob.owner, Done::Written(write())));
+        cx.spawn(Lane::Transfer, move || JobResult::Transfer(blob.owner, Done::Written(write())));
     }
 
-    fn link(&mut self, cx: &mut Context, blob: BlobId, directory: PathBuf) {
+    fn link(&mut self, cx: &mut MemberContext, blob: BlobId, directory: PathBuf) {
         let blobs = cx.blobs(blob.owner);
-        self.step = Step::OnDisk;
+        self.step = FetchStep::OnDisk;
         let link = move || blobs.link_from(&directory, &blob).is_ok() && blobs.contains(&blob);
-        cx.spawn(Lane::Transfer, move || Sequel::Transfer(blob.owner, Done::Linked(link())));
+        cx.spawn(Lane::Transfer, move || JobResult::Transfer(blob.owner, Done::Linked(link())));
     }
 }

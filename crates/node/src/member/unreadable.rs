@@ -13,7 +13,7 @@ use trellis_cluster::METADATA_GROUP;
 use trellis_types::format::Unreadable;
 use trellis_types::{Moment, PartitionId, ServerId};
 
-use super::Context;
+use super::MemberContext;
 
 /// A peer repeats its messages many times a second, so the log takes only a few of them.
 const LOG_EVERY: Duration = Duration::from_secs(10);
@@ -30,7 +30,12 @@ pub struct Unreadables {
 
 /// Takes a group's replica out of service until the server restarts, and leaves its files as they
 /// are. Returns whether there was one.
-pub fn halt(cx: &mut Context, group: PartitionId, at: impl Display, error: &Unreadable) -> bool {
+pub fn halt(
+    cx: &mut MemberContext,
+    group: PartitionId,
+    at: impl Display,
+    error: &Unreadable,
+) -> bool {
     let name = match group {
         METADATA_GROUP => "the metadata".to_owned(),
         partition => format!("partition {partition}"),

@@ -1,11 +1,11 @@
 //! Finalizes a newer format version once every member has been able to read it for long enough.
 
-use trellis_cluster::{Command, METADATA_GROUP};
+use trellis_cluster::{METADATA_GROUP, MetadataCommand};
 use trellis_types::Moment;
 use trellis_types::format::FormatVersion;
 
-use super::Context;
-use super::changes::Changes;
+use super::MemberContext;
+use super::changes::MetadataChanges;
 
 #[derive(Default)]
 pub struct Upgrade {
@@ -15,19 +15,20 @@ pub struct Upgrade {
 
 impl Upgrade {
     /// Every member keeps the time, so that a change of leader does not restart the wait.
-    pub fn finalize_when_due(&mut self, cx: &mut Context, changes: &mut Changes) {
+    pub fn finalize_when_due(&mut self, cx: &mut MemberContext, changes: &mut MetadataChanges) {
         let since = |next| self.next.filter(|&(known, _)| known == next).unwrap_or((next, cx.now));
         self.next = cx.metadata.next_format().map(since);
         let Some((next, since)) = self.next else { return };
 
         // A server that is down may be in the middle of a roll-back.
-        let confirming = cx.roster.pulses().filter(|(_, pulse)| pulse.newest_format >= next);
+        let confirming =
+            cx.liveness.heartbeats().filter(|(_, heartbeat)| heartbeat.newest_format >= next);
         if confirming.count() == cx.metadata.servers.len()
             && cx.now - since >= cx.config.finalize_after
             && !cx.metadata.is_format_held
             && cx.leads(METADATA_GROUP)
         {
-            changes.propose_unasked(cx, Command::Finalize(next));
+            changes.propose_unasked(cx, MetadataCommand::Finalize(next));
         }
     }
 }

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use trellis_consensus::RequiredWitnesses;
 use trellis_types::ServerId;
 
-use super::Context;
+use super::MemberContext;
 use crate::wire::Header;
 
 #[derive(Default)]
@@ -23,7 +23,7 @@ pub struct Witnesses {
 
 impl Witnesses {
     /// Must be called before the messages behind `header` are handled, since one may vouch for the disk.
-    pub fn hear(&mut self, cx: &mut Context, header: &Header) {
+    pub fn hear(&mut self, cx: &mut MemberContext, header: &Header) {
         // The latest word of each peer counts, and not the highest version ever heard. A peer may
         // come back with an old disk itself, and then nobody may have that version.
         if header.requires_witness && !cx.groups.is_admitted() {
@@ -33,8 +33,8 @@ impl Witnesses {
     }
 
     /// Tells Raft whom to wait for. It has no effect once the server takes part.
-    pub fn require(&self, cx: &mut Context) {
-        let Context { me, metadata, config, groups, .. } = cx;
+    pub fn require(&self, cx: &mut MemberContext) {
+        let MemberContext { me, metadata, config, groups, .. } = cx;
         let others = metadata.servers.keys().copied().filter(|server| server != me);
         let required = RequiredWitnesses {
             servers: others.filter(|_| metadata.settings.require_witness).collect(),

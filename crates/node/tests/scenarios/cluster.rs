@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use trellis_cluster::{Metadata, Settings};
 use trellis_node::{
-    Config, Input, Node, Outcome, Output, Reply, Request, RequestId, Standing, Write,
+    ApiView, Config, Input, Node, Output, Reply, Request, RequestId, Write, WriteOutcome,
 };
 use trellis_search::View;
 use trellis_store::MemoryDisk;
@@ -35,7 +35,7 @@ pub struct Cluster {
 pub struct Host {
     pub node: Node,
     pub disk: Arc<MemoryDisk>,
-    pub standing: Option<Arc<Standing>>,
+    pub api_view: Option<Arc<ApiView>>,
     pub view: Arc<View>,
 }
 
@@ -53,7 +53,7 @@ impl Cluster {
         self.counter += 1;
         let node = Node::open(config, disk.clone(), self.counter, self.now).unwrap();
         self.hosts
-            .insert(address.into(), Host { node, disk, standing: None, view: Arc::default() });
+            .insert(address.into(), Host { node, disk, api_view: None, view: Arc::default() });
     }
 
     pub fn kill(&mut self, address: &str) -> Arc<MemoryDisk> {
@@ -82,12 +82,12 @@ impl Cluster {
                     }
                     Output::Job(_) if self.hung_disk == Some(&address) => {}
                     Output::Job(job) => self.give(&address, Input::Done(job.run())),
-                    Output::Wire(ticket, _) => {
-                        self.give(&address, Input::Wired(ticket, Some(Vec::new())))
+                    Output::Link(ticket, _) => {
+                        self.give(&address, Input::Linked(ticket, Some(Vec::new())))
                     }
                     Output::Reply(id, reply) => assert!(self.replies.insert(id, reply).is_none()),
-                    Output::Standing(standing) => {
-                        self.hosts.get_mut(&address).unwrap().standing = standing
+                    Output::ApiView(api_view) => {
+                        self.hosts.get_mut(&address).unwrap().api_view = api_view
                     }
                     Output::View(view) => self.hosts.get_mut(&address).unwrap().view = view,
                     Output::Stopped => {}
@@ -112,12 +112,12 @@ impl Cluster {
 
     pub fn until_ready(&mut self, address: &str) {
         self.until("it is ready", |cluster| {
-            cluster.hosts[address].standing.as_ref().is_some_and(|s| s.ready)
+            cluster.hosts[address].api_view.as_ref().is_some_and(|s| s.ready)
         });
     }
 
     pub fn metadata(&self, address: &str) -> &Metadata {
-        &self.hosts[address].standing.as_ref().unwrap().metadata
+        &self.hosts[address].api_view.as_ref().unwrap().metadata
     }
 
     pub fn ask(&mut self, address: &str, request: Request) -> Reply {
@@ -150,7 +150,7 @@ impl Cluster {
         }
     }
 
-    pub fn write(&mut self, address: &str, collection: CollectionId, write: Write) -> Outcome {
+    pub fn write(&mut self, address: &str, collection: CollectionId, write: Write) -> WriteOutcome {
         let timeout = Duration::from_secs(5);
         match self.ask(address, Request::Write { collection, writes: vec![write], timeout }) {
             Reply::Written(written) => written[0].outcome,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use trellis_golden::{Samples, recorded};
-use trellis_node::{Config, Outcome, Write};
+use trellis_node::{Config, Write, WriteOutcome};
 use trellis_store::{MemoryDisk, PAGE_BYTES};
 
 use crate::cluster::{Cluster, config, upsert};
@@ -16,11 +16,11 @@ fn record() -> Samples {
     cluster.until_ready("a");
     let collection = cluster.create();
     for write in (0..9).map(upsert).chain([Write::Delete { id: 3 }]) {
-        assert_eq!(cluster.write("a", collection, write), Outcome::Saved);
+        assert_eq!(cluster.write("a", collection, write), WriteOutcome::Saved);
     }
     cluster.run_for(3);
     for write in [upsert(9), Write::Delete { id: 5 }] {
-        assert_eq!(cluster.write("a", collection, write), Outcome::Saved);
+        assert_eq!(cluster.write("a", collection, write), WriteOutcome::Saved);
     }
     let files = cluster.kill("a").files();
     assert!(files.keys().any(|name| name.starts_with("blob-")));
@@ -35,5 +35,5 @@ fn golden_data_directory_still_serves_what_was_saved_in_it() {
     cluster.until_ready("a");
     let (collection, _) = cluster.metadata("a").collection_named("c").unwrap();
     assert_eq!(cluster.stored("a", collection), [0, 1, 2, 4, 6, 7, 8, 9]);
-    assert_eq!(cluster.write("a", collection, upsert(3)), Outcome::Saved);
+    assert_eq!(cluster.write("a", collection, upsert(3)), WriteOutcome::Saved);
 }

@@ -10,8 +10,10 @@ mod witnesses;
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_cluster::Command;
-use trellis_node::{Config, Error, Growth, Input, Node, Outcome, Refusal, Reply, Request, Write};
+use trellis_cluster::MetadataCommand;
+use trellis_node::{
+    Config, Error, Growth, Input, Node, Refusal, Reply, Request, Write, WriteOutcome,
+};
 use trellis_store::{Disk, Faults, MemoryDisk, PAGE_BYTES};
 use trellis_types::{Moment, ServerId};
 
@@ -32,7 +34,7 @@ fn the_first_of_a_join_list_founds_nothing_until_most_of_the_list_are_known_to_b
     let mut cluster = Cluster::default();
     cluster.start("a", listed("a"), Arc::default());
     cluster.run_for(30);
-    assert!(cluster.hosts["a"].standing.is_none());
+    assert!(cluster.hosts["a"].api_view.is_none());
     cluster.start("c", listed("c"), Arc::default());
     cluster.until_ready("c");
 }
@@ -45,7 +47,11 @@ fn every_server_takes_writes_while_one_link_is_broken() {
         cluster.cuts = cuts.to_vec();
         cluster.run_for(2);
         for (id, address) in (0..30).zip(["a", "b", "c"].into_iter().cycle()) {
-            assert_eq!(cluster.write(address, collection, upsert(id)), Outcome::Saved, "{cuts:?}");
+            assert_eq!(
+                cluster.write(address, collection, upsert(id)),
+                WriteOutcome::Saved,
+                "{cuts:?}"
+            );
         }
     }
 }
@@ -66,7 +72,7 @@ fn a_partition_whose_two_live_servers_have_one_vote_between_them_refuses_writes_
 
     let began = cluster.now;
     let outcomes = Vec::from_iter((0..30).map(|id| cluster.write(&sound, collection, upsert(id))));
-    assert!(outcomes.iter().any(|o| matches!(o, Outcome::Refused(Refusal::NoMajority(_)))));
+    assert!(outcomes.iter().any(|o| matches!(o, WriteOutcome::Refused(Refusal::NoMajority(_)))));
     assert!(cluster.now - began < Duration::from_secs(3), "{outcomes:?}");
 }
 
@@ -74,7 +80,7 @@ fn a_partition_whose_two_live_servers_have_one_vote_between_them_refuses_writes_
 fn the_count_of_a_partition_that_is_down_is_the_last_known_and_says_so() {
     let mut cluster = Cluster::of(&["a", "b", "c", "d"]);
     let collection = cluster.create();
-    assert_eq!(cluster.write("a", collection, upsert(1)), Outcome::Saved);
+    assert_eq!(cluster.write("a", collection, upsert(1)), WriteOutcome::Saved);
     let metadata = cluster.metadata("a");
     let placement = &metadata.partitions.first_key_value().unwrap().1.placement;
     let mut servers = Vec::from_iter(&metadata.servers);
@@ -102,10 +108,11 @@ fn a_server_that_has_not_heard_of_new_partitions_does_not_call_its_count_current
     let collection = cluster.create();
     cluster.cuts = ["a", "b", "c"].into_iter().flat_map(|to| [("d", to), (to, "d")]).collect();
     cluster.hung_disk = Some("d");
-    (0..100).for_each(|id| assert_eq!(cluster.write("a", collection, upsert(id)), Outcome::Saved));
+    (0..100)
+        .for_each(|id| assert_eq!(cluster.write("a", collection, upsert(id)), WriteOutcome::Saved));
     cluster.until("vectors have moved to new partitions", |cluster| {
         let layout = cluster.metadata("a").collections[&collection].layout.as_ref().unwrap();
-        layout.partitions.len() > 1 && layout.stage.is_settled()
+        layout.partitions.len() > 1 && layout.stage.is_stable()
     });
 
     // It hears its peers again, but cannot save their metadata and so keeps to its own.
@@ -134,7 +141,8 @@ fn no_vector_moves_to_a_partition_in_fewer_zones_because_a_zone_is_down() {
     let collection = cluster.create();
     let disk = cluster.kill("c");
     cluster.run_for(3);
-    (0..100).for_each(|id| assert_eq!(cluster.write("a", collection, upsert(id)), Outcome::Saved));
+    (0..100)
+        .for_each(|id| assert_eq!(cluster.write("a", collection, upsert(id)), WriteOutcome::Saved));
     cluster.run_for(20);
 
     cluster.start("c", zoned("c"), disk);
@@ -156,7 +164,7 @@ fn a_replica_with_lost_blobs_is_repaired_and_keeps_voting_while_another_is_dead(
         let collection = cluster.create();
         let save = |cluster: &mut Cluster, ids: std::ops::Range<u64>| {
             ids.for_each(|id| {
-                assert_eq!(cluster.write("a", collection, upsert(id)), Outcome::Saved)
+                assert_eq!(cluster.write("a", collection, upsert(id)), WriteOutcome::Saved)
             });
         };
         save(&mut cluster, 0..100);
@@ -198,7 +206,7 @@ fn a_server_that_moves_to_another_address_keeps_its_id_and_its_replicas() {
     cluster.until("all know", |cluster| cluster.metadata("c").server_at("d") == Some(ServerId(1)));
     cluster.kill("a");
     cluster.run_for(3);
-    assert_eq!(cluster.write("d", collection, upsert(1)), Outcome::Saved);
+    assert_eq!(cluster.write("d", collection, upsert(1)), WriteOutcome::Saved);
 }
 
 #[test]
@@ -206,13 +214,13 @@ fn a_write_whose_sync_fails_is_not_acknowledged_and_the_server_recovers_with_its
     let mut cluster = Cluster::of(&["a"]);
     let collection = cluster.create();
     cluster.hosts["a"].disk.set_faults(Faults { fail_syncs: true, ..Faults::default() });
-    assert_eq!(cluster.write("a", collection, upsert(1)), Outcome::Unknown);
+    assert_eq!(cluster.write("a", collection, upsert(1)), WriteOutcome::Unknown);
     cluster.run_for(3);
-    assert!(cluster.hosts["a"].standing.is_none());
+    assert!(cluster.hosts["a"].api_view.is_none());
 
     cluster.hosts["a"].disk.set_faults(Faults::default());
     cluster.until_ready("a");
-    assert_eq!(cluster.write("a", collection, upsert(2)), Outcome::Saved);
+    assert_eq!(cluster.write("a", collection, upsert(2)), WriteOutcome::Saved);
 }
 
 #[test]
@@ -223,9 +231,9 @@ fn a_collection_can_be_deleted_when_every_disk_is_full() {
     cluster.hosts.values().for_each(|host| host.disk.set_faults(full));
     cluster.run_for(2);
     let outcome = cluster.write("b", collection, upsert(1));
-    assert!(matches!(outcome, Outcome::Refused(Refusal::DiskFull(_))), "{outcome:?}");
+    assert!(matches!(outcome, WriteOutcome::Refused(Refusal::DiskFull(_))), "{outcome:?}");
 
-    let reply = cluster.ask("b", Request::Change(Command::Drop(collection)));
+    let reply = cluster.ask("b", Request::Change(MetadataCommand::Drop(collection)));
     assert!(matches!(reply, Reply::Changed { .. }), "{reply:?}");
     cluster.until("all know", |cluster| cluster.metadata("c").collections.is_empty());
 }
@@ -249,9 +257,11 @@ fn a_server_whose_memory_is_full_refuses_new_vectors_but_still_deletes() {
     cluster.until_ready("a");
     let collection = cluster.create();
     let mut outcomes = (0..2000).map(|id| cluster.write("a", collection, upsert(id)));
-    assert_eq!(outcomes.next(), Some(Outcome::Saved));
-    assert!(outcomes.any(|outcome| outcome == Outcome::Refused(Refusal::MemoryFull(ServerId(0)))));
-    assert_eq!(cluster.write("a", collection, Write::Delete { id: 0 }), Outcome::Saved);
+    assert_eq!(outcomes.next(), Some(WriteOutcome::Saved));
+    assert!(
+        outcomes.any(|outcome| outcome == WriteOutcome::Refused(Refusal::MemoryFull(ServerId(0))))
+    );
+    assert_eq!(cluster.write("a", collection, Write::Delete { id: 0 }), WriteOutcome::Saved);
 }
 
 #[test]
@@ -295,7 +305,7 @@ fn a_message_that_is_cut_short_or_from_another_cluster_changes_nothing() {
     for message in cut_short.chain(other.sent) {
         cluster.give("b", Input::Message(message));
     }
-    assert_eq!(cluster.write("b", collection, upsert(1)), Outcome::Saved);
+    assert_eq!(cluster.write("b", collection, upsert(1)), WriteOutcome::Saved);
     assert_eq!(*cluster.metadata("b"), before);
 }
 
@@ -314,7 +324,7 @@ fn a_write_that_meets_a_damaged_directory_waits_for_the_next_leader() {
             pages.for_each(|offset| disk.flip_bit(&blob, 8 * offset));
         }
         for id in (0..5000).step_by(500) {
-            assert_eq!(cluster.write("a", collection, Write::Delete { id }), Outcome::Saved);
+            assert_eq!(cluster.write("a", collection, Write::Delete { id }), WriteOutcome::Saved);
         }
     }
 }
@@ -330,7 +340,7 @@ fn a_server_stays_ready_through_a_short_lapse_of_its_leases_but_not_through_a_lo
     gone.iter().for_each(|address| drop(cluster.kill(address)));
     for is_ready in [true, false] {
         cluster.run_for(3);
-        assert_eq!(cluster.hosts[&left].standing.as_ref().unwrap().ready, is_ready);
+        assert_eq!(cluster.hosts[&left].api_view.as_ref().unwrap().ready, is_ready);
     }
 }
 
@@ -340,12 +350,12 @@ fn two_histories_are_reported_and_kept_until_an_operator_revives_one() {
         for (survivor, ids) in [(witness, [0, 1]), (laggard, [0, 2])] {
             let mut cluster = Cluster::of(&["a", "b", "c"]);
             let collection = cluster.create();
-            assert_eq!(cluster.write("b", collection, upsert(0)), Outcome::Saved);
+            assert_eq!(cluster.write("b", collection, upsert(0)), WriteOutcome::Saved);
             cluster.run_for(1);
             let behind = cluster.kill(laggard);
             let old = cluster.hosts["b"].disk.image();
             cluster.run_for(2);
-            assert_eq!(cluster.write("b", collection, upsert(1)), Outcome::Saved);
+            assert_eq!(cluster.write("b", collection, upsert(1)), WriteOutcome::Saved);
             cluster.run_for(1);
 
             // These two cannot tell this from a restart after a power cut.
@@ -353,13 +363,13 @@ fn two_histories_are_reported_and_kept_until_an_operator_revives_one() {
             cluster.start("b", config("b"), Arc::new(old));
             cluster.start(laggard, config(laggard), behind);
             cluster.run_for(3);
-            assert_eq!(cluster.write("b", collection, upsert(2)), Outcome::Saved);
+            assert_eq!(cluster.write("b", collection, upsert(2)), WriteOutcome::Saved);
 
             cluster.start(witness, config(witness), ahead);
             cluster.run_for(10);
             let warnings = cluster.warnings("b");
             assert!(warnings.iter().any(|text| text.contains("another history")), "{warnings:?}");
-            assert_ne!(cluster.write("b", collection, upsert(3)), Outcome::Saved);
+            assert_ne!(cluster.write("b", collection, upsert(3)), WriteOutcome::Saved);
 
             let disk = cluster.kill(survivor);
             cluster.hosts.clear();
@@ -379,7 +389,7 @@ fn two_histories_are_reported_and_kept_until_an_operator_revives_one() {
 }
 
 #[test]
-fn a_keeper_with_an_empty_disk_is_ready_only_once_the_next_can_be_spared() {
+fn a_metadata_voter_with_an_empty_disk_is_ready_only_once_the_next_can_be_spared() {
     let mut cluster = Cluster::of(&["a", "b", "c"]);
     for (wiped, peer) in [("b", "a"), ("c", "a"), ("a", "b"), ("b", "c")] {
         cluster.kill(wiped);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use trellis_cluster::{METADATA_GROUP, Settings};
 use trellis_consensus::{Groups, Recovery};
-use trellis_node::{Config, Input, Node, Outcome, Reply, Request};
+use trellis_node::{Config, Input, Node, Reply, Request, WriteOutcome};
 use trellis_store::{Disk, Log, MemoryDisk, Replay, read_small_file, write_small_file};
 use trellis_types::{Moment, PartitionId, ServerId};
 
@@ -17,7 +17,8 @@ const THIRD: ServerId = ServerId(2);
 fn a_replica_that_cannot_decode_a_committed_entry_stops_serving_until_it_can() {
     let mut cluster = Cluster::of(&["a", "b", "c"]);
     let collection = cluster.create();
-    (6..9).for_each(|id| assert_eq!(cluster.write("a", collection, upsert(id)), Outcome::Saved));
+    (6..9)
+        .for_each(|id| assert_eq!(cluster.write("a", collection, upsert(id)), WriteOutcome::Saved));
     cluster.run_for(1);
     // The vector of id 7 comes after its length, which is made to point beyond the entry.
     let vector = [7.0f32.to_le_bytes(); 8].concat();
@@ -29,7 +30,7 @@ fn a_replica_that_cannot_decode_a_committed_entry_stops_serving_until_it_can() {
     cluster.run_for(5);
     assert!(!serving(&mut cluster).contains(&THIRD));
     assert_warns(&mut cluster, "server 2 has stopped its replica of partition 2: log entry");
-    assert_eq!(cluster.write("c", collection, upsert(9)), Outcome::Saved);
+    assert_eq!(cluster.write("c", collection, upsert(9)), WriteOutcome::Saved);
 
     let disk = cluster.kill("c");
     replace_in_log(&disk, &garbled, &sound);
@@ -43,7 +44,7 @@ fn a_replica_that_cannot_decode_a_committed_entry_stops_serving_until_it_can() {
 }
 
 #[test]
-fn a_keeper_that_cannot_decode_a_change_to_the_metadata_stops_voting_on_it() {
+fn a_metadata_voter_that_cannot_decode_a_change_to_the_metadata_stops_voting_on_it() {
     let mut cluster = Cluster::of(&["a", "b", "c"]);
     let named = |name: &str| Request::Create(Settings { name: name.into(), ..settings() });
     for name in ["first", "second", "third"] {
@@ -55,8 +56,8 @@ fn a_keeper_that_cannot_decode_a_change_to_the_metadata_stops_voting_on_it() {
     cluster.start("c", config("c"), disk);
     cluster.run_for(5);
     assert_warns(&mut cluster, "server 2 has stopped its replica of the metadata: log entry");
-    // Otherwise a rolling restart would go on to the next keeper.
-    assert!(!cluster.hosts["c"].standing.as_ref().unwrap().ready);
+    // Otherwise a rolling restart would go on to the next metadata voter.
+    assert!(!cluster.hosts["c"].api_view.as_ref().unwrap().ready);
 
     cluster.kill("b");
     assert!(matches!(cluster.ask("a", named("fourth")), Reply::Failed(_)));

@@ -4,8 +4,8 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_cluster::Command;
-use trellis_node::{Config, Node, Outcome, Reply, Request};
+use trellis_cluster::MetadataCommand;
+use trellis_node::{Config, Node, Reply, Request, WriteOutcome};
 use trellis_store::{Disk, Faults, MemoryDisk};
 use trellis_types::ServerId;
 use trellis_types::format::FormatVersion;
@@ -47,7 +47,7 @@ impl Cluster {
         self.metadata("a").format.0
     }
 
-    fn change(&mut self, command: Command) {
+    fn change(&mut self, command: MetadataCommand) {
         let reply = self.ask("a", Request::Change(command));
         assert!(matches!(reply, Reply::Changed { .. }), "{reply:?}");
     }
@@ -69,7 +69,7 @@ fn the_format_rises_some_time_after_the_last_server_is_upgraded_and_not_before()
     let collection = cluster.create();
     cluster.roll(&ALL[..3], NEW);
     assert_eq!(cluster.format_after_long_enough(), 10);
-    assert_eq!(cluster.write("a", collection, upsert(1)), Outcome::Saved);
+    assert_eq!(cluster.write("a", collection, upsert(1)), WriteOutcome::Saved);
 
     cluster.roll(&ALL[3..], NEW);
     cluster.run_for(FINALIZE_AFTER_S / 2);
@@ -94,7 +94,7 @@ fn a_server_that_is_down_holds_the_format_back_until_it_returns_or_is_drained() 
         cluster.roll(&ALL[..3], NEW);
         assert_eq!(cluster.format_after_long_enough(), 10);
         match is_drained {
-            true => cluster.change(Command::Drain(ServerId(3))),
+            true => cluster.change(MetadataCommand::Drain(ServerId(3))),
             false => cluster.start("d", config_with("d", NEW), disk),
         }
         assert_eq!(cluster.format_after_long_enough(), 11);
@@ -104,14 +104,14 @@ fn a_server_that_is_down_holds_the_format_back_until_it_returns_or_is_drained() 
 #[test]
 fn an_operator_can_hold_the_format_back() {
     let mut cluster = Cluster::of_old_builds();
-    cluster.change(Command::HoldFormat(true));
+    cluster.change(MetadataCommand::HoldFormat(true));
     cluster.roll(&ALL, NEW);
     assert_eq!(cluster.format_after_long_enough(), 10);
     // A leader may have proposed this just before the hold.
-    let late = cluster.ask("a", Request::Change(Command::Finalize(FormatVersion(11))));
+    let late = cluster.ask("a", Request::Change(MetadataCommand::Finalize(FormatVersion(11))));
     assert!(matches!(late, Reply::Failed(_)), "{late:?}");
 
-    cluster.change(Command::HoldFormat(false));
+    cluster.change(MetadataCommand::HoldFormat(false));
     cluster.run_for(3);
     assert_eq!(cluster.metadata("a").format.0, 11);
 }

@@ -2,20 +2,20 @@
 
 use std::sync::Arc;
 
-use trellis_cluster::{ClusterSettings, Command, Settings};
-use trellis_node::{Config, Input, Outcome, Reply, Request};
+use trellis_cluster::{ClusterSettings, MetadataCommand, Settings};
+use trellis_node::{Config, Input, Reply, Request, WriteOutcome};
 use trellis_types::ServerId;
 
 use crate::cluster::{Cluster, config, settings, upsert};
 
 fn require_witness(cluster: &mut Cluster, require_witness: bool) {
-    let command = Command::Configure(ClusterSettings { require_witness });
+    let command = MetadataCommand::Configure(ClusterSettings { require_witness });
     assert!(matches!(cluster.ask("a", Request::Change(command)), Reply::Changed { .. }));
     cluster.run_for(1);
 }
 
 fn is_ready(cluster: &Cluster, address: &str) -> bool {
-    cluster.hosts[address].standing.as_ref().is_some_and(|standing| standing.ready)
+    cluster.hosts[address].api_view.as_ref().is_some_and(|api_view| api_view.ready)
 }
 
 fn restart(cluster: &mut Cluster, address: &str, config: Config) {
@@ -41,7 +41,7 @@ fn a_disk_from_before_the_setting_was_turned_on_waits_for_its_witness_too() {
     let others = ["a", "b", "c", "d", "f"];
     cluster.cuts = others.iter().flat_map(|&other| [("e", other), (other, "e")]).collect();
     cluster.run_for(3);
-    assert_eq!(cluster.write("f", collection, upsert(1)), Outcome::Saved);
+    assert_eq!(cluster.write("f", collection, upsert(1)), WriteOutcome::Saved);
     let disks = others.map(|address| cluster.kill(address));
     cluster.cuts.clear();
     cluster.start("f", config("f"), Arc::new(old));
@@ -49,7 +49,7 @@ fn a_disk_from_before_the_setting_was_turned_on_waits_for_its_witness_too() {
     for lost_text in [Some("on-d-e-f"), None] {
         cluster.lost_text = lost_text;
         cluster.run_for(40);
-        assert_ne!(cluster.write("f", collection, upsert(2)), Outcome::Saved);
+        assert_ne!(cluster.write("f", collection, upsert(2)), WriteOutcome::Saved);
     }
 
     for (address, disk) in others.into_iter().zip(disks).take(4) {
@@ -92,7 +92,7 @@ fn a_dead_server_that_has_been_drained_is_not_waited_for() {
     cluster.create();
     require_witness(&mut cluster, true);
     cluster.kill("d");
-    cluster.ask("a", Request::Change(Command::Drain(ServerId(3))));
+    cluster.ask("a", Request::Change(MetadataCommand::Drain(ServerId(3))));
     cluster.until("it is removed", |cluster| cluster.metadata("a").has_removed(ServerId(3)));
     restart(&mut cluster, "b", config("b"));
     cluster.until_ready("b");

@@ -1,8 +1,9 @@
 //! `check`: an audit of a collection's whole graph that never gathers it in one place.
 //!
 //! 1. **Drain.** Leaders are asked to finish all background work, until all say that they have.
-//! 2. **Survey.** Every live replica sends a digest, and every leader a bit for each of its slots.
-//! 3. **Tally.** Each leader is sent the bits of the shelves that it points into, and counts edges.
+//! 2. **Inventory.** Every live replica sends a digest, and every leader a bit for each of its
+//!    slots.
+//! 3. **Tally.** Each leader is sent the bits of the slabs that it points into, and counts edges.
 //!
 //! Every answer says how many entries the replica had applied. If that ever differs from the drain,
 //! something has been written meanwhile and the check starts again. So a report describes one
@@ -17,10 +18,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use trellis_types::{Address, Moment, PartitionId, ServerId, Stage};
 
-pub(crate) use self::audit::{Census, Occupancy, Tally, census, tally};
-use crate::context::Context;
-use crate::message::Note;
-use crate::{Error, Layout, Reply, Report, RequestId};
+pub(crate) use self::audit::{Census, EdgeTally, Occupancy, census, tally};
+use crate::context::WriteContext;
+use crate::message::ReplicaMessage;
+use crate::{CheckSummary, Error, RequestId, WriteLayout, WritePathReply};
 
 /// Questions that have no answer yet are repeated this often.
 const REPEAT: Duration = Duration::from_millis(100);
@@ -31,11 +32,11 @@ const MAX_OPEN_TALLIES: usize = 8;
 const LEADER_PATIENCE: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Question {
-    /// Busy, unless the partition has settled at this stage.
+pub(crate) enum CheckRequest {
+    /// Busy, unless the partition is stable at this stage.
     Drain(Stage),
     /// To be answered once this many entries have been applied.
-    Survey {
+    Inventory {
         entries: u64,
         with_census: bool,
     },
@@ -44,24 +45,24 @@ pub(crate) enum Question {
     },
 }
 
-impl Question {
+impl CheckRequest {
     pub fn is_for_leader(&self) -> bool {
         matches!(self, Self::Drain(_))
     }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Finding {
+pub(crate) struct CheckResponse {
     pub entries: u64,
-    pub answer: Answer,
+    pub answer: CheckResult,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Answer {
+pub(crate) enum CheckResult {
     Busy,
     Drained,
-    Surveyed { digest: u64, census: Option<Census> },
-    Tallied(Tally),
+    Inventoried { digest: u64, census: Option<Census> },
+    Tallied(EdgeTally),
 }
 
 /// What is known of one drained partition.
@@ -71,14 +72,14 @@ struct Subject {
     entries: u64,
     digests: BTreeMap<ServerId, u64>,
     census: Option<Census>,
-    tally: Option<Tally>,
+    tally: Option<EdgeTally>,
     /// When its tally was last asked for.
     asked: Option<Moment>,
 }
 
 pub(crate) struct Check {
     pub request: RequestId,
-    pub layout: Arc<Layout>,
+    pub layout: Arc<WriteLayout>,
     /// Names this attempt. Answers to earlier ones are ignored.
     pub attempt: u64,
     deadline: Moment,
@@ -90,43 +91,43 @@ pub(crate) struct Check {
 
 impl Check {
     pub fn new(
-        cx: &mut Context,
+        cx: &mut WriteContext,
         request: RequestId,
-        layout: Arc<Layout>,
+        layout: Arc<WriteLayout>,
         deadline: Moment,
     ) -> Self {
         let (attempt, subjects) = (cx.number(), BTreeMap::new());
         Self { request, layout, attempt, deadline, next_poll: cx.now, leaderless: None, subjects }
     }
 
-    pub fn set_layout(&mut self, cx: &mut Context, layout: Arc<Layout>) {
+    pub fn set_layout(&mut self, cx: &mut WriteContext, layout: Arc<WriteLayout>) {
         self.layout = layout;
         self.start_again(cx);
     }
 
-    pub fn handle_finding(
+    pub fn handle_check_response(
         &mut self,
-        cx: &mut Context,
+        cx: &mut WriteContext,
         from: ServerId,
         partition: PartitionId,
-        finding: Finding,
+        response: CheckResponse,
     ) {
-        let Finding { entries, answer } = finding;
+        let CheckResponse { entries, answer } = response;
         let draining = self.is_draining();
         match (answer, self.subjects.get_mut(&partition)) {
-            (Answer::Busy, _) if draining => {
+            (CheckResult::Busy, _) if draining => {
                 self.subjects.remove(&partition);
             }
-            (Answer::Drained, _) if draining => {
+            (CheckResult::Drained, _) if draining => {
                 let subject = Subject { leader: from, entries, ..Subject::default() };
                 self.subjects.insert(partition, subject);
             }
             (_, Some(subject)) if subject.entries < entries => self.start_again(cx),
-            (Answer::Surveyed { digest, census }, Some(subject)) => {
+            (CheckResult::Inventoried { digest, census }, Some(subject)) => {
                 subject.digests.insert(from, digest);
                 subject.census = census.or(subject.census.take());
             }
-            (Answer::Tallied(tally), Some(subject)) if subject.entries == entries => {
+            (CheckResult::Tallied(tally), Some(subject)) if subject.entries == entries => {
                 subject.tally = Some(tally);
                 self.next_poll = cx.now;
             }
@@ -135,28 +136,29 @@ impl Check {
     }
 
     /// Returns the reply, once there is one.
-    pub fn poll(&mut self, cx: &mut Context) -> Option<Reply> {
+    pub fn poll(&mut self, cx: &mut WriteContext) -> Option<WritePathReply> {
         if !cx.due(self.next_poll) {
             return None;
         }
         self.next_poll = cx.now + REPEAT;
         cx.wake_at(self.next_poll);
-        if self.subjects.values().any(|subject| !cx.atlas.is_up(subject.leader)) {
+        if self.subjects.values().any(|subject| !cx.topology_cache.is_up(subject.leader)) {
             self.start_again(cx);
         }
         if let Some(partition) = self.long_leaderless(cx) {
-            return Some(Reply::Failed(Error::NoMajority(partition)));
+            return Some(WritePathReply::Failed(Error::NoMajority(partition)));
         }
         if cx.now >= self.deadline {
-            return Some(Reply::Failed(Error::NotDrained));
+            return Some(WritePathReply::Failed(Error::NotDrained));
         }
-        let done = !self.ask_to_drain(cx) && !self.ask_for_surveys(cx) && !self.ask_for_tallies(cx);
-        done.then(|| Reply::Report(self.report()))
+        let done =
+            !self.ask_to_drain(cx) && !self.ask_for_inventories(cx) && !self.ask_for_tallies(cx);
+        done.then(|| WritePathReply::Report(self.report()))
     }
 
-    fn long_leaderless(&mut self, cx: &Context) -> Option<PartitionId> {
+    fn long_leaderless(&mut self, cx: &WriteContext) -> Option<PartitionId> {
         let is_leaderless =
-            |&partition: &PartitionId| cx.atlas.reported_leader(partition).is_none();
+            |&partition: &PartitionId| cx.topology_cache.reported_leader(partition).is_none();
         if !self.leaderless.is_some_and(|(partition, _)| is_leaderless(&partition)) {
             let found = self.layout.partitions.iter().copied().find(is_leaderless);
             self.leaderless = found.map(|partition| (partition, cx.now));
@@ -169,39 +171,41 @@ impl Check {
         self.subjects.len() < self.layout.partitions.len()
     }
 
-    fn start_again(&mut self, cx: &mut Context) {
+    fn start_again(&mut self, cx: &mut WriteContext) {
         self.attempt = cx.number();
         self.subjects.clear();
     }
 
     /// Like the two below, returns whether its step is unfinished.
-    fn ask_to_drain(&self, cx: &mut Context) -> bool {
-        // Even the drained are asked again, since the others' mail may give them more to do.
+    fn ask_to_drain(&self, cx: &mut WriteContext) -> bool {
+        // Even the drained are asked again, since the others' outbox messages may give them more to
+        // do.
         for &partition in self.layout.partitions.iter().filter(|_| self.is_draining()) {
-            if let Some(leader) = cx.atlas.leader(partition) {
-                ask(cx, self.attempt, leader, partition, Question::Drain(self.layout.stage));
+            if let Some(leader) = cx.topology_cache.leader(partition) {
+                ask(cx, self.attempt, leader, partition, CheckRequest::Drain(self.layout.stage));
             }
         }
         self.is_draining()
     }
 
-    fn ask_for_surveys(&self, cx: &mut Context) -> bool {
+    fn ask_for_inventories(&self, cx: &mut WriteContext) -> bool {
         let mut unfinished = false;
         for (&partition, subject) in &self.subjects {
-            let followers = cx.atlas.live_replicas(partition).filter(|&s| s != subject.leader);
+            let followers =
+                cx.topology_cache.live_replicas(partition).filter(|&s| s != subject.leader);
             let replicas = followers.chain([subject.leader]);
             let silent: Vec<_> = replicas.filter(|s| !subject.digests.contains_key(s)).collect();
             for server in silent {
                 let with_census = server == subject.leader;
-                let question = Question::Survey { entries: subject.entries, with_census };
-                ask(cx, self.attempt, server, partition, question);
+                let request = CheckRequest::Inventory { entries: subject.entries, with_census };
+                ask(cx, self.attempt, server, partition, request);
                 unfinished = true;
             }
         }
         unfinished
     }
 
-    fn ask_for_tallies(&mut self, cx: &mut Context) -> bool {
+    fn ask_for_tallies(&mut self, cx: &mut WriteContext) -> bool {
         let untallied = self.subjects.iter().filter(|(_, subject)| subject.tally.is_none());
         let open: Vec<_> =
             untallied.map(|(&partition, _)| partition).take(MAX_OPEN_TALLIES).collect();
@@ -209,23 +213,23 @@ impl Check {
             let subject = &self.subjects[partition];
             if subject.asked.is_none_or(|asked| cx.now >= asked + REPEAT_TALLY) {
                 let targets = subject.census.iter().flat_map(|census| &census.targets);
-                let targets = targets.filter_map(|&shelf| self.occupancy(shelf)).collect();
-                ask(cx, self.attempt, subject.leader, *partition, Question::Tally { targets });
+                let targets = targets.filter_map(|&slab| self.occupancy(slab)).collect();
+                ask(cx, self.attempt, subject.leader, *partition, CheckRequest::Tally { targets });
                 self.subjects.entry(*partition).and_modify(|subject| subject.asked = Some(cx.now));
             }
         }
         !open.is_empty()
     }
 
-    fn occupancy(&self, shelf: Address) -> Option<(Address, Occupancy)> {
-        let owner = self.layout.owners.get(shelf.cell.0 as usize)?;
-        let shelves = &self.subjects.get(owner)?.census.as_ref()?.shelves;
-        let at = shelves.binary_search_by_key(&shelf, |&(first, _)| first).ok()?;
-        Some(shelves[at].clone())
+    fn occupancy(&self, slab: Address) -> Option<(Address, Occupancy)> {
+        let owner = self.layout.owners.get(slab.cell.0 as usize)?;
+        let slabs = &self.subjects.get(owner)?.census.as_ref()?.slabs;
+        let at = slabs.binary_search_by_key(&slab, |&(first, _)| first).ok()?;
+        Some(slabs[at].clone())
     }
 
-    fn report(&self) -> Report {
-        let (mut report, mut listed) = (Report::default(), 0);
+    fn report(&self) -> CheckSummary {
+        let (mut report, mut listed) = (CheckSummary::default(), 0);
         for Subject { leader, digests, census, tally, .. } in self.subjects.values() {
             let diverged = digests.values().filter(|&digest| *digest != digests[leader]);
             report.diverged_replicas += diverged.count() as u64;
@@ -238,10 +242,16 @@ impl Check {
                 report.dangling += tally.dangling;
             }
         }
-        Report { unlisted: report.live.abs_diff(listed), ..report }
+        CheckSummary { unlisted: report.live.abs_diff(listed), ..report }
     }
 }
 
-fn ask(cx: &mut Context, attempt: u64, to: ServerId, partition: PartitionId, question: Question) {
-    cx.send(to, Note::Question { partition, attempt, question });
+fn ask(
+    cx: &mut WriteContext,
+    attempt: u64,
+    to: ServerId,
+    partition: PartitionId,
+    request: CheckRequest,
+) {
+    cx.send(to, ReplicaMessage::CheckRequest { partition, attempt, request });
 }

@@ -1,15 +1,15 @@
 //! The gateway: how any server takes a client's writes and gets.
 //!
-//! Each id of a request becomes an errand, which goes to the leader of the id's directory. A write
+//! Each id of a request becomes an item, which goes to the leader of the id's directory. A write
 //! is sent again only after a definite "not taken", so it takes effect at most once. One that times
 //! out is refused if no server holds it, and unknown otherwise. A get changes nothing, so it is
 //! simply repeated.
 //!
-//! This file takes requests and verdicts. `sending` gets errands to leaders, and `ending` answers.
+//! This file takes requests and responses. `sending` gets items to leaders, and `ending` answers.
 
 mod batch;
 mod ending;
-mod errand;
+mod item;
 mod sending;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -20,31 +20,31 @@ use rustc_hash::FxHashMap;
 use trellis_types::timing::LONGEST_ELECTION;
 use trellis_types::{Moment, PartitionId};
 
-use self::batch::{Batch, Results};
-use self::errand::{Class, Errand, Task};
-use self::sending::{Congestion, Lane, fetch};
-use crate::context::Context;
-use crate::leader::{Misplaced, Shipment};
-use crate::message::Verdict;
-use crate::{Error, IdPage, Layout, Outcome, Refusal, RequestId, Write};
+use self::batch::{RequestBatch, Results};
+use self::item::{Class, ItemTask, PendingItem};
+use self::sending::{Congestion, DirectoryQueue, fetch};
+use crate::context::WriteContext;
+use crate::leader::{Misplaced, MoveBatch};
+use crate::message::ItemResponse;
+use crate::{Error, IdPage, Refusal, RequestId, Write, WriteLayout, WriteOutcome};
 
-/// Once the errands of one class take this much memory, new requests of it are turned away.
+/// Once the items of one class take this much memory, new requests of it are turned away.
 const MAX_WAITING_BYTES: usize = 32 << 20;
-const SHIPMENT_TIMEOUT: Duration = LONGEST_ELECTION.saturating_mul(2);
+const MOVE_BATCH_TIMEOUT: Duration = LONGEST_ELECTION.saturating_mul(2);
 
-/// Queues hold errands by number, and skip those that have finished meanwhile.
+/// Queues hold items by number, and skip those that have finished meanwhile.
 #[derive(Default)]
 pub(crate) struct Gateway {
-    batches: BTreeMap<RequestId, Batch>,
-    errands: BTreeMap<u64, Errand>,
+    batches: BTreeMap<RequestId, RequestBatch>,
+    items: BTreeMap<u64, PendingItem>,
     /// By [`Class`].
     waiting_bytes: [usize; Class::ALL.len()],
-    lanes: BTreeMap<PartitionId, Lane>,
+    lanes: BTreeMap<PartitionId, DirectoryQueue>,
     congestion: BTreeMap<PartitionId, Congestion>,
     deadlines: BTreeSet<(Moment, RequestId)>,
     /// When each get that was sent is to start again, soonest first.
     repeats: VecDeque<(Moment, u64)>,
-    /// The shipments that have ended, and the ids whose moves were not saved.
+    /// The move batches that have ended, and the ids whose moves were not saved.
     shipped: Vec<(RequestId, Vec<u64>)>,
 }
 
@@ -53,24 +53,24 @@ impl Gateway {
     /// is the same as their taking effect in order with no time between them.
     pub fn write(
         &mut self,
-        cx: &mut Context,
+        cx: &mut WriteContext,
         request: RequestId,
-        layout: &Arc<Layout>,
+        layout: &Arc<WriteLayout>,
         writes: Vec<Write>,
         deadline: Moment,
     ) -> Result<(), Error> {
         let task = |write: &Write| match write {
             Write::Upsert { id, vector } => match layout.space.store(vector) {
                 Ok(stored) => {
-                    Ok((*id, Task::Upsert { vector: stored.into(), home: None, from: None }))
+                    Ok((*id, ItemTask::Upsert { vector: stored.into(), home: None, from: None }))
                 }
                 Err(why) => Err(Error::Invalid(format!("id {id}: {why}"))),
             },
-            Write::Delete { id } => Ok((*id, Task::Delete)),
+            Write::Delete { id } => Ok((*id, ItemTask::Delete)),
         };
         let tasks = writes.iter().map(task).collect::<Result<_, _>>()?;
         let ids = writes.iter().map(Write::id).collect();
-        let batch = Batch::new(ids, Results::Written(FxHashMap::default()), deadline);
+        let batch = RequestBatch::new(ids, Results::Written(FxHashMap::default()), deadline);
         let overloaded = self.waiting_bytes[Class::Write as usize] >= MAX_WAITING_BYTES;
         self.start(cx, request, layout, batch, tasks);
         if overloaded {
@@ -81,17 +81,17 @@ impl Gateway {
 
     pub fn get(
         &mut self,
-        cx: &mut Context,
+        cx: &mut WriteContext,
         request: RequestId,
-        layout: &Arc<Layout>,
+        layout: &Arc<WriteLayout>,
         ids: Vec<u64>,
         deadline: Moment,
     ) -> Result<(), Error> {
         if self.waiting_bytes[Class::Get as usize] >= MAX_WAITING_BYTES {
             return Err(Error::Overloaded);
         }
-        let tasks = ids.iter().map(|&id| (id, Task::Get)).collect();
-        let batch = Batch::new(ids, Results::Found(FxHashMap::default()), deadline);
+        let tasks = ids.iter().map(|&id| (id, ItemTask::Get)).collect();
+        let batch = RequestBatch::new(ids, Results::Found(FxHashMap::default()), deadline);
         self.start(cx, request, layout, batch, tasks);
         Ok(())
     }
@@ -99,50 +99,51 @@ impl Gateway {
     /// Asks every directory for its ids from `from` on, and merges their pages.
     pub fn list(
         &mut self,
-        cx: &mut Context,
+        cx: &mut WriteContext,
         request: RequestId,
-        layout: &Arc<Layout>,
+        layout: &Arc<WriteLayout>,
         from: u64,
         deadline: Moment,
     ) {
-        let directories = layout.registrars().iter();
-        let shares = layout.registrars().len();
-        let tasks = (0..).zip(directories.map(|&directory| Task::List { directory, from, shares }));
-        let batch = Batch::new(Vec::new(), Results::Listed(IdPage::default()), deadline);
+        let directories = layout.directory_owners().iter();
+        let shares = layout.directory_owners().len();
+        let tasks =
+            (0..).zip(directories.map(|&directory| ItemTask::List { directory, from, shares }));
+        let batch = RequestBatch::new(Vec::new(), Results::Listed(IdPage::default()), deadline);
         self.start(cx, request, layout, batch, tasks.collect());
     }
 
     /// Sends the moves of one of this server's leaders, as if they were a client's upserts.
-    pub fn ship(&mut self, cx: &mut Context, Shipment { request, layout, moves }: Shipment) {
-        let task = |Misplaced { id, listing, vector, home }| {
-            (id, Task::Upsert { vector, home: Some(home), from: Some(listing) })
+    pub fn ship(&mut self, cx: &mut WriteContext, MoveBatch { request, layout, moves }: MoveBatch) {
+        let task = |Misplaced { id, dir_entry, vector, home }| {
+            (id, ItemTask::Upsert { vector, home: Some(home), from: Some(dir_entry) })
         };
         let tasks: BTreeMap<_, _> = moves.into_iter().map(task).collect();
         let results = Results::Written(FxHashMap::default());
-        let batch = Batch::new(Vec::new(), results, cx.now + SHIPMENT_TIMEOUT);
-        self.start(cx, request, &layout, Batch { is_shipment: true, ..batch }, tasks);
+        let batch = RequestBatch::new(Vec::new(), results, cx.now + MOVE_BATCH_TIMEOUT);
+        self.start(cx, request, &layout, RequestBatch { is_move_batch: true, ..batch }, tasks);
     }
 
     pub fn has_requests(&self) -> bool {
-        self.batches.values().any(|batch| !batch.is_shipment)
+        self.batches.values().any(|batch| !batch.is_move_batch)
     }
 
     pub fn take_shipped(&mut self) -> Vec<(RequestId, Vec<u64>)> {
         std::mem::take(&mut self.shipped)
     }
 
-    pub fn set_layout(&mut self, layout: &Arc<Layout>) {
-        let own = self.errands.values_mut().filter(|e| e.layout.collection == layout.collection);
-        own.for_each(|errand| errand.set_layout(layout.clone()));
+    pub fn set_layout(&mut self, layout: &Arc<WriteLayout>) {
+        let own = self.items.values_mut().filter(|e| e.layout.collection == layout.collection);
+        own.for_each(|item| item.set_layout(layout.clone()));
     }
 
     fn start(
         &mut self,
-        cx: &mut Context,
+        cx: &mut WriteContext,
         request: RequestId,
-        layout: &Arc<Layout>,
-        mut batch: Batch,
-        tasks: BTreeMap<u64, Task>,
+        layout: &Arc<WriteLayout>,
+        mut batch: RequestBatch,
+        tasks: BTreeMap<u64, ItemTask>,
     ) {
         if tasks.is_empty() {
             return cx.reply(request, batch.into_reply());
@@ -150,67 +151,76 @@ impl Gateway {
         let take_by = cx.now + (batch.deadline - cx.now) * 3 / 4;
         for (id, task) in tasks {
             let awaited = match task {
-                Task::List { directory, .. } => directory,
-                _ => layout.registrar(id),
+                ItemTask::List { directory, .. } => directory,
+                _ => layout.directory_owner(id),
             };
             let (number, layout) = (cx.number(), layout.clone());
-            let errand = Errand {
+            let item = PendingItem {
                 request,
                 layout,
                 id,
                 task,
-                registrar: awaited,
+                directory_owner: awaited,
                 take_by,
                 holder: None,
                 awaited,
                 setback: None,
             };
-            self.waiting_bytes[errand.class() as usize] += errand.bytes();
-            self.lanes.entry(errand.registrar).or_default().queue(errand.class()).push_back(number);
-            self.errands.insert(number, errand);
-            batch.errands.push(number);
+            self.waiting_bytes[item.class() as usize] += item.bytes();
+            self.lanes
+                .entry(item.directory_owner)
+                .or_default()
+                .queue(item.class())
+                .push_back(number);
+            self.items.insert(number, item);
+            batch.items.push(number);
         }
-        batch.unfinished = batch.errands.len();
+        batch.unfinished = batch.items.len();
         self.deadlines.insert((batch.deadline, request));
         assert!(self.batches.insert(request, batch).is_none(), "request ids must be distinct");
     }
 
-    /// Takes a leader's word on the errand with this number.
-    pub fn handle_verdict(&mut self, cx: &mut Context, number: u64, verdict: Verdict) {
-        let Some(errand) = self.errands.get_mut(&number) else { return };
-        match (verdict, errand.is_read()) {
-            (Verdict::Saved(partition), false) => {
-                self.end_write(cx, number, Outcome::Saved, Some(partition));
+    /// Takes a leader's word on the item with this number.
+    pub fn handle_response(&mut self, cx: &mut WriteContext, number: u64, response: ItemResponse) {
+        let Some(item) = self.items.get_mut(&number) else { return };
+        match (response, item.is_read()) {
+            (ItemResponse::Saved(partition), false) => {
+                self.end_write(cx, number, WriteOutcome::Saved, Some(partition));
             }
-            // A leader whose files are damaged passes the lead on within a tick.
-            (Verdict::Refused(why @ Refusal::Unreadable(_)), false) => {
-                errand.setback = Some(why);
+            // A leader whose files are damaged passes the leadership on within a tick.
+            (ItemResponse::Refused(why @ Refusal::Unreadable(_)), false) => {
+                item.setback = Some(why);
                 self.retry(cx, number);
             }
-            (Verdict::Refused(why), false) => {
-                self.end_write(cx, number, Outcome::Refused(why), None)
+            (ItemResponse::Refused(why), false) => {
+                self.end_write(cx, number, WriteOutcome::Refused(why), None)
             }
-            (Verdict::Stalled, false) => self.end_write(cx, number, Outcome::Unknown, None),
-            (Verdict::Listed(page), true) => self.end(cx, number, |_, results| {
+            (ItemResponse::Stalled, false) => {
+                self.end_write(cx, number, WriteOutcome::Unknown, None)
+            }
+            (ItemResponse::Listed(page), true) => self.end(cx, number, |_, results| {
                 if let Results::Listed(merged) = results {
                     merged.merge(page);
                 }
             }),
-            (Verdict::Located(None), true) => self.end_get(cx, number, None),
-            (Verdict::Located(Some(listing)), true) => fetch(cx, number, errand, listing),
-            (Verdict::Fetched(Some(stored)), true) => self.end_get(cx, number, Some(&stored)),
-            (Verdict::Elsewhere(registrar), _) => self.redirect(cx, number, registrar),
-            (Verdict::NotTaken, _) | (Verdict::Refused(_) | Verdict::Fetched(None), true) => {
+            (ItemResponse::Located(None), true) => self.end_get(cx, number, None),
+            (ItemResponse::Located(Some(dir_entry)), true) => fetch(cx, number, item, dir_entry),
+            (ItemResponse::Fetched(Some(stored)), true) => self.end_get(cx, number, Some(&stored)),
+            (ItemResponse::Elsewhere(directory_owner), _) => {
+                self.redirect(cx, number, directory_owner)
+            }
+            (ItemResponse::NotTaken, _)
+            | (ItemResponse::Refused(_) | ItemResponse::Fetched(None), true) => {
                 self.retry(cx, number);
             }
-            (verdict, _) => tracing::warn!(?verdict, "ignoring a verdict that does not fit"),
+            (response, _) => tracing::warn!(?response, "ignoring a response that does not fit"),
         }
     }
 
-    pub fn poll(&mut self, cx: &mut Context) {
+    pub fn poll(&mut self, cx: &mut WriteContext) {
         while let Some(&(_, request)) = self.deadlines.first().filter(|(at, _)| cx.due(*at)) {
             self.expire(cx, request);
         }
-        self.send_errands(cx);
+        self.send_items(cx);
     }
 }

@@ -1,62 +1,170 @@
-//! Deciding where back-edges go. An insert offers 21, and each has to be measured against the edges
-//! that are already there. The leader does that once, while searches run, and replicas only splice.
+//! Finding edges for vertices that are fresh or under-linked, and slowing writers when that falls
+//! behind.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use trellis_types::Moment;
+use trellis_graph::{LINKING_CANDIDATES, SlotState as Slot, prune};
+use trellis_search::{LinkCandidate, LinkingRequest};
+use trellis_types::{Address, Moment, PartitionId};
 
-use super::proposals::Proposals;
-use crate::context::Context;
-use crate::state::{Command, State};
+use super::Proposals;
+use crate::Output;
+use crate::context::WriteContext;
+use crate::message::{BacklogLevel, ReplicaMessage};
+use crate::state::{ObservedNeighbour, PartitionCommand, PartitionState};
 
-/// Planning this many takes about a millisecond, in which no write is attended to.
-const MAX_BATCH: usize = 256;
-const MIN_BATCH: usize = 48;
-/// With one batch for each round of the log, a partition could wire only a dozen vertices a round.
-const MAX_UNDER_WAY: usize = 6;
-/// How long fewer than that wait for company.
-const LINGER: Duration = Duration::from_millis(30);
+/// A server has about this many searches out at once. Its leaders share them by their backlogs,
+/// because writers wait for the partition that is furthest behind.
+const MAX_SEARCHES: usize = 192;
+const MIN_SEARCHES: usize = 4;
+/// How many vertices may be between the start of their search and their `Link` command's effect.
+const MAX_UNDER_WAY: usize = 512;
+/// Linking must not outrun its back-edges, or it would search a graph that lacks them.
+const MAX_WAITING_OFFERS: usize = 2048;
+/// How long linking pauses after a search has failed, which usually means that it was shed.
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
+/// Upserts are held back from when this many vertices are fresh, until half as many are.
+const CONGESTED_FRESH: usize = 1024;
+/// Moves make way much sooner, so that they are never what holds an upsert back.
+const BUSY_FRESH: usize = 128;
+const CONGESTION_REMINDER: Duration = Duration::from_millis(250);
+
+/// Names one linking search.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkingTicket {
+    pub(crate) partition: PartitionId,
+    number: u64,
+}
 
 #[derive(Default)]
 pub(super) struct Linking {
-    /// A command names no offers but takes the first few. These are how many each will take that
-    /// has not been applied yet.
-    under_way: VecDeque<usize>,
-    due: Option<Moment>,
+    /// The two queues take turns, so that neither inserts nor deletes can starve the other.
+    fresh: VecDeque<Address>,
+    under_linked: VecDeque<Address>,
+    under_linked_next: bool,
+    searches: BTreeMap<LinkingTicket, (Address, Vec<f32>)>,
+    proposed: BTreeSet<Address>,
+    paused_until: Moment,
+    /// What the other servers were last told, and when to tell them again.
+    reported: BacklogLevel,
+    reminder: Moment,
 }
 
 impl Linking {
-    pub fn handle_linked(&mut self) {
-        self.under_way.pop_front();
+    pub fn new(state: &PartitionState) -> Self {
+        let fresh = state.index.read().graph.addresses(Slot::Fresh).collect();
+        Self {
+            fresh,
+            under_linked: state.protocol.under_linked.iter().copied().collect(),
+            ..Self::default()
+        }
     }
 
-    pub fn poll(&mut self, cx: &mut Context, state: &State, proposals: &mut Proposals) {
-        self.plan(cx, state, proposals);
-        // A plan rides in some write's entry, unless it holds many offers up.
-        if state.ledger.offers.len() >= MAX_BATCH {
+    pub fn handle_inserted(&mut self, vertex: Address) {
+        self.fresh.push_back(vertex);
+    }
+
+    pub fn handle_under_linked(&mut self, vertex: Address) {
+        self.under_linked.push_back(vertex);
+    }
+
+    pub fn handle_linked(&mut self, vertex: Address) {
+        self.proposed.remove(&vertex);
+    }
+
+    pub fn handle_neighbours(
+        &mut self,
+        cx: &WriteContext,
+        state: &PartitionState,
+        proposals: &mut Proposals,
+        ticket: LinkingTicket,
+        found: Option<Vec<LinkCandidate>>,
+    ) {
+        let Some((vertex, point)) = self.searches.remove(&ticket) else { return };
+        let graph = &state.index.read().graph;
+        if !graph.state(vertex).is_live() || graph.point(vertex).as_ref() != Some(&point) {
+            return; // It was deleted during the search, and the slot may have a new tenant.
+        }
+        // An edge into a cell that does not exist would stop every replica, at every restart.
+        let is_known =
+            |found: &&LinkCandidate| (found.address.cell.0 as usize) < state.layout.owners.len();
+        // Only a vertex that is alone in its collection may be linked with no edges.
+        let is_usable =
+            |found: &Vec<LinkCandidate>| found.is_empty() || found.iter().any(|n| is_known(&n));
+        let Some(found) = found.filter(is_usable) else {
+            self.paused_until = cx.now + PAUSE_AFTER_FAILURE;
+            return self.fresh.push_back(vertex);
+        };
+        let candidates =
+            found.iter().filter(is_known).map(|found| (found.address, found.point.as_slice()));
+        let chosen = prune(&point, candidates, graph.max_degree(), state.layout.space.scoring());
+        let edges = chosen.into_iter().map(|neighbour| {
+            let seen = found.iter().find(|found| found.address == neighbour.address);
+            ObservedNeighbour { neighbour, epoch: seen.expect("pruning only chooses").epoch }
+        });
+        proposals.push_lazily(PartitionCommand::Link { vertex, edges: edges.collect() }, cx.now);
+        self.proposed.insert(vertex);
+        if self.proposed.len() >= MAX_UNDER_WAY / 16 {
             proposals.hurry();
         }
     }
 
-    fn plan(&mut self, cx: &mut Context, state: &State, proposals: &mut Proposals) {
-        let offers = state.ledger.offers.iter().skip(self.under_way.iter().sum());
-        // A plan cannot see those ahead of it, so only a full one goes before they are applied.
-        let fewest = if self.under_way.is_empty() { 1 } else { MAX_BATCH };
-        if offers.len() < fewest || self.under_way.len() >= MAX_UNDER_WAY {
-            return;
+    pub fn backlog(&self) -> usize {
+        (self.fresh.len() + self.under_linked.len() + self.searches.len()).min(CONGESTED_FRESH)
+    }
+
+    pub fn poll(&mut self, cx: &mut WriteContext, state: &PartitionState) {
+        let share = MAX_SEARCHES * self.backlog() / cx.linking_backlog.max(1);
+        while self.searches.len() < share.clamp(MIN_SEARCHES, MAX_SEARCHES)
+            && self.searches.len() + self.proposed.len() < MAX_UNDER_WAY
+            && state.protocol.offers.len() < MAX_WAITING_OFFERS
+            && cx.due(self.paused_until)
+            && let Some(vertex) = self.next_vertex()
+        {
+            self.search(cx, state, vertex);
         }
-        if offers.len() < MIN_BATCH && !cx.due(*self.due.get_or_insert(cx.now + LINGER)) {
-            return;
+        self.report_congestion(cx, state);
+    }
+
+    fn next_vertex(&mut self) -> Option<Address> {
+        self.under_linked_next = !self.under_linked_next;
+        let under_linked =
+            self.under_linked.pop_front_if(|_| self.under_linked_next || self.fresh.is_empty());
+        under_linked.or_else(|| self.fresh.pop_front())
+    }
+
+    fn search(&mut self, cx: &mut WriteContext, state: &PartitionState, vertex: Address) {
+        let graph = &state.index.read().graph;
+        let wanted =
+            graph.state(vertex) == Slot::Fresh || state.protocol.under_linked.contains(&vertex);
+        let Some(point) = graph.point(vertex).filter(|_| wanted) else { return };
+        let ticket = LinkingTicket { partition: state.partition, number: cx.number() };
+        self.searches.insert(ticket, (vertex, point.clone()));
+        let collection = state.layout.collection;
+        cx.output(Output::Link(
+            ticket,
+            LinkingRequest { collection, vertex, point, count: LINKING_CANDIDATES },
+        ));
+    }
+
+    fn report_congestion(&mut self, cx: &mut WriteContext, state: &PartitionState) {
+        let is_at = |backlog, limit: usize| {
+            self.fresh.len() >= if self.reported >= backlog { limit / 2 } else { limit }
+        };
+        let backlog = if is_at(BacklogLevel::Congested, CONGESTED_FRESH) {
+            BacklogLevel::Congested
+        } else if is_at(BacklogLevel::Busy, BUSY_FRESH) && !state.stage().is_stable() {
+            BacklogLevel::Busy
+        } else {
+            BacklogLevel::Small
+        };
+        if backlog != self.reported || backlog > BacklogLevel::Small && cx.due(self.reminder) {
+            self.reported = backlog;
+            self.reminder = cx.now + CONGESTION_REMINDER;
+            for server in cx.topology_cache.live_servers() {
+                cx.send(server, ReplicaMessage::Congestion { partition: state.partition, backlog });
+            }
         }
-        let index = state.index.read();
-        let batch = offers.take(MAX_BATCH);
-        self.under_way.push_back(batch.len());
-        batch.clone().flatten().for_each(|offer| index.graph.prefetch_link(offer.from));
-        let plan =
-            batch.map(|offer| offer.and_then(|offer| index.graph.plan_link(offer.from, offer.to)));
-        proposals.push_lazily(Command::Link(plan.collect()), cx.now);
-        self.due = None;
-        cx.resume_soon();
     }
 }

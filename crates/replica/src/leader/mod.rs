@@ -1,253 +1,278 @@
 //! The duties of a partition's leader. It alone decides; all replicas apply what it proposes.
 //!
 //! Nothing here is replicated or durable. A new leader finds all unfinished work in the state:
-//! letters in the outboxes, fresh and frayed vertices, open sweeps.
+//! messages in the outboxes, fresh and under-linked vertices, open sweeps.
 //!
-//! - **Writes.** The `registrar` takes the orders for its ids, and the `courier` carries the mail.
-//! - **Edges.** `wiring` finds a new vertex's, `linking` places those that lead back to it, and
-//!   `strays` looks for vertices that nothing leads to.
-//! - **Deletes.** `upkeep` paces the rounds that free their slots.
-//! - **Growth.** The `giver` hands ids to new partitions, the `mover` sends vectors to new homes,
-//!   and `ration` keeps moves and clients from starving each other.
+//! - **Writes.** The `directory_owner` takes the requests for its ids, and the `outbox_sender`
+//!   sends the outbox messages.
+//! - **Edges.** `linking` finds a new vertex's, `back_edges` places those that lead back to it, and
+//!   `orphans` looks for vertices that nothing leads to.
+//! - **Deletes.** `reclaim_scheduler` paces the rounds that free their slots.
+//! - **Growth.** The `donor` hands ids to new partitions, the `mover` sends vectors to new homes,
+//!   and `move_throttle` keeps moves and clients from starving each other.
 //!
 //! All of them put their commands in `proposals`, which ends each turn with at most one entry.
 
-mod courier;
-mod giver;
+mod back_edges;
+mod directory_owner;
+mod donor;
 mod linking;
+mod move_throttle;
 mod mover;
+mod orphans;
+mod outbox_sender;
 mod proposals;
-mod ration;
-mod registrar;
-mod strays;
-mod upkeep;
-mod wiring;
+mod reclaim_scheduler;
 
 use std::time::Duration;
 
 use trellis_consensus::{Groups, ReadId};
-use trellis_search::Neighbour;
+use trellis_search::LinkCandidate;
 use trellis_store::Result;
 use trellis_types::{Moment, PartitionId, Stage};
 
-use self::courier::Courier;
-use self::giver::Giver;
+use self::back_edges::BackEdgePlanner;
+use self::directory_owner::DirectoryOwner;
+use self::donor::Donor;
 use self::linking::Linking;
+pub use self::linking::LinkingTicket;
+use self::move_throttle::MoveThrottle;
 use self::mover::Mover;
-pub(crate) use self::mover::{Inspection, Misplaced, Shipment};
+pub(crate) use self::mover::{Inspection, Misplaced, MoveBatch};
+use self::orphans::Orphans;
+use self::outbox_sender::OutboxSender;
 use self::proposals::Proposals;
-use self::ration::Ration;
-use self::registrar::Registrar;
-use self::strays::Strays;
-use self::upkeep::Upkeep;
-use self::wiring::Wiring;
-pub use self::wiring::WiringTicket;
-use crate::context::Context;
-use crate::job::Work;
-use crate::message::{Action, Order, Ticket, Verdict};
-use crate::state::{Event, Listing, Parcel, Receipt, State};
+use self::reclaim_scheduler::ReclaimScheduler;
+use crate::context::WriteContext;
+use crate::job::JobWork;
+use crate::message::{Action, ItemRequest, ItemResponse, ItemTicket};
+use crate::state::{DirectoryEntry, OutboxAck, OutboxBatch, PartitionState, StateEvent};
 use crate::{IdPage, Refusal, RequestId};
 
 pub(crate) struct Leader {
     /// Tells this leader's jobs from those of an earlier one on the same server.
-    pub reign: u64,
+    pub leader_epoch: u64,
     settled: u64,
     proposals: Proposals,
-    ration: Ration,
-    registrar: Registrar,
-    courier: Courier,
-    wiring: Wiring,
+    move_throttle: MoveThrottle,
+    directory_owner: DirectoryOwner,
+    outbox_sender: OutboxSender,
     linking: Linking,
-    upkeep: Upkeep,
-    strays: Strays,
+    back_edges: BackEdgePlanner,
+    reclaim_scheduler: ReclaimScheduler,
+    orphans: Orphans,
     mover: Mover,
-    giver: Giver,
+    donor: Donor,
 }
 
 impl Leader {
     /// `state` must hold everything that earlier leaders committed.
-    pub fn new(cx: &mut Context, state: &State) -> Self {
+    pub fn new(cx: &mut WriteContext, state: &PartitionState) -> Self {
         let mut leader = Self {
-            reign: cx.number(),
+            leader_epoch: cx.number(),
             settled: 0,
             proposals: Proposals::default(),
-            ration: Ration::default(),
-            registrar: Registrar::default(),
-            courier: Courier::default(),
-            wiring: Wiring::new(state),
-            linking: Linking::default(),
-            upkeep: Upkeep::new(state, cx.now),
-            strays: Strays::new(state, cx.now),
+            move_throttle: MoveThrottle::default(),
+            directory_owner: DirectoryOwner::default(),
+            outbox_sender: OutboxSender::default(),
+            linking: Linking::new(state),
+            back_edges: BackEdgePlanner::default(),
+            reclaim_scheduler: ReclaimScheduler::new(state, cx.now),
+            orphans: Orphans::new(state, cx.now),
             mover: Mover::new(state),
-            giver: Giver::new(),
+            donor: Donor::new(),
         };
         leader.handle_layout(state);
         leader
     }
 
-    /// Hands back every order that is certain not to be in the log.
-    pub fn abdicate(self, cx: &mut Context) {
-        for ticket in self.registrar.tickets().chain(self.proposals.tickets()) {
-            cx.verdict(ticket, Verdict::NotTaken);
+    /// Hands back every request that is certain not to be in the log.
+    pub fn abdicate(self, cx: &mut WriteContext) {
+        for ticket in self.directory_owner.tickets().chain(self.proposals.tickets()) {
+            cx.respond(ticket, ItemResponse::NotTaken);
         }
-        self.courier.abdicate(cx);
+        self.outbox_sender.abdicate(cx);
     }
 
-    pub fn handle_applied(&mut self, cx: &mut Context, state: &State, events: &[Event]) {
+    pub fn handle_applied(
+        &mut self,
+        cx: &mut WriteContext,
+        state: &PartitionState,
+        events: &[StateEvent],
+    ) {
         self.proposals.handle_applied(state.applied);
         for event in events {
             match *event {
-                Event::Intended { id, .. } => self.registrar.handle_intended(id),
-                Event::Finished { id } => {
-                    self.courier.handle_finished(cx, id);
-                    self.registrar.handle_finished(id);
+                StateEvent::Intended { id, .. } => self.directory_owner.handle_intended(id),
+                StateEvent::Finished { id } => {
+                    self.outbox_sender.handle_finished(cx, id);
+                    self.directory_owner.handle_finished(id);
                 }
-                Event::Posted { to } => self.courier.handle_posted(to),
-                Event::Delivered { from } => self.courier.owe_receipt(state, from),
-                Event::Inserted(vertex) => self.wiring.handle_inserted(vertex),
-                Event::Frayed(vertex) => self.wiring.handle_frayed(vertex),
-                Event::Wired(vertex) => self.wiring.handle_wired(vertex),
-                Event::Linked => self.linking.handle_linked(),
+                StateEvent::Enqueued { to } => self.outbox_sender.handle_enqueued(to),
+                StateEvent::Delivered { from } => self.outbox_sender.owe_ack(state, from),
+                StateEvent::Inserted(vertex) => self.linking.handle_inserted(vertex),
+                StateEvent::UnderLinked(vertex) => self.linking.handle_under_linked(vertex),
+                StateEvent::Linked(vertex) => self.linking.handle_linked(vertex),
+                StateEvent::BackEdgesPlaced => self.back_edges.handle_placed(),
             }
         }
     }
 
     /// The state has a new layout.
-    pub fn handle_layout(&mut self, state: &State) {
+    pub fn handle_layout(&mut self, state: &PartitionState) {
         self.mover.follow_layout(state, &mut self.proposals);
     }
 
     pub fn handle_inspected(
         &mut self,
-        cx: &mut Context,
-        state: &State,
+        cx: &mut WriteContext,
+        state: &PartitionState,
         found: Result<Vec<Misplaced>>,
     ) {
         self.mover.handle_inspected(cx, state, found);
     }
 
-    pub fn handle_excerpt(
+    pub fn handle_range_scan(
         &mut self,
-        cx: &mut Context,
-        state: &State,
-        listings: Result<Vec<(u64, Listing)>>,
+        cx: &mut WriteContext,
+        state: &PartitionState,
+        dir_entries: Result<Vec<(u64, DirectoryEntry)>>,
     ) {
-        self.giver.handle_read(cx, state, &mut self.proposals, listings);
+        self.donor.handle_read(cx, state, &mut self.proposals, dir_entries);
     }
 
-    pub fn handle_shipped(&mut self, cx: &Context, request: RequestId, unsaved: &[u64]) {
+    pub fn handle_shipped(&mut self, cx: &WriteContext, request: RequestId, unsaved: &[u64]) {
         self.mover.handle_shipped(cx, request, unsaved);
     }
 
-    pub fn finished_stage(&self, state: &State) -> Option<Stage> {
+    pub fn finished_stage(&self, state: &PartitionState) -> Option<Stage> {
         self.mover.finished(state, self.settled)
     }
 
     /// Some partition has a new leader.
     pub fn handle_elected(&mut self, partition: PartitionId) {
-        self.courier.handle_elected(partition);
+        self.outbox_sender.handle_elected(partition);
     }
 
     pub fn handle_settled(&mut self, index: u64) {
         self.settled = self.settled.max(index);
     }
 
-    pub fn handle_readable(&mut self, cx: &mut Context, read: ReadId) {
-        self.registrar.handle_readable(cx, read);
+    pub fn handle_readable(&mut self, cx: &mut WriteContext, read: ReadId) {
+        self.directory_owner.handle_readable(cx, read);
     }
 
-    pub fn handle_order(
+    pub fn handle_request(
         &mut self,
-        cx: &mut Context,
-        state: &State,
-        order: Order,
+        cx: &mut WriteContext,
+        state: &PartitionState,
+        request: ItemRequest,
         patience: Duration,
     ) {
-        if let Action::List { from, shares } = order.action {
+        if let Action::List { from, shares } = request.action {
             if !state.has_whole_share(shares) {
-                return cx.verdict(order.ticket, Verdict::NotTaken);
+                return cx.respond(request.ticket, ItemResponse::NotTaken);
             }
-            let writing = state.ledger.intents.range(from..).map(|(&id, i)| (id, !i.is_delete));
+            let writing = state.protocol.intents.range(from..).map(|(&id, i)| (id, !i.is_delete));
             let page = state.directory.page(from, writing);
-            let work = Work::List { reign: self.reign, ticket: order.ticket, page };
+            let work =
+                JobWork::List { leader_epoch: self.leader_epoch, ticket: request.ticket, page };
             return cx.spawn(state.partition, work);
         }
-        if !self.ration.admits(cx, state, &order.action) {
-            return cx.verdict(order.ticket, Verdict::Refused(Refusal::Overloaded));
+        if !self.move_throttle.admits(cx, state, &request.action) {
+            return cx.respond(request.ticket, ItemResponse::Refused(Refusal::Overloaded));
         }
-        self.registrar.handle_order(cx, order, patience);
+        self.directory_owner.handle_request(cx, request, patience);
     }
 
-    pub fn handle_page(&mut self, ticket: Ticket, page: IdPage) {
-        self.registrar.answer_once_confirmed(ticket, Verdict::Listed(page));
+    pub fn handle_page(&mut self, ticket: ItemTicket, page: IdPage) {
+        self.directory_owner.answer_once_confirmed(ticket, ItemResponse::Listed(page));
     }
 
     pub fn handle_looked_up(
         &mut self,
-        cx: &mut Context,
-        state: &State,
-        listings: Vec<(u64, Result<Option<Listing>>)>,
+        cx: &mut WriteContext,
+        state: &PartitionState,
+        dir_entries: Vec<(u64, Result<Option<DirectoryEntry>>)>,
     ) {
-        for (id, listing) in listings {
-            self.registrar.handle_looked_up(cx, state, &mut self.proposals, id, listing);
+        for (id, dir_entry) in dir_entries {
+            self.directory_owner.handle_looked_up(cx, state, &mut self.proposals, id, dir_entry);
         }
     }
 
-    pub fn handle_parcel(
+    pub fn handle_batch(
         &mut self,
-        cx: &Context,
-        state: &State,
+        cx: &WriteContext,
+        state: &PartitionState,
         from: PartitionId,
-        parcel: Parcel,
+        batch: OutboxBatch,
     ) {
-        self.courier.handle_parcel(cx, state, &mut self.proposals, from, parcel);
+        self.outbox_sender.handle_batch(cx, state, &mut self.proposals, from, batch);
     }
 
-    pub fn handle_receipt(
+    pub fn handle_ack(
         &mut self,
-        cx: &mut Context,
-        state: &State,
+        cx: &mut WriteContext,
+        state: &PartitionState,
         from: PartitionId,
-        receipt: Receipt,
+        ack: OutboxAck,
     ) {
-        self.courier.handle_receipt(cx, state, &self.registrar, &mut self.proposals, from, receipt);
+        self.outbox_sender.handle_ack(
+            cx,
+            state,
+            &self.directory_owner,
+            &mut self.proposals,
+            from,
+            ack,
+        );
     }
 
     pub fn handle_neighbours(
         &mut self,
-        cx: &Context,
-        state: &State,
-        ticket: WiringTicket,
-        found: Option<Vec<Neighbour>>,
+        cx: &WriteContext,
+        state: &PartitionState,
+        ticket: LinkingTicket,
+        found: Option<Vec<LinkCandidate>>,
     ) {
-        self.wiring.handle_neighbours(cx, state, &mut self.proposals, ticket, found);
+        self.linking.handle_neighbours(cx, state, &mut self.proposals, ticket, found);
     }
 
-    pub fn wiring_backlog(&self) -> usize {
-        self.wiring.backlog()
+    pub fn linking_backlog(&self) -> usize {
+        self.linking.backlog()
     }
 
     /// Hurries all background work, and says whether none is left.
-    pub fn drain(&mut self, state: &State, now: Moment) -> bool {
-        self.upkeep.hurry(now);
-        self.proposals.is_idle() && state.is_at_rest() && self.strays.are_none(state)
+    pub fn drain(&mut self, state: &PartitionState, now: Moment) -> bool {
+        self.reclaim_scheduler.hurry(now);
+        self.proposals.is_idle() && state.is_at_rest() && self.orphans.are_none(state)
     }
 
     /// If it proposed an entry, returns its index and the writes that it begins.
     pub fn poll(
         &mut self,
-        cx: &mut Context,
+        cx: &mut WriteContext,
         groups: &mut Groups,
-        state: &State,
-    ) -> Option<(u64, Vec<Ticket>)> {
-        self.giver.poll(cx, state, &mut self.registrar, &mut self.proposals, self.reign);
-        self.registrar.poll(cx, groups, state, &mut self.proposals, self.reign);
-        self.courier.poll(cx, state, self.settled);
-        self.wiring.poll(cx, state);
-        self.linking.poll(cx, state, &mut self.proposals);
-        self.upkeep.poll(cx, state, &mut self.proposals);
-        self.strays.poll(cx, state, &mut self.proposals, self.upkeep.is_hurried(cx.now));
-        self.mover.poll(cx, state, self.reign);
+        state: &PartitionState,
+    ) -> Option<(u64, Vec<ItemTicket>)> {
+        self.donor.poll(
+            cx,
+            state,
+            &mut self.directory_owner,
+            &mut self.proposals,
+            self.leader_epoch,
+        );
+        self.directory_owner.poll(cx, groups, state, &mut self.proposals, self.leader_epoch);
+        self.outbox_sender.poll(cx, state, self.settled);
+        self.linking.poll(cx, state);
+        self.back_edges.poll(cx, state, &mut self.proposals);
+        self.reclaim_scheduler.poll(cx, state, &mut self.proposals);
+        self.orphans.poll(
+            cx,
+            state,
+            &mut self.proposals,
+            self.reclaim_scheduler.is_hurried(cx.now),
+        );
+        self.mover.poll(cx, state, self.leader_epoch);
         self.proposals.flush(cx, groups, state.partition)
     }
 }

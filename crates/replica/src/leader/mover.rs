@@ -3,28 +3,28 @@
 //!
 //! A move is an ordinary overwrite of an id by its own vector, which the directory takes only if
 //! the id still has the version that was read here. So it never undoes a client's write, and it may
-//! be repeated: a new leader simply starts again from the first shelf.
+//! be repeated: a new leader simply starts again from the first slab.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use trellis_graph::ShelfId;
+use trellis_graph::SlabId;
 use trellis_store::{Index, Located, OwnedRecord, Record, RecordHandle, Result};
 use trellis_types::{Address, CellId, Moment, Phase, Stage};
 
 use super::Proposals;
-use crate::context::Context;
-use crate::job::Work;
-use crate::state::{Advance, Command, Listing, State};
-use crate::{Layout, Output, RequestId};
+use crate::context::WriteContext;
+use crate::job::JobWork;
+use crate::state::{Advance, DirectoryEntry, PartitionCommand, PartitionState};
+use crate::{Output, RequestId, WriteLayout};
 
-const MOVES_PER_SHIPMENT: usize = 64;
-const MAX_SHIPMENTS: usize = 8;
+const MOVES_PER_MOVE_BATCH: usize = 64;
+const MAX_MOVE_BATCHES: usize = 8;
 /// Reading a record and finding its home costs about this many times less than a move.
 const INSPECTIONS_PER_MOVE: usize = 32;
-/// The pauses after a shelf could not be read, and after a move was not saved.
+/// The pauses after a slab could not be read, and after a move was not saved.
 const REREAD_PAUSE: Duration = Duration::from_millis(250);
 const RESEND_PAUSE: Duration = Duration::from_millis(30);
 
@@ -32,15 +32,15 @@ const RESEND_PAUSE: Duration = Duration::from_millis(30);
 #[derive(Clone)]
 pub(crate) struct Misplaced {
     pub id: u64,
-    pub listing: Listing,
+    pub dir_entry: DirectoryEntry,
     pub vector: Bytes,
     pub home: CellId,
 }
 
 /// Moves for the gateway to make.
-pub(crate) struct Shipment {
+pub(crate) struct MoveBatch {
     pub request: RequestId,
-    pub layout: Arc<Layout>,
+    pub layout: Arc<WriteLayout>,
     pub moves: Vec<Misplaced>,
 }
 
@@ -49,13 +49,13 @@ pub(super) struct Mover {
     proposed: Stage,
     /// The latest stage that has been applied, and a log index that is not before its entry.
     reached: (Stage, u64),
-    /// The shelves before this one have nothing to move.
-    cursor: ShelfId,
-    step: Step,
+    /// The slabs before this one have nothing to move.
+    cursor: SlabId,
+    step: MoveStep,
     paused_until: Moment,
 }
 
-enum Step {
+enum MoveStep {
     ToInspect,
     Inspecting,
     Shipping { rest: VecDeque<Misplaced>, awaited: BTreeMap<RequestId, Vec<Misplaced>> },
@@ -63,61 +63,63 @@ enum Step {
 }
 
 impl Mover {
-    pub fn new(state: &State) -> Self {
+    pub fn new(state: &PartitionState) -> Self {
         Self {
             proposed: state.stage(),
             reached: (state.stage(), state.applied),
-            cursor: ShelfId { cell: CellId(0), number: 0 },
-            step: Step::ToInspect,
+            cursor: SlabId { cell: CellId(0), number: 0 },
+            step: MoveStep::ToInspect,
             paused_until: Moment::ZERO,
         }
     }
 
     /// Must come before any write is decided under the server's layout, so that the log shows the
     /// stage ahead of the writes that rely on it.
-    pub fn follow_layout(&mut self, state: &State, proposals: &mut Proposals) {
+    pub fn follow_layout(&mut self, state: &PartitionState, proposals: &mut Proposals) {
         let stage = state.layout.stage;
-        if stage > self.proposed && stage.phase != Phase::Posted {
+        if stage > self.proposed && stage.phase != Phase::Preparing {
             self.proposed = stage;
-            proposals.push(Command::Advance(Advance::to(&state.layout, state.partition)));
+            proposals.push(PartitionCommand::Advance(Advance::to(&state.layout, state.partition)));
         }
     }
 
     /// The partition's stage, if it has done all that the stage asks of it.
-    pub fn finished(&self, state: &State, settled: u64) -> Option<Stage> {
+    pub fn finished(&self, state: &PartitionState, settled: u64) -> Option<Stage> {
         let (stage, index) = self.reached;
         let is_done = match stage.phase {
             // No replica may answer a search any more without knowing of the generation.
             Phase::Announced => settled >= index,
             Phase::Switched => {
-                state.ledger.intents.values().all(|intent| intent.stage >= stage)
+                state.protocol.intents.values().all(|intent| intent.stage >= stage)
                     && state.next_to_hand_over().is_none()
                     && !state.is_handing_over()
             }
-            Phase::Moving => matches!(self.step, Step::Done),
-            Phase::Posted | Phase::Settled => true,
+            Phase::Moving => matches!(self.step, MoveStep::Done),
+            Phase::Preparing | Phase::Stable => true,
         };
         is_done.then_some(stage)
     }
 
     pub fn handle_inspected(
         &mut self,
-        cx: &mut Context,
-        state: &State,
+        cx: &mut WriteContext,
+        state: &PartitionState,
         found: Result<Vec<Misplaced>>,
     ) {
         match found {
-            Ok(rest) => self.step = Step::Shipping { rest: rest.into(), awaited: BTreeMap::new() },
+            Ok(rest) => {
+                self.step = MoveStep::Shipping { rest: rest.into(), awaited: BTreeMap::new() }
+            }
             Err(error) => {
                 cx.output(Output::Damaged { partition: state.partition, error });
-                self.step = Step::ToInspect;
+                self.step = MoveStep::ToInspect;
                 self.paused_until = cx.now + REREAD_PAUSE;
             }
         }
     }
 
-    pub fn handle_shipped(&mut self, cx: &Context, request: RequestId, unsaved: &[u64]) {
-        if let Step::Shipping { rest, awaited } = &mut self.step
+    pub fn handle_shipped(&mut self, cx: &WriteContext, request: RequestId, unsaved: &[u64]) {
+        if let MoveStep::Shipping { rest, awaited } = &mut self.step
             && let Some(moves) = awaited.remove(&request)
             && !unsaved.is_empty()
         {
@@ -126,9 +128,9 @@ impl Mover {
         }
     }
 
-    pub fn poll(&mut self, cx: &mut Context, state: &State, reign: u64) {
+    pub fn poll(&mut self, cx: &mut WriteContext, state: &PartitionState, leader_epoch: u64) {
         // Another leader's word may have ended the stage, but only once nothing was left to move.
-        if state.stage() > self.reached.0 && !matches!(self.step, Step::Inspecting) {
+        if state.stage() > self.reached.0 && !matches!(self.step, MoveStep::Inspecting) {
             *self = Self { proposed: self.proposed, ..Self::new(state) };
         }
         let stage = self.reached.0;
@@ -136,26 +138,26 @@ impl Mover {
             return;
         }
         match &mut self.step {
-            Step::ToInspect if cx.due(self.paused_until) && cx.may_move() => {
-                self.inspect_next_shelf(cx, state, reign);
+            MoveStep::ToInspect if cx.due(self.paused_until) && cx.may_move() => {
+                self.inspect_next_slab(cx, state, leader_epoch);
             }
-            Step::Shipping { rest, awaited } if rest.is_empty() && awaited.is_empty() => {
+            MoveStep::Shipping { rest, awaited } if rest.is_empty() && awaited.is_empty() => {
                 self.cursor.number += 1;
-                self.step = Step::ToInspect;
+                self.step = MoveStep::ToInspect;
                 cx.resume_soon();
             }
-            Step::Shipping { rest, awaited }
+            MoveStep::Shipping { rest, awaited }
                 if !rest.is_empty()
-                    && awaited.len() < MAX_SHIPMENTS
+                    && awaited.len() < MAX_MOVE_BATCHES
                     && cx.due(self.paused_until)
                     && cx.may_move() =>
             {
-                let moves: Vec<_> = rest.drain(..rest.len().min(MOVES_PER_SHIPMENT)).collect();
+                let moves: Vec<_> = rest.drain(..rest.len().min(MOVES_PER_MOVE_BATCH)).collect();
                 cx.spend_moves(moves.len());
                 // Clients' requests are numbered from the other end.
                 let request = RequestId(cx.number() | 1 << 63);
                 awaited.insert(request, moves.clone());
-                cx.shipments.push(Shipment { request, layout: state.layout.clone(), moves });
+                cx.move_batches.push(MoveBatch { request, layout: state.layout.clone(), moves });
                 cx.resume_soon();
             }
             _ => {}
@@ -163,33 +165,42 @@ impl Mover {
     }
 
     /// The new cells need no inspection: only writes under the new router have reached them.
-    fn inspect_next_shelf(&mut self, cx: &mut Context, state: &State, reign: u64) {
+    fn inspect_next_slab(
+        &mut self,
+        cx: &mut WriteContext,
+        state: &PartitionState,
+        leader_epoch: u64,
+    ) {
         let index = state.index.read();
         let first_new_cell = state.layout.first_new_cell();
-        let mut shelves = index.graph.all_shelves();
-        let next = shelves.find(|shelf| shelf.id() >= self.cursor && shelf.counts().live() > 0);
-        let Some(shelf) = next.filter(|shelf| shelf.id().cell < first_new_cell) else {
-            self.step = Step::Done;
+        let mut slabs = index.graph.all_slabs();
+        let next = slabs.find(|slab| slab.id() >= self.cursor && slab.counts().live() > 0);
+        let Some(slab) = next.filter(|slab| slab.id().cell < first_new_cell) else {
+            self.step = MoveStep::Done;
             return;
         };
-        self.cursor = shelf.id();
-        self.step = Step::Inspecting;
-        cx.spend_moves(shelf.counts().live() / INSPECTIONS_PER_MOVE);
-        let addresses = (0..shelf.slots()).map(|index| shelf.id().address(index));
+        self.cursor = slab.id();
+        self.step = MoveStep::Inspecting;
+        cx.spend_moves(slab.counts().live() / INSPECTIONS_PER_MOVE);
+        let addresses = (0..slab.slots()).map(|index| slab.id().address(index));
         let inspection = Inspection::of(&index, state.layout.clone(), addresses);
-        cx.spawn(state.partition, Work::Inspect { reign, inspection });
+        cx.spawn(state.partition, JobWork::Inspect { leader_epoch, inspection });
     }
 }
 
-/// The live records of one shelf, whose homes are to be found. Codes are too coarse to tell.
+/// The live records of one slab, whose homes are to be found. Codes are too coarse to tell.
 pub(crate) struct Inspection {
-    layout: Arc<Layout>,
+    layout: Arc<WriteLayout>,
     in_memory: Vec<(Address, OwnedRecord)>,
     on_disk: Vec<(Address, RecordHandle)>,
 }
 
 impl Inspection {
-    fn of(index: &Index, layout: Arc<Layout>, addresses: impl Iterator<Item = Address>) -> Self {
+    fn of(
+        index: &Index,
+        layout: Arc<WriteLayout>,
+        addresses: impl Iterator<Item = Address>,
+    ) -> Self {
         let (mut in_memory, mut on_disk) = (Vec::new(), Vec::new());
         for address in addresses {
             match index.locate(address) {
@@ -207,9 +218,9 @@ impl Inspection {
         let mut inspect = |&address: &Address, Record { id, version, vector }: Record<'_>| {
             let home = self.layout.home(vector);
             if home != address.cell {
-                let listing = Listing { address, version };
+                let dir_entry = DirectoryEntry { address, version };
                 let vector = vector.to_vec().into();
-                misplaced.push(Misplaced { id, listing, vector, home });
+                misplaced.push(Misplaced { id, dir_entry, vector, home });
             }
         };
         self.in_memory.iter().for_each(|(address, record)| inspect(address, record.as_record()));

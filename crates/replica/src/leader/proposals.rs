@@ -6,9 +6,9 @@ use std::time::Duration;
 use trellis_consensus::{Groups, Urgency};
 use trellis_types::{Moment, PartitionId};
 
-use crate::context::Context;
-use crate::message::Ticket;
-use crate::state::Command;
+use crate::context::WriteContext;
+use crate::message::ItemTicket;
+use crate::state::PartitionCommand;
 
 /// How long a command that no client waits for may wait for an entry to ride in.
 const LINGER: Duration = Duration::from_millis(50);
@@ -23,7 +23,7 @@ const BUSY_PAUSE: Duration = Duration::from_millis(5);
 #[derive(Default)]
 pub(crate) struct Proposals {
     /// Each source of commands bounds how many it has outstanding.
-    commands: VecDeque<Command>,
+    commands: VecDeque<PartitionCommand>,
     /// When the commands must go. `None` if there are none.
     due: Option<Moment>,
     unapplied: VecDeque<u64>,
@@ -32,13 +32,13 @@ pub(crate) struct Proposals {
 
 impl Proposals {
     /// Adds a command that a client is waiting for.
-    pub fn push(&mut self, command: Command) {
+    pub fn push(&mut self, command: PartitionCommand) {
         self.commands.push_back(command);
         self.hurry();
     }
 
     /// Adds a command that can wait a little.
-    pub fn push_lazily(&mut self, command: Command, now: Moment) {
+    pub fn push_lazily(&mut self, command: PartitionCommand, now: Moment) {
         self.commands.push_back(command);
         self.due.get_or_insert(now + LINGER);
     }
@@ -61,17 +61,17 @@ impl Proposals {
     }
 
     /// The writes that have not been proposed.
-    pub fn tickets(&self) -> impl Iterator<Item = Ticket> {
-        self.commands.iter().filter_map(Command::ticket)
+    pub fn tickets(&self) -> impl Iterator<Item = ItemTicket> {
+        self.commands.iter().filter_map(PartitionCommand::ticket)
     }
 
     /// Proposes an entry if one is due, and returns its index and the writes that it begins.
     pub fn flush(
         &mut self,
-        cx: &mut Context,
+        cx: &mut WriteContext,
         groups: &mut Groups,
         partition: PartitionId,
-    ) -> Option<(u64, Vec<Ticket>)> {
+    ) -> Option<(u64, Vec<ItemTicket>)> {
         if self.unapplied.len() >= MAX_UNAPPLIED_ENTRIES
             || !cx.due(self.due?.max(self.paused_until))
         {

@@ -1,6 +1,6 @@
 //! The whole write path of one server: its replicas, its gateway, and the checks that it runs.
 
-mod notes;
+mod messages;
 mod requests;
 
 use std::collections::BTreeMap;
@@ -9,20 +9,20 @@ use std::time::Duration;
 
 use trellis_consensus::{Groups, ReadId};
 use trellis_graph::LongVectors;
-use trellis_search::Neighbour;
+use trellis_search::LinkCandidate;
 use trellis_store::{Gate, SharedIndex};
 use trellis_types::format::{FormatVersion, Unreadable};
 use trellis_types::{CollectionId, Moment, PartitionId, ServerId};
 
 use crate::check::Check;
-use crate::context::Context;
+use crate::context::WriteContext;
 use crate::gateway::Gateway;
 use crate::leader::Leader;
 use crate::replica::Replica;
-use crate::state::State;
+use crate::state::PartitionState;
 use crate::{
-    Capture, Checkpoint, Done, Error, Figures, Layout, Message, Output, Progress, Reply, Stored,
-    Topology, WiringTicket,
+    Done, Error, GrowthProgress, LinkingTicket, Output, ReplicaCapture, ReplicaCheckpoint,
+    ReplicaFigures, ReplicaPacket, Stored, Topology, WriteLayout, WritePathReply,
 };
 
 /// However slow the pace is meant to be, a generation must end.
@@ -30,8 +30,8 @@ const MIN_MOVES_PER_S: u32 = 20;
 
 /// A state machine with no I/O of its own. Give it a turn's events, and then [`poll`](Self::poll).
 pub struct Partitions {
-    cx: Context,
-    layouts: BTreeMap<CollectionId, Arc<Layout>>,
+    cx: WriteContext,
+    layouts: BTreeMap<CollectionId, Arc<WriteLayout>>,
     replicas: BTreeMap<PartitionId, Replica>,
     gateway: Gateway,
     checks: Vec<Check>,
@@ -39,10 +39,10 @@ pub struct Partitions {
 
 /// What the server holds and believes.
 impl Partitions {
-    /// `seed` must differ from run to run, so that no answer to an earlier run is mistaken.
+    /// `seed` must differ from boot to boot, so that no answer to an earlier boot is mistaken.
     pub fn new(me: ServerId, seed: u64) -> Self {
         Self {
-            cx: Context::new(me, seed),
+            cx: WriteContext::new(me, seed),
             layouts: BTreeMap::new(),
             replicas: BTreeMap::new(),
             gateway: Gateway::default(),
@@ -68,8 +68,8 @@ impl Partitions {
 
     /// Adds a collection, or takes it to a later stage. Every server needs every collection,
     /// whether or not it holds a replica.
-    pub fn add_collection(&mut self, layout: Arc<Layout>) {
-        let is_same = |other: &Layout| other.collection == layout.collection;
+    pub fn add_collection(&mut self, layout: Arc<WriteLayout>) {
+        let is_same = |other: &WriteLayout| other.collection == layout.collection;
         for replica in self.replicas.values_mut().filter(|replica| is_same(&replica.state.layout)) {
             replica.set_layout(layout.clone());
         }
@@ -90,21 +90,21 @@ impl Partitions {
         }
         self.gateway.forget(&mut self.cx, &layout);
         for check in self.checks.extract_if(.., |check| check.layout.collection == collection) {
-            self.cx.reply(check.request, Reply::Failed(Error::NoSuchCollection));
+            self.cx.reply(check.request, WritePathReply::Failed(Error::NoSuchCollection));
         }
     }
 
-    pub fn layout(&self, collection: CollectionId) -> Option<&Arc<Layout>> {
+    pub fn layout(&self, collection: CollectionId) -> Option<&Arc<WriteLayout>> {
         self.layouts.get(&collection)
     }
 
     pub fn set_topology(&mut self, topology: Topology) {
-        for partition in self.cx.atlas.elected_in(&topology) {
+        for partition in self.cx.topology_cache.elected_in(&topology) {
             let leaders = self.replicas.values_mut().filter_map(|replica| replica.leader.as_mut());
             leaders.for_each(|leader| leader.handle_elected(partition));
         }
-        let failed = self.cx.atlas.failed_in(&topology);
-        self.cx.atlas.set_topology(topology, self.cx.now);
+        let failed = self.cx.topology_cache.failed_in(&topology);
+        self.cx.topology_cache.set_topology(topology, self.cx.now);
         self.gateway.abandon(&mut self.cx, &failed);
         self.cx.resume_soon();
     }
@@ -137,7 +137,7 @@ impl Partitions {
         self.replicas.get(&partition).map(|replica| &replica.state.index)
     }
 
-    pub fn figures(&self, partition: PartitionId) -> Option<Figures> {
+    pub fn figures(&self, partition: PartitionId) -> Option<ReplicaFigures> {
         self.replicas.get(&partition).map(Replica::figures)
     }
 
@@ -147,7 +147,7 @@ impl Partitions {
     }
 
     /// `None` unless the replica leads.
-    pub fn progress(&self, partition: PartitionId) -> Option<Progress> {
+    pub fn progress(&self, partition: PartitionId) -> Option<GrowthProgress> {
         self.replicas.get(&partition)?.progress()
     }
 
@@ -169,13 +169,17 @@ impl Partitions {
     }
 
     /// Begins a checkpoint, unless one is under way. `afresh`, it needs no earlier layer of the graph.
-    pub fn capture(&mut self, partition: PartitionId, afresh: bool) -> Option<Capture> {
+    pub fn capture(&mut self, partition: PartitionId, afresh: bool) -> Option<ReplicaCapture> {
         let replica = self.replicas.get_mut(&partition)?;
         replica.saver.capture(&replica.state, afresh, self.cx.format)
     }
 
     /// Begins to switch to the checkpoint's files, and free what it saved. `None` if it failed.
-    pub fn finish_checkpoint(&mut self, partition: PartitionId, checkpoint: Option<Checkpoint>) {
+    pub fn finish_checkpoint(
+        &mut self,
+        partition: PartitionId,
+        checkpoint: Option<ReplicaCheckpoint>,
+    ) {
         if let Some(replica) = self.replicas.get_mut(&partition) {
             replica.saver.finish(&mut replica.state, checkpoint);
         }
@@ -205,7 +209,7 @@ impl Partitions {
             replica.step_down(&mut self.cx);
             replica.leader = Some(Leader::new(&mut self.cx, &replica.state));
             replica.state.index.set_leads(true);
-            self.cx.atlas.learn_leader(partition, self.cx.me);
+            self.cx.topology_cache.learn_leader(partition, self.cx.me);
         }
     }
 
@@ -244,10 +248,10 @@ impl Partitions {
 
 /// The other events, and the end of a turn.
 impl Partitions {
-    pub fn handle_message(&mut self, from: ServerId, message: Message, now: Moment) {
+    pub fn handle_packet(&mut self, from: ServerId, packet: ReplicaPacket, now: Moment) {
         self.cx.note_event(now);
-        for note in message.0 {
-            self.handle_note(from, note);
+        for message in packet.0 {
+            self.handle_message(from, message);
         }
     }
 
@@ -258,11 +262,11 @@ impl Partitions {
         }
     }
 
-    /// Every wiring search must end here, with `None` if it failed.
+    /// Every linking search must end here, with `None` if it failed.
     pub fn handle_neighbours(
         &mut self,
-        ticket: WiringTicket,
-        found: Option<Vec<Neighbour>>,
+        ticket: LinkingTicket,
+        found: Option<Vec<LinkCandidate>>,
         now: Moment,
     ) {
         self.cx.note_event(now);
@@ -274,8 +278,8 @@ impl Partitions {
     /// Proposes and sends what the turn's events call for. Drain `groups` afterwards.
     pub fn poll(&mut self, groups: &mut Groups, now: Moment) -> Vec<Output> {
         self.cx.begin_poll(now);
-        for shipment in std::mem::take(&mut self.cx.shipments) {
-            self.gateway.ship(&mut self.cx, shipment);
+        for move_batch in std::mem::take(&mut self.cx.move_batches) {
+            self.gateway.ship(&mut self.cx, move_batch);
         }
         self.gateway.poll(&mut self.cx);
         self.checks.retain_mut(|check| {
@@ -288,7 +292,7 @@ impl Partitions {
             leaders.for_each(|leader| leader.handle_shipped(&self.cx, request, &unsaved));
         }
         let leaders = self.replicas.values().filter_map(|replica| replica.leader.as_ref());
-        self.cx.wiring_backlog = leaders.map(|leader| leader.wiring_backlog()).sum();
+        self.cx.linking_backlog = leaders.map(|leader| leader.linking_backlog()).sum();
         for replica in self.replicas.values_mut() {
             replica.poll(&mut self.cx, groups);
         }
@@ -301,7 +305,10 @@ impl Partitions {
         self.cx.wake()
     }
 
-    fn leading(&mut self, partition: PartitionId) -> Option<(&mut Leader, &State, &mut Context)> {
+    fn leading(
+        &mut self,
+        partition: PartitionId,
+    ) -> Option<(&mut Leader, &PartitionState, &mut WriteContext)> {
         let replica = self.replicas.get_mut(&partition)?;
         Some((replica.leader.as_mut()?, &replica.state, &mut self.cx))
     }

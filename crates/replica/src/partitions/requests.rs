@@ -8,7 +8,7 @@ use trellis_types::{CollectionId, Moment};
 
 use super::Partitions;
 use crate::check::Check;
-use crate::{Error, Layout, Reply, RequestId, Write};
+use crate::{Error, RequestId, Write, WriteLayout, WritePathReply};
 
 const MAX_CHECKS: usize = 16;
 
@@ -83,12 +83,12 @@ impl Partitions {
         request: RequestId,
         collection: CollectionId,
         now: Moment,
-        begin: impl FnOnce(&mut Self, Arc<Layout>) -> Result<(), Error>,
+        begin: impl FnOnce(&mut Self, Arc<WriteLayout>) -> Result<(), Error>,
     ) {
         self.cx.note_event(now);
         let layout = self.layouts.get(&collection).cloned().ok_or(Error::NoSuchCollection);
         if let Err(error) = layout.and_then(|layout| begin(self, layout)) {
-            self.cx.reply(request, Reply::Failed(error));
+            self.cx.reply(request, WritePathReply::Failed(error));
         }
     }
 }

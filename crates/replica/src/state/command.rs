@@ -7,55 +7,57 @@ use trellis_graph::{Adoption, Neighbour, Splice};
 use trellis_types::format::{self, Format, Unreadable};
 use trellis_types::{Address, PartitionId};
 
-use super::{Advance, Listing, Parcel, Receipt, Stretch};
-use crate::message::{Ticket, Upsert};
+use super::{Advance, DirectoryEntry, IdRange, OutboxAck, OutboxBatch};
+use crate::message::{ItemTicket, Upsert};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Command {
-    /// Begin a write of `id`, whose present listing is `old`. Without `new`, it is a delete.
+pub(crate) enum PartitionCommand {
+    /// Begin a write of `id`, whose present directory entry is `old`. Without `new`, it is a
+    /// delete.
     Intend {
-        ticket: Ticket,
+        ticket: ItemTicket,
         id: u64,
-        old: Option<Listing>,
+        old: Option<DirectoryEntry>,
         new: Option<Upsert>,
         is_move: bool,
         /// The partitions that would have stored the upserts that this one has overtaken.
         overtaken_in: BTreeSet<PartitionId>,
     },
-    /// Do what another partition's letters say.
-    Deliver { from: PartitionId, parcel: Parcel },
-    /// Forget the letters that a receipt covers, and take the next step of their writes.
-    Record { from: PartitionId, receipt: Receipt },
+    /// Do what another partition's messages say.
+    Deliver { from: PartitionId, batch: OutboxBatch },
+    /// Forget the messages that an ack covers, and take the next step of their writes.
+    Record { from: PartitionId, ack: OutboxAck },
     /// Give a vertex these edges, and ask their targets for edges back.
-    Wire { vertex: Address, edges: Vec<Sighting> },
+    Link { vertex: Address, edges: Vec<ObservedNeighbour> },
     /// Begin a round of reclaiming, for all present tombstones.
     Condemn,
-    /// Remove the edges to condemned slots from the next few shelves.
-    Sweep { shelves: u32 },
+    /// Remove the edges to condemned slots from the next few slabs.
+    Sweep { slabs: u32 },
     /// Give in-edges to vertices that no walk leads to.
     Adopt(Vec<Adoption>),
     /// Go on to a later stage of the collection.
     Advance(Advance),
-    /// Post these listings to the new partitions, and take no more orders for their shares of ids.
-    HandOver(Stretch),
+    /// Send these directory entries to the new partitions, and take no more requests for their
+    /// shares of ids.
+    HandOver(IdRange),
     /// Take up the oldest offers of back-edges, or turn them down, one for each item.
-    Link(Vec<Option<Splice>>),
+    PlaceBackEdges(Vec<Option<Splice>>),
     /// Free the next few slots of a round that every partition has answered.
     Free,
 }
 
-impl Format for Command {
+impl Format for PartitionCommand {
     const NAME: &'static str = "partition command";
 }
 
 /// A vertex that was seen alive while its partition was in reclaim epoch `epoch`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Sighting {
+pub(crate) struct ObservedNeighbour {
     pub neighbour: Neighbour,
     pub epoch: u64,
 }
 
-impl Command {
+impl PartitionCommand {
     /// Appends the command to an entry.
     pub fn encode(&self, entry: &mut Vec<u8>) {
         format::append(self, entry);
@@ -70,12 +72,12 @@ impl Command {
     }
 
     /// The client's write that it begins.
-    pub fn ticket(&self) -> Option<Ticket> {
+    pub fn ticket(&self) -> Option<ItemTicket> {
         if let Self::Intend { ticket, .. } = self { Some(*ticket) } else { None }
     }
 
     /// Whether a client waits until all searches see its effect.
     pub fn must_settle_promptly(&self) -> bool {
-        matches!(self, Self::Deliver { parcel, .. } if parcel.letters.iter().any(|l| l.is_urgent()))
+        matches!(self, Self::Deliver { batch, .. } if batch.messages.iter().any(|l| l.is_urgent()))
     }
 }

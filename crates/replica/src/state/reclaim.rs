@@ -2,7 +2,7 @@
 //!
 //! A partition works in rounds. It raises its epoch and condemns its tombstones to every partition,
 //! itself included. From then on each admits only edges whose targets were seen alive in the new
-//! epoch, sweeps its shelves once for the edges that it already has, and answers. After the last
+//! epoch, sweeps its slabs once for the edges that it already has, and answers. After the last
 //! answer the slots are freed, a few at a time. One cursor serves all sweeps, so a pass costs the
 //! same however many partitions are waiting for it.
 
@@ -10,27 +10,27 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trellis_graph::{Link, ShelfId};
+use trellis_graph::{EdgeRef, SlabId};
 use trellis_types::{Address, CellId, PartitionId};
 
-use super::{Event, Letter, State};
+use super::{OutboxMessage, PartitionState, StateEvent};
 
-/// Bounds the size of a letter.
+/// Bounds the size of a message.
 const MAX_ROUND_SLOTS: usize = 1 << 15;
 const SLOTS_FREED_AT_ONCE: usize = 1024;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Reclaim {
-    round: Option<Round>,
+    round: Option<ReclaimRound>,
     /// The latest epoch that each partition has announced.
     epochs: BTreeMap<PartitionId, u64>,
     sweeps: BTreeMap<PartitionId, Sweep>,
-    cursor: Cursor,
+    cursor: SweepCursor,
 }
 
 /// This partition's own slots, while others sweep.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct Round {
+struct ReclaimRound {
     slots: Arc<[Address]>,
     unanswered: BTreeSet<PartitionId>,
     freed: usize,
@@ -40,15 +40,15 @@ struct Round {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Sweep {
     slots: Arc<[Address]>,
-    until: Cursor,
+    until: SweepCursor,
 }
 
-/// The first shelf that this lap of the partition has not swept.
+/// The first slab that this lap of the partition has not swept.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct Cursor {
+struct SweepCursor {
     lap: u64,
     cell: CellId,
-    shelf: u32,
+    slab: u32,
 }
 
 impl Reclaim {
@@ -69,9 +69,9 @@ impl Reclaim {
     }
 }
 
-impl State {
+impl PartitionState {
     pub(super) fn condemn(&mut self) {
-        if self.ledger.reclaim.is_in_round() {
+        if self.protocol.reclaim.is_in_round() {
             return;
         }
         let slots: Arc<[_]> = self.index.read().graph.tombstones().take(MAX_ROUND_SLOTS).collect();
@@ -82,93 +82,96 @@ impl State {
         };
         let unanswered: BTreeSet<_> = self.partitions().iter().copied().collect();
         for &partition in &unanswered {
-            self.post(partition, Letter::Condemn { epoch, slots: slots.clone() });
+            self.enqueue(partition, OutboxMessage::Condemn { epoch, slots: slots.clone() });
         }
-        self.ledger.reclaim.round = Some(Round { slots, unanswered, freed: 0 });
+        self.protocol.reclaim.round = Some(ReclaimRound { slots, unanswered, freed: 0 });
     }
 
     pub(super) fn begin_sweep(&mut self, owner: PartitionId, epoch: u64, slots: &[Address]) {
-        self.ledger.reclaim.epochs.insert(owner, epoch);
+        self.protocol.reclaim.epochs.insert(owner, epoch);
         self.index.open_gate();
         self.void_offers(slots);
         // Most partitions are far away. Keeping all their slots would take memory in proportion
         // to the whole collection.
         let slots: Arc<[_]> = {
             let (index, cells) = (self.index.read(), self.cell_count());
-            let is_near = |cell: CellId| (cell.0 as usize) < cells && index.graph.mentions(cell);
+            let is_near = |cell: CellId| (cell.0 as usize) < cells && index.graph.refers_to(cell);
             let by_cell = slots.chunk_by(|a, b| a.cell == b.cell);
             by_cell.filter(|slots| is_near(slots[0].cell)).flatten().copied().collect()
         };
         if slots.is_empty() {
-            return self.post(owner, Letter::Swept { epoch });
+            return self.enqueue(owner, OutboxMessage::Swept { epoch });
         }
-        let cursor = self.ledger.reclaim.cursor;
-        let until = Cursor { lap: cursor.lap + 1, ..cursor };
-        self.ledger.reclaim.sweeps.insert(owner, Sweep { slots, until });
+        let cursor = self.protocol.reclaim.cursor;
+        let until = SweepCursor { lap: cursor.lap + 1, ..cursor };
+        self.protocol.reclaim.sweeps.insert(owner, Sweep { slots, until });
     }
 
-    pub(super) fn sweep(&mut self, shelves: u32) {
-        for _ in 0..shelves {
-            if !self.ledger.reclaim.is_sweeping() {
+    pub(super) fn sweep(&mut self, slabs: u32) {
+        for _ in 0..slabs {
+            if !self.protocol.reclaim.is_sweeping() {
                 return;
             }
             self.index.open_gate();
-            self.sweep_next_shelf();
-            let Reclaim { sweeps, epochs, cursor, .. } = &mut self.ledger.reclaim;
+            self.sweep_next_slab();
+            let Reclaim { sweeps, epochs, cursor, .. } = &mut self.protocol.reclaim;
             for (owner, _) in sweeps.extract_if(.., |_, sweep| sweep.until <= *cursor) {
-                self.ledger.mail.outbox(owner).post(Letter::Swept { epoch: epochs[&owner] });
+                self.protocol
+                    .mailboxes
+                    .outbox(owner)
+                    .enqueue(OutboxMessage::Swept { epoch: epochs[&owner] });
             }
         }
     }
 
-    fn sweep_next_shelf(&mut self) {
-        let Cursor { lap, cell, shelf: number } = self.ledger.reclaim.cursor;
+    fn sweep_next_slab(&mut self) {
+        let SweepCursor { lap, cell, slab: number } = self.protocol.reclaim.cursor;
         let index = self.index.read();
-        let next = index.graph.all_shelves().find(|shelf| shelf.id() >= ShelfId { cell, number });
-        let Some(shelf) = next else {
-            self.ledger.reclaim.cursor = Cursor { lap: lap + 1, ..Cursor::default() };
+        let next = index.graph.all_slabs().find(|slab| slab.id() >= SlabId { cell, number });
+        let Some(slab) = next else {
+            self.protocol.reclaim.cursor = SweepCursor { lap: lap + 1, ..SweepCursor::default() };
             return;
         };
-        let links = shelf.links_to(|target| self.condemned_on(target));
-        let ShelfId { cell, number } = shelf.id();
+        let edge_refs = slab.edges_to(|target| self.condemned_on(target));
+        let SlabId { cell, number } = slab.id();
         drop(index);
-        self.ledger.reclaim.cursor = Cursor { lap, cell, shelf: number + 1 };
-        self.unlink(&links);
+        self.protocol.reclaim.cursor = SweepCursor { lap, cell, slab: number + 1 };
+        self.remove_edges(&edge_refs);
     }
 
-    pub(super) fn unlink(&mut self, links: &[Link]) {
-        if links.is_empty() {
+    pub(super) fn remove_edges(&mut self, edge_refs: &[EdgeRef]) {
+        if edge_refs.is_empty() {
             return;
         }
-        self.ledger.totals.edits += links.len() as u64;
-        let frayed = self.index.write().graph.unlink(links);
-        for vertex in frayed {
-            if self.ledger.frayed.insert(vertex) {
-                self.events.push(Event::Frayed(vertex));
+        self.protocol.totals.edits += edge_refs.len() as u64;
+        let under_linked = self.index.write().graph.remove_edges(edge_refs);
+        for vertex in under_linked {
+            if self.protocol.under_linked.insert(vertex) {
+                self.events.push(StateEvent::UnderLinked(vertex));
             }
         }
     }
 
     pub(super) fn is_condemned(&self, address: Address) -> bool {
-        self.condemned_on(ShelfId::of(address).0).contains(&address)
+        self.condemned_on(SlabId::of(address).0).contains(&address)
     }
 
-    fn condemned_on(&self, shelf: ShelfId) -> &[Address] {
-        let sweep = self.ledger.reclaim.sweeps.get(&self.owner(shelf.cell));
+    fn condemned_on(&self, slab: SlabId) -> &[Address] {
+        let sweep = self.protocol.reclaim.sweeps.get(&self.owner(slab.cell));
         let slots = sweep.map_or(&[][..], |sweep| &sweep.slots);
-        let slots = &slots[slots.partition_point(|&slot| ShelfId::of(slot).0 < shelf)..];
-        &slots[..slots.iter().take_while(|&&slot| ShelfId::of(slot).0 == shelf).count()]
+        let slots = &slots[slots.partition_point(|&slot| SlabId::of(slot).0 < slab)..];
+        &slots[..slots.iter().take_while(|&&slot| SlabId::of(slot).0 == slab).count()]
     }
 
     pub(super) fn count_swept(&mut self, by: PartitionId, epoch: u64) {
         assert_eq!(epoch, self.index.read().graph.epoch, "a round ends before the next begins");
-        if let Some(round) = &mut self.ledger.reclaim.round {
+        if let Some(round) = &mut self.protocol.reclaim.round {
             round.unanswered.remove(&by);
         }
     }
 
     pub(super) fn free(&mut self) {
-        let under_way = &mut self.ledger.reclaim.round;
+        let under_way = &mut self.protocol.reclaim.round;
         let Some(round) = under_way.as_mut().filter(|round| round.unanswered.is_empty()) else {
             return;
         };
@@ -179,7 +182,7 @@ impl State {
             in_cell.iter().for_each(|&slot| graph.free(slot));
             graph.release_if_empty(in_cell[0].cell);
         }
-        self.ledger.totals.edits += slots.len() as u64;
+        self.protocol.totals.edits += slots.len() as u64;
         round.freed += slots.len();
         under_way.take_if(|round| round.freed == round.slots.len());
     }

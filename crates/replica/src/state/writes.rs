@@ -3,42 +3,43 @@
 //! The directory commits an intent, has the new vector put, and only then has the old one dropped,
 //! so an overwritten id is never absent. Until the old one is gone from every replica the new one
 //! is *provisional*, so no search returns the old after another has returned the new. Each step is
-//! posted by applying the receipt for the one before, so a write finishes under any leader.
+//! enqueued by applying the ack for the one before, so a write finishes under any leader.
 //!
-//! An upsert that stands for others, which it overtook in the directory's queue, also has a forward
-//! left in each of their partitions. Searches then find the id just as if those had been stored
-//! and overwritten.
+//! An upsert that stands for others, which it overtook in the directory's queue, also has a
+//! forwarding pointer left in each of their partitions. Searches then find the id just as if those
+//! had been stored and overwritten.
 
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use trellis_store::{Forward, Provisional};
+use trellis_store::{ForwardingPointer, Provisional};
 use trellis_types::{Address, PartitionId, Stage};
 use trellis_vector::fingerprint;
 
-use super::{Event, Letter, Listing, Put, Receipt, State};
-use crate::message::{Ticket, Upsert};
+use super::{DirectoryEntry, OutboxAck, OutboxMessage, PartitionState, Put, StateEvent};
+use crate::message::{ItemTicket, Upsert};
 
 /// A write that has begun.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Intent {
     /// Whom to tell. It is replicated so that a new leader can.
-    pub ticket: Ticket,
+    pub ticket: ItemTicket,
     /// The partition of the new vector, or of the old one if there is no new.
     pub owner: PartitionId,
     /// The partition's stage when the write began.
     pub stage: Stage,
-    /// The id's listing before the write, and after as much of it as has been recorded.
-    old: Option<Listing>,
-    new: Option<Listing>,
-    /// The old vertex's partition, if that is not the new one's and so needs a letter of its own.
+    /// The id's directory entry before the write, and after as much of it as has been recorded.
+    old: Option<DirectoryEntry>,
+    new: Option<DirectoryEntry>,
+    /// The old vertex's partition, if that is not the new one's and so needs a message of its own.
     /// This and `overtaken_in` are cleared when only the `Confirm` is left.
     drops_in: Option<PartitionId>,
-    /// The partitions that are sent a `Forward`, at the same time as the old vertex's letter.
+    /// The partitions that are sent a `ForwardingPointer`, at the same time as the old vertex's
+    /// message.
     overtaken_in: BTreeSet<PartitionId>,
-    /// How many letters of the present step still lack a recorded receipt.
-    unreceipted: u32,
+    /// How many messages of the present step still lack a recorded ack.
+    unacked: u32,
     /// It overwrites a vector, whether stored or overtaken, and so ends with a `Confirm`. A move
     /// does not: whichever copy a search returns, the vector is the same.
     confirms: bool,
@@ -51,41 +52,42 @@ impl Intent {
         self.drops_in.into_iter().chain([self.owner]).chain(self.overtaken_in.iter().copied())
     }
 
-    /// Whether the write is saved once this letter of it has been receipted.
-    pub fn is_last_step(&self, letter: &Letter) -> bool {
-        match letter {
-            Letter::Put(_) => self.drops_in.is_none() && !self.confirms,
-            Letter::Confirm { .. } => true,
+    /// Whether the write is saved once this message of it has been acked.
+    pub fn is_last_step(&self, message: &OutboxMessage) -> bool {
+        match message {
+            OutboxMessage::Put(_) => self.drops_in.is_none() && !self.confirms,
+            OutboxMessage::Confirm { .. } => true,
             _ => !self.confirms,
         }
     }
 
-    /// The letters of the next step, with their destinations. `letter` is one of the step before.
-    fn step_after(&mut self, id: u64, letter: Letter) -> Vec<(PartitionId, Letter)> {
+    /// The messages of the next step, with their destinations. `message` is one of the step before.
+    fn step_after(&mut self, id: u64, message: OutboxMessage) -> Vec<(PartitionId, OutboxMessage)> {
         let mut step = Vec::new();
-        if let (Letter::Put(Put { vector, .. }), Some(new)) = (letter, self.new) {
-            let forward = |&to| (to, Letter::Forward { id, new, vector: vector.clone() });
-            step.extend(self.overtaken_in.iter().map(forward));
-            if let Some((to, Listing { address, .. })) = self.drops_in.zip(self.old) {
+        if let (OutboxMessage::Put(Put { vector, .. }), Some(new)) = (message, self.new) {
+            let forwarding_pointer =
+                |&to| (to, OutboxMessage::ForwardingPointer { id, new, vector: vector.clone() });
+            step.extend(self.overtaken_in.iter().map(forwarding_pointer));
+            if let Some((to, DirectoryEntry { address, .. })) = self.drops_in.zip(self.old) {
                 let vector = if self.confirms { vector } else { Bytes::new() };
-                step.push((to, Letter::Supersede { id, address, new, vector }));
+                step.push((to, OutboxMessage::Supersede { id, address, new, vector }));
             }
         }
         if step.is_empty() {
             (self.drops_in, self.overtaken_in) = Default::default();
-            step.push((self.owner, Letter::Confirm { id }));
+            step.push((self.owner, OutboxMessage::Confirm { id }));
         }
         step
     }
 }
 
-impl State {
-    /// At the directory: begins a write, by posting its first letter.
+impl PartitionState {
+    /// At the directory: begins a write, by enqueuing its first message.
     pub(super) fn intend(
         &mut self,
-        ticket: Ticket,
+        ticket: ItemTicket,
         id: u64,
-        old: Option<Listing>,
+        old: Option<DirectoryEntry>,
         new: Option<Upsert>,
         is_move: bool,
         mut overtaken_in: BTreeSet<PartitionId>,
@@ -93,18 +95,20 @@ impl State {
         let replaces = old.map(|old| old.address);
         let is_provisional = old.is_some() && new.is_some() && !is_move;
         let is_delete = new.is_none();
-        let (owner, letter) = match (new, replaces) {
+        let (owner, message) = match (new, replaces) {
             (Some(Upsert { cell, vector, .. }), _) => {
-                self.ledger.last_version += 1;
-                let version = self.ledger.last_version;
+                self.protocol.last_version += 1;
+                let version = self.protocol.last_version;
                 let put = Put { id, version, cell, vector, replaces, is_provisional };
-                (self.owner(cell), Letter::Put(put))
+                (self.owner(cell), OutboxMessage::Put(put))
             }
-            (None, Some(address)) => (self.owner(address.cell), Letter::Drop { id, address }),
+            (None, Some(address)) => {
+                (self.owner(address.cell), OutboxMessage::Drop { id, address })
+            }
             (None, None) => unreachable!("deleting an absent id needs no intent"),
         };
         let old_owner = replaces.map(|old| self.owner(old.cell));
-        // Dropping the old vertex leaves a forward in its partition anyway.
+        // Dropping the old vertex leaves a forwarding pointer in its partition anyway.
         overtaken_in.retain(|&partition| Some(partition) != old_owner);
         let intent = Intent {
             ticket,
@@ -115,35 +119,36 @@ impl State {
             drops_in: old_owner.filter(|&old_owner| old_owner != owner),
             confirms: is_provisional || !overtaken_in.is_empty(),
             overtaken_in,
-            unreceipted: 1,
+            unacked: 1,
             is_delete,
         };
-        let earlier = self.ledger.intents.insert(id, intent);
+        let earlier = self.protocol.intents.insert(id, intent);
         assert!(earlier.is_none(), "an id has one write at a time");
-        self.post(owner, letter);
-        self.events.push(Event::Intended { ticket, id });
+        self.enqueue(owner, message);
+        self.events.push(StateEvent::Intended { ticket, id });
     }
 
-    /// At the directory: takes each write whose letter was receipted a step further, or ends it.
-    pub(super) fn record(&mut self, from: PartitionId, receipt: &Receipt) {
-        while let Some((letter, answer)) = self.ledger.mail.outbox(from).take_receipted(receipt) {
-            self.ledger.handover.unreceipted -=
-                usize::from(matches!(letter, Letter::TakeOver { .. }));
-            let Some(id) = letter.id() else { continue };
-            let intent = self.ledger.intents.get_mut(&id).expect("a write's letter has an intent");
-            if let Letter::Put(Put { version, .. }) = letter {
+    /// At the directory: takes each write whose message was acked a step further, or ends it.
+    pub(super) fn record(&mut self, from: PartitionId, ack: &OutboxAck) {
+        while let Some((message, answer)) = self.protocol.mailboxes.outbox(from).take_acked(ack) {
+            self.protocol.handover.unacked -=
+                usize::from(matches!(message, OutboxMessage::TakeOver { .. }));
+            let Some(id) = message.id() else { continue };
+            let intent =
+                self.protocol.intents.get_mut(&id).expect("a write's message has an intent");
+            if let OutboxMessage::Put(Put { version, .. }) = message {
                 let address = answer.expect("an answer is kept until it has been recorded");
-                intent.new = Some(Listing { address, version });
+                intent.new = Some(DirectoryEntry { address, version });
             }
-            intent.unreceipted -= 1;
-            if intent.is_last_step(&letter) {
+            intent.unacked -= 1;
+            if intent.is_last_step(&message) {
                 self.directory.replace(id, intent.old, intent.new);
-                self.ledger.intents.remove(&id);
-                self.events.push(Event::Finished { id });
-            } else if intent.unreceipted == 0 {
-                let step = intent.step_after(id, letter);
-                intent.unreceipted = step.len() as u32;
-                step.into_iter().for_each(|(to, letter)| self.post(to, letter));
+                self.protocol.intents.remove(&id);
+                self.events.push(StateEvent::Finished { id });
+            } else if intent.unacked == 0 {
+                let step = intent.step_after(id, message);
+                intent.unacked = step.len() as u32;
+                step.into_iter().for_each(|(to, message)| self.enqueue(to, message));
             }
         }
     }
@@ -155,7 +160,7 @@ impl State {
         let point = self.layout.space.point_of_stored(&vector);
         if let Some(replaces) = replaces.filter(|_| is_provisional) {
             let mark = Provisional { version, fingerprint: fingerprint(&point), replaces };
-            self.ledger.provisional.insert(id, mark);
+            self.protocol.provisional.insert(id, mark);
             self.index.set_provisional(id, Some(mark));
         }
         let address = {
@@ -163,30 +168,36 @@ impl State {
             let place = index.records.append(id, version, &vector);
             index.graph.insert(cell, &point, place)
         };
-        self.ledger.totals.inserts += 1;
-        self.events.push(Event::Inserted(address));
+        self.protocol.totals.inserts += 1;
+        self.events.push(StateEvent::Inserted(address));
         if let Some(old) = replaces.filter(|old| self.owner(old.cell) == self.partition) {
             let (point, there_by) = (is_provisional.then(|| point.into()), self.applied);
-            self.supersede(old, Forward { id, version, point, to: address, there_by });
+            self.supersede(old, ForwardingPointer { id, version, point, to: address, there_by });
         }
         address
     }
 
-    /// The forward comes first, so that a search which meets the tombstone is sure to find it.
-    pub(super) fn supersede(&mut self, old: Address, forward: Forward) {
-        self.index.forwards.leave(forward);
+    /// The forwarding pointer comes first, so that a search which meets the tombstone is sure to
+    /// find it.
+    pub(super) fn supersede(&mut self, old: Address, forwarding_pointer: ForwardingPointer) {
+        self.index.forwarding_pointers.leave(forwarding_pointer);
         self.drop_vertex(old);
     }
 
-    /// A forward to a vertex that has settled, and which every replica that answers therefore has.
-    /// `vector` is empty for a move.
-    pub(super) fn forward_to_settled(&self, id: u64, new: Listing, vector: &[u8]) -> Forward {
+    /// A forwarding pointer to a vertex that has settled, and which every replica that answers
+    /// therefore has. `vector` is empty for a move.
+    pub(super) fn forward_to_settled(
+        &self,
+        id: u64,
+        new: DirectoryEntry,
+        vector: &[u8],
+    ) -> ForwardingPointer {
         let point = (!vector.is_empty()).then(|| self.layout.space.point_of_stored(vector).into());
-        Forward { id, version: new.version, point, to: new.address, there_by: 0 }
+        ForwardingPointer { id, version: new.version, point, to: new.address, there_by: 0 }
     }
 
     pub(super) fn confirm(&mut self, id: u64) {
-        self.ledger.provisional.remove(&id);
+        self.protocol.provisional.remove(&id);
         self.index.set_provisional(id, None);
     }
 
@@ -194,8 +205,8 @@ impl State {
         let mut index = self.index.write();
         assert!(index.graph.tombstone(address), "the directory lists only live vertices");
         index.last_drop = self.applied;
-        self.ledger.frayed.remove(&address);
-        self.ledger.totals.deletes += 1;
-        self.ledger.totals.edits += 1;
+        self.protocol.under_linked.remove(&address);
+        self.protocol.totals.deletes += 1;
+        self.protocol.totals.edits += 1;
     }
 }

@@ -1,5 +1,5 @@
-//! A small cluster in virtual time. Messages are delayed, reordered and lost, jobs and wiring
-//! searches take a while, and servers crash. A wiring search is answered by brute force.
+//! A small cluster in virtual time. Messages are delayed, reordered and lost, jobs and linking
+//! searches take a while, and servers crash. A linking search is answered by brute force.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -7,16 +7,17 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use trellis_graph::{Router, State};
+use trellis_graph::{Router, SlotState};
 use trellis_replica::{
-    Done, Found, Layout, Output, Reply, Report, RequestId, WiringTicket, Write, Written,
+    CheckSummary, Done, LinkingTicket, Output, RequestId, StoredVector, Write, WriteLayout,
+    WritePathReply, Written,
 };
-use trellis_search::{Neighbour, WiringRequest};
+use trellis_search::{LinkCandidate, LinkingRequest};
 use trellis_store::{MemoryDisk, SharedIndex};
 use trellis_types::{CollectionId, Datatype, Metric, Moment, PartitionId, Schema, ServerId};
 use trellis_vector::{Space, squared_distance};
 
-use crate::server::{Errand, Server, Traffic};
+use crate::server::{Item, Server, Traffic};
 
 pub const SERVERS: u32 = 5;
 pub const TIMEOUT: Duration = Duration::from_secs(5);
@@ -28,25 +29,25 @@ const STEP: Duration = Duration::from_millis(1);
 enum Arrival {
     Traffic(ServerId, Traffic),
     Done(Done),
-    Neighbours(WiringTicket, Option<Vec<Neighbour>>),
+    Neighbours(LinkingTicket, Option<Vec<LinkCandidate>>),
 }
 
 pub struct Cluster {
     pub rng: SmallRng,
     pub now: Moment,
-    pub layout: Arc<Layout>,
+    pub layout: Arc<WriteLayout>,
     /// Partition `n` is on servers `n - 1`, `n` and `n + 1`, counting round.
     pub placement: BTreeMap<PartitionId, Vec<ServerId>>,
     pub servers: BTreeMap<ServerId, Server>,
     pub crashed: BTreeMap<ServerId, Server>,
     pub loss: f64,
     pub disk_full: BTreeSet<ServerId>,
-    /// A wiring search answers with what it saw up to this long ago.
+    /// A linking search answers with what it saw up to this long ago.
     pub search_time: Duration,
     pub searches_fail: bool,
-    /// As real wiring searches may, since no edge leads to a fresh vertex.
+    /// As real linking searches may, since no edge leads to a fresh vertex.
     pub searches_miss_fresh: bool,
-    pub replies: BTreeMap<RequestId, Reply>,
+    pub replies: BTreeMap<RequestId, WritePathReply>,
     arrivals: BTreeMap<(Moment, u64), (ServerId, Arrival)>,
     counter: u64,
 }
@@ -63,7 +64,7 @@ impl Cluster {
         let router = Arc::new(Router::train(DIM, &sample, CELLS));
         let first_partitions = partitions.len();
         let stage = Default::default();
-        let layout = Arc::new(Layout {
+        let layout = Arc::new(WriteLayout {
             collection: COLLECTION,
             space,
             router,
@@ -108,12 +109,12 @@ impl Cluster {
     fn found_groups(&mut self) {
         let all: Vec<_> = self.servers.keys().copied().collect();
         for (&partition, replicas) in &self.placement {
-            let founders: Vec<_> =
-                replicas.iter().map(|id| (*id, self.servers[id].groups.life())).collect();
+            let initial_members: Vec<_> =
+                replicas.iter().map(|id| (*id, self.servers[id].groups.incarnation())).collect();
             for id in replicas {
                 let groups = &mut self.servers.get_mut(id).unwrap().groups;
                 groups.set_servers(&all);
-                assert!(groups.create(partition, &founders, Default::default()));
+                assert!(groups.create(partition, &initial_members, Default::default()));
             }
         }
         self.servers.values_mut().for_each(Server::load_checkpoints);
@@ -166,7 +167,9 @@ impl Cluster {
     pub fn write(&mut self, writes: Vec<Write>) -> Vec<Written> {
         let via = self.any_server();
         let request = self.begin_write(via, writes);
-        let Reply::Written(written) = self.wait(request) else { panic!("the write failed") };
+        let WritePathReply::Written(written) = self.wait(request) else {
+            panic!("the write failed")
+        };
         written
     }
 
@@ -188,11 +191,11 @@ impl Cluster {
         self.replies.contains_key(&request)
     }
 
-    pub fn get(&mut self, ids: Vec<u64>) -> Vec<Found> {
+    pub fn get(&mut self, ids: Vec<u64>) -> Vec<StoredVector> {
         let via = self.any_server();
         let request = self.begin_get(via, ids);
         match self.wait(request) {
-            Reply::Found(found) => found,
+            WritePathReply::Found(found) => found,
             other => panic!("the get ended in {other:?}"),
         }
     }
@@ -202,26 +205,26 @@ impl Cluster {
         let via = self.any_server();
         let request = self.begin_list(via);
         match self.wait(request) {
-            Reply::Listed(page) => page.next.is_none().then_some(page.ids),
+            WritePathReply::Listed(page) => page.next.is_none().then_some(page.ids),
             _ => None,
         }
     }
 
-    pub fn try_check(&mut self) -> Reply {
+    pub fn try_check(&mut self) -> WritePathReply {
         let (request, via) = (self.request(), self.any_server());
         let partitions = &mut self.servers.get_mut(&via).unwrap().partitions;
         partitions.check(request, COLLECTION, 20 * TIMEOUT, self.now);
         self.wait(request)
     }
 
-    pub fn check(&mut self) -> Report {
+    pub fn check(&mut self) -> CheckSummary {
         match self.try_check() {
-            Reply::Report(report) => report,
+            WritePathReply::Report(report) => report,
             other => panic!("the check ended in {other:?}"),
         }
     }
 
-    pub fn wait(&mut self, request: RequestId) -> Reply {
+    pub fn wait(&mut self, request: RequestId) -> WritePathReply {
         let deadline = self.now + 21 * TIMEOUT;
         while !self.replies.contains_key(&request) {
             assert!(self.now < deadline, "{request:?} got no reply");
@@ -256,7 +259,7 @@ impl Cluster {
                     groups.handle_packet(from, *packet, self.now)
                 }
                 Arrival::Traffic(from, Traffic::Writes(message)) => {
-                    partitions.handle_message(from, message, self.now)
+                    partitions.handle_packet(from, message, self.now)
                 }
                 Arrival::Done(done) => partitions.handle_done(done, self.now),
                 Arrival::Neighbours(ticket, found) => {
@@ -267,46 +270,44 @@ impl Cluster {
         for id in self.servers.keys().copied().collect::<Vec<_>>() {
             let server = self.servers.get_mut(&id).unwrap();
             if server.groups.next_tick() <= self.now {
-                server.survey(&self.placement, &self.disk_full);
+                server.update_topology(&self.placement, &self.disk_full);
             }
-            server.turn(self.now).into_iter().for_each(|errand| self.carry_out(id, errand));
+            server.turn(self.now).into_iter().for_each(|item| self.carry_out(id, item));
         }
     }
 
-    fn carry_out(&mut self, id: ServerId, errand: Errand) {
-        match errand {
-            Errand::Send(_, _) if self.rng.random_bool(self.loss) => {}
-            Errand::Send(to, traffic) => {
+    fn carry_out(&mut self, id: ServerId, item: Item) {
+        match item {
+            Item::Send(_, _) if self.rng.random_bool(self.loss) => {}
+            Item::Send(to, traffic) => {
                 let most = if self.rng.random_bool(self.loss) { 200 * STEP } else { STEP };
                 self.schedule(to, most, Arrival::Traffic(id, traffic));
             }
-            Errand::Fetch(from, snapshot) => {
+            Item::Fetch(from, snapshot) => {
                 if let Some(source) = self.servers.get(&from).map(|s| s.blobs(snapshot.group)) {
                     self.servers.get_mut(&id).unwrap().install(snapshot, &source);
                 }
             }
-            Errand::Other(Output::Job(job)) => {
-                self.schedule(id, 3 * STEP, Arrival::Done(job.run()))
-            }
-            Errand::Other(Output::Wire(ticket, request)) => {
+            Item::Other(Output::Job(job)) => self.schedule(id, 3 * STEP, Arrival::Done(job.run())),
+            Item::Other(Output::Link(ticket, request)) => {
                 let found = (!self.searches_fail).then(|| self.nearest(&request));
                 self.schedule(id, self.search_time, Arrival::Neighbours(ticket, found));
             }
-            Errand::Other(Output::Reply(request, reply)) => {
+            Item::Other(Output::Reply(request, reply)) => {
                 assert!(self.replies.insert(request, reply).is_none(), "a second reply");
             }
-            Errand::Other(_) => panic!("nothing is damaged"),
+            Item::Other(_) => panic!("nothing is damaged"),
         }
     }
 
-    fn nearest(&self, request: &WiringRequest) -> Vec<Neighbour> {
+    fn nearest(&self, request: &LinkingRequest) -> Vec<LinkCandidate> {
         let mut found = Vec::new();
         for index in self.placement.keys().filter_map(|&p| self.searchable(p).next()) {
             let graph = &index.read().graph;
-            let fresh = graph.addresses(State::Fresh).filter(|_| !self.searches_miss_fresh);
-            let live = graph.addresses(State::Wired).chain(fresh);
+            let fresh = graph.addresses(SlotState::Fresh).filter(|_| !self.searches_miss_fresh);
+            let live = graph.addresses(SlotState::Linked).chain(fresh);
             found.extend(live.filter(|&address| address != request.vertex).map(|address| {
-                Neighbour { address, point: graph.point(address).unwrap(), epoch: graph.epoch }
+                LinkCandidate { address, point: graph.point(address).unwrap(), epoch: graph.epoch }
             }));
         }
         found.sort_by_cached_key(|found| squared_distance(&found.point, &request.point).to_bits());

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::RngExt;
-use trellis_replica::{Outcome, Reply, RequestId, Write};
+use trellis_replica::{RequestId, Write, WriteOutcome, WritePathReply};
 use trellis_types::{PartitionId, ServerId};
 
 use crate::assert_sound;
@@ -23,19 +23,19 @@ struct Register {
 }
 
 impl Register {
-    fn follow(&mut self, cluster: &mut Cluster) -> Option<Outcome> {
+    fn follow(&mut self, cluster: &mut Cluster) -> Option<WriteOutcome> {
         let (via, request, _) = self.writing.as_ref()?;
         let outcome = match cluster.replies.remove(request) {
-            Some(Reply::Written(written)) => written[0].outcome,
+            Some(WritePathReply::Written(written)) => written[0].outcome,
             Some(other) => panic!("a write ended in {other:?}"),
-            None if cluster.crashed.contains_key(via) => Outcome::Unknown,
+            None if cluster.crashed.contains_key(via) => WriteOutcome::Unknown,
             None => return None,
         };
         let (.., value) = self.writing.take()?;
         match outcome {
-            Outcome::Saved => self.saved = value,
-            Outcome::Unknown => self.unknown.push(value),
-            Outcome::Refused(_) => {}
+            WriteOutcome::Saved => self.saved = value,
+            WriteOutcome::Unknown => self.unknown.push(value),
+            WriteOutcome::Refused(_) => {}
         }
         Some(outcome)
     }
@@ -81,7 +81,7 @@ fn run(seed: u64) {
         disturb(&mut cluster);
         cluster.run_for(Duration::from_millis(10));
         let outcomes = registers.values_mut().filter_map(|register| register.follow(&mut cluster));
-        saved += outcomes.filter(|&outcome| outcome == Outcome::Saved).count();
+        saved += outcomes.filter(|&outcome| outcome == WriteOutcome::Saved).count();
     }
     assert!(saved > 1000, "seed {seed}: only {saved} writes were saved");
 

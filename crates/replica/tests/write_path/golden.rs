@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use trellis_golden::{Samples, pin, recorded};
-use trellis_graph::State;
-use trellis_replica::{Layout, Partitions, Stored};
+use trellis_graph::SlotState;
+use trellis_replica::{Partitions, Stored, WriteLayout};
 use trellis_store::{Blobs, Manifest, MemoryDisk};
 use trellis_types::{Moment, PartitionId, ServerId, format};
 
@@ -18,7 +18,7 @@ use crate::{deletes, insert, save};
 const PARTITION: PartitionId = PartitionId(1);
 const SERVER: ServerId = ServerId(0);
 
-/// Inserts, overwrites and deletes, with all the wiring and reclaiming that follow from them.
+/// Inserts, overwrites and deletes, with all the linking and reclaiming that follow from them.
 fn record() -> Samples {
     let mut cluster = Cluster::new(1);
     insert(&mut cluster, 0..40);
@@ -30,7 +30,7 @@ fn record() -> Samples {
     cluster.check();
     insert(&mut cluster, 50..60);
     // Upserts that overtake others, of an id that the partition lists.
-    let id = (60..).find(|&id| cluster.layout.registrar(id) == PARTITION).unwrap();
+    let id = (60..).find(|&id| cluster.layout.directory_owner(id) == PARTITION).unwrap();
     let vectors = [1, 2, 3].map(|partition| vector_in(&mut cluster, partition));
     begin_upserts(&mut cluster, id, &vectors).into_iter().for_each(|one| drop(cluster.wait(one)));
     cluster.check();
@@ -48,7 +48,7 @@ fn record() -> Samples {
     samples
 }
 
-fn start(layout: &Arc<Layout>, blobs: &Blobs, manifest: Option<&Manifest>) -> Partitions {
+fn start(layout: &Arc<WriteLayout>, blobs: &Blobs, manifest: Option<&Manifest>) -> Partitions {
     let mut partitions = Partitions::new(SERVER, 0);
     partitions.add_collection(layout.clone());
     partitions.start(
@@ -64,7 +64,9 @@ fn start(layout: &Arc<Layout>, blobs: &Blobs, manifest: Option<&Manifest>) -> Pa
 fn state_of(partitions: &Partitions) -> Samples {
     let index = partitions.index(PARTITION).unwrap().read();
     let mut records = Vec::new();
-    for address in index.graph.addresses(State::Wired).chain(index.graph.addresses(State::Fresh)) {
+    for address in
+        index.graph.addresses(SlotState::Linked).chain(index.graph.addresses(SlotState::Fresh))
+    {
         let record = index.locate(address).unwrap().read().unwrap();
         records.extend([record.id.to_le_bytes(), record.version.to_le_bytes()].as_flattened());
         records.extend(record.vector);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use trellis_replica::{Outcome, Refusal, Reply, RequestId, Write};
+use trellis_replica::{Refusal, RequestId, Write, WriteOutcome, WritePathReply};
 use trellis_store::SharedIndex;
 use trellis_types::{PartitionId, ServerId};
 
@@ -26,42 +26,48 @@ pub fn begin_upserts(cluster: &mut Cluster, id: u64, vectors: &[Vec<f32>]) -> Ve
     vectors.iter().map(begin).collect()
 }
 
-fn outcomes(cluster: &mut Cluster, requests: Vec<RequestId>) -> Vec<Outcome> {
+fn outcomes(cluster: &mut Cluster, requests: Vec<RequestId>) -> Vec<WriteOutcome> {
     let outcome = |request| match cluster.wait(request) {
-        Reply::Written(written) => written[0].outcome,
+        WritePathReply::Written(written) => written[0].outcome,
         other => panic!("the write ended in {other:?}"),
     };
     requests.into_iter().map(outcome).collect()
 }
 
-/// Whether a replica has a forward that leads a search to this vector of this id.
-fn forwards_to(cluster: &Cluster, replica: &SharedIndex, id: u64, vector: &[f32]) -> bool {
+/// Whether a replica has a forwarding pointer that leads a search to this vector of this id.
+fn forwarding_pointers_to(
+    cluster: &Cluster,
+    replica: &SharedIndex,
+    id: u64,
+    vector: &[f32],
+) -> bool {
     let there = cluster.searchable(cluster.owner(vector)).next().unwrap().read();
     let space = &cluster.layout.space;
     let stored = space.store(vector).unwrap();
     let point = Some(space.point_of_stored(&stored).into());
     let mut leads_there = false;
-    replica.forwards.for_each(|forward| {
-        if forward.id == id && forward.point == point {
-            let record = there.locate(forward.to).unwrap().read().unwrap();
-            leads_there |= (record.id, record.version) == (id, forward.version);
+    replica.forwarding_pointers.for_each(|forwarding_pointer| {
+        if forwarding_pointer.id == id && forwarding_pointer.point == point {
+            let record = there.locate(forwarding_pointer.to).unwrap().read().unwrap();
+            leads_there |= (record.id, record.version) == (id, forwarding_pointer.version);
         }
     });
     leads_there
 }
 
 #[test]
-fn an_overtaken_upsert_leaves_a_forward_in_its_partition() {
+fn an_overtaken_upsert_leaves_a_forwarding_pointer_in_its_partition() {
     let mut cluster = Cluster::new(2);
     // Half of the ids have a vector already.
     insert(&mut cluster, 0..5);
     for id in 0..10 {
         let vectors = [1, 2, 3, 4, 5, 5].map(|partition| vector_in(&mut cluster, partition));
         let requests = begin_upserts(&mut cluster, id, &vectors);
-        assert_eq!(outcomes(&mut cluster, requests), [Outcome::Saved; 6]);
+        assert_eq!(outcomes(&mut cluster, requests), [WriteOutcome::Saved; 6]);
         for partition in (1..=5).map(PartitionId) {
             let replicas = cluster.searchable(partition);
-            let forwarding = replicas.filter(|index| forwards_to(&cluster, index, id, &vectors[5]));
+            let forwarding =
+                replicas.filter(|index| forwarding_pointers_to(&cluster, index, id, &vectors[5]));
             assert_eq!(forwarding.count(), 3, "id {id} in {partition:?}");
         }
     }
@@ -71,7 +77,7 @@ fn an_overtaken_upsert_leaves_a_forward_in_its_partition() {
 #[test]
 fn a_queued_upsert_whose_partition_has_stopped_taking_writes_is_refused_and_not_overtaken() {
     let mut cluster = Cluster::new(8);
-    let id = (0..).find(|&id| cluster.layout.registrar(id) == PartitionId(4)).unwrap();
+    let id = (0..).find(|&id| cluster.layout.directory_owner(id) == PartitionId(4)).unwrap();
     let vectors = [4, 2, 4].map(|partition| vector_in(&mut cluster, partition));
     // The first write waits for a dead replica's lease to run out, and the others queue behind it.
     cluster.crash(ServerId(4));
@@ -80,14 +86,17 @@ fn a_queued_upsert_whose_partition_has_stopped_taking_writes_is_refused_and_not_
     requests.extend(begin_upserts(&mut cluster, id, &vectors[1..]));
     cluster.run_for(Duration::from_millis(50));
     cluster.disk_full.insert(ServerId(1));
-    let refused = Outcome::Refused(Refusal::DiskFull(PartitionId(2)));
-    assert_eq!(outcomes(&mut cluster, requests), [Outcome::Saved, refused, Outcome::Saved]);
+    let refused = WriteOutcome::Refused(Refusal::DiskFull(PartitionId(2)));
+    assert_eq!(
+        outcomes(&mut cluster, requests),
+        [WriteOutcome::Saved, refused, WriteOutcome::Saved]
+    );
 }
 
 #[test]
 fn an_overtaken_write_is_not_refused_as_late_once_the_write_that_stands_for_it_has_begun() {
     let mut cluster = Cluster::new(8);
-    let id = (0..).find(|&id| cluster.layout.registrar(id) == PartitionId(4)).unwrap();
+    let id = (0..).find(|&id| cluster.layout.directory_owner(id) == PartitionId(4)).unwrap();
     let vectors = [vector_in(&mut cluster, 4)];
     // The upsert waits for a dead replica's lease, beyond the time by which the delete must begin.
     cluster.crash(ServerId(4));
@@ -95,19 +104,19 @@ fn an_overtaken_write_is_not_refused_as_late_once_the_write_that_stands_for_it_h
     let mut requests =
         vec![cluster.begin_write_within(ServerId(3), vec![Write::Delete { id }], timeout)];
     requests.extend(begin_upserts(&mut cluster, id, &vectors));
-    assert_eq!(outcomes(&mut cluster, requests), [Outcome::Saved; 2]);
+    assert_eq!(outcomes(&mut cluster, requests), [WriteOutcome::Saved; 2]);
 }
 
 #[test]
-fn an_upsert_whose_forward_is_held_up_ends_unknown_and_is_finished_later() {
+fn an_upsert_whose_forwarding_pointer_is_held_up_ends_unknown_and_is_finished_later() {
     let mut cluster = Cluster::new(8);
     let down = [ServerId(0), ServerId(2)];
-    let id = (0..).find(|&id| cluster.layout.registrar(id) == PartitionId(4)).unwrap();
+    let id = (0..).find(|&id| cluster.layout.directory_owner(id) == PartitionId(4)).unwrap();
     let vectors = [1, 4].map(|partition| vector_in(&mut cluster, partition));
     // Nobody knows yet that the first upsert's partition is lost, so both begin.
     down.into_iter().for_each(|server| cluster.crash(server));
     let requests = begin_upserts(&mut cluster, id, &vectors);
-    assert_eq!(outcomes(&mut cluster, requests), [Outcome::Unknown; 2]);
+    assert_eq!(outcomes(&mut cluster, requests), [WriteOutcome::Unknown; 2]);
     down.into_iter().for_each(|server| cluster.restart(server));
     assert_sound(&mut cluster, 1);
     assert_eq!(cluster.get(vec![id])[0].vector, vectors[1]);

@@ -4,14 +4,14 @@ mod cluster;
 mod faults;
 mod golden;
 mod hot_ids;
+mod linking;
 mod server;
-mod wiring;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use trellis_graph::State;
-use trellis_replica::{Error, Outcome, Refusal, Reply, Report, Write, Written};
+use trellis_graph::SlotState;
+use trellis_replica::{CheckSummary, Error, Refusal, Write, WriteOutcome, WritePathReply, Written};
 use trellis_store::SharedIndex;
 use trellis_types::{PartitionId, ServerId};
 
@@ -27,7 +27,7 @@ fn deletes(ids: impl IntoIterator<Item = u64>) -> Vec<Write> {
 
 fn save(cluster: &mut Cluster, writes: Vec<Write>) -> Vec<Written> {
     let written = cluster.write(writes);
-    assert!(written.iter().all(|written| written.outcome == Outcome::Saved), "{written:?}");
+    assert!(written.iter().all(|written| written.outcome == WriteOutcome::Saved), "{written:?}");
     written
 }
 
@@ -36,10 +36,13 @@ fn insert(cluster: &mut Cluster, ids: impl IntoIterator<Item = u64>) {
     save(cluster, writes);
 }
 
-fn assert_sound(cluster: &mut Cluster, live: usize) -> Report {
+fn assert_sound(cluster: &mut Cluster, live: usize) -> CheckSummary {
     let report = cluster.check();
-    let Report { edges, cross_edges, .. } = report;
-    assert_eq!(report, Report { live: live as u64, edges, cross_edges, ..Report::default() });
+    let CheckSummary { edges, cross_edges, .. } = report;
+    assert_eq!(
+        report,
+        CheckSummary { live: live as u64, edges, cross_edges, ..CheckSummary::default() }
+    );
     report
 }
 
@@ -48,7 +51,8 @@ fn copies(cluster: &Cluster, id: u64) -> Vec<(Vec<f32>, usize)> {
     let mut copies = BTreeMap::<_, usize>::new();
     for index in cluster.placement.keys().flat_map(|&partition| cluster.searchable(partition)) {
         let index = index.read();
-        let live = index.graph.addresses(State::Wired).chain(index.graph.addresses(State::Fresh));
+        let live =
+            index.graph.addresses(SlotState::Linked).chain(index.graph.addresses(SlotState::Fresh));
         let records = live.map(|address| index.locate(address).unwrap().read().unwrap());
         for record in records.filter(|record| record.id == id) {
             *copies.entry(record.vector).or_default() += 1;
@@ -91,25 +95,34 @@ fn a_list_of_ids_shows_every_insert_overwrite_and_delete_as_soon_as_it_is_saved(
 #[test]
 fn the_old_place_of_an_overwritten_id_says_for_a_second_where_it_has_gone() {
     let mut cluster = Cluster::new(1);
-    let forwards = |index: &SharedIndex| {
-        let mut forwards = Vec::new();
-        index.forwards.for_each(|f| forwards.push(f.clone()));
-        forwards
+    let forwarding_pointers = |index: &SharedIndex| {
+        let mut forwarding_pointers = Vec::new();
+        index.forwarding_pointers.for_each(|f| forwarding_pointers.push(f.clone()));
+        forwarding_pointers
     };
     for id in 0..20 {
         let (old, new) = (cluster.vector(), cluster.vector());
         save(&mut cluster, vec![Write::Upsert { id, vector: old.clone() }]);
         save(&mut cluster, vec![Write::Upsert { id, vector: new.clone() }]);
         for index in cluster.searchable(cluster.owner(&old)) {
-            let [forward] = &forwards(index)[..] else { panic!("not one forward") };
+            let [forwarding_pointer] = &forwarding_pointers(index)[..] else {
+                panic!("not one forwarding pointer")
+            };
             let there = cluster.searchable(cluster.owner(&new)).next().unwrap().read();
-            let record = there.locate(forward.to).unwrap().read().unwrap();
-            assert_eq!((record.id, record.version), (id, forward.version));
+            let record = there.locate(forwarding_pointer.to).unwrap().read().unwrap();
+            assert_eq!((record.id, record.version), (id, forwarding_pointer.version));
             let point = cluster.layout.space.point_of_stored(&record.vector);
-            assert!(forward.point == Some(point.into()) && there.last_drop >= forward.there_by);
+            assert!(
+                forwarding_pointer.point == Some(point.into())
+                    && there.last_drop >= forwarding_pointer.there_by
+            );
         }
         cluster.run_for(Duration::from_millis(1300));
-        assert!(cluster.searchable(cluster.owner(&old)).all(|index| index.forwards.is_empty()));
+        assert!(
+            cluster
+                .searchable(cluster.owner(&old))
+                .all(|index| index.forwarding_pointers.is_empty())
+        );
     }
 }
 
@@ -134,8 +147,8 @@ fn writes_that_queue_up_for_one_id_are_all_saved_by_making_the_last() {
     let writes = upserts(&mut cluster, [1; 100]);
     let begin = |write: &Write| cluster.begin_write(ServerId(0), vec![write.clone()]);
     for request in writes.iter().map(begin).collect::<Vec<_>>() {
-        let Reply::Written(written) = cluster.wait(request) else { panic!("not written") };
-        assert_eq!(written[0].outcome, Outcome::Saved);
+        let WritePathReply::Written(written) = cluster.wait(request) else { panic!("not written") };
+        assert_eq!(written[0].outcome, WriteOutcome::Saved);
     }
     let vector = cluster.get(vec![1]).remove(0).vector;
     assert_eq!(Write::Upsert { id: 1, vector }, writes[99]);
@@ -157,7 +170,7 @@ fn one_bad_vector_fails_its_whole_batch() {
     let mut writes = upserts(&mut cluster, 0..5);
     writes.push(Write::Upsert { id: 5, vector: vec![1.0] });
     let request = cluster.begin_write(ServerId(0), writes);
-    assert!(matches!(cluster.wait(request), Reply::Failed(Error::Invalid(_))));
+    assert!(matches!(cluster.wait(request), WritePathReply::Failed(Error::Invalid(_))));
     assert_sound(&mut cluster, 0);
 }
 
@@ -174,14 +187,14 @@ fn slots_level_off_while_the_collection_is_replaced_again_and_again() {
     assert!(report.edges > 10 * report.live && report.cross_edges > 0, "{report:?}");
     let slots = |&partition| {
         let index = cluster.searchable(partition).next().unwrap().read();
-        index.graph.all_shelves().map(|shelf| shelf.slots()).sum::<usize>()
+        index.graph.all_slabs().map(|slab| slab.slots()).sum::<usize>()
     };
     let slots: usize = cluster.placement.keys().map(slots).sum();
     assert!(slots < 1800, "{slots} slots for 1000 vectors");
 }
 
 #[test]
-fn a_slow_wiring_search_adds_no_edge_to_a_slot_that_was_freed_meanwhile() {
+fn a_slow_linking_search_adds_no_edge_to_a_slot_that_was_freed_meanwhile() {
     let mut cluster = Cluster::new(5);
     insert(&mut cluster, 0..400);
     assert_sound(&mut cluster, 400);
@@ -204,17 +217,18 @@ fn thousands_of_equal_vectors_are_all_kept_and_reachable() {
 }
 
 #[test]
-fn writers_are_held_back_and_then_refused_when_wiring_stalls() {
+fn writers_are_held_back_and_then_refused_when_linking_stalls() {
     let mut cluster = Cluster::new(7);
     cluster.search_time = Duration::from_secs(3600);
     let vector = cluster.vector();
     let written =
         cluster.write((0..5000).map(|id| Write::Upsert { id, vector: vector.clone() }).collect());
     let count = |outcome| written.iter().filter(|written| written.outcome == outcome).count();
-    let saved = count(Outcome::Saved);
-    let refused = count(Outcome::Refused(Refusal::Overloaded));
+    let saved = count(WriteOutcome::Saved);
+    let refused = count(WriteOutcome::Refused(Refusal::Overloaded));
     assert!((1000..2500).contains(&saved) && saved + refused == 5000, "{saved} and {refused}");
-    let a_saved_id = written.iter().find(|written| written.outcome == Outcome::Saved).unwrap().id;
+    let a_saved_id =
+        written.iter().find(|written| written.outcome == WriteOutcome::Saved).unwrap().id;
     save(&mut cluster, deletes([a_saved_id]));
 }
 
@@ -232,9 +246,9 @@ fn assert_refused_exactly_where_needed(
     let mut saved = 0;
     for Written { id, outcome, partition } in cluster.write(writes) {
         let owner = owners[id as usize];
-        let why = refusal(owner).or(refusal(layout.registrar(id)));
+        let why = refusal(owner).or(refusal(layout.directory_owner(id)));
         assert_eq!(partition, why.and_then(Refusal::partition).unwrap_or(owner));
-        assert_eq!(outcome, why.map_or(Outcome::Saved, Outcome::Refused));
+        assert_eq!(outcome, why.map_or(WriteOutcome::Saved, WriteOutcome::Refused));
         saved += usize::from(why.is_none());
     }
     assert!((1..200).contains(&saved));
@@ -273,8 +287,11 @@ fn writes_that_a_lost_partition_left_half_done_hold_up_no_others() {
 
     let writes = upserts(&mut cluster, 1000..1200);
     let request = cluster.begin_write(via, writes);
-    let Reply::Written(written) = cluster.wait(request) else { panic!("the write failed") };
-    let outcomes = [Outcome::Saved, Outcome::Refused(Refusal::NoMajority(PartitionId(1)))];
+    let WritePathReply::Written(written) = cluster.wait(request) else {
+        panic!("the write failed")
+    };
+    let outcomes =
+        [WriteOutcome::Saved, WriteOutcome::Refused(Refusal::NoMajority(PartitionId(1)))];
     assert!(written.iter().all(|written| outcomes.contains(&written.outcome)), "{written:?}");
     assert!(outcomes.iter().all(|&outcome| written.iter().any(|w| w.outcome == outcome)));
 }
@@ -282,10 +299,10 @@ fn writes_that_a_lost_partition_left_half_done_hold_up_no_others() {
 /// Just after the directory's leader has answered, it dies, and partitions 1 and 2 lose their majorities.
 #[test]
 fn a_partition_that_an_id_has_left_is_not_needed_for_its_next_write() {
-    let lost = Outcome::Refused(Refusal::NoMajority(PartitionId(2)));
-    for (is_deleted, expected) in [(true, Outcome::Saved), (false, lost)] {
+    let lost = WriteOutcome::Refused(Refusal::NoMajority(PartitionId(2)));
+    for (is_deleted, expected) in [(true, WriteOutcome::Saved), (false, lost)] {
         let mut cluster = Cluster::new(14);
-        let id = (0..).find(|&id| cluster.layout.registrar(id) == PartitionId(3)).unwrap();
+        let id = (0..).find(|&id| cluster.layout.directory_owner(id) == PartitionId(3)).unwrap();
         let [in_1, in_2, in_4] = [1, 2, 4].map(|partition| {
             loop {
                 let vector = cluster.vector();
@@ -320,7 +337,7 @@ fn check_finds_a_replica_that_differs_from_its_leader() {
     {
         let follower = cluster.servers[&ServerId(1)].partitions.index(PartitionId(1)).unwrap();
         let graph = &mut follower.write().graph;
-        let vertex = graph.addresses(State::Wired).next().unwrap();
+        let vertex = graph.addresses(SlotState::Linked).next().unwrap();
         graph.tombstone(vertex);
     }
     assert_eq!(cluster.check().diverged_replicas, 1);
@@ -331,7 +348,7 @@ fn check_names_a_partition_without_a_majority_long_before_its_time_out() {
     let mut cluster = Cluster::new(11);
     [ServerId(0), ServerId(2)].into_iter().for_each(|server| cluster.crash(server));
     let began = cluster.now;
-    assert_eq!(cluster.try_check(), Reply::Failed(Error::NoMajority(PartitionId(1))));
+    assert_eq!(cluster.try_check(), WritePathReply::Failed(Error::NoMajority(PartitionId(1))));
     assert!(cluster.now - began < Duration::from_secs(20));
 }
 
@@ -343,12 +360,12 @@ fn a_flood_of_reads_neither_turns_a_write_away_nor_goes_ahead_of_it() {
     let lists: Vec<_> = (0..1000).map(|_| cluster.begin_list(via)).collect();
     let gets: Vec<_> = (0..40).map(|_| cluster.begin_get(via, (0..10_000).collect())).collect();
     let refused = cluster.wait(*gets.last().unwrap());
-    assert!(matches!(refused, Reply::Failed(Error::Overloaded)), "the flood is too small");
+    assert!(matches!(refused, WritePathReply::Failed(Error::Overloaded)), "the flood is too small");
 
     let writes = upserts(&mut cluster, [1]);
     let write = cluster.begin_write(via, writes);
-    let Reply::Written(written) = cluster.wait(write) else { panic!("the write failed") };
-    assert_eq!(written[0].outcome, Outcome::Saved);
+    let WritePathReply::Written(written) = cluster.wait(write) else { panic!("the write failed") };
+    assert_eq!(written[0].outcome, WriteOutcome::Saved);
     assert!(!cluster.is_answered(gets[5]) && !cluster.is_answered(lists[500]));
 }
 

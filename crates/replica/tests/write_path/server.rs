@@ -4,17 +4,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use trellis_consensus::{self as consensus, Config, Groups, Packet, Recovery, Snapshot};
-use trellis_replica::{Layout, Message, Output, Partitions, Placement, Stored, Topology};
+use trellis_replica::{
+    KnownPlacement, Output, Partitions, ReplicaPacket, Stored, Topology, WriteLayout,
+};
 use trellis_store::{Blobs, Manifest, MemoryDisk};
 use trellis_types::{Moment, PartitionId, ServerId};
 
 pub enum Traffic {
     Raft(Box<Packet>),
-    Writes(Message),
+    Writes(ReplicaPacket),
 }
 
 /// What a server leaves to the cluster around it.
-pub enum Errand {
+pub enum Item {
     Send(ServerId, Traffic),
     Fetch(ServerId, Snapshot),
     Other(Output),
@@ -26,16 +28,16 @@ pub struct Server {
     pub partitions: Partitions,
     pub disk: Arc<MemoryDisk>,
     pub log: Vec<Vec<u8>>,
-    /// The entries that it has applied in this run.
+    /// The entries that it has applied in this boot.
     pub applied: Vec<(PartitionId, Vec<u8>)>,
-    layout: Arc<Layout>,
+    layout: Arc<WriteLayout>,
 }
 
 impl Server {
     /// Starts from whatever `disk` and `log` hold.
     pub fn start(
         id: ServerId,
-        layout: &Arc<Layout>,
+        layout: &Arc<WriteLayout>,
         disk: Arc<MemoryDisk>,
         log: Vec<Vec<u8>>,
         seed: u64,
@@ -92,7 +94,7 @@ impl Server {
         self.partitions.finish_checkpoint(partition, Some(checkpoint));
     }
 
-    pub fn survey(
+    pub fn update_topology(
         &mut self,
         placement: &BTreeMap<PartitionId, Vec<ServerId>>,
         disk_full: &BTreeSet<ServerId>,
@@ -104,7 +106,10 @@ impl Server {
         let place = |(&partition, replicas): (&PartitionId, &Vec<ServerId>)| {
             (
                 partition,
-                Placement { replicas: replicas.clone(), leader: self.groups.leader(partition) },
+                KnownPlacement {
+                    replicas: replicas.clone(),
+                    leader: self.groups.leader(partition),
+                },
             )
         };
         let partitions = placement.iter().map(place).collect();
@@ -118,29 +123,29 @@ impl Server {
         });
     }
 
-    pub fn turn(&mut self, now: Moment) -> Vec<Errand> {
-        let mut errands = Vec::new();
+    pub fn turn(&mut self, now: Moment) -> Vec<Item> {
+        let mut items = Vec::new();
         self.groups.handle_tick(now);
-        self.drain_groups(now, &mut errands);
+        self.drain_groups(now, &mut items);
         // Polling only when asked to shows up any timer that the write path forgets to set.
         while self.partitions.next_timeout() <= now {
-            errands.extend(self.partitions.poll(&mut self.groups, now).into_iter().map(|output| {
+            items.extend(self.partitions.poll(&mut self.groups, now).into_iter().map(|output| {
                 match output {
-                    Output::Send { to, message } => Errand::Send(to, Traffic::Writes(message)),
-                    other => Errand::Other(other),
+                    Output::Send { to, message } => Item::Send(to, Traffic::Writes(message)),
+                    other => Item::Other(other),
                 }
             }));
-            self.drain_groups(now, &mut errands);
+            self.drain_groups(now, &mut items);
         }
-        errands
+        items
     }
 
-    fn drain_groups(&mut self, now: Moment, errands: &mut Vec<Errand>) {
+    fn drain_groups(&mut self, now: Moment, items: &mut Vec<Item>) {
         use consensus::Output::*;
         let mut wanted = Vec::new();
         while let Some(output) = self.groups.poll(now) {
             match output {
-                Send { to, packet } => errands.push(Errand::Send(to, Traffic::Raft(packet.into()))),
+                Send { to, packet } => items.push(Item::Send(to, Traffic::Raft(packet.into()))),
                 Write { batch, record } => {
                     self.log.push(record);
                     self.groups.handle_synced(batch);
@@ -160,7 +165,7 @@ impl Server {
                     self.partitions.index(group).inspect(|index| index.set_lease_until(until));
                 }
                 CheckpointWanted { group, .. } => wanted.push(group),
-                Fetch { from, snapshot } => errands.push(Errand::Fetch(from, snapshot)),
+                Fetch { from, snapshot } => items.push(Item::Fetch(from, snapshot)),
                 Removed { group, .. } => self.partitions.remove(group),
                 Halted { error, .. } => panic!("{error}"),
                 Obsolete { .. } | CheckpointSaved { .. } => {}

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use trellis_standin::{ExactSearch, Fbin, Neighbour, read_truth, write_truth};
+use trellis_standin::{ExactNeighbour, ExactSearch, Fbin, read_truth, write_truth};
 use trellis_types::Schema;
 use trellis_vector::Space;
 
@@ -24,7 +24,7 @@ pub struct Case {
 pub struct Kind {
     pub name: String,
     pub queries: Vec<f32>,
-    pub truth: Vec<Vec<Neighbour>>,
+    pub truth: Vec<Vec<ExactNeighbour>>,
 }
 
 impl Case {
@@ -78,7 +78,7 @@ impl Case {
         Ok(kinds)
     }
 
-    fn exact_neighbours(&self, queries: &[f32]) -> Vec<Vec<Neighbour>> {
+    fn exact_neighbours(&self, queries: &[f32]) -> Vec<Vec<ExactNeighbour>> {
         let Schema { dim, metric, .. } = self.schema;
         let mut is_live = vec![true; self.rows()];
         self.deleted.iter().for_each(|&id| is_live[id as usize] = false);

@@ -18,7 +18,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::Parser;
 use rayon::prelude::*;
-use trellis_search::{Answer, Request};
+use trellis_search::{Answer, EngineRequest};
 
 use self::case::{Case, Kind};
 use self::rig::request;
@@ -114,7 +114,8 @@ impl Score {
     fn of(world: &World, kind: &Kind, k: usize, beam: Option<u32>) -> Self {
         let search = |rig: &mut rig::Rig, query| {
             let began = std::time::Instant::now();
-            let answer = rig.search(Request { beam, ..request(query, k) }).expect("an answer");
+            let answer =
+                rig.search(EngineRequest { beam, ..request(query, k) }).expect("an answer");
             (answer, began.elapsed().as_secs_f64() * 1e6)
         };
         let queries = kind.queries.par_chunks(world.schema.dim).with_min_len(32);

@@ -8,8 +8,8 @@ use std::path::Path;
 
 use anyhow::Result;
 use rayon::prelude::*;
-use trellis_search::{Question, Record, Recorder, Request};
-use trellis_standin::Neighbour;
+use trellis_search::{EngineRequest, Question, RecordedAssessment, Recorder};
+use trellis_standin::ExactNeighbour;
 use trellis_types::{Address, PartitionId};
 
 use crate::case::Kind;
@@ -48,16 +48,17 @@ fn record(
     rig: &mut Rig,
     number: usize,
     query: &[f32],
-    truth: &[Neighbour],
+    truth: &[ExactNeighbour],
 ) -> (Vec<f32>, Vec<f32>) {
     let (k, strictness) = (KS[number % KS.len()], STRICTNESS[number % STRICTNESS.len()]);
     let truth = results(world, truth, k);
     for engine in rig.engines.values_mut() {
         engine.recorder = Some(Recorder { truth: truth.clone(), records: Vec::new() });
     }
-    let answer = rig.search(Request { strictness, ..request(query, k) }).expect("an answer");
+    let answer = rig.search(EngineRequest { strictness, ..request(query, k) }).expect("an answer");
     let recorders = rig.engines.values_mut().filter_map(|engine| engine.recorder.take());
-    let mut records: Vec<Record> = recorders.flat_map(|recorder| recorder.records).collect();
+    let mut records: Vec<RecordedAssessment> =
+        recorders.flat_map(|recorder| recorder.records).collect();
     records.sort_by_key(|record| record.holder);
 
     let owner = |at: &Address| world.plan.owners[at.cell.0 as usize];
@@ -67,10 +68,10 @@ fn record(
     };
     let (mut here, mut elsewhere) = (Vec::new(), Vec::new());
     let every = records.len().div_ceil(ROWS_PER_SEARCH);
-    for (position, Record { holder, inputs, question }) in records.iter().enumerate() {
+    for (position, RecordedAssessment { holder, inputs, question }) in records.iter().enumerate() {
         let is_last = matches!(
             records.get(position + 1),
-            Some(Record { question: Question::HandOff { .. }, .. })
+            Some(RecordedAssessment { question: Question::HandOff { .. }, .. })
         );
         let (rows, share, missing) = match question {
             Question::Walk { .. } if !is_last && !(position + number).is_multiple_of(every) => {
@@ -97,9 +98,9 @@ fn record(
 
 /// The vertices of the `k` true results. If the last is tied, any of its equals will do, so those
 /// are left out.
-fn results(world: &World, truth: &[Neighbour], k: usize) -> Vec<Address> {
+fn results(world: &World, truth: &[ExactNeighbour], k: usize) -> Vec<Address> {
     let last = truth[k - 1].distance;
-    let is_equal = |near: &Neighbour| (near.distance - last).abs() <= 1e-6 * last.abs();
+    let is_equal = |near: &ExactNeighbour| (near.distance - last).abs() <= 1e-6 * last.abs();
     let is_tied = is_equal(&truth[k - 2]) || truth.get(k).is_some_and(is_equal);
     let needed = truth[..k].iter().filter(|near| !(is_tied && is_equal(near)));
     needed.map(|near| world.addresses[near.id as usize]).collect()

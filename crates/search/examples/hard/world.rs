@@ -1,15 +1,15 @@
 //! A case's collection in one process. It is built by the real import, and changed as partitions'
-//! leaders change it: new vertices get their edges from real wiring searches.
+//! leaders change it: new vertices get their edges from real linking searches.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::Result;
 use rayon::prelude::*;
-use trellis_graph::{DEFAULT_MAX_DEGREE, Graph, Neighbour, Shelf, ShelfId, State};
-use trellis_graph::{LongVectors, Longest, WIRING_CANDIDATES, prune};
-use trellis_import::{Options, Plan, Shape, build_in_process};
-use trellis_search::WiringRequest;
+use trellis_graph::{DEFAULT_MAX_DEGREE, Graph, Neighbour, Slab, SlabId, SlotState};
+use trellis_graph::{LINKING_CANDIDATES, LongVectors, Longest, prune};
+use trellis_import::{BuildOptions, Plan, Shape, build_in_process};
+use trellis_search::LinkingRequest;
 use trellis_store::{Blobs, Index, Manifest, MemoryDisk, SegmentWriter, SharedIndex};
 use trellis_types::{Address, CellId, Metric, PartitionId, Schema, ServerId};
 use trellis_vector::Space;
@@ -17,8 +17,8 @@ use trellis_vector::Space;
 use crate::case::Case;
 use crate::rig::{COLLECTION, Rig};
 
-/// How many vertices are wired at once, unseen by each other's searches but as fresh vertices.
-const WIRED_TOGETHER: usize = 128;
+/// How many vertices are linked at once, unseen by each other's searches but as fresh vertices.
+const LINKED_TOGETHER: usize = 128;
 /// Tombstones are reclaimed when they are one vertex in this many, and the last are left.
 const RECLAIMED_AT: usize = 25;
 
@@ -32,7 +32,7 @@ pub struct World {
     long: Vec<Arc<LongVectors>>,
 }
 
-/// A world's plan, and each partition's shelves with ids for places.
+/// A world's plan, and each partition's slabs with ids for places.
 type Saved = (Plan, Vec<Vec<serde_bytes::ByteBuf>>);
 
 impl World {
@@ -82,7 +82,7 @@ impl World {
     fn imported(case: &Case, servers: u32) -> Result<Self> {
         let ids: Vec<u64> = (0..case.first_rows as u64).collect();
         let vectors = &case.vectors[..ids.len() * case.schema.dim];
-        let built = build_in_process(&Options::new(case.schema, servers), &ids, vectors)?;
+        let built = build_in_process(&BuildOptions::new(case.schema, servers), &ids, vectors)?;
         let partitions = built.partitions.iter();
         let mut listed: Vec<_> = partitions.flat_map(|p| p.assembled.directory.clone()).collect();
         listed.par_sort_unstable();
@@ -110,111 +110,113 @@ impl World {
         Ok(Self::new(case.schema, plan, indexes, Vec::new()))
     }
 
-    /// Inserts and wires all rows that it lacks.
+    /// Inserts and links all rows that it lacks.
     fn upsert(&mut self, case: &Case) -> Result<()> {
         let space = Space::new(self.schema);
         while self.addresses.len() < case.rows() {
             let first = self.addresses.len();
-            for id in first..case.rows().min(first + WIRED_TOGETHER) {
+            for id in first..case.rows().min(first + LINKED_TOGETHER) {
                 let point = space.point_of_stored(&space.store(case.vector(id))?);
                 let home = self.plan.router.home(&point);
                 let address = self.replica(home).write().graph.insert(home, &point, 0);
                 self.addresses.push(address);
             }
-            self.wire(&self.addresses[first..]);
+            self.link(&self.addresses[first..]);
         }
-        self.adopt_strays();
+        self.adopt_orphans();
         Ok(())
     }
 
-    fn wire(&self, vertices: &[Address]) {
+    fn link(&self, vertices: &[Address]) {
         let scoring = Space::new(self.schema).scoring();
         let choose = |rig: &mut Rig, &vertex: &Address| {
             let point = self.replica(vertex.cell).read().graph.point(vertex).expect("a vertex");
             let leader = self.plan.builder(self.plan.owners[vertex.cell.0 as usize]);
-            let (collection, count) = (COLLECTION, WIRING_CANDIDATES);
-            let request = WiringRequest { collection, vertex, point: point.clone(), count };
-            let found = rig.wire_via(leader, request).expect("all servers are up");
+            let (collection, count) = (COLLECTION, LINKING_CANDIDATES);
+            let request = LinkingRequest { collection, vertex, point: point.clone(), count };
+            let found = rig.link_via(leader, request).expect("all servers are up");
             let candidates = found.iter().map(|found| (found.address, &found.point[..]));
             prune(&point, candidates, DEFAULT_MAX_DEGREE, scoring)
         };
-        for vertices in vertices.chunks(WIRED_TOGETHER) {
+        for vertices in vertices.chunks(LINKED_TOGETHER) {
             let each = vertices.par_iter().with_min_len(32);
             let chosen: Vec<_> = each.map_init(|| self.rig(), choose).collect();
             let mut offers = vec![Vec::new(); self.replicas.len()];
             for (&address, chosen) in vertices.iter().zip(chosen) {
-                self.replica(address.cell).write().graph.wire(address, &chosen);
+                self.replica(address.cell).write().graph.link(address, &chosen);
                 for Neighbour { address: from, distance } in chosen {
                     let owner = self.plan.owners[from.cell.0 as usize] as usize;
                     offers[owner].push((from, Neighbour { address, distance }));
                 }
             }
             self.replicas.par_iter().zip(offers).for_each(|(replica, offers)| {
-                offers.into_iter().for_each(|(from, to)| replica.write().graph.link(from, to));
+                offers
+                    .into_iter()
+                    .for_each(|(from, to)| replica.write().graph.add_back_edge(from, to));
             });
         }
     }
 
     fn delete(&self, ids: &[u64]) {
         let mut live = self.addresses.len();
-        let mut condemned = BTreeMap::<ShelfId, Vec<Address>>::new();
+        let mut condemned = BTreeMap::<SlabId, Vec<Address>>::new();
         let mut count = 0;
         for &id in ids {
             let address = self.addresses[id as usize];
             self.replica(address.cell).write().graph.tombstone(address);
-            condemned.entry(ShelfId::of(address).0).or_default().push(address);
+            condemned.entry(SlabId::of(address).0).or_default().push(address);
             (live, count) = (live - 1, count + 1);
             if count * RECLAIMED_AT > live {
                 self.reclaim(&std::mem::take(&mut condemned));
                 count = 0;
             }
         }
-        self.adopt_strays();
+        self.adopt_orphans();
     }
 
-    fn reclaim(&self, condemned: &BTreeMap<ShelfId, Vec<Address>>) {
-        let on_shelf = |shelf| condemned.get(&shelf).map_or(&[][..], Vec::as_slice);
+    fn reclaim(&self, condemned: &BTreeMap<SlabId, Vec<Address>>) {
+        let on_slab = |slab| condemned.get(&slab).map_or(&[][..], Vec::as_slice);
         let sweep = |replica: &Arc<SharedIndex>| {
             let graph = &mut replica.write().graph;
-            let links: Vec<_> = graph.all_shelves().flat_map(|s| s.links_to(on_shelf)).collect();
-            graph.unlink(&links)
+            let edge_refs: Vec<_> = graph.all_slabs().flat_map(|s| s.edges_to(on_slab)).collect();
+            graph.remove_edges(&edge_refs)
         };
-        let frayed: Vec<Address> = self.replicas.par_iter().flat_map_iter(sweep).collect();
+        let under_linked: Vec<Address> = self.replicas.par_iter().flat_map_iter(sweep).collect();
         for &address in condemned.values().flatten() {
             self.replica(address.cell).write().graph.free(address);
         }
-        self.wire(&frayed);
+        self.link(&under_linked);
     }
 
-    fn adopt_strays(&self) {
-        self.replicas.par_iter().for_each(|replica| drop(replica.write().graph.adopt_strays()));
+    fn adopt_orphans(&self) {
+        self.replicas.par_iter().for_each(|replica| drop(replica.write().graph.adopt_orphans()));
     }
 
     fn save(self) -> Saved {
         for (id, &address) in (0..).zip(&self.addresses) {
             self.replica(address.cell).write().graph.set_place(address, id);
         }
-        let shelves = |replica: &Arc<SharedIndex>| {
-            replica.read().graph.all_shelves().map(|shelf| shelf.to_bytes().into()).collect()
+        let slabs = |replica: &Arc<SharedIndex>| {
+            replica.read().graph.all_slabs().map(|slab| slab.to_bytes().into()).collect()
         };
-        (self.plan, self.replicas.iter().map(shelves).collect())
+        (self.plan, self.replicas.iter().map(slabs).collect())
     }
 
     /// Puts every record on disk, so that searches count their reads as with a cold cache.
     fn load(case: &Case, (plan, partitions): Saved) -> Result<Self> {
         let space = Space::new(case.schema);
         let load = |(position, saved): (usize, Vec<serde_bytes::ByteBuf>)| {
-            let shelves = saved.into_iter().map(|bytes| Shelf::from_bytes(&bytes).map(Arc::new));
-            let shelves = shelves.collect::<Result<Vec<_>, _>>()?;
+            let slabs = saved.into_iter().map(|bytes| Slab::from_bytes(&bytes).map(Arc::new));
+            let slabs = slabs.collect::<Result<Vec<_>, _>>()?;
             let mut graph = Graph::new(case.schema.dim, DEFAULT_MAX_DEGREE);
-            for shelves in shelves.chunk_by(|a, b| a.id().cell == b.id().cell) {
-                graph.put_cell(shelves[0].id().cell, shelves.to_vec());
+            for slabs in slabs.chunk_by(|a, b| a.id().cell == b.id().cell) {
+                graph.put_cell(slabs[0].id().cell, slabs.to_vec());
             }
-            drop(shelves);
+            drop(slabs);
             let blobs = Blobs::new(Arc::new(MemoryDisk::default()), PartitionId(position as u32));
             let mut writer = SegmentWriter::new(&blobs, &case.schema)?;
             let mut listed = Vec::new();
-            for (row, address) in (0..).zip(Vec::from_iter(graph.addresses(State::Wired))) {
+            for (row, address) in (0..).zip(Vec::from_iter(graph.addresses(SlotState::Linked))) {
                 let id = graph.place(address).expect("a vertex") as usize;
                 writer.push(id as u64, 0, &space.store(case.vector(id))?)?;
                 graph.set_place(address, SegmentWriter::place_of_row(row));

@@ -3,17 +3,17 @@
 
 use trellis_vector::{Scoring, squared_distance};
 
-use super::geometry::{Prior, Tail, depth_for};
+use super::geometry::{Prior, ScoreTail, depth_for};
 use super::probes::{PROBES, Probes};
 use crate::baton::Baton;
-use crate::beam::{Beam, Candidate, History};
-use crate::terrain::Terrain;
+use crate::beam::{Beam, Candidate, VertexHistory};
+use crate::local_graph::LocalGraph;
 
-/// What scanning a shelf costs beyond its slots, in slots.
+/// What scanning a slab costs beyond its slots, in slots.
 const SCAN_OVERHEAD: usize = 100;
 
 /// *The best* are the vertices that the search [looks at](depth_for), and *the results* are the first
-/// of those. A shelf is *open* until it has been scanned. The *scale* is that of the [`Tail`].
+/// of those. A slab is *open* until it has been scanned. The *scale* is that of the [`ScoreTail`].
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Evidence {
     /// How many results are judged, and how many times as wide as that the beam is.
@@ -24,9 +24,9 @@ pub struct Evidence {
     pub sightings_of_results: f32,
     /// The same for all of the best, counting ten at most.
     pub sightings_of_best: f32,
-    /// The share of the best that are on open shelves and were sighted only once.
+    /// The share of the best that are on open slabs and were sighted only once.
     pub sighted_once: f32,
-    /// The share of the results that are on open shelves.
+    /// The share of the results that are on open slabs.
     pub open_results: f32,
 
     /// The shares of the results, and of the best, that the later half of the walk's work has found.
@@ -35,11 +35,12 @@ pub struct Evidence {
     /// The share of the best that edges had missed, and a scan found.
     pub missed_by_edges: f32,
 
-    /// How many near shelves this holder has, and the share of them that is open.
-    pub near_shelves: f32,
-    pub open_shelves: f32,
-    /// How much worse the [`Probes`] of the farthest shelves score than those of the nearest, in their
-    /// deviations and in scales. And how much worse they score than the last result, in deviations.
+    /// How many near slabs this holder has, and the share of them that is open.
+    pub near_slabs: f32,
+    pub open_slabs: f32,
+    /// How much worse the [`Probes`] of the farthest slabs score than those of the nearest, in
+    /// their deviations and in scales. And how much worse they score than the last result, in
+    /// deviations.
     pub rise_in_deviations: f32,
     pub rise_in_scales: f32,
     pub to_farthest: f32,
@@ -69,9 +70,9 @@ pub struct Evidence {
     pub is_dot: bool,
 }
 
-/// A shelf of one of the query's nearest cells, which this holder was the first to have.
-pub(crate) struct NearShelf {
-    pub site: usize,
+/// A slab of one of the query's nearest cells, which this holder was the first to have.
+pub(crate) struct NearSlab {
+    pub local_slab: usize,
     /// The score of its cell's centroid.
     pub score: f32,
     pub live: u32,
@@ -83,8 +84,8 @@ pub(crate) struct NearShelf {
 pub(crate) struct Seen<'a, 'b> {
     pub baton: &'a Baton,
     pub beam: &'a Beam,
-    pub terrain: &'a Terrain<'b>,
-    pub near: &'a [NearShelf],
+    pub local_graph: &'a LocalGraph<'b>,
+    pub near: &'a [NearSlab],
     pub probes: Probes,
     /// The time that the walk has taken, in steps.
     pub work: f32,
@@ -93,8 +94,9 @@ pub(crate) struct Seen<'a, 'b> {
 }
 
 impl Seen<'_, '_> {
-    /// Also returns the open shelf that promises the most for its size, and its share of all promise.
-    pub(super) fn weigh(&self, tail: Tail) -> (Evidence, Option<(usize, f32)>) {
+    /// Also returns the open slab that promises the most for its size, and its share of all
+    /// promise.
+    pub(super) fn weigh(&self, tail: ScoreTail) -> (Evidence, Option<(usize, f32)>) {
         let Self { baton, beam, .. } = *self;
         let k = baton.judged();
         let (distance, scale, between_results) = self.distances(tail);
@@ -104,10 +106,10 @@ impl Seen<'_, '_> {
             local_edges: self.local_edges,
             spread_of_results: (tail.kth - beam.score_at(1).min(tail.kth)) / tail.scale,
             to_home: (baton.home_score() - tail.kth) / tail.scale,
-            spread_of_cells: baton.seed_spread() / tail.scale,
+            spread_of_cells: baton.near_cell_spread() / tail.scale,
             contrast: scale / distance.max(1e-30),
             outlier: distance / between_results.max(1e-30),
-            is_dot: self.terrain.scoring() == Scoring::Dot,
+            is_dot: self.local_graph.scoring() == Scoring::Dot,
             ..Evidence::default()
         };
         self.weigh_histories(&mut evidence);
@@ -125,12 +127,12 @@ impl Seen<'_, '_> {
         let (mut recent_results, mut recent_best, mut missed_by_edges) = (0, 0, 0);
         for (rank, candidate) in best.iter().enumerate() {
             let Some(vertex) = candidate.here() else { continue };
-            let History { discovery, sightings } = self.beam.history(vertex);
+            let VertexHistory { discovery, sightings } = self.beam.history(vertex);
             let recent = u32::from(2.0 * discovery.work > self.work);
             recent_best += recent;
             missed_by_edges += u32::from(discovery.is_late_scan);
-            // A vertex on an open shelf was found by an edge, which is its first sighting.
-            let open = u32::from(!self.terrain.is_scanned(vertex.site()));
+            // A vertex on an open slab was found by an edge, which is its first sighting.
+            let open = u32::from(!self.local_graph.is_scanned(vertex.local_slab()));
             let sightings = open + u32::from(sightings);
             own += 1;
             of_best += sightings.min(10);
@@ -153,10 +155,11 @@ impl Seen<'_, '_> {
         evidence.missed_by_edges = missed_by_edges as f32 / count;
     }
 
-    fn weigh_probes(&self, tail: Tail, evidence: &mut Evidence) {
-        let open = self.near.iter().filter(|shelf| !self.terrain.is_scanned(shelf.site)).count();
-        evidence.near_shelves = self.near.len() as f32;
-        evidence.open_shelves = open as f32 / self.near.len().max(1) as f32;
+    fn weigh_probes(&self, tail: ScoreTail, evidence: &mut Evidence) {
+        let open =
+            self.near.iter().filter(|slab| !self.local_graph.is_scanned(slab.local_slab)).count();
+        evidence.near_slabs = self.near.len() as f32;
+        evidence.open_slabs = open as f32 / self.near.len().max(1) as f32;
         let Probes { deviation, nearest, farthest } = self.probes;
         if deviation > 0.0 {
             evidence.rise_in_deviations = (farthest - nearest) / deviation;
@@ -165,30 +168,36 @@ impl Seen<'_, '_> {
         }
     }
 
-    /// A shelf's promise is the share of the beam that was found on it, plus what the router guesses.
-    fn weigh_cells(&self, tail: Tail, evidence: &mut Evidence) -> Option<(usize, f32)> {
-        let Self { baton, beam, terrain, .. } = *self;
-        let mut promise = vec![0.0; terrain.sites()];
+    /// A slab's promise is the share of the beam that was found on it, plus what the router
+    /// guesses.
+    fn weigh_cells(&self, tail: ScoreTail, evidence: &mut Evidence) -> Option<(usize, f32)> {
+        let Self { baton, beam, local_graph, .. } = *self;
+        let mut promise = vec![0.0; local_graph.local_slabs()];
         let each = 1.0 / beam.live().len() as f32;
-        let found = beam.live().iter().filter_map(Candidate::here).map(|vertex| vertex.site());
-        found.filter(|&site| !terrain.is_scanned(site)).for_each(|site| promise[site] += each);
+        let found =
+            beam.live().iter().filter_map(Candidate::here).map(|vertex| vertex.local_slab());
+        found
+            .filter(|&local_slab| !local_graph.is_scanned(local_slab))
+            .for_each(|local_slab| promise[local_slab] += each);
 
         let prior = Prior::new(baton, tail);
-        for &NearShelf { site, score, live, .. } in self.near {
+        for &NearSlab { local_slab, score, live, .. } in self.near {
             let [bold, cautious] = prior.shares(score, live as f32);
             evidence.near_here += cautious;
-            if !terrain.is_scanned(site) {
+            if !local_graph.is_scanned(local_slab) {
                 evidence.near_and_open += cautious;
-                evidence.unreached += (bold - promise[site]).max(0.0);
-                promise[site] += bold.midpoint(cautious);
+                evidence.unreached += (bold - promise[local_slab]).max(0.0);
+                promise[local_slab] += bold.midpoint(cautious);
             }
         }
-        let last = baton.seeds.last().expect("a search has seeds");
-        evidence.beyond = prior.shares(last.score, prior.usual_size)[1] * baton.seeds.len() as f32;
+        let last = baton.near_cells.last().expect("a search has near cells");
+        evidence.beyond =
+            prior.shares(last.score, prior.usual_size)[1] * baton.near_cells.len() as f32;
 
         let promising = (0..).zip(&promise).filter(|&(_, &promise)| promise > 0.0);
-        let worth =
-            |(site, promise)| (promise / (terrain.slots(site) + SCAN_OVERHEAD) as f32, site);
+        let worth = |(local_slab, promise)| {
+            (promise / (local_graph.slots(local_slab) + SCAN_OVERHEAD) as f32, local_slab)
+        };
         let (_, best) = promising.map(worth).max_by(|a: &(f32, _), b| a.0.total_cmp(&b.0))?;
         Some((best, promise[best] / promise.iter().sum::<f32>()))
     }
@@ -196,18 +205,19 @@ impl Seen<'_, '_> {
     /// The last result's score and the tail's scale as squared distances, and the mean squared
     /// distance between three of the results. Under the dot product the query is taken to be as long
     /// as they are.
-    fn distances(&self, tail: Tail) -> (f32, f32, f32) {
+    fn distances(&self, tail: ScoreTail) -> (f32, f32, f32) {
         let some = self.beam.live().iter().filter_map(Candidate::here).step_by(3).take(3);
-        let points: Vec<_> = some.map(|at| self.terrain.site(at).shelf.point(at.index())).collect();
+        let points: Vec<_> =
+            some.map(|at| self.local_graph.local_slab(at).slab.point(at.index())).collect();
         let [a, b, c] = &points[..] else { return (tail.kth.abs(), tail.scale, tail.kth.abs()) };
         let between =
             (squared_distance(a, b) + squared_distance(a, c) + squared_distance(b, c)) / 3.0;
-        if self.terrain.scoring() == Scoring::L2 {
+        if self.local_graph.scoring() == Scoring::L2 {
             return (tail.kth.abs(), tail.scale, between);
         }
         let length = |point: &[f32]| (-Scoring::Dot.score(point, point)).sqrt();
         let long = (length(a) + length(b) + length(c)) / 3.0;
-        let stretch = 2.0 * long / length(self.terrain.point()).max(1e-30);
+        let stretch = 2.0 * long / length(self.local_graph.point()).max(1e-30);
         ((2.0 * long * long + stretch * tail.kth).abs(), stretch * tail.scale, between)
     }
 }

@@ -1,7 +1,7 @@
 //! What scores alone say about where a query's results lie. Only differences between scores are
 //! used, so it holds under every metric and at any scale.
 
-use trellis_routing::Seed;
+use trellis_routing::NearCell;
 
 use crate::baton::Baton;
 use crate::effort::all_or_nothing;
@@ -20,13 +20,13 @@ pub(crate) fn depth_for(k: usize) -> usize {
 /// How the best scores are spread. Near a query the number of vectors within a score grows about
 /// exponentially, and `scale` is the rise in score that multiplies it by e.
 #[derive(Clone, Copy)]
-pub(crate) struct Tail {
+pub(crate) struct ScoreTail {
     k: usize,
     pub kth: f32,
     pub scale: f32,
 }
 
-impl Tail {
+impl ScoreTail {
     /// Stands in while too few vertices have been found. It takes every score to be as good as any other.
     pub const UNKNOWN: Self = Self { k: 0, kth: 0.0, scale: 1e30 };
 
@@ -68,14 +68,18 @@ pub(crate) struct Prior {
 }
 
 impl Prior {
-    pub fn new(baton: &Baton, tail: Tail) -> Self {
-        let usual_size = baton.seeds.iter().filter_map(|seed| seed.live).fold(1, u32::max) as f32;
-        let size = |seed: &Seed| seed.live.map_or(usual_size, |live| live as f32);
-        let occupied = baton.seeds.iter().filter(|seed| size(seed) > 0.0);
-        let nearest = occupied.map(|seed| seed.score).fold(f32::MAX, f32::min);
-        let scales = [tail.scale, tail.scale + CAUTIOUS_SPREAD * baton.seed_spread()];
+    pub fn new(baton: &Baton, tail: ScoreTail) -> Self {
+        let usual_size =
+            baton.near_cells.iter().filter_map(|near_cell| near_cell.live).fold(1, u32::max) as f32;
+        let size = |near_cell: &NearCell| near_cell.live.map_or(usual_size, |live| live as f32);
+        let occupied = baton.near_cells.iter().filter(|near_cell| size(near_cell) > 0.0);
+        let nearest = occupied.map(|near_cell| near_cell.score).fold(f32::MAX, f32::min);
+        let scales = [tail.scale, tail.scale + CAUTIOUS_SPREAD * baton.near_cell_spread()];
         let unscaled = Self { nearest, usual_size, scales, totals: [1.0; 2] };
-        let weights = baton.seeds.iter().map(|seed| unscaled.shares(seed.score, size(seed)));
+        let weights = baton
+            .near_cells
+            .iter()
+            .map(|near_cell| unscaled.shares(near_cell.score, size(near_cell)));
         let totals =
             weights.fold([1e-30; 2], |sum, weight| [sum[0] + weight[0], sum[1] + weight[1]]);
         Self { totals, ..unscaled }

@@ -20,8 +20,8 @@ mod weights;
 use trellis_types::{Address, PartitionId};
 
 pub use self::evidence::Evidence;
-pub(crate) use self::evidence::{NearShelf, Seen};
-pub(crate) use self::geometry::{Prior, Tail, depth_for};
+pub(crate) use self::evidence::{NearSlab, Seen};
+pub(crate) use self::geometry::{Prior, ScoreTail, depth_for};
 pub(crate) use self::probes::{PROBES, Probes, crowd_test};
 
 /// The model is fitted down to about this share of the results, for a holder that answers for a
@@ -41,16 +41,16 @@ pub(crate) struct Assessment {
     pub missed: f32,
     /// The share of the whole search that this holder answers for.
     pub share: f32,
-    /// The unscanned shelf that promises the most for its size, and its share of all promise.
+    /// The unscanned slab that promises the most for its size, and its share of all promise.
     pub best_scan: Option<(usize, f32)>,
 }
 
 /// `sure_since` is the beam's width when the estimate last fell to [`SUREST`], and is kept up to date.
 pub(crate) fn assess(seen: &Seen, sure_since: &mut Option<usize>) -> Assessment {
     let Seen { baton, beam, distinct_results, .. } = *seen;
-    let tail = Tail::of(baton.judged(), beam.live().len(), |rank| beam.score_at(rank));
-    let (evidence, best_scan) = seen.weigh(tail.unwrap_or(Tail::UNKNOWN));
-    let earlier_holders = baton.findings.trace.servers.len() as f32;
+    let tail = ScoreTail::of(baton.judged(), beam.live().len(), |rank| beam.score_at(rank));
+    let (evidence, best_scan) = seen.weigh(tail.unwrap_or(ScoreTail::UNKNOWN));
+    let earlier_holders = baton.result_set.trace.servers.len() as f32;
     let least_share = LEAST_SHARE / (1.0 + LESS_FOR_EACH_HOLDER * earlier_holders);
     let share = (evidence.own * evidence.local_edges).max(least_share);
     let Some(tail) = tail else { return Assessment { evidence, missed: 1.0, share, best_scan } };
@@ -73,10 +73,10 @@ pub(crate) fn assess(seen: &Seen, sure_since: &mut Option<usize>) -> Assessment 
 pub struct Recorder {
     /// The true results of the search that is being recorded.
     pub truth: Vec<Address>,
-    pub records: Vec<Record>,
+    pub records: Vec<RecordedAssessment>,
 }
 
-pub struct Record {
+pub struct RecordedAssessment {
     /// How many holders came before this one.
     pub holder: usize,
     pub inputs: Vec<f32>,

@@ -56,7 +56,7 @@ pub(crate) fn missed_here(evidence: &Evidence) -> f32 {
 }
 
 /// The share of the results that is in partitions that no holder has searched. `guesses` are what the
-/// leads say that share is, and the router's bold and cautious guesses.
+/// remote candidates say that share is, and the router's bold and cautious guesses.
 pub(crate) fn missed_elsewhere(evidence: &Evidence, guesses: [f32; 3]) -> f32 {
     predict(&ELSEWHERE, inputs_elsewhere(evidence, guesses))
 }
@@ -88,8 +88,8 @@ pub(crate) fn inputs_here(evidence: &Evidence) -> [f32; INPUTS_HERE] {
         log(evidence.recent_results, 0.03, 1.0),
         log(evidence.recent_best, 0.01, 1.0),
         log(evidence.missed_by_edges, 0.01, 1.0),
-        log(evidence.near_shelves, 1.0, 300.0),
-        evidence.open_shelves,
+        log(evidence.near_slabs, 1.0, 300.0),
+        evidence.open_slabs,
         within(evidence.rise_in_deviations, -1.0, 30.0).asinh(),
         within(evidence.rise_in_scales, -3.0, 300.0).asinh(),
         log(evidence.to_farthest, 1.0, 100.0),

@@ -1,45 +1,45 @@
-//! Probes: a few arbitrary vertices of each near shelf. Their scores show how much the router's order
-//! of cells is worth for this query. If those of the farthest cells score hardly worse than those of
-//! the nearest, the results may be in any cell.
+//! Probes: a few arbitrary vertices of each near slab. Their scores show how much the router's
+//! order of cells is worth for this query. If those of the farthest cells score hardly worse than
+//! those of the nearest, the results may be in any cell.
 
-use super::evidence::NearShelf;
+use super::evidence::NearSlab;
 use super::geometry::depth_for;
 use crate::beam::Beam;
 
-/// How many vertices of each near shelf are probes.
+/// How many vertices of each near slab are probes.
 pub(crate) const PROBES: usize = 8;
-/// A shelf is crowded if its typical vertex is within this many scales of the best. That is about the
-/// score at twenty times their number.
+/// A slab is crowded if its typical vertex is within this many scales of the best. That is about
+/// the score at twenty times their number.
 const CROWDED_SCALES: f32 = 3.0;
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Probes {
-    /// The standard deviation of the scores on one shelf.
+    /// The standard deviation of the scores on one slab.
     pub deviation: f32,
-    /// The mean scores on the nearest quarter of the shelves, and on the farthest half.
+    /// The mean scores on the nearest quarter of the slabs, and on the farthest half.
     pub nearest: f32,
     pub farthest: f32,
 }
 
 impl Probes {
     /// `near` is in the router's order.
-    pub fn of(near: &[NearShelf]) -> Self {
-        let shelves: Vec<[f32; PROBES]> = near.iter().filter_map(|shelf| shelf.probes).collect();
+    pub fn of(near: &[NearSlab]) -> Self {
+        let slabs: Vec<[f32; PROBES]> = near.iter().filter_map(|slab| slab.probes).collect();
         let mean = |scores: &[f32]| scores.iter().sum::<f32>() / scores.len().max(1) as f32;
-        let squares = shelves.iter().flat_map(|scores| {
+        let squares = slabs.iter().flat_map(|scores| {
             let mean = mean(scores);
             scores.map(|score| (score - mean).powi(2))
         });
-        let freedom = (shelves.len() * (PROBES - 1)).max(1);
+        let freedom = (slabs.len() * (PROBES - 1)).max(1);
         Self {
             deviation: (squares.sum::<f32>() / freedom as f32).sqrt(),
-            nearest: mean(shelves[..shelves.len().div_ceil(4)].as_flattened()),
-            farthest: mean(shelves[shelves.len() / 2..].as_flattened()),
+            nearest: mean(slabs[..slabs.len().div_ceil(4)].as_flattened()),
+            farthest: mean(slabs[slabs.len() / 2..].as_flattened()),
         }
     }
 }
 
-/// Returns a test of whether a shelf's probes show it to be crowded with good vertices, in a search
+/// Returns a test of whether a slab's probes show it to be crowded with good vertices, in a search
 /// for `k` results. A tight cell is like that although its centroid is far, and few edges enter it.
 pub(crate) fn crowd_test(beam: &Beam, k: usize) -> impl Fn([f32; PROBES]) -> bool {
     let ranks = [2, 3, 4].map(|quarters| depth_for(k) * quarters / 4);

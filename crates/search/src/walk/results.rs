@@ -6,16 +6,16 @@
 use trellis_types::Address;
 use trellis_vector::Space;
 
-use super::{Progress, Walk};
-use crate::baton::{Lead, Purpose, Scored};
+use super::{Walk, WalkProgress};
+use crate::baton::{Purpose, RemoteCandidate, Scored};
 use crate::beam::{Candidate, Origin};
+use crate::local_graph::WalkVertex;
 use crate::nearby::Nearby;
 use crate::rerank::SHORTLIST_SIGMAS;
 use crate::stopping::{Assessment, depth_for};
-use crate::terrain::Vertex;
 
 /// Copies are left out of the beam, but a vertex among them needs edges to a few.
-const COPIES_FOR_WIRING: usize = 12;
+const COPIES_FOR_LINKING: usize = 12;
 /// A code counts as coarse if its error is this many times that of the finest among the best. The
 /// first vertices of a clump have such codes, and all of them err the same way.
 const COARSE: f32 = 1.5;
@@ -29,9 +29,9 @@ impl Walk<'_> {
                 self.progress.shortlist.allowance =
                     self.baton.effort.for_reads(self.baton.k, assessment.share);
                 self.baton.effort.distinct_results = self.distinct_results();
-                self.shortlist(&self.terrain.layout().space);
+                self.shortlist(&self.local_graph.layout().space);
             }
-            Purpose::Wiring => self.gather_neighbours(self.terrain.point()),
+            Purpose::Linking => self.gather_neighbours(self.local_graph.point()),
         }
         self.pack();
     }
@@ -44,7 +44,7 @@ impl Walk<'_> {
             doubtful.sort_by(|a, b| a.1.total_cmp(&b.1));
         }
         let sigmas: Vec<_> =
-            doubtful.iter().map(|&(at, score)| self.terrain.sigma(at, score)).collect();
+            doubtful.iter().map(|&(at, score)| self.local_graph.sigma(at, score)).collect();
         let to_beat = self.score_to_beat(&doubtful, &sigmas, space);
         // An id can have two vertices, so a few more than k are listed whatever their scores.
         let last_listed =
@@ -56,49 +56,52 @@ impl Walk<'_> {
             let is_wanted = rank < listed && score <= last_listed
                 || score - SHORTLIST_SIGMAS * sigma < to_beat
                 || score == to_beat && ties <= listed;
-            if is_wanted && !self.progress.twins.contains(&vertex) {
-                let record = self.terrain.record(vertex);
+            if is_wanted && !self.progress.duplicates.contains(&vertex) {
+                let record = self.local_graph.record(vertex);
                 self.progress.shortlist.add(self.baton, space, score, sigma, record);
             }
         }
     }
 
     /// The best `count` vertices here, and after them all others that may really be as good.
-    fn doubtful(&mut self, count: usize) -> Vec<(Vertex, f32)> {
+    fn doubtful(&mut self, count: usize) -> Vec<(WalkVertex, f32)> {
         let mut found: Vec<_> =
             self.still_live().filter_map(|c| Some((c.here()?, c.score))).collect();
         let best = &found[..count.min(found.len())];
         let sigma =
-            best.iter().map(|&(at, score)| self.terrain.sigma(at, score)).fold(0.0, f32::max);
+            best.iter().map(|&(at, score)| self.local_graph.sigma(at, score)).fold(0.0, f32::max);
         let limit = self.progress.beam.score_at(self.baton.k) + SHORTLIST_SIGMAS * sigma;
         // The first vertices of a clump have far coarser codes than the rest, and so may score far
-        // worse. Every vertex that shares a shelf with a clump is judged by its own error.
-        let has_clumps = |&&(at, _): &&(Vertex, f32)| self.terrain.site(at).shelf.has_clumps();
-        let mut clumped: Vec<usize> = best.iter().filter(has_clumps).map(|f| f.0.site()).collect();
+        // worse. Every vertex that shares a slab with a clump is judged by its own error.
+        let has_clumps =
+            |&&(at, _): &&(WalkVertex, f32)| self.local_graph.local_slab(at).slab.has_clumps();
+        let mut clumped: Vec<usize> =
+            best.iter().filter(has_clumps).map(|f| f.0.local_slab()).collect();
         clumped.sort_unstable();
         clumped.dedup();
         let is_doubtful =
-            |&(at, score): &(Vertex, f32)| score <= limit || clumped.contains(&at.site());
+            |&(at, score): &(WalkVertex, f32)| score <= limit || clumped.contains(&at.local_slab());
 
         let rest = found.split_off(best.len());
         found.extend(rest.into_iter().filter(is_doubtful));
-        let Progress { beam, copies, .. } = &self.progress;
+        let WalkProgress { beam, copies, .. } = &self.progress;
         let pool = (beam.bound() < limit || !clumped.is_empty()).then(|| beam.pool());
         let others =
             copies.all.iter().copied().chain(pool.into_iter().flatten()).filter(is_doubtful);
-        found.extend(others.filter(|&(at, _)| self.terrain.state(at).is_live()));
+        found.extend(others.filter(|&(at, _)| self.local_graph.state(at).is_live()));
         found
     }
 
     /// What the last result is expected to score, given the best vertices here with their errors.
     /// A code that is coarser than the others may have scored well by luck, so it counts for less.
-    fn score_to_beat(&self, found: &[(Vertex, f32)], sigmas: &[f32], space: &Space) -> f32 {
+    fn score_to_beat(&self, found: &[(WalkVertex, f32)], sigmas: &[f32], space: &Space) -> f32 {
         let finest = sigmas.iter().copied().fold(f32::INFINITY, f32::min);
         let cautious = found
             .iter()
             .zip(sigmas)
             .map(|(&(_, score), sigma)| score + COARSE_SIGMAS * (sigma - COARSE * finest).max(0.0));
-        let exact = self.baton.findings.hits.iter().map(|found| space.to_score(found.hit.distance));
+        let exact =
+            self.baton.result_set.hits.iter().map(|found| space.to_score(found.hit.distance));
         let mut scores: Vec<f32> = cautious.chain(exact).collect();
         if scores.len() < self.baton.k {
             return f32::INFINITY;
@@ -111,9 +114,9 @@ impl Walk<'_> {
         let mut nearby = Nearby::with_capacity(self.baton.k, point.len());
         let mut decoded = vec![0.0; point.len()];
         let mut copies = self.progress.copies.all.clone();
-        copies.retain(|&(vertex, _)| self.terrain.state(vertex).is_live());
+        copies.retain(|&(vertex, _)| self.local_graph.state(vertex).is_live());
         copies.sort_by(|a, b| a.1.total_cmp(&b.1));
-        let copies = copies.into_iter().take(COPIES_FOR_WIRING);
+        let copies = copies.into_iter().take(COPIES_FOR_LINKING);
         let copy =
             |(vertex, score)| Candidate { score, origin: Origin::Here(vertex), expanded: false };
         let mut best: Vec<_> =
@@ -123,22 +126,22 @@ impl Walk<'_> {
             let address = self.address(candidate);
             match candidate.origin {
                 Origin::Here(vertex) => {
-                    let site = self.terrain.site(vertex);
-                    site.shelf.decode(vertex.index(), &mut decoded);
-                    nearby.push(address, site.index.graph.epoch, &decoded, point);
+                    let local_slab = self.local_graph.local_slab(vertex);
+                    local_slab.slab.decode(vertex.index(), &mut decoded);
+                    nearby.push(address, local_slab.index.graph.epoch, &decoded, point);
                 }
                 Origin::Carried(_) => {
-                    nearby.carry(address, &self.baton.findings.neighbours, point.len());
+                    nearby.carry(address, &self.baton.result_set.neighbours, point.len());
                 }
             }
         }
-        self.baton.findings.neighbours = nearby;
+        self.baton.result_set.neighbours = nearby;
     }
 
     /// The beam's candidates, less those that were dropped after an earlier slice had admitted them.
     /// They stay in the beam, so that a search that they leave short of hits notices and begins again.
     fn still_live(&self) -> impl Iterator<Item = &Candidate> {
-        let is_live = |vertex| self.terrain.state(vertex).is_live();
+        let is_live = |vertex| self.local_graph.state(vertex).is_live();
         self.progress.beam.live().iter().filter(move |found| found.here().is_none_or(is_live))
     }
 
@@ -153,18 +156,24 @@ impl Walk<'_> {
         self.baton.beam = carried.map(scored).collect();
         self.baton.effort.width = beam.width();
         self.baton.copies = self.baton.copies.max(self.progress.copies.all.len());
-        // A lead from a vertex that has fallen off the beam no longer matters.
+        // A remote candidate from a vertex that has fallen off the beam no longer matters.
         let worst = self.baton.beam.last().map_or(f32::INFINITY, |last| last.score);
-        let leads = self.progress.leads.iter().filter(|&&(_, parent_score)| parent_score <= worst);
-        let lead =
-            |&(vertex, parent_score)| Lead { address: self.terrain.address(vertex), parent_score };
-        self.baton.leads.reserve(self.progress.leads.len());
-        self.baton.leads.extend(leads.map(lead));
+        let remote_candidates = self
+            .progress
+            .remote_candidates
+            .iter()
+            .filter(|&&(_, parent_score)| parent_score <= worst);
+        let remote_candidate = |&(vertex, parent_score)| RemoteCandidate {
+            address: self.local_graph.address(vertex),
+            parent_score,
+        };
+        self.baton.remote_candidates.reserve(self.progress.remote_candidates.len());
+        self.baton.remote_candidates.extend(remote_candidates.map(remote_candidate));
     }
 
     fn address(&self, candidate: &Candidate) -> Address {
         match candidate.origin {
-            Origin::Here(vertex) => self.terrain.address(vertex),
+            Origin::Here(vertex) => self.local_graph.address(vertex),
             Origin::Carried(position) => self.baton.beam[position as usize].address,
         }
     }

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_graph::{Link, Longest, State};
-use trellis_import::{Options, build_in_process};
-use trellis_search::{Answer, RecallWatch, Request};
+use trellis_graph::{EdgeRef, Longest, SlotState};
+use trellis_import::{BuildOptions, build_in_process};
+use trellis_search::{Answer, EngineRequest, RecallMonitor};
 use trellis_standin::{DIM, exact_neighbours};
 use trellis_store::{BlockCache, Index, Located, Reader};
 use trellis_types::{Address, Metric, Moment, Schema, ServerId};
@@ -22,7 +22,7 @@ fn cache_records(rig: &Rig) -> Arc<BlockCache> {
     let mut reader = Reader::with_threads(cache.clone(), 8).unwrap();
     for placement in &rig.layout.partitions {
         let index = replicas(rig, placement.id).next().unwrap().read();
-        let first = index.graph.addresses(State::Wired).next().and_then(|at| index.locate(at));
+        let first = index.graph.addresses(SlotState::Linked).next().and_then(|at| index.locate(at));
         if let Some(Located::Disk(record)) = first {
             reader.request(record, Moment::ZERO, ());
         }
@@ -35,7 +35,11 @@ fn cache_records(rig: &Rig) -> Arc<BlockCache> {
     cache
 }
 
-fn answers(rig: &mut Rig, queries: &[f32], adapt: impl Fn(Request) -> Request) -> Vec<Answer> {
+fn answers(
+    rig: &mut Rig,
+    queries: &[f32],
+    adapt: impl Fn(EngineRequest) -> EngineRequest,
+) -> Vec<Answer> {
     queries.chunks(DIM).map(|query| rig.search(adapt(request(query, 10))).unwrap()).collect()
 }
 
@@ -60,7 +64,7 @@ fn recall_among(metric: Metric, rows: &[f32], queries: &[f32], answers: &[Answer
 
 #[test]
 fn cached_records_are_looked_at_on_a_smaller_chance() {
-    let thrifty = |request| Request { strictness: 0.1, ..request };
+    let thrifty = |request| EngineRequest { strictness: 0.1, ..request };
     let mut rig = rig_of(&BUILT);
     let cold = recall(&answers(&mut rig, &QUERIES, thrifty), 10);
     let _cache = cache_records(&rig);
@@ -156,7 +160,7 @@ fn long_vectors_are_found_from_anywhere_even_by_a_server_that_has_yet_to_be_told
     let mut rows = BASE.clone();
     rows[..60 * DIM].iter_mut().for_each(|x| *x *= 5.0);
     let built =
-        build_in_process(&Options::new(schema, 8), &Vec::from_iter(0..ROWS), &rows).unwrap();
+        build_in_process(&BuildOptions::new(schema, 8), &Vec::from_iter(0..ROWS), &rows).unwrap();
     let indexes: Vec<Index> = built.partitions.iter().map(|p| p.index().unwrap()).collect();
     let mut rig = Rig::new(schema, &built.plan, &indexes);
     let untold = answers(&mut rig, &QUERIES, |request| request);
@@ -180,19 +184,20 @@ fn long_vectors_are_found_from_anywhere_even_by_a_server_that_has_yet_to_be_told
 }
 
 #[test]
-fn a_trial_is_exact_even_in_a_graph_with_no_edges() {
+fn a_shadow_search_is_exact_even_in_a_graph_with_no_edges() {
     let mut rig = rig_of(&BUILT);
     for shared in rig.layout.partitions.iter().flat_map(|placement| replicas(&rig, placement.id)) {
         let graph = &mut shared.write().graph;
-        let vertices: Vec<Address> = graph.addresses(State::Wired).collect();
-        let links = vertices
+        let vertices: Vec<Address> = graph.addresses(SlotState::Linked).collect();
+        let edge_refs = vertices
             .iter()
-            .flat_map(|&from| graph.neighbours(from).map(move |to| Link { from, to }));
-        graph.unlink(&links.collect::<Vec<_>>());
+            .flat_map(|&from| graph.neighbours(from).map(move |to| EdgeRef { from, to }));
+        graph.remove_edges(&edge_refs.collect::<Vec<_>>());
     }
-    let trials = answers(&mut rig, &QUERIES, |request| Request { is_trial: true, ..request });
-    assert!(recall(&trials, 10) > 0.998, "{}", recall(&trials, 10));
-    assert!(trials.iter().all(|trial| u64::from(trial.trace.scanned) >= ROWS));
+    let shadows =
+        answers(&mut rig, &QUERIES, |request| EngineRequest { is_shadow: true, ..request });
+    assert!(recall(&shadows, 10) > 0.998, "{}", recall(&shadows, 10));
+    assert!(shadows.iter().all(|shadow| u64::from(shadow.trace.scanned) >= ROWS));
 }
 
 #[test]
@@ -202,9 +207,10 @@ fn under_the_dot_product_a_search_begins_where_its_query_would_be_stored_too() {
     // These queries are long enough not to be stretched, and far from every centroid.
     let mut differing = 0;
     for point in perturbed(&vec![0.0; 200 * DIM], 1.0, 0).chunks(DIM) {
-        let (seeds, home) = (layout.survey(Scoring::Dot, point).seeds, layout.router.home(point));
-        assert!(seeds.iter().any(|seed| seed.cell == home && seed.is_close));
-        differing += usize::from(seeds[0].cell != home);
+        let (near_cells, home) =
+            (layout.rank_cells(Scoring::Dot, point).near_cells, layout.router.home(point));
+        assert!(near_cells.iter().any(|near_cell| near_cell.cell == home && near_cell.is_close));
+        differing += usize::from(near_cells[0].cell != home);
     }
     assert!(differing > 20, "{differing}");
 }
@@ -219,7 +225,7 @@ fn data_with_no_structure_reaches_the_target() {
 #[test]
 fn a_target_of_one_gives_full_replies() {
     let mut rig = rig_of(
-        &build_in_process(&Options::new(SCHEMA, 1), &Vec::from_iter(0..ROWS), &BASE).unwrap(),
+        &build_in_process(&BuildOptions::new(SCHEMA, 1), &Vec::from_iter(0..ROWS), &BASE).unwrap(),
     );
     let collections = rig.views.values_mut().flat_map(|view| view.collections.values_mut());
     collections.for_each(|collection| collection.target_recall = 1.0);
@@ -228,41 +234,44 @@ fn a_target_of_one_gives_full_replies() {
 }
 
 #[test]
-fn a_watch_makes_up_for_searches_that_judge_themselves_too_kindly() {
+fn a_recall_monitor_makes_up_for_searches_that_judge_themselves_too_kindly() {
     const TOO_KIND: f32 = 0.04;
-    let (mut rig, mut watch) = (rig_of(&BUILT), RecallWatch::default());
+    let (mut rig, mut recall_monitor) = (rig_of(&BUILT), RecallMonitor::default());
     let unwatched =
-        answers(&mut rig, &QUERIES, |request| Request { strictness: TOO_KIND, ..request });
+        answers(&mut rig, &QUERIES, |request| EngineRequest { strictness: TOO_KIND, ..request });
     assert!(recall(&unwatched, 10) < 0.93, "{}", recall(&unwatched, 10));
     let mut answer = |query| {
         rig.now += Duration::from_secs(1);
         let mut usual = request(query, 10);
-        let trial = (0..100).find_map(|_| watch.watch(&mut usual, 0.0, rig.now)).unwrap();
+        let shadow =
+            (0..100).find_map(|_| recall_monitor.recall_monitor(&mut usual, 0.0, rig.now)).unwrap();
         let usual =
-            rig.search(Request { strictness: TOO_KIND * usual.strictness, ..usual }).unwrap();
-        watch.record(&usual, &rig.search(trial).unwrap(), DIM, 0.95);
+            rig.search(EngineRequest { strictness: TOO_KIND * usual.strictness, ..usual }).unwrap();
+        recall_monitor.record(&usual, &rig.search(shadow).unwrap(), DIM, 0.95);
         usual
     };
     let rounds = (0..6).map(|_| recall(&Vec::from_iter(QUERIES.chunks(DIM).map(&mut answer)), 10));
     let last = rounds.reduce(|_, later| later).unwrap();
     assert!(last >= 0.95, "{last}");
-    assert!((f64::from(watch.recall().unwrap()) - last).abs() < 0.01);
+    assert!((f64::from(recall_monitor.recall().unwrap()) - last).abs() < 0.01);
 }
 
 #[test]
-fn a_cell_whose_first_shelves_are_empty_still_gives_its_vectors() {
-    let mut rig = rig_of(&build_in_process(&Options::new(SCHEMA, 1), &[0], &BASE[..DIM]).unwrap());
+fn a_cell_whose_first_slabs_are_empty_still_gives_its_vectors() {
+    let mut rig =
+        rig_of(&build_in_process(&BuildOptions::new(SCHEMA, 1), &[0], &BASE[..DIM]).unwrap());
     let rows = noise(0..22_000);
     let vertices: Vec<_> =
         (1..).zip(rows.chunks(DIM)).map(|(id, row)| insert(&rig, id, 1, row)).collect();
     for shared in replicas(&rig, rig.layout.partitions[0].id) {
         let graph = &mut shared.write().graph;
-        vertices.iter().for_each(|&vertex| assert!(graph.wire(vertex, &[])));
+        vertices.iter().for_each(|&vertex| assert!(graph.link(vertex, &[])));
         for &vertex in &vertices[..21_000] {
             graph.tombstone(vertex);
             graph.free(vertex);
         }
     }
-    let answer = rig.search(Request { beam: Some(64), ..request(&QUERIES[..DIM], 10) }).unwrap();
+    let answer =
+        rig.search(EngineRequest { beam: Some(64), ..request(&QUERIES[..DIM], 10) }).unwrap();
     assert_eq!(answer.hits.len(), 10);
 }

@@ -12,9 +12,9 @@ mod walks;
 use std::sync::{Arc, LazyLock};
 
 use trellis_graph::{Graph, Router};
-use trellis_import::{BuiltCollection, Options, Plan, build_in_process};
-use trellis_search::{Answer, Former};
-use trellis_standin::{DIM, Standin, Stream, exact_neighbours};
+use trellis_import::{BuildOptions, BuiltCollection, Plan, build_in_process};
+use trellis_search::{Answer, FormerLayout};
+use trellis_standin::{DIM, RowStream, Standin, exact_neighbours};
 use trellis_store::{Index, SharedIndex};
 use trellis_types::{
     Address, CellId, Datatype, Metric, PartitionId, Phase, Schema, ServerId, Stage,
@@ -26,14 +26,14 @@ use self::rig::{COLLECTION, Rig};
 const SCHEMA: Schema = Schema { dim: DIM, metric: Metric::L2, datatype: Datatype::F32 };
 const ROWS: u64 = 16_000;
 
-static BASE: LazyLock<Vec<f32>> = LazyLock::new(|| Standin::new(7).rows(Stream::BASE, 0..ROWS));
+static BASE: LazyLock<Vec<f32>> = LazyLock::new(|| Standin::new(7).rows(RowStream::BASE, 0..ROWS));
 static QUERIES: LazyLock<Vec<f32>> =
-    LazyLock::new(|| Standin::new(7).rows(Stream::queries(0), 0..200));
+    LazyLock::new(|| Standin::new(7).rows(RowStream::queries(0), 0..200));
 static BUILT: LazyLock<BuiltCollection> = LazyLock::new(|| build(&BASE));
 
 fn build(vectors: &[f32]) -> BuiltCollection {
     let ids: Vec<u64> = (0..(vectors.len() / DIM) as u64).collect();
-    build_in_process(&Options::new(SCHEMA, 8), &ids, vectors).unwrap()
+    build_in_process(&BuildOptions::new(SCHEMA, 8), &ids, vectors).unwrap()
 }
 
 fn rig_of(built: &BuiltCollection) -> Rig {
@@ -99,7 +99,7 @@ fn rig_between_generations(new: u32, informed: &[u32]) -> Rig {
     for &server in informed {
         let view = rig.views.get_mut(&ServerId(server)).unwrap();
         let layout = &mut view.collections.get_mut(&COLLECTION).unwrap().layout;
-        layout.former = Some(Former { router: plan.router.clone(), partitions: 1 });
+        layout.former = Some(FormerLayout { router: plan.router.clone(), partitions: 1 });
         layout.router = Arc::new(Router::of_cells(DIM, vec![0.0; 2 * DIM], |cell| cell.0 == 0));
         layout.cells = [0, 1].into();
         layout.stage = Stage { generation: 1, phase: Phase::Moving };

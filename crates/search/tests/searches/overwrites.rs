@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use trellis_search::{Answer, Request};
+use trellis_search::{Answer, EngineRequest};
 use trellis_standin::{DIM, exact_neighbours};
-use trellis_store::{Forward, Provisional};
+use trellis_store::{ForwardingPointer, Provisional};
 use trellis_types::{Address, Metric, PartitionId, ServerId};
 use trellis_vector::fingerprint;
 
@@ -98,9 +98,9 @@ fn overwrite(rig: &Rig, id: u64, version: u64, replaces: Address, new: &[f32]) -
     replicas(rig, home_partition(rig, new))
         .for_each(|shared| shared.set_provisional(id, Some(mark)));
     let (to, point) = (insert(rig, id, version, new), Some(space.point(new).into()));
-    let forward = Forward { id, version, point, to, there_by: 0 };
+    let forwarding_pointer = ForwardingPointer { id, version, point, to, there_by: 0 };
     for shared in replicas(rig, partition_of(rig, replaces.cell)) {
-        shared.forwards.leave(forward.clone());
+        shared.forwarding_pointers.leave(forwarding_pointer.clone());
         assert!(shared.write().graph.tombstone(replaces));
     }
     to
@@ -137,7 +137,7 @@ fn a_search_keeps_an_id_that_goes_from_where_it_has_yet_to_look_to_where_it_has_
 }
 
 #[test]
-fn a_forward_does_not_bring_back_an_id_that_has_since_been_deleted() {
+fn a_forwarding_pointer_does_not_bring_back_an_id_that_has_since_been_deleted() {
     for (query, first, old) in searches_of_two_places() {
         let mut rig = rig_of(&BUILT);
         let new = overwrite(&rig, ROWS, 2, insert(&rig, ROWS, 1, old), query);
@@ -169,7 +169,7 @@ fn an_id_that_is_met_on_two_servers_does_not_leave_the_reply_a_hit_short() {
         for (version, near) in (1..).zip(truth) {
             insert(&rig, first_id, version, &BASE[near.id as usize * DIM..][..DIM]);
         }
-        let answer = rig.search(Request { beam: Some(10), ..request(query, 10) }).unwrap();
+        let answer = rig.search(EngineRequest { beam: Some(10), ..request(query, 10) }).unwrap();
         assert!(answer.partial || answer.hits.len() == 10);
         let answer = rig.search(request(query, 10)).unwrap();
         assert!(!answer.partial && answer.hits.len() == 10);
@@ -177,13 +177,14 @@ fn an_id_that_is_met_on_two_servers_does_not_leave_the_reply_a_hit_short() {
 }
 
 /// A finished overwrite of the id `ROWS`, from `query` to `new`. No edge leads to the new vertex.
-fn overwrite_and_wire(rig: &Rig, query: &[f32], new: &[f32]) -> Address {
+fn overwrite_and_link(rig: &Rig, query: &[f32], new: &[f32]) -> Address {
     let address = overwrite(rig, ROWS, 2, insert(rig, ROWS, 1, query), new);
     for shared in replicas(rig, home_partition(rig, new)) {
         shared.set_provisional(ROWS, None);
-        shared.write().graph.wire(address, &[]);
+        shared.write().graph.link(address, &[]);
     }
-    replicas(rig, home_partition(rig, query)).for_each(|shared| shared.forwards.date(rig.now));
+    replicas(rig, home_partition(rig, query))
+        .for_each(|shared| shared.forwarding_pointers.date(rig.now));
     address
 }
 
@@ -191,7 +192,7 @@ fn overwrite_and_wire(rig: &Rig, query: &[f32], new: &[f32]) -> Address {
 fn a_search_for_an_old_vector_has_its_id_for_a_second_though_no_edge_leads_to_the_new_one() {
     for (query, first, new) in searches_of_two_places() {
         let mut rig = rig_of(&BUILT);
-        overwrite_and_wire(&rig, query, new);
+        overwrite_and_link(&rig, query, new);
         rig.now += Duration::from_secs(1);
         let answer = rig.search_via(first, request(query, 10)).unwrap();
         assert!(!answer.partial && ids(&answer).contains(&ROWS));
@@ -202,12 +203,13 @@ fn a_search_for_an_old_vector_has_its_id_for_a_second_though_no_edge_leads_to_th
 fn a_search_follows_an_overwritten_id_that_has_since_moved_to_another_cell() {
     for (query, first, new) in searches_of_two_places() {
         let mut rig = rig_of(&BUILT);
-        let from = overwrite_and_wire(&rig, query, new);
+        let from = overwrite_and_link(&rig, query, new);
         let to = insert(&rig, ROWS, 3, new);
-        let forward = Forward { id: ROWS, version: 3, point: None, to, there_by: 0 };
+        let forwarding_pointer =
+            ForwardingPointer { id: ROWS, version: 3, point: None, to, there_by: 0 };
         for shared in replicas(&rig, home_partition(&rig, new)) {
-            shared.write().graph.wire(to, &[]);
-            shared.forwards.leave(forward.clone());
+            shared.write().graph.link(to, &[]);
+            shared.forwarding_pointers.leave(forwarding_pointer.clone());
             shared.write().graph.tombstone(from);
         }
         let answer = rig.search_via(first, request(query, 10)).unwrap();
@@ -216,7 +218,7 @@ fn a_search_follows_an_overwritten_id_that_has_since_moved_to_another_cell() {
 }
 
 #[test]
-fn a_search_that_meets_more_forwards_than_it_can_carry_is_partial() {
+fn a_search_that_meets_more_forwarding_pointers_than_it_can_carry_is_partial() {
     let (query, first, new) = searches_of_two_places()[0];
     let mut rig = rig_of(&BUILT);
     let deleted = insert(&rig, ROWS + 1, 1, query);
@@ -224,10 +226,16 @@ fn a_search_that_meets_more_forwards_than_it_can_carry_is_partial() {
         shared.write().graph.tombstone(deleted);
         for id in ROWS + 1..ROWS + 1000 {
             let point = Some(rig.layout.space.point(query).into());
-            shared.forwards.leave(Forward { id, version: 1, point, to: deleted, there_by: 0 });
+            shared.forwarding_pointers.leave(ForwardingPointer {
+                id,
+                version: 1,
+                point,
+                to: deleted,
+                there_by: 0,
+            });
         }
     }
-    overwrite_and_wire(&rig, query, new);
+    overwrite_and_link(&rig, query, new);
     let answer = rig.search_via(first, request(query, 10)).unwrap();
     assert!(answer.partial || ids(&answer).contains(&ROWS));
 }
@@ -250,7 +258,13 @@ fn overwrite_unsettled(rig: &Rig, query: &[f32], dropped_on: usize) -> Vec<Serve
             let place = index.records.append(id, 2, &stored);
             let to = index.graph.insert(rig.layout.router.home(&point), &point, place);
             let point = Some(point.clone().into());
-            shared.forwards.leave(Forward { id, version: 2, point, to, there_by: 7 });
+            shared.forwarding_pointers.leave(ForwardingPointer {
+                id,
+                version: 2,
+                point,
+                to,
+                there_by: 7,
+            });
             index.graph.tombstone(replaces);
             index.last_drop = 7;
         }

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use trellis_import::Plan;
 use trellis_search::{
-    Answer, Collection, Endpoint, Engine, Layout, Message, Neighbour, Output, Placement, Read,
-    ReadId, Request, SearchError, Ticket, View, WiringRequest,
+    Answer, CollectionView, Engine, EngineRequest, LinkCandidate, LinkingRequest, Output, Read,
+    RecordReadId, RoutingLayout, SearchError, SearchMessage, SearchTicket, ServingReplicas,
+    ThreadId, View,
 };
 use trellis_store::{Index, RecordHandle, SharedIndex};
 use trellis_types::format;
@@ -17,7 +18,7 @@ use trellis_vector::Space;
 pub const COLLECTION: CollectionId = CollectionId(1);
 
 pub struct Rig {
-    pub layout: Layout,
+    pub layout: RoutingLayout,
     pub views: BTreeMap<ServerId, View>,
     pub now: Moment,
     /// These servers swallow every message, and nobody is told.
@@ -27,14 +28,14 @@ pub struct Rig {
     pub bytes_sent: usize,
     pub engines: BTreeMap<ServerId, Engine>,
     /// The reads that wait, while every disk is stalled.
-    stalled_reads: Option<Vec<(ServerId, ReadId, RecordHandle)>>,
-    in_flight: VecDeque<(ServerId, Message)>,
-    answers: BTreeMap<(ServerId, Ticket), Result<Answer, SearchError>>,
-    neighbours: Option<Vec<Neighbour>>,
+    stalled_reads: Option<Vec<(ServerId, RecordReadId, RecordHandle)>>,
+    in_flight: VecDeque<(ServerId, SearchMessage)>,
+    answers: BTreeMap<(ServerId, SearchTicket), Result<Answer, SearchError>>,
+    neighbours: Option<Vec<LinkCandidate>>,
 }
 
-pub fn request(vector: &[f32], k: usize) -> Request {
-    Request::new(COLLECTION, vector.to_vec(), k, Duration::from_millis(50))
+pub fn request(vector: &[f32], k: usize) -> EngineRequest {
+    EngineRequest::new(COLLECTION, vector.to_vec(), k, Duration::from_millis(50))
 }
 
 impl Rig {
@@ -51,11 +52,11 @@ impl Rig {
         plan: &Plan,
         replica: impl Fn(usize) -> Arc<SharedIndex>,
     ) -> Self {
-        let placement = |(id, servers): (u32, &Vec<ServerId>)| Placement {
+        let placement = |(id, servers): (u32, &Vec<ServerId>)| ServingReplicas {
             id: PartitionId(id),
             servers: servers.clone(),
         };
-        let layout = Layout {
+        let layout = RoutingLayout {
             stage: Default::default(),
             former: None,
             space: Arc::new(Space::new(schema)),
@@ -73,7 +74,7 @@ impl Rig {
                     local.insert(placement.id, shared);
                 }
             }
-            let collection = Collection {
+            let collection = CollectionView {
                 layout: layout.clone(),
                 target_recall: 0.95,
                 long: Vec::new(),
@@ -86,7 +87,7 @@ impl Rig {
                 View { collections: [(COLLECTION, collection)].into(), loads, ..View::default() },
             )
         };
-        let engine = |&server| (server, Engine::new(Endpoint { server, thread: 0 }, 0));
+        let engine = |&server| (server, Engine::new(ThreadId { server, thread: 0 }, 0));
         Self {
             views: servers.iter().copied().map(view).collect(),
             engines: servers.iter().map(engine).collect(),
@@ -103,13 +104,17 @@ impl Rig {
     }
 
     /// Searches as a smart client would.
-    pub fn search(&mut self, request: Request) -> Result<Answer, SearchError> {
+    pub fn search(&mut self, request: EngineRequest) -> Result<Answer, SearchError> {
         let load = |server| (!self.frozen.contains(&server)).then_some(0.0);
         let first = self.layout.first_server(&request.vector, load).expect("a server is up");
         self.search_via(first, request)
     }
 
-    pub fn search_via(&mut self, via: ServerId, request: Request) -> Result<Answer, SearchError> {
+    pub fn search_via(
+        &mut self,
+        via: ServerId,
+        request: EngineRequest,
+    ) -> Result<Answer, SearchError> {
         self.search_around(via, request, |_| {})
     }
 
@@ -117,7 +122,7 @@ impl Rig {
     pub fn search_around(
         &mut self,
         via: ServerId,
-        request: Request,
+        request: EngineRequest,
         meanwhile: impl FnOnce(&Self),
     ) -> Result<Answer, SearchError> {
         let ticket = self.begin(via, request);
@@ -126,19 +131,19 @@ impl Rig {
     }
 
     /// Gives `via` a search, and lets it make the first slice of its walk.
-    pub fn begin(&mut self, via: ServerId, request: Request) -> Ticket {
+    pub fn begin(&mut self, via: ServerId, request: EngineRequest) -> SearchTicket {
         let engine = self.engines.get_mut(&via).expect("a server");
         let ticket = engine.search(&self.views[&via], request, self.now);
         self.carry_out(via);
         ticket
     }
 
-    pub fn finish(&mut self, via: ServerId, ticket: Ticket) -> Result<Answer, SearchError> {
+    pub fn finish(&mut self, via: ServerId, ticket: SearchTicket) -> Result<Answer, SearchError> {
         self.run(via);
         self.answers.remove(&(via, ticket)).expect("every search is answered")
     }
 
-    pub fn is_answered(&self, via: ServerId, ticket: Ticket) -> bool {
+    pub fn is_answered(&self, via: ServerId, ticket: SearchTicket) -> bool {
         self.answers.contains_key(&(via, ticket))
     }
 
@@ -149,7 +154,7 @@ impl Rig {
     /// Begins all of the searches at once, on disks that answer nothing for a while.
     pub fn search_through_stall(
         &mut self,
-        requests: impl Iterator<Item = Request>,
+        requests: impl Iterator<Item = EngineRequest>,
         stall: Duration,
     ) -> Vec<Result<Answer, SearchError>> {
         self.stalled_reads = Some(Vec::new());
@@ -183,8 +188,12 @@ impl Rig {
         self.engines.get_mut(&server).expect("a server").set_queue_len(walks);
     }
 
-    pub fn wire_via(&mut self, via: ServerId, request: WiringRequest) -> Option<Vec<Neighbour>> {
-        self.engines.get_mut(&via).expect("a server").wire(&self.views[&via], request, self.now);
+    pub fn link_via(
+        &mut self,
+        via: ServerId,
+        request: LinkingRequest,
+    ) -> Option<Vec<LinkCandidate>> {
+        self.engines.get_mut(&via).expect("a server").link(&self.views[&via], request, self.now);
         self.run(via);
         std::mem::take(&mut self.neighbours)
     }

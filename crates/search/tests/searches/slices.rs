@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use trellis_graph::State;
-use trellis_import::{Options, build_in_process};
-use trellis_search::{Answer, Endpoint, Engine, Request, SearchError};
+use trellis_graph::SlotState;
+use trellis_import::{BuildOptions, build_in_process};
+use trellis_search::{Answer, Engine, EngineRequest, SearchError, ThreadId};
 use trellis_standin::{DIM, exact_neighbours};
 use trellis_store::SharedIndex;
 use trellis_types::{Address, Metric, Moment, ServerId};
@@ -17,11 +17,11 @@ const SERVER: ServerId = ServerId(1);
 /// Three servers, each of which holds everything.
 fn rig() -> Rig {
     let ids: Vec<u64> = (0..ROWS).collect();
-    rig_of(&build_in_process(&Options::new(SCHEMA, 3), &ids, &BASE).unwrap())
+    rig_of(&build_in_process(&BuildOptions::new(SCHEMA, 3), &ids, &BASE).unwrap())
 }
 
-fn wide(query: &[f32]) -> Request {
-    Request { beam: Some(4096), deadline: Duration::from_secs(600), ..request(query, 10) }
+fn wide(query: &[f32]) -> EngineRequest {
+    EngineRequest { beam: Some(4096), deadline: Duration::from_secs(600), ..request(query, 10) }
 }
 
 fn nearest(query: &[f32], count: usize) -> Vec<u64> {
@@ -36,7 +36,7 @@ fn local_replicas(rig: &Rig) -> impl Iterator<Item = &SharedIndex> {
 fn free(rig: &Rig, is_doomed: impl Fn(u64) -> bool) {
     for shared in local_replicas(rig) {
         let mut index = shared.write();
-        let addresses: Vec<Address> = index.graph.addresses(State::Wired).collect();
+        let addresses: Vec<Address> = index.graph.addresses(SlotState::Linked).collect();
         for address in addresses {
             if is_doomed(index.locate(address).unwrap().read().unwrap().id) {
                 index.graph.tombstone(address);
@@ -78,9 +78,11 @@ fn a_wide_walk_holds_the_gate_for_a_few_hundred_steps_at_a_time() {
 fn searches_that_have_less_time_overtake_a_crowd_of_wide_ones() {
     let mut rig = rig();
     let crowd: Vec<_> = queries().take(20).map(|query| rig.begin(SERVER, wide(query))).collect();
-    let ordinary = rig.begin(SERVER, Request { beam: Some(64), ..request(&QUERIES[..DIM], 10) });
+    let ordinary =
+        rig.begin(SERVER, EngineRequest { beam: Some(64), ..request(&QUERIES[..DIM], 10) });
     assert!(rig.is_answered(SERVER, ordinary) && !rig.is_answered(SERVER, crowd[0]));
-    let urgent = rig.begin(SERVER, Request { beam: Some(1024), ..request(&QUERIES[..DIM], 10) });
+    let urgent =
+        rig.begin(SERVER, EngineRequest { beam: Some(1024), ..request(&QUERIES[..DIM], 10) });
     while !rig.is_answered(SERVER, urgent) {
         rig.resume_walk(SERVER);
         assert!(crowd.iter().all(|&ticket| !rig.is_answered(SERVER, ticket)));
@@ -116,7 +118,7 @@ fn a_slot_that_is_reused_between_slices_is_ranked_by_its_new_vector() {
     let nearest = nearest(query, 11);
     let answer = search_around(&mut rig(), query, |rig| {
         free(rig, |id| id == nearest[0]);
-        // These fill the free slot, and make the other shelves grow.
+        // These fill the free slot, and make the other slabs grow.
         for (id, row) in (ROWS..).zip(BASE.chunks(DIM).step_by(8)) {
             insert(rig, id, 1, &row.iter().map(|x| x * 3.0).collect::<Vec<_>>());
         }
@@ -125,7 +127,7 @@ fn a_slot_that_is_reused_between_slices_is_ranked_by_its_new_vector() {
 }
 
 #[test]
-fn a_walk_starts_again_if_its_shelves_are_released_between_slices() {
+fn a_walk_starts_again_if_its_slabs_are_released_between_slices() {
     let answer = search_around(&mut rig(), &QUERIES[..DIM], |rig| free(rig, |_| true));
     assert_eq!((answer.hits.len(), answer.partial), (0, false));
 }
@@ -148,7 +150,7 @@ fn a_replica_that_loses_its_lease_between_slices_gives_no_hits() {
 fn a_walk_gives_the_same_answer_wherever_its_slices_end() {
     let mut rig = rig();
     let mut answers = |slice_edges| {
-        let engine = Engine::new(Endpoint { server: SERVER, thread: 0 }, 0).with_slice(slice_edges);
+        let engine = Engine::new(ThreadId { server: SERVER, thread: 0 }, 0).with_slice(slice_edges);
         rig.engines.insert(SERVER, engine);
         let search = |query| {
             let answer = rig.search_via(SERVER, request(query, 10)).unwrap();

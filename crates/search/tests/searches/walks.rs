@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use trellis_graph::State;
-use trellis_search::{Request, WiringRequest};
+use trellis_graph::SlotState;
+use trellis_search::{EngineRequest, LinkingRequest};
 use trellis_standin::{DIM, exact_neighbours};
 use trellis_types::{Address, Metric, Moment, ServerId};
 
@@ -39,12 +39,12 @@ fn a_vertex_with_no_edges_is_found_by_its_own_vector_through_every_server() {
     for (id, query) in (ROWS..).zip(queries().take(20)) {
         let outlier: Vec<f32> = query.iter().map(|x| x * (id % 5 * 40 + 1) as f32).collect();
         let address = insert(&rig, id, 1, &outlier);
-        // Wired to nothing, it is not even among the fresh.
+        // Linked to nothing, it is not even among the fresh.
         replicas(&rig, home_partition(&rig, &outlier)).for_each(|shared| {
-            shared.write().graph.wire(address, &[]);
+            shared.write().graph.link(address, &[]);
         });
         for server in 1..=8 {
-            let narrow = Request { beam: Some(1), ..request(&outlier, 1) };
+            let narrow = EngineRequest { beam: Some(1), ..request(&outlier, 1) };
             assert_eq!(ids(&rig.search_via(ServerId(server), narrow).unwrap()), [id]);
         }
     }
@@ -70,7 +70,7 @@ fn tombstones_do_not_crowd_out_the_living() {
     for placement in &rig.layout.partitions {
         for shared in replicas(&rig, placement.id) {
             let mut index = shared.write();
-            let addresses: Vec<Address> = index.graph.addresses(State::Wired).collect();
+            let addresses: Vec<Address> = index.graph.addresses(SlotState::Linked).collect();
             for address in addresses {
                 if index.locate(address).unwrap().read().unwrap().id % 500 != 0 {
                     index.graph.tombstone(address);
@@ -91,12 +91,13 @@ fn asking_for_more_than_there_is_returns_everything() {
 }
 
 #[test]
-fn wiring_brings_back_near_points_from_several_partitions_but_not_the_vertex_itself() {
+fn linking_brings_back_near_points_from_several_partitions_but_not_the_vertex_itself() {
     let mut rig = rig_of(&BUILT);
     let query = &QUERIES[..DIM];
     let (vertex, point) = (insert(&rig, ROWS, 1, query), rig.layout.space.point(query));
-    let wiring = WiringRequest { collection: COLLECTION, vertex, point: point.clone(), count: 64 };
-    let neighbours = rig.wire_via(ServerId(1), wiring).unwrap();
+    let linking =
+        LinkingRequest { collection: COLLECTION, vertex, point: point.clone(), count: 64 };
+    let neighbours = rig.link_via(ServerId(1), linking).unwrap();
 
     assert_eq!(neighbours.len(), 64);
     assert!(neighbours.iter().all(|neighbour| neighbour.address != vertex));
@@ -108,16 +109,16 @@ fn wiring_brings_back_near_points_from_several_partitions_but_not_the_vertex_its
 }
 
 #[test]
-fn wiring_tells_a_vertex_that_is_alone_from_a_search_that_failed() {
+fn linking_tells_a_vertex_that_is_alone_from_a_search_that_failed() {
     let mut rig = rig_of(&build(&BASE[..DIM]));
     let point = rig.layout.space.point(&BASE[..DIM]);
     let vertex = Address { cell: rig.layout.router.home(&point), slot: 0 };
-    let wiring =
-        || WiringRequest { collection: COLLECTION, vertex, point: point.clone(), count: 8 };
+    let linking =
+        || LinkingRequest { collection: COLLECTION, vertex, point: point.clone(), count: 8 };
     let via = rig.layout.partitions[0].servers[0];
-    assert!(rig.wire_via(via, wiring()).is_some_and(|found| found.is_empty()));
+    assert!(rig.link_via(via, linking()).is_some_and(|found| found.is_empty()));
 
     let partition = partition_of(&rig, vertex.cell);
     replicas(&rig, partition).for_each(|replica| replica.set_lease_until(Moment::ZERO));
-    assert!(rig.wire_via(via, wiring()).is_none());
+    assert!(rig.link_via(via, linking()).is_none());
 }

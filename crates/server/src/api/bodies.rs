@@ -15,9 +15,9 @@ use hyper::body::{Body as HttpBody, Frame, SizeHint};
 use tonic::Status;
 use trellis_api::{Error, limits};
 
-use super::call::{Call, Shape, Terms};
+use super::call::{Call, CallShape, Terms};
 use super::http::is_grpc;
-use crate::connections::{Charge, Direction, Transfer};
+use crate::connections::{Charge, ClientTransfer, Direction};
 
 /// A body is charged this many times its size: for itself, for the numbers that it is parsed into,
 /// which can be twice as large, and for the copy that a write makes of those.
@@ -38,9 +38,9 @@ const GRPC_PREFIX_BYTES: usize = 5;
 pub async fn receive(head: &Parts, body: Body, call: &Call, terms: Terms) -> Result<Body, Error> {
     match terms.shape {
         _ if body.is_end_stream() => Ok(body),
-        Shape::Build => Ok(body),
-        Shape::SearchStream | Shape::ImportStream => Ok(messages(body, call, terms)),
-        Shape::Unary => {
+        CallShape::Build => Ok(body),
+        CallShape::SearchStream | CallShape::ImportStream => Ok(messages(body, call, terms)),
+        CallShape::Unary => {
             let announced = body.size_hint().exact().map(|bytes| bytes as usize);
             let least = announced.unwrap_or(0);
             if head.headers.contains_key(EXPECT) || least > MAX_DISCARDED_BYTES {
@@ -146,7 +146,7 @@ impl Messages {
                 if self.pending.len() >= length {
                     limits::fields(&self.pending[GRPC_PREFIX_BYTES..length])?;
                     // An import's call lasts until its rows are in, so it must leave room for them.
-                    if self.terms.shape == Shape::ImportStream {
+                    if self.terms.shape == CallShape::ImportStream {
                         self.charge.resize(0)?;
                     }
                     return Ok(Some(self.pending.split_to(length).freeze()));
@@ -166,7 +166,7 @@ impl Messages {
             let needed = 2 * (self.pending.len() + chunk.len());
             if needed > self.charge.bytes() {
                 // An import cannot be resumed, so it waits.
-                let waits = self.terms.shape == Shape::ImportStream;
+                let waits = self.terms.shape == CallShape::ImportStream;
                 let patience = if waits { UPLOAD_PATIENCE } else { Duration::ZERO };
                 self.charge.resize_waiting(needed, patience).await?;
             }
@@ -176,10 +176,10 @@ impl Messages {
 }
 
 /// A reply's body. Each piece of it is charged for, and timed, until the socket has taken it.
-pub struct Reply {
+pub struct ReplyBody {
     body: Body,
     call: Call,
-    shape: Shape,
+    shape: CallShape,
     /// A stream's encoder keeps a buffer as large as the largest piece.
     encoder: Charge,
 }
@@ -187,19 +187,19 @@ pub struct Reply {
 /// The owner of a piece of a reply.
 struct Unsent {
     bytes: Bytes,
-    _held: (Call, Charge, Transfer),
+    _held: (Call, Charge, ClientTransfer),
 }
 
-impl Reply {
-    pub fn new(body: Body, call: Call, shape: Shape) -> Self {
+impl ReplyBody {
+    pub fn new(body: Body, call: Call, shape: CallShape) -> Self {
         Self { body, encoder: call.new_charge(), call, shape }
     }
 
     fn charge_for(&mut self, bytes: Bytes) -> Result<Bytes, Error> {
         let mut charge = match self.shape {
-            Shape::Build => return Ok(bytes),
-            Shape::Unary => self.call.take_charge(),
-            Shape::SearchStream | Shape::ImportStream => {
+            CallShape::Build => return Ok(bytes),
+            CallShape::Unary => self.call.take_charge(),
+            CallShape::SearchStream | CallShape::ImportStream => {
                 self.encoder.resize_or_close(self.encoder.bytes().max(bytes.len()))?;
                 self.call.new_charge()
             }
@@ -216,7 +216,7 @@ impl AsRef<[u8]> for Unsent {
     }
 }
 
-impl HttpBody for Reply {
+impl HttpBody for ReplyBody {
     type Data = Bytes;
     type Error = axum::Error;
 

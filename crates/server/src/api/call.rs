@@ -10,7 +10,7 @@ use trellis_api::limits::{MAX_BODY_BYTES, MAX_QUERY_BYTES, MAX_STREAM_MESSAGE_BY
 use trellis_api::{Error, ErrorCode};
 
 use super::access;
-use crate::connections::{Charge, Connection, Side, Work};
+use crate::connections::{Charge, Connection, Side, WorkGuard};
 
 /// What any call holds before its body: its head, its task and its buffers.
 const CALL_BYTES: usize = 8 << 10;
@@ -25,7 +25,7 @@ static OFFLOADED: Semaphore = Semaphore::const_new(4);
 
 /// How a call's request arrives.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Shape {
+pub enum CallShape {
     /// One body, which is read whole before the call is handled.
     Unary,
     /// Messages, for as long as the client likes. The call is idle between them.
@@ -39,7 +39,7 @@ pub enum Shape {
 /// What a route's calls are allowed.
 #[derive(Clone, Copy)]
 pub struct Terms {
-    pub shape: Shape,
+    pub shape: CallShape,
     /// The largest body, or the largest message of a stream.
     pub max_bytes: usize,
     side: Side,
@@ -52,19 +52,19 @@ impl Terms {
         let side = if access::is_read(method, path) { Side::Reads } else { Side::Writes };
         let (shape, max_bytes, base_bytes) = match path.rsplit_once('/').unwrap_or_default() {
             ("/trellis.v1.Trellis", "SearchStream") => {
-                (Shape::SearchStream, MAX_STREAM_MESSAGE_BYTES, 2 * CALL_BYTES)
+                (CallShape::SearchStream, MAX_STREAM_MESSAGE_BYTES, 2 * CALL_BYTES)
             }
-            ("/trellis.v1.Import", "Run") => (Shape::ImportStream, MAX_BODY_BYTES, CALL_BYTES),
+            ("/trellis.v1.Import", "Run") => (CallShape::ImportStream, MAX_BODY_BYTES, CALL_BYTES),
             ("/trellis.v1.Import", "Build") if is_importing() => {
-                (Shape::Build, MAX_BODY_BYTES, CALL_BYTES)
+                (CallShape::Build, MAX_BODY_BYTES, CALL_BYTES)
             }
             (_, "upsert" | "Upsert" | "SendRows" | "Build") if side == Side::Writes => {
-                (Shape::Unary, MAX_BODY_BYTES, CALL_BYTES)
+                (CallShape::Unary, MAX_BODY_BYTES, CALL_BYTES)
             }
             (_, "search" | "Search" | "get" | "Get" | "delete" | "Delete") => {
-                (Shape::Unary, MAX_QUERY_BYTES, CALL_BYTES)
+                (CallShape::Unary, MAX_QUERY_BYTES, CALL_BYTES)
             }
-            _ => (Shape::Unary, MAX_QUERY_BYTES, REPORT_BYTES),
+            _ => (CallShape::Unary, MAX_QUERY_BYTES, REPORT_BYTES),
         };
         Self { shape, max_bytes, side, base_bytes }
     }
@@ -73,13 +73,13 @@ impl Terms {
 /// Handlers find this among a request's extensions. Its memory counts against the budget until the
 /// last clone is dropped, so work that goes on after the client has left must keep one.
 #[derive(Clone)]
-pub struct Call(Arc<Shared>);
+pub struct Call(Arc<CallState>);
 
-struct Shared {
+struct CallState {
     base: Charge,
     /// For the request's body, and then for the work on it and for its reply.
     data: Mutex<Vec<Charge>>,
-    _work: Option<Work>,
+    _work: Option<WorkGuard>,
 }
 
 impl Call {
@@ -87,8 +87,8 @@ impl Call {
     pub fn begin(connection: &Arc<Connection>, terms: Terms) -> Result<Self, Error> {
         let mut base = Charge::new(connection.clone(), terms.side);
         base.resize_or_close(CALL_BYTES)?;
-        let _work = (terms.shape != Shape::SearchStream).then(|| connection.begin_work());
-        Ok(Self(Arc::new(Shared { base, data: Mutex::default(), _work })))
+        let _work = (terms.shape != CallShape::SearchStream).then(|| connection.begin_work());
+        Ok(Self(Arc::new(CallState { base, data: Mutex::default(), _work })))
     }
 
     /// Takes the memory that a call on these terms needs, whatever its body.

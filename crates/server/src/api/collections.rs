@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use trellis_api::{Collection, CollectionList, CollectionSettings, Error, validate_name};
-use trellis_cluster::{Collection as Stored, Rejection, Settings};
+use trellis_cluster::{CollectionMetadata as Stored, Rejection, Settings};
 use trellis_node::{PartitionStatus, Status};
 use trellis_types::timing::LOOKUP_TIMEOUT;
 use trellis_types::{CollectionId, Schema};
@@ -68,7 +68,7 @@ impl Service {
             self.handle.metadata().is_ok_and(|metadata| {
                 let is_own = |partition| own.iter().any(|status| status.id == partition);
                 metadata.moving_partitions().any(is_own)
-            }) || stored.layout.as_ref().is_some_and(|layout| !layout.stage.is_settled());
+            }) || stored.layout.as_ref().is_some_and(|layout| !layout.stage.is_stable());
         Collection {
             name: stored.name.clone(),
             id: id.0,
@@ -81,7 +81,12 @@ impl Service {
             partitions: partitions as u32,
             cells: cells.unwrap_or(0) as u32,
             rebalancing,
-            measured_recall: self.handle.searchers().watches().reading(id).and_then(|read| read.0),
+            measured_recall: self
+                .handle
+                .searchers()
+                .recall_monitors()
+                .reading(id)
+                .and_then(|read| read.0),
             deleting: stored.is_dropping,
         }
     }

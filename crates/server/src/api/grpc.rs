@@ -12,7 +12,7 @@ use super::service::Service;
 use super::stream::Answers;
 use crate::searcher::Searcher;
 
-type Reply<T> = Result<Response<T>, Status>;
+type GrpcResult<T> = Result<Response<T>, Status>;
 
 pub struct Grpc(Arc<Service>);
 
@@ -20,7 +20,7 @@ pub fn server(service: Arc<Service>) -> TrellisServer<Grpc> {
     TrellisServer::new(Grpc(service)).max_decoding_message_size(limits::MAX_BODY_BYTES)
 }
 
-fn reply<T>(result: Result<impl Into<T>, Error>) -> Reply<T> {
+fn reply<T>(result: Result<impl Into<T>, Error>) -> GrpcResult<T> {
     Ok(Response::new(result?.into()))
 }
 
@@ -33,7 +33,7 @@ impl Trellis for Grpc {
     async fn create_collection(
         &self,
         request: Request<proto::CreateCollectionRequest>,
-    ) -> Reply<proto::Collection> {
+    ) -> GrpcResult<proto::Collection> {
         let proto::CreateCollectionRequest { collection, settings } = request.into_inner();
         reply(self.0.create_collection(&collection, settings.unwrap_or_default().try_into()?).await)
     }
@@ -41,42 +41,51 @@ impl Trellis for Grpc {
     async fn get_collection(
         &self,
         request: Request<proto::CollectionName>,
-    ) -> Reply<proto::Collection> {
+    ) -> GrpcResult<proto::Collection> {
         reply(self.0.collection(&request.get_ref().collection).await)
     }
 
     async fn delete_collection(
         &self,
         request: Request<proto::DeleteCollectionRequest>,
-    ) -> Reply<proto::Collection> {
+    ) -> GrpcResult<proto::Collection> {
         let proto::DeleteCollectionRequest { collection, force } = request.into_inner();
         reply(self.0.delete_collection(&collection, force).await)
     }
 
-    async fn list_collections(&self, _: Request<proto::Empty>) -> Reply<proto::CollectionList> {
+    async fn list_collections(
+        &self,
+        _: Request<proto::Empty>,
+    ) -> GrpcResult<proto::CollectionList> {
         let collections = self.0.collections().await?.collections.into_iter().map(Into::into);
         Ok(Response::new(proto::CollectionList { collections: collections.collect() }))
     }
 
-    async fn upsert(&self, mut request: Request<proto::UpsertRequest>) -> Reply<proto::WriteReply> {
+    async fn upsert(
+        &self,
+        mut request: Request<proto::UpsertRequest>,
+    ) -> GrpcResult<proto::WriteReply> {
         let call: Call = extension(&mut request);
         let proto::UpsertRequest { collection, points } = request.into_inner();
         reply(self.0.upsert(&call, &collection, points.into_iter().map(Into::into).collect()).await)
     }
 
-    async fn delete(&self, mut request: Request<proto::IdsRequest>) -> Reply<proto::WriteReply> {
+    async fn delete(
+        &self,
+        mut request: Request<proto::IdsRequest>,
+    ) -> GrpcResult<proto::WriteReply> {
         let call: Call = extension(&mut request);
         let proto::IdsRequest { collection, ids } = request.into_inner();
         reply(self.0.delete(&call, &collection, ids).await)
     }
 
-    async fn get(&self, mut request: Request<proto::IdsRequest>) -> Reply<proto::GetReply> {
+    async fn get(&self, mut request: Request<proto::IdsRequest>) -> GrpcResult<proto::GetReply> {
         let call: Call = extension(&mut request);
         let proto::IdsRequest { collection, ids } = request.into_inner();
         reply(self.0.get(&call, &collection, ids).await)
     }
 
-    async fn list_ids(&self, request: Request<proto::ListIdsRequest>) -> Reply<proto::IdPage> {
+    async fn list_ids(&self, request: Request<proto::ListIdsRequest>) -> GrpcResult<proto::IdPage> {
         let proto::ListIdsRequest { collection, from } = request.into_inner();
         reply(self.0.list_ids(&collection, from).await)
     }
@@ -84,7 +93,7 @@ impl Trellis for Grpc {
     async fn search(
         &self,
         mut request: Request<proto::SearchRequest>,
-    ) -> Reply<proto::SearchReply> {
+    ) -> GrpcResult<proto::SearchReply> {
         let (searcher, call): (Searcher, Call) = (extension(&mut request), extension(&mut request));
         let mut search = request.into_inner();
         let collection = std::mem::take(&mut search.collection);
@@ -94,37 +103,43 @@ impl Trellis for Grpc {
     async fn search_stream(
         &self,
         mut request: Request<Streaming<proto::SearchBatch>>,
-    ) -> Reply<BoxStream<proto::AnswerBatch>> {
+    ) -> GrpcResult<BoxStream<proto::AnswerBatch>> {
         let (searcher, call) = (extension(&mut request), extension(&mut request));
         let searches = request.into_inner();
         Ok(Response::new(Box::pin(Answers::new(self.0.clone(), searcher, call, searches))))
     }
 
-    async fn get_cluster(&self, _: Request<proto::Empty>) -> Reply<proto::ClusterStatus> {
+    async fn get_cluster(&self, _: Request<proto::Empty>) -> GrpcResult<proto::ClusterStatus> {
         reply(self.0.cluster().await)
     }
 
     async fn configure(
         &self,
         request: Request<proto::ClusterSettings>,
-    ) -> Reply<proto::ClusterSettings> {
+    ) -> GrpcResult<proto::ClusterSettings> {
         reply(self.0.configure(request.into_inner()).await)
     }
 
-    async fn drain(&self, request: Request<proto::DrainRequest>) -> Reply<proto::DrainReport> {
+    async fn drain(&self, request: Request<proto::DrainRequest>) -> GrpcResult<proto::DrainReport> {
         let server = request.get_ref().server.ok_or_else(|| Error::invalid("name a `server`"))?;
         reply(self.0.drain(server).await)
     }
 
-    async fn get_usage(&self, _: Request<proto::Empty>) -> Reply<proto::Usage> {
+    async fn get_usage(&self, _: Request<proto::Empty>) -> GrpcResult<proto::Usage> {
         Ok(Response::new(self.0.usage()))
     }
 
-    async fn check(&self, request: Request<proto::CollectionName>) -> Reply<proto::CheckReport> {
+    async fn check(
+        &self,
+        request: Request<proto::CollectionName>,
+    ) -> GrpcResult<proto::CheckReport> {
         reply(self.0.check(&request.get_ref().collection).await)
     }
 
-    async fn get_routes(&self, mut request: Request<proto::RoutesRequest>) -> Reply<proto::Routes> {
+    async fn get_routes(
+        &self,
+        mut request: Request<proto::RoutesRequest>,
+    ) -> GrpcResult<proto::Routes> {
         let call: Call = extension(&mut request);
         reply(self.0.routes(&call, request.into_inner()).await)
     }

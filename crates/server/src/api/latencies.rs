@@ -20,15 +20,15 @@ static BOUNDS_SECONDS: LazyLock<[f64; BUCKETS]> = LazyLock::new(|| {
 });
 
 #[derive(Clone, Debug, Default)]
-pub struct Latencies(Arc<Counts>);
+pub struct LatencyHistogram(Arc<BucketCounts>);
 
 #[derive(Debug, Default)]
-struct Counts {
+struct BucketCounts {
     buckets: [AtomicU64; BUCKETS],
     total_us: AtomicU64,
 }
 
-impl Latencies {
+impl LatencyHistogram {
     pub fn record(&self, took: Duration) {
         let seconds = took.as_secs_f64();
         let bucket = BOUNDS_SECONDS.partition_point(|&bound| bound < seconds);
@@ -41,7 +41,7 @@ impl Latencies {
     }
 }
 
-impl EncodeMetric for Latencies {
+impl EncodeMetric for LatencyHistogram {
     fn encode(&self, mut encoder: MetricEncoder) -> fmt::Result {
         let buckets: Vec<_> = BOUNDS_SECONDS.iter().copied().zip(self.counts()).collect();
         let count = buckets.iter().map(|(_, count)| count).sum();
@@ -61,7 +61,7 @@ mod tests {
     #[test]
     fn a_time_is_counted_under_the_first_bound_that_it_does_not_pass() {
         for (micros, bucket) in [(0, 0), (124, 0), (126, 1), (999, 6), (1001, 7), (u64::MAX, 27)] {
-            let latencies = Latencies::default();
+            let latencies = LatencyHistogram::default();
             latencies.record(Duration::from_micros(micros));
             assert_eq!(latencies.counts()[bucket], 1, "{micros} µs");
         }

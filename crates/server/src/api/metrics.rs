@@ -13,14 +13,14 @@ use trellis_api::proto::Usage;
 use trellis_api::{ClusterStatus, Outcome, PartitionStatus, ServerStatus};
 use trellis_search::Answer;
 
-use super::latencies::Latencies;
+use super::latencies::LatencyHistogram;
 use super::service::Service;
 use crate::refusals;
 
 pub struct Metrics {
     searches: Outcomes,
     writes: Outcomes,
-    search_seconds: Latencies,
+    search_seconds: LatencyHistogram,
     write_seconds: Histogram,
     handoffs: Counter,
 }
@@ -46,7 +46,7 @@ impl Default for Metrics {
         Self {
             searches: Outcomes::new(["full", "partial", "error"]),
             writes: Outcomes::new(["saved", "refused", "unknown"]),
-            search_seconds: Latencies::default(),
+            search_seconds: LatencyHistogram::default(),
             write_seconds: Histogram::new(exponential_buckets(1e-3, 2.0, 14)),
             handoffs: Counter::default(),
         }
@@ -132,7 +132,8 @@ impl Service {
         let (recalls, strictnesses) = (ByCollection::default(), ByCollection::default());
         let metadata = self.handle.metadata().ok();
         for (&id, collection) in metadata.iter().flat_map(|metadata| &metadata.collections) {
-            let Some((recall, strictness)) = self.handle.searchers().watches().reading(id) else {
+            let Some((recall, strictness)) = self.handle.searchers().recall_monitors().reading(id)
+            else {
                 continue;
             };
             let label = [("collection", collection.name.clone())];
@@ -202,8 +203,8 @@ fn register_partitions(registry: &mut Registry, partitions: &[PartitionStatus]) 
     };
     gauge("vectors", "Live vectors", |p| p.count);
     gauge("lag", "Log entries that the slowest replica has yet to apply", |p| p.lag);
-    gauge("wiring_backlog", "Saved vectors that are not yet wired", |p| p.wiring_backlog);
-    gauge("mail_backlog", "Letters that are not yet delivered", |p| p.mail_backlog);
+    gauge("linking_backlog", "Saved vectors that are not yet linked", |p| p.linking_backlog);
+    gauge("outbox_backlog", "Messages that are not yet delivered", |p| p.outbox_backlog);
     gauge("tombstones", "Deleted vectors whose slots are not yet free", |p| p.tombstones);
     gauge("moves", "Vectors that it lists and has moved to new cells", |p| p.moves);
 }

@@ -31,13 +31,13 @@ use tonic::server::NamedService;
 use trellis_api::Error;
 use trellis_security::Keys;
 
-use self::bodies::Reply;
+use self::bodies::ReplyBody;
 pub use self::browsers::AllowedHosts;
-use self::call::{Call, Shape, Terms};
+use self::call::{Call, CallShape, Terms};
 use self::service::Service;
 pub use self::service::from_node;
 use crate::Handle;
-use crate::connections::{Connection, Seat, Watched};
+use crate::connections::{Connection, ConnectionPermit, Watched};
 use crate::searcher::Searcher;
 use crate::transport::{self, Stream, Trust};
 
@@ -49,17 +49,17 @@ const WINDOW_BYTES: u32 = 1 << 20;
 const HEAD_BYTES: usize = 64 << 10;
 
 /// One connection to the API.
-pub struct Client {
+pub struct ApiClient {
     pub stream: Stream,
     pub trust: Trust,
-    pub seat: Seat,
+    pub permit: ConnectionPermit,
 }
 
 /// Every route of one server. Its search threads share it.
 #[derive(Clone)]
-pub struct Api(Arc<Shared>);
+pub struct Api(Arc<ApiState>);
 
-struct Shared {
+struct ApiState {
     handle: Handle,
     routes: TowerToHyperService<Router>,
     keys: Option<Keys>,
@@ -67,7 +67,7 @@ struct Shared {
 }
 
 /// What the requests of one connection have in common.
-struct Session {
+struct ApiSession {
     api: Api,
     connection: Arc<Connection>,
     trust: Trust,
@@ -83,17 +83,18 @@ impl Api {
         let routes = http::routes(service)
             .route_service(&grpc_path(&grpc), grpc)
             .route_service(&grpc_path(&import), import);
-        Self(Arc::new(Shared { handle, routes: TowerToHyperService::new(routes), keys, hosts }))
+        Self(Arc::new(ApiState { handle, routes: TowerToHyperService::new(routes), keys, hosts }))
     }
 
     /// Serves HTTP/1.1 or HTTP/2 until the client leaves, or is too slow. Searches run on `searcher`,
     /// which belongs to the calling thread, so that they cross no thread on their way in or out.
-    pub async fn serve_connection(self, client: Client, searcher: Searcher) {
-        let Client { stream, trust, seat } = client;
+    pub async fn serve_connection(self, client: ApiClient, searcher: Searcher) {
+        let ApiClient { stream, trust, permit } = client;
         let Ok(stream) = transport::adopt(stream) else { return };
-        let (connection, is_tls) = (seat.connection().clone(), matches!(stream, Either::Right(_)));
+        let (connection, is_tls) =
+            (permit.connection().clone(), matches!(stream, Either::Right(_)));
         let socket = TokioIo::new(Watched::new(stream, connection.clone(), WINDOW_BYTES as usize));
-        let session = Arc::new(Session { api: self, connection, trust, is_tls, searcher });
+        let session = Arc::new(ApiSession { api: self, connection, trust, is_tls, searcher });
         let service = service_fn(move |request| session.clone().serve(request));
         let mut builder = auto::Builder::new(TokioExecutor::new());
         // Without vectored writes a reply would be copied to a buffer that nothing is charged for.
@@ -105,16 +106,19 @@ impl Api {
             .initial_connection_window_size(WINDOW_BYTES)
             .keep_alive_interval(PING_INTERVAL)
             .keep_alive_timeout(PING_INTERVAL);
-        let served = seat.connection().unless_closed(builder.serve_connection(socket, service));
+        let served = permit.connection().unless_closed(builder.serve_connection(socket, service));
         if let Some(Err(error)) = served.await {
             tracing::debug!(%error, "an API connection failed");
         }
     }
 }
 
-impl Session {
+impl ApiSession {
     /// An error means that the connection is being closed.
-    async fn serve(self: Arc<Self>, request: Request<Incoming>) -> Result<Response<Reply>, Error> {
+    async fn serve(
+        self: Arc<Self>,
+        request: Request<Incoming>,
+    ) -> Result<Response<ReplyBody>, Error> {
         self.connection.note_request(request.version() == Version::HTTP_2);
         let is_importing = || self.api.0.handle.is_importing();
         let terms = Terms::of(request.method(), request.uri().path(), is_importing);
@@ -125,9 +129,9 @@ impl Session {
                 let Ok(response) = self.api.0.routes.call(request).await;
                 (response, terms.shape)
             }
-            Err(refusal) => (http::refuse(is_grpc, refusal), Shape::Unary),
+            Err(refusal) => (http::refuse(is_grpc, refusal), CallShape::Unary),
         };
-        Ok(response.map(|body| Reply::new(body, call, shape)))
+        Ok(response.map(|body| ReplyBody::new(body, call, shape)))
     }
 
     /// Decides from its head whether a request may be made, and then takes its body.
@@ -137,7 +141,7 @@ impl Session {
         call: &Call,
         terms: Terms,
     ) -> Result<Request<Body>, Error> {
-        let Shared { keys, hosts, .. } = &*self.api.0;
+        let ApiState { keys, hosts, .. } = &*self.api.0;
         access::admit(&request, self.trust, keys.as_ref())?;
         // A page has no key, unless its user has given it one.
         if keys.is_none() {

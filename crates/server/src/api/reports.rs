@@ -87,14 +87,14 @@ impl Service {
             id: partition.id.0,
             collection: partition.collection_name,
             replicas: numbers(&partition.replicas),
-            readers: numbers(&partition.readers),
+            read_replicas: numbers(&partition.read_replicas),
             serving: numbers(&partition.serving),
             leader: partition.leader.map(|leader| leader.0),
             count: partition.count,
             count_is_current: partition.count_is_current,
             lag: partition.lag,
-            wiring_backlog: partition.unwired,
-            mail_backlog: partition.letters,
+            linking_backlog: partition.unlinked,
+            outbox_backlog: partition.outbox_messages,
             tombstones: partition.tombstones,
             moves: partition.moves,
         });
@@ -133,16 +133,16 @@ impl Service {
         call: &Call,
         request: proto::RoutesRequest,
     ) -> Result<proto::Routes, Error> {
-        let standing = self.handle.standing().map_err(from_node)?;
+        let api_view = self.handle.api_view().map_err(from_node)?;
         let view = self.handle.view();
-        let servers = standing.metadata.servers.iter().map(|(id, server)| proto::ServerRoute {
+        let servers = api_view.metadata.servers.iter().map(|(id, server)| proto::ServerRoute {
             id: id.0,
             url: self.handle.transport().url(&server.endpoint),
-            load: view.loads.get(id).copied().filter(|_| !standing.leaving.contains(id)),
+            load: view.loads.get(id).copied().filter(|_| !api_view.leaving.contains(id)),
             threads: server.threads,
         });
         let mut routes = proto::Routes {
-            answered_by: standing.server.0,
+            answered_by: api_view.server.0,
             servers: servers.collect(),
             ..Default::default()
         };

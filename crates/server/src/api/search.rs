@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::oneshot;
 use trellis_api::{Error, ErrorCode, Hit, SearchReply, SearchRequest, Trace, limits};
-use trellis_search::{Answer, Request, SearchError};
+use trellis_search::{Answer, EngineRequest, SearchError};
 use trellis_types::CollectionId;
 use trellis_vector::Space;
 
@@ -16,24 +16,28 @@ use crate::searcher::Searcher;
 const LOOKUP_SLACK: Duration = Duration::from_millis(100);
 
 /// The collection that a search is for.
-pub struct Target {
+pub struct SearchTarget {
     id: CollectionId,
     space: Arc<Space>,
 }
 
-impl Target {
+impl SearchTarget {
     /// Checks a search, and takes its vector if it passes. Its own `deadline_ms` gives way to
     /// `time_left`.
-    pub fn admit(&self, search: &mut SearchRequest, time_left: Duration) -> Result<Request, Error> {
+    pub fn admit(
+        &self,
+        search: &mut SearchRequest,
+        time_left: Duration,
+    ) -> Result<EngineRequest, Error> {
         search.validate()?;
         self.space.check_query(&search.vector).map_err(|bad| Error::invalid(bad.to_string()))?;
         let (vector, k) = (std::mem::take(&mut search.vector), search.k as usize);
-        Ok(Request { beam: search.beam, ..Request::new(self.id, vector, k, time_left) })
+        Ok(EngineRequest { beam: search.beam, ..EngineRequest::new(self.id, vector, k, time_left) })
     }
 }
 
 /// About what a search holds while it runs: copies of its baton, its reads, and then its answer.
-pub fn memory_bytes(request: &Request) -> usize {
+pub fn memory_bytes(request: &EngineRequest) -> usize {
     let beam = request.beam.unwrap_or(0) as usize;
     2048 + 16 * request.vector.len() + 256 * request.k + 32 * beam
 }
@@ -49,8 +53,9 @@ impl Service {
         let began = Instant::now();
         search.validate()?;
         let budget = limits::search_time(Duration::from_millis(search.deadline_ms.into()));
-        let mut admit =
-            |target: Target| target.admit(&mut search, budget.saturating_sub(began.elapsed()));
+        let mut admit = |target: SearchTarget| {
+            target.admit(&mut search, budget.saturating_sub(began.elapsed()))
+        };
         let request = match self.known_target(name).map(&mut admit) {
             Some(Ok(request)) => request,
             _ => admit(self.look_up_target(name, budget).await?)?,
@@ -65,13 +70,20 @@ impl Service {
 
     /// The collection `name` in this server's own copy of the metadata. That may be stale, so it is
     /// ground for accepting a search, but not for rejecting one.
-    pub fn known_target(&self, name: &str) -> Option<Target> {
+    pub fn known_target(&self, name: &str) -> Option<SearchTarget> {
         let (id, _) = self.handle.metadata().ok()?.collection_named(name)?;
-        Some(Target { id, space: self.handle.view().collections.get(&id)?.layout.space.clone() })
+        Some(SearchTarget {
+            id,
+            space: self.handle.view().collections.get(&id)?.layout.space.clone(),
+        })
     }
 
     /// The collection that `name` is sure to stand for.
-    pub async fn look_up_target(&self, name: &str, patience: Duration) -> Result<Target, Error> {
+    pub async fn look_up_target(
+        &self,
+        name: &str,
+        patience: Duration,
+    ) -> Result<SearchTarget, Error> {
         // The lookup is given longer, so that this thread's timer is the one that ends it. A client
         // would take "unavailable" for a fault of this server, and avoid it for other collections.
         let lookup = self.look_up_in_service(name, patience + LOOKUP_SLACK);
@@ -80,7 +92,7 @@ impl Service {
                            or raise `deadline_ms`";
             Error::new(ErrorCode::DeadlineExceeded, message)
         })??;
-        Ok(Target { id, space: Arc::new(Space::new(collection.schema)) })
+        Ok(SearchTarget { id, space: Arc::new(Space::new(collection.schema)) })
     }
 
     /// Turns the engine's answer into the client's reply.

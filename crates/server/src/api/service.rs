@@ -10,14 +10,14 @@ use trellis_api::{
     CheckReport, Error, ErrorCode, GetReply, IdPage, Outcome, Point, StoredPoint, WriteReply,
     WriteResult, limits,
 };
-use trellis_replica::{Found, Write, Written};
+use trellis_replica::{StoredVector, Write, Written};
 use trellis_types::timing::{LOOKUP_TIMEOUT, REQUEST_TIMEOUT};
 use trellis_types::{CollectionId, Schema};
 use trellis_vector::Space;
 
 use super::call::Call;
 use super::metrics::Metrics;
-use super::usage::Peers;
+use super::usage::UsageClients;
 use crate::Handle;
 
 /// What a get or a write holds for each id, on the control thread and in its reply.
@@ -28,12 +28,12 @@ const BYTES_PER_FLOAT: usize = 20;
 pub struct Service {
     pub handle: Handle,
     pub metrics: Metrics,
-    pub peers: Peers,
+    pub peers: UsageClients,
 }
 
 impl Service {
     pub fn new(handle: Handle) -> Self {
-        Self { handle, metrics: Metrics::default(), peers: Peers::default() }
+        Self { handle, metrics: Metrics::default(), peers: UsageClients::default() }
     }
 
     pub async fn upsert(
@@ -88,8 +88,11 @@ impl Service {
         let handle = self.handle.clone();
         let found = call.detach(async move { handle.get(id, ids, REQUEST_TIMEOUT).await }).await?;
         let found = found.map_err(about(name))?;
-        let point =
-            |Found { id, vector, partition }| StoredPoint { id, vector, partition: partition.0 };
+        let point = |StoredVector { id, vector, partition }| StoredPoint {
+            id,
+            vector,
+            partition: partition.0,
+        };
         Ok(GetReply { points: found.into_iter().map(point).collect() })
     }
 
@@ -141,9 +144,9 @@ fn turned_away(write: &Write) -> WriteResult {
 
 fn result(Written { id, outcome, partition }: Written) -> WriteResult {
     let (outcome, reason) = match outcome {
-        trellis_replica::Outcome::Saved => (Outcome::Saved, None),
-        trellis_replica::Outcome::Refused(why) => (Outcome::Refused, Some(why.to_string())),
-        trellis_replica::Outcome::Unknown => {
+        trellis_replica::WriteOutcome::Saved => (Outcome::Saved, None),
+        trellis_replica::WriteOutcome::Refused(why) => (Outcome::Refused, Some(why.to_string())),
+        trellis_replica::WriteOutcome::Unknown => {
             (Outcome::Unknown, Some("it was not confirmed in time, and may yet take effect".into()))
         }
     };

@@ -15,9 +15,9 @@ use trellis_api::proto::{AnswerBatch, SearchBatch, TaggedAnswer, TaggedSearch};
 use trellis_api::{Error, SearchRequest, limits, unpack_vector};
 
 use super::call::Call;
-use super::search::{self, Target};
+use super::search::{self, SearchTarget};
 use super::service::Service;
-use crate::connections::{Charge, Work};
+use crate::connections::{Charge, WorkGuard};
 use crate::searcher::Searcher;
 
 /// Beyond this the stream is not read, and HTTP/2's flow control holds the client back.
@@ -49,7 +49,7 @@ struct Starter {
     searcher: Searcher,
     answers: mpsc::UnboundedSender<Queued>,
     charge: Charge,
-    _work: Work,
+    _work: WorkGuard,
 }
 
 impl Answers {
@@ -133,7 +133,7 @@ impl Starter {
     /// If this fails, the search has yet to be answered.
     fn start(
         self: &Arc<Self>,
-        target: &Target,
+        target: &SearchTarget,
         search: &TaggedSearch,
         began: Instant,
     ) -> Result<(), Error> {

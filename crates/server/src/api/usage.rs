@@ -25,7 +25,10 @@ impl Service {
         let metadata = self.handle.metadata().ok();
         let collections = metadata.iter().flat_map(|metadata| metadata.visible_collections());
         let recalls = collections.filter_map(|(id, collection)| {
-            Some((collection.name.clone(), self.handle.searchers().watches().reading(id)?.0?))
+            Some((
+                collection.name.clone(),
+                self.handle.searchers().recall_monitors().reading(id)?.0?,
+            ))
         });
         Usage {
             cpu_seconds: cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9,
@@ -48,9 +51,9 @@ fn proc_field(file: &str, name: &str) -> Option<u64> {
 /// Connections for asking other servers. The node cannot bring their usage with the rest of a
 /// status, because it knows nothing of the process that it runs in.
 #[derive(Default)]
-pub struct Peers(Mutex<BTreeMap<String, Channel>>);
+pub struct UsageClients(Mutex<BTreeMap<String, Channel>>);
 
-impl Peers {
+impl UsageClients {
     pub async fn usage(&self, transport: &Transport, url: &str) -> Option<Usage> {
         let channel = match self.0.lock().entry(url.to_owned()) {
             Entry::Occupied(entry) => entry.get().clone(),

@@ -1,9 +1,9 @@
 //! The memory that requests in flight may use.
 //!
-//! Reads and writes each have a [`Pool`], so that neither can starve the other. A request holds a
-//! [`Charge`] for what it has allocated or is about to. Small charges come first from an allowance
-//! of their own connection, so an ordinary request needs nothing from a pool, and no other client
-//! can lock it out.
+//! Reads and writes each have a [`MemoryPool`], so that neither can starve the other. A request
+//! holds a [`Charge`] for what it has allocated or is about to. Small charges come first from an
+//! allowance of their own connection, so an ordinary request needs nothing from a pool, and no
+//! other client can lock it out.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -37,11 +37,11 @@ pub enum Side {
 
 pub struct Budget {
     memory: Arc<Memory>,
-    pools: [Pool; 2],
+    pools: [MemoryPool; 2],
 }
 
 #[derive(Default)]
-struct Pool {
+struct MemoryPool {
     used_bytes: AtomicUsize,
     limit_bytes: AtomicUsize,
     /// A charge has been refused since the last call of [`Budget::take_shortages`].

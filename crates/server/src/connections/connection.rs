@@ -21,17 +21,17 @@ pub struct Connection {
     pub(super) allowance_used: AtomicUsize,
     /// By [`Side`](super::Side).
     pub(super) pools_used: [AtomicUsize; 2],
-    state: Mutex<State>,
+    state: Mutex<ConnectionState>,
     is_closing: AtomicBool,
     closing: Notify,
 }
 
-struct State {
+struct ConnectionState {
     /// When the server began to wait for the head of a request. A new connection owes one.
     head_due_since: Option<Moment>,
     /// HTTP/2 has traffic between requests, so its bytes do not show that a request has begun.
     is_http2: bool,
-    /// How many [`Work`] guards there are, and when the last one ended.
+    /// How many [`WorkGuard`] guards there are, and when the last one ended.
     work: usize,
     idle_since: Moment,
     transfers: Vec<TransferState>,
@@ -65,7 +65,7 @@ pub(super) enum Activity {
 
 impl Connection {
     pub(super) fn new(client: SocketAddr, budget: Arc<Budget>) -> Self {
-        let state = State {
+        let state = ConnectionState {
             head_due_since: Some(now()),
             is_http2: false,
             work: 0,
@@ -106,19 +106,19 @@ impl Connection {
         (state.head_due_since, state.is_http2) = (None, is_http2);
     }
 
-    pub fn begin_work(self: &Arc<Self>) -> Work {
+    pub fn begin_work(self: &Arc<Self>) -> WorkGuard {
         self.state.lock().work += 1;
-        Work(self.clone())
+        WorkGuard(self.clone())
     }
 
     /// Starts the clock on up to `bytes` that the client has to send or to read.
-    pub fn begin_transfer(self: &Arc<Self>, direction: Direction, bytes: usize) -> Transfer {
+    pub fn begin_transfer(self: &Arc<Self>, direction: Direction, bytes: usize) -> ClientTransfer {
         let mut state = self.state.lock();
         state.next_transfer += 1;
         let (number, moved_before) = (state.next_transfer, state.moved_bytes);
         let (began, bytes) = (now(), bytes as u64);
         state.transfers.push(TransferState { number, direction, began, bytes, moved_before });
-        Transfer { connection: self.clone(), number }
+        ClientTransfer { connection: self.clone(), number }
     }
 
     /// What the connection is doing, and for how long it has kept the server waiting. A transfer is
@@ -168,9 +168,9 @@ impl Connection {
 }
 
 /// The server is working for a connection, which is therefore not idle, until this is dropped.
-pub struct Work(Arc<Connection>);
+pub struct WorkGuard(Arc<Connection>);
 
-impl Drop for Work {
+impl Drop for WorkGuard {
     fn drop(&mut self) {
         let mut state = self.0.state.lock();
         state.work -= 1;
@@ -181,12 +181,12 @@ impl Drop for Work {
 }
 
 /// The server is waiting for a client until this is dropped.
-pub struct Transfer {
+pub struct ClientTransfer {
     connection: Arc<Connection>,
     number: u64,
 }
 
-impl Drop for Transfer {
+impl Drop for ClientTransfer {
     fn drop(&mut self) {
         let transfers = &mut self.connection.state.lock().transfers;
         let position = transfers.iter().position(|transfer| transfer.number == self.number);

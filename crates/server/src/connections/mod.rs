@@ -1,9 +1,10 @@
 //! Bounds what clients' connections can hold: descriptors, memory and time.
 //!
-//! Every accepted socket has a [`Seat`] until it closes, or shows that it is from another server.
-//! A newcomer is never refused. If all seats are taken, the connection that is least likely to be
-//! missed is closed for it. So no number of slow or idle sockets keeps a working client out, and
-//! they never take the descriptors that files and peers need. See journal/hostile-requests.md.
+//! Every accepted socket has a [`ConnectionPermit`] until it closes, or shows that it is from
+//! another server. A newcomer is never refused. If all permits are taken, the connection that is
+//! least likely to be missed is closed for it. So no number of slow or idle sockets keeps a working
+//! client out, and they never take the descriptors that files and peers need. See
+//! journal/hostile-requests.md.
 
 mod budget;
 mod connection;
@@ -23,7 +24,7 @@ use trellis_types::Moment;
 
 pub use self::budget::{Budget, Charge, Side};
 use self::connection::Activity;
-pub use self::connection::{Connection, Direction, Transfer, Work};
+pub use self::connection::{ClientTransfer, Connection, Direction, WorkGuard};
 pub use self::watched::Watched;
 use crate::clock::now;
 
@@ -38,58 +39,59 @@ const URGENT_BYTES_PER_S: u64 = 1 << 20;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 const SWEEP_EVERY: Duration = Duration::from_millis(250);
 /// How many connections may be on their way to being closed before the listener waits for them.
-const CLOSING_SEATS: usize = 16;
+const CLOSING_PERMITS: usize = 16;
 /// A connection's buffers and allowance come to about a quarter of this at most.
-const MEMORY_PER_SEAT: u64 = 512 << 10;
+const MEMORY_PER_PERMIT: u64 = 512 << 10;
 
-/// All connections that have a seat.
+/// All connections that have a permit.
 pub struct Connections {
-    seats: usize,
+    permits: usize,
     descriptors: Arc<Semaphore>,
     budget: Arc<Budget>,
-    table: Mutex<Table>,
+    table: Mutex<ConnectionTable>,
 }
 
 #[derive(Default)]
-struct Table {
+struct ConnectionTable {
     by_address: FxHashMap<IpAddr, BTreeMap<u64, Arc<Connection>>>,
     count: usize,
     next_number: u64,
 }
 
 /// The right to keep one socket open. Drop it with the socket.
-pub struct Seat {
+pub struct ConnectionPermit {
     connection: Arc<Connection>,
     connections: Arc<Connections>,
     number: u64,
     _descriptor: OwnedSemaphorePermit,
 }
 
-/// How many seats a server has. Half of its descriptors are left for files and peers.
-pub fn seats(max_connections: u32, descriptors: u64, memory_bytes: u64) -> usize {
-    u64::from(max_connections).min(descriptors / 2).min(memory_bytes / MEMORY_PER_SEAT).max(1) as _
+/// How many permits a server has. Half of its descriptors are left for files and peers.
+pub fn permits(max_connections: u32, descriptors: u64, memory_bytes: u64) -> usize {
+    u64::from(max_connections).min(descriptors / 2).min(memory_bytes / MEMORY_PER_PERMIT).max(1)
+        as _
 }
 
 impl Connections {
-    pub fn new(seats: usize, budget: Budget) -> Arc<Self> {
-        let descriptors = Arc::new(Semaphore::new(seats + CLOSING_SEATS));
-        Arc::new(Self { seats, descriptors, budget: Arc::new(budget), table: Mutex::default() })
+    pub fn new(permits: usize, budget: Budget) -> Arc<Self> {
+        let descriptors = Arc::new(Semaphore::new(permits + CLOSING_PERMITS));
+        Arc::new(Self { permits, descriptors, budget: Arc::new(budget), table: Mutex::default() })
     }
 
-    /// Seats a connection that has just been accepted, and closes another if there are too many.
-    pub async fn seat(self: &Arc<Self>, client: SocketAddr) -> Seat {
+    /// Admits a connection that has just been accepted, and closes another if there are too many.
+    pub async fn permit(self: &Arc<Self>, client: SocketAddr) -> ConnectionPermit {
         let descriptor =
             self.descriptors.clone().acquire_owned().await.expect("it is never closed");
         let connection = Arc::new(Connection::new(client, self.budget.clone()));
         let mut table = self.table.lock();
-        if table.count >= self.seats {
+        if table.count >= self.permits {
             table.evict(now());
         }
         table.next_number += 1;
         table.count += 1;
         let number = table.next_number;
         table.by_address.entry(client.ip()).or_default().insert(number, connection.clone());
-        Seat { connection, connections: self.clone(), number, _descriptor: descriptor }
+        ConnectionPermit { connection, connections: self.clone(), number, _descriptor: descriptor }
     }
 
     /// Closes a connection because the process has run out of descriptors all the same.
@@ -129,7 +131,7 @@ impl Connections {
     }
 }
 
-impl Table {
+impl ConnectionTable {
     /// Closes a connection of the address that has the most, so that one client's flood displaces
     /// only its own. Of those it takes the one that has kept the server waiting longest: one in the
     /// middle of a transfer first, then an idle one, and last one that is being worked for.
@@ -162,13 +164,13 @@ impl Table {
     }
 }
 
-impl Seat {
+impl ConnectionPermit {
     pub fn connection(&self) -> &Arc<Connection> {
         &self.connection
     }
 }
 
-impl Drop for Seat {
+impl Drop for ConnectionPermit {
     fn drop(&mut self) {
         self.connections.table.lock().remove(self.connection.client.ip(), self.number);
     }

@@ -10,39 +10,39 @@ use crate::memory::Memory;
 const MIB: usize = 1 << 20;
 
 /// Each pool has about 160 MiB.
-fn connections(seats: usize) -> Arc<Connections> {
-    Connections::new(seats, Budget::new(Arc::new(Memory::new(1 << 30))))
+fn connections(permits: usize) -> Arc<Connections> {
+    Connections::new(permits, Budget::new(Arc::new(Memory::new(1 << 30))))
 }
 
-fn connect(connections: &Arc<Connections>, host: u8) -> Seat {
-    block_on(connections.seat(([10, 0, 0, host], 1).into()))
+fn connect(connections: &Arc<Connections>, host: u8) -> ConnectionPermit {
+    block_on(connections.permit(([10, 0, 0, host], 1).into()))
 }
 
 /// A connection that has had a request answered.
-fn keep_alive(connections: &Arc<Connections>, host: u8) -> Seat {
-    let seat = connect(connections, host);
-    seat.connection.note_request(false);
-    drop(seat.connection.begin_work());
-    seat
+fn keep_alive(connections: &Arc<Connections>, host: u8) -> ConnectionPermit {
+    let permit = connect(connections, host);
+    permit.connection.note_request(false);
+    drop(permit.connection.begin_work());
+    permit
 }
 
 /// Opens connections that never finish a request, and drops those that are closed.
-fn flood(connections: &Arc<Connections>, host: u8, count: usize) -> Vec<Seat> {
-    let mut open = Vec::<Seat>::new();
+fn flood(connections: &Arc<Connections>, host: u8, count: usize) -> Vec<ConnectionPermit> {
+    let mut open = Vec::<ConnectionPermit>::new();
     for _ in 0..count {
         open.push(connect(connections, host));
-        open.retain(|seat| !seat.connection.is_closing());
+        open.retain(|permit| !permit.connection.is_closing());
     }
     open
 }
 
-fn is_closed_after(connections: &Connections, seat: &Seat, seconds: u64) -> bool {
+fn is_closed_after(connections: &Connections, permit: &ConnectionPermit, seconds: u64) -> bool {
     connections.sweep(now() + Duration::from_secs(seconds));
-    seat.connection.is_closing()
+    permit.connection.is_closing()
 }
 
-fn charge(seat: &Seat, side: Side, bytes: usize) -> Option<Charge> {
-    let mut charge = Charge::new(seat.connection.clone(), side);
+fn charge(permit: &ConnectionPermit, side: Side, bytes: usize) -> Option<Charge> {
+    let mut charge = Charge::new(permit.connection.clone(), side);
     charge.resize(bytes).ok().map(|()| charge)
 }
 
@@ -77,7 +77,7 @@ fn a_flood_of_unfinished_requests_displaces_only_itself() {
     let connections = connections(100);
     let idle: Vec<_> = (0..50).map(|_| keep_alive(&connections, 1)).collect();
     assert_eq!(flood(&connections, 1, 1000).len(), 50);
-    assert!(idle.iter().all(|seat| !seat.connection.is_closing()));
+    assert!(idle.iter().all(|permit| !permit.connection.is_closing()));
 }
 
 #[test]
@@ -85,7 +85,7 @@ fn newcomers_to_a_table_full_of_idle_connections_do_not_displace_each_other() {
     let connections = connections(40);
     let idle: Vec<_> = (0..40).map(|_| keep_alive(&connections, 1)).collect();
     assert_eq!(flood(&connections, 1, 10).len(), 10);
-    assert!(idle[..10].iter().all(|seat| seat.connection.is_closing()));
+    assert!(idle[..10].iter().all(|permit| permit.connection.is_closing()));
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! The conductor's end of its call with the importer.
+//! The orchestrator's end of its call with the importer.
 
 use std::time::Duration;
 
@@ -22,7 +22,7 @@ pub struct Importer {
 
 /// Rows from all over the data. `vectors` holds one for each id.
 #[derive(Default)]
-pub struct Sample {
+pub struct RowSample {
     pub ids: Vec<u64>,
     pub vectors: Vec<f32>,
 }
@@ -68,9 +68,9 @@ impl Importer {
         let _ = self.events.try_send(Ok(ImportEvent { event: Some(Event::Progress(progress)) }));
     }
 
-    pub async fn sample(&mut self, rows: u64, dim: usize) -> Result<Sample, Error> {
+    pub async fn sample(&mut self, rows: u64, dim: usize) -> Result<RowSample, Error> {
         self.tell(Event::SampleRows(rows)).await;
-        let mut sample = Sample::default();
+        let mut sample = RowSample::default();
         loop {
             let batch = match self.next().await? {
                 Step::Sample(batch) => batch,

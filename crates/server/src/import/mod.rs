@@ -1,12 +1,12 @@
-//! Bulk import. The server that the importer calls is the `conductor`: it plans the collection,
+//! Bulk import. The server that the importer calls is the `orchestrator`: it plans the collection,
 //! takes every server's `worker` through the stages of the build, and publishes.
 //!
 //! Nothing is resumed. If any server that takes part fails, or the importer does, the collection
 //! is dropped from the metadata, and each server clears up when it sees that.
 
-mod conductor;
+mod commands;
 mod importer;
-mod orders;
+mod orchestrator;
 mod worker;
 
 use std::collections::BTreeMap;
@@ -22,7 +22,7 @@ use trellis_api::proto::{BuildMessage, Empty, ImportEvent, ImportStep, SendRowsR
 use trellis_api::{Error, ErrorCode};
 use trellis_types::CollectionId;
 
-use self::orders::{MAX_MESSAGE_BYTES, Order};
+use self::commands::{ImportCommand, MAX_MESSAGE_BYTES};
 use self::worker::Worker;
 pub use self::worker::pool;
 use crate::Handle;
@@ -45,7 +45,7 @@ impl Import for Imports {
         request: Request<Streaming<ImportStep>>,
     ) -> Result<Response<BoxStream<ImportEvent>>, Status> {
         let (events, mut queued) = mpsc::channel(16);
-        tokio::spawn(conductor::conduct(self.handle.clone(), request.into_inner(), events));
+        tokio::spawn(orchestrator::conduct(self.handle.clone(), request.into_inner(), events));
         Ok(Response::new(Box::pin(stream::poll_fn(move |context| queued.poll_recv(context)))))
     }
 
@@ -64,13 +64,13 @@ impl Import for Imports {
     ) -> Result<Response<BuildMessage>, Status> {
         let BuildMessage { import, header, body } = request.into_inner();
         let collection = CollectionId(import);
-        let body = match orders::decode(&header)? {
-            Order::Begin(brief) => {
-                let worker = Worker::start(self.handle.clone(), collection, brief).await?;
+        let body = match commands::decode(&header)? {
+            ImportCommand::Begin(spec) => {
+                let worker = Worker::start(self.handle.clone(), collection, spec).await?;
                 self.keep(collection, worker);
                 Vec::new()
             }
-            Order::Work(task) => self.worker(collection)?.perform(task, body).await?,
+            ImportCommand::Work(task) => self.worker(collection)?.perform(task, body).await?,
         };
         Ok(Response::new(BuildMessage { body: body.into(), ..Default::default() }))
     }

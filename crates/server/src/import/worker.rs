@@ -11,14 +11,14 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::sync::{Semaphore, oneshot};
 use trellis_api::proto::RowBatch;
 use trellis_api::{Error, ErrorCode, unpack_vector};
-use trellis_import::{Builder, Delivery, Peers, Plan, Wanted};
-use trellis_replica::{Layout, complete_first_checkpoint};
+use trellis_import::{Builder, BuilderPeers, Delivery, Plan, Wanted};
+use trellis_replica::{WriteLayout, complete_first_checkpoint};
 use trellis_store::Manifest;
 use trellis_types::format::encode;
 use trellis_types::{CollectionId, ServerId};
 
 use super::build_failed;
-use super::orders::{Brief, Line, Order, Task, WorkDone};
+use super::commands::{BuildTask, ImportCommand, ImportConnection, ImportSpec, WorkDone};
 use crate::api::from_node;
 use crate::{Handle, MemoryLoan};
 
@@ -31,18 +31,18 @@ const REQUESTS_AT_ONCE: usize = 8;
 
 pub struct Worker {
     handle: Handle,
-    layout: Arc<Layout>,
-    crew: Arc<Crew>,
+    layout: Arc<WriteLayout>,
+    builders: Arc<RemoteBuilders>,
     pool: Arc<ThreadPool>,
     requests: Semaphore,
     loan: Mutex<Option<MemoryLoan>>,
 }
 
 /// The builder, and its way to the others.
-struct Crew {
+struct RemoteBuilders {
     me: ServerId,
     builder: Builder,
-    lines: BTreeMap<ServerId, Line>,
+    lines: BTreeMap<ServerId, ImportConnection>,
     runtime: tokio::runtime::Handle,
     /// Dropping this ends the thread that drives the lines.
     _stop: oneshot::Sender<()>,
@@ -82,11 +82,11 @@ impl Worker {
     pub async fn start(
         handle: Handle,
         collection: CollectionId,
-        brief: Brief,
+        spec: ImportSpec,
     ) -> Result<Arc<Self>, Error> {
         let me = handle.id().map_err(from_node)?;
         let layout = handle.layout(collection).await.map_err(from_node)?;
-        if brief.placement.len() != layout.partitions.len() {
+        if spec.placement.len() != layout.partitions.len() {
             return Err(Error::invalid("the plan is not that of this collection"));
         }
         let schema = layout.space.schema();
@@ -106,57 +106,62 @@ impl Worker {
         thread::Builder::new().name("import-lines".into()).spawn(drive).map_err(no_thread)?;
         let line = |(server, url): &(ServerId, String)| {
             let _entered = runtime.enter();
-            Ok((*server, Line::new(&handle, collection, *server, url)?))
+            Ok((*server, ImportConnection::new(&handle, collection, *server, url)?))
         };
-        let lines = brief.servers.iter().map(line).collect::<Result<_, Error>>()?;
+        let lines = spec.servers.iter().map(line).collect::<Result<_, Error>>()?;
 
-        let plan = Plan {
-            router: layout.router.clone(),
-            owners: brief.owners,
-            placement: brief.placement,
-        };
+        let plan =
+            Plan { router: layout.router.clone(), owners: spec.owners, placement: spec.placement };
         let disk = handle.disk().clone();
         let open = move || Builder::new(me, schema, Arc::new(plan), &disk, memory_bytes);
-        let crew =
-            Arc::new(Crew { me, builder: on_pool(&pool, open).await?, lines, runtime, _stop });
+        let builders = Arc::new(RemoteBuilders {
+            me,
+            builder: on_pool(&pool, open).await?,
+            lines,
+            runtime,
+            _stop,
+        });
         let requests = Semaphore::new(REQUESTS_AT_ONCE);
-        Ok(Arc::new(Self { handle, layout, crew, pool: Arc::new(pool), requests, loan }))
+        Ok(Arc::new(Self { handle, layout, builders, pool: Arc::new(pool), requests, loan }))
     }
 
     pub async fn route(&self, rows: RowBatch) -> Result<(), Error> {
         let vectors = unpack_vector(&rows.vectors)?;
-        self.stage(move |crew| crew.builder.route(&rows.ids, &vectors, crew)).await
+        self.stage(move |builders| builders.builder.route(&rows.ids, &vectors, builders)).await
     }
 
     /// Returns the body of the answer.
-    pub async fn perform(&self, task: Task, body: Bytes) -> Result<Vec<u8>, Error> {
+    pub async fn perform(&self, task: BuildTask, body: Bytes) -> Result<Vec<u8>, Error> {
         let nothing = |()| Vec::new();
         match task {
-            Task::Seal => Ok(encode(&self.stage(move |crew| crew.builder.seal(crew)).await?)),
-            Task::Link { sizes } => {
-                self.stage(move |crew| crew.builder.link(&sizes, crew)).await.map(nothing)
+            BuildTask::Seal => {
+                Ok(encode(&self.stage(move |builders| builders.builder.seal(builders)).await?))
             }
-            Task::Write => self.write().await.map(nothing),
-            Task::Report => Ok(encode(&WorkDone(self.crew.builder.work_done()))),
-            Task::Accept { parcel, runs } => {
-                let delivery = Delivery { parcel, runs, bytes: body };
+            BuildTask::Link { sizes } => self
+                .stage(move |builders| builders.builder.link(&sizes, builders))
+                .await
+                .map(nothing),
+            BuildTask::Write => self.write().await.map(nothing),
+            BuildTask::Report => Ok(encode(&WorkDone(self.builders.builder.work_done()))),
+            BuildTask::Accept { payload, runs } => {
+                let delivery = Delivery { payload, runs, bytes: body };
                 self.serve(move |builder| builder.accept(&delivery)).await.map(nothing)
             }
-            Task::Codes(wanted) => self.serve(move |builder| builder.codes(&wanted)).await,
+            BuildTask::Codes(wanted) => self.serve(move |builder| builder.codes(&wanted)).await,
         }
     }
 
     /// Makes a stage that is still running give up, so that the builder's files and memory go.
     pub fn stop(&self) {
-        self.crew.builder.cancel();
+        self.builders.builder.cancel();
     }
 
     async fn write(&self) -> Result<(), Error> {
-        for position in self.crew.builder.partitions() {
+        for position in self.builders.builder.partitions() {
             let partition = self.layout.partitions[position as usize];
             let blobs = self.handle.blobs(partition);
-            let manifest = self.stage(move |crew| {
-                let assembled = crew.builder.assemble(position, &blobs)?;
+            let manifest = self.stage(move |builders| {
+                let assembled = builders.builder.assemble(position, &blobs)?;
                 let manifest = Manifest::first(&blobs, &assembled.graph, assembled.segment)?;
                 Ok(complete_first_checkpoint(&blobs, manifest, assembled.directory)?)
             });
@@ -168,10 +173,10 @@ impl Worker {
 
     async fn stage<T: Send + 'static>(
         &self,
-        work: impl FnOnce(&Crew) -> trellis_import::Result<T> + Send + 'static,
+        work: impl FnOnce(&RemoteBuilders) -> trellis_import::Result<T> + Send + 'static,
     ) -> Result<T, Error> {
-        let crew = self.crew.clone();
-        on_pool(&self.pool, move || work(&crew)).await
+        let builders = self.builders.clone();
+        on_pool(&self.pool, move || work(&builders)).await
     }
 
     /// Answers another builder. The pool cannot, since all of it may be waiting for that builder.
@@ -180,35 +185,35 @@ impl Worker {
         work: impl FnOnce(&Builder) -> trellis_import::Result<T> + Send + 'static,
     ) -> Result<T, Error> {
         let _turn = self.requests.acquire().await;
-        let crew = self.crew.clone();
-        let served = tokio::task::spawn_blocking(move || work(&crew.builder)).await;
+        let builders = self.builders.clone();
+        let served = tokio::task::spawn_blocking(move || work(&builders.builder)).await;
         served.map_err(|_| Error::unavailable("the server is stopping"))?.map_err(build_failed)
     }
 }
 
-impl Crew {
-    fn ask(&self, server: ServerId, task: Task, body: Bytes) -> trellis_import::Result<Bytes> {
+impl RemoteBuilders {
+    fn ask(&self, server: ServerId, task: BuildTask, body: Bytes) -> trellis_import::Result<Bytes> {
         let failed = |reason: String| trellis_import::Error::Peer { server, reason };
         let line = self.lines.get(&server).ok_or_else(|| failed("it takes no part".into()))?;
-        let answer = self.runtime.block_on(line.call(&Order::Work(task), body));
+        let answer = self.runtime.block_on(line.call(&ImportCommand::Work(task), body));
         answer.map_err(|error| failed(error.message))
     }
 }
 
-impl Peers for Crew {
+impl BuilderPeers for RemoteBuilders {
     fn deliver(&self, server: ServerId, delivery: Delivery) -> trellis_import::Result<()> {
         if server == self.me {
             return self.builder.accept(&delivery);
         }
-        let Delivery { parcel, runs, bytes } = delivery;
-        self.ask(server, Task::Accept { parcel, runs }, bytes).map(drop)
+        let Delivery { payload, runs, bytes } = delivery;
+        self.ask(server, BuildTask::Accept { payload, runs }, bytes).map(drop)
     }
 
     fn fetch(&self, server: ServerId, wanted: &[Wanted]) -> trellis_import::Result<Bytes> {
         if server == self.me {
             return self.builder.codes(wanted).map(Bytes::from);
         }
-        self.ask(server, Task::Codes(wanted.to_vec()), Bytes::new())
+        self.ask(server, BuildTask::Codes(wanted.to_vec()), Bytes::new())
     }
 }
 

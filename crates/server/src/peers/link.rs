@@ -26,27 +26,27 @@ const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_millis(1500);
 const KEEPALIVE_AFTER: Duration = Duration::from_secs(30);
 
 /// Names a process. Unlike an address, it cannot be claimed by two that were set up alike.
-pub type Badge = u64;
+pub type Nonce = u64;
 
-pub struct Link {
+pub struct PeerLink {
     /// Absent while it is being dialled.
     socket: Option<Socket>,
     queue: BytesMut,
     decoder: Decoder,
     /// The other end's first frame, once that has come.
-    introduction: Option<Option<Badge>>,
+    introduction: Option<Option<Nonce>>,
 }
 
-impl Link {
-    /// Its first frame shows `badge`, or is empty.
-    pub fn new(badge: Option<Badge>) -> Self {
+impl PeerLink {
+    /// Its first frame shows `nonce`, or is empty.
+    pub fn new(nonce: Option<Nonce>) -> Self {
         let mut queue = BytesMut::from(&frame::GREETING[..]);
-        frame::encode(badge.map(Badge::to_le_bytes).as_slice().as_flattened(), &mut queue);
+        frame::encode(nonce.map(Nonce::to_le_bytes).as_slice().as_flattened(), &mut queue);
         Self { socket: None, queue, decoder: Decoder::default(), introduction: None }
     }
 
-    /// The badge that the other end has shown.
-    pub fn peer(&self) -> Option<Badge> {
+    /// The nonce that the other end has shown.
+    pub fn peer(&self) -> Option<Nonce> {
         self.introduction?
     }
 
@@ -95,7 +95,7 @@ impl Link {
         let Some(socket) = &mut self.socket else { return true };
         let mut take = |frame: Bytes| match self.introduction {
             Some(_) => deliver(frame),
-            None => self.introduction = Some(frame[..].try_into().ok().map(Badge::from_le_bytes)),
+            None => self.introduction = Some(frame[..].try_into().ok().map(Nonce::from_le_bytes)),
         };
         loop {
             match socket.read(buffer) {

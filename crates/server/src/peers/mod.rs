@@ -1,7 +1,7 @@
 //! The control thread's connections to other servers.
 //!
 //! A server dials every peer that it writes to, and so learns who is really at that address. Once
-//! two have dialled each other, both write to the connection of the one with the lower badge, so
+//! two have dialled each other, both write to the connection of the one with the lower nonce, so
 //! that TCP's acknowledgements ride on messages. Blobs have connections of their own, so that a
 //! heartbeat never queues behind one. All that a turn sends to a peer goes out in one write.
 
@@ -21,9 +21,9 @@ use trellis_cluster::Endpoint;
 use trellis_node::{Channel, Input};
 
 pub use self::frame::PEER_PREFIX;
-use self::link::{Badge, Link};
+use self::link::{Nonce, PeerLink};
 pub use self::socket::Socket;
-use crate::inbox::{Event, Inbox, WAKE_TOKEN};
+use crate::inbox::{ControlInbox, InboxEvent, WAKE_TOKEN};
 use crate::refusals;
 use crate::transport::Transport;
 
@@ -35,7 +35,7 @@ const STRANGER_TIMEOUT: Duration = Duration::from_secs(30);
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
 
 /// How things stand with an address that this server has dialled.
-enum Route {
+enum DialState {
     Linked(Token),
     Closed { dial_at: Instant },
 }
@@ -48,31 +48,36 @@ struct Silence {
     since: Instant,
 }
 
-pub struct Peers {
+pub struct PeerConnections {
     registry: Registry,
-    inbox: Inbox,
+    inbox: ControlInbox,
     transport: Transport,
-    badge: Badge,
+    nonce: Nonce,
     last_token: usize,
-    links: FxHashMap<Token, Link>,
-    routes: FxHashMap<(Endpoint, Channel), Route>,
+    links: FxHashMap<Token, PeerLink>,
+    routes: FxHashMap<(Endpoint, Channel), DialState>,
     accepted: BTreeMap<Token, Silence>,
     /// Without TLS anyone can connect as a peer, so these get only a quarter of the descriptors.
     max_accepted: usize,
-    /// The latest connection from each peer with a lower badge.
-    shared: FxHashMap<Badge, Token>,
+    /// The latest connection from each peer with a lower nonce.
+    shared: FxHashMap<Nonce, Token>,
     unflushed: BTreeSet<Token>,
     buffer: Vec<u8>,
 }
 
-impl Peers {
-    /// `badge` must be random.
-    pub fn new(registry: Registry, inbox: Inbox, transport: Transport, badge: Badge) -> Self {
+impl PeerConnections {
+    /// `nonce` must be random.
+    pub fn new(
+        registry: Registry,
+        inbox: ControlInbox,
+        transport: Transport,
+        nonce: Nonce,
+    ) -> Self {
         Self {
             registry,
             inbox,
             transport,
-            badge,
+            nonce,
             last_token: WAKE_TOKEN.0,
             links: FxHashMap::default(),
             routes: FxHashMap::default(),
@@ -107,19 +112,20 @@ impl Peers {
     /// This server's own link to an address, which is dialled if it is time to.
     fn route(&mut self, to: Endpoint, channel: Channel) -> Option<Token> {
         match self.routes.get(&(to.clone(), channel)) {
-            Some(&Route::Linked(token)) => return Some(token),
-            Some(&Route::Closed { dial_at }) if Instant::now() < dial_at => return None,
+            Some(&DialState::Linked(token)) => return Some(token),
+            Some(&DialState::Closed { dial_at }) if Instant::now() < dial_at => return None,
             None if self.routes.len() >= MAX_CONNECTIONS => return None,
-            Some(Route::Closed { .. }) | None => {}
+            Some(DialState::Closed { .. }) | None => {}
         }
         let token = self.new_token();
         let inbox = self.inbox.clone();
         let transport = self.transport.clone();
         let address = to.clone();
-        let dial = move || inbox.push(Event::Dialed(token, link::dial(&address, &transport)));
+        let dial = move || inbox.push(InboxEvent::Dialed(token, link::dial(&address, &transport)));
         std::thread::Builder::new().name("dial".into()).spawn(dial).ok()?;
-        self.links.insert(token, Link::new((channel == Channel::Control).then_some(self.badge)));
-        self.routes.insert((to, channel), Route::Linked(token));
+        self.links
+            .insert(token, PeerLink::new((channel == Channel::Control).then_some(self.nonce)));
+        self.routes.insert((to, channel), DialState::Linked(token));
         Some(token)
     }
 
@@ -139,7 +145,7 @@ impl Peers {
             self.close(token);
         }
         let token = self.new_token();
-        let mut link = Link::new(Some(self.badge));
+        let mut link = PeerLink::new(Some(self.nonce));
         if link.open(socket, &self.registry, token).is_ok() {
             self.accepted.insert(token, Silence { has_spoken: false, since: Instant::now() });
             self.links.insert(token, link);
@@ -154,14 +160,14 @@ impl Peers {
         }
     }
 
-    /// The accepted connections, less those that show the badge of a peer that this server has
+    /// The accepted connections, less those that show the nonce of a peer that this server has
     /// dialled. Those may rightly be silent, since two servers write to only one of their two.
     fn strangers(&self) -> impl Iterator<Item = (Token, Silence)> {
         let dialled = self.links.iter().filter(|(token, _)| !self.accepted.contains_key(token));
-        let known: BTreeSet<Badge> = dialled.filter_map(|(_, link)| link.peer()).collect();
+        let known: BTreeSet<Nonce> = dialled.filter_map(|(_, link)| link.peer()).collect();
         let accepted = self.accepted.iter().map(|(&token, &silence)| (token, silence));
         accepted.filter(move |(token, _)| {
-            self.links[token].peer().is_none_or(|badge| !known.contains(&badge))
+            self.links[token].peer().is_none_or(|nonce| !known.contains(&nonce))
         })
     }
 
@@ -178,7 +184,7 @@ impl Peers {
         let was_known = link.peer().is_some();
         if !link.read(ready, &mut self.buffer, deliver) || ready.is_error() || !link.flush() {
             self.close(token);
-        } else if let Some(peer) = link.peer().filter(|&peer| !was_known && peer < self.badge)
+        } else if let Some(peer) = link.peer().filter(|&peer| !was_known && peer < self.nonce)
             && self.accepted.contains_key(&token)
         {
             self.shared.insert(peer, token);
@@ -191,10 +197,10 @@ impl Peers {
         self.accepted.remove(&token);
         self.shared.retain(|_, shared| *shared != token);
         for ((endpoint, channel), route) in &mut self.routes {
-            if matches!(route, Route::Linked(own) if *own == token) {
-                *route = Route::Closed { dial_at: Instant::now() + REDIAL_AFTER };
+            if matches!(route, DialState::Linked(own) if *own == token) {
+                *route = DialState::Closed { dial_at: Instant::now() + REDIAL_AFTER };
                 if *channel == Channel::Control {
-                    self.inbox.push(Event::Input(Input::Disconnected(endpoint.clone())));
+                    self.inbox.push(InboxEvent::Input(Input::Disconnected(endpoint.clone())));
                 }
             }
         }

@@ -7,20 +7,20 @@ use mio::{Events, Poll};
 use super::*;
 
 struct End {
-    peers: Peers,
+    peers: PeerConnections,
     poll: Poll,
     listener: TcpListener,
     heard: Vec<(Token, Bytes)>,
 }
 
 impl End {
-    fn new(badge: Badge) -> Self {
+    fn new(nonce: Nonce) -> Self {
         let poll = Poll::new().unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         listener.set_nonblocking(true).unwrap();
         let registry = poll.registry().try_clone().unwrap();
-        let inbox = Inbox::new(&registry).unwrap();
-        let peers = Peers::new(registry, inbox, Transport::new(None), badge);
+        let inbox = ControlInbox::new(&registry).unwrap();
+        let peers = PeerConnections::new(registry, inbox, Transport::new(None), nonce);
         Self { peers, poll, listener, heard: Vec::new() }
     }
 
@@ -35,7 +35,7 @@ impl End {
             self.peers.accept(Socket::new(stream, None));
         }
         for event in self.peers.inbox.take() {
-            if let Event::Dialed(token, socket) = event {
+            if let InboxEvent::Dialed(token, socket) = event {
                 self.peers.handle_dialed(token, socket);
             }
         }

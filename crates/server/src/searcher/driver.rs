@@ -14,48 +14,50 @@ use tokio::io::unix::AsyncFd;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, sleep};
 use trellis_search::{
-    Answer, Endpoint, Engine, Neighbour, Output, Read, ReadId, SearchError, Ticket, View,
-    affordable_wait,
+    Answer, Engine, LinkCandidate, Output, Read, RecordReadId, SearchError, SearchTicket, ThreadId,
+    View, affordable_wait,
 };
 use trellis_store::{Reader, RecordHandle};
 use trellis_types::Moment;
 
 use super::links::{self, Links};
-use super::recall::Watches;
-use super::{Callback, Event, Report, Searcher, ServeApi, Setup};
+use super::recall::RecallMonitors;
+use super::{Callback, DriverReport, Searcher, SearcherEvent, ServeApi, Setup};
 use crate::clock::now;
 
 /// How long the driver works before it lets the thread's sockets be served.
 const TURN: Duration = Duration::from_micros(400);
 const MAX_QUEUED: usize = 16_384;
-/// Wiring and trials give way to clients' searches for this long, and then get at least one walk in each turn.
-const UPKEEP_WAIT: Duration = Duration::from_millis(20);
+/// Linking and shadow searches give way to clients' searches for this long, and then get at least
+/// one walk in each turn.
+const BACKGROUND_WAIT: Duration = Duration::from_millis(20);
 const MAX_SLEEP: Duration = Duration::from_secs(60);
 
 /// A read, and whether it was the one to ask the disk for its block.
-pub(super) type ReadTag = (ReadId, bool);
+pub(super) type ReadTag = (RecordReadId, bool);
 
 pub(super) struct Driver {
     thread: u16,
     setup: Arc<Setup>,
     searchers: Vec<Searcher>,
-    watches: Arc<Watches>,
+    recall_monitors: Arc<RecallMonitors>,
     serve_api: ServeApi,
     reader: Reader<ReadTag>,
     /// One round of records, which are looked up together so that their cache misses overlap.
-    wanted: Vec<(ReadId, RecordHandle)>,
+    wanted: Vec<(RecordReadId, RecordHandle)>,
     record_buffer: Vec<u8>,
-    report: Arc<Mutex<Report>>,
+    report: Arc<Mutex<DriverReport>>,
     /// `None` until the server has joined a cluster.
     joined: Option<(Engine, Links)>,
     /// Walks to be made, with when each arrived. The one that can wait the least comes first.
-    queue: BTreeMap<(Moment, u64), (Event, Moment)>,
+    queue: BTreeMap<(Moment, u64), (SearcherEvent, Moment)>,
     enqueued: u64,
-    /// The walks of wiring and of trials wait apart. A bulk load sends as many as the thread can make,
-    /// and clients' searches would otherwise queue behind them, or be turned away for the wait.
-    upkeep_queue: VecDeque<(Event, Moment)>,
-    answers: FxHashMap<Ticket, Callback<Result<Answer, SearchError>>>,
-    wirings: FxHashMap<Ticket, Callback<Option<Vec<Neighbour>>>>,
+    /// The walks of linking and of shadow searches wait apart. A bulk load sends as many as the
+    /// thread can make, and clients' searches would otherwise queue behind them, or be turned away
+    /// for the wait.
+    background_queue: VecDeque<(SearcherEvent, Moment)>,
+    answers: FxHashMap<SearchTicket, Callback<Result<Answer, SearchError>>>,
+    wirings: FxHashMap<SearchTicket, Callback<Option<Vec<LinkCandidate>>>>,
 }
 
 impl Driver {
@@ -63,9 +65,9 @@ impl Driver {
         thread: u16,
         setup: Arc<Setup>,
         searchers: Vec<Searcher>,
-        watches: Arc<Watches>,
+        recall_monitors: Arc<RecallMonitors>,
         reader: Reader<ReadTag>,
-        report: Arc<Mutex<Report>>,
+        report: Arc<Mutex<DriverReport>>,
     ) -> Self {
         let serve_api = (setup.api)(searchers[usize::from(thread)].clone());
         let (joined, queue, enqueued, answers, wirings) = Default::default();
@@ -73,7 +75,7 @@ impl Driver {
             thread,
             setup,
             searchers,
-            watches,
+            recall_monitors,
             serve_api,
             reader,
             wanted: Vec::new(),
@@ -82,18 +84,21 @@ impl Driver {
             joined,
             queue,
             enqueued,
-            upkeep_queue: VecDeque::new(),
+            background_queue: VecDeque::new(),
             answers,
             wirings,
         }
     }
 
-    pub async fn run(mut self, mut inbox: UnboundedReceiver<(Event, Moment)>) {
-        let reads = watch(&self.reader).expect("a reader can be polled");
+    pub async fn run(mut self, mut inbox: UnboundedReceiver<(SearcherEvent, Moment)>) {
+        let reads = recall_monitor(&self.reader).expect("a reader can be polled");
         let (mut timer, mut timer_at) = (pin!(sleep(MAX_SLEEP)), Moment::NEVER);
         let mut events = Vec::new();
         loop {
-            if self.queue.is_empty() && self.upkeep_queue.is_empty() && !self.has_suspended_walk() {
+            if self.queue.is_empty()
+                && self.background_queue.is_empty()
+                && !self.has_suspended_walk()
+            {
                 tokio::select! {
                     biased;
                     _ = inbox.recv_many(&mut events, usize::MAX) => {}
@@ -114,26 +119,29 @@ impl Driver {
     }
 
     /// Does one turn's work, and returns when the next is due if nothing else happens.
-    fn turn(&mut self, events: impl Iterator<Item = (Event, Moment)>) -> Moment {
+    fn turn(&mut self, events: impl Iterator<Item = (SearcherEvent, Moment)>) -> Moment {
         self.join();
         let view = self.setup.view.load();
         for (event, arrived) in events {
-            let (is_upkeep, affordable) = match &event {
-                Event::Search { request, .. } => {
-                    (request.is_trial, Some(affordable_wait(request.deadline)))
+            let (is_background, affordable) = match &event {
+                SearcherEvent::Search { request, .. } => {
+                    (request.is_shadow, Some(affordable_wait(request.deadline)))
                 }
-                Event::Message(message) => (message.is_upkeep(), message.affordable_wait()),
-                event => (matches!(event, Event::Wire { .. }), None),
+                SearcherEvent::Message(message) => {
+                    (message.is_background(), message.affordable_wait())
+                }
+                event => (matches!(event, SearcherEvent::Link { .. }), None),
             };
             match (event, affordable) {
-                (Event::Message(_), _) if is_upkeep && self.upkeep_queue.len() >= MAX_QUEUED => {}
-                (event, _) if is_upkeep => self.upkeep_queue.push_back((event, arrived)),
+                (SearcherEvent::Message(_), _)
+                    if is_background && self.background_queue.len() >= MAX_QUEUED => {}
+                (event, _) if is_background => self.background_queue.push_back((event, arrived)),
                 (event, None) => self.handle(&view, event, None),
-                (Event::Search { reply, .. }, _) if self.queue.len() >= MAX_QUEUED => {
+                (SearcherEvent::Search { reply, .. }, _) if self.queue.len() >= MAX_QUEUED => {
                     reply(Err(SearchError::Overloaded));
                 }
                 // Its coordinator will send another.
-                (Event::Message(_), _) if self.queue.len() >= 2 * MAX_QUEUED => {}
+                (SearcherEvent::Message(_), _) if self.queue.len() >= 2 * MAX_QUEUED => {}
                 (event, Some(affordable)) => {
                     self.enqueued += 1;
                     self.queue.insert((arrived + affordable, self.enqueued), (event, arrived));
@@ -157,8 +165,8 @@ impl Driver {
             time = now();
         }
         while let Some((event, arrived)) = self
-            .upkeep_queue
-            .pop_front_if(|(_, arrived)| self.queue.is_empty() || time - *arrived > UPKEEP_WAIT)
+            .background_queue
+            .pop_front_if(|(_, arrived)| self.queue.is_empty() || time - *arrived > BACKGROUND_WAIT)
         {
             self.handle(&view, event, Some(arrived));
             time = now();
@@ -177,8 +185,11 @@ impl Driver {
         engine.set_queue_wait(head.map_or(Duration::ZERO, |(_, &(_, since))| time - since));
         engine.set_queue_len(self.queue.len());
         self.searchers[usize::from(self.thread)].backlog.store(engine.backlog(), Relaxed);
-        *self.report.lock() =
-            Report { work: engine.work(), wait: engine.wait(time), shedder: engine.shedder() };
+        *self.report.lock() = DriverReport {
+            work: engine.work(),
+            wait: engine.wait(time),
+            shedder: engine.shedder(),
+        };
         engine.poll_timeout()
     }
 
@@ -199,7 +210,7 @@ impl Driver {
             && let Some((cluster, server)) = (self.setup.identity)()
         {
             let first_ticket = std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), 0);
-            let engine = Engine::new(Endpoint { server, thread: self.thread }, first_ticket);
+            let engine = Engine::new(ThreadId { server, thread: self.thread }, first_ticket);
             let searcher = self.searchers[usize::from(self.thread)].clone();
             let links = Links::new(cluster, engine.endpoint(), self.setup.clone(), searcher);
             self.joined = Some((engine, links));
@@ -207,7 +218,7 @@ impl Driver {
     }
 
     /// An event that may lead to a walk has been in the queue, since `queued`.
-    fn handle(&mut self, view: &View, event: Event, queued: Option<Moment>) {
+    fn handle(&mut self, view: &View, event: SearcherEvent, queued: Option<Moment>) {
         let pass = queued.map(|_| self.setup.gate.enter());
         // Read afresh for each event: a lease is checked against a time after the search arrived.
         let now = now();
@@ -216,40 +227,51 @@ impl Driver {
             engine.set_queue_len(self.queue.len());
         }
         match (event, self.joined.as_mut().map(|(engine, _)| engine)) {
-            (Event::Search { mut request, reply }, Some(engine)) => {
-                // Upkeep is made to wait, so its wait is no sign of overload.
-                if !request.is_trial {
+            (SearcherEvent::Search { mut request, reply }, Some(engine)) => {
+                // Background work is made to wait, so its wait is no sign of overload.
+                if !request.is_shadow {
                     engine.set_queue_wait(waited);
                 }
                 request.deadline = request.deadline.saturating_sub(waited);
                 let searcher = &self.searchers[usize::from(self.thread)];
                 let me = engine.endpoint().server;
-                let reply = self.watches.watch(&mut request, reply, (view, me, now), searcher);
+                let reply = self.recall_monitors.recall_monitor(
+                    &mut request,
+                    reply,
+                    (view, me, now),
+                    searcher,
+                );
                 self.answers.insert(engine.search(view, request, now), reply);
             }
-            (Event::Wire { request, reply }, Some(engine)) => {
-                self.wirings.insert(engine.wire(view, request, now), reply);
+            (SearcherEvent::Link { request, reply }, Some(engine)) => {
+                self.wirings.insert(engine.link(view, request, now), reply);
             }
-            (Event::Message(mut message), Some(engine)) => {
+            (SearcherEvent::Message(mut message), Some(engine)) => {
                 message.spend(waited);
-                if !message.is_upkeep() {
+                if !message.is_background() {
                     engine.set_queue_wait(waited);
                 }
                 engine.handle_message(view, message, now);
             }
-            (Event::PeerLost(server), Some(engine)) => engine.handle_peer_lost(view, server, now),
-            (Event::Search { reply, .. }, None) => reply(Err(SearchError::UnknownCollection)),
-            (Event::Wire { reply, .. }, None) => reply(None),
-            (Event::Message(_) | Event::PeerLost(_), None) => {}
-            (Event::ApiConnection(client), _) => drop(tokio::spawn((self.serve_api)(client))),
-            (Event::BatonConnection { stream, from }, _) => {
+            (SearcherEvent::PeerLost(server), Some(engine)) => {
+                engine.handle_peer_lost(view, server, now)
+            }
+            (SearcherEvent::Search { reply, .. }, None) => {
+                reply(Err(SearchError::UnknownCollection))
+            }
+            (SearcherEvent::Link { reply, .. }, None) => reply(None),
+            (SearcherEvent::Message(_) | SearcherEvent::PeerLost(_), None) => {}
+            (SearcherEvent::ApiConnection(client), _) => {
+                drop(tokio::spawn((self.serve_api)(client)))
+            }
+            (SearcherEvent::BatonConnection { stream, from }, _) => {
                 if let Some((_, links)) = &self.joined {
                     links.accept(stream, from);
                 }
             }
-            (Event::Ungreeted(stream, seat), _) => {
+            (SearcherEvent::Ungreeted(stream, permit), _) => {
                 let greet = links::greet(stream, (self.setup.identity)(), self.searchers.clone());
-                tokio::spawn(async move { seat.connection().unless_closed(greet).await });
+                tokio::spawn(async move { permit.connection().unless_closed(greet).await });
             }
         }
         drop(pass);
@@ -299,7 +321,7 @@ impl Driver {
         while let Some(output) = engine.poll_output() {
             match output {
                 Output::Send { to, message } if to == engine.endpoint() => {
-                    self.searchers[usize::from(self.thread)].send(Event::Message(message));
+                    self.searchers[usize::from(self.thread)].send(SearcherEvent::Message(message));
                 }
                 Output::Send { to, message } => links.send(to, &message),
                 Output::Read { id, record } => {
@@ -319,7 +341,7 @@ impl Driver {
 
 /// Registers a copy of the reader's descriptor with this thread's runtime.
 #[allow(unsafe_code)]
-fn watch(reader: &impl AsFd) -> std::io::Result<AsyncFd<OwnedFd>> {
+fn recall_monitor(reader: &impl AsFd) -> std::io::Result<AsyncFd<OwnedFd>> {
     let descriptor = reader.as_fd().try_clone_to_owned()?;
     // SAFETY: an `OwnedFd` stays open, and stays the same, for as long as the `AsyncFd` owns it.
     Ok(unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE) }?)

@@ -20,11 +20,11 @@ use tokio::sync::Notify;
 use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 use tokio_util::codec::LengthDelimitedCodec;
-use trellis_search::{Endpoint, Message};
+use trellis_search::{SearchMessage, ThreadId};
 use trellis_types::ServerId;
 use trellis_types::format::{self, Format};
 
-use super::{Event, Searcher, Setup};
+use super::{Searcher, SearcherEvent, Setup};
 use crate::peers::frame;
 use crate::refusals;
 use crate::transport::{Stream, adopt, socket_of};
@@ -48,7 +48,7 @@ fn greeting(cluster: u64, server: ServerId) -> Vec<u8> {
 }
 
 /// All that a caller sends before its first message.
-fn opening(cluster: u64, from: Endpoint, to: Endpoint) -> Vec<u8> {
+fn opening(cluster: u64, from: ThreadId, to: ThreadId) -> Vec<u8> {
     let mut bytes = greeting(cluster, to.server);
     bytes.extend(to.thread.to_be_bytes());
     bytes.extend(from.server.0.to_be_bytes());
@@ -60,16 +60,16 @@ fn opening(cluster: u64, from: Endpoint, to: Endpoint) -> Vec<u8> {
 #[derive(Clone)]
 pub(super) struct Links {
     cluster: u64,
-    me: Endpoint,
+    me: ThreadId,
     setup: Arc<Setup>,
     searcher: Searcher,
     /// The one to write to, for each peer.
-    current: Rc<RefCell<BTreeMap<Endpoint, Rc<Link>>>>,
+    current: Rc<RefCell<BTreeMap<ThreadId, Rc<BatonLink>>>>,
 }
 
 /// What is to be written to one connection.
 #[derive(Default)]
-struct Link {
+struct BatonLink {
     unsent: RefCell<Vec<u8>>,
     /// Another has taken its place, so it ends when all is written.
     is_replaced: Cell<bool>,
@@ -77,12 +77,12 @@ struct Link {
 }
 
 impl Links {
-    pub fn new(cluster: u64, me: Endpoint, setup: Arc<Setup>, searcher: Searcher) -> Self {
+    pub fn new(cluster: u64, me: ThreadId, setup: Arc<Setup>, searcher: Searcher) -> Self {
         Self { cluster, me, setup, searcher, current: Rc::default() }
     }
 
     /// Queues a message. All that one turn queues for a peer leaves in one write.
-    pub fn send(&self, to: Endpoint, message: &Message) {
+    pub fn send(&self, to: ThreadId, message: &SearchMessage) {
         let mut current = self.current.borrow_mut();
         if !current.contains_key(&to)
             && let Some(address) = (self.setup.address_of)(to.server)
@@ -101,9 +101,9 @@ impl Links {
 
     /// Takes a connection that has been greeted. If each end has dialled the other, the one from
     /// the lower server is kept. Only threads of one number pair up, so that there is no third.
-    pub fn accept(&self, stream: Stream, from: Endpoint) {
+    pub fn accept(&self, stream: Stream, from: ThreadId) {
         let mut current = self.current.borrow_mut();
-        let link = Rc::<Link>::default();
+        let link = Rc::<BatonLink>::default();
         if from.thread == self.me.thread
             && (from < self.me || !current.contains_key(&from))
             && let Some(replaced) = current.insert(from, link.clone())
@@ -114,7 +114,7 @@ impl Links {
         spawn_local(self.clone().run(from, link, adopt(stream)));
     }
 
-    async fn dial(&self, address: &str, to: Endpoint) -> io::Result<Stream> {
+    async fn dial(&self, address: &str, to: ThreadId) -> io::Result<Stream> {
         let stream = timeout(STALL, TcpStream::connect(address)).await??;
         stream.set_nodelay(true)?;
         let mut stream = timeout(STALL, self.setup.transport.protect(stream)).await??;
@@ -123,7 +123,7 @@ impl Links {
     }
 
     /// Serves a connection to its end, and then says so if batons may have gone with it.
-    async fn run(self, peer: Endpoint, link: Rc<Link>, stream: io::Result<Stream>) {
+    async fn run(self, peer: ThreadId, link: Rc<BatonLink>, stream: io::Result<Stream>) {
         let converse = async {
             let mut stream = stream?;
             // Without this, one that was cut off would back off for long after it had healed.
@@ -140,20 +140,20 @@ impl Links {
         if is_current() {
             tracing::debug!(server = %peer.server, ?error, "lost a baton connection");
             link.unsent.take();
-            self.searcher.send(Event::PeerLost(peer.server));
+            self.searcher.send(SearcherEvent::PeerLost(peer.server));
             sleep(RECONNECT_PAUSE).await;
         }
         if is_current() {
             self.current.borrow_mut().remove(&peer);
             // What was queued in the pause is lost as well.
             if !link.unsent.borrow().is_empty() {
-                self.searcher.send(Event::PeerLost(peer.server));
+                self.searcher.send(SearcherEvent::PeerLost(peer.server));
             }
         }
     }
 }
 
-impl Link {
+impl BatonLink {
     fn push(&self, message: &impl Format) {
         let mut unsent = self.unsent.borrow_mut();
         let start = unsent.len();
@@ -203,12 +203,12 @@ pub(super) async fn greet(
         let rest = async {
             let thread = stream.read_u16().await?;
             let server = ServerId(stream.read_u32().await?);
-            io::Result::Ok((thread, Endpoint { server, thread: stream.read_u16().await? }))
+            io::Result::Ok((thread, ThreadId { server, thread: stream.read_u16().await? }))
         };
         let (thread, from) = timeout(STALL, rest).await??;
         // Servers may differ in their numbers of threads.
         let searcher = &searchers[usize::from(thread) % searchers.len()];
-        searcher.send(Event::BatonConnection { stream, from });
+        searcher.send(SearcherEvent::BatonConnection { stream, from });
     }
     Ok(())
 }
@@ -220,7 +220,7 @@ async fn receive(reader: impl AsyncRead + Unpin, searcher: &Searcher) -> io::Res
     while let Some(frame) = frames.next().await.transpose()? {
         let message = frame::verify(&frame).map_err(io::Error::other)?;
         let message = format::decode(message).inspect_err(|error| refusals::report(None, error));
-        searcher.send(Event::Message(message.map_err(io::Error::other)?));
+        searcher.send(SearcherEvent::Message(message.map_err(io::Error::other)?));
     }
     Ok(())
 }
@@ -239,8 +239,8 @@ mod tests {
         }
 
         let [from, to] =
-            [(1, 2), (3, 4)].map(|(id, thread)| Endpoint { server: ServerId(id), thread });
-        let link = Link::default();
+            [(1, 2), (3, 4)].map(|(id, thread)| ThreadId { server: ServerId(id), thread });
+        let link = BatonLink::default();
         link.push(&Example(6));
         let samples = [("opening", opening(5, from, to)), ("frame", link.unsent.take())];
         trellis_golden::pin("search-connection", samples);

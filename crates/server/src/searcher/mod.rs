@@ -17,17 +17,18 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::mpsc;
 use tokio::task::LocalSet;
 use trellis_search::{
-    Answer, Endpoint, Message, Neighbour, Request, SearchError, Shedder, View, WiringRequest, Work,
+    Answer, EngineRequest, LinkCandidate, LinkingRequest, SearchError, SearchMessage, Shedder,
+    ThreadId, View, WorkCounts,
 };
 use trellis_store::{BlockCache, Reader};
 use trellis_types::{Moment, ServerId};
 
 use self::driver::Driver;
 pub use self::links::BATON_PREFIX;
-use self::recall::Watches;
-use crate::api::Client;
+use self::recall::RecallMonitors;
+use crate::api::ApiClient;
 use crate::clock::now;
-use crate::connections::Seat;
+use crate::connections::ConnectionPermit;
 use crate::gate::WalkGate;
 use crate::priority::Priority;
 use crate::transport::{Stream, Transport};
@@ -35,7 +36,7 @@ use crate::transport::{Stream, Transport};
 type Callback<T> = Box<dyn FnOnce(T) + Send>;
 pub type Serving = Pin<Box<dyn Future<Output = ()> + Send>>;
 /// Serves one API connection to its end.
-pub type ServeApi = Box<dyn Fn(Client) -> Serving>;
+pub type ServeApi = Box<dyn Fn(ApiClient) -> Serving>;
 
 pub struct Setup {
     pub threads: u16,
@@ -52,24 +53,24 @@ pub struct Setup {
     pub api: Box<dyn Fn(Searcher) -> ServeApi + Send + Sync>,
 }
 
-enum Event {
+enum SearcherEvent {
     Search {
-        request: Request,
+        request: EngineRequest,
         reply: Callback<Result<Answer, SearchError>>,
     },
-    Wire {
-        request: WiringRequest,
-        reply: Callback<Option<Vec<Neighbour>>>,
+    Link {
+        request: LinkingRequest,
+        reply: Callback<Option<Vec<LinkCandidate>>>,
     },
-    Message(Message),
+    Message(SearchMessage),
     PeerLost(ServerId),
-    ApiConnection(Client),
-    /// A baton connection whose greeting has yet to be read. It keeps its seat until then.
-    Ungreeted(Stream, Seat),
+    ApiConnection(ApiClient),
+    /// A baton connection whose greeting has yet to be read. It keeps its permit until then.
+    Ungreeted(Stream, ConnectionPermit),
     /// One whose greeting has named this thread.
     BatonConnection {
         stream: Stream,
-        from: Endpoint,
+        from: ThreadId,
     },
 }
 
@@ -77,7 +78,7 @@ enum Event {
 #[derive(Clone)]
 pub struct Searcher {
     /// The driver empties this on every turn, into queues that it bounds.
-    events: mpsc::UnboundedSender<(Event, Moment)>,
+    events: mpsc::UnboundedSender<(SearcherEvent, Moment)>,
     backlog: Arc<AtomicU32>,
 }
 
@@ -85,10 +86,10 @@ impl Searcher {
     /// Calls `reply` once, on the search thread, unless the server stops first.
     pub fn submit(
         &self,
-        request: Request,
+        request: EngineRequest,
         reply: impl FnOnce(Result<Answer, SearchError>) + Send + 'static,
     ) {
-        self.send(Event::Search { request, reply: Box::new(reply) });
+        self.send(SearcherEvent::Search { request, reply: Box::new(reply) });
     }
 
     /// The searches that the thread had in hand at the end of its last turn.
@@ -96,7 +97,7 @@ impl Searcher {
         self.backlog.load(Ordering::Relaxed)
     }
 
-    fn send(&self, event: Event) {
+    fn send(&self, event: SearcherEvent) {
         // A thread stops only with the process.
         let _ = self.events.send((event, now()));
     }
@@ -104,8 +105,8 @@ impl Searcher {
 
 /// What a driver tells the rest of the server after each turn.
 #[derive(Clone, Copy, Default)]
-struct Report {
-    work: Work,
+struct DriverReport {
+    work: WorkCounts,
     wait: Duration,
     shedder: Shedder,
 }
@@ -113,7 +114,7 @@ struct Report {
 struct Thread {
     searcher: Searcher,
     runtime: Handle,
-    report: Arc<Mutex<Report>>,
+    report: Arc<Mutex<DriverReport>>,
 }
 
 /// All of a server's search threads.
@@ -124,7 +125,7 @@ pub struct Searchers {
     load: Mutex<LoadMeter>,
     /// The part of a write that is still to be shed.
     owed_write: Mutex<f32>,
-    watches: Arc<Watches>,
+    recall_monitors: Arc<RecallMonitors>,
 }
 
 #[derive(Default)]
@@ -141,49 +142,52 @@ impl Searchers {
             .map(|_| mpsc::unbounded_channel())
             .map(|(events, inbox)| (Searcher { events, backlog: Arc::default() }, inbox))
             .unzip();
-        let watches = Arc::new(Watches::new(setup.view.clone()));
+        let recall_monitors = Arc::new(RecallMonitors::new(setup.view.clone()));
         let mut threads = Vec::new();
         for (number, inbox) in (0..).zip(inboxes) {
             let runtime = Builder::new_current_thread().enable_all().build()?;
             let reader = Reader::new(setup.cache.clone(), setup.read_depth)?;
-            let report = Arc::<Mutex<Report>>::default();
+            let report = Arc::<Mutex<DriverReport>>::default();
             threads.push(Thread {
                 searcher: searchers[usize::from(number)].clone(),
                 runtime: runtime.handle().clone(),
                 report: report.clone(),
             });
-            let (setup, searchers, watches) = (setup.clone(), searchers.clone(), watches.clone());
+            let (setup, searchers, recall_monitors) =
+                (setup.clone(), searchers.clone(), recall_monitors.clone());
             thread::Builder::new().name(format!("search-{number}")).spawn(move || {
                 Priority::Search.assume();
                 trellis_allocator::keep_spares();
                 let tasks = LocalSet::new();
                 let run = async move {
-                    Driver::new(number, setup, searchers, watches, reader, report).run(inbox).await
+                    Driver::new(number, setup, searchers, recall_monitors, reader, report)
+                        .run(inbox)
+                        .await
                 };
                 let driver = tasks.spawn_local(run);
                 tasks.block_on(&runtime, driver).expect("the driver does not panic");
             })?;
         }
         let (next_for_api, next_for_others, load, owed_write) = Default::default();
-        Ok(Self { threads, next_for_api, next_for_others, load, owed_write, watches })
+        Ok(Self { threads, next_for_api, next_for_others, load, owed_write, recall_monitors })
     }
 
     /// Connections are dealt out in turn, so a client that opens one for each thread uses them all.
-    pub fn accept_api(&self, client: Client) {
-        self.next(&self.next_for_api).send(Event::ApiConnection(client));
+    pub fn accept_api(&self, client: ApiClient) {
+        self.next(&self.next_for_api).send(SearcherEvent::ApiConnection(client));
     }
 
     /// Takes a connection whose first byte, still unread, is [`BATON_PREFIX`].
-    pub fn accept_batons(&self, stream: Stream, seat: Seat) {
-        self.any().send(Event::Ungreeted(stream, seat));
+    pub fn accept_batons(&self, stream: Stream, permit: ConnectionPermit) {
+        self.any().send(SearcherEvent::Ungreeted(stream, permit));
     }
 
-    pub fn wire(
+    pub fn link(
         &self,
-        request: WiringRequest,
-        reply: impl FnOnce(Option<Vec<Neighbour>>) + Send + 'static,
+        request: LinkingRequest,
+        reply: impl FnOnce(Option<Vec<LinkCandidate>>) + Send + 'static,
     ) {
-        self.any().send(Event::Wire { request, reply: Box::new(reply) });
+        self.any().send(SearcherEvent::Link { request, reply: Box::new(reply) });
     }
 
     pub fn any(&self) -> &Searcher {
@@ -220,16 +224,16 @@ impl Searchers {
         total < 1.0
     }
 
-    pub fn watches(&self) -> &Watches {
-        &self.watches
+    pub fn recall_monitors(&self) -> &RecallMonitors {
+        &self.recall_monitors
     }
 
-    pub fn work(&self) -> Work {
+    pub fn work(&self) -> WorkCounts {
         let works = self.threads.iter().map(|thread| thread.report.lock().work);
-        works.fold(Work::default(), |sum, work| Work {
+        works.fold(WorkCounts::default(), |sum, work| WorkCounts {
             turns: sum.turns + work.turns,
             steps: sum.steps + work.steps,
-            upkeep_steps: sum.upkeep_steps + work.upkeep_steps,
+            background_steps: sum.background_steps + work.background_steps,
             reads: sum.reads + work.reads,
             cache_hits: sum.cache_hits + work.cache_hits,
         })

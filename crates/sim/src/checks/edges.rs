@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use trellis_cluster::REPLICAS;
-use trellis_graph::{Graph, State};
+use trellis_graph::{Graph, SlotState};
 use trellis_types::{Address, PartitionId};
 
 use super::{Breach, Rule};
@@ -16,10 +16,10 @@ pub fn no_dangling_edge(replicas: &BTreeMap<PartitionId, Vec<Graph>>) -> Result<
     let complete = || replicas.values().filter(|graphs| graphs.len() >= REPLICAS);
     let is_free = |slot: Address| {
         let owner = complete().find(|graphs| graphs[0].holds(slot.cell));
-        owner.is_some_and(|graphs| graphs.iter().all(|graph| graph.state(slot) == State::Free))
+        owner.is_some_and(|graphs| graphs.iter().all(|graph| graph.state(slot) == SlotState::Free))
     };
     for graphs in complete() {
-        for from in graphs[0].addresses(State::Wired) {
+        for from in graphs[0].addresses(SlotState::Linked) {
             for to in graphs[0].neighbours(from).filter(|&to| is_free(to)) {
                 if graphs.iter().all(|graph| graph.neighbours(from).any(|target| target == to)) {
                     return Rule::GraphIsSound
@@ -36,7 +36,7 @@ pub fn no_vertex_without_edges(replicas: &BTreeMap<PartitionId, Vec<Graph>>) -> 
     let graphs = || replicas.values().map(|graphs| &graphs[0]);
     let has_company = graphs().map(|graph| graph.counts().live()).sum::<usize>() > 1;
     let edgeless = |graph: &Graph| {
-        graph.addresses(State::Wired).find(|&vertex| graph.neighbours(vertex).next().is_none())
+        graph.addresses(SlotState::Linked).find(|&vertex| graph.neighbours(vertex).next().is_none())
     };
     match graphs().find_map(edgeless).filter(|_| has_company) {
         Some(vertex) => Rule::GraphIsSound.broken(format!("{vertex:?} has no edges")),

@@ -15,7 +15,7 @@ use std::fmt;
 use trellis_types::{CollectionId, Metric};
 
 pub(crate) use self::edges::{no_dangling_edge, no_vertex_without_edges};
-pub(crate) use self::zones::Spread;
+pub(crate) use self::zones::ZoneSpread;
 use crate::history::History;
 
 /// What a run can be caught at.
@@ -87,11 +87,11 @@ pub(crate) fn safety(
 }
 
 fn safety_of(history: &History, metric: Metric) -> Result<u64, Breach> {
-    let stories = history.stories();
-    let bound_to_find = searches::check(history, &stories, metric)?;
-    let hits = searches::readings(history, &stories, metric);
-    for (&id, story) in &stories {
-        register::check(id, story, hits.get(&id).map_or(&[], Vec::as_slice))?;
+    let id_histories = history.id_histories();
+    let bound_to_find = searches::check(history, &id_histories, metric)?;
+    let hits = searches::readings(history, &id_histories, metric);
+    for (&id, id_history) in &id_histories {
+        register::check(id, id_history, hits.get(&id).map_or(&[], Vec::as_slice))?;
     }
     Ok(bound_to_find)
 }

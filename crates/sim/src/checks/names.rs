@@ -13,7 +13,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use trellis_node::Outcome;
+use trellis_node::WriteOutcome;
 use trellis_types::CollectionId;
 
 use super::{Breach, Rule};
@@ -25,12 +25,12 @@ const PROMPTLY: Duration = Duration::from_secs(1);
 
 /// What clients know of when the name had one value.
 #[derive(Clone, Copy, Debug)]
-struct Span {
+struct ValueSpan {
     first_answered: Time,
     last_sent: Time,
 }
 
-impl Span {
+impl ValueSpan {
     /// Whether each of the two values must have been there before the other.
     fn conflicts_with(self, other: Self) -> bool {
         self.first_answered < other.last_sent && other.first_answered < self.last_sent
@@ -65,13 +65,13 @@ pub(super) fn check(history: &History, lasting: CollectionId) -> Result<(), Brea
 
     let absences = operations().filter_map(|operation| match operation.response? {
         (at, NameResponse::NoSuchCollection) => {
-            Some((None, Span { first_answered: at, last_sent: operation.sent }))
+            Some((None, ValueSpan { first_answered: at, last_sent: operation.sent }))
         }
         _ => None,
     });
     let presences = spans.iter().map(|&(collection, span)| (Some(collection), span));
     for (value, reading) in presences.chain(absences) {
-        let is_rival = |&&(other, span): &&(CollectionId, Span)| {
+        let is_rival = |&&(other, span): &&(CollectionId, ValueSpan)| {
             Some(other) != value && span.conflicts_with(reading)
         };
         if let Some((other, span)) = spans.iter().find(is_rival) {
@@ -81,7 +81,7 @@ pub(super) fn check(history: &History, lasting: CollectionId) -> Result<(), Brea
     Ok(())
 }
 
-fn spans(history: &History, lasting: CollectionId) -> BTreeMap<CollectionId, Span> {
+fn spans(history: &History, lasting: CollectionId) -> BTreeMap<CollectionId, ValueSpan> {
     // An import's rows are entered as a write at the start of time, which no client made.
     let requests =
         history.operations.iter().filter(|o| o.collection != lasting && o.sent > Time::ZERO);
@@ -89,8 +89,9 @@ fn spans(history: &History, lasting: CollectionId) -> BTreeMap<CollectionId, Spa
     let named = history.name_operations.iter().filter_map(|o| Some((o.sent, done(o)?)));
     let mut spans = BTreeMap::new();
     for (sent, (answered, collection)) in served.chain(named) {
-        let span =
-            spans.entry(collection).or_insert(Span { first_answered: answered, last_sent: sent });
+        let span = spans
+            .entry(collection)
+            .or_insert(ValueSpan { first_answered: answered, last_sent: sent });
         span.first_answered = span.first_answered.min(answered);
         span.last_sent = span.last_sent.max(sent);
     }
@@ -102,7 +103,7 @@ fn spans(history: &History, lasting: CollectionId) -> BTreeMap<CollectionId, Spa
 fn served_at(operation: &Operation) -> Option<Time> {
     let (at, response) = operation.response()?;
     let is_served = match response {
-        Response::Written(outcomes) => outcomes.contains(&Outcome::Saved),
+        Response::Written(outcomes) => outcomes.contains(&WriteOutcome::Saved),
         Response::Got(_) => true,
         Response::Hits(answer) => !answer.partial || !answer.hits.is_empty(),
         Response::Failed(_) | Response::Lost => false,

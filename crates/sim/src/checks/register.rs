@@ -7,29 +7,29 @@
 use rustc_hash::FxHashSet;
 
 use super::{Breach, Rule};
-use crate::history::{Reading, Story, Time};
+use crate::history::{IdHistory, RecordedRead, Time};
 
 /// An operation that has to be given a place in the order.
-struct Step {
+struct RegisterStep {
     is_write: bool,
-    /// Which of the story's changes wrote the vector, or `None` for no vector.
+    /// Which of the id's changes wrote the vector, or `None` for no vector.
     value: Option<usize>,
     sent: Time,
     ended: Time,
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
-struct Progress {
+struct Linearization {
     placed: Vec<bool>,
     value: Option<usize>,
     /// Unknown deletes are all alike once sent, so the earliest are used first.
     deletes_used: usize,
 }
 
-pub(super) fn check(id: u64, story: &Story, hits: &[Reading]) -> Result<(), Breach> {
+pub(super) fn check(id: u64, id_history: &IdHistory, hits: &[RecordedRead]) -> Result<(), Breach> {
     let mut steps = Vec::new();
-    for reading in story.readings.iter().chain(hits) {
-        let mut changes = story.changes.iter();
+    for reading in id_history.readings.iter().chain(hits) {
+        let mut changes = id_history.changes.iter();
         let value = match reading.vector {
             None => None,
             seen => match changes.position(|change| change.vector == seen && !change.refused) {
@@ -37,13 +37,23 @@ pub(super) fn check(id: u64, story: &Story, hits: &[Reading]) -> Result<(), Brea
                 writer => writer,
             },
         };
-        steps.push(Step { is_write: false, value, sent: reading.sent, ended: reading.answered });
+        steps.push(RegisterStep {
+            is_write: false,
+            value,
+            sent: reading.sent,
+            ended: reading.answered,
+        });
     }
     let mut unknown_deletes = Vec::new();
-    for (number, change) in story.changes.iter().enumerate().filter(|(_, c)| !c.refused) {
+    for (number, change) in id_history.changes.iter().enumerate().filter(|(_, c)| !c.refused) {
         let value = change.vector.map(|_| number);
         if change.is_saved() || value.is_some() && steps.iter().any(|step| step.value == value) {
-            steps.push(Step { is_write: true, value, sent: change.sent, ended: change.saved });
+            steps.push(RegisterStep {
+                is_write: true,
+                value,
+                sent: change.sent,
+                ended: change.saved,
+            });
         } else if value.is_none() {
             unknown_deletes.push(change.sent);
         }
@@ -57,9 +67,9 @@ pub(super) fn check(id: u64, story: &Story, hits: &[Reading]) -> Result<(), Brea
 }
 
 /// The end of the operation that no order gets past, if there is one.
-fn first_dead_end(steps: &[Step], unknown_deletes: &[Time]) -> Option<Time> {
+fn first_dead_end(steps: &[RegisterStep], unknown_deletes: &[Time]) -> Option<Time> {
     let mut pending =
-        vec![Progress { placed: vec![false; steps.len()], value: None, deletes_used: 0 }];
+        vec![Linearization { placed: vec![false; steps.len()], value: None, deletes_used: 0 }];
     let (mut tried, mut farthest) = (FxHashSet::default(), Time::ZERO);
     while let Some(progress) = pending.pop() {
         let unplaced = || steps.iter().enumerate().filter(|&(n, _)| !progress.placed[n]);
@@ -68,7 +78,8 @@ fn first_dead_end(steps: &[Step], unknown_deletes: &[Time]) -> Option<Time> {
         farthest = farthest.max(horizon);
         let mut choices: Vec<_> = unplaced().filter(|(_, step)| step.sent <= horizon).collect();
         // A read of the present value changes nothing, so no order gains by putting it off.
-        let is_due = |(_, step): &&(usize, &Step)| !step.is_write && step.value == progress.value;
+        let is_due =
+            |(_, step): &&(usize, &RegisterStep)| !step.is_write && step.value == progress.value;
         if let Some(&read) = choices.iter().find(is_due) {
             choices = vec![read];
         }

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use trellis_node::{Outcome, Refusal};
+use trellis_node::{Refusal, WriteOutcome};
 use trellis_search::Answer;
 
 use super::{Breach, Rule};
-use crate::history::{Call, History, Operation, Response};
+use crate::history::{ClientCall, History, Operation, Response};
 
 /// A server's clock may run 4% slow, and its timers fire a little late.
 fn allowed(deadline: Duration) -> Duration {
@@ -31,10 +31,10 @@ pub(super) fn available(history: &History) -> Result<(), Breach> {
             continue;
         };
         let obstacles = |item| calm.obstacles(operation, item);
-        let is_right = |(item, outcome): (usize, &Outcome)| match outcome {
-            Outcome::Saved => true,
-            Outcome::Refused(Refusal::NoMajority(blamed)) => obstacles(item).contains(blamed),
-            Outcome::Refused(_) | Outcome::Unknown => false,
+        let is_right = |(item, outcome): (usize, &WriteOutcome)| match outcome {
+            WriteOutcome::Saved => true,
+            WriteOutcome::Refused(Refusal::NoMajority(blamed)) => obstacles(item).contains(blamed),
+            WriteOutcome::Refused(_) | WriteOutcome::Unknown => false,
         };
         let served = match response {
             Response::Hits(Answer { partial, missing_partitions: missing, .. }) => {
@@ -45,7 +45,7 @@ pub(super) fn available(history: &History) -> Result<(), Breach> {
             Response::Written(outcomes) => outcomes.iter().enumerate().all(is_right),
             Response::Got(_) => true,
             Response::Failed(_) | Response::Lost => {
-                matches!(operation.call, Call::Get(_)) && !obstacles(0).is_empty()
+                matches!(operation.call, ClientCall::Get(_)) && !obstacles(0).is_empty()
             }
         };
         if !served {

@@ -3,25 +3,31 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use trellis_search::{Answer, Hit};
+use trellis_search::{Answer, EngineHit};
 use trellis_types::Metric;
 
 use super::{Breach, Rule};
-use crate::history::{Call, Calm, Change, History, Operation, Reading, Story, Time};
+use crate::history::{
+    Calm, ClientCall, History, IdHistory, Operation, RecordedRead, RecordedWrite, Time,
+};
 
 /// How long the place of an overwritten vector says where its id went.
 const FORWARDED_FOR: Time = Time::from_secs(1);
 
-type Stories<'a> = BTreeMap<u64, Story<'a>>;
+type IdHistories<'a> = BTreeMap<u64, IdHistory<'a>>;
 
 /// For an id and one of its changes, when a client first had proof that it had taken effect.
 struct Proofs(BTreeMap<(u64, usize), Time>);
 
-pub(super) fn check(history: &History, stories: &Stories, metric: Metric) -> Result<u64, Breach> {
-    let proofs = Proofs::gather(history, stories, metric);
+pub(super) fn check(
+    history: &History,
+    id_histories: &IdHistories,
+    metric: Metric,
+) -> Result<u64, Breach> {
+    let proofs = Proofs::gather(history, id_histories, metric);
     let mut upserts = BTreeMap::new();
-    for (&id, story) in stories {
-        for (number, change) in story.changes.iter().enumerate() {
+    for (&id, id_history) in id_histories {
+        for (number, change) in id_history.changes.iter().enumerate() {
             upserts.extend(change.vector.map(|vector| (bits(vector), (id, number))));
         }
     }
@@ -29,34 +35,35 @@ pub(super) fn check(history: &History, stories: &Stories, metric: Metric) -> Res
     for (search, query, answered, answer) in history.searches() {
         check_order(search, answer)?;
         for hit in &answer.hits {
-            let mut meant = meanings(stories, hit, query, answered, metric).peekable();
+            let mut meant = meanings(id_histories, hit, query, answered, metric).peekable();
             if meant.peek().is_none() {
                 return Rule::RefusedStaysOut.broken(format!("{hit:?} of {search:?}"));
             }
-            if meant
-                .all(|number| proofs.is_replaced(hit.id, &stories[&hit.id], number, search.sent))
-            {
+            if meant.all(|number| {
+                proofs.is_replaced(hit.id, &id_histories[&hit.id], number, search.sent)
+            }) {
                 return Rule::DeletedStaysOut.broken(format!("{hit:?} of {search:?}"));
             }
         }
         let is_there = |&&(id, number): &&(u64, usize)| {
-            proofs.is_current(id, &stories[&id], number, search.sent..answered, |_| false)
+            proofs.is_current(id, &id_histories[&id], number, search.sent..answered, |_| false)
         };
-        if matches!(search.call, Call::Search { k, .. } if !answer.partial && answer.hits.len() < k && upserts.values().filter(is_there).count() >= k)
+        if matches!(search.call, ClientCall::Search { k, .. } if !answer.partial && answer.hits.len() < k && upserts.values().filter(is_there).count() >= k)
         {
             return Rule::FullHasAllHits.broken(format!("{search:?}"));
         }
         let has_its_homes = |calm: &Calm| calm.obstacles(search, 0).is_empty();
-        // A stalled coordinator may answer long after the deadline, which is as far as forwards go.
-        let keeps_it_a_result = |change: &Change| {
+        // A stalled coordinator may answer long after the deadline, which is as far as forwarding
+        // pointers go.
+        let keeps_it_a_result = |change: &RecordedWrite| {
             let is_near = |vector| {
                 let last = answer.hits.last().map_or(f64::MAX, |hit| hit.distance.into());
                 distance(metric, query, vector) < last - tolerance(last)
             };
-            let has_forward = change.sent >= search.sent
+            let has_forwarding_pointer = change.sent >= search.sent
                 || answered < change.sent + FORWARDED_FOR
                     && !history.has_reload_between(change.sent, answered);
-            let is_watched = !answer.partial && !search.stalled && has_forward;
+            let is_watched = !answer.partial && !search.stalled && has_forwarding_pointer;
             is_watched && change.vector.is_some_and(is_near)
         };
         // Under the dot product a vector need not be its own nearest.
@@ -65,7 +72,7 @@ pub(super) fn check(history: &History, stories: &Stories, metric: Metric) -> Res
             && (!answer.partial || history.calm_of(search).is_some_and(has_its_homes))
             && proofs.is_current(
                 id,
-                &stories[&id],
+                &id_histories[&id],
                 number,
                 search.sent..answered,
                 keeps_it_a_result,
@@ -83,15 +90,17 @@ pub(super) fn check(history: &History, stories: &Stories, metric: Metric) -> Res
 /// Each id's hits, as reads of it. One that could stand for either of two vectors is left out.
 pub(super) fn readings<'a>(
     history: &History,
-    stories: &Stories<'a>,
+    id_histories: &IdHistories<'a>,
     metric: Metric,
-) -> BTreeMap<u64, Vec<Reading<'a>>> {
-    let mut readings = BTreeMap::<u64, Vec<Reading>>::new();
+) -> BTreeMap<u64, Vec<RecordedRead<'a>>> {
+    let mut readings = BTreeMap::<u64, Vec<RecordedRead>>::new();
     for (search, query, answered, answer) in history.searches() {
         for hit in &answer.hits {
-            if let [number] = Vec::from_iter(meanings(stories, hit, query, answered, metric))[..] {
-                let (vector, sent) = (stories[&hit.id].changes[number].vector, search.sent);
-                readings.entry(hit.id).or_default().push(Reading { vector, sent, answered });
+            if let [number] =
+                Vec::from_iter(meanings(id_histories, hit, query, answered, metric))[..]
+            {
+                let (vector, sent) = (id_histories[&hit.id].changes[number].vector, search.sent);
+                readings.entry(hit.id).or_default().push(RecordedRead { vector, sent, answered });
             }
         }
     }
@@ -100,7 +109,7 @@ pub(super) fn readings<'a>(
 
 fn check_order(search: &Operation, answer: &Answer) -> Result<(), Breach> {
     let ids: BTreeSet<u64> = answer.hits.iter().map(|hit| hit.id).collect();
-    let too_many = matches!(search.call, Call::Search { k, .. } if answer.hits.len() > k);
+    let too_many = matches!(search.call, ClientCall::Search { k, .. } if answer.hits.len() > k);
     if too_many || ids.len() < answer.hits.len() || !answer.hits.is_sorted_by_key(|h| h.distance) {
         return Rule::HitsAreOrdered.broken(format!("{search:?}"));
     }
@@ -108,16 +117,16 @@ fn check_order(search: &Operation, answer: &Answer) -> Result<(), Breach> {
 }
 
 impl Proofs {
-    fn gather(history: &History, stories: &Stories, metric: Metric) -> Self {
+    fn gather(history: &History, id_histories: &IdHistories, metric: Metric) -> Self {
         let mut proofs = BTreeMap::new();
         let mut prove = |key, at: Time| {
             let earliest = proofs.entry(key).or_insert(at);
             *earliest = at.min(*earliest);
         };
-        for (&id, story) in stories {
-            for (number, change) in story.changes.iter().enumerate() {
+        for (&id, id_history) in id_histories {
+            for (number, change) in id_history.changes.iter().enumerate() {
                 prove((id, number), change.saved);
-                let seen = story
+                let seen = id_history
                     .readings
                     .iter()
                     .filter(|r| r.vector.is_some() && r.vector == change.vector);
@@ -127,7 +136,7 @@ impl Proofs {
         for (_, query, answered, answer) in history.searches() {
             for hit in &answer.hits {
                 if let [number] =
-                    meanings(stories, hit, query, answered, metric).collect::<Vec<_>>()[..]
+                    meanings(id_histories, hit, query, answered, metric).collect::<Vec<_>>()[..]
                 {
                     prove((hit.id, number), answered);
                 }
@@ -137,10 +146,10 @@ impl Proofs {
     }
 
     /// Whether a later write was saved, or a later get saw something else, before `time`.
-    fn is_replaced(&self, id: u64, story: &Story, number: usize, time: Time) -> bool {
-        let (effective, vector) = (self.0[&(id, number)], story.changes[number].vector);
-        story.changes.iter().any(|later| effective < later.sent && later.saved < time)
-            || (story.readings.iter())
+    fn is_replaced(&self, id: u64, id_history: &IdHistory, number: usize, time: Time) -> bool {
+        let (effective, vector) = (self.0[&(id, number)], id_history.changes[number].vector);
+        id_history.changes.iter().any(|later| effective < later.sent && later.saved < time)
+            || (id_history.readings.iter())
                 .any(|get| effective < get.sent && get.answered < time && get.vector != vector)
     }
 
@@ -149,32 +158,32 @@ impl Proofs {
     fn is_current(
         &self,
         id: u64,
-        story: &Story,
+        id_history: &IdHistory,
         number: usize,
         span: Range<Time>,
-        allowed: impl Fn(&Change) -> bool,
+        allowed: impl Fn(&RecordedWrite) -> bool,
     ) -> bool {
-        let write = &story.changes[number];
-        let harmless = |(other, change): (usize, &Change)| {
+        let write = &id_history.changes[number];
+        let harmless = |(other, change): (usize, &RecordedWrite)| {
             other == number
                 || change.refused
                 || change.sent > span.end
                 || self.0[&(id, other)] < write.sent
                 || allowed(change)
         };
-        write.saved < span.start && story.changes.iter().enumerate().all(harmless)
+        write.saved < span.start && id_history.changes.iter().enumerate().all(harmless)
     }
 }
 
 /// The changes of the hit's id that could have put a vector at that distance from the query.
 fn meanings(
-    stories: &Stories,
-    hit: &Hit,
+    id_histories: &IdHistories,
+    hit: &EngineHit,
     query: &[f32],
     answered: Time,
     metric: Metric,
 ) -> impl Iterator<Item = usize> {
-    let changes = stories.get(&hit.id).into_iter().flat_map(|story| &story.changes);
+    let changes = id_histories.get(&hit.id).into_iter().flat_map(|id_history| &id_history.changes);
     let explains = move |vector| {
         let truth = distance(metric, query, vector);
         (truth - f64::from(hit.distance)).abs() <= tolerance(truth)

@@ -1,22 +1,22 @@
 //! Each checker accepts a history that is barely right, and rejects one that is barely wrong.
 
-use trellis_node::{Outcome, Refusal, Write};
-use trellis_search::{Answer, Hit, Trace};
+use trellis_node::{Refusal, Write, WriteOutcome};
+use trellis_search::{Answer, EngineHit, Trace};
 use trellis_types::{CollectionId, Metric, PartitionId};
 
 use super::Rule;
 use crate::history::{
-    Call, Calm, History, NameCall, NameOperation, NameResponse, Operation, Response, Time,
+    Calm, ClientCall, History, NameCall, NameOperation, NameResponse, Operation, Response, Time,
 };
 
 const LASTING: CollectionId = CollectionId(0);
 const LOST: PartitionId = PartitionId(1);
-const SAVED: Outcome = Outcome::Saved;
-const UNKNOWN: Outcome = Outcome::Unknown;
-const REFUSED: Outcome = Outcome::Refused(Refusal::Overloaded);
+const SAVED: WriteOutcome = WriteOutcome::Saved;
+const UNKNOWN: WriteOutcome = WriteOutcome::Unknown;
+const REFUSED: WriteOutcome = WriteOutcome::Refused(Refusal::Overloaded);
 
 /// An operation that takes a second from `sent_s`. All are on id 7, in one dimension.
-fn operation(sent_s: f32, call: Call, response: Response) -> Operation {
+fn operation(sent_s: f32, call: ClientCall, response: Response) -> Operation {
     let (sent, deadline) = (Time::from_secs_f32(sent_s), Time::from_secs(1));
     let responses = vec![(sent + deadline, response)];
     Operation {
@@ -31,23 +31,28 @@ fn operation(sent_s: f32, call: Call, response: Response) -> Operation {
     }
 }
 
-fn put(sent_s: f32, value: f32, outcome: Outcome) -> Operation {
+fn put(sent_s: f32, value: f32, outcome: WriteOutcome) -> Operation {
     let write = Write::Upsert { id: 7, vector: vec![value] };
-    operation(sent_s, Call::Write(vec![write]), Response::Written(vec![outcome]))
+    operation(sent_s, ClientCall::Write(vec![write]), Response::Written(vec![outcome]))
 }
 
-fn delete(sent_s: f32, outcome: Outcome) -> Operation {
-    operation(sent_s, Call::Write(vec![Write::Delete { id: 7 }]), Response::Written(vec![outcome]))
+fn delete(sent_s: f32, outcome: WriteOutcome) -> Operation {
+    operation(
+        sent_s,
+        ClientCall::Write(vec![Write::Delete { id: 7 }]),
+        Response::Written(vec![outcome]),
+    )
 }
 
 fn get(sent_s: f32, value: Option<f32>) -> Operation {
-    operation(sent_s, Call::Get(7), Response::Got(value.map(|value| vec![value])))
+    operation(sent_s, ClientCall::Get(7), Response::Got(value.map(|value| vec![value])))
 }
 
 fn search(sent_s: f32, query: f32, found: &[f32], partial: bool) -> Operation {
-    let hits = found.iter().map(|value| Hit { id: 7, distance: (value - query).powi(2) }).collect();
+    let hits =
+        found.iter().map(|value| EngineHit { id: 7, distance: (value - query).powi(2) }).collect();
     let answer = Answer { hits, partial, missing_partitions: vec![], trace: Trace::default() };
-    operation(sent_s, Call::Search { vector: vec![query], k: 10 }, Response::Hits(answer))
+    operation(sent_s, ClientCall::Search { vector: vec![query], k: 10 }, Response::Hits(answer))
 }
 
 /// The history is calm from 100 s on, but for the loss of one partition. A replica is loaded at 50 s.
@@ -139,7 +144,7 @@ fn an_overwrite_that_begins_during_a_search_does_not_excuse_the_loss_of_its_id()
 #[test]
 fn a_full_search_must_not_be_short_of_hits() {
     let history = |partial| {
-        let call = Call::Search { vector: vec![0.], k: 1 };
+        let call = ClientCall::Search { vector: vec![0.], k: 1 };
         [put(0., 1., SAVED), Operation { call, ..search(2., 0., &[], partial) }]
     };
     assert_eq!(broken(history(true)), None);
@@ -177,7 +182,7 @@ fn a_calm_time_excuses_no_failure() {
 fn a_lost_partition_excuses_only_a_refusal_that_names_it_of_a_write_that_needs_it() {
     let write =
         |needs, outcome| Operation { involves: vec![vec![needs]], ..put(101., 1., outcome) };
-    let blames = |partition| Outcome::Refused(Refusal::NoMajority(partition));
+    let blames = |partition| WriteOutcome::Refused(Refusal::NoMajority(partition));
     assert_eq!(broken([write(LOST, blames(LOST))]), None);
     let healthy = PartitionId(2);
     for wrong in [write(healthy, blames(LOST)), write(LOST, blames(healthy)), write(LOST, UNKNOWN)]
@@ -191,7 +196,7 @@ fn a_search_must_name_a_lost_home_and_find_what_is_in_a_healthy_one() {
     let search_of = |home, missing_partitions: Vec<_>| {
         let partial = !missing_partitions.is_empty();
         let answer = Answer { hits: vec![], partial, missing_partitions, trace: Trace::default() };
-        let call = Call::Search { vector: vec![1.], k: 10 };
+        let call = ClientCall::Search { vector: vec![1.], k: 10 };
         Operation { involves: vec![vec![home]], ..operation(101., call, Response::Hits(answer)) }
     };
     assert_eq!(broken([search_of(LOST, vec![])]), Some(Rule::Available));

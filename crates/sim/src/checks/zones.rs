@@ -15,9 +15,9 @@ use super::{Breach, Rule};
 type VoterSets = Vec<BTreeSet<ServerId>>;
 
 #[derive(Default)]
-pub struct Spread {
+pub struct ZoneSpread {
     zones: BTreeMap<ServerId, Option<String>>,
-    partitions: BTreeMap<PartitionId, Partition>,
+    partitions: BTreeMap<PartitionId, PartitionVoters>,
     /// The servers that the leader of the metadata has ever found silent for `rebuild_after`.
     pub given_up: BTreeSet<ServerId>,
     /// How many times a voter was replaced by another in its own zone.
@@ -25,13 +25,13 @@ pub struct Spread {
 }
 
 #[derive(Default)]
-struct Partition {
+struct PartitionVoters {
     /// The highest index that any replica has applied, and the voters as of that index.
     applied: u64,
     voters: VoterSets,
 }
 
-impl Spread {
+impl ZoneSpread {
     pub fn learn(&mut self, metadata: &Metadata) {
         self.zones.extend(metadata.servers.iter().map(|(&id, server)| (id, server.zone.clone())));
         for &id in metadata.partitions.keys() {

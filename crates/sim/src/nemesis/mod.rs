@@ -1,20 +1,20 @@
-//! Brings trouble, in episodes. Within one, faults overlap freely and may hit every server at once.
+//! Brings faults, in episodes. Within one, faults overlap freely and may hit every server at once.
 //!
 //! Only the loss of data is rationed, to what the promises cover: one disk in an episode, and not
 //! the next until the cluster has become whole again.
 
+mod fault;
 mod rollback;
-mod trouble;
 
 use std::time::Duration;
 
-use trellis_cluster::Command;
+use trellis_cluster::MetadataCommand;
 use trellis_node::Request;
 use trellis_store::MemoryDisk;
 use trellis_types::PartitionId;
 
-pub use self::trouble::Trouble;
-use self::trouble::relieve;
+pub use self::fault::Fault;
+use self::fault::relieve;
 use crate::checks::Breach;
 use crate::history::Calm;
 use crate::run::wait_until_whole;
@@ -38,7 +38,7 @@ impl Nemesis {
         for (backups, machine) in self.backups.iter_mut().zip(&world.machines) {
             backups.push(machine.disk.image());
         }
-        move_readers(world);
+        move_read_replicas(world);
         match world.scenario.gentle {
             true => self.one_fault(world),
             false => self.many_faults(world),
@@ -47,10 +47,10 @@ impl Nemesis {
 
     /// Holds one fault for long enough to see the service carry on, and then its repair.
     fn one_fault(&mut self, world: &mut World) -> Result<(), Breach> {
-        let trouble = world.dice.pick(&world.scenario.troubles);
-        let server = world.dice.below(world.scenario.servers);
+        let fault = world.rng.pick(&world.scenario.fault_kinds);
+        let server = world.rng.below(world.scenario.servers);
         let placements = placements(world);
-        self.inflict(world, trouble, server);
+        self.inflict(world, fault, server);
         let is_troubled =
             |&other: &usize| other == server || world.machines[other].process.is_none();
         let troubled: Vec<usize> = (0..world.scenario.servers).filter(is_troubled).collect();
@@ -60,32 +60,32 @@ impl Nemesis {
         let lost =
             placements.into_iter().filter(|(_, machines)| is_lost(machines)).map(|(id, _)| id);
         expect_calm(world, troubled.clone(), lost.collect());
-        relieve(world, trouble, server)?;
+        relieve(world, fault, server)?;
         expect_calm(world, troubled, Vec::new());
         wait_until_whole(world)
     }
 
     fn many_faults(&mut self, world: &mut World) -> Result<(), Breach> {
         let (mut steps, mut loser) = (Vec::new(), None);
-        for _ in 0..world.dice.between(1..=5) {
-            let trouble = world.dice.pick(&world.scenario.troubles);
-            let mut server = world.dice.below(world.scenario.servers);
-            if trouble.loses_data() {
+        for _ in 0..world.rng.between(1..=5) {
+            let fault = world.rng.pick(&world.scenario.fault_kinds);
+            let mut server = world.rng.below(world.scenario.servers);
+            if fault.loses_data() {
                 server = *loser.get_or_insert(self.rotten.unwrap_or(server));
             }
-            let begins = world.dice.up_to(Duration::from_secs(2));
-            let longest = Duration::from_millis(world.dice.pick(&[50, 1500, 4000]));
-            let ends = begins + world.dice.up_to(longest);
-            steps.extend([(begins, false, trouble, server), (ends, true, trouble, server)]);
+            let begins = world.rng.up_to(Duration::from_secs(2));
+            let longest = Duration::from_millis(world.rng.pick(&[50, 1500, 4000]));
+            let ends = begins + world.rng.up_to(longest);
+            steps.extend([(begins, false, fault, server), (ends, true, fault, server)]);
         }
         steps.sort_by_key(|&(at, ends, ..)| (at, ends));
         let start = world.now();
-        for (at, ends, trouble, server) in steps {
+        for (at, ends, fault, server) in steps {
             world.run_for((start + at).saturating_sub(world.now()));
-            move_readers(world);
+            move_read_replicas(world);
             match ends {
-                false => self.inflict(world, trouble, server),
-                true => relieve(world, trouble, server)?,
+                false => self.inflict(world, fault, server),
+                true => relieve(world, fault, server)?,
             }
         }
         if loser.is_some() {
@@ -95,29 +95,29 @@ impl Nemesis {
     }
 }
 
-/// Gives some partitions a reader and takes one from others, without waiting for either.
-fn move_readers(world: &mut World) {
-    if !world.scenario.readers {
+/// Gives some partitions a read replica and takes one from others, without waiting for either.
+fn move_read_replicas(world: &mut World) {
+    if !world.scenario.read_replicas {
         return;
     }
-    let server = world.dice.below(world.scenario.servers);
-    let Some(metadata) = world.standing(server).map(|standing| standing.metadata.clone()) else {
+    let server = world.rng.below(world.scenario.servers);
+    let Some(metadata) = world.api_view(server).map(|api_view| api_view.metadata.clone()) else {
         return;
     };
     let servers: Vec<_> = metadata.staying_servers().collect();
     for (&id, partition) in &metadata.partitions {
-        let chosen = world.dice.pick(&servers);
-        if partition.readers.contains(&chosen) {
-            world.tell(server, Request::Change(Command::RetireReader(id, chosen)));
+        let chosen = world.rng.pick(&servers);
+        if partition.read_replicas.contains(&chosen) {
+            world.tell(server, Request::Change(MetadataCommand::RetireReadReplica(id, chosen)));
         } else if !partition.placement.contains(&chosen) {
-            world.tell(server, Request::Change(Command::AddReader(id, chosen)));
+            world.tell(server, Request::Change(MetadataCommand::AddReadReplica(id, chosen)));
         }
     }
 }
 
 /// The machines of each partition, in a cluster that is whole.
 fn placements(world: &World) -> Vec<(PartitionId, Vec<usize>)> {
-    let metadata = &world.standing(0).expect("the cluster is whole").metadata;
+    let metadata = &world.api_view(0).expect("the cluster is whole").metadata;
     let machine = |server| machine_at(&metadata.servers[server].endpoint);
     let partitions = metadata.partitions.iter();
     partitions.map(|(&id, p)| (id, p.placement.iter().map(machine).collect())).collect()

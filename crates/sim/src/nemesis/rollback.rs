@@ -17,8 +17,8 @@ const UNWITNESSED_IN_LARGE_CLUSTER: Duration = Duration::from_secs(35);
 impl Nemesis {
     /// The cluster must be whole, and is so again afterwards.
     pub fn roll_back_unwitnessed(&mut self, world: &mut World) -> Result<(), Breach> {
-        let (_, mut replicas) = world.dice.pick(&placements(world));
-        world.dice.shuffle(&mut replicas);
+        let (_, mut replicas) = world.rng.pick(&placements(world));
+        world.rng.shuffle(&mut replicas);
         let (victim, laggard) = (replicas[0], replicas[1]);
         tracing::info!(time = ?world.now(), victim, laggard, "an unwitnessed roll-back begins");
         self.faults += 1;

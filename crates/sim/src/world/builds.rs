@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use trellis_cluster::{Command, Metadata};
+use trellis_cluster::{Metadata, MetadataCommand};
 use trellis_node::{Config, Reply, Request};
 use trellis_types::format::FormatVersion;
 
@@ -22,7 +22,7 @@ const OLD_FORMAT: FormatVersion = FormatVersion(NEW_FORMAT.0 - 1);
 
 /// How far the operator has got with the upgrade.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Upgrade {
+pub enum UpgradeProgress {
     #[default]
     NotBegun,
     /// The format is held, and a server that restarts gets either build.
@@ -35,25 +35,25 @@ pub enum Upgrade {
 
 impl World {
     /// Takes the operator's next step, if this run has an upgrade and it is time for one.
-    pub fn advance_upgrade(&mut self, to: Upgrade) -> Result<(), Breach> {
+    pub fn advance_upgrade(&mut self, to: UpgradeProgress) -> Result<(), Breach> {
         if !self.scenario.upgrades || self.upgrade == to {
             return Ok(());
         }
         wait_until_whole(self)?;
-        if to == Upgrade::Released {
+        if to == UpgradeProgress::Released {
             self.upgrade = to;
         }
-        let hold = Command::HoldFormat(to == Upgrade::Held);
+        let hold = MetadataCommand::HoldFormat(to == UpgradeProgress::Held);
         self.wait_for("the hold to change", Duration::from_secs(30), |world| {
-            let server = world.dice.below(world.scenario.servers);
+            let server = world.rng.below(world.scenario.servers);
             let reply = world.ask(server, Request::Change(hold.clone()));
             matches!(reply, Ok(Reply::Changed { .. })).then_some(())
         })?;
         self.upgrade = to;
         match to {
             // One time in two, nothing but the hold then keeps the format from rising.
-            Upgrade::Held if self.dice.chance(0.5) => self.roll_forward(),
-            Upgrade::Finishing => self.finish_upgrade(),
+            UpgradeProgress::Held if self.rng.chance(0.5) => self.roll_forward(),
+            UpgradeProgress::Finishing => self.finish_upgrade(),
             _ => Ok(()),
         }
     }
@@ -85,10 +85,10 @@ impl World {
         // One with an empty disk may be joining, and the cluster does not wait for those.
         let is_empty = machine.disk.used_bytes() == 0;
         machine.has_new_build = match self.upgrade {
-            Upgrade::NotBegun => false,
-            Upgrade::Held => self.dice.chance(0.6),
-            Upgrade::Released => machine.has_new_build || is_empty || self.dice.chance(0.6),
-            Upgrade::Finishing => true,
+            UpgradeProgress::NotBegun => false,
+            UpgradeProgress::Held => self.rng.chance(0.6),
+            UpgradeProgress::Released => machine.has_new_build || is_empty || self.rng.chance(0.6),
+            UpgradeProgress::Finishing => true,
         };
     }
 
@@ -128,7 +128,7 @@ impl World {
         }
         let mut members = metadata.servers.values().map(|server| machine_at(&server.endpoint));
         let outdated = members.find(|&member| !self.machines[member].has_new_build);
-        if outdated.is_some() || self.upgrade == Upgrade::Held {
+        if outdated.is_some() || self.upgrade == UpgradeProgress::Held {
             let (now, upgrade) = (self.now(), self.upgrade);
             self.inspected = Rule::FormatWaitsForAll.broken(format!(
                 "at {now:?} it rose while {upgrade:?}, with {outdated:?} outdated"

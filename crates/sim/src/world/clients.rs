@@ -5,19 +5,19 @@
 
 use std::time::Duration;
 
-use trellis_node::{Input, Outcome, Reply, Request, RequestId, Write};
+use trellis_node::{Input, Reply, Request, RequestId, Write, WriteOutcome};
 use trellis_store::directory_share;
 use trellis_types::{CollectionId, PartitionId, Phase};
 use trellis_vector::Scoring;
 
 use super::World;
-use super::agenda::{Control, Event, Happening, Search};
+use super::event_queue::{ControlEvent, SearchEvent, ServerEvent, WorldEvent};
 use super::machine::Stall;
-use crate::history::{Call, Operation, Response};
+use crate::history::{ClientCall, Operation, Response};
 
 const SEARCH_DEADLINE: Duration = Duration::from_millis(50);
-/// This share of searches are trials, which are held to the same promises as the others.
-const TRIAL_SHARE: f64 = 0.05;
+/// This share of searches are shadow searches, which are held to the same promises as the others.
+const SHADOW_SHARE: f64 = 0.05;
 /// Shorter and longer than an election.
 const WRITE_DEADLINES: [Duration; 2] = [Duration::from_millis(400), Duration::from_secs(3)];
 /// A write is some twenty messages and syncs in a row, and may queue behind others of its id.
@@ -33,34 +33,34 @@ impl World {
 
     pub(super) fn act_as_client(&mut self) {
         if self.workload.is_running {
-            let call = self.workload.next_call(&mut self.dice);
-            if let Some(rival) = self.workload.rival_of(&call, &mut self.dice) {
+            let call = self.workload.next_call(&mut self.rng);
+            if let Some(rival) = self.workload.rival_of(&call, &mut self.rng) {
                 self.call_any_server(rival);
             }
             self.call_any_server(call);
             self.act_as_client_of_second_name();
-            self.agenda.add(self.dice.up_to(2 * self.scenario.request_gap), Event::Client);
+            self.event_queue.add(self.rng.up_to(2 * self.scenario.request_gap), WorldEvent::Client);
         }
     }
 
     /// The moment after an acknowledgement is when a stale replica is most likely to show.
     pub(super) fn follow_up(&mut self, operation: usize) {
-        let Call::Write(writes) = &self.history.operations[operation].call else { return };
-        let id = writes[self.dice.below(writes.len())].id();
+        let ClientCall::Write(writes) = &self.history.operations[operation].call else { return };
+        let id = writes[self.rng.below(writes.len())].id();
         if self.history.operations[operation].collection != self.workload.collection {
             return self.follow_up_under_second_name(id);
         }
-        for call in self.workload.probes(id, &mut self.dice) {
+        for call in self.workload.probes(id, &mut self.rng) {
             self.call_any_server(call);
         }
     }
 
-    fn call_any_server(&mut self, call: Call) {
+    fn call_any_server(&mut self, call: ClientCall) {
         self.call_about(self.workload.collection, call);
     }
 
-    pub fn call_about(&mut self, collection: CollectionId, call: Call) -> Option<usize> {
-        let server = self.dice.below(self.machines.len());
+    pub fn call_about(&mut self, collection: CollectionId, call: ClientCall) -> Option<usize> {
+        let server = self.rng.below(self.machines.len());
         self.call(server, collection, call)
     }
 
@@ -68,7 +68,7 @@ impl World {
         &mut self,
         server: usize,
         collection: CollectionId,
-        call: Call,
+        call: ClientCall,
     ) -> Option<usize> {
         let operation = self.history.operations.len();
         let sent = self.now();
@@ -79,22 +79,23 @@ impl World {
         let step = self.scenario.network_delay + self.scenario.disk_delay;
         // Only a write that is bound to succeed needs time enough. Others should time out half done.
         let least = if self.history.calm.is_empty() { Duration::ZERO } else { WRITE_STEPS * step };
-        let timeout = self.dice.pick(&WRITE_DEADLINES).max(least);
+        let timeout = self.rng.pick(&WRITE_DEADLINES).max(least);
         let to_node = |request| {
             let input = Input::Request(RequestId(operation as u64), request);
-            (timeout, Happening::Control(Control::Input(input)))
+            (timeout, ServerEvent::Control(ControlEvent::Input(input)))
         };
-        let (deadline, happening) = match call.clone() {
-            Call::Write(writes) => to_node(Request::Write { collection, writes, timeout }),
-            Call::Get(id) => to_node(Request::Get { collection, ids: vec![id], timeout }),
-            Call::Search { vector, k } => {
+        let (deadline, server_event) = match call.clone() {
+            ClientCall::Write(writes) => to_node(Request::Write { collection, writes, timeout }),
+            ClientCall::Get(id) => to_node(Request::Get { collection, ids: vec![id], timeout }),
+            ClientCall::Search { vector, k } => {
                 let deadline = SEARCH_DEADLINE + 20 * self.scenario.network_delay;
-                let mut request = trellis_search::Request::new(collection, vector, k, deadline);
-                request.is_trial = self.dice.chance(TRIAL_SHARE);
-                if !request.is_trial && self.dice.chance(0.5) {
+                let mut request =
+                    trellis_search::EngineRequest::new(collection, vector, k, deadline);
+                request.is_shadow = self.rng.chance(SHADOW_SHARE);
+                if !request.is_shadow && self.rng.chance(0.5) {
                     request.beam = Some(self.scenario.beam);
                 }
-                (deadline, Happening::Search(Search::Request { operation, request }))
+                (deadline, ServerEvent::Search(SearchEvent::Request { operation, request }))
             }
         };
         tracing::debug!(time = ?sent, operation, server, "{call:?}");
@@ -110,12 +111,17 @@ impl World {
             stalled,
             involves,
         });
-        self.schedule(server, Duration::ZERO, happening);
+        self.schedule(server, Duration::ZERO, server_event);
         Some(operation)
     }
 
-    /// While vectors are being moved, they are in either of two homes. So are ids' listings.
-    fn partitions_involved(&self, collection: CollectionId, call: &Call) -> Vec<Vec<PartitionId>> {
+    /// While vectors are being moved, they are in either of two homes. So are ids' directory
+    /// entries.
+    fn partitions_involved(
+        &self,
+        collection: CollectionId,
+        call: &ClientCall,
+    ) -> Vec<Vec<PartitionId>> {
         let layout = self.layout.as_ref().expect("clients start after the import");
         let former = layout.former.as_ref().map(|former| &former.router);
         let latest = (layout.stage.phase >= Phase::Switched).then_some(&layout.router);
@@ -131,7 +137,7 @@ impl World {
             let taker = (layout.stage.phase == Phase::Switched).then_some(taker);
             let stored_in =
                 self.history.possible_vectors(collection, id).into_iter().flat_map(homes);
-            stored_in.chain([layout.registrar(id)]).chain(taker)
+            stored_in.chain([layout.directory_owner(id)]).chain(taker)
         };
         let of_write = |write: &Write| match write {
             Write::Upsert { id, vector } => of_id(*id).chain(homes(vector).next_back()).collect(),
@@ -141,11 +147,11 @@ impl World {
             // No other run has a calm time with a partition lost.
             _ if !self.scenario.gentle => Vec::new(),
             _ if collection != self.workload.collection => Vec::new(),
-            Call::Write(writes) => writes.iter().map(of_write).collect(),
-            Call::Get(id) => vec![of_id(*id).collect()],
+            ClientCall::Write(writes) => writes.iter().map(of_write).collect(),
+            ClientCall::Get(id) => vec![of_id(*id).collect()],
             // Under the dot product a search begins in the cell that scores best, which need not
             // be the one that would store its query.
-            Call::Search { vector, .. } => {
+            ClientCall::Search { vector, .. } => {
                 vec![best_cells(layout.space.scoring(), vector).collect()]
             }
         }
@@ -153,8 +159,9 @@ impl World {
 
     pub(super) fn respond(&mut self, operation: usize, response: Response) {
         tracing::debug!(operation, "{response:?}");
-        if matches!(&response, Response::Written(outcomes) if outcomes.contains(&Outcome::Saved)) {
-            self.agenda.add(Duration::from_nanos(1), Event::FollowUp { operation });
+        if matches!(&response, Response::Written(outcomes) if outcomes.contains(&WriteOutcome::Saved))
+        {
+            self.event_queue.add(Duration::from_nanos(1), WorldEvent::FollowUp { operation });
         }
         let now = self.now();
         let record = &mut self.history.operations[operation];

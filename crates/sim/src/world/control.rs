@@ -6,8 +6,8 @@ use std::time::Duration;
 use trellis_node::{Input, Lane, Output};
 use trellis_search::View;
 
-use super::agenda::{Control, Happening, Search};
-use super::network::Connection;
+use super::event_queue::{ControlEvent, SearchEvent, ServerEvent};
+use super::network::SimConnection;
 use super::{FIRST_OPERATOR_REQUEST, World, machine_at};
 use crate::history::Time;
 
@@ -16,21 +16,21 @@ pub(super) const HANDOVER: Duration = Duration::from_micros(200);
 const MAX_SPINS: u32 = 1000;
 
 impl World {
-    pub(super) fn control_turn(&mut self, server: usize, control: Control) {
+    pub(super) fn control_turn(&mut self, server: usize, control: ControlEvent) {
         let now = self.now();
         let moment = self.machines[server].clock.read(now);
         let process = self.process(server);
         match control {
-            Control::Input(input) => {
+            ControlEvent::Input(input) => {
                 process.node.handle(input, moment);
                 // A busy thread takes several inputs in a turn, and the node then batches.
-                if self.dice.chance(0.3) {
-                    let delay = self.dice.up_to(HANDOVER);
+                if self.rng.chance(0.3) {
+                    let delay = self.rng.up_to(HANDOVER);
                     return self.set_control_alarm(server, delay);
                 }
             }
-            Control::Alarm if now < process.control_alarm => return,
-            Control::Alarm => process.control_alarm = Time::MAX,
+            ControlEvent::Alarm if now < process.control_alarm => return,
+            ControlEvent::Alarm => process.control_alarm = Time::MAX,
         }
         for output in self.process(server).node.poll(moment) {
             self.carry_out(server, output);
@@ -48,28 +48,32 @@ impl World {
         let at = self.now() + delay;
         if at < self.process(server).control_alarm {
             self.process(server).control_alarm = at;
-            self.schedule(server, delay, Happening::Control(Control::Alarm));
+            self.schedule(server, delay, ServerEvent::Control(ControlEvent::Alarm));
         }
     }
 
     fn carry_out(&mut self, server: usize, output: Output) {
         match output {
             Output::Send { to, message, .. } => {
-                self.transmit(server, machine_at(&to), Connection::Control, message);
+                self.transmit(server, machine_at(&to), SimConnection::Control, message);
             }
             Output::Job(job) => {
                 let accesses = match job.lane() {
                     Lane::Log | Lane::Quick | Lane::Transfer => 1,
                     Lane::Slow | Lane::Plan => 10,
                 };
-                let delay = self.dice.delay(accesses * self.machines[server].disk_delay);
+                let delay = self.rng.delay(accesses * self.machines[server].disk_delay);
                 let number = self.take_number();
                 self.process(server).jobs.insert(number, job);
-                self.schedule(server, delay, Happening::Job(number));
+                self.schedule(server, delay, ServerEvent::Job(number));
             }
-            Output::Wire(ticket, request) => {
-                let delay = self.dice.delay(HANDOVER);
-                self.schedule(server, delay, Happening::Search(Search::Wire(ticket, request)));
+            Output::Link(ticket, request) => {
+                let delay = self.rng.delay(HANDOVER);
+                self.schedule(
+                    server,
+                    delay,
+                    ServerEvent::Search(SearchEvent::Link(ticket, request)),
+                );
             }
             Output::Reply(id, reply) if id.0 >= FIRST_OPERATOR_REQUEST => {
                 self.operator_replies.insert(id, reply);
@@ -77,12 +81,12 @@ impl World {
             }
             Output::Reply(id, reply) => self.respond(id.0 as usize, reply.into()),
             Output::View(view) => self.set_view(server, view),
-            Output::Standing(standing) => {
-                if let Some(standing) = &standing {
-                    self.check_format(&standing.metadata);
-                    self.start_searcher(server, standing.server);
-                    self.spread.learn(&standing.metadata);
-                    let layouts = standing.layouts.get(&self.workload.collection).into_iter();
+            Output::ApiView(api_view) => {
+                if let Some(api_view) = &api_view {
+                    self.check_format(&api_view.metadata);
+                    self.start_searcher(server, api_view.server);
+                    self.spread.learn(&api_view.metadata);
+                    let layouts = api_view.layouts.get(&self.workload.collection).into_iter();
                     let latest =
                         layouts.chain(&self.layout).max_by_key(|layout| layout.stage).cloned();
                     let known = self.layout.as_ref().map_or(0, |known| known.stage.generation);
@@ -91,9 +95,9 @@ impl World {
                     }
                     self.layout = latest;
                     self.process(server).is_removed =
-                        standing.metadata.has_removed(standing.server);
+                        api_view.metadata.has_removed(api_view.server);
                 }
-                self.process(server).standing = standing;
+                self.process(server).api_view = api_view;
             }
             Output::Stopped if self.process(server).is_removed => self.replace(server),
             Output::Stopped if self.process(server).node.failure().is_some() => {
@@ -127,7 +131,7 @@ impl World {
 
     /// Hands an input to the control thread, from another thread of the same process.
     pub(super) fn give(&mut self, server: usize, input: Input) {
-        let delay = self.dice.delay(HANDOVER);
-        self.schedule(server, delay, Happening::Control(Control::Input(input)));
+        let delay = self.rng.delay(HANDOVER);
+        self.schedule(server, delay, ServerEvent::Control(ControlEvent::Input(input)));
     }
 }

@@ -8,7 +8,7 @@ use trellis_store::{Faults, MemoryDisk, PAGE_BYTES};
 use trellis_types::ServerId;
 
 use super::World;
-use super::agenda::{Control, Happening, Search};
+use super::event_queue::{ControlEvent, SearchEvent, ServerEvent};
 use super::machine::{Clock, Machine, Process, Stall};
 use crate::checks::{Breach, Rule};
 use crate::history::Response;
@@ -24,7 +24,7 @@ impl World {
 
     pub(super) fn start_same_build(&mut self, server: usize) -> Result<(), Breach> {
         let config = self.config(server);
-        let seed = self.dice.seed();
+        let seed = self.rng.seed();
         let now = self.now();
         let _span = tracing::info_span!("start", time = ?now, machine = server).entered();
         let machine = &mut self.machines[server];
@@ -43,7 +43,7 @@ impl World {
 
     /// Adds a machine, which is not running yet.
     pub fn add_machine(&mut self) {
-        let clock = Clock::boot(self.now(), &mut self.dice);
+        let clock = Clock::boot(self.now(), &mut self.rng);
         self.machines.push(Machine::new(self.scenario.disk_delay, clock));
         self.scenario.servers += 1;
         self.reshaping.joins += 1;
@@ -77,8 +77,8 @@ impl World {
         let Some(process) = &mut machine.process else { return };
         let faults = machine.disk.faults();
         for job in std::mem::take(&mut process.jobs).into_values() {
-            let most = self.dice.pick(&[2, 30]);
-            let changes_left = Some(self.dice.between(0..=most) as u32);
+            let most = self.rng.pick(&[2, 30]);
+            let changes_left = Some(self.rng.between(0..=most) as u32);
             machine.disk.set_faults(Faults { changes_left, ..faults });
             job.run();
         }
@@ -88,8 +88,8 @@ impl World {
 
     pub fn cut_power(&mut self, server: usize) {
         self.crash(server);
-        self.machines[server].disk.cut_power(self.dice.seed());
-        self.machines[server].clock = Clock::boot(self.now(), &mut self.dice);
+        self.machines[server].disk.cut_power(self.rng.seed());
+        self.machines[server].clock = Clock::boot(self.now(), &mut self.rng);
     }
 
     /// Throws away the disk of a server that its cluster has removed, and starts a new one there.
@@ -109,14 +109,16 @@ impl World {
     /// Tells some of a server's peers that their connections to it have closed, true or not.
     pub fn break_connections(&mut self, server: usize, id: Option<ServerId>) {
         for peer in (0..self.machines.len()).filter(|&peer| peer != server) {
-            let [Some(delay), _] = self.network.carry(server, peer, &mut self.dice) else {
+            let [Some(delay), _] = self.network.carry(server, peer, &mut self.rng) else {
                 continue;
             };
             let closed = Input::Disconnected(server.to_string().into());
-            let lost = id.map(|id| Happening::Search(Search::PeerLost(id)));
-            for happening in lost.into_iter().chain([Happening::Control(Control::Input(closed))]) {
-                if self.dice.chance(0.5) {
-                    self.schedule(peer, delay, happening);
+            let lost = id.map(|id| ServerEvent::Search(SearchEvent::PeerLost(id)));
+            for server_event in
+                lost.into_iter().chain([ServerEvent::Control(ControlEvent::Input(closed))])
+            {
+                if self.rng.chance(0.5) {
+                    self.schedule(peer, delay, server_event);
                 }
             }
         }
@@ -133,14 +135,15 @@ impl World {
         }
         // Threads wake in any order: a search may well run before the news that it is stale.
         let mut backlog = std::mem::take(&mut process.backlog);
-        let searches_first = self.dice.chance(0.5);
-        backlog
-            .sort_by_key(|happening| matches!(happening, Happening::Search(_)) != searches_first);
+        let searches_first = self.rng.chance(0.5);
+        backlog.sort_by_key(|server_event| {
+            matches!(server_event, ServerEvent::Search(_)) != searches_first
+        });
         // A server that wakes to find itself removed is replaced, and takes its backlog with it.
         let run = self.machines[server].runs;
-        for happening in backlog {
+        for server_event in backlog {
             if self.machines[server].runs == run {
-                self.happen(server, happening);
+                self.happen(server, server_event);
             }
         }
     }

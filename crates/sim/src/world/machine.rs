@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_node::{Job, Node, Standing, WiringTicket};
-use trellis_search::{Engine, Ticket, View};
+use trellis_node::{ApiView, Job, LinkingTicket, Node};
+use trellis_search::{Engine, SearchTicket, View};
 use trellis_store::MemoryDisk;
 use trellis_types::{Moment, ServerId};
 
-use super::agenda::Happening;
-use crate::dice::Dice;
+use super::event_queue::ServerEvent;
 use crate::history::Time;
+use crate::rng::SeededRng;
 
 /// Leases assume that no clock runs 10% faster than another.
 const MAX_DRIFT: f64 = 0.04;
@@ -47,9 +47,9 @@ pub struct Clock {
 }
 
 impl Clock {
-    pub fn boot(now: Time, dice: &mut Dice) -> Self {
-        let origin = Moment::ZERO + Duration::from_secs(1) + dice.up_to(Duration::from_secs(30));
-        Self { origin, booted: now, rate: 1.0 + dice.pick(&[-MAX_DRIFT, 0.0001, MAX_DRIFT]) }
+    pub fn boot(now: Time, rng: &mut SeededRng) -> Self {
+        let origin = Moment::ZERO + Duration::from_secs(1) + rng.up_to(Duration::from_secs(30));
+        Self { origin, booted: now, rate: 1.0 + rng.pick(&[-MAX_DRIFT, 0.0001, MAX_DRIFT]) }
     }
 
     pub fn read(&self, now: Time) -> Moment {
@@ -73,49 +73,49 @@ pub enum Stall {
 }
 
 impl Stall {
-    pub fn holds(self, happening: &Happening) -> bool {
+    pub fn holds(self, server_event: &ServerEvent) -> bool {
         matches!(
-            (self, happening),
+            (self, server_event),
             (Self::Everything, _)
-                | (Self::ControlThread, Happening::Control(_))
-                | (Self::Disk, Happening::Job(_))
+                | (Self::ControlThread, ServerEvent::Control(_))
+                | (Self::Disk, ServerEvent::Job(_))
         )
     }
 }
 
 pub struct Process {
     pub node: Node,
-    pub standing: Option<Arc<Standing>>,
+    pub api_view: Option<Arc<ApiView>>,
     /// It has learnt that it is no longer in its cluster.
     pub is_removed: bool,
     pub view: Arc<View>,
     /// The search thread starts once the server knows its id.
-    pub searcher: Option<Searcher>,
+    pub searcher: Option<SimSearcher>,
     pub jobs: BTreeMap<u64, Job>,
     pub control_alarm: Time,
     /// How many times in a row the node has asked to be polled again at once.
     pub spins: u32,
     pub stall: Option<Stall>,
     /// What has happened to the stalled part.
-    pub backlog: Vec<Happening>,
+    pub backlog: Vec<ServerEvent>,
     /// The clients' operations that it has yet to answer.
     pub operations: BTreeSet<usize>,
 }
 
-pub struct Searcher {
+pub struct SimSearcher {
     pub server: ServerId,
     pub engine: Engine,
     pub alarm: Time,
     pub is_resume_scheduled: bool,
-    pub searches: BTreeMap<Ticket, usize>,
-    pub wirings: BTreeMap<Ticket, WiringTicket>,
+    pub searches: BTreeMap<SearchTicket, usize>,
+    pub wirings: BTreeMap<SearchTicket, LinkingTicket>,
 }
 
 impl Process {
     pub fn new(node: Node) -> Self {
         Self {
             node,
-            standing: None,
+            api_view: None,
             is_removed: false,
             view: Arc::default(),
             searcher: None,

@@ -1,10 +1,10 @@
 //! The simulated cluster and its event loop. It stands in for the real server's threads, sockets
 //! and disks; everything that decides anything is production code.
 
-mod agenda;
 mod builds;
 mod clients;
 mod control;
+mod event_queue;
 mod lifecycle;
 mod machine;
 mod network;
@@ -19,23 +19,23 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use trellis_graph::Graph;
-use trellis_node::{Input, Reply, Request, RequestId, Standing};
-use trellis_replica::Layout;
+use trellis_node::{ApiView, Input, Reply, Request, RequestId};
+use trellis_replica::WriteLayout;
 use trellis_types::PartitionId;
 use trellis_types::format::{FormatVersion, newest_encoded_by};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use self::agenda::{Agenda, Control, Event, Happening, Search};
-pub use self::builds::Upgrade;
+pub use self::builds::UpgradeProgress;
+use self::event_queue::{ControlEvent, EventQueue, SearchEvent, ServerEvent, WorldEvent};
 pub use self::machine::Stall;
 use self::machine::{Clock, Machine, Process};
-use self::network::{Connection, Network, Retransmission};
+use self::network::{Retransmission, SimConnection, SimNetwork};
 use self::owner::Owner;
 pub use self::owner::{LifeCycles, SECOND_NAME};
 pub use self::reshaping::Reshaping;
-use crate::checks::{Breach, Rule, Spread, no_dangling_edge};
-use crate::dice::Dice;
+use crate::checks::{Breach, Rule, ZoneSpread, no_dangling_edge};
 use crate::history::{History, Time};
+use crate::rng::SeededRng;
 use crate::scenario::Scenario;
 use crate::workload::Workload;
 
@@ -47,84 +47,84 @@ const INSPECT_EVERY: Duration = Duration::from_millis(70);
 
 pub struct World {
     pub scenario: Scenario,
-    pub dice: Dice,
+    pub rng: SeededRng,
     pub machines: Vec<Machine>,
-    pub network: Network,
+    pub network: SimNetwork,
     pub workload: Workload,
     pub owner: Owner,
     pub history: History,
     /// A hash of every message and when it was sent. Two runs that differ at all differ here.
     pub fingerprint: u64,
     pub events: u64,
-    pub readers_seen: u64,
+    pub read_replicas_seen: u64,
     pub reshaping: Reshaping,
     /// The first breach that an inspection has found.
     pub inspected: Result<(), Breach>,
-    pub spread: Spread,
+    pub spread: ZoneSpread,
     /// The first change of voters that weakened a partition's spread over zones.
     pub spread_kept: Result<(), Breach>,
     /// The latest layout of the clients' collection that any server has had.
-    pub layout: Option<Arc<Layout>>,
-    upgrade: Upgrade,
+    pub layout: Option<Arc<WriteLayout>>,
+    upgrade: UpgradeProgress,
     /// The newest format in any server's metadata.
     format: FormatVersion,
-    agenda: Agenda,
+    event_queue: EventQueue,
     operator_replies: BTreeMap<RequestId, Reply>,
     next_number: u64,
 }
 
 impl World {
     pub fn new(seed: u64) -> Self {
-        let mut dice = Dice::new(seed);
-        Self::of(Scenario::draw(seed, &mut dice), dice)
+        let mut rng = SeededRng::new(seed);
+        Self::of(Scenario::draw(seed, &mut rng), rng)
     }
 
-    pub fn of(scenario: Scenario, mut dice: Dice) -> Self {
-        let machine = |_| Machine::new(scenario.disk_delay, Clock::boot(Time::ZERO, &mut dice));
+    pub fn of(scenario: Scenario, mut rng: SeededRng) -> Self {
+        let machine = |_| Machine::new(scenario.disk_delay, Clock::boot(Time::ZERO, &mut rng));
         Self {
             machines: (0..scenario.servers).map(machine).collect(),
-            network: Network::new(scenario.network_delay),
-            workload: Workload::new(&scenario, &mut dice),
-            owner: Owner::new(Workload::new(&scenario, &mut dice)),
+            network: SimNetwork::new(scenario.network_delay),
+            workload: Workload::new(&scenario, &mut rng),
+            owner: Owner::new(Workload::new(&scenario, &mut rng)),
             history: History::default(),
             fingerprint: 0,
             events: 0,
-            readers_seen: 0,
+            read_replicas_seen: 0,
             reshaping: Reshaping::default(),
             inspected: Ok(()),
-            spread: Spread::default(),
+            spread: ZoneSpread::default(),
             spread_kept: Ok(()),
             layout: None,
-            upgrade: Upgrade::NotBegun,
+            upgrade: UpgradeProgress::NotBegun,
             format: FormatVersion::OLDEST,
-            agenda: Agenda::default(),
+            event_queue: EventQueue::default(),
             operator_replies: BTreeMap::new(),
             next_number: 0,
             scenario,
-            dice,
+            rng,
         }
     }
 
     pub fn now(&self) -> Time {
-        self.agenda.now()
+        self.event_queue.now()
     }
 
     pub fn run_for(&mut self, span: Duration) {
         let limit = self.now() + span;
-        while let Some(event) = self.agenda.next(limit) {
+        while let Some(event) = self.event_queue.next(limit) {
             self.events += 1;
             match event {
-                Event::Server { server, run, happening } => {
+                WorldEvent::Server { server, run, server_event } => {
                     if run.is_none_or(|run| run == self.machines[server].runs) {
-                        self.happen(server, happening);
+                        self.happen(server, server_event);
                     }
                 }
-                Event::Inspection => self.inspect(),
-                Event::Client => self.act_as_client(),
-                Event::Owner => self.act_as_owner(),
-                Event::NameSteps => self.take_name_steps(),
-                Event::NameChanged => self.follow_up_change(),
-                Event::FollowUp { operation } => self.follow_up(operation),
+                WorldEvent::Inspection => self.inspect(),
+                WorldEvent::Client => self.act_as_client(),
+                WorldEvent::Owner => self.act_as_owner(),
+                WorldEvent::NameSteps => self.take_name_steps(),
+                WorldEvent::NameChanged => self.follow_up_change(),
+                WorldEvent::FollowUp { operation } => self.follow_up(operation),
             }
         }
     }
@@ -156,7 +156,7 @@ impl World {
     /// Makes a request as an operator who does not wait.
     pub fn tell(&mut self, server: usize, request: Request) -> RequestId {
         let id = RequestId(FIRST_OPERATOR_REQUEST + self.take_number());
-        self.happen(server, Happening::Control(Control::Input(Input::Request(id, request))));
+        self.happen(server, ServerEvent::Control(ControlEvent::Input(Input::Request(id, request))));
         id
     }
 
@@ -164,7 +164,7 @@ impl World {
         let replicas = self.leased_graphs();
         self.inspected = self.inspected.clone().and_then(|()| no_dangling_edge(&replicas));
         if self.inspected.is_ok() {
-            self.agenda.add(INSPECT_EVERY, Event::Inspection);
+            self.event_queue.add(INSPECT_EVERY, WorldEvent::Inspection);
         }
     }
 
@@ -176,10 +176,10 @@ impl World {
                 process.as_ref().and_then(|p| p.view.collections.get(&self.workload.collection));
             for (&partition, index) in collection.iter().flat_map(|collection| &collection.local) {
                 if clock.read(self.now()) < index.lease_until() {
-                    let standing = process.as_ref().and_then(|p| p.standing.as_ref());
+                    let api_view = process.as_ref().and_then(|p| p.api_view.as_ref());
                     let reads =
-                        |s: &Arc<Standing>| s.metadata.readers(partition).contains(&s.server);
-                    self.readers_seen += u64::from(standing.is_some_and(reads));
+                        |s: &Arc<ApiView>| s.metadata.read_replicas(partition).contains(&s.server);
+                    self.read_replicas_seen += u64::from(api_view.is_some_and(reads));
                     replicas.entry(partition).or_default().push(index.read().graph.clone());
                 }
             }
@@ -187,22 +187,22 @@ impl World {
         replicas
     }
 
-    pub fn standing(&self, server: usize) -> Option<&Standing> {
-        self.machines[server].process.as_ref()?.standing.as_deref()
+    pub fn api_view(&self, server: usize) -> Option<&ApiView> {
+        self.machines[server].process.as_ref()?.api_view.as_deref()
     }
 
-    fn happen(&mut self, server: usize, happening: Happening) {
+    fn happen(&mut self, server: usize, server_event: ServerEvent) {
         let now = self.now();
         let Some(process) = &mut self.machines[server].process else { return };
-        if process.stall.is_some_and(|stall| stall.holds(&happening)) {
-            return process.backlog.push(happening);
+        if process.stall.is_some_and(|stall| stall.holds(&server_event)) {
+            return process.backlog.push(server_event);
         }
         let id = process.searcher.as_ref().map(|searcher| searcher.server.0);
         let _span = tracing::info_span!("at", time = ?now, machine = server, id).entered();
-        let ((), used) = newest_encoded_by(|| match happening {
-            Happening::Control(control) => self.control_turn(server, control),
-            Happening::Search(search) => self.search_turn(server, search),
-            Happening::Job(number) => self.run_job(server, number),
+        let ((), used) = newest_encoded_by(|| match server_event {
+            ServerEvent::Control(control) => self.control_turn(server, control),
+            ServerEvent::Search(search) => self.search_turn(server, search),
+            ServerEvent::Job(number) => self.run_job(server, number),
         });
         self.check_encoded(server, used);
     }
@@ -212,43 +212,46 @@ impl World {
     }
 
     /// Has something happen later within a server's present process.
-    fn schedule(&mut self, server: usize, delay: Duration, happening: Happening) {
+    fn schedule(&mut self, server: usize, delay: Duration, server_event: ServerEvent) {
         let run = Some(self.machines[server].runs);
-        self.agenda.add(delay, Event::Server { server, run, happening });
+        self.event_queue.add(delay, WorldEvent::Server { server, run, server_event });
     }
 
-    fn transmit(&mut self, from: usize, to: usize, connection: Connection, bytes: Bytes) {
+    fn transmit(&mut self, from: usize, to: usize, connection: SimConnection, bytes: Bytes) {
         let now = self.now();
         self.fingerprint = xxh3_64_with_seed(&bytes, self.fingerprint ^ now.as_nanos() as u64);
-        let stall = match self.network.retransmit((from, to, connection), now, &mut self.dice) {
+        let stall = match self.network.retransmit((from, to, connection), now, &mut self.rng) {
             Retransmission::Delays(stall) => stall,
             Retransmission::TimesOut(after) => return self.close(from, to, connection, after),
             Retransmission::Discards => return,
         };
-        for mut delay in self.network.carry(from, to, &mut self.dice).into_iter().flatten() {
-            if connection == Connection::Batons && !self.network.baton_delay.is_zero() {
-                delay += self.dice.up_to(self.network.baton_delay);
+        for mut delay in self.network.carry(from, to, &mut self.rng).into_iter().flatten() {
+            if connection == SimConnection::Batons && !self.network.baton_delay.is_zero() {
+                delay += self.rng.up_to(self.network.baton_delay);
             }
-            let happening = match connection {
-                Connection::Control => {
-                    Happening::Control(Control::Input(Input::Message(bytes.clone())))
+            let server_event = match connection {
+                SimConnection::Control => {
+                    ServerEvent::Control(ControlEvent::Input(Input::Message(bytes.clone())))
                 }
-                Connection::Batons => Happening::Search(Search::Message(bytes.clone())),
+                SimConnection::Batons => ServerEvent::Search(SearchEvent::Message(bytes.clone())),
             };
-            self.agenda.add(stall + delay, Event::Server { server: to, run: None, happening });
+            self.event_queue
+                .add(stall + delay, WorldEvent::Server { server: to, run: None, server_event });
         }
     }
 
     /// Tells `server`, after a delay, that its connection to `peer` has closed.
-    fn close(&mut self, server: usize, peer: usize, connection: Connection, after: Duration) {
-        let happening = match (connection, self.standing(peer)) {
-            (Connection::Control, _) => {
-                Happening::Control(Control::Input(Input::Disconnected(peer.to_string().into())))
+    fn close(&mut self, server: usize, peer: usize, connection: SimConnection, after: Duration) {
+        let server_event = match (connection, self.api_view(peer)) {
+            (SimConnection::Control, _) => ServerEvent::Control(ControlEvent::Input(
+                Input::Disconnected(peer.to_string().into()),
+            )),
+            (SimConnection::Batons, Some(peer)) => {
+                ServerEvent::Search(SearchEvent::PeerLost(peer.server))
             }
-            (Connection::Batons, Some(peer)) => Happening::Search(Search::PeerLost(peer.server)),
-            (Connection::Batons, None) => return,
+            (SimConnection::Batons, None) => return,
         };
-        self.schedule(server, after, happening);
+        self.schedule(server, after, server_event);
     }
 
     fn take_number(&mut self) -> u64 {

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crate::dice::Dice;
 use crate::history::Time;
+use crate::rng::SeededRng;
 
 /// How late a straggler can be: longer than a lease, an election or a restart.
 const STRAGGLING: Duration = Duration::from_secs(3);
@@ -15,12 +15,12 @@ const FAST_RETRANSMITS: f64 = 0.6;
 
 /// The two TCP connections between a pair of servers.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Connection {
+pub enum SimConnection {
     Control,
     Batons,
 }
 
-impl Connection {
+impl SimConnection {
     /// How long the real server lets data go unacknowledged before it closes the connection.
     fn user_timeout(self) -> Duration {
         match self {
@@ -42,7 +42,7 @@ pub enum Retransmission {
 
 /// One direction of a connection.
 #[derive(Default)]
-struct Stream {
+struct SimStream {
     last_sent: Time,
     /// Until then a packet is waiting to be retransmitted, and so is all that follows it.
     stalled_until: Time,
@@ -50,7 +50,7 @@ struct Stream {
     times_out: bool,
 }
 
-pub struct Network {
+pub struct SimNetwork {
     delay: Duration,
     /// Nothing gets from the first of a pair to the second.
     pub cuts: BTreeSet<(usize, usize)>,
@@ -60,24 +60,24 @@ pub struct Network {
     pub baton_delay: Duration,
     /// For a server, the share of TCP packets that are lost on their way to it or from it.
     pub packet_loss: BTreeMap<usize, f64>,
-    streams: BTreeMap<(usize, usize, Connection), Stream>,
+    streams: BTreeMap<(usize, usize, SimConnection), SimStream>,
 }
 
-impl Network {
+impl SimNetwork {
     pub fn new(delay: Duration) -> Self {
         let (cuts, noise, baton_delay, packet_loss, streams) = Default::default();
         Self { delay, cuts, noise, baton_delay, packet_loss, streams }
     }
 
     /// The delay of each copy that arrives.
-    pub fn carry(&self, from: usize, to: usize, dice: &mut Dice) -> [Option<Duration>; 2] {
+    pub fn carry(&self, from: usize, to: usize, rng: &mut SeededRng) -> [Option<Duration>; 2] {
         if self.cuts.contains(&(from, to)) {
             return [None; 2];
         }
-        [!dice.chance(self.noise), dice.chance(self.noise)].map(|arrives| {
-            arrives.then(|| match dice.chance(self.noise) {
-                true => dice.up_to(STRAGGLING),
-                false => self.delay / 4 + dice.delay(self.delay),
+        [!rng.chance(self.noise), rng.chance(self.noise)].map(|arrives| {
+            arrives.then(|| match rng.chance(self.noise) {
+                true => rng.up_to(STRAGGLING),
+                false => self.delay / 4 + rng.delay(self.delay),
             })
         })
     }
@@ -86,9 +86,9 @@ impl Network {
     /// and the acknowledgement of it both get through.
     pub fn retransmit(
         &mut self,
-        (from, to, connection): (usize, usize, Connection),
+        (from, to, connection): (usize, usize, SimConnection),
         now: Time,
-        dice: &mut Dice,
+        rng: &mut SeededRng,
     ) -> Retransmission {
         let stream = self.streams.entry((from, to, connection)).or_default();
         let gap = now - std::mem::replace(&mut stream.last_sent, now);
@@ -100,15 +100,15 @@ impl Network {
         }
         let ends = [from, to].into_iter().filter_map(|end| self.packet_loss.get(&end).copied());
         let loss = ends.fold(0.0, f64::max);
-        if !dice.chance(loss) {
+        if !rng.chance(loss) {
             return Retransmission::Delays(Duration::ZERO);
         }
         let (mut wait, limit) = (RETRANSMISSION_TIMEOUT, connection.user_timeout());
-        if dice.chance(FAST_RETRANSMITS) {
+        if rng.chance(FAST_RETRANSMITS) {
             // The gap before this packet stands in for the gap after it, which is not known yet.
             wait = wait.min(gap);
         } else {
-            while wait < limit && (dice.chance(loss) || dice.chance(loss)) {
+            while wait < limit && (rng.chance(loss) || rng.chance(loss)) {
                 wait = (2 * wait + RETRANSMISSION_TIMEOUT).min(limit);
             }
         }

@@ -6,14 +6,14 @@
 
 use std::time::Duration;
 
-use trellis_cluster::{Command, Metadata, REPLICAS, Settings};
+use trellis_cluster::{Metadata, MetadataCommand, REPLICAS, Settings};
 use trellis_node::{Error, Reply, Request, RequestId};
 use trellis_types::CollectionId;
 
 use super::World;
-use super::agenda::Event;
+use super::event_queue::WorldEvent;
 use crate::checks::{Breach, Rule};
-use crate::history::{Call, NameCall, NameOperation, NameResponse, Time};
+use crate::history::{ClientCall, NameCall, NameOperation, NameResponse, Time};
 use crate::import::{Import, Next};
 use crate::workload::Workload;
 
@@ -42,11 +42,11 @@ pub struct Owner {
     pub counts: LifeCycles,
     /// What clients ask for under the second name.
     workload: Workload,
-    tasks: Vec<Task>,
+    tasks: Vec<OwnerTask>,
 }
 
 /// An operation on the second name that has yet to end.
-struct Task {
+struct OwnerTask {
     /// Its position in the history.
     operation: usize,
     /// `None` while an import pauses.
@@ -78,14 +78,14 @@ impl World {
             return Rule::Available.broken(format!("the first collection ended in {reply:?}"));
         };
         self.workload.collection = collection;
-        // The servers that have the layout already may never publish their standing again.
-        let layout_at = |server| self.standing(server)?.layouts.get(&collection).cloned();
+        // The servers that have the layout already may never publish their API view again.
+        let layout_at = |server| self.api_view(server)?.layouts.get(&collection).cloned();
         self.layout = (0..self.machines.len()).find_map(layout_at);
         Ok(())
     }
 
     fn import_now(&mut self, settings: Settings, partitions: usize) -> Result<Reply, Breach> {
-        let mut import = Import::new(0, self.workload.rows(&mut self.dice), partitions);
+        let mut import = Import::new(0, self.workload.rows(&mut self.rng), partitions);
         let mut next = Next::Ask(0, import.reserve(settings));
         let limit = self.now() + GIVE_UP_AFTER;
         while self.now() < limit {
@@ -112,9 +112,9 @@ impl World {
 impl World {
     pub(super) fn act_as_client_of_second_name(&mut self) {
         if self.scenario.life_cycle_gap.is_some() {
-            let server = self.dice.below(self.machines.len());
-            let call = self.owner.workload.next_call(&mut self.dice);
-            match self.dice.chance(0.1) {
+            let server = self.rng.below(self.machines.len());
+            let call = self.owner.workload.next_call(&mut self.rng);
+            match self.rng.chance(0.1) {
                 true => self.begin(server, NameCall::Lookup),
                 false => self.call_by_name(server, call),
             }
@@ -122,8 +122,8 @@ impl World {
     }
 
     pub(super) fn follow_up_under_second_name(&mut self, id: u64) {
-        for call in self.owner.workload.probes(id, &mut self.dice) {
-            let server = self.dice.below(self.machines.len());
+        for call in self.owner.workload.probes(id, &mut self.rng) {
+            let server = self.rng.below(self.machines.len());
             self.call_by_name(server, call);
         }
     }
@@ -133,13 +133,13 @@ impl World {
         for server in 0..self.machines.len() {
             self.begin(server, NameCall::Lookup);
             for _ in 0..3 {
-                let call = self.owner.workload.next_call(&mut self.dice);
+                let call = self.owner.workload.next_call(&mut self.rng);
                 self.call_by_name(server, call);
             }
         }
     }
 
-    fn call_by_name(&mut self, server: usize, call: Call) {
+    fn call_by_name(&mut self, server: usize, call: ClientCall) {
         match self.believed_by(server) {
             Some(collection) => _ = self.call(server, collection, call),
             None => self.begin(server, NameCall::Lookup),
@@ -147,7 +147,7 @@ impl World {
     }
 
     fn believed_by(&self, server: usize) -> Option<CollectionId> {
-        Some(self.standing(server)?.metadata.collection_named(SECOND_NAME)?.0)
+        Some(self.api_view(server)?.metadata.collection_named(SECOND_NAME)?.0)
     }
 }
 
@@ -158,15 +158,15 @@ impl World {
             return;
         };
         if self.owner.is_active {
-            let server = self.dice.below(self.machines.len());
+            let server = self.rng.below(self.machines.len());
             // Mostly what can succeed, as far as that server knows.
-            let call = match self.believed_by(server).is_some() != self.dice.chance(0.2) {
+            let call = match self.believed_by(server).is_some() != self.rng.chance(0.2) {
                 true => NameCall::Drop(None),
-                false => self.dice.pick(&[NameCall::Create, NameCall::Import]),
+                false => self.rng.pick(&[NameCall::Create, NameCall::Import]),
             };
             self.begin(server, call);
         }
-        self.agenda.add(self.dice.up_to(2 * gap), Event::Owner);
+        self.event_queue.add(self.rng.up_to(2 * gap), WorldEvent::Owner);
     }
 
     fn begin(&mut self, server: usize, call: NameCall) {
@@ -175,15 +175,15 @@ impl World {
         }
         let (operation, sent) = (self.history.name_operations.len(), self.now());
         self.history.name_operations.push(NameOperation { server, call, sent, response: None });
-        let mut task = Task { operation, awaited: None, wake_at: sent, import: None };
+        let mut task = OwnerTask { operation, awaited: None, wake_at: sent, import: None };
         let request = match call {
             NameCall::Lookup | NameCall::Drop(_) => {
                 Request::Lookup { name: Some(SECOND_NAME.into()), timeout: LOOKUP_TIMEOUT }
             }
             NameCall::Create => Request::Create(self.settings(SECOND_NAME)),
             NameCall::Import => {
-                let rows = self.owner.workload.rows(&mut self.dice);
-                let import = Import::new(server, rows, self.dice.between(1..=4));
+                let rows = self.owner.workload.rows(&mut self.rng);
+                let import = Import::new(server, rows, self.rng.between(1..=4));
                 task.import.insert(import).reserve(self.settings(SECOND_NAME))
             }
         };
@@ -193,13 +193,13 @@ impl World {
     /// Has the task that waits for this reply take its next step at once.
     pub(super) fn wake_owner_for(&mut self, request: RequestId) {
         if self.owner.tasks.iter().any(|task| task.awaited == Some(request)) {
-            self.agenda.add(Duration::ZERO, Event::NameSteps);
+            self.event_queue.add(Duration::ZERO, WorldEvent::NameSteps);
         }
     }
 
     pub(super) fn take_name_steps(&mut self) {
         let now = self.now();
-        let is_due = |task: &mut Task| {
+        let is_due = |task: &mut OwnerTask| {
             now >= task.wake_at
                 || task.awaited.is_some_and(|request| self.operator_replies.contains_key(&request))
         };
@@ -216,7 +216,7 @@ impl World {
                     self.history.name_operations[task.operation].call =
                         NameCall::Drop(Some(collection));
                     self.owner.counts.drops_amid_moves += u64::from(is_moving(&metadata));
-                    Next::Ask(server, Request::Change(Command::Drop(collection)))
+                    Next::Ask(server, Request::Change(MetadataCommand::Drop(collection)))
                 }
                 (.., reply) => reply.map_or(Next::Wait, Next::End),
             };
@@ -224,7 +224,7 @@ impl World {
         }
     }
 
-    fn proceed(&mut self, mut task: Task, next: Next) {
+    fn proceed(&mut self, mut task: OwnerTask, next: Next) {
         let limit = self.history.name_operations[task.operation].sent + GIVE_UP_AFTER;
         (task.awaited, task.wake_at) = match next {
             Next::Ask(machine, request) => (Some(self.tell(machine, request)), limit),
@@ -235,7 +235,7 @@ impl World {
         let has_reply = task.awaited.is_some_and(|id| self.operator_replies.contains_key(&id));
         let delay =
             if has_reply { Duration::ZERO } else { task.wake_at.saturating_sub(self.now()) };
-        self.agenda.add(delay, Event::NameSteps);
+        self.event_queue.add(delay, WorldEvent::NameSteps);
         self.owner.tasks.push(task);
     }
 
@@ -270,12 +270,12 @@ impl World {
         counts.creates += u64::from(call == NameCall::Create);
         counts.imports += u64::from(call == NameCall::Import);
         counts.drops += u64::from(matches!(call, NameCall::Drop(_)));
-        self.agenda.add(Duration::from_nanos(1), Event::NameChanged);
+        self.event_queue.add(Duration::from_nanos(1), WorldEvent::NameChanged);
     }
 }
 
 fn is_moving(metadata: &Metadata) -> bool {
     let Some((id, collection)) = metadata.collection_named(SECOND_NAME) else { return false };
-    collection.layout.as_ref().is_some_and(|layout| !layout.stage.is_settled())
+    collection.layout.as_ref().is_some_and(|layout| !layout.stage.is_stable())
         || metadata.partitions_of(id).any(|id| metadata.placement(id).len() > REPLICAS)
 }

@@ -1,6 +1,6 @@
 //! Counts how the cluster and its collection changed shape, to show that runs really do so.
 
-use trellis_replica::Layout;
+use trellis_replica::WriteLayout;
 use trellis_types::CellId;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -18,7 +18,7 @@ pub struct Reshaping {
 
 impl Reshaping {
     /// Takes a layout that is leaving one generation for the next.
-    pub(super) fn count_cells(&mut self, layout: &Layout) {
+    pub(super) fn count_cells(&mut self, layout: &WriteLayout) {
         let Some(former) = &layout.former else { return };
         let (old, new) = (&former.router, &layout.router);
         let old_cells = || (0..old.cell_count() as u32).map(CellId);

@@ -3,27 +3,27 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use trellis_graph::State;
+use trellis_graph::SlotState;
 use trellis_node::Input;
-use trellis_search::{Collection, Endpoint, Engine, Output, Read};
+use trellis_search::{CollectionView, Engine, Output, Read, ThreadId};
 use trellis_types::ServerId;
 use trellis_types::format;
 
-use super::agenda::{Happening, Search};
-use super::machine::Searcher;
-use super::network::Connection;
+use super::event_queue::{SearchEvent, ServerEvent};
+use super::machine::SimSearcher;
+use super::network::SimConnection;
 use super::{World, machine_at};
 use crate::history::{Response, Time};
 
 impl World {
     pub(super) fn start_searcher(&mut self, machine: usize, server: ServerId) {
         if self.process(machine).searcher.as_ref().is_none_or(|old| old.server != server) {
-            let mut engine = Engine::new(Endpoint { server, thread: 0 }, self.dice.seed());
+            let mut engine = Engine::new(ThreadId { server, thread: 0 }, self.rng.seed());
             if let Some(edges) = self.scenario.slice_edges {
                 engine = engine.with_slice(edges);
             }
             let (searches, wirings) = (BTreeMap::new(), BTreeMap::new());
-            self.process(machine).searcher = Some(Searcher {
+            self.process(machine).searcher = Some(SimSearcher {
                 server,
                 engine,
                 alarm: Time::MAX,
@@ -34,29 +34,29 @@ impl World {
         }
     }
 
-    pub(super) fn search_turn(&mut self, server: usize, search: Search) {
+    pub(super) fn search_turn(&mut self, server: usize, search: SearchEvent) {
         let now = self.now();
         let moment = self.machines[server].clock.read(now);
         let process = self.process(server);
         let (view, Some(searcher)) = (&process.view, &mut process.searcher) else {
-            if let Search::Request { operation, .. } = search {
+            if let SearchEvent::Request { operation, .. } = search {
                 self.respond(operation, Response::Failed("not a member".into()));
             }
             return;
         };
         let engine = &mut searcher.engine;
         match search {
-            Search::Request { operation, request } => {
+            SearchEvent::Request { operation, request } => {
                 searcher.searches.insert(engine.search(view, request, moment), operation);
             }
-            Search::Wire(ticket, request) => {
-                searcher.wirings.insert(engine.wire(view, request, moment), ticket);
+            SearchEvent::Link(ticket, request) => {
+                searcher.wirings.insert(engine.link(view, request, moment), ticket);
             }
-            Search::Message(bytes) => {
+            SearchEvent::Message(bytes) => {
                 let message = format::decode(&bytes).expect("a peer's message");
                 engine.handle_message(view, message, moment);
             }
-            Search::Read(id, handle) => match handle.read() {
+            SearchEvent::Read(id, handle) => match handle.read() {
                 Ok(record) => {
                     engine.handle_record(view, id, Read::Fetched(record.as_record()), moment)
                 }
@@ -65,13 +65,13 @@ impl World {
                     self.give(server, Input::Damaged(*handle.blob()));
                 }
             },
-            Search::PeerLost(peer) => engine.handle_peer_lost(view, peer, moment),
-            Search::Resume => {
+            SearchEvent::PeerLost(peer) => engine.handle_peer_lost(view, peer, moment),
+            SearchEvent::Resume => {
                 searcher.is_resume_scheduled = false;
                 engine.resume_walk(view, (), moment);
             }
-            Search::Alarm if now < searcher.alarm => return,
-            Search::Alarm => {
+            SearchEvent::Alarm if now < searcher.alarm => return,
+            SearchEvent::Alarm => {
                 searcher.alarm = Time::MAX;
                 engine.handle_timeout(view, moment);
             }
@@ -84,15 +84,15 @@ impl World {
             searcher.is_resume_scheduled = true;
             // Slices this small take microseconds. Some gaps are far longer, so that writes are
             // applied in them, but not so many that the thread could not keep up with its load.
-            let gap_us = if self.dice.chance(0.125) { 1000 } else { 10 };
-            let delay = self.dice.delay(Duration::from_micros(gap_us));
-            self.schedule(server, delay, Happening::Search(Search::Resume));
+            let gap_us = if self.rng.chance(0.125) { 1000 } else { 10 };
+            let delay = self.rng.delay(Duration::from_micros(gap_us));
+            self.schedule(server, delay, ServerEvent::Search(SearchEvent::Resume));
         }
         let timeout = self.searcher(server).engine.poll_timeout();
         let delay = self.machines[server].clock.until(timeout, now);
         if now + delay < self.searcher(server).alarm {
             self.searcher(server).alarm = now + delay;
-            self.schedule(server, delay, Happening::Search(Search::Alarm));
+            self.schedule(server, delay, ServerEvent::Search(SearchEvent::Alarm));
         }
     }
 
@@ -107,7 +107,8 @@ impl World {
         let (mut live, mut longest) = (BTreeSet::new(), BTreeSet::new());
         for replica in collections.iter().flat_map(|collection| collection.local.values()) {
             let graph = &replica.read().graph;
-            let addresses = graph.addresses(State::Wired).chain(graph.addresses(State::Fresh));
+            let addresses =
+                graph.addresses(SlotState::Linked).chain(graph.addresses(SlotState::Fresh));
             let squared_length = |at| Some((graph.point(at)?.iter().map(|x| x * x).sum(), at));
             let lengths: Vec<(f32, _)> = addresses.filter_map(squared_length).collect();
             let mean = lengths.iter().map(|length| length.0).sum::<f32>() / lengths.len() as f32;
@@ -116,7 +117,7 @@ impl World {
             live.extend(lengths.into_iter().map(|(_, address)| address));
         }
         let origin = vec![0.0; self.scenario.schema.dim];
-        let is_informed = |collection: &&Collection| {
+        let is_informed = |collection: &&CollectionView| {
             let listed = collection.long.iter().flat_map(|list| list.scores(&origin));
             let listed = BTreeSet::from_iter(listed.map(|(address, _)| address));
             listed.is_superset(&longest) && listed.is_subset(&live)
@@ -124,22 +125,22 @@ impl World {
         collections.iter().all(is_informed).then_some(())
     }
 
-    fn searcher(&mut self, server: usize) -> &mut Searcher {
+    fn searcher(&mut self, server: usize) -> &mut SimSearcher {
         self.process(server).searcher.as_mut().expect("the search thread is running")
     }
 
     fn carry_out_for_searcher(&mut self, server: usize, output: Output) {
         match output {
             Output::Send { to, message } => {
-                let peer = self.standing(server).and_then(|s| s.metadata.servers.get(&to.server));
+                let peer = self.api_view(server).and_then(|s| s.metadata.servers.get(&to.server));
                 let Some(to) = peer.map(|peer| machine_at(&peer.endpoint)) else { return };
                 let bytes = format::encode(&message).into();
-                self.transmit(server, to, Connection::Batons, bytes);
+                self.transmit(server, to, SimConnection::Batons, bytes);
             }
             Output::Read { id, record } => {
                 // A read is far quicker than a sync.
-                let delay = self.dice.delay(self.machines[server].disk_delay / 8);
-                self.schedule(server, delay, Happening::Search(Search::Read(id, record)));
+                let delay = self.rng.delay(self.machines[server].disk_delay / 8);
+                self.schedule(server, delay, ServerEvent::Search(SearchEvent::Read(id, record)));
             }
             Output::Answer { ticket, result } => {
                 // The ticket is kept, so that a second answer would be recorded too.
@@ -150,7 +151,7 @@ impl World {
             }
             Output::Neighbours { ticket, neighbours } => {
                 let ticket = self.searcher(server).wirings.remove(&ticket).expect("one answer");
-                self.give(server, Input::Wired(ticket, neighbours));
+                self.give(server, Input::Linked(ticket, neighbours));
             }
         }
     }

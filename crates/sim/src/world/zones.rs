@@ -2,7 +2,7 @@
 //! the only events in which a group's voters can change.
 
 use trellis_cluster::METADATA_GROUP;
-use trellis_cluster::planner::Health;
+use trellis_cluster::planner::ClusterHealth;
 
 use super::World;
 use super::machine::Machine;
@@ -13,14 +13,14 @@ impl World {
             return;
         }
         let Some(process) = &self.machines[server].process else { return };
-        let (Some(standing), Some((groups, health))) = (&process.standing, process.node.inspect())
+        let (Some(api_view), Some((groups, health))) = (&process.api_view, process.node.inspect())
         else {
             return;
         };
-        if groups.leader(METADATA_GROUP) == Some(standing.server) {
+        if groups.leader(METADATA_GROUP) == Some(api_view.server) {
             let rebuild_after = self.scenario.rebuild_after;
             let is_dead = |&id: &_| health.down_for(id).is_some_and(|span| span >= rebuild_after);
-            self.spread.given_up.extend(standing.metadata.servers.keys().copied().filter(is_dead));
+            self.spread.given_up.extend(api_view.metadata.servers.keys().copied().filter(is_dead));
         }
         self.spread_kept = groups.voter_sets().try_for_each(|(partition, applied, voters)| {
             // The replica on a server that is down, or is yet to be admitted, cannot be looked at.
@@ -28,7 +28,7 @@ impl World {
                 let process = process.as_ref()?;
                 let (groups, _) =
                     process.node.inspect().filter(|(groups, _)| groups.is_admitted())?;
-                groups.status(partition).and(process.standing.as_ref()).map(|own| own.server)
+                groups.status(partition).and(process.api_view.as_ref()).map(|own| own.server)
             };
             let has_replica = |id| self.machines.iter().any(|machine| holder(machine) == Some(id));
             self.spread.observe(partition, applied, voters, has_replica)

@@ -16,7 +16,7 @@ use self::sieve::{QUERIES, ROWS, Tiles};
 const BLOCK_ROWS: usize = 512;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Neighbour {
+pub struct ExactNeighbour {
     pub id: u64,
     pub distance: f32,
 }
@@ -44,7 +44,7 @@ pub fn exact_neighbours(
     base: &[f32],
     queries: &[f32],
     k: usize,
-) -> Vec<Vec<Neighbour>> {
+) -> Vec<Vec<ExactNeighbour>> {
     let fill = |first: u64, out: &mut [f32]| {
         out.copy_from_slice(&base[first as usize * dim..][..out.len()]);
     };
@@ -69,7 +69,7 @@ impl ExactSearch<'_> {
         ids: Range<u64>,
         fill: impl Fn(u64, &mut [f32]) + Sync,
         visible: impl Fn(usize, u64) -> bool + Sync,
-    ) -> Vec<Vec<Neighbour>> {
+    ) -> Vec<Vec<ExactNeighbour>> {
         assert!(self.k > 0);
         let none = || vec![Vec::new(); self.queries.len() / self.dim];
         let queries = Tiles::<QUERIES>::new(self.metric, self.dim, self.queries);
@@ -91,7 +91,7 @@ impl ExactSearch<'_> {
                         let query = &self.queries[query * self.dim..][..self.dim];
                         let row = &rows[row * self.dim..][..self.dim];
                         let distance = distance(self.metric, query, row);
-                        self.offer(nearest, Neighbour { id, distance });
+                        self.offer(nearest, ExactNeighbour { id, distance });
                     }
                     nearest.get(self.k - 1).map_or(f32::INFINITY, |kth| kth.distance)
                 });
@@ -105,7 +105,7 @@ impl ExactSearch<'_> {
         })
     }
 
-    fn offer(&self, nearest: &mut Vec<Neighbour>, new: Neighbour) {
+    fn offer(&self, nearest: &mut Vec<ExactNeighbour>, new: ExactNeighbour) {
         let place = nearest.partition_point(|old| (old.distance, old.id) < (new.distance, new.id));
         nearest.insert(place, new);
         nearest.truncate(self.k);
@@ -115,12 +115,12 @@ impl ExactSearch<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{DIM, Standin, Stream};
+    use crate::{DIM, RowStream, Standin};
 
-    fn by_sorting(metric: Metric, base: &[f32], query: &[f32]) -> Vec<Neighbour> {
+    fn by_sorting(metric: Metric, base: &[f32], query: &[f32]) -> Vec<ExactNeighbour> {
         let mut all: Vec<_> = (0..)
             .zip(base.chunks(DIM))
-            .map(|(id, row)| Neighbour { id, distance: distance(metric, query, row) })
+            .map(|(id, row)| ExactNeighbour { id, distance: distance(metric, query, row) })
             .collect();
         all.sort_by(|a, b| a.distance.total_cmp(&b.distance));
         all
@@ -132,8 +132,8 @@ mod tests {
         let shifted = |stream, rows| -> Vec<f32> {
             standin.rows(stream, 0..rows).iter().map(|x| x + 20.0).collect()
         };
-        let base = shifted(Stream::BASE, 2500);
-        let queries = shifted(Stream::queries(0), 260);
+        let base = shifted(RowStream::BASE, 2500);
+        let queries = shifted(RowStream::queries(0), 260);
         for metric in [Metric::L2, Metric::Cosine, Metric::Dot] {
             let found = exact_neighbours(metric, DIM, &base, &queries, 10);
             for (query, found) in queries.chunks(DIM).zip(found) {
@@ -145,11 +145,11 @@ mod tests {
     #[test]
     fn each_query_sees_only_the_rows_visible_to_it() {
         let standin = Standin::new(3);
-        let base = standin.rows(Stream::BASE, 0..70_000);
-        let queries = standin.rows(Stream::queries(0), 0..2);
+        let base = standin.rows(RowStream::BASE, 0..70_000);
+        let queries = standin.rows(RowStream::queries(0), 0..2);
         let found = ExactSearch { metric: Metric::L2, dim: DIM, queries: &queries, k: 10 }.run(
             100..70_000,
-            |first, out| standin.fill(Stream::BASE, first, out),
+            |first, out| standin.fill(RowStream::BASE, first, out),
             |query, id| id % 2 == query as u64,
         );
         for (parity, query) in (0..).zip(queries.chunks(DIM)) {

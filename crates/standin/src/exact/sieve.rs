@@ -21,25 +21,26 @@ const ROUNDING: f32 = 1e-5;
 pub struct Tiles<const N: usize> {
     count: usize,
     stages_per_tile: usize,
-    stages: Vec<Stage<N>>,
+    stages: Vec<SieveStage<N>>,
 }
 
 #[derive(Clone)]
 #[repr(C, align(64))]
-struct Stage<const N: usize> {
+struct SieveStage<const N: usize> {
     components: [[f32; N]; STAGE_COMPONENTS],
     /// Each vector's term, plus half the squares of its components up to the end of this stage.
     bases: [f32; N],
 }
 
 /// Takes a query and a row that may be within the query's limit, and returns its new limit.
-pub type Found<'a> = &'a mut dyn FnMut(usize, usize) -> f32;
+pub type OnCandidate<'a> = &'a mut dyn FnMut(usize, usize) -> f32;
 
 impl<const N: usize> Tiles<N> {
     pub fn new(metric: Metric, dim: usize, vectors: &[f32]) -> Self {
         let count = vectors.len() / dim;
         let stages_per_tile = dim.div_ceil(STAGE_COMPONENTS);
-        let vacant = Stage { components: [[0.0; N]; STAGE_COMPONENTS], bases: [f32::INFINITY; N] };
+        let vacant =
+            SieveStage { components: [[0.0; N]; STAGE_COMPONENTS], bases: [f32::INFINITY; N] };
         let mut stages = vec![vacant; count.div_ceil(N) * stages_per_tile];
         let square = |part: &[f32]| part.iter().map(|x| x * x).sum::<f32>();
         for (position, vector) in vectors.chunks_exact(dim).enumerate() {
@@ -60,22 +61,32 @@ impl<const N: usize> Tiles<N> {
         Self { count, stages_per_tile, stages }
     }
 
-    fn iter(&self) -> impl Iterator<Item = (usize, &[Stage<N>])> {
+    fn iter(&self) -> impl Iterator<Item = (usize, &[SieveStage<N>])> {
         (0..).step_by(N).zip(self.stages.chunks_exact(self.stages_per_tile))
     }
 }
 
 /// Calls `found` for every pair whose distance is at most its query's limit, and for a few more.
 #[allow(unsafe_code)]
-pub fn sift(queries: &Tiles<QUERIES>, rows: &Tiles<ROWS>, limits: &mut [f32], found: Found) {
+pub fn sift(queries: &Tiles<QUERIES>, rows: &Tiles<ROWS>, limits: &mut [f32], found: OnCandidate) {
     #[cfg(target_arch = "x86_64")]
     {
         #[target_feature(enable = "avx512f")]
-        fn avx512(queries: &Tiles<QUERIES>, rows: &Tiles<ROWS>, limits: &mut [f32], found: Found) {
+        fn avx512(
+            queries: &Tiles<QUERIES>,
+            rows: &Tiles<ROWS>,
+            limits: &mut [f32],
+            found: OnCandidate,
+        ) {
             sift_with(queries, rows, limits, found, f32::mul_add);
         }
         #[target_feature(enable = "avx2,fma")]
-        fn avx2(queries: &Tiles<QUERIES>, rows: &Tiles<ROWS>, limits: &mut [f32], found: Found) {
+        fn avx2(
+            queries: &Tiles<QUERIES>,
+            rows: &Tiles<ROWS>,
+            limits: &mut [f32],
+            found: OnCandidate,
+        ) {
             sift_with(queries, rows, limits, found, f32::mul_add);
         }
 
@@ -96,7 +107,7 @@ fn sift_with(
     queries: &Tiles<QUERIES>,
     rows: &Tiles<ROWS>,
     limits: &mut [f32],
-    found: Found,
+    found: OnCandidate,
     multiply_add: impl Fn(f32, f32, f32) -> f32 + Copy,
 ) {
     for ((first_query, query_tile), limits) in queries.iter().zip(limits.chunks_mut(QUERIES)) {
@@ -119,8 +130,8 @@ fn sift_with(
 /// The bounds of a tile's pairs, unless all are over their limits.
 #[inline(always)]
 fn bounds(
-    queries: &[Stage<QUERIES>],
-    rows: &[Stage<ROWS>],
+    queries: &[SieveStage<QUERIES>],
+    rows: &[SieveStage<ROWS>],
     limits: [f32; QUERIES],
     multiply_add: impl Fn(f32, f32, f32) -> f32,
 ) -> Option<[[f32; ROWS]; QUERIES]> {

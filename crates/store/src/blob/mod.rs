@@ -16,7 +16,7 @@ use trellis_types::PartitionId;
 use trellis_types::format::Unreadable;
 
 pub use self::read::Blob;
-pub(crate) use self::read::Stream;
+pub(crate) use self::read::BlobStream;
 pub use self::write::BlobWriter;
 use crate::{Disk, Error, PAGE_BYTES, Result};
 

@@ -50,8 +50,8 @@ impl Blob {
         Ok(contents)
     }
 
-    pub(crate) fn stream(self) -> Stream {
-        Stream { blob: self, offset: 0, chunk: Pages::default(), blocks: 0..0 }
+    pub(crate) fn stream(self) -> BlobStream {
+        BlobStream { blob: self, offset: 0, chunk: Pages::default(), blocks: 0..0 }
     }
 
     /// Reads the whole blob and checks every block.
@@ -91,7 +91,7 @@ impl Blob {
 }
 
 /// Reads a blob from front to back, through one buffer.
-pub(crate) struct Stream {
+pub(crate) struct BlobStream {
     blob: Blob,
     offset: u64,
     chunk: Pages,
@@ -99,7 +99,7 @@ pub(crate) struct Stream {
     blocks: Range<u64>,
 }
 
-impl Stream {
+impl BlobStream {
     /// Appends the next `len` bytes of the contents.
     pub fn append(&mut self, len: usize, into: &mut Vec<u8>) -> Result<()> {
         let (id, end) = (self.blob.id, self.offset + len as u64);

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
 use super::{BlobId, CHUNK_BYTES};
-use crate::disk::Draft;
+use crate::disk::TemporaryFile;
 use crate::{Disk, Error, Pages, Result};
 
 /// A blob in the making. If it is dropped unfinished, nothing is left on disk.
 /// After an error it is of no further use.
 pub struct BlobWriter {
-    draft: Draft,
+    draft: TemporaryFile,
     /// Describes what has been written so far, but for the hash.
     id: BlobId,
     /// What a copy of a peer's blob must turn out to be.
@@ -25,7 +25,7 @@ pub struct BlobWriter {
 impl BlobWriter {
     pub(super) fn new(disk: &Arc<dyn Disk>, id: BlobId, expected: Option<BlobId>) -> Result<Self> {
         Ok(Self {
-            draft: Draft::new(disk)?,
+            draft: TemporaryFile::new(disk)?,
             id,
             expected,
             hasher: Box::default(),

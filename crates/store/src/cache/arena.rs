@@ -8,7 +8,7 @@ use std::io;
 use memmap2::{Advice, MmapMut};
 use parking_lot::RwLock;
 
-use super::slots::Slot;
+use super::slots::PageSlot;
 use crate::PAGE_BYTES;
 
 const CHUNK_BYTES: usize = 2 << 20;
@@ -43,7 +43,7 @@ impl Arena {
     }
 
     /// Shows a page to `visit`, if it is cached and can be had without waiting.
-    pub fn read(&self, slot: &Slot, visit: impl FnOnce(&[u8])) -> Option<()> {
+    pub fn read(&self, slot: &PageSlot, visit: impl FnOnce(&[u8])) -> Option<()> {
         let frame = slot.frame()?;
         let chunk = self.chunks[frame / CHUNK_FRAMES].try_read()?;
         // A frame is taken from its slot before it is written, so now it is this page or nothing.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::arena::{Arena, CHUNK_FRAMES};
-use super::slots::{Slot, Slots};
+use super::slots::{PageSlot, Slots};
 
 /// A newcomer is compared with the coldest of this many pages, which are taken in turn.
 const RIVALS: usize = 4;
@@ -14,7 +14,7 @@ struct Tenant {
 }
 
 impl Tenant {
-    fn slot(&self) -> &Slot {
+    fn slot(&self) -> &PageSlot {
         &self.slots.pages[self.page]
     }
 }

@@ -21,7 +21,7 @@ use trellis_vector::prefetch;
 use self::arena::{Arena, CHUNK_FRAMES, map_chunk};
 use self::frames::Frames;
 pub(crate) use self::slots::Slots;
-use self::slots::{MAX_FRAMES, Slot};
+use self::slots::{MAX_FRAMES, PageSlot};
 use crate::blob::CHUNK_BYTES;
 use crate::records::Segment;
 use crate::{PAGE_BYTES, Record, RecordHandle};
@@ -34,11 +34,11 @@ const PRELOAD_IF_ONE_IN: usize = 2;
 
 pub struct BlockCache {
     arena: Arena,
-    state: Mutex<State>,
+    state: Mutex<CacheState>,
 }
 
 #[derive(Default)]
-struct State {
+struct CacheState {
     frames: Frames,
     budget_frames: usize,
     /// The segments that searches have read from.
@@ -118,9 +118,13 @@ impl BlockCache {
     /// Returns whether the budget was too small for that.
     pub fn tend(&self) -> bool {
         let mut state = self.state.lock();
-        let State { known, frames, crowded_out, misses, .. } = &mut *state;
+        let CacheState { known, frames, crowded_out, misses, .. } = &mut *state;
         for gone in known.extract_if(.., |known| known.segment.strong_count() == 0) {
-            gone.slots.pages.iter().filter_map(Slot::frame).for_each(|frame| frames.evict(frame));
+            gone.slots
+                .pages
+                .iter()
+                .filter_map(PageSlot::frame)
+                .for_each(|frame| frames.evict(frame));
         }
         let demand = std::mem::take(crowded_out);
         *misses += demand;
@@ -131,12 +135,13 @@ impl BlockCache {
         }
         drop(state);
 
-        cooling.iter().flat_map(|slots| &slots.pages).for_each(Slot::cool);
+        cooling.iter().flat_map(|slots| &slots.pages).for_each(PageSlot::cool);
         !(0..demand.div_ceil(CHUNK_FRAMES)).all(|_| self.grow())
     }
 
     fn grow(&self) -> bool {
-        let has_room = |state: &State| state.frames.len() + CHUNK_FRAMES <= state.budget_frames;
+        let has_room =
+            |state: &CacheState| state.frames.len() + CHUNK_FRAMES <= state.budget_frames;
         if !has_room(&self.state.lock()) {
             return false;
         }
@@ -186,7 +191,7 @@ impl BlockCache {
 }
 
 /// The pages that a record lies on, each with the record's part of it.
-fn parts_of(handle: &RecordHandle) -> impl Iterator<Item = (&Slot, Range<usize>)> {
+fn parts_of(handle: &RecordHandle) -> impl Iterator<Item = (&PageSlot, Range<usize>)> {
     let Range { start, end } = handle.bytes_in_file();
     (start / PAGE_BYTES..end.div_ceil(PAGE_BYTES)).map(move |page| {
         let origin = page * PAGE_BYTES;

@@ -9,9 +9,9 @@ pub(super) const MAX_FRAMES: usize = (u32::MAX >> HEAT_BITS) as usize;
 
 /// A page's heat in the low bits. Above them is one more than its frame, or zero if it has none.
 #[derive(Default)]
-pub(super) struct Slot(AtomicU32);
+pub(super) struct PageSlot(AtomicU32);
 
-impl Slot {
+impl PageSlot {
     pub fn frame(&self) -> Option<usize> {
         ((self.0.load(Acquire) >> HEAT_BITS) as usize).checked_sub(1)
     }
@@ -47,14 +47,14 @@ impl Slot {
 
 /// One segment's slots. They cost a thousandth of its size.
 pub(crate) struct Slots {
-    pub(super) pages: Box<[Slot]>,
+    pub(super) pages: Box<[PageSlot]>,
     /// Whether the cache has met the segment.
     pub(super) is_known: AtomicBool,
 }
 
 impl Slots {
     pub fn new(pages: usize) -> Self {
-        let pages = std::iter::repeat_with(Slot::default).take(pages).collect();
+        let pages = std::iter::repeat_with(PageSlot::default).take(pages).collect();
         Self { pages, is_known: AtomicBool::new(false) }
     }
 

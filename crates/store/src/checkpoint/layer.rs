@@ -1,28 +1,28 @@
-//! A graph on disk is a stack of layers. The lowest holds an image of every shelf, and each of the
+//! A graph on disk is a stack of layers. The lowest holds an image of every slab, and each of the
 //! others what changed between two checkpoints.
 //!
-//! A layer is an outline of the graph, and then the changes of each of its shelves, each with its
-//! length before it. All layers are in the same order, so a stack is read one shelf at a time.
+//! A layer is an outline of the graph, and then the changes of each of its slabs, each with its
+//! length before it. All layers are in the same order, so a stack is read one slab at a time.
 
 use std::fmt::Display;
 use std::iter::Peekable;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trellis_graph::{Changes, Graph, Shelf, ShelfId};
+use trellis_graph::{Graph, Slab, SlabChanges, SlabId};
 use trellis_types::CellId;
 use trellis_types::format::{self, Format, Unreadable};
 
-use crate::blob::Stream;
+use crate::blob::BlobStream;
 use crate::{BlobId, BlobWriter, Blobs, Error, Result};
 
-/// All of a graph but what is on its shelves.
+/// All of a graph but what is on its slabs.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Outline {
     epoch: u64,
     dim: usize,
     max_degree: u8,
-    /// Each cell and its number of shelves.
+    /// Each cell and its number of slabs.
     cells: Vec<(CellId, u32)>,
 }
 
@@ -32,7 +32,7 @@ impl Format for Outline {
 
 impl Outline {
     pub fn of(graph: &Graph) -> Self {
-        let cells = graph.cells().into_iter().map(|cell| (cell, graph.shelves(cell).len() as u32));
+        let cells = graph.cells().into_iter().map(|cell| (cell, graph.slabs(cell).len() as u32));
         Self {
             epoch: graph.epoch,
             dim: graph.dim(),
@@ -41,28 +41,28 @@ impl Outline {
         }
     }
 
-    /// Writes a layer. `fill` is called for each shelf in order, to give its changes.
+    /// Writes a layer. `fill` is called for each slab in order, to give its changes.
     pub fn write_layer(
         &self,
         blobs: &Blobs,
-        mut fill: impl FnMut(ShelfId, &mut Changes) -> Result<()>,
+        mut fill: impl FnMut(SlabId, &mut SlabChanges) -> Result<()>,
     ) -> Result<BlobId> {
-        let (mut writer, mut changes) = (blobs.writer()?, Changes::default());
+        let (mut writer, mut changes) = (blobs.writer()?, SlabChanges::default());
         write_frame(&mut writer, &format::encode(self))?;
-        for shelf in self.cells.iter().copied().flat_map(shelves_of) {
+        for slab in self.cells.iter().copied().flat_map(slabs_of) {
             changes.0.clear();
-            fill(shelf, &mut changes)?;
+            fill(slab, &mut changes)?;
             write_frame(&mut writer, &changes.0)?;
         }
         writer.finish()
     }
 
-    /// Replays a shelf's changes. If they make no sense, the error names `blamed`.
-    pub fn replay(&self, id: ShelfId, changes: &Changes, blamed: &BlobId) -> Result<Shelf> {
-        let shelf = Shelf::replay(&changes.0).map_err(|error| unreadable(blamed, error))?;
-        let shape = (shelf.id(), shelf.dim(), shelf.max_degree());
+    /// Replays a slab's changes. If they make no sense, the error names `blamed`.
+    pub fn replay(&self, id: SlabId, changes: &SlabChanges, blamed: &BlobId) -> Result<Slab> {
+        let slab = Slab::replay(&changes.0).map_err(|error| unreadable(blamed, error))?;
+        let shape = (slab.id(), slab.dim(), slab.max_degree());
         let fits = shape == (id, self.dim, self.max_degree.into());
-        fits.then_some(shelf).ok_or_else(|| malformed(blamed))
+        fits.then_some(slab).ok_or_else(|| malformed(blamed))
     }
 }
 
@@ -73,42 +73,42 @@ pub(super) fn read(blobs: &Blobs, layers: &[BlobId], dim: usize) -> Result<Graph
     if outline.dim != dim {
         return Err(malformed(top));
     }
-    let (mut stack, mut changes) = (Stack::open(blobs, layers)?, Changes::default());
+    let (mut stack, mut changes) = (LayerStack::open(blobs, layers)?, SlabChanges::default());
     let mut graph = Graph::new(dim, outline.max_degree.into());
     graph.epoch = outline.epoch;
     for &cell in &outline.cells {
-        let shelves = shelves_of(cell).map(|id| {
+        let slabs = slabs_of(cell).map(|id| {
             changes.0.clear();
             stack.read(id, &mut changes)?;
             outline.replay(id, &changes, top).map(Arc::new)
         });
-        graph.put_cell(cell.0, shelves.collect::<Result<_>>()?);
+        graph.put_cell(cell.0, slabs.collect::<Result<_>>()?);
     }
     Ok(graph)
 }
 
-type Shelves = Peekable<Box<dyn Iterator<Item = ShelfId>>>;
+type Slabs = Peekable<Box<dyn Iterator<Item = SlabId>>>;
 
-/// Consecutive layers, each with the shelves that have yet to be read from it.
-pub(super) struct Stack(Vec<(Stream, Shelves)>);
+/// Consecutive layers, each with the slabs that have yet to be read from it.
+pub(super) struct LayerStack(Vec<(BlobStream, Slabs)>);
 
-impl Stack {
+impl LayerStack {
     pub fn open(blobs: &Blobs, layers: &[BlobId]) -> Result<Self> {
         let open = |id| {
             let mut stream = blobs.open(id)?.stream();
-            let shelves = read_outline(&mut stream, id)?.cells.into_iter().flat_map(shelves_of);
-            Ok((stream, (Box::new(shelves) as Box<dyn Iterator<Item = _>>).peekable()))
+            let slabs = read_outline(&mut stream, id)?.cells.into_iter().flat_map(slabs_of);
+            Ok((stream, (Box::new(slabs) as Box<dyn Iterator<Item = _>>).peekable()))
         };
         layers.iter().map(open).collect::<Result<_>>().map(Self)
     }
 
-    /// Appends what every layer has for a shelf, which must follow the last that was asked for.
-    pub fn read(&mut self, wanted: ShelfId, changes: &mut Changes) -> Result<()> {
-        for (stream, shelves) in &mut self.0 {
+    /// Appends what every layer has for a slab, which must follow the last that was asked for.
+    pub fn read(&mut self, wanted: SlabId, changes: &mut SlabChanges) -> Result<()> {
+        for (stream, slabs) in &mut self.0 {
             let start = changes.0.len();
-            while let Some(shelf) = shelves.next_if(|&shelf| shelf <= wanted) {
+            while let Some(slab) = slabs.next_if(|&slab| slab <= wanted) {
                 read_frame(stream, &mut changes.0)?;
-                if shelf != wanted {
+                if slab != wanted {
                     // Its cell has been emptied since.
                     changes.0.truncate(start);
                 }
@@ -118,11 +118,11 @@ impl Stack {
     }
 }
 
-fn shelves_of((cell, count): (CellId, u32)) -> impl Iterator<Item = ShelfId> {
-    (0..count).map(move |number| ShelfId { cell, number })
+fn slabs_of((cell, count): (CellId, u32)) -> impl Iterator<Item = SlabId> {
+    (0..count).map(move |number| SlabId { cell, number })
 }
 
-fn read_outline(stream: &mut Stream, id: &BlobId) -> Result<Outline> {
+fn read_outline(stream: &mut BlobStream, id: &BlobId) -> Result<Outline> {
     let mut bytes = Vec::new();
     read_frame(stream, &mut bytes)?;
     let is_sound = |outline: &Outline| {
@@ -145,7 +145,7 @@ fn write_frame(writer: &mut BlobWriter, frame: &[u8]) -> Result<()> {
     writer.write(frame)
 }
 
-fn read_frame(stream: &mut Stream, into: &mut Vec<u8>) -> Result<()> {
+fn read_frame(stream: &mut BlobStream, into: &mut Vec<u8>) -> Result<()> {
     let start = into.len();
     stream.append(size_of::<u32>(), into)?;
     let length = u32::from_le_bytes(into[start..].try_into().expect("four bytes were appended"));

@@ -1,8 +1,9 @@
 //! Saving what has changed in an index while it goes on changing, in three steps:
 //!
 //! 1. [`SharedIndex::capture`] takes the graph's journal and the new records, on the control thread.
-//! 2. [`Capture::write`] writes them as a layer and a segment, in the background. It merges earlier
-//!    ones with them if it is time, from the disk, so the graph in RAM is neither locked nor copied.
+//! 2. [`IndexCapture::write`] writes them as a layer and a segment, in the background. It merges
+//!    earlier ones with them if it is time, from the disk, so the graph in RAM is neither locked
+//!    nor copied.
 //! 3. [`SharedIndex::install`] points the live index at the new segment, on the control thread.
 //!
 //! An index has one checkpoint under way at a time. One that fails or is dropped loses nothing.
@@ -12,13 +13,13 @@ mod manifest;
 
 use std::sync::Arc;
 
-use trellis_graph::{Changes, Graph, Journal, ShelfId};
+use trellis_graph::{Graph, Journal, SlabChanges, SlabId};
 use trellis_types::format::FormatVersion;
 use trellis_types::{Address, Schema};
 
-use self::layer::{Outline, Stack};
+use self::layer::{LayerStack, Outline};
 pub use self::manifest::Manifest;
-use crate::records::{Merge, Move};
+use crate::records::{Merge, MovedRecord};
 use crate::tiers::how_many_to_merge;
 use crate::{BlobId, Blobs, Error, Index, Records, Result, SharedIndex};
 
@@ -29,13 +30,13 @@ const MAX_UPPER_SHARE: f64 = 0.25;
 
 /// The way from the disk to the graph in RAM: these layers, these journals, and the graph's own.
 #[derive(Clone, Default)]
-pub(crate) struct Saved {
+pub(crate) struct SavedLayers {
     layers: Vec<BlobId>,
     /// Those that were captured, until their checkpoint is installed.
     journals: Vec<Arc<Journal>>,
 }
 
-impl Saved {
+impl SavedLayers {
     pub fn journal_bytes(&self) -> usize {
         self.journals.iter().map(|journal| journal.bytes()).sum()
     }
@@ -43,7 +44,7 @@ impl Saved {
 
 /// How a checkpoint is to be taken.
 #[derive(Clone, Copy)]
-pub struct Manner {
+pub struct CheckpointOptions {
     /// Save the whole graph from RAM, because the layers on disk may be damaged.
     pub afresh: bool,
     /// From 0 to 1: how near to their limits layers and garbage may come before they are compacted.
@@ -53,17 +54,17 @@ pub struct Manner {
     pub format: FormatVersion,
 }
 
-impl Default for Manner {
+impl Default for CheckpointOptions {
     fn default() -> Self {
         Self { afresh: false, patience: 1.0, format: FormatVersion::OLDEST }
     }
 }
 
 /// What an index had not saved at one moment.
-pub struct Capture {
-    manner: Manner,
+pub struct IndexCapture {
+    options: CheckpointOptions,
     outline: Outline,
-    saved: Saved,
+    saved: SavedLayers,
     records: Records,
     vertices: Vertices,
 }
@@ -72,12 +73,12 @@ pub struct Capture {
 enum Vertices {
     /// The address and place of each live vertex that is new, in address order.
     New(Vec<(Address, u32)>),
-    /// A clone. Each shelf that changes while it is held gets copied, so it is soon dropped.
+    /// A clone. Each slab that changes while it is held gets copied, so it is soon dropped.
     All(Graph),
 }
 
 /// A checkpoint whose blobs are durable.
-pub struct Checkpoint {
+pub struct IndexCheckpoint {
     pub manifest: Manifest,
     merge: Merge,
     installed_moves: usize,
@@ -91,7 +92,7 @@ impl Index {
         if live_vertices(&graph).any(|(_, place)| !records.holds(place)) {
             return Err(Error::bad_blob(&manifest.layers[0], "a live vertex has no record"));
         }
-        let saved = Saved { layers: manifest.layers.clone(), journals: Vec::new() };
+        let saved = SavedLayers { layers: manifest.layers.clone(), journals: Vec::new() };
         Ok(Self { records, saved, ..Self::new(schema, graph) })
     }
 
@@ -105,24 +106,24 @@ impl Index {
     }
 
     /// The graph's own journal must be empty.
-    fn capture(&self, mut manner: Manner) -> Capture {
-        manner.afresh |= self.saved.layers.is_empty();
+    fn capture(&self, mut options: CheckpointOptions) -> IndexCapture {
+        options.afresh |= self.saved.layers.is_empty();
         let new = self.new_vertices();
         let is_merge_due =
-            Merge::is_due(&self.records, new.len(), self.graph.counts().live(), manner.patience);
-        let vertices = match manner.afresh || is_merge_due {
+            Merge::is_due(&self.records, new.len(), self.graph.counts().live(), options.patience);
+        let vertices = match options.afresh || is_merge_due {
             true => Vertices::All(self.graph.clone()),
             false => Vertices::New(new),
         };
         let (saved, records) = (self.saved.clone(), self.records.clone());
-        Capture { manner, outline: Outline::of(&self.graph), saved, records, vertices }
+        IndexCapture { options, outline: Outline::of(&self.graph), saved, records, vertices }
     }
 
     fn new_vertices(&self) -> Vec<(Address, u32)> {
         let inserted = self.saved.journals.iter().flat_map(|journal| journal.inserted());
         let with_place = |&address: &Address| {
-            let (shelf, index) = self.graph.find(address)?;
-            shelf.state(index).is_live().then(|| (address, shelf.place(index)))
+            let (slab, index) = self.graph.find(address)?;
+            slab.state(index).is_live().then(|| (address, slab.place(index)))
         };
         let mut new: Vec<_> = inserted.filter_map(with_place).collect();
         new.sort_unstable();
@@ -131,30 +132,30 @@ impl Index {
     }
 }
 
-impl Capture {
-    pub fn write(self, blobs: &Blobs) -> Result<Checkpoint> {
-        let Self { manner, outline, saved, records, vertices } = self;
+impl IndexCapture {
+    pub fn write(self, blobs: &Blobs) -> Result<IndexCheckpoint> {
+        let Self { options, outline, saved, records, vertices } = self;
         let (plan, image) = match vertices {
             Vertices::New(new) => (Merge::plan_flush(&records, new), None),
             Vertices::All(graph) => (
-                Merge::plan(&records, || live_vertices(&graph), manner.patience),
-                manner.afresh.then_some(graph),
+                Merge::plan(&records, || live_vertices(&graph), options.patience),
+                options.afresh.then_some(graph),
             ),
         };
         let merge = plan.write(blobs, &records)?;
         let layers = match image {
             Some(graph) => vec![write_image(blobs, &graph, merge.moves())?],
-            None => write_changes(blobs, &outline, &saved, merge.moves(), manner.patience)?,
+            None => write_changes(blobs, &outline, &saved, merge.moves(), options.patience)?,
         };
         let manifest = Manifest { layers, segments: merge.entries(), attachments: Vec::new() };
-        Ok(Checkpoint { manifest, merge, installed_moves: 0 })
+        Ok(IndexCheckpoint { manifest, merge, installed_moves: 0 })
     }
 }
 
 /// Writes a whole graph as one layer, with its places as they will be after `moves`.
-fn write_image(blobs: &Blobs, graph: &Graph, mut moves: &[Move]) -> Result<BlobId> {
+fn write_image(blobs: &Blobs, graph: &Graph, mut moves: &[MovedRecord]) -> Result<BlobId> {
     Outline::of(graph).write_layer(blobs, |id, changes| {
-        changes.image(graph.shelf(id).expect("a shelf of the outline"));
+        changes.image(graph.slab(id).expect("a slab of the outline"));
         note_moves(id, &mut moves, changes);
         Ok(())
     })
@@ -164,13 +165,13 @@ fn write_image(blobs: &Blobs, graph: &Graph, mut moves: &[Move]) -> Result<BlobI
 fn write_changes(
     blobs: &Blobs,
     outline: &Outline,
-    saved: &Saved,
-    mut moves: &[Move],
+    saved: &SavedLayers,
+    mut moves: &[MovedRecord],
     patience: f64,
 ) -> Result<Vec<BlobId>> {
     let (lowest, upper) = saved.layers.split_first().expect("the first checkpoint is an image");
     let newest_first: Vec<u64> = upper.iter().rev().map(|layer| layer.len).collect();
-    let new_bytes = (saved.journal_bytes() + moves.len() * Changes::PLACE_BYTES) as u64;
+    let new_bytes = (saved.journal_bytes() + moves.len() * SlabChanges::PLACE_BYTES) as u64;
     let upper_bytes = new_bytes + newest_first.iter().sum::<u64>();
     let folds = upper_bytes as f64 > patience * MAX_UPPER_SHARE * lowest.len as f64;
     let kept = match folds {
@@ -178,26 +179,26 @@ fn write_changes(
         false => saved.layers.len() - how_many_to_merge(new_bytes, &newest_first),
     };
     let (kept, merged) = saved.layers.split_at(kept);
-    let mut stack = Stack::open(blobs, merged)?;
+    let mut stack = LayerStack::open(blobs, merged)?;
     let layer = outline.write_layer(blobs, |id, changes| {
         stack.read(id, changes)?;
         saved.journals.iter().for_each(|journal| changes.0.extend(journal.changes(id)));
         note_moves(id, &mut moves, changes);
         if folds {
-            let shelf = outline.replay(id, changes, lowest)?;
+            let slab = outline.replay(id, changes, lowest)?;
             changes.0.clear();
-            changes.image(&shelf);
+            changes.image(&slab);
         }
         Ok(())
     })?;
     Ok([kept, &[layer]].concat())
 }
 
-/// Takes a shelf's moves from the front of a list.
-fn note_moves(shelf: ShelfId, moves: &mut &[Move], changes: &mut Changes) {
-    while let Some((Move { address, to, .. }, rest)) = moves.split_first()
-        && let (on, index) = ShelfId::of(*address)
-        && on == shelf
+/// Takes a slab's moves from the front of a list.
+fn note_moves(slab: SlabId, moves: &mut &[MovedRecord], changes: &mut SlabChanges) {
+    while let Some((MovedRecord { address, to, .. }, rest)) = moves.split_first()
+        && let (on, index) = SlabId::of(*address)
+        && on == slab
     {
         changes.set_place(index, *to);
         *moves = rest;
@@ -206,22 +207,22 @@ fn note_moves(shelf: ShelfId, moves: &mut &[Move], changes: &mut Changes) {
 
 impl SharedIndex {
     /// Only for the thread that writes the index.
-    pub fn capture(&self, manner: Manner) -> Capture {
+    pub fn capture(&self, options: CheckpointOptions) -> IndexCapture {
         self.write().seal_journal();
         self.open_gate();
-        self.read().capture(manner)
+        self.read().capture(options)
     }
 
     /// Takes one short step in switching to a checkpoint of this very index, and returns whether
     /// that was the last. The index may be searched and changed between steps: both places of a
     /// record are valid until the end.
-    pub fn install(&self, checkpoint: &mut Checkpoint) -> bool {
-        let Checkpoint { manifest, merge, installed_moves } = checkpoint;
+    pub fn install(&self, checkpoint: &mut IndexCheckpoint) -> bool {
+        let IndexCheckpoint { manifest, merge, installed_moves } = checkpoint;
         let mut index = self.write();
         if *installed_moves == 0 {
             merge.begin(&mut index.records);
         }
-        for &Move { address, from, to } in
+        for &MovedRecord { address, from, to } in
             merge.moves()[*installed_moves..].iter().take(MOVES_PER_HOLD)
         {
             // Otherwise the slot has been freed since the capture, and perhaps reused.
@@ -233,7 +234,7 @@ impl SharedIndex {
         if *installed_moves < merge.moves().len() {
             return false;
         }
-        let saved = Saved { layers: manifest.layers.clone(), journals: Vec::new() };
+        let saved = SavedLayers { layers: manifest.layers.clone(), journals: Vec::new() };
         let replaced =
             (merge.finish(&mut index.records), std::mem::replace(&mut index.saved, saved));
         drop(index);
@@ -246,8 +247,8 @@ impl SharedIndex {
 
 /// The address and place of each live vertex, in address order.
 fn live_vertices(graph: &Graph) -> impl Iterator<Item = (Address, u32)> {
-    graph.all_shelves().flat_map(|shelf| {
-        let live = (0..shelf.slots()).filter(|&index| shelf.state(index).is_live());
-        live.map(|index| (shelf.id().address(index), shelf.place(index)))
+    graph.all_slabs().flat_map(|slab| {
+        let live = (0..slab.slots()).filter(|&index| slab.state(index).is_live());
+        live.map(|index| (slab.id().address(index), slab.place(index)))
     })
 }

@@ -47,12 +47,12 @@ type Names = BTreeMap<String, Arc<MemoryFile>>;
 /// Clones are handles to the same disk.
 #[derive(Clone, Default)]
 pub struct MemoryDisk {
-    directory: Arc<Mutex<Directory>>,
+    directory: Arc<Mutex<MemoryDirectory>>,
     faults: Arc<Mutex<Faults>>,
 }
 
 #[derive(Default)]
-struct Directory {
+struct MemoryDirectory {
     names: Names,
     /// What `names` has been since it was last synced, oldest first.
     earlier: Vec<Names>,
@@ -195,7 +195,7 @@ impl MemoryDisk {
         Arc::new(MemoryFile { contents: Mutex::new(contents), faults: self.faults.clone() })
     }
 
-    fn change_names<T>(&self, change: impl FnOnce(&mut Directory) -> Result<T>) -> Result<T> {
+    fn change_names<T>(&self, change: impl FnOnce(&mut MemoryDirectory) -> Result<T>) -> Result<T> {
         self.faults.lock().admit_change()?;
         let directory = &mut *self.directory.lock();
         directory.earlier.push(directory.names.clone());

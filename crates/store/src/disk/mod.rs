@@ -69,13 +69,13 @@ pub trait File: Send + Sync {
 }
 
 /// A file that is being written. It gets its name when it is complete, or is removed when dropped.
-pub(crate) struct Draft {
+pub(crate) struct TemporaryFile {
     disk: Arc<dyn Disk>,
     name: String,
     pub file: Arc<dyn File>,
 }
 
-impl Draft {
+impl TemporaryFile {
     pub fn new(disk: &Arc<dyn Disk>) -> Result<Self> {
         let (name, file) = disk.create_temporary()?;
         Ok(Self { disk: disk.clone(), name, file })
@@ -90,7 +90,7 @@ impl Draft {
     }
 }
 
-impl Drop for Draft {
+impl Drop for TemporaryFile {
     fn drop(&mut self) {
         // If this fails too, the next start removes the file.
         let _ = self.disk.remove(&self.name);

@@ -17,7 +17,7 @@ const LENGTH_BYTES: usize = size_of::<u32>();
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
-struct Header {
+struct BatchHeader {
     magic: [u8; 8],
     checksum: U64,
     body_bytes: U64,
@@ -26,23 +26,23 @@ struct Header {
 }
 
 /// Where the checksummed part of a batch begins.
-const CHECKED_FROM: usize = offset_of!(Header, body_bytes);
+const CHECKED_FROM: usize = offset_of!(BatchHeader, body_bytes);
 
 /// Where a batch lies. Its checksum covers this, so what a reused file held before is not valid.
 #[derive(Clone, Copy)]
-pub(super) struct Site {
+pub(super) struct BatchPosition {
     pub file_number: u64,
     pub offset: usize,
 }
 
-impl Site {
+impl BatchPosition {
     fn checksum(self, bytes: &[u8]) -> u64 {
-        let site = [U64::new(self.file_number), U64::new(self.offset as u64)];
-        xxh3_64_with_seed(bytes, xxh3_64(site.as_bytes()))
+        let position = [U64::new(self.file_number), U64::new(self.offset as u64)];
+        xxh3_64_with_seed(bytes, xxh3_64(position.as_bytes()))
     }
 }
 
-pub(super) struct Batch {
+pub(super) struct LogBatch {
     /// The position of the first record.
     pub first: u64,
     /// Records before this position were obsolete once the batch was durable.
@@ -53,13 +53,13 @@ pub(super) struct Batch {
 
 pub(super) fn encode(
     pages: &mut Pages,
-    site: Site,
+    position: BatchPosition,
     first: u64,
     floor: u64,
     records: &[impl AsRef<[u8]>],
 ) {
     let body_bytes: usize = records.iter().map(|record| LENGTH_BYTES + record.as_ref().len()).sum();
-    let mut end = size_of::<Header>();
+    let mut end = size_of::<BatchHeader>();
     pages.resize(end + body_bytes);
     for record in records.iter().map(AsRef::as_ref) {
         let length = u32::try_from(record.len()).expect("a record is smaller than 4 GiB");
@@ -69,25 +69,25 @@ pub(super) fn encode(
         }
     }
     pages[end..].fill(0);
-    let mut header = Header {
+    let mut header = BatchHeader {
         magic: MAGIC,
         checksum: U64::ZERO,
         body_bytes: U64::new(body_bytes as u64),
         first: first.into(),
         floor: floor.into(),
     };
-    pages[..size_of::<Header>()].copy_from_slice(header.as_bytes());
-    header.checksum = site.checksum(&pages[CHECKED_FROM..end]).into();
-    pages[..size_of::<Header>()].copy_from_slice(header.as_bytes());
+    pages[..size_of::<BatchHeader>()].copy_from_slice(header.as_bytes());
+    header.checksum = position.checksum(&pages[CHECKED_FROM..end]).into();
+    pages[..size_of::<BatchHeader>()].copy_from_slice(header.as_bytes());
 }
 
-/// The batch at `site` of a file with these contents, if a whole one is there.
-pub(super) fn decode(file: &[u8], site: Site) -> Option<Batch> {
-    let bytes = file.get(site.offset..)?;
-    let (header, rest) = Header::ref_from_prefix(bytes).ok()?;
+/// The batch at `position` of a file with these contents, if a whole one is there.
+pub(super) fn decode(file: &[u8], position: BatchPosition) -> Option<LogBatch> {
+    let bytes = file.get(position.offset..)?;
+    let (header, rest) = BatchHeader::ref_from_prefix(bytes).ok()?;
     let mut body = rest.get(..header.body_bytes.get() as usize)?;
-    let end = size_of::<Header>() + body.len();
-    if header.magic != MAGIC || header.checksum != site.checksum(&bytes[CHECKED_FROM..end]) {
+    let end = size_of::<BatchHeader>() + body.len();
+    if header.magic != MAGIC || header.checksum != position.checksum(&bytes[CHECKED_FROM..end]) {
         return None;
     }
     let mut records = Vec::new();
@@ -96,5 +96,5 @@ pub(super) fn decode(file: &[u8], site: Site) -> Option<Batch> {
         records.push(Bytes::copy_from_slice(body.split_off(..length as usize)?));
     }
     let padded_bytes = end.next_multiple_of(PAGE_BYTES);
-    Some(Batch { first: header.first.get(), floor: header.floor.get(), records, padded_bytes })
+    Some(LogBatch { first: header.first.get(), floor: header.floor.get(), records, padded_bytes })
 }

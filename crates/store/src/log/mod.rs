@@ -11,8 +11,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use self::batch::Site;
-use crate::disk::Draft;
+use self::batch::BatchPosition;
+use crate::disk::TemporaryFile;
 use crate::{Disk, Error, File, PAGE_BYTES, Pages, Result};
 
 const FILE_PREFIX: &str = "log-";
@@ -36,7 +36,7 @@ pub struct Log {
     sealed: VecDeque<(u64, u64)>,
     file: Arc<dyn File>,
     /// Where the next batch goes.
-    site: Site,
+    position: BatchPosition,
     allocated_bytes: usize,
     next_position: u64,
     floor: u64,
@@ -62,10 +62,10 @@ impl Log {
     /// A torn last batch is dropped, since it was never reported as synced. Any other damage is
     /// [`Error::Damaged`]. Damage to the very last batch looks like a tear: only peers can tell.
     pub fn open(disk: Arc<dyn Disk>, file_bytes: usize) -> Result<(Self, Replay)> {
-        let recovery::Found { mut files, end_offset, replay } = recovery::read(&*disk)?;
+        let recovery::RecoveredLog { mut files, end_offset, replay } = recovery::read(&*disk)?;
         let (file_number, file) = match files.pop_back() {
             Some((number, _)) => (number, disk.open(&file_name(number))?),
-            None => (0, Draft::new(&disk)?.publish(&file_name(0))?),
+            None => (0, TemporaryFile::new(&disk)?.publish(&file_name(0))?),
         };
         // The last process may have died before its sync, and this one will vouch for the batch.
         file.sync()?;
@@ -74,7 +74,7 @@ impl Log {
             file_bytes,
             spares: VecDeque::new(),
             sealed: files,
-            site: Site { file_number, offset: end_offset },
+            position: BatchPosition { file_number, offset: end_offset },
             allocated_bytes: whole_pages(&*file)?,
             file,
             next_position: replay.first_position + replay.records.len() as u64,
@@ -101,7 +101,7 @@ impl Log {
     /// What is under way can then be committed, and elections held, while new writes are refused.
     pub fn lay_reserve(disk: &Arc<dyn Disk>, reserve_bytes: usize) -> Result<()> {
         if disk.open(RESERVE_FILE).is_err() {
-            let draft = Draft::new(disk)?;
+            let draft = TemporaryFile::new(disk)?;
             draft.file.write_at(&Pages::zeroed(reserve_bytes), 0)?;
             draft.publish(RESERVE_FILE)?;
         }
@@ -143,21 +143,21 @@ impl Log {
     fn write_batch(&mut self, records: &[impl AsRef<[u8]>]) -> Result<()> {
         let next_position = self.next_position + records.len() as u64;
         assert!(self.floor <= next_position, "released records that were never appended");
-        if self.site.offset >= self.file_bytes {
+        if self.position.offset >= self.file_bytes {
             let spare = self.take_spare();
             self.start_next_file(spare)?;
         }
-        batch::encode(&mut self.buffer, self.site, self.next_position, self.floor, records);
-        let end = self.site.offset + self.buffer.len();
+        batch::encode(&mut self.buffer, self.position, self.next_position, self.floor, records);
+        let end = self.position.offset + self.buffer.len();
         if end > self.allocated_bytes {
             let target = end.next_multiple_of(GROWTH_BYTES).min(self.file_bytes).max(end);
             let zeroes = Pages::zeroed(target - self.allocated_bytes);
             self.file.write_at(&zeroes, self.allocated_bytes as u64)?;
             self.allocated_bytes += zeroes.len();
         }
-        self.file.write_at(&self.buffer, self.site.offset as u64)?;
+        self.file.write_at(&self.buffer, self.position.offset as u64)?;
         self.file.sync()?;
-        self.site.offset = end;
+        self.position.offset = end;
         self.next_position = next_position;
         self.retire_obsolete_files();
         Ok(())
@@ -173,17 +173,17 @@ impl Log {
 
     /// Goes on in the file called `reused`, or else in a new one.
     fn start_next_file(&mut self, reused: Option<String>) -> Result<()> {
-        let file_number = self.site.file_number + 1;
+        let file_number = self.position.file_number + 1;
         let name = file_name(file_number);
         let file = match reused.map(|reused| self.disk.rename(&reused, &name)) {
             Some(Ok(())) => self.disk.sync_names().and_then(|()| self.disk.open(&name)),
-            None | Some(Err(Error::Missing(_))) => Draft::new(&self.disk)?.publish(&name),
+            None | Some(Err(Error::Missing(_))) => TemporaryFile::new(&self.disk)?.publish(&name),
             Some(Err(error)) => Err(error),
         }?;
         self.allocated_bytes = whole_pages(&*file)?;
         self.file = file;
-        self.sealed.push_back((self.site.file_number, self.next_position));
-        self.site = Site { file_number, offset: 0 };
+        self.sealed.push_back((self.position.file_number, self.next_position));
+        self.position = BatchPosition { file_number, offset: 0 };
         Ok(())
     }
 

@@ -5,11 +5,11 @@
 
 use std::collections::VecDeque;
 
-use super::batch::{self, Site};
+use super::batch::{self, BatchPosition};
 use super::{FILE_PREFIX, Replay, file_name, whole_pages};
 use crate::{Disk, Error, PAGE_BYTES, Pages, Result};
 
-pub(super) struct Found {
+pub(super) struct RecoveredLog {
     /// The number of each file and the position that follows it, oldest first.
     pub files: VecDeque<(u64, u64)>,
     /// Where the valid part of the last file ends.
@@ -17,7 +17,7 @@ pub(super) struct Found {
     pub replay: Replay,
 }
 
-pub(super) fn read(disk: &dyn Disk) -> Result<Found> {
+pub(super) fn read(disk: &dyn Disk) -> Result<RecoveredLog> {
     let names = disk.list()?;
     let numbers = names.iter().filter_map(|name| name.strip_prefix(FILE_PREFIX)?.parse().ok());
     let (mut files, mut end_offset) = (VecDeque::new(), 0);
@@ -32,10 +32,10 @@ pub(super) fn read(disk: &dyn Disk) -> Result<Found> {
         contents.resize(whole_pages(&*file)?);
         file.read_at(&mut contents, 0)?;
         end_offset = 0;
-        let mut site = Site { file_number, offset: 0 };
-        while site.offset < contents.len() {
-            let Some(batch) = batch::decode(&contents, site) else {
-                site.offset += PAGE_BYTES;
+        let mut position = BatchPosition { file_number, offset: 0 };
+        while position.offset < contents.len() {
+            let Some(batch) = batch::decode(&contents, position) else {
+                position.offset += PAGE_BYTES;
                 continue;
             };
             if batch.first < next {
@@ -49,8 +49,8 @@ pub(super) fn read(disk: &dyn Disk) -> Result<Found> {
             floor = batch.floor.min(next);
             records.extend(batch.records);
             records.drain(..records.len().saturating_sub((next - floor) as usize));
-            site.offset += batch.padded_bytes;
-            end_offset = site.offset;
+            position.offset += batch.padded_bytes;
+            end_offset = position.offset;
             any_batch = true;
         }
         files.push_back((file_number, next));
@@ -64,5 +64,5 @@ pub(super) fn read(disk: &dyn Disk) -> Result<Found> {
         return Err(Error::damaged("the log", "no batch is readable"));
     }
     let replay = Replay { first_position: floor, records: records.into() };
-    Ok(Found { files, end_offset, replay })
+    Ok(RecoveredLog { files, end_offset, replay })
 }

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use trellis_types::Moment;
 
-use self::pool::Pool;
+use self::pool::ThreadPool;
 use self::ring::Ring;
 use crate::{BlockCache, Pages, Record, RecordHandle, Result};
 
@@ -27,16 +27,16 @@ pub fn read_depth(threads: usize) -> usize {
 }
 
 /// One read, which a backend owns until it has finished.
-struct Transfer {
+struct BlockRead {
     handle: RecordHandle,
     buffer: Pages,
 }
 
-type Finished = (Transfer, Result<()>);
+type Finished = (BlockRead, Result<()>);
 
 trait Backend: AsFd + Send {
     /// Accepts up to the depth that the backend was made with.
-    fn start(&mut self, transfer: Transfer);
+    fn start(&mut self, transfer: BlockRead);
     /// Hands what was started to the kernel.
     fn flush(&mut self);
     fn reap(&mut self, finished: &mut Vec<Finished>);
@@ -77,7 +77,7 @@ impl<T> Reader<T> {
 
     /// Uses a few threads that call `pread`. This works with any [`crate::Disk`].
     pub fn with_threads(cache: Arc<BlockCache>, depth: usize) -> io::Result<Self> {
-        Ok(Self::over(Box::new(Pool::new(depth)?), cache, depth))
+        Ok(Self::over(Box::new(ThreadPool::new(depth)?), cache, depth))
     }
 
     fn over(backend: Box<dyn Backend>, cache: Arc<BlockCache>, depth: usize) -> Self {
@@ -121,7 +121,7 @@ impl<T> Reader<T> {
         {
             let mut buffer = self.spare_buffers.pop().unwrap_or_default();
             buffer.resize(handle.block_bytes());
-            self.backend.start(Transfer { handle, buffer });
+            self.backend.start(BlockRead { handle, buffer });
             self.in_flight += 1;
             self.reads += 1;
         }
@@ -132,7 +132,7 @@ impl<T> Reader<T> {
     /// It never waits. An error names the blob that needs repair.
     pub fn complete(&mut self, mut answer: impl FnMut(T, Result<Record<'_>>)) {
         self.backend.reap(&mut self.finished);
-        for (Transfer { handle, buffer }, read) in self.finished.drain(..) {
+        for (BlockRead { handle, buffer }, read) in self.finished.drain(..) {
             self.in_flight -= 1;
             let payload = handle.verify(read, &buffer);
             if let Ok(payload) = payload {

@@ -8,26 +8,26 @@ use std::sync::Arc;
 use parking_lot::{Condvar, Mutex};
 use rustix::event::{EventfdFlags, eventfd};
 
-use super::{Backend, Finished, Transfer};
+use super::{Backend, BlockRead, Finished};
 
 /// Enough for the reads of one search to overlap.
 const MAX_THREADS: usize = 12;
 
 /// The threads end when this is dropped.
-pub(super) struct Pool(Arc<Shared>);
+pub(super) struct ThreadPool(Arc<PoolState>);
 
-struct Shared {
+struct PoolState {
     /// `None` once the pool is gone.
-    work: Mutex<Option<VecDeque<Transfer>>>,
+    work: Mutex<Option<VecDeque<BlockRead>>>,
     work_arrived: Condvar,
     finished: Mutex<Vec<Finished>>,
     /// Rung whenever `finished` stops being empty.
     bell: OwnedFd,
 }
 
-impl Pool {
+impl ThreadPool {
     pub fn new(depth: usize) -> io::Result<Self> {
-        let pool = Self(Arc::new(Shared {
+        let pool = Self(Arc::new(PoolState {
             work: Mutex::new(Some(VecDeque::new())),
             work_arrived: Condvar::new(),
             finished: Mutex::default(),
@@ -41,19 +41,19 @@ impl Pool {
     }
 }
 
-impl Shared {
-    fn next(&self) -> Option<Transfer> {
+impl PoolState {
+    fn next(&self) -> Option<BlockRead> {
         let mut work = self.work.lock();
         self.work_arrived.wait_while(&mut work, |work| work.as_ref().is_some_and(|w| w.is_empty()));
         work.as_mut()?.pop_front()
     }
 
     fn serve(&self) {
-        while let Some(Transfer { handle, mut buffer }) = self.next() {
+        while let Some(BlockRead { handle, mut buffer }) = self.next() {
             let read = handle.segment.blob.file().read_at(&mut buffer, handle.offset());
             let mut finished = self.finished.lock();
             let first = finished.is_empty();
-            finished.push((Transfer { handle, buffer }, read));
+            finished.push((BlockRead { handle, buffer }, read));
             drop(finished);
             if first {
                 rustix::io::write(&self.bell, &1u64.to_ne_bytes()).expect("the counter has room");
@@ -62,8 +62,8 @@ impl Shared {
     }
 }
 
-impl Backend for Pool {
-    fn start(&mut self, transfer: Transfer) {
+impl Backend for ThreadPool {
+    fn start(&mut self, transfer: BlockRead) {
         self.0.work.lock().as_mut().expect("the pool is alive").push_back(transfer);
         self.0.work_arrived.notify_one();
     }
@@ -77,13 +77,13 @@ impl Backend for Pool {
     }
 }
 
-impl AsFd for Pool {
+impl AsFd for ThreadPool {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.0.bell.as_fd()
     }
 }
 
-impl Drop for Pool {
+impl Drop for ThreadPool {
     fn drop(&mut self) {
         *self.0.work.lock() = None;
         self.0.work_arrived.notify_all();

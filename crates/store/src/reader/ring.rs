@@ -6,13 +6,13 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
 use io_uring::{IoUring, Probe, opcode, types};
 
-use super::{Backend, Finished, Transfer};
+use super::{Backend, BlockRead, Finished};
 use crate::Error;
 
 pub(super) struct Ring {
     ring: IoUring,
     /// Indexed by the `user_data` of the kernel's entries.
-    transfers: Vec<Option<Transfer>>,
+    transfers: Vec<Option<BlockRead>>,
     vacant: Vec<usize>,
 }
 
@@ -32,9 +32,9 @@ impl Ring {
 }
 
 impl Backend for Ring {
-    fn start(&mut self, transfer: Transfer) {
+    fn start(&mut self, transfer: BlockRead) {
         let index = self.vacant.pop().expect("no more reads than the depth");
-        let Transfer { handle, buffer } = self.transfers[index].insert(transfer);
+        let BlockRead { handle, buffer } = self.transfers[index].insert(transfer);
         // The kernel fails a read of no file like any other.
         let descriptor = handle.segment.blob.file().descriptor().map_or(-1, |fd| fd.as_raw_fd());
         let entry =

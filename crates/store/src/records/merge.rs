@@ -18,7 +18,7 @@ use crate::{Blobs, Error, Result};
 const MAX_GARBAGE_SHARE: f64 = 0.2;
 
 /// A live record that goes to the new segment.
-pub(crate) struct Move {
+pub(crate) struct MovedRecord {
     pub address: Address,
     pub from: u32,
     pub to: u32,
@@ -30,13 +30,13 @@ pub(crate) struct Merge {
     written: Option<Arc<Segment>>,
     tail_end_row: u64,
     /// In address order.
-    moves: Vec<Move>,
+    moves: Vec<MovedRecord>,
 }
 
 /// A merge whose segment is yet to be written.
-pub(crate) struct Plan(Merge);
+pub(crate) struct MergePlan(Merge);
 
-impl Plan {
+impl MergePlan {
     pub fn write(self, blobs: &Blobs, records: &Records) -> Result<Merge> {
         let Self(mut merge) = self;
         if !merge.moves.is_empty() {
@@ -57,7 +57,7 @@ impl Merge {
     }
 
     /// Takes the address and place of each live vertex that is in the tail, in address order.
-    pub fn plan_flush(records: &Records, new: Vec<(Address, u32)>) -> Plan {
+    pub fn plan_flush(records: &Records, new: Vec<(Address, u32)>) -> MergePlan {
         Self::keeping(records, records.segments.clone(), new.into_iter())
     }
 
@@ -66,7 +66,7 @@ impl Merge {
         records: &Records,
         live: impl Fn() -> I,
         patience: f64,
-    ) -> Plan {
+    ) -> MergePlan {
         let mut live_rows = [0u64; 1 << u8::BITS];
         live().for_each(|(_, place)| live_rows[usize::from(split(place).0)] += 1);
         let live_in = |segment: &Segment| live_rows[usize::from(segment.entry.number)];
@@ -83,15 +83,15 @@ impl Merge {
         records: &Records,
         kept: Vec<Arc<Segment>>,
         vertices: impl Iterator<Item = (Address, u32)>,
-    ) -> Plan {
+    ) -> MergePlan {
         let mut stays = [false; 1 << u8::BITS];
         kept.iter().for_each(|segment| stays[usize::from(segment.entry.number)] = true);
         let moved = vertices.filter(|&(_, place)| !stays[usize::from(split(place).0)]);
-        let moves = moved.map(|(address, from)| Move { address, from, to: from }).collect();
-        Plan(Self { kept, written: None, tail_end_row: records.tail.end_row(), moves })
+        let moves = moved.map(|(address, from)| MovedRecord { address, from, to: from }).collect();
+        MergePlan(Self { kept, written: None, tail_end_row: records.tail.end_row(), moves })
     }
 
-    pub fn moves(&self) -> &[Move] {
+    pub fn moves(&self) -> &[MovedRecord] {
         &self.moves
     }
 
@@ -119,11 +119,12 @@ fn is_wasteful(live: u64, rows: u64, patience: f64) -> bool {
 }
 
 /// Writes the records as a new segment, and fills in where each went.
-fn copy(blobs: &Blobs, records: &Records, moves: &mut [Move]) -> Result<Arc<Segment>> {
+fn copy(blobs: &Blobs, records: &Records, moves: &mut [MovedRecord]) -> Result<Arc<Segment>> {
     let number = (TAIL + 1..).find(|&n| records.segment(n).is_none()).expect("a number is free");
     let mut writer = SegmentWriter::numbered(blobs, &records.schema, number)?;
-    let mut cursors: Vec<_> = records.segments.iter().map(|segment| Cursor::new(segment)).collect();
-    for Move { from, to, .. } in moves {
+    let mut cursors: Vec<_> =
+        records.segments.iter().map(|segment| SegmentCursor::new(segment)).collect();
+    for MovedRecord { from, to, .. } in moves {
         let (source, row) = split(*from);
         let record = match cursors.iter_mut().find(|c| c.segment.entry.number == source) {
             Some(cursor) => cursor.seek(row)?,
@@ -136,13 +137,13 @@ fn copy(blobs: &Blobs, records: &Records, moves: &mut [Move]) -> Result<Arc<Segm
 }
 
 /// Reads a segment a chunk at a time.
-struct Cursor<'a> {
+struct SegmentCursor<'a> {
     segment: &'a Segment,
     blocks: Range<usize>,
     payloads: Vec<u8>,
 }
 
-impl<'a> Cursor<'a> {
+impl<'a> SegmentCursor<'a> {
     fn new(segment: &'a Segment) -> Self {
         Self { segment, blocks: 0..0, payloads: Vec::new() }
     }

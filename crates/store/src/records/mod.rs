@@ -11,10 +11,10 @@ use std::sync::Arc;
 
 use trellis_types::Schema;
 
-pub(crate) use self::merge::{Merge, Move};
+pub(crate) use self::merge::{Merge, MovedRecord};
 pub(crate) use self::segment::Segment;
 pub use self::segment::{RecordHandle, SegmentEntry, SegmentWriter};
-use self::tail::Tail;
+use self::tail::RecordTail;
 use crate::{Blobs, Result};
 
 /// A place is a segment's number above this many bits of row.
@@ -92,12 +92,12 @@ impl Located<'_> {
 pub struct Records {
     schema: Schema,
     segments: Vec<Arc<Segment>>,
-    tail: Tail,
+    tail: RecordTail,
 }
 
 impl Records {
     pub fn new(schema: Schema) -> Self {
-        let tail = Tail::new(HEADER_BYTES + schema.vector_bytes());
+        let tail = RecordTail::new(HEADER_BYTES + schema.vector_bytes());
         Self { schema, segments: Vec::new(), tail }
     }
 

@@ -22,13 +22,13 @@ pub struct SegmentEntry {
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct Layout {
+pub(super) struct SegmentLayout {
     pub record_bytes: usize,
     pub block_rows: u32,
     block_pages: u8,
 }
 
-impl Layout {
+impl SegmentLayout {
     /// The smallest block that is at least three quarters full.
     fn of(schema: &Schema) -> Self {
         let record_bytes = HEADER_BYTES + schema.vector_bytes();
@@ -47,13 +47,13 @@ pub(crate) struct Segment {
     pub entry: SegmentEntry,
     pub blob: Blob,
     pub slots: Arc<Slots>,
-    pub(super) layout: Layout,
+    pub(super) layout: SegmentLayout,
 }
 
 impl Segment {
     pub(super) fn open(blobs: &Blobs, schema: &Schema, entry: &SegmentEntry) -> Result<Arc<Self>> {
         let blob = blobs.open(&entry.blob)?;
-        let layout = Layout::of(schema);
+        let layout = SegmentLayout::of(schema);
         let blocks = entry.rows.div_ceil(layout.block_rows);
         if entry.blob.block_bytes() != usize::from(layout.block_pages) * PAGE_BYTES
             || entry.blob.blocks() != u64::from(blocks)
@@ -150,7 +150,7 @@ impl std::fmt::Debug for RecordHandle {
 /// Streams records into a new segment. Later merges are fastest if they come in address order.
 pub struct SegmentWriter {
     writer: BlobWriter,
-    layout: Layout,
+    layout: SegmentLayout,
     number: u8,
     rows: u32,
 }
@@ -172,11 +172,11 @@ impl SegmentWriter {
 
     /// How many consecutive rows one read fetches.
     pub fn rows_per_block(schema: &Schema) -> usize {
-        Layout::of(schema).block_rows as usize
+        SegmentLayout::of(schema).block_rows as usize
     }
 
     pub(super) fn numbered(blobs: &Blobs, schema: &Schema, number: u8) -> Result<Self> {
-        let layout = Layout::of(schema);
+        let layout = SegmentLayout::of(schema);
         let writer = blobs.writer_with(layout.block_pages, u32::from(number))?;
         Ok(Self { writer, layout, number, rows: 0 })
     }

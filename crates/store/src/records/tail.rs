@@ -10,14 +10,14 @@ const CHUNK_ROWS: usize = 64;
 
 /// Rows are numbered in order of arrival, and the numbers wrap around within [`ROW_MASK`].
 #[derive(Clone)]
-pub(super) struct Tail {
+pub(super) struct RecordTail {
     record_bytes: usize,
     chunks: VecDeque<Arc<Vec<u8>>>,
     first_row: u64,
     end_row: u64,
 }
 
-impl Tail {
+impl RecordTail {
     pub fn new(record_bytes: usize) -> Self {
         Self { record_bytes, chunks: VecDeque::new(), first_row: 0, end_row: 0 }
     }
@@ -66,7 +66,7 @@ mod tests {
     #[test]
     fn rows_stay_distinct_when_their_numbers_wrap_around() {
         let start = u64::from(ROW_MASK) + 1 - CHUNK_ROWS as u64;
-        let mut tail = Tail { first_row: start, end_row: start, ..Tail::new(17) };
+        let mut tail = RecordTail { first_row: start, end_row: start, ..RecordTail::new(17) };
         let rows: Vec<u32> =
             (0..200).map(|id| tail.push(Record { id, version: 1, vector: &[7] })).collect();
         assert!(rows.contains(&ROW_MASK) && rows.contains(&0));

@@ -9,7 +9,7 @@ const DEFAULT_VECTOR_NAME: &str = "vector";
 const DEFAULT_ID_NAMES: [&str; 2] = ["id", "ids"];
 
 #[derive(clap::Args, Default)]
-pub struct Columns {
+pub struct ColumnChoice {
     /// A Parquet file's column of vectors [default: `vector`, or its only list of floats]
     #[arg(long, value_name = "NAME")]
     vector_column: Option<String>,
@@ -34,7 +34,7 @@ struct Leaf<'a> {
     descriptor: &'a ColumnDescriptor,
 }
 
-impl Columns {
+impl ColumnChoice {
     /// The index of the column of vectors, and of the column of ids unless rows are to be numbered.
     pub fn choose(&self, schema: &SchemaDescriptor) -> Result<(usize, Option<usize>)> {
         let mut leaves: Vec<_> = (schema.columns().iter().enumerate())

@@ -120,7 +120,7 @@ mod tests {
     use tempfile::NamedTempFile;
 
     use super::*;
-    use crate::files::{Options, open};
+    use crate::files::{ReadOptions, open};
 
     fn export(rows: u64) -> NamedTempFile {
         let file = NamedTempFile::new().unwrap();
@@ -131,7 +131,7 @@ mod tests {
     }
 
     fn is_accepted(file: &NamedTempFile) -> bool {
-        let opened = open(file.path(), &Options::default());
+        let opened = open(file.path(), &ReadOptions::default());
         opened.is_ok_and(|opened| opened.rows.read(0..opened.rows.len()).is_ok())
     }
 
@@ -155,7 +155,7 @@ mod tests {
         let record = || [("file".into(), std::fs::read(export(2)).unwrap())].into();
         let file = NamedTempFile::new().unwrap();
         std::fs::write(&file, &trellis_golden::recorded("export", record)["file"]).unwrap();
-        let opened = open(file.path(), &Options::default()).unwrap();
+        let opened = open(file.path(), &ReadOptions::default()).unwrap();
         let Rows { ids, vectors } = opened.rows.read(0..opened.rows.len()).unwrap();
         assert_eq!((ids, vectors), (vec![0, 7], vec![0.0, 0.5, -1.0, 1.0, 0.5, -1.0]));
         assert_eq!(opened.settings, Some(CollectionSettings::new(3)));

@@ -17,16 +17,16 @@ use anyhow::{Result, bail, ensure};
 use trellis_api::limits::MAX_DIM;
 use trellis_client::{CollectionSettings, RowSource};
 
-use self::columns::Columns;
+use self::columns::ColumnChoice;
 pub use self::export::Export;
 use self::matrix::Matrix;
 use self::parquet::Parquet;
 
 /// How to read a Parquet file.
 #[derive(clap::Args, Default)]
-pub struct Options {
+pub struct ReadOptions {
     #[command(flatten)]
-    columns: Columns,
+    columns: ColumnChoice,
     /// Import an export without verifying it: one that another tool rewrote, or an older one with no checksum
     #[arg(long)]
     skip_checksum: bool,
@@ -39,7 +39,7 @@ pub struct Opened {
 }
 
 /// A file's first bytes decide its format. Only .fbin has none to tell it by, and needs its name.
-pub fn open(path: &Path, options: &Options) -> Result<Opened> {
+pub fn open(path: &Path, options: &ReadOptions) -> Result<Opened> {
     let file = File::open(path)?;
     ensure!(
         file.metadata()?.is_file(),

@@ -17,7 +17,7 @@ use parquet::data_type::DataType;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use trellis_client::{CollectionSettings, RowSource, Rows, SourceError};
 
-use super::{Options, export};
+use super::{ReadOptions, export};
 
 /// More than an import reads at once. Each takes at most 4 MiB.
 const KEPT_BATCHES: usize = 64;
@@ -31,16 +31,16 @@ pub struct Parquet {
     vector_column: usize,
     id_column: Option<usize>,
     dim: usize,
-    reading: Mutex<Reading>,
+    reading: Mutex<DecodeState>,
 }
 
 #[derive(Default)]
-struct Reading {
-    cursor: Option<Cursor>,
+struct DecodeState {
+    cursor: Option<RowCursor>,
     kept: VecDeque<(Range<u64>, Rows)>,
 }
 
-struct Cursor {
+struct RowCursor {
     /// What is left of its row group.
     rows: Range<u64>,
     vectors: ColumnReader,
@@ -49,11 +49,11 @@ struct Cursor {
 }
 
 impl Parquet {
-    pub fn open(file: File, options: &Options) -> Result<Self> {
+    pub fn open(file: File, options: &ReadOptions) -> Result<Self> {
         contained(|| Self::read_footer(file, options))
     }
 
-    fn read_footer(raw: File, options: &Options) -> Result<Self> {
+    fn read_footer(raw: File, options: &ReadOptions) -> Result<Self> {
         let file = SerializedFileReader::new(raw.try_clone()?)
             .context("it is truncated or damaged, or is not Parquet")?;
         let footer = file.metadata().file_metadata();
@@ -79,7 +79,7 @@ impl Parquet {
     }
 
     /// A cursor at the start of the row group that holds `row`.
-    fn cursor_before(&self, row: u64) -> Result<Cursor> {
+    fn cursor_before(&self, row: u64) -> Result<RowCursor> {
         let index = self.groups.partition_point(|group| group.end <= row);
         let rows = self.groups.get(index).context("a row beyond the end was asked for")?.clone();
         let group = self.file.get_row_group(index)?;
@@ -88,7 +88,7 @@ impl Parquet {
             .id_column
             .map(|column| group.metadata().schema_descr().column(column).sort_order());
         let unsigned_ids = order == Some(SortOrder::UNSIGNED);
-        Ok(Cursor {
+        Ok(RowCursor {
             rows,
             vectors: group.get_column_reader(self.vector_column)?,
             ids,
@@ -97,7 +97,7 @@ impl Parquet {
     }
 
     fn gather(&self, mut wanted: Range<u64>) -> Result<Rows> {
-        let Reading { cursor, kept } = &mut *self.reading.lock();
+        let DecodeState { cursor, kept } = &mut *self.reading.lock();
         let mut gathered = Rows::default();
         while !wanted.is_empty() {
             if let Some((held, rows)) = kept.iter().find(|(held, _)| held.contains(&wanted.start)) {
@@ -142,7 +142,7 @@ impl RowSource for Parquet {
     }
 }
 
-impl Cursor {
+impl RowCursor {
     fn advance(&mut self, most_rows: u64, dim: usize) -> Result<(Range<u64>, Rows)> {
         let held = self.rows.start..self.rows.end.min(self.rows.start + most_rows);
         let count = (held.end - held.start) as usize;
@@ -252,7 +252,7 @@ mod tests {
             group.close().unwrap();
         }
         writer.close().unwrap();
-        Parquet::open(file, &Options::default()).unwrap()
+        Parquet::open(file, &ReadOptions::default()).unwrap()
     }
 
     #[test]

@@ -119,7 +119,7 @@ fn import_and_kill(
 }
 
 #[test]
-fn the_death_of_a_builder_or_of_the_conductor_leaves_nothing_and_the_import_can_be_done_again() {
+fn the_death_of_a_builder_or_of_the_orchestrator_leaves_nothing_and_the_import_can_be_done_again() {
     let mut cluster = Cluster::up(4);
     for victim in [2, 0] {
         let error = import_and_kill(&mut cluster, victim, "sending rows").unwrap_err();

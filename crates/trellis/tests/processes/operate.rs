@@ -22,12 +22,17 @@ impl Detached {
         command
     }
 
-    fn roster(&self) -> Value {
+    fn cluster_file(&self) -> Value {
         json(&fs::read_to_string(self.0.path().join("cluster.json")).unwrap())
     }
 
     fn field(&self, field: &str) -> Vec<Value> {
-        self.roster()["servers"].as_array().unwrap().iter().map(|s| s[field].clone()).collect()
+        self.cluster_file()["servers"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .map(|s| s[field].clone())
+            .collect()
     }
 
     fn http(&self, server: usize) -> Http {

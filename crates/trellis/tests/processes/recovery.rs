@@ -125,22 +125,22 @@ fn nothing_is_lost_when_every_disk_is_lost_one_after_another() {
 }
 
 #[test]
-fn a_founder_with_an_empty_disk_and_no_join_flag_is_taken_back() {
+fn a_bootstrap_server_with_an_empty_disk_and_no_join_flag_is_taken_back() {
     let mut cluster = Cluster::up(3);
     let data = Data::import_and_change(&cluster);
     wipe(&mut cluster, 0);
-    let _founder = Manual::start(&cluster, 0, &[]);
+    let _bootstrap_server = Manual::start(&cluster, 0, &[]);
     data.assert_all_found(&cluster.http(0));
     data.assert_whole(&cluster, 0);
 }
 
 #[test]
-fn a_founder_that_founded_a_second_cluster_goes_back_when_its_own_returns() {
+fn a_bootstrap_server_that_founded_a_second_cluster_goes_back_when_its_own_returns() {
     let mut cluster = Cluster::up(3);
     let data = Data::import_and_change(&cluster);
     cluster.kill_all().unwrap();
     wipe(&mut cluster, 0);
-    let _founder = Manual::start(&cluster, 0, &[]);
+    let _bootstrap_server = Manual::start(&cluster, 0, &[]);
     cluster.launch(1).unwrap();
     cluster.launch(2).unwrap();
     eventually("it has the collection again", || cluster.http(0).describe("c").status == 200);
@@ -178,7 +178,7 @@ fn a_server_with_every_file_damaged_is_rebuilt() {
 }
 
 #[test]
-fn a_block_that_goes_bad_under_a_running_server_is_mended_from_a_peer() {
+fn a_block_that_goes_bad_under_a_running_server_is_refetched_from_a_peer() {
     let cluster = Cluster::up(3);
     let data = Data::import(&cluster);
     let mut blobs = files(&data_dir(&cluster, 0), "blob-");
@@ -281,7 +281,7 @@ fn full_disks_refuse_writes_and_go_on_searching() {
 }
 
 #[test]
-fn a_terminated_server_hands_its_leads_over_and_gets_them_back_when_it_returns() {
+fn a_terminated_server_hands_its_leaderships_over_and_gets_them_back_when_it_returns() {
     let mut cluster = Cluster::up(3);
     cluster.http(0).create("c", json!({"dim": 1})).ok();
     let leader = partitions(&cluster.http(0))[0]["leader"].clone();

@@ -69,7 +69,8 @@ fn a_cluster_grows_from_three_servers_to_six_and_drains_one_with_no_request_fail
         cluster.add(3).unwrap();
         assert_eq!(shares_at_rest(&cluster.http(5), 6), [6; 6]);
 
-        // The founder has a vote on the metadata, and the command is asked of that very server.
+        // The bootstrap server has a vote on the metadata, and the command is asked of that very
+        // server.
         let printed = succeed(&mut drain(&cluster, 0, 0));
         assert!(printed.contains("Server 0 is removed"), "{printed}");
         let mut shares = shares_at_rest(&http, 5);

@@ -11,7 +11,7 @@ use trellis_types::{Moment, PartitionId, ServerId};
 
 use self::events::Event;
 use super::host::{Disk, Process, State};
-use crate::{GroupId, Groups, Life, NotTaken, ReadId, Status, Urgency};
+use crate::{GroupId, GroupStatus, Groups, Incarnation, NotTaken, ReadId, Urgency};
 
 pub const GROUP: GroupId = PartitionId(0);
 
@@ -41,7 +41,7 @@ pub struct Server {
 /// The truth about one group.
 #[derive(Default)]
 struct History {
-    founders: Vec<(ServerId, Life)>,
+    initial_members: Vec<(ServerId, Incarnation)>,
     states: BTreeMap<u64, State>,
     settled: u64,
     settled_by_term: BTreeMap<u64, u64>,
@@ -114,23 +114,28 @@ impl Cluster {
             serial: 0,
         };
         (0..size).for_each(|server| cluster.start(server));
-        cluster.wait_until("lives are durable", |c| (0..size).all(|s| c.groups(s).is_admitted()));
+        cluster.wait_until("incarnations are durable", |c| {
+            (0..size).all(|s| c.groups(s).is_admitted())
+        });
         cluster
     }
 
-    /// A cluster in which `GROUP` runs on `founders`, the first leading and all holding leases.
-    pub fn with_group(size: usize, founders: &[usize]) -> Self {
+    /// A cluster in which `GROUP` runs on `initial_members`, the first leading and all holding
+    /// leases.
+    pub fn with_group(size: usize, initial_members: &[usize]) -> Self {
         let mut cluster = Self::new(size, 1);
-        cluster.create(GROUP, founders);
+        cluster.create(GROUP, initial_members);
         cluster.write();
-        cluster.wait_until("all answer", |c| founders.iter().all(|&server| c.answers(server)));
+        cluster
+            .wait_until("all answer", |c| initial_members.iter().all(|&server| c.answers(server)));
         cluster
     }
 
     pub fn create(&mut self, group: GroupId, servers: &[usize]) {
-        let life = |&server: &usize| (ServerId(server as u32), self.groups(server).life());
-        let founders: Vec<_> = servers.iter().map(life).collect();
-        self.histories.insert(group, History { founders, ..History::default() });
+        let incarnation =
+            |&server: &usize| (ServerId(server as u32), self.groups(server).incarnation());
+        let initial_members: Vec<_> = servers.iter().map(incarnation).collect();
+        self.histories.insert(group, History { initial_members, ..History::default() });
         servers.iter().for_each(|&server| self.create_missing(server));
     }
 
@@ -138,7 +143,11 @@ impl Cluster {
     fn create_missing(&mut self, server: usize) {
         let process = self.servers[server].process.as_mut().expect("the server runs");
         for (&group, history) in &self.histories {
-            if process.groups.create(group, &history.founders, State::default().to_manifest()) {
+            if process.groups.create(
+                group,
+                &history.initial_members,
+                State::default().to_manifest(),
+            ) {
                 process.replicas.insert(group, Default::default());
             }
         }
@@ -192,7 +201,7 @@ impl Cluster {
         &self.servers[server].process.as_ref().expect("the server runs").groups
     }
 
-    pub fn status(&self, server: usize) -> Option<Status> {
+    pub fn status(&self, server: usize) -> Option<GroupStatus> {
         self.groups(server).status(GROUP)
     }
 
@@ -226,12 +235,12 @@ impl Cluster {
         self.set_roles(group, replicas, &[]);
     }
 
-    pub fn set_roles(&mut self, group: GroupId, voters: &[usize], readers: &[usize]) {
-        let (voters, readers) = (ids(voters), ids(readers));
+    pub fn set_roles(&mut self, group: GroupId, voters: &[usize], read_replicas: &[usize]) {
+        let (voters, read_replicas) = (ids(voters), ids(read_replicas));
         for server in 0..self.servers.len() {
             if self.is_running(server) {
                 self.act(server, |process| {
-                    process.groups.set_replicas(group, 0, &voters, &readers)
+                    process.groups.set_replicas(group, 0, &voters, &read_replicas)
                 });
             }
         }

@@ -4,19 +4,19 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use trellis_cluster::planner::Health;
-use trellis_cluster::{Command, Generation, Metadata, REPLICAS};
+use trellis_cluster::planner::ClusterHealth;
+use trellis_cluster::{Generation, Metadata, MetadataCommand, REPLICAS};
 use trellis_import::{Plan, Shape, Tolerance};
-use trellis_replica::Progress;
+use trellis_replica::GrowthProgress;
 use trellis_store::BlobId;
 use trellis_types::{CollectionId, Moment, PartitionId, ServerId, Stage};
 
 use super::Done;
 use crate::Lane;
-use crate::job::Sequel;
+use crate::job::JobResult;
 use crate::member::changes::origin;
 use crate::member::collections::Open;
-use crate::member::{Context, balance};
+use crate::member::{MemberContext, balance};
 use crate::wire::{self, GrowthMessage};
 
 /// A generation reads every record, so it waits for writes to one in this many of them.
@@ -33,10 +33,10 @@ pub(super) struct Draft {
     collection: CollectionId,
     from: Stage,
     deadline: Moment,
-    step: Step,
+    step: DraftStep,
 }
 
-enum Step {
+enum DraftStep {
     Sampling(Sampling),
     /// A job is making the new plan.
     Revising,
@@ -57,7 +57,7 @@ struct Sampling {
 }
 
 /// What a revised plan has that the present one lacks: new cells' owners, and new partitions.
-pub struct Additions {
+pub struct PlanAdditions {
     router: BlobId,
     owners: Vec<u32>,
     placements: Vec<Vec<ServerId>>,
@@ -66,17 +66,17 @@ pub struct Additions {
 impl Draft {
     /// Begins a draft, if the collection needs one.
     pub fn begin(
-        cx: &Context,
+        cx: &MemberContext,
         open: &Open,
-        progress: &[&Progress],
+        progress: &[&GrowthProgress],
         tolerance: Tolerance,
     ) -> Option<Self> {
         let (growth, layout) = (cx.config.growth?, &open.layout);
         let (collection, from, dim) = (layout.collection, layout.stage, layout.router.dim());
-        let rows_of = |progress: &&Progress| progress.rows();
+        let rows_of = |progress: &&GrowthProgress| progress.rows();
         let rows: u64 = progress.iter().map(rows_of).sum();
         let writes: u64 = progress.iter().map(|progress| progress.writes).sum();
-        let shape = Shape::new(rows * growth.magnification, cx.roster.live_servers().len());
+        let shape = Shape::new(rows * growth.magnification, cx.liveness.live_servers().len());
         // Its cells were dealt out to suit far fewer servers, which moving replicas cannot mend.
         let is_outgrown = shape.outgrows(layout.partitions.len())
             && rows >= growth.min_writes
@@ -104,19 +104,19 @@ impl Draft {
         let (unsampled, ask_at, points) = (layout.partitions.clone(), cx.now, Vec::new());
         let sampling =
             Sampling { plan, shape, sizes, tolerance, one_in, unsampled, ask_at, points };
-        let step = Step::Sampling(sampling);
+        let step = DraftStep::Sampling(sampling);
         Some(Self { collection, from, deadline: cx.now + GIVE_UP_AFTER, step })
     }
 
-    pub fn is_stale(&self, cx: &Context) -> bool {
+    pub fn is_stale(&self, cx: &MemberContext) -> bool {
         let collection = cx.metadata.collections.get(&self.collection);
         let layout = collection.filter(|c| c.is_visible()).and_then(|c| c.layout.as_ref());
         cx.now >= self.deadline || layout.is_none_or(|layout| layout.stage != self.from)
     }
 
     /// Returns a request for the next sample, if one is due. After the last it starts the revision.
-    pub fn advance(&mut self, cx: &mut Context) -> Option<(ServerId, GrowthMessage)> {
-        let Step::Sampling(sampling) = &mut self.step else { return None };
+    pub fn advance(&mut self, cx: &mut MemberContext) -> Option<(ServerId, GrowthMessage)> {
+        let DraftStep::Sampling(sampling) = &mut self.step else { return None };
         let Some(&partition) = sampling.unsampled.last() else {
             self.revise(cx);
             return None;
@@ -128,7 +128,7 @@ impl Draft {
 
     /// Returns whether it is the sample that was asked for.
     pub fn add_sample(&mut self, now: Moment, of: PartitionId, one_in: u32, new: Vec<f32>) -> bool {
-        let Step::Sampling(sampling) = &mut self.step else { return false };
+        let DraftStep::Sampling(sampling) = &mut self.step else { return false };
         let is_awaited = one_in == sampling.one_in
             && new.len().is_multiple_of(sampling.plan.router.dim())
             && new.iter().all(|x| x.is_finite())
@@ -141,8 +141,9 @@ impl Draft {
         is_awaited
     }
 
-    fn revise(&mut self, cx: &mut Context) {
-        let Step::Sampling(sampling) = std::mem::replace(&mut self.step, Step::Revising) else {
+    fn revise(&mut self, cx: &mut MemberContext) {
+        let DraftStep::Sampling(sampling) = std::mem::replace(&mut self.step, DraftStep::Revising)
+        else {
             unreachable!("a draft is revised after it has been sampled")
         };
         let Sampling { plan, shape, sizes, tolerance, points, .. } = sampling;
@@ -157,55 +158,59 @@ impl Draft {
             let zoned = |server: &ServerId| (*server, metadata.servers[server].zone.as_deref());
             let servers: Vec<_> = able.iter().map(zoned).collect();
             let revised = plan.revise(shape, &sizes, &points, &servers, tolerance);
-            Some(Additions {
+            Some(PlanAdditions {
                 router: blobs.write(&wire::encode(&*revised.router)).ok()?,
                 owners: revised.owners[plan.owners.len()..].to_vec(),
                 placements: revised.placement[plan.placement.len()..].to_vec(),
             })
         };
-        cx.spawn(Lane::Plan, move || Sequel::Growth(Done::Revised(collection, from, revise())));
+        cx.spawn(Lane::Plan, move || JobResult::Growth(Done::Revised(collection, from, revise())));
     }
 
     pub fn is_revising(&self, collection: CollectionId, from: Stage) -> bool {
-        (self.collection, self.from) == (collection, from) && matches!(self.step, Step::Revising)
+        (self.collection, self.from) == (collection, from)
+            && matches!(self.step, DraftStep::Revising)
     }
 
     /// Goes on to offer the new generation, unless one of its partitions cannot be founded.
-    pub fn revised(self, cx: &Context, additions: Additions) -> Option<Self> {
-        let Additions { router, owners, placements } = additions;
+    pub fn revised(self, cx: &MemberContext, additions: PlanAdditions) -> Option<Self> {
+        let PlanAdditions { router, owners, placements } = additions;
         let founded = |servers: Vec<_>| origin(cx, &servers, Bytes::new()).map(|o| (servers, o));
         let partitions = placements.into_iter().map(founded).collect::<Result<_, _>>().ok()?;
-        let step = Step::Offering(Generation { router, owners, partitions });
+        let step = DraftStep::Offering(Generation { router, owners, partitions });
         Some(Self { step, deadline: cx.now + GIVE_UP_AFTER, ..self })
     }
 
     /// The router that servers should fetch, if they are at this stage.
     pub fn offer(&self) -> Option<(CollectionId, Stage, BlobId)> {
-        let Step::Offering(generation) = &self.step else { return None };
+        let DraftStep::Offering(generation) = &self.step else { return None };
         Some((self.collection, self.from, generation.router))
     }
 
     /// The command that begins the generation, to be proposed once every live server has its router.
-    pub fn proposal(&mut self, cx: &Context) -> Option<Command> {
-        let Step::Offering(generation) = &mut self.step else { return None };
+    pub fn proposal(&mut self, cx: &MemberContext) -> Option<MetadataCommand> {
+        let DraftStep::Offering(generation) = &mut self.step else { return None };
         if !can_store_router(cx) {
             return None;
         }
-        // A founder that has lost its disk since the plan was made is in another life, and its
-        // partitions would begin with only two members.
+        // An initial member that has lost its disk since the plan was made is in another
+        // incarnation, and its partitions would begin with only two members.
         for (servers, first) in &mut generation.partitions {
             if let Ok(current) = origin(cx, servers, Bytes::new()) {
                 *first = current;
             }
         }
-        Some(Command::Post(self.collection, self.from, generation.clone()))
+        Some(MetadataCommand::Prepare(self.collection, self.from, generation.clone()))
     }
 }
 
 /// The servers that are up and staying. There are none to use while a zone of the collection has
 /// no such server, because vectors would then move to partitions with a narrower spread.
-fn servers_for_new_partitions(cx: &Context, collection: CollectionId) -> Option<Vec<ServerId>> {
-    let (metadata, mut able) = (&cx.metadata, cx.roster.live_servers());
+fn servers_for_new_partitions(
+    cx: &MemberContext,
+    collection: CollectionId,
+) -> Option<Vec<ServerId>> {
+    let (metadata, mut able) = (&cx.metadata, cx.liveness.live_servers());
     able.retain(|server| !metadata.draining.contains(server));
     let partitions = &metadata.collections.get(&collection)?.layout.as_ref()?.partitions;
     let widest = partitions.iter().map(|&id| metadata.spread(metadata.voters(id))).max()?;
@@ -213,7 +218,7 @@ fn servers_for_new_partitions(cx: &Context, collection: CollectionId) -> Option<
 }
 
 /// Every live server needs a new router, and it must be as safe from loss as the vectors are.
-fn can_store_router(cx: &Context) -> bool {
-    let live = cx.roster.live_servers();
+fn can_store_router(cx: &MemberContext) -> bool {
+    let live = cx.liveness.live_servers();
     live.len() >= REPLICAS.min(cx.metadata.servers.len()) && live.iter().all(|&s| cx.has_room(s))
 }

@@ -9,18 +9,18 @@ mod draft;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use trellis_cluster::planner::Health;
-use trellis_cluster::{Command, METADATA_GROUP};
-use trellis_graph::State;
+use trellis_cluster::planner::ClusterHealth;
+use trellis_cluster::{METADATA_GROUP, MetadataCommand};
+use trellis_graph::SlotState;
 use trellis_import::Tolerance;
-use trellis_replica::Progress;
+use trellis_replica::GrowthProgress;
 use trellis_types::{CollectionId, Moment, PartitionId, Phase, ServerId, Stage};
 
-use self::draft::{Additions, Draft};
-use super::Context;
-use super::changes::Changes;
+use self::draft::{Draft, PlanAdditions};
+use super::MemberContext;
+use super::changes::MetadataChanges;
 use super::collections::Collections;
-use crate::job::Sequel;
+use crate::job::JobResult;
 use crate::wire::{GrowthMessage, GrowthReport, Message};
 use crate::{Channel, Lane};
 
@@ -30,7 +30,7 @@ const ASK_IDLE_EVERY: Duration = Duration::from_secs(1);
 /// A collection that has had no write for this long is taken to be loaded.
 const IDLE_AFTER: Duration = Duration::from_secs(3);
 
-/// Moves cost what upserts do, and can wait. An idle server makes them as fast as they are wired,
+/// Moves cost what upserts do, and can wait. An idle server makes them as fast as they are linked,
 /// but one that is fully taken up by clients' searches goes this many times slower.
 const SLOWEST_MOVES: f32 = 300.0;
 
@@ -49,12 +49,17 @@ pub struct Grower {
 pub enum Done {
     /// The answer for a server that asked for a sample.
     Sampled(ServerId, GrowthMessage),
-    Revised(CollectionId, Stage, Option<Additions>),
+    Revised(CollectionId, Stage, Option<PlanAdditions>),
 }
 
 /// The side of the metadata's leader.
 impl Grower {
-    pub fn tick(&mut self, cx: &mut Context, collections: &mut Collections, changes: &mut Changes) {
+    pub fn tick(
+        &mut self,
+        cx: &mut MemberContext,
+        collections: &mut Collections,
+        changes: &mut MetadataChanges,
+    ) {
         if !cx.leads(METADATA_GROUP) || cx.config.growth.is_none() {
             self.reports.clear();
             self.draft = None;
@@ -64,12 +69,12 @@ impl Grower {
         let mut is_busy = false;
         for (id, collection) in cx.metadata.clone().visible_collections() {
             let Some(stage) = collection.layout.as_ref().map(|l| l.stage) else { continue };
-            is_busy |= !stage.is_settled();
+            is_busy |= !stage.is_stable();
             let tolerance =
                 if self.is_idle(cx, collections, id) { Tolerance::IDLE } else { Tolerance::BUSY };
             let Some(progress) = self.progress_of_all(cx, id) else { continue };
-            if !stage.is_settled() {
-                changes.propose_unasked(cx, Command::Advance(id, stage));
+            if !stage.is_stable() {
+                changes.propose_unasked(cx, MetadataCommand::Advance(id, stage));
             } else if let (None, Some(open)) = (&self.draft, collections.open().get(&id)) {
                 self.draft = Draft::begin(cx, open, &progress, tolerance);
             }
@@ -78,21 +83,21 @@ impl Grower {
         let offer = self.draft.as_ref().and_then(Draft::offer);
         let router_at = |server, id| self.report_of(server, id)?.latest_router;
         if let Some((id, _, router)) = offer
-            && cx.roster.pulses().all(|(server, _)| router_at(server, id) == Some(router))
-            && let Some(post) = self.draft.as_mut().and_then(|draft| draft.proposal(cx))
+            && cx.liveness.heartbeats().all(|(server, _)| router_at(server, id) == Some(router))
+            && let Some(messenger) = self.draft.as_mut().and_then(|draft| draft.proposal(cx))
         {
-            changes.propose_unasked(cx, post);
+            changes.propose_unasked(cx, messenger);
         }
         if cx.now >= self.ask_at {
             let is_busy = is_busy || self.draft.is_some();
             self.ask_at = cx.now + if is_busy { ASK_BUSY_EVERY } else { ASK_IDLE_EVERY };
-            for server in cx.roster.live_servers() {
+            for server in cx.liveness.live_servers() {
                 self.send(cx, collections, server, GrowthMessage::Ask { offer });
             }
         }
     }
 
-    fn advance_draft(&mut self, cx: &mut Context, collections: &mut Collections) {
+    fn advance_draft(&mut self, cx: &mut MemberContext, collections: &mut Collections) {
         self.draft.take_if(|draft| draft.is_stale(cx));
         if let Some((leader, question)) = self.draft.as_mut().and_then(|draft| draft.advance(cx)) {
             self.send(cx, collections, leader, question);
@@ -100,8 +105,8 @@ impl Grower {
     }
 
     /// A collection is not idle until every partition's leader has reported its count of writes.
-    fn is_idle(&mut self, cx: &Context, collections: &Collections, id: CollectionId) -> bool {
-        let reports = cx.roster.pulses().filter_map(|(server, _)| self.report_of(server, id));
+    fn is_idle(&mut self, cx: &MemberContext, collections: &Collections, id: CollectionId) -> bool {
+        let reports = cx.liveness.heartbeats().filter_map(|(server, _)| self.report_of(server, id));
         let led: BTreeMap<_, _> = reports.flat_map(|r| &r.led).map(|(p, led)| (p, led)).collect();
         let add = |sum: u64, partition| Some(sum.saturating_add(led.get(partition)?.writes_ever));
         let writes =
@@ -115,20 +120,24 @@ impl Grower {
     }
 
     /// Every partition's progress, if all have finished the stage and all live servers are at it.
-    fn progress_of_all(&self, cx: &Context, id: CollectionId) -> Option<Vec<&Progress>> {
+    fn progress_of_all(
+        &self,
+        cx: &MemberContext,
+        id: CollectionId,
+    ) -> Option<Vec<&GrowthProgress>> {
         let layout = cx.metadata.collections.get(&id)?.layout.as_ref()?;
         let mut finished = BTreeMap::new();
-        for server in cx.roster.live_servers().into_iter().chain([cx.me]) {
+        for server in cx.liveness.live_servers().into_iter().chain([cx.me]) {
             let report = self.report_of(server, id).filter(|r| r.stage == layout.stage)?;
             let done = report.led.iter().filter(|(_, led)| led.finished == Some(layout.stage));
             finished.extend(done.map(|(partition, progress)| (partition, progress)));
         }
-        if layout.stage.phase == Phase::Posted {
+        if layout.stage.phase == Phase::Preparing {
             // Partitions have nothing to do yet, but searches are about to need the new ones.
             let is_served = |&partition: &PartitionId| {
                 let mut servers = cx.metadata.placement(partition).iter();
                 cx.has_leader(partition)
-                    && servers.all(|&s| !cx.roster.is_up(s) || cx.serves(s, partition))
+                    && servers.all(|&s| !cx.liveness.is_up(s) || cx.serves(s, partition))
             };
             return layout.partitions.iter().all(is_served).then(Vec::new);
         }
@@ -144,7 +153,7 @@ impl Grower {
 impl Grower {
     pub fn handle_message(
         &mut self,
-        cx: &mut Context,
+        cx: &mut MemberContext,
         collections: &mut Collections,
         from: ServerId,
         message: GrowthMessage,
@@ -172,7 +181,12 @@ impl Grower {
         }
     }
 
-    pub fn handle_done(&mut self, cx: &mut Context, collections: &mut Collections, done: Done) {
+    pub fn handle_done(
+        &mut self,
+        cx: &mut MemberContext,
+        collections: &mut Collections,
+        done: Done,
+    ) {
         match done {
             Done::Sampled(asker, sample) => {
                 self.is_sampling = false;
@@ -187,43 +201,51 @@ impl Grower {
     }
 
     /// The points are decoded from their codes, which is near enough and needs no reads.
-    fn sample(&mut self, cx: &mut Context, asker: ServerId, partition: PartitionId, one_in: u32) {
+    fn sample(
+        &mut self,
+        cx: &mut MemberContext,
+        asker: ServerId,
+        partition: PartitionId,
+        one_in: u32,
+    ) {
         let Some(index) = cx.partitions.index(partition).filter(|_| !self.is_sampling) else {
             return;
         };
         self.is_sampling = true;
         let graph = index.read().graph.clone();
         cx.spawn(Lane::Transfer, move || {
-            let live = graph.addresses(State::Wired).chain(graph.addresses(State::Fresh));
+            let live = graph.addresses(SlotState::Linked).chain(graph.addresses(SlotState::Fresh));
             let chosen = live.step_by(one_in.max(1) as usize);
             let points = chosen.filter_map(|address| graph.point(address)).flatten().collect();
             let sample = GrowthMessage::Sample { partition, one_in, points };
-            Sequel::Growth(Done::Sampled(asker, sample))
+            JobResult::Growth(Done::Sampled(asker, sample))
         });
     }
 
     fn send(
         &mut self,
-        cx: &mut Context,
+        cx: &mut MemberContext,
         collections: &mut Collections,
         to: ServerId,
         what: GrowthMessage,
     ) {
         match what {
             _ if to == cx.me => self.handle_message(cx, collections, to, what),
-            GrowthMessage::Sample { .. } => cx.post.send(to, Channel::Bulk, &Message::Growth(what)),
+            GrowthMessage::Sample { .. } => {
+                cx.messenger.send(to, Channel::Bulk, &Message::Growth(what))
+            }
             _ => cx.send(to, Message::Growth(what)),
         }
     }
 }
 
-pub fn pace_moves(cx: &mut Context, search_load: f32) {
+pub fn pace_moves(cx: &mut MemberContext, search_load: f32) {
     let most = cx.config.growth.unwrap_or_default().moves_per_s;
     let slowness = 1.0 + SLOWEST_MOVES * search_load.clamp(0.0, 1.0);
     cx.partitions.pace_moves((most as f32 / slowness) as u32);
 }
 
-fn reports(cx: &Context, collections: &Collections) -> BTreeMap<CollectionId, GrowthReport> {
+fn reports(cx: &MemberContext, collections: &Collections) -> BTreeMap<CollectionId, GrowthReport> {
     let progress = |&partition| Some((partition, cx.partitions.progress(partition)?));
     let reports = collections.open().iter().map(|(&id, open)| {
         let led = open.layout.partitions.iter().filter_map(progress).collect();

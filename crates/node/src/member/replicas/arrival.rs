@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use trellis_cluster::{Origin, REPLICAS};
+use trellis_cluster::{PartitionOrigin, REPLICAS};
 use trellis_consensus::Snapshot;
 use trellis_replica::Stored;
 use trellis_store::Error;
@@ -12,21 +12,21 @@ use trellis_types::{PartitionId, ServerId};
 
 use super::checkpoints::blobs_of;
 use super::repair::Damage;
-use super::{Chore, Done, Replica, Replicas, layout_of};
-use crate::job::Sequel;
-use crate::member::Context;
-use crate::member::transfer::{self, Failure, Purpose};
+use super::{Done, FileTask, LocalReplica, Replicas, layout_of};
+use crate::job::JobResult;
+use crate::member::MemberContext;
+use crate::member::transfer::{self, TransferFailure, TransferPurpose};
 
 /// How many replicas may be fetched at once.
 const MAX_ARRIVALS: usize = 3;
 
 pub enum Arrival {
     /// What the partition's group begins with.
-    First(Arc<Origin>),
+    First(Arc<PartitionOrigin>),
     /// A leader's checkpoint, for a replica that its log can no longer help.
     Snapshot(Snapshot),
     /// A peer's checkpoint, for a replica that cannot read its own. Raft is not involved.
-    Loan { index: u64, manifest: Bytes },
+    PeerCheckpoint { index: u64, manifest: Bytes },
 }
 
 impl Arrival {
@@ -37,7 +37,7 @@ impl Arrival {
             Self::Snapshot(Snapshot { checkpoint, .. }) => {
                 (checkpoint.index, checkpoint.manifest.clone())
             }
-            Self::Loan { index, manifest } => (*index, manifest.clone()),
+            Self::PeerCheckpoint { index, manifest } => (*index, manifest.clone()),
         }
     }
 }
@@ -46,29 +46,30 @@ impl Replicas {
     /// Does nothing if it cannot begin now. Every kind of arrival is offered again.
     pub(super) fn receive(
         &mut self,
-        cx: &mut Context,
+        cx: &mut MemberContext,
         id: PartitionId,
         from: ServerId,
         arrival: Arrival,
     ) {
         let placement = cx.metadata.placement(id);
         let is_move = cx.servers_serving(id).count() >= REPLICAS && placement.len() > REPLICAS;
-        // A voter that the placement has given up may still be needed for a majority. So may a
-        // founder that was away when an empty partition began.
+        // A voter that the placement has given up may still be needed for a majority. So may an
+        // initial member that was away when an empty partition began.
         let (purpose, is_needed) = match &arrival {
-            Arrival::First(origin) => {
-                (Purpose::Start, origin.manifest.is_empty() && cx.groups.leader(id).is_none())
-            }
-            _ => (if is_move { Purpose::Move } else { Purpose::Repair }, true),
+            Arrival::First(origin) => (
+                TransferPurpose::Start,
+                origin.manifest.is_empty() && cx.groups.leader(id).is_none(),
+            ),
+            _ => (if is_move { TransferPurpose::Move } else { TransferPurpose::Repair }, true),
         };
         let can_begin = (placement.contains(&cx.me) || is_needed)
             && layout_of(cx, id).is_some()
-            && !cx.roster.is_own_disk_full()
-            && self.doing(Chore::Arrive) < MAX_ARRIVALS;
-        if !(can_begin && self.begin(id, Chore::Arrive)) {
+            && !cx.liveness.is_own_disk_full()
+            && self.doing(FileTask::Arrive) < MAX_ARRIVALS;
+        if !(can_begin && self.begin(id, FileTask::Arrive)) {
             return;
         }
-        let others = placement.iter().copied().filter(|&server| cx.roster.is_up(server));
+        let others = placement.iter().copied().filter(|&server| cx.liveness.is_up(server));
         let sources = std::iter::once(from).chain(others).collect();
         let mut wanted = blobs_of(&arrival.checkpoint().1);
         // A replica that has only fallen behind shares its largest blobs with its peers. They need
@@ -77,46 +78,58 @@ impl Replicas {
             let own = replica.checkpoints.blobs();
             wanted.retain(|blob| !own.contains(blob));
         }
-        let then = move |fetched| Sequel::Replica(id, Done::Fetched(arrival, fetched));
+        let then = move |fetched| JobResult::Replica(id, Done::Fetched(arrival, fetched));
         transfer::fetch(cx, id, wanted, sources, purpose, then);
     }
 
-    pub(super) fn handle_fetch_failed(&mut self, cx: &mut Context, id: PartitionId, why: &Failure) {
-        if let Failure::Disk(error @ Error::Unreadable(_)) = why {
+    pub(super) fn handle_fetch_failed(
+        &mut self,
+        cx: &mut MemberContext,
+        id: PartitionId,
+        why: &TransferFailure,
+    ) {
+        if let TransferFailure::Disk(error @ Error::Unreadable(_)) = why {
             self.handle_damage(cx, id, error);
         }
         self.try_again_later(cx, id, why);
     }
 
     /// Switches to a peer's state, if it is still wanted. Raft's events must be drained first.
-    pub fn install(&mut self, cx: &mut Context, id: PartitionId, arrival: Arrival, stored: Stored) {
+    pub fn install(
+        &mut self,
+        cx: &mut MemberContext,
+        id: PartitionId,
+        arrival: Arrival,
+        stored: Stored,
+    ) {
         let (index, manifest) = arrival.checkpoint();
-        let is_loan = matches!(arrival, Arrival::Loan { .. });
+        let is_peer_checkpoint = matches!(arrival, Arrival::PeerCheckpoint { .. });
         if !self.accept(cx, id, arrival) {
             return;
         }
-        // A loan's blobs are needed until the log names a checkpoint that is taken after now.
+        // A peer checkpoint's blobs are needed until the log names a checkpoint that is taken after
+        // now.
         let kept_until = cx.groups.status(id).map_or(index, |status| status.applied.max(index));
-        let replica = self.all.entry(id).or_insert_with(|| Replica::new(id));
-        replica.checkpoints.add(kept_until, manifest, is_loan);
+        let replica = self.all.entry(id).or_insert_with(|| LocalReplica::new(id));
+        replica.checkpoints.add(kept_until, manifest, is_peer_checkpoint);
         replica.damage = Damage::default();
         self.start(cx, id, index, stored);
     }
 
-    fn accept(&mut self, cx: &mut Context, id: PartitionId, arrival: Arrival) -> bool {
+    fn accept(&mut self, cx: &mut MemberContext, id: PartitionId, arrival: Arrival) -> bool {
         match arrival {
             Arrival::First(origin) => {
                 self.founded.insert(id);
-                cx.groups.create(id, &origin.founders, origin.manifest.clone())
+                cx.groups.create(id, &origin.initial_members, origin.manifest.clone())
             }
             Arrival::Snapshot(snapshot) => {
                 let index = snapshot.checkpoint.index;
                 tracing::info!(partition = %id, index, "installing a snapshot");
                 cx.groups.install(snapshot)
             }
-            Arrival::Loan { index, .. } => {
+            Arrival::PeerCheckpoint { index, .. } => {
                 tracing::info!(partition = %id, index, "starting again from a peer's checkpoint");
-                self.all.get(&id).is_some_and(|replica| replica.can_take_loan(cx, index))
+                self.all.get(&id).is_some_and(|replica| replica.can_take_peer_checkpoint(cx, index))
             }
         }
     }

@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use trellis_consensus::Mark;
-use trellis_replica::Checkpoint;
+use trellis_replica::ReplicaCheckpoint;
 use trellis_store::{BlobId, Error, Manifest};
 use trellis_types::{Moment, PartitionId};
 
-use super::{Chore, Done, Replica, Replicas};
+use super::{Done, FileTask, LocalReplica, Replicas};
 use crate::Lane;
-use crate::job::Sequel;
-use crate::member::Context;
+use crate::job::JobResult;
+use crate::member::MemberContext;
 use crate::member::transfer::Transfers;
 
 const RETRY_AFTER: Duration = Duration::from_secs(3);
@@ -49,10 +49,11 @@ impl Checkpoints {
         self.newest().map(|(_, manifest)| blobs_of(manifest)).unwrap_or_default()
     }
 
-    /// Adds a peer's checkpoint. A loan is not in the log, so the replica must soon take its own.
-    pub(super) fn add(&mut self, kept_until: u64, manifest: Bytes, is_loan: bool) {
+    /// Adds a peer's checkpoint. A peer checkpoint is not in the log, so the replica must soon take
+    /// its own.
+    pub(super) fn add(&mut self, kept_until: u64, manifest: Bytes, is_peer_checkpoint: bool) {
         self.kept.push((kept_until, manifest));
-        self.is_wanted = is_loan;
+        self.is_wanted = is_peer_checkpoint;
     }
 
     pub(super) fn want(&mut self) {
@@ -71,41 +72,46 @@ impl Checkpoints {
 }
 
 /// What the job that writes a checkpoint gives back.
-pub struct Written {
+pub struct WrittenCheckpoint {
     mark: Mark,
     started: Moment,
-    checkpoint: Result<Box<Checkpoint>, Error>,
+    checkpoint: Result<Box<ReplicaCheckpoint>, Error>,
 }
 
 pub(super) fn blobs_of(manifest: &[u8]) -> Vec<BlobId> {
     Manifest::decode(manifest).map(|manifest| manifest.blobs().collect()).unwrap_or_default()
 }
 
-/// The blobs that an imported partition began with, while one of its founders may not have started.
-/// That founder cannot vote without them, and with no leader it can be sent no snapshot instead.
-fn blobs_for_late_founders(cx: &Context, id: PartitionId) -> Option<Vec<BlobId>> {
+/// The blobs that an imported partition began with, while one of its initial members may not have
+/// started. That initial member cannot vote without them, and with no leader it can be sent no
+/// snapshot instead.
+fn blobs_for_late_initial_members(cx: &MemberContext, id: PartitionId) -> Option<Vec<BlobId>> {
     let partition = cx.metadata.partitions.get(&id)?;
     let origin = partition.origin.as_ref()?;
-    let is_late = |&(founder, _): &(_, _)| {
-        partition.placement.contains(&founder) && cx.servers_serving(id).all(|s| s != founder)
+    let is_late = |&(initial_member, _): &(_, _)| {
+        partition.placement.contains(&initial_member)
+            && cx.servers_serving(id).all(|s| s != initial_member)
     };
-    origin.founders.iter().any(is_late).then(|| blobs_of(&origin.manifest))
+    origin.initial_members.iter().any(is_late).then(|| blobs_of(&origin.manifest))
 }
 
 impl Replicas {
     /// One at a time, which bounds both the RAM that they take and the disk's queue.
-    pub fn checkpoint_next(&mut self, cx: &mut Context) {
-        if self.doing(Chore::Checkpoint) == 0
+    pub fn checkpoint_next(&mut self, cx: &mut MemberContext) {
+        if self.doing(FileTask::Checkpoint) == 0
             && let Some(id) = self.next_to_checkpoint(cx)
             && let Some(mark) = cx.groups.mark(id)
             && let Some(capture) = cx.partitions.capture(id, self.all[&id].damage.is_known())
         {
-            self.begin(id, Chore::Checkpoint);
+            self.begin(id, FileTask::Checkpoint);
             self.last_checkpointed = id;
             let (blobs, started) = (cx.blobs(id), cx.now);
             cx.spawn(Lane::Slow, move || {
                 let checkpoint = capture.write(&blobs).map(Box::new);
-                Sequel::Replica(id, Done::Checkpointed(Written { mark, started, checkpoint }))
+                JobResult::Replica(
+                    id,
+                    Done::Checkpointed(WrittenCheckpoint { mark, started, checkpoint }),
+                )
             });
         }
     }
@@ -113,12 +119,16 @@ impl Replicas {
     /// Those that have a reason of their own take turns, and one that another server waits for goes
     /// first. Otherwise, when too much is unsaved, it is the one with the most. That spreads the
     /// checkpoints of replicas that change alike.
-    fn next_to_checkpoint(&self, cx: &Context) -> Option<PartitionId> {
+    fn next_to_checkpoint(&self, cx: &MemberContext) -> Option<PartitionId> {
         let ready = self.all.values().filter(|r| {
-            r.is_current() && cx.now >= r.checkpoints.retry_at && !self.chores.contains_key(&r.id)
+            r.is_current()
+                && cx.now >= r.checkpoints.retry_at
+                && !self.file_tasks.contains_key(&r.id)
         });
-        let is_due = |r: &&Replica| r.checkpoints.is_wanted || cx.partitions.checkpoint_due(r.id);
-        let turn = |r: &&Replica| (!r.checkpoints.is_awaited, r.id <= self.last_checkpointed, r.id);
+        let is_due =
+            |r: &&LocalReplica| r.checkpoints.is_wanted || cx.partitions.checkpoint_due(r.id);
+        let turn =
+            |r: &&LocalReplica| (!r.checkpoints.is_awaited, r.id <= self.last_checkpointed, r.id);
         ready.clone().filter(is_due).min_by_key(turn).map(|r| r.id).or_else(|| {
             let unsaved = ready.map(|r| (cx.partitions.unsaved_bytes(r.id), r.id));
             let total_bytes: u64 = unsaved.clone().map(|(bytes, _)| bytes).sum();
@@ -127,29 +137,34 @@ impl Replicas {
         })
     }
 
-    pub fn collect_garbage(&mut self, cx: &mut Context, transfers: &Transfers) {
+    pub fn collect_garbage(&mut self, cx: &mut MemberContext, transfers: &Transfers) {
         for id in self.those(|replica| replica.checkpoints.has_garbage && replica.is_current()) {
             self.collect(cx, transfers, id);
         }
     }
 
     /// Removes the blobs that the owner's replica does not need, or all of them if it has none.
-    pub fn collect(&mut self, cx: &mut Context, transfers: &Transfers, owner: PartitionId) {
-        if !transfers.is_wanted(owner, cx.now) && self.begin(owner, Chore::Collect) {
+    pub fn collect(&mut self, cx: &mut MemberContext, transfers: &Transfers, owner: PartitionId) {
+        if !transfers.is_wanted(owner, cx.now) && self.begin(owner, FileTask::Collect) {
             let (blobs, mut keep) = (cx.blobs(owner), Vec::new());
-            if let Some(Replica { checkpoints, .. }) = self.all.get_mut(&owner) {
+            if let Some(LocalReplica { checkpoints, .. }) = self.all.get_mut(&owner) {
                 checkpoints.has_garbage = false;
                 keep.extend(checkpoints.kept.iter().flat_map(|(_, manifest)| blobs_of(manifest)));
-                keep.extend(blobs_for_late_founders(cx, owner).unwrap_or_default());
+                keep.extend(blobs_for_late_initial_members(cx, owner).unwrap_or_default());
             }
-            let remove = move || Sequel::Replica(owner, Done::Collected(blobs.retain(keep)));
+            let remove = move || JobResult::Replica(owner, Done::Collected(blobs.retain(keep)));
             cx.spawn(Lane::Transfer, remove);
         }
     }
 
-    pub(super) fn handle_written(&mut self, cx: &mut Context, id: PartitionId, written: Written) {
-        let Written { mark, started, checkpoint } = written;
-        let Some(Replica { checkpoints, .. }) = self.all.get_mut(&id) else { return };
+    pub(super) fn handle_written(
+        &mut self,
+        cx: &mut MemberContext,
+        id: PartitionId,
+        written: WrittenCheckpoint,
+    ) {
+        let WrittenCheckpoint { mark, started, checkpoint } = written;
+        let Some(LocalReplica { checkpoints, .. }) = self.all.get_mut(&id) else { return };
         checkpoints.is_wanted = checkpoint.is_err();
         checkpoints.is_awaited = false;
         checkpoints.has_garbage = true;

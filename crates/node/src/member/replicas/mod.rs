@@ -1,7 +1,8 @@
-//! The life of the local replicas: how each starts, is loaded, follows its Raft group, and ends.
+//! The life cycle of the local replicas: how each starts, is loaded, follows its Raft group, and
+//! ends.
 //!
 //! A replica votes as soon as its log is read, but answers only once its state is in memory and
-//! has caught up. Its files are worked on by one [`Chore`] at a time.
+//! has caught up. Its files are worked on by one [`FileTask`] at a time.
 
 mod arrival;
 mod checkpoints;
@@ -16,19 +17,19 @@ use std::time::Duration;
 use bytes::Bytes;
 use trellis_cluster::METADATA_GROUP;
 use trellis_consensus::{Groups, Output as Event};
-use trellis_replica::{Layout, Stored};
+use trellis_replica::{Stored, WriteLayout};
 use trellis_store::{Error, Manifest};
 use trellis_types::format::Unreadable;
 use trellis_types::{Moment, PartitionId};
 
 use self::arrival::Arrival;
-use self::repair::Wound;
+use self::repair::DamagedBlob;
+pub use self::replica::LocalReplica;
 use self::replica::Presence;
-pub use self::replica::Replica;
-use super::transfer::Failure;
-use super::{Context, unreadable};
+use super::transfer::TransferFailure;
+use super::{MemberContext, unreadable};
 use crate::Lane;
-use crate::job::Sequel;
+use crate::job::JobResult;
 
 /// How much of a backlog one turn applies, so that heartbeats go on meanwhile.
 const REPLAY_BYTES_PER_TURN: usize = 256 << 10;
@@ -36,8 +37,8 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Replicas {
-    all: BTreeMap<PartitionId, Replica>,
-    chores: BTreeMap<PartitionId, Chore>,
+    all: BTreeMap<PartitionId, LocalReplica>,
+    file_tasks: BTreeMap<PartitionId, FileTask>,
     /// When to try again to found or load a replica.
     retry_at: BTreeMap<PartitionId, Moment>,
     /// The partitions that it is too late to found, because this server has been in them.
@@ -47,7 +48,7 @@ pub struct Replicas {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Chore {
+enum FileTask {
     /// Fetching and reading a checkpoint from another server.
     Arrive,
     /// Reading its own checkpoint into memory.
@@ -56,24 +57,24 @@ enum Chore {
     /// Removing the blobs that no checkpoint needs.
     Collect,
     /// Replacing damaged blobs.
-    Mend,
+    Refetch,
 }
 
-/// The steps of chores, each of which is a job or a fetch.
+/// The steps of file tasks, each of which is a job or a fetch.
 pub enum Done {
-    Fetched(Arrival, Result<(), Failure>),
+    Fetched(Arrival, Result<(), TransferFailure>),
     /// The state is `None` if the collection was gone before it could be read.
-    Read(Source, Option<Result<Box<Stored>, Error>>),
-    Checkpointed(checkpoints::Written),
+    Read(CheckpointSource, Option<Result<Box<Stored>, Error>>),
+    Checkpointed(checkpoints::WrittenCheckpoint),
     Collected(Result<(), Error>),
-    Examined(Vec<Wound>),
-    Refetched(Vec<Wound>),
+    Examined(Vec<DamagedBlob>),
+    Refetched(Vec<DamagedBlob>),
     /// Whether every file is now sound.
     Patched(bool),
 }
 
 /// Whose checkpoint is being read.
-pub enum Source {
+pub enum CheckpointSource {
     Own { index: u64 },
     Peer(Arrival),
 }
@@ -81,15 +82,16 @@ pub enum Source {
 impl Replicas {
     pub fn recover(groups: &Groups) -> Self {
         let found = groups.checkpoints().filter(|&(id, _)| id != METADATA_GROUP);
-        let all: BTreeMap<_, _> = found.map(|(id, at)| (id, Replica::on_disk(id, at))).collect();
+        let all: BTreeMap<_, _> =
+            found.map(|(id, at)| (id, LocalReplica::on_disk(id, at))).collect();
         Self { founded: all.keys().copied().collect(), all, ..Self::default() }
     }
 
-    pub fn all(&self) -> &BTreeMap<PartitionId, Replica> {
+    pub fn all(&self) -> &BTreeMap<PartitionId, LocalReplica> {
         &self.all
     }
 
-    pub fn those(&self, is_wanted: impl Fn(&Replica) -> bool) -> Vec<PartitionId> {
+    pub fn those(&self, is_wanted: impl Fn(&LocalReplica) -> bool) -> Vec<PartitionId> {
         self.all.iter().filter(|(_, replica)| is_wanted(replica)).map(|(&id, _)| id).collect()
     }
 
@@ -98,7 +100,7 @@ impl Replicas {
     }
 
     /// Handles what Raft says of a partition's group.
-    pub fn handle_event(&mut self, cx: &mut Context, id: PartitionId, event: Event) {
+    pub fn handle_event(&mut self, cx: &mut MemberContext, id: PartitionId, event: Event) {
         match (event, self.all.get_mut(&id)) {
             (Event::Fetch { from, snapshot }, _) => {
                 self.receive(cx, id, from, Arrival::Snapshot(snapshot))
@@ -118,25 +120,29 @@ impl Replicas {
     /// Returns a peer's state that has been read, for [`install`](Self::install).
     pub fn handle_done(
         &mut self,
-        cx: &mut Context,
+        cx: &mut MemberContext,
         id: PartitionId,
         done: Done,
     ) -> Option<(Arrival, Stored)> {
-        // A chore ends with any step but these.
+        // A file task ends with any step but these.
         if !matches!(done, Done::Fetched(_, Ok(())) | Done::Examined(_) | Done::Refetched(_)) {
-            self.chores.remove(&id);
+            self.file_tasks.remove(&id);
         }
         match done {
             Done::Fetched(arrival, Ok(())) => {
-                read_checkpoint(cx, id, arrival.checkpoint().1, Source::Peer(arrival))
+                read_checkpoint(cx, id, arrival.checkpoint().1, CheckpointSource::Peer(arrival))
             }
             Done::Fetched(_, Err(failure)) => self.handle_fetch_failed(cx, id, &failure),
             Done::Read(source, stored) => {
                 cx.is_stale = true;
                 match (source, stored.filter(|_| !cx.metadata.is_dropped(id))?) {
-                    (Source::Own { .. }, _) if !self.all.contains_key(&id) => {}
-                    (Source::Own { index }, Ok(stored)) => self.start(cx, id, index, *stored),
-                    (Source::Peer(arrival), Ok(stored)) => return Some((arrival, *stored)),
+                    (CheckpointSource::Own { .. }, _) if !self.all.contains_key(&id) => {}
+                    (CheckpointSource::Own { index }, Ok(stored)) => {
+                        self.start(cx, id, index, *stored)
+                    }
+                    (CheckpointSource::Peer(arrival), Ok(stored)) => {
+                        return Some((arrival, *stored));
+                    }
                     (_, Err(error)) => {
                         self.try_again_later(cx, id, &error);
                         self.handle_damage(cx, id, &error);
@@ -148,22 +154,28 @@ impl Replicas {
             Done::Collected(Err(error)) => {
                 tracing::warn!(owner = %id, "cannot remove old blobs: {error}")
             }
-            Done::Examined(wounds) => repair::refetch(cx, id, wounds),
-            Done::Refetched(wounds) => repair::patch_open_files(cx, id, wounds),
-            Done::Patched(is_sound) => self.all.get_mut(&id)?.handle_mended(cx, is_sound),
+            Done::Examined(damaged_blobs) => repair::refetch(cx, id, damaged_blobs),
+            Done::Refetched(damaged_blobs) => repair::patch_open_files(cx, id, damaged_blobs),
+            Done::Patched(is_sound) => self.all.get_mut(&id)?.handle_refetched(cx, is_sound),
         }
         None
     }
 
     /// Halts a group's replica, which has met something that it cannot decode.
-    pub fn halt(&mut self, cx: &mut Context, id: PartitionId, at: impl Display, why: &Unreadable) {
+    pub fn halt(
+        &mut self,
+        cx: &mut MemberContext,
+        id: PartitionId,
+        at: impl Display,
+        why: &Unreadable,
+    ) {
         match self.all.get_mut(&id) {
             Some(replica) => replica.halt(cx, at, why),
             None => _ = unreadable::halt(cx, id, at, why),
         }
     }
 
-    pub fn retire_dropped(&mut self, cx: &mut Context) {
+    pub fn retire_dropped(&mut self, cx: &mut MemberContext) {
         let is_kept = |id: &PartitionId| !cx.metadata.is_dropped(*id);
         self.all.keys().filter(|id| !is_kept(id)).for_each(|&id| cx.groups.retire(id));
         self.founded.retain(is_kept);
@@ -171,14 +183,15 @@ impl Replicas {
     }
 
     /// Loads the replicas that are on disk, and founds those that this server should.
-    pub fn start_missing(&mut self, cx: &mut Context) {
-        let founder = (cx.me, cx.groups.life());
+    pub fn start_missing(&mut self, cx: &mut MemberContext) {
+        let initial_member = (cx.me, cx.groups.incarnation());
         for (&id, partition) in &cx.metadata.clone().partitions {
             match (self.all.get(&id), &partition.origin) {
                 _ if self.retry_at.get(&id).is_some_and(|&at| cx.now < at) => {}
                 (Some(replica), _) if replica.presence() == Presence::OnDisk => self.load(cx, id),
                 (None, Some(origin))
-                    if origin.founders.contains(&founder) && !self.founded.contains(&id) =>
+                    if origin.initial_members.contains(&initial_member)
+                        && !self.founded.contains(&id) =>
                 {
                     self.receive(cx, id, origin.builder, Arrival::First(origin.clone()))
                 }
@@ -188,7 +201,7 @@ impl Replicas {
     }
 
     /// Applies a share of the backlogs.
-    pub fn replay(&mut self, cx: &mut Context) {
+    pub fn replay(&mut self, cx: &mut MemberContext) {
         let mut budget_bytes = REPLAY_BYTES_PER_TURN;
         let mut replaying = self.all.values_mut().filter(|r| r.presence() == Presence::Replaying);
         replaying.try_for_each(|replica| replica.replay(cx, &mut budget_bytes));
@@ -196,26 +209,27 @@ impl Replicas {
 
     /// A server that is starting answers slowly until it has replayed everything. Were its first
     /// replicas to take leases meanwhile, writes throughout the cluster would go at that pace.
-    pub fn ask_for_leases(&self, cx: &mut Context, was_ever_ready: bool) {
-        let is_starting = !was_ever_ready && (self.is_replaying() || self.doing(Chore::Load) > 0);
+    pub fn ask_for_leases(&self, cx: &mut MemberContext, was_ever_ready: bool) {
+        let is_starting =
+            !was_ever_ready && (self.is_replaying() || self.doing(FileTask::Load) > 0);
         for (&id, replica) in &self.all {
             cx.groups.set_wants_lease(id, replica.is_current() && !is_starting);
         }
     }
 
-    fn load(&mut self, cx: &mut Context, id: PartitionId) {
+    fn load(&mut self, cx: &mut MemberContext, id: PartitionId) {
         let replica = &self.all[&id];
         if let Some((index, manifest)) = replica.checkpoints.newest().cloned()
             && !replica.damage.is_known()
             && layout_of(cx, id).is_some()
-            && self.begin(id, Chore::Load)
+            && self.begin(id, FileTask::Load)
         {
-            read_checkpoint(cx, id, manifest, Source::Own { index });
+            read_checkpoint(cx, id, manifest, CheckpointSource::Own { index });
         }
     }
 
     /// Switches a replica to a state that covers the log up to `index`.
-    fn start(&mut self, cx: &mut Context, id: PartitionId, index: u64, stored: Stored) {
+    fn start(&mut self, cx: &mut MemberContext, id: PartitionId, index: u64, stored: Stored) {
         if let (Some(layout), Some(replica)) = (layout_of(cx, id), self.all.get_mut(&id))
             && replica.presence() != Presence::Halted
         {
@@ -226,33 +240,38 @@ impl Replicas {
         }
     }
 
-    fn try_again_later(&mut self, cx: &Context, id: PartitionId, why: &dyn Display) {
+    fn try_again_later(&mut self, cx: &MemberContext, id: PartitionId, why: &dyn Display) {
         tracing::warn!(partition = %id, "cannot start the replica yet: {why}");
         self.retry_at.insert(id, cx.now + RETRY_AFTER);
     }
 
-    /// Takes a partition's files for a chore, unless another has them.
-    fn begin(&mut self, id: PartitionId, chore: Chore) -> bool {
-        let is_free = !self.chores.contains_key(&id);
-        self.chores.entry(id).or_insert(chore);
+    /// Takes a partition's files for a file task, unless another has them.
+    fn begin(&mut self, id: PartitionId, file_task: FileTask) -> bool {
+        let is_free = !self.file_tasks.contains_key(&id);
+        self.file_tasks.entry(id).or_insert(file_task);
         is_free
     }
 
-    fn doing(&self, chore: Chore) -> usize {
-        self.chores.values().filter(|&&other| other == chore).count()
+    fn doing(&self, file_task: FileTask) -> usize {
+        self.file_tasks.values().filter(|&&other| other == file_task).count()
     }
 }
 
-fn read_checkpoint(cx: &mut Context, id: PartitionId, manifest: Bytes, source: Source) {
+fn read_checkpoint(
+    cx: &mut MemberContext,
+    id: PartitionId,
+    manifest: Bytes,
+    source: CheckpointSource,
+) {
     let (blobs, layout) = (cx.blobs(id), layout_of(cx, id));
     let lane = if manifest.is_empty() { Lane::Quick } else { Lane::Slow };
-    let read = move |layout: Arc<Layout>| {
+    let read = move |layout: Arc<WriteLayout>| {
         let manifest = (!manifest.is_empty()).then(|| Manifest::decode(&manifest)).transpose()?;
         Stored::load(&blobs, &layout, manifest.as_ref()).map(Box::new)
     };
-    cx.spawn(lane, move || Sequel::Replica(id, Done::Read(source, layout.map(read))));
+    cx.spawn(lane, move || JobResult::Replica(id, Done::Read(source, layout.map(read))));
 }
 
-fn layout_of(cx: &Context, id: PartitionId) -> Option<Arc<Layout>> {
+fn layout_of(cx: &MemberContext, id: PartitionId) -> Option<Arc<WriteLayout>> {
     cx.partitions.layout(cx.metadata.partitions.get(&id)?.collection).cloned()
 }

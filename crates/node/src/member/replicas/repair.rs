@@ -1,7 +1,7 @@
 //! What becomes of a replica with a blob that cannot be read.
 //!
-//! First it is *mended*: a peer that has the same blob sends it. If none has, the replica takes a
-//! peer's checkpoint on *loan*, applies its own later entries to that, and saves the result. Either
+//! First it is *refetched*: a peer that has the same blob sends it. If none has, the replica takes
+//! a peer's checkpoint instead, applies its own later entries to that, and saves the result. Either
 //! way it keeps its log and its vote, so damage to blobs never costs a group its majority.
 
 use std::fmt::Display;
@@ -12,25 +12,25 @@ use trellis_store::{BlobId, Blobs, Disk, Error, File, Pages};
 use trellis_types::{Moment, PartitionId, ServerId};
 
 use super::arrival::Arrival;
-use super::{Chore, Done, Replica, Replicas};
+use super::{Done, FileTask, LocalReplica, Replicas};
 use crate::Lane;
-use crate::job::Sequel;
-use crate::member::Context;
-use crate::member::transfer::{self, Purpose};
-use crate::wire::{LoanMessage, Message};
+use crate::job::JobResult;
+use crate::member::MemberContext;
+use crate::member::transfer::{self, TransferPurpose};
+use crate::wire::{Message, PeerCheckpointMessage};
 
 /// A read error may pass, so the first pause is short. It grows, since an attempt reads every file.
-const FIRST_MEND_PAUSE: Duration = Duration::from_secs(1);
-const LONGEST_MEND_PAUSE: Duration = Duration::from_secs(16);
+const FIRST_REFETCH_PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_REFETCH_PAUSE: Duration = Duration::from_secs(16);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 const PATCH_BYTES: u64 = 256 << 10;
 
 #[derive(Default)]
 pub struct Damage {
     is_known: bool,
-    /// Until then, damage shows that the last mending failed or did not help.
-    mend_at: Moment,
-    mend_pause: Duration,
+    /// Until then, damage shows that the last refetching failed or did not help.
+    refetch_at: Moment,
+    refetch_pause: Duration,
     ask_at: Moment,
 }
 
@@ -41,10 +41,10 @@ impl Damage {
 }
 
 /// A damaged blob, and the file that the replica has open for it.
-pub type Wound = (BlobId, Option<Arc<dyn File>>);
+pub type DamagedBlob = (BlobId, Option<Arc<dyn File>>);
 
 impl Replicas {
-    pub fn handle_damage(&mut self, cx: &mut Context, id: PartitionId, error: &Error) {
+    pub fn handle_damage(&mut self, cx: &mut MemberContext, id: PartitionId, error: &Error) {
         match error {
             Error::BadBlob { blob, .. } => self.handle_bad_blob(cx, blob),
             Error::Damaged { .. } => self.note_damage(cx, id, error),
@@ -54,13 +54,13 @@ impl Replicas {
     }
 
     /// A blob that no checkpoint needs any more does not matter.
-    pub fn handle_bad_blob(&mut self, cx: &mut Context, blob: &BlobId) {
+    pub fn handle_bad_blob(&mut self, cx: &mut MemberContext, blob: &BlobId) {
         if self.all.get(&blob.owner).is_some_and(|owner| owner.checkpoints.blobs().contains(blob)) {
             self.note_damage(cx, blob.owner, blob);
         }
     }
 
-    fn note_damage(&mut self, cx: &mut Context, id: PartitionId, what: &dyn Display) {
+    fn note_damage(&mut self, cx: &mut MemberContext, id: PartitionId, what: &dyn Display) {
         if let Some(replica) = self.all.get_mut(&id)
             && !replica.damage.is_known
             && !cx.unreadables.is_halted(id)
@@ -71,101 +71,114 @@ impl Replicas {
         }
     }
 
-    pub fn repair(&mut self, cx: &mut Context) {
+    pub fn repair(&mut self, cx: &mut MemberContext) {
         for (&id, replica) in &mut self.all {
-            if !replica.damage.is_known || self.chores.contains_key(&id) {
+            if !replica.damage.is_known || self.file_tasks.contains_key(&id) {
                 continue;
             }
-            if cx.now >= replica.damage.mend_at {
-                self.chores.insert(id, Chore::Mend);
+            if cx.now >= replica.damage.refetch_at {
+                self.file_tasks.insert(id, FileTask::Refetch);
                 examine(cx, id, replica.checkpoints.blobs());
             } else if cx.now >= replica.damage.ask_at {
-                replica.ask_for_loan(cx);
+                replica.ask_for_peer_checkpoint(cx);
             }
         }
     }
 
-    pub fn handle_loan_message(&mut self, cx: &mut Context, from: ServerId, message: LoanMessage) {
+    pub fn handle_peer_checkpoint_message(
+        &mut self,
+        cx: &mut MemberContext,
+        from: ServerId,
+        message: PeerCheckpointMessage,
+    ) {
         match message {
-            LoanMessage::Want { partition, at_least } => {
+            PeerCheckpointMessage::Want { partition, at_least } => {
                 let Some(replica) = self.all.get_mut(&partition) else { return };
                 let own = cx.groups.checkpoints().find(|&(group, _)| group == partition);
                 match own.map(|(_, checkpoint)| (checkpoint.index, checkpoint.manifest.clone())) {
                     Some((index, manifest)) if index >= at_least => {
-                        let offer = LoanMessage::Offer { partition, index, manifest };
-                        cx.send(from, Message::Loan(offer))
+                        let offer = PeerCheckpointMessage::Offer { partition, index, manifest };
+                        cx.send(from, Message::PeerCheckpoint(offer))
                     }
                     _ => replica.checkpoints.want(),
                 }
             }
-            LoanMessage::Offer { partition, index, manifest } => {
-                if self.all.get(&partition).is_some_and(|own| own.can_take_loan(cx, index)) {
-                    self.receive(cx, partition, from, Arrival::Loan { index, manifest });
+            PeerCheckpointMessage::Offer { partition, index, manifest } => {
+                if self
+                    .all
+                    .get(&partition)
+                    .is_some_and(|own| own.can_take_peer_checkpoint(cx, index))
+                {
+                    self.receive(cx, partition, from, Arrival::PeerCheckpoint { index, manifest });
                 }
             }
         }
     }
 }
 
-impl Replica {
-    fn ask_for_loan(&mut self, cx: &mut Context) {
+impl LocalReplica {
+    fn ask_for_peer_checkpoint(&mut self, cx: &mut MemberContext) {
         let partition = self.id;
         let Some(status) = cx.groups.status(partition) else { return };
         let is_sound = |&server: &ServerId| {
-            cx.roster.condition(server).is_some_and(|c| !c.damaged.contains(&partition))
+            cx.liveness.condition(server).is_some_and(|c| !c.damaged.contains(&partition))
         };
-        let lender = cx.servers_serving(partition).filter(|&server| server != cx.me).find(is_sound);
+        let donor = cx.servers_serving(partition).filter(|&server| server != cx.me).find(is_sound);
         self.damage.ask_at = cx.now + ASK_AGAIN_AFTER;
-        if lender.is_none() || self.backlog_bytes() > cx.config.log_bytes {
-            self.forget_loan();
+        if donor.is_none() || self.backlog_bytes() > cx.config.log_bytes {
+            self.forget_peer_checkpoint();
         }
-        if let Some(lender) = lender
-            && let Some(at_least) = self.prepare_for_loan(status.applied)
+        if let Some(donor) = donor
+            && let Some(at_least) = self.prepare_for_peer_checkpoint(status.applied)
         {
-            cx.send(lender, Message::Loan(LoanMessage::Want { partition, at_least }));
+            cx.send(
+                donor,
+                Message::PeerCheckpoint(PeerCheckpointMessage::Want { partition, at_least }),
+            );
         }
     }
 
-    pub(super) fn handle_mended(&mut self, cx: &mut Context, is_sound: bool) {
+    pub(super) fn handle_refetched(&mut self, cx: &mut MemberContext, is_sound: bool) {
         let damage = &mut self.damage;
-        damage.mend_pause = (2 * damage.mend_pause).clamp(FIRST_MEND_PAUSE, LONGEST_MEND_PAUSE);
-        damage.mend_at = cx.now + damage.mend_pause;
+        damage.refetch_pause =
+            (2 * damage.refetch_pause).clamp(FIRST_REFETCH_PAUSE, LONGEST_REFETCH_PAUSE);
+        damage.refetch_at = cx.now + damage.refetch_pause;
         if is_sound {
             tracing::info!(partition = %self.id, "the replica's files are sound again");
             damage.is_known = false;
-            self.forget_loan();
+            self.forget_peer_checkpoint();
             cx.is_stale = true;
         }
     }
 }
 
-/// Mending takes three steps: this, [`refetch`] and [`patch_open_files`].
-fn examine(cx: &mut Context, id: PartitionId, all: Vec<BlobId>) {
+/// Refetching takes three steps: this, [`refetch`] and [`patch_open_files`].
+fn examine(cx: &mut MemberContext, id: PartitionId, all: Vec<BlobId>) {
     let (disk, blobs) = (cx.disk.clone(), cx.blobs(id));
     cx.spawn(Lane::Slow, move || {
         let damaged = all.into_iter().filter(|blob| !is_sound(&blobs, blob));
-        let wounds = damaged.map(|blob| (blob, disk.open(&blob.file_name()).ok()));
-        Sequel::Replica(id, Done::Examined(wounds.collect()))
+        let damaged_blobs = damaged.map(|blob| (blob, disk.open(&blob.file_name()).ok()));
+        JobResult::Replica(id, Done::Examined(damaged_blobs.collect()))
     });
 }
 
-pub fn refetch(cx: &mut Context, id: PartitionId, wounds: Vec<Wound>) {
-    let wanted = wounds.iter().map(|&(blob, _)| blob).collect();
+pub fn refetch(cx: &mut MemberContext, id: PartitionId, damaged_blobs: Vec<DamagedBlob>) {
+    let wanted = damaged_blobs.iter().map(|&(blob, _)| blob).collect();
     let placement = cx.metadata.placement(id).iter().copied();
-    let sources = placement.filter(|&server| cx.roster.is_up(server)).collect();
-    let then = move |_| Sequel::Replica(id, Done::Refetched(wounds));
-    transfer::fetch(cx, id, wanted, sources, Purpose::Repair, then);
+    let sources = placement.filter(|&server| cx.liveness.is_up(server)).collect();
+    let then = move |_| JobResult::Replica(id, Done::Refetched(damaged_blobs));
+    transfer::fetch(cx, id, wanted, sources, TransferPurpose::Repair, then);
 }
 
-pub fn patch_open_files(cx: &mut Context, id: PartitionId, wounds: Vec<Wound>) {
+pub fn patch_open_files(cx: &mut MemberContext, id: PartitionId, damaged_blobs: Vec<DamagedBlob>) {
     let (disk, blobs) = (cx.disk.clone(), cx.blobs(id));
-    let heal = move |(blob, open): &&Wound| {
+    let heal = move |(blob, open): &&DamagedBlob| {
         is_sound(&blobs, blob)
             && open.as_ref().is_none_or(|open| patch(&*disk, blob, &**open).is_ok())
     };
     cx.spawn(Lane::Slow, move || {
-        let healed = wounds.iter().filter(heal).count();
-        Sequel::Replica(id, Done::Patched(healed == wounds.len()))
+        let healed = damaged_blobs.iter().filter(heal).count();
+        JobResult::Replica(id, Done::Patched(healed == damaged_blobs.len()))
     });
 }
 

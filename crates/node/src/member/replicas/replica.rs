@@ -12,10 +12,10 @@ use trellis_types::{Moment, PartitionId};
 
 use super::checkpoints::Checkpoints;
 use super::repair::Damage;
-use crate::member::{Context, unreadable};
+use crate::member::{MemberContext, unreadable};
 
 #[derive(Default)]
-pub struct Replica {
+pub struct LocalReplica {
     pub(super) id: PartitionId,
     pub checkpoints: Checkpoints,
     pub damage: Damage,
@@ -43,7 +43,7 @@ pub enum Presence {
     Halted,
 }
 
-impl Replica {
+impl LocalReplica {
     pub(super) fn new(id: PartitionId) -> Self {
         Self { id, ..Self::default() }
     }
@@ -66,7 +66,7 @@ impl Replica {
         self.is_current() && now < self.last_leased + period
     }
 
-    pub(super) fn handle_event(&mut self, cx: &mut Context, event: Event) {
+    pub(super) fn handle_event(&mut self, cx: &mut MemberContext, event: Event) {
         let (id, is_current) = (self.id, self.is_current());
         match event {
             Event::Apply { index, data, .. } => {
@@ -119,9 +119,13 @@ impl Replica {
         self.backlog_after = None;
     }
 
-    /// The replica gets its lease and its lead only after the last entry, since until then it knows
-    /// less than Raft has vouched for. Returns `None` if it has halted.
-    pub(super) fn replay(&mut self, cx: &mut Context, budget_bytes: &mut usize) -> Option<()> {
+    /// The replica gets its lease and its leadership only after the last entry, since until then it
+    /// knows less than Raft has vouched for. Returns `None` if it has halted.
+    pub(super) fn replay(
+        &mut self,
+        cx: &mut MemberContext,
+        budget_bytes: &mut usize,
+    ) -> Option<()> {
         while let Some((index, data)) = self.backlog.pop_front_if(|_| *budget_bytes > 0) {
             self.apply(cx, index, &data)?;
             *budget_bytes = budget_bytes.saturating_sub(data.len());
@@ -141,7 +145,7 @@ impl Replica {
         Some(())
     }
 
-    pub(super) fn halt(&mut self, cx: &mut Context, at: impl Display, error: &Unreadable) {
+    pub(super) fn halt(&mut self, cx: &mut MemberContext, at: impl Display, error: &Unreadable) {
         if unreadable::halt(cx, self.id, at, error) {
             self.presence = Presence::Halted;
             self.damage = Damage::default();
@@ -149,21 +153,23 @@ impl Replica {
         }
     }
 
-    /// Keeps entries from now on, and returns the lowest index that a loan may then cover.
-    pub(super) fn prepare_for_loan(&mut self, applied: u64) -> Option<u64> {
+    /// Keeps entries from now on, and returns the lowest index that a peer checkpoint may then
+    /// cover.
+    pub(super) fn prepare_for_peer_checkpoint(&mut self, applied: u64) -> Option<u64> {
         (self.presence != Presence::Replaying).then(|| *self.backlog_after.get_or_insert(applied))
     }
 
-    /// Stops keeping entries for a loan. Those of a replica that is not loaded are needed anyway.
-    pub(super) fn forget_loan(&mut self) {
+    /// Stops keeping entries for a peer checkpoint. Those of a replica that is not loaded are
+    /// needed anyway.
+    pub(super) fn forget_peer_checkpoint(&mut self) {
         if self.is_current() {
             self.forget_backlog();
         }
     }
 
-    /// The backlog must lead from the loan's index to where Raft takes this replica to be. A leader
-    /// may not switch, since its proposals under way rest on the state that it has.
-    pub(super) fn can_take_loan(&self, cx: &Context, index: u64) -> bool {
+    /// The backlog must lead from the peer checkpoint's index to where Raft takes this replica to
+    /// be. A leader may not switch, since its proposals under way rest on the state that it has.
+    pub(super) fn can_take_peer_checkpoint(&self, cx: &MemberContext, index: u64) -> bool {
         let covered = self.backlog_after.zip(cx.groups.status(self.id));
         covered.is_some_and(|(after, status)| (after..=status.applied).contains(&index))
             && self.damage.is_known()
@@ -174,7 +180,7 @@ impl Replica {
         self.backlog.iter().map(|(_, entry)| entry.len() as u64).sum()
     }
 
-    fn apply(&mut self, cx: &mut Context, index: u64, entry: &Bytes) -> Option<()> {
+    fn apply(&mut self, cx: &mut MemberContext, index: u64, entry: &Bytes) -> Option<()> {
         let applied = cx.partitions.apply(self.id, index, entry, cx.now);
         applied.map_err(|error| self.halt(cx, format_args!("log entry {index}"), &error)).ok()
     }

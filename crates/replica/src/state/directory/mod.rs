@@ -4,8 +4,8 @@
 //! table was written is in RAM: a sorted patch, which each checkpoint saves whole, and a map of the
 //! changes after that. The table is rewritten when the patch has grown large.
 
-mod excerpt;
 mod page;
+mod range_scan;
 
 use std::sync::Arc;
 
@@ -16,9 +16,9 @@ use trellis_types::format::Format;
 use trellis_types::{Address, CellId};
 use xxhash_rust::xxh3::xxh3_64;
 
-pub(crate) use self::excerpt::Excerpt;
 pub use self::page::IdPage;
 pub(crate) use self::page::UnreadPage;
+pub(crate) use self::range_scan::RangeScan;
 
 const ROW_BYTES: usize = 24;
 const ROWS_PER_BLOCK: usize = BLOCK_PAYLOAD_BYTES / ROW_BYTES;
@@ -29,7 +29,7 @@ const MAX_PATCH_SHARE: f64 = 1.0 / 16.0;
 
 /// An id's entry in the directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Listing {
+pub(crate) struct DirectoryEntry {
     pub address: Address,
     /// Rises with every write of the id, even across a delete.
     pub version: u64,
@@ -37,31 +37,31 @@ pub(crate) struct Listing {
 
 type Row = [u8; ROW_BYTES];
 
-fn encode_row(id: u64, Listing { address, version }: Listing) -> Row {
+fn encode_row(id: u64, DirectoryEntry { address, version }: DirectoryEntry) -> Row {
     let address = u64::from(address.cell.0) << 32 | u64::from(address.slot);
     let words = [id, address, version].map(u64::to_le_bytes);
     words.as_flattened().try_into().expect("a row is three words")
 }
 
-fn decode_row(row: &Row) -> (u64, Listing) {
+fn decode_row(row: &Row) -> (u64, DirectoryEntry) {
     let word = |at: usize| u64::from_le_bytes(row.as_chunks().0[at]);
     let address = Address { cell: CellId((word(1) >> 32) as u32), slot: word(1) as u32 };
-    (word(0), Listing { address, version: word(2) })
+    (word(0), DirectoryEntry { address, version: word(2) })
 }
 
-/// Describes a set of listings, however they are split between disk and RAM.
+/// Describes a set of directory entries, however they are split between disk and RAM.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Summary {
+pub(crate) struct DirectorySummary {
     pub count: u64,
     /// The exclusive or of the rows' hashes.
     checksum: u64,
 }
 
-impl Format for Summary {
+impl Format for DirectorySummary {
     const NAME: &'static str = "directory summary";
 }
 
-impl Summary {
+impl DirectorySummary {
     fn add(&mut self, row: &Row) {
         self.count += 1;
         self.checksum ^= xxh3_64(row);
@@ -80,16 +80,16 @@ struct Fences {
     first_ids: Vec<u64>,
     /// Ids often rise with time, and then a new one is known to be absent without a read.
     last_id: u64,
-    summary: Summary,
+    summary: DirectorySummary,
 }
 
-/// Listings on disk, ascending by id.
-pub(crate) struct Table {
+/// Directory entries on disk, ascending by id.
+pub(crate) struct DirectoryTable {
     blob: Blob,
     fences: Fences,
 }
 
-impl Table {
+impl DirectoryTable {
     fn open(blobs: &Blobs, id: &BlobId, fences: Fences) -> Result<Self> {
         Ok(Self { blob: blobs.open(id)?, fences })
     }
@@ -99,7 +99,7 @@ impl Table {
         after.checked_sub(1).filter(|_| id <= self.fences.last_id)
     }
 
-    fn read(&self, first_block: usize, blocks: usize) -> Result<Vec<(u64, Listing)>> {
+    fn read(&self, first_block: usize, blocks: usize) -> Result<Vec<(u64, DirectoryEntry)>> {
         let offset = (first_block * BLOCK_PAYLOAD_BYTES) as u64;
         let bytes = self.blob.read_range(offset, blocks * BLOCK_PAYLOAD_BYTES)?;
         let rows = bytes.chunks(BLOCK_PAYLOAD_BYTES).flat_map(|block| block.as_chunks().0);
@@ -107,10 +107,10 @@ impl Table {
     }
 
     /// Blocks on a read.
-    pub fn find(&self, id: u64) -> Result<Option<Listing>> {
+    pub fn find(&self, id: u64) -> Result<Option<DirectoryEntry>> {
         let Some(block) = self.block_of(id) else { return Ok(None) };
         let mut rows = self.read(block, 1)?.into_iter();
-        Ok(rows.find(|&(listed, _)| listed == id).map(|(_, listing)| listing))
+        Ok(rows.find(|&(listed, _)| listed == id).map(|(_, dir_entry)| dir_entry))
     }
 }
 
@@ -124,98 +124,100 @@ impl TableWriter {
         Ok(Self { writer: blobs.writer()?, fences: Fences::default() })
     }
 
-    pub fn push(&mut self, id: u64, listing: Listing) -> Result<()> {
+    pub fn push(&mut self, id: u64, dir_entry: DirectoryEntry) -> Result<()> {
         let count = self.fences.summary.count;
         assert!(count == 0 || id > self.fences.last_id, "ids must be strictly ascending");
         if count.is_multiple_of(ROWS_PER_BLOCK as u64) {
             self.writer.end_block();
             self.fences.first_ids.push(id);
         }
-        let row = encode_row(id, listing);
+        let row = encode_row(id, dir_entry);
         self.fences.last_id = id;
         self.fences.summary.add(&row);
         self.writer.write(&row)
     }
 
-    pub fn finish(self, blobs: &Blobs) -> Result<Table> {
-        Table::open(blobs, &self.writer.finish()?, self.fences)
+    pub fn finish(self, blobs: &Blobs) -> Result<DirectoryTable> {
+        DirectoryTable::open(blobs, &self.writer.finish()?, self.fences)
     }
 }
 
-pub(crate) enum Lookup {
-    Known(Option<Listing>),
+pub(crate) enum DirectoryLookup {
+    Known(Option<DirectoryEntry>),
     /// The answer is in this table, if anywhere.
-    OnDisk(Arc<Table>),
+    OnDisk(Arc<DirectoryTable>),
 }
 
-/// An id and its listing, or `None` if it was deleted.
-type Change = (u64, Option<Listing>);
+/// An id and its directory entry, or `None` if it was deleted.
+type DirectoryChange = (u64, Option<DirectoryEntry>);
 
 /// What a checkpoint saves of a directory, beside its table.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Supplement {
+pub(crate) struct DirectoryDelta {
     fences: Fences,
-    patch: Arc<[Change]>,
-    summary: Summary,
+    patch: Arc<[DirectoryChange]>,
+    summary: DirectorySummary,
 }
 
 #[derive(Clone, Default)]
 pub(crate) struct Directory {
-    table: Option<Arc<Table>>,
+    table: Option<Arc<DirectoryTable>>,
     /// Overrides the table. It is ascending by id.
-    patch: Arc<[Change]>,
+    patch: Arc<[DirectoryChange]>,
     /// Overrides the patch. `None` is a deleted id.
-    recent: FxHashMap<u64, Option<Listing>>,
-    summary: Summary,
+    recent: FxHashMap<u64, Option<DirectoryEntry>>,
+    summary: DirectorySummary,
 }
 
 impl Directory {
-    pub fn new(table: Table) -> Self {
+    pub fn new(table: DirectoryTable) -> Self {
         Self { summary: table.fences.summary, table: Some(Arc::new(table)), ..Self::default() }
     }
 
     /// The inverse of [`Self::saved_form`].
-    pub fn open(blobs: &Blobs, table: &BlobId, supplement: Supplement) -> Result<Self> {
-        let Supplement { fences, patch, summary } = supplement;
+    pub fn open(blobs: &Blobs, table: &BlobId, delta: DirectoryDelta) -> Result<Self> {
+        let DirectoryDelta { fences, patch, summary } = delta;
         if !patch.is_sorted_by(|a, b| a.0 < b.0) {
             let reason = "its patch is out of order".into();
             return Err(Error::Damaged { file: "a directory".into(), reason });
         }
-        Ok(Self { patch, summary, ..Self::new(Table::open(blobs, table, fences)?) })
+        Ok(Self { patch, summary, ..Self::new(DirectoryTable::open(blobs, table, fences)?) })
     }
 
     /// Describes a directory that has not changed since [`Self::new`] or [`Self::write`] made it.
-    pub fn saved_form(&self) -> (BlobId, Supplement) {
+    pub fn saved_form(&self) -> (BlobId, DirectoryDelta) {
         let table = self.table.as_ref().filter(|_| self.recent.is_empty()).expect("it was written");
         let fences = table.fences.clone();
         let patch = self.patch.clone();
-        (*table.blob.id(), Supplement { fences, patch, summary: self.summary })
+        (*table.blob.id(), DirectoryDelta { fences, patch, summary: self.summary })
     }
 
-    pub fn summary(&self) -> Summary {
+    pub fn summary(&self) -> DirectorySummary {
         self.summary
     }
 
     pub fn memory_bytes(&self) -> usize {
         let fences = self.table.as_ref().map_or(0, |t| size_of_val(t.fences.first_ids.as_slice()));
-        fences + (self.patch.len() + self.recent.capacity()) * size_of::<Change>()
+        fences + (self.patch.len() + self.recent.capacity()) * size_of::<DirectoryChange>()
     }
 
-    pub fn lookup(&self, id: u64) -> Lookup {
+    pub fn lookup(&self, id: u64) -> DirectoryLookup {
         let patched = || {
             let found = self.patch.binary_search_by_key(&id, |&(id, _)| id);
             found.ok().map(|at| &self.patch[at].1)
         };
         match (self.recent.get(&id).or_else(patched), &self.table) {
-            (Some(&listing), _) => Lookup::Known(listing),
-            (None, Some(table)) if table.block_of(id).is_some() => Lookup::OnDisk(table.clone()),
-            (None, _) => Lookup::Known(None),
+            (Some(&dir_entry), _) => DirectoryLookup::Known(dir_entry),
+            (None, Some(table)) if table.block_of(id).is_some() => {
+                DirectoryLookup::OnDisk(table.clone())
+            }
+            (None, _) => DirectoryLookup::Known(None),
         }
     }
 
-    /// `old` must be the id's present listing. The leader has looked it up, so that no other
-    /// replica need read the disk.
-    pub fn replace(&mut self, id: u64, old: Option<Listing>, new: Option<Listing>) {
+    /// `old` must be the id's present directory entry. The leader has looked it up, so that no
+    /// other replica need read the disk.
+    pub fn replace(&mut self, id: u64, old: Option<DirectoryEntry>, new: Option<DirectoryEntry>) {
         if let Some(old) = old {
             self.summary.remove(&encode_row(id, old));
         }
@@ -225,25 +227,30 @@ impl Directory {
         self.recent.insert(id, new);
     }
 
-    /// The same listings, with nothing recent. It blocks if the table has to be rewritten, which a
-    /// `patience` below 1 brings forward.
+    /// The same directory entries, with nothing recent. It blocks if the table has to be rewritten,
+    /// which a `patience` below 1 brings forward.
     pub fn write(&self, blobs: &Blobs, patience: f64) -> Result<Self> {
-        let mut recent: Vec<Change> = self.recent.iter().map(|(&id, &new)| (id, new)).collect();
+        let mut recent: Vec<DirectoryChange> =
+            self.recent.iter().map(|(&id, &new)| (id, new)).collect();
         recent.sort_unstable_by_key(|&(id, _)| id);
         let patch: Arc<[_]> = overlay(self.patch.iter().copied(), recent).collect();
-        let limit = |table: &Table| patience * MAX_PATCH_SHARE * table.fences.summary.count as f64;
+        let limit =
+            |table: &DirectoryTable| patience * MAX_PATCH_SHARE * table.fences.summary.count as f64;
         let table = self.table.clone();
         if table.as_ref().is_some_and(|table| patch.len() as f64 <= limit(table)) {
             return Ok(Self { table, patch, summary: self.summary, ..Self::default() });
         }
         let table = rewrite(blobs, table.as_deref(), &patch)?;
-        assert_eq!(table.fences.summary, self.summary, "a write named the wrong old listing");
+        assert_eq!(
+            table.fences.summary, self.summary,
+            "a write named the wrong old directory entry"
+        );
         Ok(Self::new(table))
     }
 
     /// Switches to what `captured`, an earlier clone of this directory, wrote.
     pub fn install(&mut self, captured: &Directory, written: Directory) {
-        self.recent.retain(|id, listing| captured.recent.get(id) != Some(listing));
+        self.recent.retain(|id, dir_entry| captured.recent.get(id) != Some(dir_entry));
         self.recent.shrink_to_fit();
         self.table = written.table;
         self.patch = written.patch;
@@ -252,9 +259,9 @@ impl Directory {
 
 /// Merges two ascending lists. Where both have an id, the newer prevails.
 fn overlay(
-    older: impl IntoIterator<Item = Change>,
-    newer: impl IntoIterator<Item = Change>,
-) -> impl Iterator<Item = Change> {
+    older: impl IntoIterator<Item = DirectoryChange>,
+    newer: impl IntoIterator<Item = DirectoryChange>,
+) -> impl Iterator<Item = DirectoryChange> {
     let mut older = older.into_iter().peekable();
     let mut newer = newer.into_iter().peekable();
     std::iter::from_fn(move || {
@@ -264,16 +271,22 @@ fn overlay(
     })
 }
 
-fn rewrite(blobs: &Blobs, table: Option<&Table>, mut patch: &[Change]) -> Result<Table> {
+fn rewrite(
+    blobs: &Blobs,
+    table: Option<&DirectoryTable>,
+    mut patch: &[DirectoryChange],
+) -> Result<DirectoryTable> {
     let mut writer = TableWriter::new(blobs)?;
-    let mut push = |(id, new): Change| new.map_or(Ok(()), |listing| writer.push(id, listing));
+    let mut push =
+        |(id, new): DirectoryChange| new.map_or(Ok(()), |dir_entry| writer.push(id, dir_entry));
     if let Some(table) = table {
         for block in (0..table.fences.first_ids.len()).step_by(REWRITE_BLOCKS) {
             let rows = table.read(block, REWRITE_BLOCKS)?;
-            let is_here = |&(id, _): &Change| rows.last().is_some_and(|&(last, _)| id <= last);
+            let is_here =
+                |&(id, _): &DirectoryChange| rows.last().is_some_and(|&(last, _)| id <= last);
             let here;
             (here, patch) = patch.split_at(patch.partition_point(is_here));
-            let rows = rows.into_iter().map(|(id, listing)| (id, Some(listing)));
+            let rows = rows.into_iter().map(|(id, dir_entry)| (id, Some(dir_entry)));
             overlay(rows, here.iter().copied()).try_for_each(&mut push)?;
         }
     }
@@ -298,24 +311,25 @@ mod tests {
         std::iter::successors(Some(page(0)), move |last| last.next.map(page)).flat_map(|p| p.ids)
     }
 
-    fn in_stretches(directory: &Directory) -> Vec<Vec<(u64, Listing)>> {
+    fn in_id_ranges(directory: &Directory) -> Vec<Vec<(u64, DirectoryEntry)>> {
         let next =
-            |ids: &RangeInclusive<u64>| Some(directory.stretch_from(ids.end().checked_add(1)?));
-        let stretches = std::iter::successors(Some(directory.stretch_from(0)), next);
-        stretches.map(|ids| directory.excerpt(ids).read().unwrap()).collect()
+            |ids: &RangeInclusive<u64>| Some(directory.id_range_from(ids.end().checked_add(1)?));
+        let id_ranges = std::iter::successors(Some(directory.id_range_from(0)), next);
+        id_ranges.map(|ids| directory.range_scan(ids).read().unwrap()).collect()
     }
 
     #[test]
-    fn a_stretch_is_short_wherever_its_listings_are_kept() {
+    fn an_id_range_is_short_wherever_its_dir_entries_are_kept() {
         let blobs = Blobs::new(Arc::new(MemoryDisk::new()), PartitionId(1));
-        let listing = Listing { address: Address { cell: CellId(0), slot: 0 }, version: 1 };
+        let dir_entry =
+            DirectoryEntry { address: Address { cell: CellId(0), slot: 0 }, version: 1 };
         let mut directory = Directory::default();
         // These end up in the table, in the patch, and among the recent changes.
         for ids in [0..100_000, 100_000..106_000, 106_000..112_000] {
             directory.install(&directory.clone(), directory.write(&blobs, 1.0).unwrap());
-            ids.for_each(|id| directory.replace(id, None, Some(listing)));
+            ids.for_each(|id| directory.replace(id, None, Some(dir_entry)));
         }
-        let sizes: Vec<_> = in_stretches(&directory).iter().map(Vec::len).collect();
+        let sizes: Vec<_> = in_id_ranges(&directory).iter().map(Vec::len).collect();
         assert_eq!((directory.patch.len(), sizes.iter().sum::<usize>()), (6000, 112_000));
         assert!(sizes.iter().all(|&size| size < 3000), "{sizes:?}");
     }
@@ -330,28 +344,28 @@ mod tests {
         for version in 0..60_000 {
             let id = rng.random_range(0..20_000);
             let old = match directory.lookup(id) {
-                Lookup::Known(listing) => listing,
-                Lookup::OnDisk(table) => table.find(id).unwrap(),
+                DirectoryLookup::Known(dir_entry) => dir_entry,
+                DirectoryLookup::OnDisk(table) => table.find(id).unwrap(),
             };
             assert_eq!(old, model.get(&id).copied().flatten());
             let address = Address { cell: CellId(rng.random()), slot: rng.random() };
-            let new = rng.random_bool(0.8).then_some(Listing { address, version });
+            let new = rng.random_bool(0.8).then_some(DirectoryEntry { address, version });
             directory.replace(id, old, new);
             model.insert(id, new);
             if version % 2000 == 100 {
-                let listed = model.iter().filter(|(_, listing)| listing.is_some());
+                let listed = model.iter().filter(|(_, dir_entry)| dir_entry.is_some());
                 assert!(listed.map(|(&id, _)| id).eq(all_ids(&directory)));
             }
             if version % 1009 == 0 {
-                let listed = model.iter().filter_map(|(&id, &listing)| Some((id, listing?)));
-                assert_eq!(in_stretches(&directory).concat(), Vec::from_iter(listed));
+                let listed = model.iter().filter_map(|(&id, &dir_entry)| Some((id, dir_entry?)));
+                assert_eq!(in_id_ranges(&directory).concat(), Vec::from_iter(listed));
             }
             match version % 250 {
                 200 => captured = directory.clone(),
                 249 => {
-                    let (table, supplement) = captured.write(&blobs, 1.0).unwrap().saved_form();
+                    let (table, delta) = captured.write(&blobs, 1.0).unwrap().saved_form();
                     tables.insert(table);
-                    let written = Directory::open(&blobs, &table, supplement).unwrap();
+                    let written = Directory::open(&blobs, &table, delta).unwrap();
                     directory.install(&captured, written);
                 }
                 _ => {}

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use trellis_store::Result;
 
-use super::excerpt::STRETCH_ROWS;
-use super::{Directory, Excerpt};
+use super::range_scan::ID_RANGE_ROWS;
+use super::{Directory, RangeScan};
 
 /// All the ids from some first one up to `next`, or to the end if there is none.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,7 +32,7 @@ impl IdPage {
 
 /// A page whose part in RAM has been gathered, and whose part on disk is yet to be read.
 pub(crate) struct UnreadPage {
-    excerpt: Excerpt,
+    range_scan: RangeScan,
     writing: Vec<(u64, bool)>,
     next: Option<u64>,
 }
@@ -41,18 +41,18 @@ impl Directory {
     /// `writing` has the ids with a write under way, and whether each exists after it. Such a write
     /// is certain to finish and may be saved already, so it overrides what the directory has recorded.
     pub fn page(&self, from: u64, writing: impl Iterator<Item = (u64, bool)>) -> UnreadPage {
-        let stretch = self.stretch_from(from);
-        let writing = writing.filter(|(id, _)| stretch.contains(id)).collect();
-        let next = stretch.end().checked_add(1);
-        UnreadPage { excerpt: self.excerpt(stretch), writing, next }
+        let id_range = self.id_range_from(from);
+        let writing = writing.filter(|(id, _)| id_range.contains(id)).collect();
+        let next = id_range.end().checked_add(1);
+        UnreadPage { range_scan: self.range_scan(id_range), writing, next }
     }
 }
 
 impl UnreadPage {
     /// Blocks on a read.
     pub fn read(self) -> Result<IdPage> {
-        let Self { excerpt, writing, next } = self;
-        let ids = excerpt.read()?.into_iter().map(|(id, _)| id).collect();
+        let Self { range_scan, writing, next } = self;
+        let ids = range_scan.read()?.into_iter().map(|(id, _)| id).collect();
         let mut page = IdPage { ids, next };
         for (id, exists) in writing {
             if exists {
@@ -61,7 +61,7 @@ impl UnreadPage {
                 page.ids.remove(&id);
             }
         }
-        page.end_before(page.ids.iter().nth(STRETCH_ROWS).copied());
+        page.end_before(page.ids.iter().nth(ID_RANGE_ROWS).copied());
         Ok(page)
     }
 }

@@ -23,13 +23,13 @@ use utoipa::{Modify, OpenApi};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use self::json::{Body, Deletion, Failed, Failures, Name};
+use self::json::{Deletion, Failed, Failures, JsonBody, Name};
 use super::call::Call;
 use super::service::Service;
 use crate::searcher::Searcher;
 
-type Shared = State<Arc<Service>>;
-type Reply<T> = Result<Json<T>, Failed>;
+type ServiceState = State<Arc<Service>>;
+type HttpResult<T> = Result<Json<T>, Failed>;
 
 /// Printing more than this would hold up the thread's searches for over a millisecond.
 const MAX_INLINE_FLOATS: usize = 16 << 10;
@@ -81,7 +81,7 @@ pub fn routes(service: Arc<Service>) -> Router {
 /// List the collections
 #[utoipa::path(get, path = "/v1/collections", tag = "collections",
     responses((status = OK, description = "Every collection", body = CollectionList), Failures))]
-async fn list_collections(State(service): Shared) -> Reply<CollectionList> {
+async fn list_collections(State(service): ServiceState) -> HttpResult<CollectionList> {
     Ok(Json(service.collections().await?))
 }
 
@@ -92,17 +92,17 @@ async fn list_collections(State(service): Shared) -> Reply<CollectionList> {
     request_body = CollectionSettings,
     responses((status = OK, description = "The collection", body = Collection), Failures))]
 async fn create_collection(
-    State(service): Shared,
+    State(service): ServiceState,
     name: Name,
-    Body(settings): Body<CollectionSettings>,
-) -> Reply<Collection> {
+    JsonBody(settings): JsonBody<CollectionSettings>,
+) -> HttpResult<Collection> {
     Ok(Json(service.create_collection(&name.collection, settings).await?))
 }
 
 /// Describe a collection
 #[utoipa::path(get, path = "/v1/collections/{collection}", tag = "collections", params(Name),
     responses((status = OK, description = "Its settings and count", body = Collection), Failures))]
-async fn get_collection(State(service): Shared, name: Name) -> Reply<Collection> {
+async fn get_collection(State(service): ServiceState, name: Name) -> HttpResult<Collection> {
     Ok(Json(service.collection(&name.collection).await?))
 }
 
@@ -114,10 +114,10 @@ async fn get_collection(State(service): Shared, name: Name) -> Reply<Collection>
     params(Name, Deletion),
     responses((status = OK, description = "What it was", body = Collection), Failures))]
 async fn delete_collection(
-    State(service): Shared,
+    State(service): ServiceState,
     name: Name,
     deletion: Result<Query<Deletion>, QueryRejection>,
-) -> Reply<Collection> {
+) -> HttpResult<Collection> {
     let Query(deletion) = deletion.map_err(|_| Error::invalid("`force` must be true or false"))?;
     Ok(Json(service.delete_collection(&name.collection, deletion.force).await?))
 }
@@ -129,11 +129,11 @@ async fn delete_collection(
     request_body = UpsertRequest,
     responses((status = OK, description = "Each point's outcome", body = WriteReply), Failures))]
 async fn upsert(
-    State(service): Shared,
+    State(service): ServiceState,
     Extension(call): Extension<Call>,
     name: Name,
-    Body(request): Body<UpsertRequest>,
-) -> Reply<WriteReply> {
+    JsonBody(request): JsonBody<UpsertRequest>,
+) -> HttpResult<WriteReply> {
     Ok(Json(service.upsert(&call, &name.collection, request.points).await?))
 }
 
@@ -144,11 +144,11 @@ async fn upsert(
     request_body = IdsRequest,
     responses((status = OK, description = "Each id's outcome", body = WriteReply), Failures))]
 async fn delete(
-    State(service): Shared,
+    State(service): ServiceState,
     Extension(call): Extension<Call>,
     name: Name,
-    Body(request): Body<IdsRequest>,
-) -> Reply<WriteReply> {
+    JsonBody(request): JsonBody<IdsRequest>,
+) -> HttpResult<WriteReply> {
     Ok(Json(service.delete(&call, &name.collection, request.ids).await?))
 }
 
@@ -157,10 +157,10 @@ async fn delete(
     request_body = IdsRequest,
     responses((status = OK, description = "Those that exist", body = GetReply), Failures))]
 async fn get_points(
-    State(service): Shared,
+    State(service): ServiceState,
     Extension(call): Extension<Call>,
     name: Name,
-    Body(request): Body<IdsRequest>,
+    JsonBody(request): JsonBody<IdsRequest>,
 ) -> Result<Response, Failed> {
     let reply = service.get(&call, &name.collection, request.ids).await?;
     let floats: usize = reply.points.iter().map(|point| point.vector.len()).sum();
@@ -175,10 +175,10 @@ async fn get_points(
     request_body = ListIdsRequest,
     responses((status = OK, description = "Ids in ascending order", body = IdPage), Failures))]
 async fn list_ids(
-    State(service): Shared,
+    State(service): ServiceState,
     name: Name,
-    Body(request): Body<ListIdsRequest>,
-) -> Reply<IdPage> {
+    JsonBody(request): JsonBody<ListIdsRequest>,
+) -> HttpResult<IdPage> {
     Ok(Json(service.list_ids(&name.collection, request.from).await?))
 }
 
@@ -187,12 +187,12 @@ async fn list_ids(
     request_body = SearchRequest,
     responses((status = OK, description = "Full or partial", body = SearchReply), Failures))]
 async fn search(
-    State(service): Shared,
+    State(service): ServiceState,
     Extension(searcher): Extension<Searcher>,
     Extension(call): Extension<Call>,
     name: Name,
-    Body(request): Body<SearchRequest>,
-) -> Reply<SearchReply> {
+    JsonBody(request): JsonBody<SearchRequest>,
+) -> HttpResult<SearchReply> {
     Ok(Json(service.search(&searcher, call, &name.collection, request).await?))
 }
 
@@ -201,14 +201,14 @@ async fn search(
 /// It first waits for backlogs to drain, which they may never do while writes go on.
 #[utoipa::path(post, path = "/v1/collections/{collection}/check", tag = "cluster", params(Name),
     responses((status = OK, description = "What was found", body = CheckReport), Failures))]
-async fn check(State(service): Shared, name: Name) -> Reply<CheckReport> {
+async fn check(State(service): ServiceState, name: Name) -> HttpResult<CheckReport> {
     Ok(Json(service.check(&name.collection).await?))
 }
 
 /// Describe the servers and partitions
 #[utoipa::path(get, path = "/v1/cluster", tag = "cluster",
     responses((status = OK, description = "As this server sees it", body = ClusterStatus), Failures))]
-async fn cluster(State(service): Shared) -> Reply<ClusterStatus> {
+async fn cluster(State(service): ServiceState) -> HttpResult<ClusterStatus> {
     Ok(Json(service.cluster().await?))
 }
 
@@ -220,9 +220,9 @@ async fn cluster(State(service): Shared) -> Reply<ClusterStatus> {
 #[utoipa::path(put, path = "/v1/cluster/settings", tag = "cluster", request_body = ClusterSettings,
     responses((status = OK, description = "They are in force", body = ClusterSettings), Failures))]
 async fn configure(
-    State(service): Shared,
-    Body(settings): Body<ClusterSettings>,
-) -> Reply<ClusterSettings> {
+    State(service): ServiceState,
+    JsonBody(settings): JsonBody<ClusterSettings>,
+) -> HttpResult<ClusterSettings> {
     Ok(Json(service.configure(settings).await?))
 }
 
@@ -234,9 +234,9 @@ async fn configure(
     params(("server" = u32, Path, description = "The server's id")),
     responses((status = OK, description = "How far it has got", body = DrainReport), Failures))]
 async fn drain(
-    State(service): Shared,
+    State(service): ServiceState,
     server: Result<Path<u32>, PathRejection>,
-) -> Reply<DrainReport> {
+) -> HttpResult<DrainReport> {
     let Path(server) = server.map_err(|_| Error::invalid("name the server by its numeric id"))?;
     Ok(Json(service.drain(server).await?))
 }
@@ -244,14 +244,14 @@ async fn drain(
 /// Whether the process is alive
 #[utoipa::path(get, path = "/healthz", tag = "cluster",
     responses((status = OK, description = "It is", body = Health)))]
-async fn healthz(State(service): Shared) -> Json<Health> {
+async fn healthz(State(service): ServiceState) -> Json<Health> {
     Json(service.health())
 }
 
 /// Whether the server should be sent traffic
 #[utoipa::path(get, path = "/readyz", tag = "cluster",
     responses((status = OK, description = "It has joined and caught up", body = Health), Failures))]
-async fn readyz(State(service): Shared) -> Reply<Health> {
+async fn readyz(State(service): ServiceState) -> HttpResult<Health> {
     match service.health() {
         health @ Health { ready: true, .. } => Ok(Json(health)),
         Health { server: None, .. } => Err(Error::unavailable(
@@ -266,7 +266,7 @@ async fn readyz(State(service): Shared) -> Reply<Health> {
 /// This server's metrics, for Prometheus
 #[utoipa::path(get, path = "/metrics", tag = "cluster", responses(
     (status = OK, description = "OpenMetrics text", content_type = "application/openmetrics-text", body = String)))]
-async fn metrics(State(service): Shared) -> impl IntoResponse {
+async fn metrics(State(service): ServiceState) -> impl IntoResponse {
     ([(CONTENT_TYPE, OPENMETRICS)], service.render_metrics().await)
 }
 

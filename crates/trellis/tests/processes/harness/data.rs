@@ -5,7 +5,7 @@ use std::sync::Arc;
 use parquet::data_type::{FloatType, Int64Type};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
-use trellis_standin::{DIM, Standin, Stream};
+use trellis_standin::{DIM, RowStream, Standin};
 
 pub struct Vectors {
     pub dim: usize,
@@ -15,15 +15,15 @@ pub struct Vectors {
 impl Vectors {
     /// The first `dim` components of the stand-in's rows.
     pub fn base(rows: u64, dim: usize) -> Self {
-        Self::generate(Stream::BASE, rows, dim)
+        Self::generate(RowStream::BASE, rows, dim)
     }
 
     /// Like the base vectors, but none of them.
     pub fn queries(rows: u64, dim: usize) -> Self {
-        Self::generate(Stream::queries(0), rows, dim)
+        Self::generate(RowStream::queries(0), rows, dim)
     }
 
-    fn generate(stream: Stream, rows: u64, dim: usize) -> Self {
+    fn generate(stream: RowStream, rows: u64, dim: usize) -> Self {
         let whole = Standin::new(7).rows(stream, 0..rows);
         Self { dim, values: whole.chunks(DIM).flat_map(|row| &row[..dim]).copied().collect() }
     }

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use serde_json::Value;
 use tempfile::TempDir;
-use trellis_local::{Credentials, LocalCluster, Options};
+use trellis_local::{ClusterOptions, Credentials, LocalCluster};
 
 pub use self::data::Vectors;
 pub use self::http::{Http, Reply, hit_ids};
@@ -37,20 +37,23 @@ impl Cluster {
 
     pub fn up_with(servers: usize, flags: &[&str]) -> Self {
         let flags = flags.iter().map(|&flag| flag.to_owned()).collect();
-        Self::up_as(Options { flags, ..Options::new(BINARY, servers) })
+        Self::up_as(ClusterOptions { flags, ..ClusterOptions::new(BINARY, servers) })
     }
 
     pub fn up_secured(servers: usize) -> Self {
-        Self::up_as(Options { tls: true, ..Options::new(BINARY, servers) })
+        Self::up_as(ClusterOptions { tls: true, ..ClusterOptions::new(BINARY, servers) })
     }
 
     /// Server `n` is in zone `n % zones`.
     pub fn up_in_zones(servers: usize, zones: usize) -> Self {
-        Self::up_as(Options { zones: zones.try_into().ok(), ..Options::new(BINARY, servers) })
+        Self::up_as(ClusterOptions {
+            zones: zones.try_into().ok(),
+            ..ClusterOptions::new(BINARY, servers)
+        })
     }
 
-    pub fn up_as(options: Options) -> Self {
-        let options = Options {
+    pub fn up_as(options: ClusterOptions) -> Self {
+        let options = ClusterOptions {
             memory_bytes: options.memory_bytes.or(Some(1 << 30)),
             threads: Some(2),
             ..options

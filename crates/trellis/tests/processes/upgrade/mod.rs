@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use futures::future::join_all;
 use tokio::runtime::Runtime;
 use trellis_client::Client;
-use trellis_local::Options;
+use trellis_local::ClusterOptions;
 
 use self::load::{COLLECTION, Writer};
 use crate::harness::{BINARY, Cluster, SetOnDrop, Vectors, eventually, succeed, trellis};
@@ -31,7 +31,11 @@ fn the_recorded_build_is_upgraded_under_load_after_a_roll_back_half_way() {
     let (old, new) = (recorded_build(), PathBuf::from(BINARY));
     // With little memory the log is short, so that checkpoints come soon.
     let flags = ["--finalize-after-s", "0"].map(String::from).to_vec();
-    let options = Options { flags, memory_bytes: Some(256 << 20), ..Options::new(&old, SERVERS) };
+    let options = ClusterOptions {
+        flags,
+        memory_bytes: Some(256 << 20),
+        ..ClusterOptions::new(&old, SERVERS)
+    };
     let mut cluster = Cluster::up_as(options);
     let first_format = format_of(&cluster);
     hold_format(&cluster, true);

@@ -58,14 +58,14 @@ function collection([name, partitions]) {
 }
 
 function chip(partition) {
-  const { id, count, replicas, readers, serving, leader, lag, wiring_backlog, tombstones } = partition;
+  const { id, count, replicas, read_replicas, serving, leader, lag, linking_backlog, tombstones } = partition;
   const holder = (server) => {
-    const label = `${readers.includes(server) ? "+" : ""}${server}`;
+    const label = `${read_replicas.includes(server) ? "+" : ""}${server}`;
     if (!serving.includes(server)) return html("s", {}, label);
     return server === leader ? html("b", { class: "leader" }, label) : html("span", {}, label);
   };
-  const title = `lag ${fixed(lag)}, ${fixed(wiring_backlog)} to be wired, ${counted(tombstones, "tombstone")}`;
+  const title = `lag ${fixed(lag)}, ${fixed(linking_backlog)} to be linked, ${counted(tombstones, "tombstone")}`;
   return html("div", { class: `partition ${partitionState(partition)}`, title },
     html("div", {}, html("b", {}, `#${id}`), html("span", { class: "quiet" }, compact(count))),
-    html("div", {}, ...[...replicas, ...readers].map(holder)));
+    html("div", {}, ...[...replicas, ...read_replicas].map(holder)));
 }

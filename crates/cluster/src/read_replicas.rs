@@ -1,0 +1,192 @@
+//! Gives a partition that stays hot **read replicas**: extra replicas that answer searches but have
+//! no vote. They go to the idlest servers that have the memory, and are retired once it has cooled.
+//!
+//! Searches already spread over a partition's replicas by themselves, within milliseconds. So a
+//! read replica is wanted only when all of those are much busier than the cluster, because of it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use trellis_types::{PartitionId, ServerId};
+
+use crate::moves::most_arrivals;
+use crate::planner::{ClusterHealth, can_receive};
+use crate::{Metadata, MetadataCommand, PartitionMetadata};
+
+/// Servers are busy if their load is above this, and this many times the cluster's mean.
+const BUSY_LOAD: f32 = 0.6;
+const BUSY_OVER_MEAN: f32 = 1.25;
+/// The load that a partition puts on each of its servers, over the cluster's mean load or the busy
+/// one. With even traffic it is at most one part in the dozen replicas that a server has.
+const HOT_SHARE: f32 = 0.2;
+const COLD_SHARE: f32 = 0.125;
+/// A read replica costs a copy, and then minutes of upkeep. That pays only if the heat lasts, so a
+/// larger partition must have been hot for longer.
+const MIN_HOT_SECONDS: f32 = 20.0;
+const BYTES_PER_HOT_SECOND: f32 = 3e6;
+const COLD_SECONDS: f32 = 300.0;
+/// A server's replicas may fill this share of its memory with read replicas. It refuses upserts
+/// from 90%.
+const MEMORY_SHARE: f64 = 0.87;
+const DROP_DEAD_AFTER: Duration = Duration::from_secs(10);
+
+/// What a server says of its searches in the last round.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Usage {
+    pub load_percent: u8,
+    pub replicas: BTreeMap<PartitionId, ReplicaUsage>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ReplicaUsage {
+    /// The turns with a baton that it was the reason for.
+    pub turns: u32,
+    pub memory_bytes: u64,
+}
+
+impl Usage {
+    fn load(&self) -> f32 {
+        f32::from(self.load_percent) / 100.0
+    }
+
+    /// The part of the load that is one partition's.
+    fn heat(&self, partition: PartitionId) -> f32 {
+        let all: f32 = self.replicas.values().map(|replica| replica.turns as f32).sum();
+        let own = self.replicas.get(&partition).map_or(0.0, |replica| replica.turns as f32);
+        self.load() * own / all.max(1.0)
+    }
+
+    pub fn memory_bytes(&self) -> u64 {
+        self.replicas.values().map(|replica| replica.memory_bytes).fold(0, u64::saturating_add)
+    }
+}
+
+/// What the leader of the metadata remembers of where searches go. A new leader starts afresh.
+#[derive(Default)]
+pub struct Heat {
+    usage: BTreeMap<ServerId, Usage>,
+    periods: BTreeMap<PartitionId, Period>,
+}
+
+/// How long a partition has been hot, less the time that it has not, and how long it has been cold.
+#[derive(Clone, Copy, Default)]
+struct Period {
+    hot_s: f32,
+    cold_s: f32,
+    /// Zero unless it is hot now, and has been for long enough.
+    urgency: f32,
+}
+
+impl Heat {
+    pub fn record(&mut self, server: ServerId, usage: Usage) {
+        self.usage.insert(server, usage);
+    }
+
+    /// Takes stock after a `round`, and returns the changes that are due.
+    pub fn plan(
+        &mut self,
+        metadata: &Metadata,
+        health: &impl ClusterHealth,
+        round: Duration,
+    ) -> Vec<MetadataCommand> {
+        let is_up =
+            |server| metadata.servers.contains_key(&server) && health.down_for(server).is_none();
+        self.usage.retain(|&server, _| is_up(server));
+        self.periods = (metadata.partitions.iter())
+            .map(|(&id, partition)| (id, self.next_period(id, partition, round.as_secs_f32())))
+            .collect();
+        let retirements = self.retirements(metadata, health);
+        if retirements.is_empty() { self.additions(metadata, health) } else { retirements }
+    }
+
+    fn mean_load(&self) -> f32 {
+        self.usage.values().map(Usage::load).sum::<f32>() / self.usage.len().max(1) as f32
+    }
+
+    fn busy_load(&self) -> f32 {
+        (BUSY_OVER_MEAN * self.mean_load()).max(BUSY_LOAD)
+    }
+
+    fn size_bytes(&self, id: PartitionId, partition: &PartitionMetadata) -> u64 {
+        let replicas =
+            partition.holders().filter_map(|server| self.usage.get(&server)?.replicas.get(&id));
+        replicas.map(|replica| replica.memory_bytes).max().unwrap_or(0)
+    }
+
+    fn next_period(&self, id: PartitionId, partition: &PartitionMetadata, round_s: f32) -> Period {
+        let holders: Vec<_> =
+            partition.holders().filter_map(|server| self.usage.get(&server)).collect();
+        let count = holders.len() as f32;
+        let load: f32 = holders.iter().map(|usage| usage.load()).sum();
+        let heat: f32 = holders.iter().map(|usage| usage.heat(id)).sum();
+        let share = heat / self.mean_load().max(BUSY_LOAD);
+        let is_hot = load > count * self.busy_load() && share > count * HOT_SHARE;
+        let is_cold = share < (count - 1.0) * COLD_SHARE;
+
+        let Period { hot_s, cold_s, .. } = self.periods.get(&id).copied().unwrap_or_default();
+        let enough_s =
+            MIN_HOT_SECONDS + self.size_bytes(id, partition) as f32 / BYTES_PER_HOT_SECOND;
+        let hot_s = (hot_s + if is_hot { round_s } else { -round_s }).clamp(0.0, enough_s);
+        Period {
+            hot_s,
+            cold_s: if is_cold { cold_s + round_s } else { 0.0 },
+            urgency: if hot_s == enough_s { heat / count } else { 0.0 },
+        }
+    }
+
+    fn retirements(
+        &self,
+        metadata: &Metadata,
+        health: &impl ClusterHealth,
+    ) -> Vec<MetadataCommand> {
+        let is_unfit = |&server: &ServerId| match health.down_for(server) {
+            Some(span) => span >= DROP_DEAD_AFTER,
+            None => !(health.has_room(server) && health.has_memory(server)),
+        } || metadata.draining.contains(&server);
+        let retire =
+            |(&id, PartitionMetadata { read_replicas, .. }): (&PartitionId, &PartitionMetadata)| {
+                let is_cold = self.periods[&id].cold_s >= COLD_SECONDS;
+                let unfit = read_replicas.iter().copied().find(is_unfit);
+                Some(MetadataCommand::RetireReadReplica(
+                    id,
+                    unfit.or(read_replicas.last().copied().filter(|_| is_cold))?,
+                ))
+            };
+        metadata.partitions.iter().filter_map(retire).collect()
+    }
+
+    /// A partition gets one at a time, and so does a server, since each changes what is measured.
+    fn additions(&self, metadata: &Metadata, health: &impl ClusterHealth) -> Vec<MetadataCommand> {
+        let unserved = |(&id, partition): (&PartitionId, &PartitionMetadata)| {
+            Some((id, partition.holders().find(|&server| !health.serves(server, id))?))
+        };
+        let arrivals: BTreeMap<_, _> = metadata.partitions.iter().filter_map(unserved).collect();
+        let is_free = |&(&server, usage): &(&ServerId, &Usage)| {
+            usage.load() < self.busy_load()
+                && can_receive(health, server)
+                && !metadata.draining.contains(&server)
+                && !arrivals.values().any(|&receiver| receiver == server)
+        };
+        let mut receivers: Vec<_> = self.usage.iter().filter(is_free).collect();
+        receivers.sort_by_key(|(_, usage)| usage.load_percent);
+
+        let is_due = |&(id, period): &(&PartitionId, &Period)| {
+            period.urgency > 0.0 && health.has_leader(*id) && !arrivals.contains_key(id)
+        };
+        let mut due: Vec<_> = self.periods.iter().filter(is_due).collect();
+        due.sort_by(|(_, a), (_, b)| b.urgency.total_cmp(&a.urgency));
+        let add = |(&id, _)| {
+            let partition = &metadata.partitions[&id];
+            let size_bytes = self.size_bytes(id, partition);
+            let at = receivers.iter().position(|&(&server, usage)| {
+                let room_bytes = MEMORY_SHARE * metadata.servers[&server].memory_bytes as f64;
+                usage.memory_bytes().saturating_add(size_bytes) <= room_bytes as u64
+                    && partition.holders().all(|holder| holder != server)
+            })?;
+            Some(MetadataCommand::AddReadReplica(id, *receivers.remove(at).0))
+        };
+        let room = most_arrivals(self.usage.len()).saturating_sub(arrivals.len());
+        due.into_iter().filter_map(add).take(room).collect()
+    }
+}

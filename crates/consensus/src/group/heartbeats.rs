@@ -1,0 +1,338 @@
+//! A group's clockwork: the heartbeats that its members exchange, and elections when they stop.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use raft::StateRole;
+use raft::eraftpb::{Message, MessageType};
+use trellis_types::timing::{LAG_TICKS, SILENCE_TICKS, TURN_TICKS};
+use trellis_types::{Moment, ServerId};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::Group;
+use crate::effects::Effects;
+use crate::lease::Stamp;
+use crate::membership::{GroupMember, MemberId};
+use crate::output::Output;
+use crate::wire::{Commit, GroupHeartbeat, GroupMessage, MAX_COUNTER, SenderRole};
+use crate::witness::Incarnation;
+
+/// How long a new group waits for its preferred leader, whose server may be slower to create it.
+const INITIAL_LEADER_WAIT_TICKS: u32 = 30;
+
+/// How long a candidate that has had no answer waits before it stands again.
+const RETRY_TICKS: u32 = 3;
+
+/// Grants are asked only of members that were heard this recently. A replica that can speak but
+/// not hear would otherwise hold up writes with grants that never reach it.
+const ASKING_TICKS: u32 = 3;
+
+/// A slow leader is ignored for this long after a candidate has come forward. A word from it would
+/// make the candidate a follower again, and an entry would put a voter ahead of the candidate.
+const REVOLT_TICKS: u32 = 2;
+
+#[derive(Default)]
+pub(super) struct Timers {
+    /// For each member that was heard lately, how many more ticks it will be asked for grants.
+    asking: BTreeMap<MemberId, u32>,
+    leader_silent_ticks: u32,
+    /// A voter with no leader stands for election this long after its turn has come.
+    campaign_in_ticks: u32,
+    /// How long it has been waiting for its turn.
+    turn_ticks: u32,
+    revolt_ticks: u32,
+    last_leader: u64,
+    last_vote: (u64, u64),
+    pub heartbeat_due: bool,
+    /// What this replica had applied at the leader's latest heartbeats. With no leader it stands
+    /// still, so nobody is found to lag for missing entries that nobody is sending.
+    applied_at_heartbeats: VecDeque<u64>,
+}
+
+impl Group {
+    pub fn tick(&mut self, slow: Vec<ServerId>, now: Moment, effects: &mut Effects) {
+        let had_slow_leader = self.has_slow_leader();
+        if std::mem::replace(&mut self.slow, slow) != self.slow {
+            tracing::info!(group = %self.id, servers = ?self.slow, "the servers that are too slow to wait for");
+        }
+        if self.has_slow_leader() && !had_slow_leader {
+            self.campaign_in(1);
+        }
+        self.timers.revolt_ticks = self.timers.revolt_ticks.saturating_sub(1);
+        self.leases.expire(now);
+        self.timers.asking.retain(|_, ticks| {
+            *ticks -= 1;
+            *ticks > 0
+        });
+        self.heartbeat_soon();
+        if self.node.raft.state == StateRole::Leader {
+            self.timers.leader_silent_ticks = 0;
+            self.note_leader_heartbeat();
+            self.tick_leader(effects);
+        } else {
+            let timers = &mut self.timers;
+            timers.leader_silent_ticks = timers.leader_silent_ticks.saturating_add(1);
+            if timers.leader_silent_ticks >= SILENCE_TICKS {
+                // Having a leader is what makes Raft turn candidates away.
+                self.node.raft.leader_id = raft::INVALID_ID;
+            }
+            match timers.campaign_in_ticks.checked_sub(1) {
+                Some(left) => timers.campaign_in_ticks = left,
+                None => timers.turn_ticks = timers.turn_ticks.saturating_add(1),
+            }
+        }
+        self.trim_tail();
+        let raft = &self.node.raft;
+        tracing::trace!(
+            group = %self.id,
+            me = ?self.me,
+            role = ?raft.state,
+            term = raft.term,
+            last = self.last_index(),
+            committed = raft.raft_log.committed,
+            applied = self.applied(),
+            settled = self.leadership.as_ref().map(|leadership| leadership.settlement.settled),
+            voters = ?Vec::from_iter(self.membership.voters()),
+            learners = ?Vec::from_iter(self.membership.learners()),
+        );
+    }
+
+    fn campaign_in(&mut self, ticks: u32) {
+        self.timers.campaign_in_ticks = ticks;
+        self.timers.turn_ticks = 0;
+    }
+
+    pub(super) fn is_leaderless(&self) -> bool {
+        self.timers.leader_silent_ticks > 2 * SILENCE_TICKS
+    }
+
+    fn has_slow_leader(&self) -> bool {
+        let leader = self.node.raft.leader_id;
+        leader != raft::INVALID_ID && self.slow.contains(&MemberId::from_raft(leader).server)
+    }
+
+    /// An election is beginning. Raft would turn candidates away for the sake of its leader.
+    pub(super) fn revolt_if_leader_is_slow(&mut self) {
+        if self.has_slow_leader() {
+            self.node.raft.leader_id = raft::INVALID_ID;
+            self.timers.revolt_ticks = REVOLT_TICKS;
+        }
+    }
+
+    /// A candidate that another voter has turned down goes back to following at once.
+    pub(super) fn hear_rejection(&mut self, voter: MemberId) {
+        if !self.slow.contains(&voter.server) {
+            self.timers.revolt_ticks = 0;
+        }
+    }
+
+    pub(super) fn is_in_revolt_against(&self, member: MemberId) -> bool {
+        self.timers.revolt_ticks > 0 && self.slow.contains(&member.server)
+    }
+
+    /// A slow leader is followed, but puts off no election. That is won only if a majority finds it
+    /// slow, so one bad link deposes nobody.
+    pub(super) fn heard_leader(&mut self) {
+        self.timers.leader_silent_ticks = 0;
+        self.timers.last_leader = self.node.raft.leader_id;
+        if !self.has_slow_leader() {
+            // One tick more than the silence, by when the other followers have given up too.
+            self.campaign_in(SILENCE_TICKS + 1);
+        }
+    }
+
+    /// For a replica that has just restarted, or been told that its leader leads no more.
+    pub(super) fn expect_leader_soon(&mut self) {
+        self.node.raft.leader_id = raft::INVALID_ID;
+        self.campaign_in(if self.membership.voters().eq([self.me]) { 0 } else { 2 });
+    }
+
+    pub(super) fn expect_first_leader(&mut self) {
+        self.campaign_in(if self.is_initial_leader() { 0 } else { INITIAL_LEADER_WAIT_TICKS });
+    }
+
+    /// A new group does not wait for a preferred leader that is down or slow. `incarnation_of`
+    /// knows the servers that are up.
+    pub fn give_up_on_initial_leader(
+        &mut self,
+        incarnation_of: impl Fn(ServerId) -> Option<Incarnation>,
+    ) {
+        let is_unfit = |GroupMember { id, incarnation }| {
+            id.serial == 1
+                && (incarnation_of(id.server) != Some(incarnation)
+                    || self.slow.contains(&id.server))
+        };
+        let is_new = self.node.raft.term == 1;
+        if is_new && self.others().filter_map(|id| self.membership.get(id)).any(is_unfit) {
+            self.timers.campaign_in_ticks = self.timers.campaign_in_ticks.min(RETRY_TICKS);
+        }
+    }
+
+    fn is_initial_leader(&self) -> bool {
+        self.me.serial == 1 && self.node.raft.term == 1
+    }
+
+    /// Says whether the term or vote has changed, and if so gives that election time to finish.
+    pub(super) fn note_vote(&mut self) -> bool {
+        let vote = (self.node.raft.term, self.node.raft.vote);
+        let changed = std::mem::replace(&mut self.timers.last_vote, vote) != vote;
+        if changed {
+            // Voters that disagree about their turns could otherwise split the vote for ever.
+            let jitter = xxh3_64_with_seed(&vote.0.to_le_bytes(), self.boot_id.0) % 4;
+            self.campaign_in(SILENCE_TICKS + 1 + jitter as u32);
+        }
+        changed
+    }
+
+    /// This voter's place in the queue of candidates. It varies by group, to spread the leaders.
+    fn turn(&self) -> u32 {
+        let rivals = self.membership.voters().filter(|id| id.to_raft() != self.timers.last_leader);
+        let count = rivals.clone().count() as u32;
+        match rivals.clone().position(|id| id == self.me) {
+            _ if self.is_initial_leader() => 0,
+            Some(place) => (place as u32 + self.id.0 % count) % count,
+            None => count,
+        }
+    }
+
+    /// Raft insists that a new leader's log be synced, and a sole voter wins on the spot.
+    pub(super) fn may_campaign(&self) -> bool {
+        self.membership.is_voter(self.me) && self.node.raft.raft_log.persisted == self.last_index()
+    }
+
+    pub(super) fn campaign_if_due(&mut self) {
+        let due = self.timers.campaign_in_ticks == 0
+            && self.node.raft.state != StateRole::Leader
+            && self.timers.turn_ticks >= TURN_TICKS * self.turn();
+        if due && !self.may_back(self.log_end()) {
+            // Voters that were all held back would otherwise stand at once, and split the vote.
+            self.campaign_in(0);
+        } else if due && self.may_campaign() {
+            self.campaign_in(if self.is_initial_leader() { 1 } else { RETRY_TICKS });
+            self.revolt_if_leader_is_slow();
+            self.node.campaign().expect("standing for election cannot fail");
+        }
+    }
+
+    pub fn set_wants_lease(&mut self, wants: bool) {
+        if std::mem::replace(&mut self.wants_lease, wants) != wants {
+            self.heartbeat_soon();
+        }
+    }
+
+    pub fn heartbeat_soon(&mut self) {
+        self.timers.heartbeat_due = true;
+        self.stirred = true;
+    }
+
+    pub(super) fn heartbeat_if_due(&mut self, now: Moment, effects: &mut Effects) {
+        if !std::mem::take(&mut self.timers.heartbeat_due) {
+            return;
+        }
+        let raft = &self.node.raft;
+        // A replica that is far behind may follow a leader that its membership has yet to include.
+        let leader = (raft.leader_id != 0).then(|| MemberId::from_raft(raft.leader_id));
+        for to in self.others().chain(leader.filter(|&id| self.membership.get(id).is_none())) {
+            let sender_role = match &self.leadership {
+                Some(leadership) => SenderRole::Leader(self.commit(), leadership.began),
+                _ if leader == Some(to) => SenderRole::Follower,
+                _ => SenderRole::Neither,
+            };
+            let asks = self.wants_lease && self.timers.asking.contains_key(&to);
+            let heartbeat = GroupHeartbeat {
+                incarnation: self.membership.get(to).map(|member| member.incarnation),
+                term: raft.term,
+                sender_role,
+                log_end: self.log_end(),
+                asked: asks.then_some(Stamp { boot_id: self.boot_id, at: now }),
+                grant: self.leases.grant_for(to),
+                report: self.leases.report(&self.membership),
+            };
+            self.send(to, GroupMessage::Heartbeat(heartbeat), effects);
+        }
+    }
+
+    pub(super) fn commit(&self) -> Commit {
+        let (index, term) = self.node.raft.raft_log.commit_info();
+        Commit { index, term }
+    }
+
+    pub(super) fn handle_heartbeat(
+        &mut self,
+        from: MemberId,
+        heartbeat: GroupHeartbeat,
+        now: Moment,
+        effects: &mut Effects,
+    ) {
+        if self.membership.has_removed(from) {
+            self.send(from, GroupMessage::Expelled, effects);
+        }
+        if !(1..MAX_COUNTER).contains(&heartbeat.term) {
+            return;
+        }
+        self.hear_log_end(from, heartbeat.log_end);
+        let message = |msg_type| Message {
+            msg_type,
+            from: from.to_raft(),
+            term: heartbeat.term,
+            ..Message::new()
+        };
+        let raft = &self.node.raft;
+        match heartbeat.sender_role {
+            SenderRole::Leader(..) if self.is_in_revolt_against(from) => {}
+            SenderRole::Leader(commit, began) => {
+                self.step(message(MessageType::MsgHeartbeat));
+                self.learn_commit(commit);
+                self.hear_of_succession(heartbeat.term, commit, began, effects);
+                self.note_leader_heartbeat();
+            }
+            SenderRole::Follower if heartbeat.term == raft.term => {
+                self.heard_follower(from, heartbeat.term);
+                self.match_applied(from, heartbeat.report.applied);
+                self.step(message(MessageType::MsgHeartbeatResponse));
+            }
+            _ if heartbeat.term > raft.term && raft.state == StateRole::Leader => {
+                self.step(message(MessageType::MsgHeartbeatResponse));
+            }
+            _ if heartbeat.term >= raft.term && raft.leader_id == from.to_raft() => {
+                self.expect_leader_soon();
+            }
+            _ => {}
+        }
+
+        if self.timers.asking.insert(from, ASKING_TICKS).is_none() {
+            self.heartbeat_soon();
+        }
+        if let Some(asked) = heartbeat.asked
+            && self.membership.may_hold_lease(from)
+            && self.keeps_up(heartbeat.report.applied)
+            && !self.slow.contains(&from.server)
+            && self.leases.grant(from, asked, now)
+        {
+            self.heartbeat_soon();
+        }
+        if let Some(grant) = heartbeat.grant {
+            self.leases.handle_grant(from, grant, self.boot_id);
+        }
+        self.leases.handle_report(from, heartbeat.report);
+    }
+
+    /// Stops answering for the rest of this boot, and tells the grantors.
+    pub fn release_lease(&mut self, effects: &mut Effects) {
+        self.published_lease = Moment::ZERO;
+        effects.emit(Output::Lease { group: self.id, until: Moment::ZERO });
+        self.others().for_each(|to| self.send(to, GroupMessage::Release(self.boot_id), effects));
+    }
+
+    fn note_leader_heartbeat(&mut self) {
+        let history = &mut self.timers.applied_at_heartbeats;
+        history.push_back(self.leases.applied());
+        if history.len() > LAG_TICKS as usize {
+            history.pop_front();
+        }
+    }
+
+    /// Whether a member that has applied this much is close enough behind to wait for.
+    pub(super) fn keeps_up(&self, applied: u64) -> bool {
+        self.timers.applied_at_heartbeats.front().is_none_or(|&earlier| applied >= earlier)
+    }
+}

@@ -1,0 +1,213 @@
+//! A slab's changes as bytes. They record effects and not causes, so replaying them measures no
+//! distance and looks at no other slab.
+//!
+//! A change is two bytes, for its kind and a vertex's index, and then what that kind needs. A
+//! back-edge that evicts another takes nine in all.
+
+use arrayvec::ArrayVec;
+use trellis_types::CellId;
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use super::edges::DICTIONARY_ENTRIES;
+use super::format::{CUT_SHORT, fill};
+use super::{
+    ANCHOR_AT, BadSlab, DEGREE_LIMIT, Edge, INDEX_BITS, SLAB_SLOTS, Slab, SlabId, SlotState,
+};
+
+/// A length, and the whole slab. Earlier changes are void.
+const IMAGE: u16 = 0;
+/// The fingerprint of a fresh vertex, the number of its anchor, and its code.
+const INSERT: u16 = 1;
+const SET_STATE: u16 = 2;
+const SET_PLACE: u16 = 3;
+/// A count, and all of the vertex's edges.
+const SET_EDGES: u16 = 4;
+/// A position among the vertex's edges.
+const REMOVE_EDGE: u16 = 5;
+/// A position, and the edge that goes there.
+const ADD_EDGE: u16 = 6;
+/// A cell and the number of one of its slabs.
+const EXTEND_DICTIONARY: u16 = 7;
+const COMPACT_DICTIONARY: u16 = 8;
+/// The number of a clump's anchor, and its components.
+const SET_ANCHOR: u16 = 9;
+
+/// Adding more edges than this one by one takes longer to replay than setting them all.
+const MAX_SINGLE_EDITS: usize = 6;
+
+const STATES: [SlotState; 4] =
+    [SlotState::Free, SlotState::Fresh, SlotState::Linked, SlotState::Tombstone];
+const OUT_OF_RANGE: BadSlab = BadSlab("a change is out of range");
+
+type EdgeList = ArrayVec<Edge, DEGREE_LIMIT>;
+
+/// Changes to one slab, oldest first. Two such lists are joined by joining their bytes.
+#[derive(Clone, Debug, Default)]
+pub struct SlabChanges(pub Vec<u8>);
+
+impl SlabChanges {
+    /// What [`Self::set_place`] adds.
+    pub const PLACE_BYTES: usize = size_of::<u16>() + size_of::<u32>();
+
+    pub fn image(&mut self, slab: &Slab) {
+        let bytes = slab.to_bytes();
+        self.begin(IMAGE, 0).put(&(bytes.len() as u32)).put(bytes.as_slice());
+    }
+
+    pub fn set_place(&mut self, index: usize, place: u32) {
+        self.begin(SET_PLACE, index).put(&place);
+    }
+
+    pub(crate) fn insert(&mut self, slab: &Slab, index: usize, is_new_anchor: bool) {
+        if is_new_anchor {
+            let number = slab.anchor_number(index);
+            self.begin(SET_ANCHOR, 0).put(&number).put(slab.anchor(number));
+        }
+        self.begin(INSERT, index).put(&slab.fingerprints[index]);
+        self.put(&slab.row(index)[ANCHOR_AT..]);
+    }
+
+    pub(crate) fn set_state(&mut self, index: usize, state: SlotState) {
+        self.begin(SET_STATE, index).put(&(state as u8));
+    }
+
+    pub(crate) fn extend_dictionary(&mut self, entries: &[SlabId]) {
+        for entry in entries {
+            self.begin(EXTEND_DICTIONARY, 0).put(&[entry.cell.0, entry.number]);
+        }
+    }
+
+    pub(crate) fn compact_dictionary(&mut self) {
+        self.begin(COMPACT_DICTIONARY, 0);
+    }
+
+    /// Records only the difference, if that is small.
+    pub(crate) fn set_edges(&mut self, index: usize, old: &[Edge], new: &[Edge]) {
+        let mut removed = ArrayVec::<u8, DEGREE_LIMIT>::new();
+        let mut added = removed.clone();
+        let (mut from, mut to) = (0, 0);
+        while from < old.len() || to < new.len() {
+            if old.get(from) == new.get(to) {
+                (from, to) = (from + 1, to + 1);
+            } else if old.get(from).is_some_and(|edge| !new[to..].contains(edge)) {
+                removed.push(from as u8);
+                from += 1;
+            } else {
+                added.push(to as u8);
+                to += 1;
+            }
+        }
+        if removed.len() + added.len() > MAX_SINGLE_EDITS {
+            self.begin(SET_EDGES, index).put(&(new.len() as u8)).put(new);
+            return;
+        }
+        for &position in removed.iter().rev() {
+            self.remove_edge(index, position);
+        }
+        for position in added {
+            self.add_edge(index, position, new[usize::from(position)]);
+        }
+    }
+
+    pub(crate) fn remove_edge(&mut self, index: usize, position: u8) {
+        self.begin(REMOVE_EDGE, index).put(&position);
+    }
+
+    pub(crate) fn add_edge(&mut self, index: usize, position: u8, edge: Edge) {
+        self.begin(ADD_EDGE, index).put(&position).put(&edge);
+    }
+
+    fn begin(&mut self, kind: u16, index: usize) -> &mut Self {
+        self.put(&(kind << INDEX_BITS | index as u16))
+    }
+
+    fn put(&mut self, value: &(impl IntoBytes + Immutable + ?Sized)) -> &mut Self {
+        self.0.extend_from_slice(value.as_bytes());
+        self
+    }
+}
+
+impl Slab {
+    /// The slab that these changes, which begin with an image, lead to. Like
+    /// [`Slab::from_bytes`], it may be given any bytes.
+    pub fn replay(mut changes: &[u8]) -> Result<Self, BadSlab> {
+        let (rest, mut slab) = (&mut changes, None);
+        while !rest.is_empty() {
+            let head: u16 = take(rest)?;
+            match (head >> INDEX_BITS, &mut slab) {
+                (IMAGE, _) => {
+                    let length: u32 = take(rest)?;
+                    slab = Some(Self::from_bytes(take_bytes(rest, length as usize)?)?);
+                }
+                (kind, Some(slab)) => slab.redo(kind, usize::from(head) % SLAB_SLOTS, rest)?,
+                (_, None) => break,
+            }
+        }
+        slab.ok_or(BadSlab("its changes begin with no image"))
+    }
+
+    fn redo(&mut self, kind: u16, index: usize, rest: &mut &[u8]) -> Result<(), BadSlab> {
+        match kind {
+            EXTEND_DICTIONARY if self.dictionary.len() < DICTIONARY_ENTRIES => {
+                let [cell, number] = take(rest)?;
+                self.extend_dictionary(SlabId { cell: CellId(cell), number });
+            }
+            COMPACT_DICTIONARY => self.compact_dictionary(),
+            SET_ANCHOR => {
+                let number: u8 = take(rest)?;
+                let mut point = vec![0.0f32; self.dim()];
+                fill(point.as_mut_bytes(), rest)?;
+                if usize::from(number) > self.anchors().len() {
+                    return Err(OUT_OF_RANGE);
+                }
+                self.set_anchor(number, &point);
+            }
+            INSERT if index == self.next_slot() => {
+                self.take_slot(take(rest)?);
+                fill(&mut self.row_mut(index)[ANCHOR_AT..], rest)?;
+                self.check_slot(index)?;
+            }
+            _ if index >= self.slots() => return Err(OUT_OF_RANGE),
+            SET_STATE => {
+                let state = STATES.get(take_small(rest)?).ok_or(OUT_OF_RANGE)?;
+                self.set_state(index, *state);
+            }
+            SET_PLACE => self.set_place(index, take(rest)?),
+            SET_EDGES | REMOVE_EDGE | ADD_EDGE => self.redo_edges(kind, index, rest)?,
+            _ => return Err(OUT_OF_RANGE),
+        }
+        Ok(())
+    }
+
+    fn redo_edges(&mut self, kind: u16, index: usize, rest: &mut &[u8]) -> Result<(), BadSlab> {
+        let mut edges =
+            EdgeList::try_from(self.edges(index)).expect("the degree is within its limit");
+        let number = take_small(rest)?;
+        let is_known = |edge: &Edge| edge.entry() < self.dictionary.len();
+        let mut take_edge = || Some(take(rest)?).filter(is_known).ok_or(OUT_OF_RANGE);
+        match kind {
+            SET_EDGES if number <= self.max_degree => {
+                edges = (0..number).map(|_| take_edge()).collect::<Result<_, _>>()?;
+            }
+            REMOVE_EDGE if number < edges.len() => _ = edges.remove(number),
+            ADD_EDGE if number <= edges.len() && edges.len() < self.max_degree => {
+                edges.insert(number, take_edge()?);
+            }
+            _ => return Err(OUT_OF_RANGE),
+        }
+        self.set_edges(index, &edges);
+        Ok(())
+    }
+}
+
+fn take<T: FromBytes>(rest: &mut &[u8]) -> Result<T, BadSlab> {
+    T::read_from_bytes(take_bytes(rest, size_of::<T>())?).map_err(|_| CUT_SHORT)
+}
+
+fn take_small(rest: &mut &[u8]) -> Result<usize, BadSlab> {
+    take::<u8>(rest).map(usize::from)
+}
+
+fn take_bytes<'a>(rest: &mut &'a [u8], count: usize) -> Result<&'a [u8], BadSlab> {
+    rest.split_off(..count).ok_or(CUT_SHORT)
+}

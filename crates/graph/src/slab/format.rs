@@ -1,0 +1,128 @@
+//! A slab as bytes: a header, then the anchors, the dictionary and the columns as they lie in
+//! memory. The store adds the version and the checksum.
+
+use trellis_types::{CellId, MAX_DIM};
+use xxhash_rust::xxh3::Xxh3;
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use super::edges::DICTIONARY_ENTRIES;
+use super::{Aligned, DEGREE_LIMIT, LINE_BYTES, SLAB_SLOTS, STATE_AT, Slab, SlabId, SlotState};
+
+const _: () = assert!(cfg!(target_endian = "little"), "columns are saved as they lie in memory");
+
+/// Bytes that are not a slab.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a slab is malformed: {0}")]
+pub struct BadSlab(pub(super) &'static str);
+
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct SlabHeader {
+    cell: u32,
+    number: u32,
+    dim: u16,
+    max_degree: u8,
+    /// How many anchors there are besides the main one.
+    clumps: u8,
+    slots: u16,
+    dictionary_entries: u16,
+}
+
+impl Slab {
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let header = SlabHeader {
+            cell: self.id.cell.0,
+            number: self.id.number,
+            dim: self.dim() as u16,
+            max_degree: self.max_degree as u8,
+            clumps: (self.anchors().len() - 1) as u8,
+            slots: self.slots() as u16,
+            dictionary_entries: self.dictionary.len() as u16,
+        };
+        [
+            header.as_bytes(),
+            self.anchors.as_bytes(),
+            self.dictionary_words().as_bytes(),
+            self.all_rows(),
+            self.fingerprints.as_bytes(),
+            self.all_lists(),
+        ]
+        .concat()
+    }
+
+    /// The inverse of [`Slab::to_bytes`]. No method of the result can be led out of bounds.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, BadSlab> {
+        let (header, mut rest) = SlabHeader::read_from_prefix(bytes).map_err(|_| CUT_SHORT)?;
+        let (dim, slots) = (usize::from(header.dim), usize::from(header.slots));
+        if !(1..=MAX_DIM).contains(&dim)
+            || !(2..=DEGREE_LIMIT).contains(&header.max_degree.into())
+            || slots > SLAB_SLOTS
+            || usize::from(header.dictionary_entries) > DICTIONARY_ENTRIES
+        {
+            return Err(BadSlab("its header is out of range"));
+        }
+        let mut anchors = vec![0.0; dim * (1 + usize::from(header.clumps))];
+        fill(anchors.as_mut_bytes(), &mut rest)?;
+        let mut dictionary = vec![[0; 2]; header.dictionary_entries.into()];
+        fill(dictionary.as_mut_bytes(), &mut rest)?;
+
+        let id = |&[cell, number]: &[u32; 2]| SlabId { cell: CellId(cell), number };
+        let main_anchor = anchors[..dim].to_vec();
+        let mut slab =
+            Self::new(id(&[header.cell, header.number]), main_anchor, header.max_degree.into());
+        slab.anchors = Aligned::from_slice(LINE_BYTES, &anchors);
+        slab.set_dictionary(&dictionary.iter().map(id).collect::<Vec<_>>());
+        slab.reserve(slots);
+        slab.resize(slots);
+        let row_bytes = slots * slab.row_bytes();
+        fill(&mut slab.rows.as_mut_bytes()[..row_bytes], &mut rest)?;
+        fill(slab.fingerprints.as_mut_bytes(), &mut rest)?;
+        let list_bytes = slots * slab.list_bytes();
+        fill(&mut slab.lists.as_mut_bytes()[..list_bytes], &mut rest)?;
+        if !rest.is_empty() {
+            return Err(BadSlab("bytes follow its last column"));
+        }
+        for index in 0..slots {
+            slab.check_slot(index)?;
+            slab.enlist(index);
+        }
+        Ok(slab)
+    }
+
+    /// Hashes all that replicas must agree on, which is everything but places.
+    pub(crate) fn digest(&self, hasher: &mut Xxh3) {
+        hasher.update([self.id.cell.0, self.id.number, self.slots() as u32].as_bytes());
+        hasher.update(self.anchors.as_bytes());
+        hasher.update(self.dictionary_words().as_bytes());
+        for row in self.all_rows().chunks_exact(self.row_bytes()) {
+            hasher.update(&row[STATE_AT..]);
+        }
+        hasher.update(self.fingerprints.as_bytes());
+        hasher.update(self.all_lists());
+    }
+
+    fn dictionary_words(&self) -> Vec<[u32; 2]> {
+        self.dictionary.iter().map(|slab| [slab.cell.0, slab.number]).collect()
+    }
+
+    pub(super) fn check_slot(&self, index: usize) -> Result<(), BadSlab> {
+        let (state, degree) = (self.row(index)[STATE_AT], self.list(index)[0]);
+        if state > SlotState::Tombstone as u8 || usize::from(degree) > self.max_degree {
+            return Err(BadSlab("a state or a degree is out of range"));
+        }
+        if usize::from(self.anchor_number(index)) >= self.anchors().len() {
+            return Err(BadSlab("a code's anchor is missing"));
+        }
+        if self.edges(index).iter().any(|edge| edge.entry() >= self.dictionary.len()) {
+            return Err(BadSlab("an edge is not in the dictionary"));
+        }
+        Ok(())
+    }
+}
+
+pub(super) const CUT_SHORT: BadSlab = BadSlab("it is cut short");
+
+pub(super) fn fill(column: &mut [u8], rest: &mut &[u8]) -> Result<(), BadSlab> {
+    column.copy_from_slice(rest.split_off(..column.len()).ok_or(CUT_SHORT)?);
+    Ok(())
+}

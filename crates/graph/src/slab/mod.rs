@@ -1,0 +1,419 @@
+//! A slab: up to 4,096 vertices of one cell, stored in columns, with the anchors of their codes.
+//!
+//! It is the unit of copy-on-write and of a checkpoint. A vertex's *index* is its position on its
+//! slab. All that a search needs to score one is in its row, a single cache line at 96 dimensions,
+//! and all that it needs to expand one is in its list of edges, which is another.
+
+mod anchors;
+mod build;
+mod changes;
+mod edges;
+mod format;
+
+use std::iter::Sum;
+use std::ops::Range;
+
+use aligned_vec::{AVec, ConstAlign};
+use trellis_types::{Address, CellId};
+use trellis_vector::{Scorer, Scoring, code_bytes, decode, encode, fingerprint, prefetch};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
+
+pub use build::{BuiltVertex, build_cell};
+pub use changes::SlabChanges;
+pub use edges::Edge;
+pub use format::BadSlab;
+
+const INDEX_BITS: u32 = 12;
+pub const SLAB_SLOTS: usize = 1 << INDEX_BITS;
+
+/// No graph's maximum degree may be greater.
+pub(crate) const DEGREE_LIMIT: usize = 32;
+
+/// Columns grow by this many slots at a time. Doubling would waste a quarter of all memory.
+const GROWTH_SLOTS: usize = 32;
+
+const KEPT_LIST_ROOM: usize = 16;
+
+// A row is a little-endian place, a state, the number of the code's anchor, and then the code.
+const STATE_AT: usize = 4;
+const ANCHOR_AT: usize = 5;
+const CODE_AT: usize = 6;
+
+/// Names a slab, wherever it is held.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SlabId {
+    pub cell: CellId,
+    pub number: u32,
+}
+
+impl SlabId {
+    /// The slab that `address` is on, and its index there.
+    #[inline]
+    pub fn of(address: Address) -> (Self, usize) {
+        let slab = Self { cell: address.cell, number: address.slot >> INDEX_BITS };
+        (slab, address.slot as usize % SLAB_SLOTS)
+    }
+
+    #[inline]
+    pub fn address(self, index: usize) -> Address {
+        Address { cell: self.cell, slot: self.number << INDEX_BITS | index as u32 }
+    }
+}
+
+/// What a slot holds. A slot passes through these in order, and then starts again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SlotState {
+    Free,
+    /// Saved but not yet linked, so searches find it by scanning.
+    Fresh,
+    Linked,
+    /// Deleted. Searches still walk through it until the edges that point at it are swept.
+    Tombstone,
+}
+
+impl SlotState {
+    #[inline]
+    pub fn is_live(self) -> bool {
+        matches!(self, Self::Fresh | Self::Linked)
+    }
+}
+
+/// How many slots are in each state.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SlotCounts {
+    pub free: usize,
+    pub fresh: usize,
+    pub linked: usize,
+    pub tombstones: usize,
+}
+
+impl SlotCounts {
+    pub fn live(self) -> usize {
+        self.fresh + self.linked
+    }
+
+    pub(crate) fn of(&mut self, state: SlotState) -> &mut usize {
+        match state {
+            SlotState::Free => &mut self.free,
+            SlotState::Fresh => &mut self.fresh,
+            SlotState::Linked => &mut self.linked,
+            SlotState::Tombstone => &mut self.tombstones,
+        }
+    }
+}
+
+impl Sum for SlotCounts {
+    fn sum<I: Iterator<Item = Self>>(counts: I) -> Self {
+        counts.fold(Self::default(), |a, b| Self {
+            free: a.free + b.free,
+            fresh: a.fresh + b.fresh,
+            linked: a.linked + b.linked,
+            tombstones: a.tombstones + b.tombstones,
+        })
+    }
+}
+
+#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable)]
+#[repr(C, align(64))]
+struct CacheLine([u8; 64]);
+
+/// All of a slab that a walk reads is aligned to a cache line. That is also how a server's
+/// allocator knows to put it on huge pages.
+type Aligned<T> = AVec<T, ConstAlign<LINE_BYTES>>;
+const LINE_BYTES: usize = size_of::<CacheLine>();
+
+fn lines_for(bytes: usize) -> usize {
+    bytes.div_ceil(LINE_BYTES)
+}
+
+/// A walk meets hundreds of slabs and expands vertices on few. So what scoring needs comes first,
+/// in one cache line, and what expanding needs is in the next.
+#[derive(Clone, Debug)]
+#[repr(C, align(64))]
+pub struct Slab {
+    /// The main anchor, followed by those of any clumps.
+    anchors: Aligned<f32>,
+    rows: Vec<CacheLine>,
+    row_bytes: u32,
+    dim: u32,
+    slots: usize,
+    /// For each slot, its degree in one byte and then room for `max_degree` edges.
+    lists: Vec<CacheLine>,
+    max_degree: usize,
+    /// The slabs that edges point into.
+    dictionary: Aligned<SlabId>,
+    id: SlabId,
+    fingerprints: Vec<u16>,
+    // The rest is derived from the rows. The lists are sorted.
+    fresh: Vec<u16>,
+    free: Vec<u16>,
+    tombstones: Vec<u16>,
+    counts: SlotCounts,
+}
+
+impl Slab {
+    pub(crate) fn new(id: SlabId, anchor: Vec<f32>, max_degree: usize) -> Self {
+        Self {
+            id,
+            row_bytes: (CODE_AT + code_bytes(anchor.len())) as u32,
+            dim: anchor.len() as u32,
+            anchors: Aligned::from_slice(LINE_BYTES, &anchor),
+            max_degree,
+            rows: Vec::new(),
+            slots: 0,
+            fingerprints: Vec::new(),
+            lists: Vec::new(),
+            dictionary: Aligned::new(LINE_BYTES),
+            fresh: Vec::new(),
+            free: Vec::new(),
+            tombstones: Vec::new(),
+            counts: SlotCounts::default(),
+        }
+    }
+
+    #[inline]
+    pub fn id(&self) -> SlabId {
+        self.id
+    }
+
+    #[inline]
+    pub fn dim(&self) -> usize {
+        self.dim as usize
+    }
+
+    pub fn max_degree(&self) -> usize {
+        self.max_degree
+    }
+
+    /// How many slots there are, free ones included. Every method panics at an index beyond them.
+    #[inline]
+    pub fn slots(&self) -> usize {
+        self.slots
+    }
+
+    pub fn counts(&self) -> SlotCounts {
+        self.counts
+    }
+
+    #[inline]
+    pub fn state(&self, index: usize) -> SlotState {
+        match self.row(index)[STATE_AT] {
+            0 => SlotState::Free,
+            1 => SlotState::Fresh,
+            2 => SlotState::Linked,
+            _ => SlotState::Tombstone,
+        }
+    }
+
+    /// Where this replica's store keeps the vertex's record.
+    #[inline]
+    pub fn place(&self, index: usize) -> u32 {
+        u32::from_le_bytes(*self.row(index).first_chunk().expect("a whole row"))
+    }
+
+    /// What a [`Scorer`] that was prepared for [the vertex's anchor](Self::anchor_number) takes.
+    #[inline]
+    pub fn code(&self, index: usize) -> &[u8] {
+        &self.row(index)[CODE_AT..]
+    }
+
+    /// Starts to load what [`Self::main_anchor`], [`Self::slots`] and [`Self::code`] read of the
+    /// slab itself.
+    #[inline]
+    pub fn prefetch_header(&self) {
+        prefetch(&self.slots);
+    }
+
+    /// Starts to load the vertex's code, state and place.
+    #[inline]
+    pub fn prefetch_row(&self, index: usize) {
+        prefetch(self.row(index));
+    }
+
+    /// The estimated scores of these slots, whatever their states.
+    pub fn scan(&self, scoring: Scoring, point: &[f32], slots: Range<usize>) -> Vec<f32> {
+        let row_bytes = self.row_bytes();
+        let rows = &self.all_rows()[slots.start * row_bytes..slots.end * row_bytes];
+        let mut scores = Vec::new();
+        if self.has_clumps() {
+            let scorers: Vec<_> =
+                self.anchors().map(|at| Scorer::new(scoring, point, at)).collect();
+            let rows = rows.chunks_exact(row_bytes);
+            let codes: Vec<_> = rows.map(|row| (row[ANCHOR_AT].into(), &row[CODE_AT..])).collect();
+            Scorer::score_each(&scorers, &codes, &mut scores);
+        } else {
+            Scorer::new(scoring, point, self.main_anchor()).scan(rows, row_bytes, &mut scores);
+        }
+        scores
+    }
+
+    /// The point that the vertex's code stands for.
+    pub fn point(&self, index: usize) -> Vec<f32> {
+        let mut point = vec![0.0; self.dim()];
+        self.decode(index, &mut point);
+        point
+    }
+
+    /// As [`Self::point`], into a buffer.
+    #[inline]
+    pub fn decode(&self, index: usize, point: &mut [f32]) {
+        decode(self.code(index), self.anchor(self.anchor_number(index)), point);
+    }
+
+    /// The indexes of the fresh vertices.
+    pub fn fresh(&self) -> impl Iterator<Item = usize> {
+        self.fresh.iter().map(|&index| index.into())
+    }
+
+    /// The indexes of the tombstones, ascending.
+    pub(crate) fn tombstones(&self) -> impl Iterator<Item = usize> {
+        self.tombstones.iter().map(|&index| index.into())
+    }
+
+    /// The indexes of the live vertices whose points have this fingerprint.
+    pub fn with_fingerprint(&self, wanted: u16) -> impl Iterator<Item = usize> {
+        const RUN: usize = 128;
+        // Nearly every run has no match, which `contains` finds out a register at a time.
+        let runs = self.fingerprints.chunks(RUN).enumerate();
+        runs.filter(move |(_, run)| run.contains(&wanted))
+            .flat_map(|(number, run)| (number * RUN..).zip(run))
+            .filter(move |&(index, &found)| found == wanted && self.state(index).is_live())
+            .map(|(index, _)| index)
+    }
+
+    /// The bytes that the slab has allocated.
+    pub fn memory_bytes(&self) -> usize {
+        fn allocated<T>(column: &Vec<T>) -> usize {
+            column.capacity() * size_of::<T>()
+        }
+        let columns =
+            allocated(&self.rows) + allocated(&self.fingerprints) + allocated(&self.lists);
+        let dictionary = self.dictionary.capacity() * size_of::<SlabId>();
+        let rest = dictionary
+            + [&self.fresh, &self.free, &self.tombstones].map(allocated).iter().sum::<usize>();
+        size_of::<Self>() + size_of_val(&*self.anchors) + columns + rest
+    }
+
+    fn set_dictionary(&mut self, dictionary: &[SlabId]) {
+        self.dictionary = Aligned::from_slice(LINE_BYTES, dictionary);
+    }
+
+    pub(crate) fn has_free_slot(&self) -> bool {
+        !self.free.is_empty()
+    }
+
+    /// Puts a fresh vertex in the lowest free slot, or else in a new one. Also returns whether it
+    /// was made the anchor of a clump.
+    pub(crate) fn insert(&mut self, point: &[f32], place: u32) -> (usize, bool) {
+        let (anchor, is_new_anchor) = self.anchor_for(point);
+        let index = self.take_slot(fingerprint(point));
+        self.encode(index, point, anchor);
+        self.set_place(index, place);
+        (index, is_new_anchor)
+    }
+
+    /// The slot that the next insert will take.
+    fn next_slot(&self) -> usize {
+        self.free.first().map_or(self.slots(), |&free| free.into())
+    }
+
+    /// Makes the next slot fresh. The caller gives it a code.
+    fn take_slot(&mut self, fingerprint: u16) -> usize {
+        let index = self.next_slot();
+        if index == self.slots() {
+            self.add_slot();
+        }
+        self.fingerprints[index] = fingerprint;
+        self.set_state(index, SlotState::Fresh);
+        index
+    }
+
+    fn encode(&mut self, index: usize, point: &[f32], anchor: u8) {
+        let (dim, row_bytes) = (self.dim(), self.row_bytes());
+        let row = &mut self.rows.as_mut_bytes()[index * row_bytes..][..row_bytes];
+        row[ANCHOR_AT] = anchor;
+        encode(point, &self.anchors[usize::from(anchor) * dim..][..dim], &mut row[CODE_AT..]);
+    }
+
+    pub(crate) fn set_place(&mut self, index: usize, place: u32) {
+        self.row_mut(index)[..STATE_AT].copy_from_slice(&place.to_le_bytes());
+    }
+
+    pub(crate) fn set_state(&mut self, index: usize, state: SlotState) {
+        let old = self.state(index);
+        *self.counts.of(old) -= 1;
+        if let Some(list) = self.list_of(old) {
+            list.remove(list.partition_point(|&other| usize::from(other) < index));
+            if list.is_empty() {
+                list.shrink_to(KEPT_LIST_ROOM);
+            }
+        }
+        self.row_mut(index)[STATE_AT] = state as u8;
+        self.enlist(index);
+    }
+
+    /// Enters a slot in the derived fields.
+    fn enlist(&mut self, index: usize) {
+        let state = self.state(index);
+        *self.counts.of(state) += 1;
+        if let Some(list) = self.list_of(state) {
+            list.insert(list.partition_point(|&other| usize::from(other) < index), index as u16);
+        }
+    }
+
+    fn list_of(&mut self, state: SlotState) -> Option<&mut Vec<u16>> {
+        match state {
+            SlotState::Free => Some(&mut self.free),
+            SlotState::Fresh => Some(&mut self.fresh),
+            SlotState::Tombstone => Some(&mut self.tombstones),
+            SlotState::Linked => None,
+        }
+    }
+
+    fn add_slot(&mut self) {
+        let slots = self.slots() + 1;
+        assert!(slots <= SLAB_SLOTS);
+        if slots > self.fingerprints.capacity() {
+            self.reserve(slots);
+        }
+        self.resize(slots);
+        self.enlist(slots - 1);
+    }
+
+    fn reserve(&mut self, slots: usize) {
+        let slots = slots.next_multiple_of(GROWTH_SLOTS);
+        self.rows.reserve_exact(lines_for(slots * self.row_bytes()) - self.rows.len());
+        self.fingerprints.reserve_exact(slots - self.fingerprints.len());
+        self.lists.reserve_exact(lines_for(slots * self.list_bytes()) - self.lists.len());
+    }
+
+    fn resize(&mut self, slots: usize) {
+        self.slots = slots;
+        self.rows.resize(lines_for(slots * self.row_bytes()), CacheLine::new_zeroed());
+        self.fingerprints.resize(slots, 0);
+        self.lists.resize(lines_for(slots * self.list_bytes()), CacheLine::new_zeroed());
+    }
+
+    #[inline]
+    fn row_bytes(&self) -> usize {
+        self.row_bytes as usize
+    }
+
+    #[inline]
+    fn all_rows(&self) -> &[u8] {
+        &self.rows.as_bytes()[..self.slots() * self.row_bytes()]
+    }
+
+    #[inline]
+    fn row(&self, index: usize) -> &[u8] {
+        assert!(index < self.slots);
+        let start = index * self.row_bytes();
+        &self.rows.as_bytes()[start..start + self.row_bytes()]
+    }
+
+    fn row_mut(&mut self, index: usize) -> &mut [u8] {
+        assert!(index < self.slots());
+        let row_bytes = self.row_bytes();
+        &mut self.rows.as_mut_bytes()[index * row_bytes..][..row_bytes]
+    }
+}

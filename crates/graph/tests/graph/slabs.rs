@@ -1,0 +1,136 @@
+//! Slabs: their bytes, their memory, and their limits.
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::Index;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use trellis_graph::{BuiltVertex, DEFAULT_MAX_DEGREE, Graph, SLAB_SLOTS, Slab, build_cell};
+use trellis_types::{Address, CellId};
+use trellis_vector::{Scoring, squared_distance};
+
+use crate::{CELL, near, reclaim};
+
+/// A cell of vertices on a line, each with the edges that `neighbours` gives for its slot.
+fn line(vertices: u32, neighbours: impl Fn(u32) -> Vec<Address>) -> Graph {
+    let lists: Vec<_> = (0..vertices).map(|slot| ([slot as f32], neighbours(slot), slot)).collect();
+    let vertices: Vec<BuiltVertex> = (lists.iter())
+        .map(|(point, neighbours, place)| BuiltVertex { point, neighbours, place: *place })
+        .collect();
+    let mut graph = Graph::new(1, 4);
+    graph.put_cell(CELL, build_cell(CELL, 4, &vertices));
+    graph
+}
+
+#[test]
+fn a_bulk_cell_keeps_its_vertices_in_order_across_slabs() {
+    let edges = |slot: u32| vec![Address { cell: CellId(slot % 7), slot: 3 * slot }];
+    let graph = line(5000, edges);
+    assert_eq!(graph.slabs(CELL).len(), 2);
+    for slot in 0..5000 {
+        let address = Address { cell: CELL, slot };
+        assert_eq!(graph.place(address), Some(slot));
+        assert_eq!(graph.neighbours(address).collect::<Vec<_>>(), edges(slot));
+    }
+}
+
+#[test]
+fn a_full_dictionary_drops_rare_edges_but_still_admits_adoptions() {
+    let abroad = |cell| Address { cell: CellId(cell), slot: 0 };
+    let mut graph = line(3000, |slot| vec![abroad(2 * slot + 2), abroad(2 * slot + 3), abroad(1)]);
+    let last = Address { cell: CELL, slot: 2999 };
+    assert_eq!(graph.neighbours(last).collect::<Vec<_>>(), [abroad(1)]);
+    graph.adopt_orphans();
+    assert_eq!(graph.orphans(), []);
+}
+
+#[test]
+fn a_growing_cell_takes_little_more_than_150_bytes_a_vector_and_reuses_its_slots() {
+    const VECTORS: usize = 3 * SLAB_SLOTS + 1;
+    let rng = &mut StdRng::seed_from_u64(1);
+    let mut graph = Graph::new(96, DEFAULT_MAX_DEGREE);
+    let mut fill = |graph: &mut Graph| -> Vec<Address> {
+        (0..VECTORS).map(|_| graph.insert(CELL, &near(&[0.0; 96], 1.0, rng), 0)).collect()
+    };
+    let mut first = fill(&mut graph);
+    assert!(graph.memory_bytes() < 134 * VECTORS, "{} bytes", graph.memory_bytes());
+    first.iter().for_each(|&address| assert!(graph.tombstone(address)));
+    reclaim(&mut graph);
+    let mut second = fill(&mut graph);
+    first.sort();
+    second.sort();
+    assert_eq!(first, second);
+}
+
+#[test]
+fn an_outlier_that_comes_first_does_not_spoil_the_codes_of_the_rest() {
+    let rng = &mut StdRng::seed_from_u64(2);
+    let mut graph = Graph::new(32, 4);
+    graph.insert(CELL, &near(&[0.0; 32], 1e6, rng), 0);
+    let mut is_coded_badly = |_: &usize| {
+        let point = near(&[0.0; 32], 1.0, rng);
+        let address = graph.insert(CELL, &point, 0);
+        squared_distance(&point, &graph.point(address).unwrap()) > 2.0
+    };
+    assert_eq!((0..64).filter(&mut is_coded_badly).collect::<Vec<_>>(), [0]);
+    assert!((0..5000).filter(&mut is_coded_badly).count() < 100);
+}
+
+/// Inserts 1,000 ordinary points, and between them so many near duplicates. Returns those.
+fn insert_clump(graph: &mut Graph, copies: usize, rng: &mut StdRng) -> Vec<(Address, Vec<f32>)> {
+    let original = near(&[0.0; 32], 1.0, rng);
+    let mut clump = Vec::new();
+    for nth in 0..1000 {
+        graph.insert(CELL, &near(&[0.0; 32], 1.0, rng), 0);
+        if nth >= 1000 - copies {
+            let point = near(&original, 1e-3, rng);
+            clump.push((graph.insert(CELL, &point, 0), point));
+        }
+    }
+    clump
+}
+
+#[test]
+fn near_duplicates_get_one_anchor_of_their_own_which_survives_a_checkpoint() {
+    let rng = &mut StdRng::seed_from_u64(3);
+    let mut graph = Graph::new(32, 4);
+    graph.turn_journal();
+    let clump = insert_clump(&mut graph, 500, rng);
+    let apart = squared_distance(&clump[0].1, &clump[1].1);
+    let error =
+        |(address, point): &(_, Vec<f32>)| squared_distance(point, &graph.point(*address).unwrap());
+    assert_eq!(clump.iter().filter(|copy| error(copy) > apart / 20.0).count(), 12);
+
+    let slab = graph.slabs(CELL)[1].clone();
+    assert_eq!(slab.anchors().len(), 2);
+    let replayed = Slab::replay(graph.turn_journal().changes(slab.id())).unwrap();
+    assert_eq!(replayed.to_bytes(), slab.to_bytes());
+    assert_eq!(Slab::from_bytes(&slab.to_bytes()).unwrap().point(1400), slab.point(1400));
+}
+
+#[test]
+fn the_anchor_of_a_clump_that_is_gone_is_used_for_the_next() {
+    let rng = &mut StdRng::seed_from_u64(4);
+    let mut graph = Graph::new(32, 4);
+    for _ in 0..3 {
+        let clump = insert_clump(&mut graph, 50, rng);
+        assert_eq!(graph.slabs(CELL)[1].anchors().len(), 2);
+        clump.iter().for_each(|&(address, _)| assert!(graph.tombstone(address)));
+        reclaim(&mut graph);
+    }
+}
+
+proptest! {
+    #[test]
+    fn damaged_bytes_are_refused_or_harmless(damage in vec(any::<(Index, u8)>(), 1..4), cut: Index) {
+        let graph = line(5, |slot| vec![Address { cell: CellId(slot), slot }]);
+        let mut bytes = graph.slabs(CELL)[0].to_bytes();
+        prop_assert!(Slab::from_bytes(&bytes[..cut.index(bytes.len())]).is_err());
+        damage.iter().for_each(|(at, byte)| *at.get_mut(&mut bytes) = *byte);
+        if let Ok(slab) = Slab::from_bytes(&bytes) {
+            slab.scan(Scoring::L2, slab.main_anchor(), 0..slab.slots());
+            (0..slab.slots()).for_each(|index| slab.neighbours(index).for_each(drop));
+            prop_assert_eq!(slab.to_bytes(), bytes);
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! `cluster.json`: which servers a local cluster has, and how to start them again.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::num::NonZeroUsize;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::Credentials;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterFile {
+    pub servers: Vec<LocalServer>,
+    /// For each server.
+    pub memory_bytes: u64,
+    /// For each server.
+    pub threads: usize,
+    pub share_files: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zones: Option<NonZeroUsize>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub flags: Vec<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub credentials: Option<Credentials>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LocalServer {
+    /// The id that the cluster gave it, as in `GET /v1/cluster`.
+    pub id: u32,
+    /// Of its latest process, which may have ended.
+    pub pid: u32,
+    pub url: String,
+    pub data_dir: PathBuf,
+}
+
+impl LocalServer {
+    /// Its `host:port`.
+    pub fn address(&self) -> &str {
+        self.url.split_once("://").map_or(&self.url, |(_, address)| address)
+    }
+
+    pub fn log_path(&self) -> PathBuf {
+        self.data_dir.with_extension("log")
+    }
+}
+
+impl ClusterFile {
+    pub fn path(dir: &Path) -> PathBuf {
+        dir.join("cluster.json")
+    }
+
+    pub fn load(dir: &Path) -> Result<Self> {
+        let path = Self::path(dir);
+        let text = fs::read(&path).with_context(|| {
+            format!("there is no cluster in {}; make one with `trellis cluster up`", dir.display())
+        })?;
+        serde_json::from_slice(&text).with_context(|| format!("{} is damaged", path.display()))
+    }
+
+    /// Replaces the file in one step, because other programs read it while servers start.
+    pub fn save(&self, dir: &Path) -> Result<()> {
+        let path = Self::path(dir);
+        let draft = path.with_extension("json.new");
+        let text = serde_json::to_string_pretty(self)? + "\n";
+        let mode = if self.credentials.is_some() { 0o600 } else { 0o666 };
+        let file = File::options().create(true).write(true).truncate(true).mode(mode).open(&draft);
+        file.and_then(|mut file| file.write_all(text.as_bytes()))
+            .and_then(|()| fs::rename(&draft, &path))
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+}

@@ -1,0 +1,110 @@
+//! What heartbeats say of each server, this one included.
+
+use std::collections::BTreeMap;
+
+use trellis_cluster::Metadata;
+use trellis_consensus::Groups;
+use trellis_types::format::{self, FormatVersion, Unreadable};
+use trellis_types::{Moment, ServerId};
+
+use crate::wire::{self, Condition, HeartbeatPayload};
+
+pub struct LivenessTable {
+    me: ServerId,
+    started: Moment,
+    /// What this server tells the others.
+    own: HeartbeatPayload,
+    up: BTreeMap<ServerId, Present>,
+    /// Rises when a server comes or goes, or its condition changes.
+    version: u64,
+}
+
+struct Present {
+    since: Moment,
+    heartbeat: HeartbeatPayload,
+}
+
+impl LivenessTable {
+    pub fn new(me: ServerId, newest_format: FormatVersion, now: Moment) -> Self {
+        let own = HeartbeatPayload { newest_format, ..HeartbeatPayload::default() };
+        Self { me, started: now, own, up: BTreeMap::new(), version: 0 }
+    }
+
+    pub fn set_load(&mut self, load: f32) {
+        // Steps of 5% keep an idle cluster from making a new view at every heartbeat.
+        self.own.load_percent = 5 * (load.clamp(0.0, 1.0) * 20.0).round() as u8;
+    }
+
+    /// Puts this server's condition on its heartbeats, and reads those of the others. A server whose
+    /// heartbeat payload cannot be decoded counts as down. Returns one such, if there are any.
+    pub fn refresh(
+        &mut self,
+        own: Condition,
+        metadata: &Metadata,
+        groups: &mut Groups,
+        now: Moment,
+    ) -> Option<(ServerId, Unreadable)> {
+        groups.set_disk_full(own.disk_full);
+        self.own.condition = own;
+        groups.set_payload(wire::encode(&self.own));
+        let mut unreadable = None;
+        self.up.retain(|server, _| metadata.servers.contains_key(server));
+        for &server in metadata.servers.keys() {
+            let mut heard = || match groups.peer(server).filter(|peer| peer.up)?.payload {
+                // A server's first heartbeat may leave before it has made its heartbeat payload.
+                payload if payload.is_empty() => Some(HeartbeatPayload::default()),
+                payload => format::decode(payload).map_err(|e| unreadable = Some((server, e))).ok(),
+            };
+            let heartbeat = if server == self.me { Some(self.own.clone()) } else { heard() };
+            let before = self.up.remove(&server);
+            let condition = heartbeat.as_ref().map(|heartbeat| &heartbeat.condition);
+            self.version +=
+                u64::from(condition != before.as_ref().map(|before| &before.heartbeat.condition));
+            let since = before.map_or(now, |before| before.since);
+            self.up.extend(heartbeat.map(|heartbeat| (server, Present { since, heartbeat })));
+        }
+        unreadable
+    }
+
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    pub fn started(&self) -> Moment {
+        self.started
+    }
+
+    /// Whether this server has told the others that its disk is full.
+    pub fn is_own_disk_full(&self) -> bool {
+        self.own.condition.disk_full
+    }
+
+    pub fn live_servers(&self) -> Vec<ServerId> {
+        self.up.keys().copied().collect()
+    }
+
+    /// The servers that are up.
+    pub fn heartbeats(&self) -> impl Iterator<Item = (ServerId, &HeartbeatPayload)> {
+        self.up.iter().map(|(&server, present)| (server, &present.heartbeat))
+    }
+
+    /// The servers that are about to stop.
+    pub fn leaving(&self) -> impl Iterator<Item = ServerId> {
+        self.heartbeats()
+            .filter(|(_, heartbeat)| heartbeat.condition.leaving)
+            .map(|(server, _)| server)
+    }
+
+    pub fn is_up(&self, server: ServerId) -> bool {
+        self.up.contains_key(&server)
+    }
+
+    pub fn up_since(&self, server: ServerId) -> Moment {
+        self.up.get(&server).map_or(Moment::NEVER, |present| present.since)
+    }
+
+    /// `None` if the server is down.
+    pub fn condition(&self, server: ServerId) -> Option<&Condition> {
+        self.up.get(&server).map(|present| &present.heartbeat.condition)
+    }
+}

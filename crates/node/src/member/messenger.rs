@@ -1,0 +1,234 @@
+//! What a member sends to its peers, and receives. All that one turn sends to a peer leaves in one
+//! envelope, and an envelope that the network repeats is recognised.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use trellis_cluster::{Endpoint, Metadata};
+use trellis_types::format;
+use trellis_types::{Moment, ServerId};
+
+use super::relay_routes::RelayRoutes;
+use crate::wire::{self, Envelope, Header, Message};
+use crate::{Channel, Output};
+
+/// An envelope is closed once it is this large.
+const ENVELOPE_BYTES: usize = 1 << 20;
+/// How many of a peer's boots are remembered. A message would have to outlive that many restarts to
+/// be taken twice.
+const REMEMBERED_BOOTS: usize = 16;
+
+pub struct Messenger {
+    me: ServerId,
+    endpoint: Endpoint,
+    boot_id: u64,
+    metadata: Arc<Metadata>,
+    peers: BTreeMap<ServerId, PeerChannel>,
+    open: BTreeMap<(ServerId, Channel), Vec<u8>>,
+    closed: Vec<Output>,
+    pub relay_routes: RelayRoutes,
+}
+
+#[derive(Default)]
+struct PeerChannel {
+    /// Where it last wrote from, which is newer than what the metadata says.
+    endpoint: Option<Endpoint>,
+    sent: u64,
+    /// The one that was heard last comes first.
+    boot_ids: VecDeque<(u64, Window)>,
+}
+
+impl Messenger {
+    pub fn new(me: ServerId, endpoint: Endpoint, boot_id: u64, metadata: Arc<Metadata>) -> Self {
+        Self {
+            me,
+            endpoint,
+            boot_id,
+            metadata,
+            peers: BTreeMap::new(),
+            open: BTreeMap::new(),
+            closed: Vec::new(),
+            relay_routes: RelayRoutes::new(me),
+        }
+    }
+
+    pub fn set_metadata(&mut self, metadata: Arc<Metadata>) {
+        self.metadata = metadata;
+    }
+
+    pub fn endpoint_of(&self, server: ServerId) -> Option<&Endpoint> {
+        let heard = self.peers.get(&server).and_then(|peer| peer.endpoint.as_ref());
+        heard.or_else(|| self.metadata.servers.get(&server).map(|server| &server.endpoint))
+    }
+
+    pub fn servers_at(&self, endpoint: &Endpoint) -> impl Iterator<Item = ServerId> {
+        self.peers.keys().copied().filter(move |&server| self.endpoint_of(server) == Some(endpoint))
+    }
+
+    pub fn send(&mut self, to: ServerId, channel: Channel, message: &Message) {
+        let envelope = self.envelope(to, channel);
+        format::append(message, envelope);
+        if envelope.len() >= ENVELOPE_BYTES {
+            let envelope = self.open.remove(&(to, channel)).unwrap_or_default();
+            self.close(to, channel, envelope);
+        }
+    }
+
+    /// Sends a header, even if there is nothing else to send.
+    pub fn greet(&mut self, to: ServerId) {
+        self.envelope(to, Channel::Control);
+    }
+
+    /// Chooses which links to go round, and tries them again. Returns whether the choice has changed.
+    pub fn revise_relay_routes(&mut self, now: Moment) -> bool {
+        let has_changed = self.relay_routes.revise(self.metadata.servers.keys().copied(), now);
+        for to in self.relay_routes.indirect().collect::<Vec<_>>() {
+            let greeting = self.new_envelope(to);
+            self.send_directly(to, Channel::Control, greeting);
+        }
+        has_changed
+    }
+
+    /// Passes on messages between two servers that cannot reach each other.
+    pub fn relay(&mut self, to: ServerId, channel: Channel, messages: &[u8]) {
+        self.send_directly(to, channel, [&wire::encode(&Envelope::Relayed), messages].concat());
+    }
+
+    /// Notes an envelope, and says whether it is certain not to have been seen before.
+    pub fn receive(&mut self, header: &Header) -> bool {
+        let peer = self.peers.entry(header.from).or_default();
+        let known = peer.boot_ids.iter().position(|&(boot_id, _)| boot_id == header.boot_id);
+        let (boot_id, mut window) = known
+            .and_then(|at| peer.boot_ids.remove(at))
+            .unwrap_or((header.boot_id, Window::default()));
+        let is_new = window.admit(header.sequence);
+        peer.boot_ids.push_front((boot_id, window));
+        peer.boot_ids.truncate(REMEMBERED_BOOTS);
+        peer.endpoint = Some(header.endpoint.clone());
+        // One that was meant for an earlier boot of this server may have been seen by that boot.
+        let is_for_this_boot = header.to_boot_id == self.boot_id;
+        if known.is_none() {
+            self.greet(header.from);
+        }
+        is_new && is_for_this_boot
+    }
+
+    pub fn flush(&mut self, outputs: &mut Vec<Output>) {
+        for ((to, channel), envelope) in std::mem::take(&mut self.open) {
+            self.close(to, channel, envelope);
+        }
+        outputs.append(&mut self.closed);
+    }
+
+    fn envelope(&mut self, to: ServerId, channel: Channel) -> &mut Vec<u8> {
+        if !self.open.contains_key(&(to, channel)) {
+            let envelope = self.new_envelope(to);
+            self.open.insert((to, channel), envelope);
+        }
+        self.open.entry((to, channel)).or_default()
+    }
+
+    fn new_envelope(&mut self, to: ServerId) -> Vec<u8> {
+        let peer = self.peers.entry(to).or_default();
+        peer.sent += 1;
+        let header = Header {
+            cluster: self.metadata.cluster,
+            from: self.me,
+            to,
+            endpoint: self.endpoint.clone(),
+            boot_id: self.boot_id,
+            to_boot_id: peer.boot_ids.front().map_or(0, |&(boot_id, _)| boot_id),
+            sequence: peer.sent,
+            metadata_version: self.metadata.version,
+            format: self.metadata.format,
+            requires_witness: self.metadata.settings.require_witness,
+            unheard: self.relay_routes.unheard().to_vec(),
+        };
+        let mut envelope = Vec::with_capacity(1024);
+        format::append(&Envelope::Messages(header), &mut envelope);
+        envelope
+    }
+
+    fn close(&mut self, to: ServerId, channel: Channel, envelope: Vec<u8>) {
+        match self.relay_routes.relay_for(to) {
+            Some(relay) => {
+                let wrapper = wire::encode(&Envelope::Relay(to, channel));
+                self.send_directly(relay, channel, [&wrapper[..], &envelope].concat());
+            }
+            None => self.send_directly(to, channel, envelope),
+        }
+    }
+
+    fn send_directly(&mut self, to: ServerId, channel: Channel, envelope: Vec<u8>) {
+        if let Some(to) = self.endpoint_of(to).cloned() {
+            self.closed.push(Output::Send { to, channel, message: envelope.into() });
+        }
+    }
+}
+
+/// The sequence numbers that have been seen. Any that is too old to tell counts as seen.
+#[derive(Default)]
+struct Window {
+    highest: u64,
+    /// Bit `n` stands for `highest - n`.
+    seen: u128,
+}
+
+impl Window {
+    fn admit(&mut self, sequence: u64) -> bool {
+        let shifted = |bits: u128, by: u64| if by < 128 { bits << by } else { 0 };
+        if sequence > self.highest {
+            self.seen = shifted(self.seen, sequence - self.highest);
+            self.highest = sequence;
+        }
+        let bit = shifted(1, self.highest - sequence);
+        let is_new = bit & !self.seen != 0;
+        self.seen |= bit;
+        is_new
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trellis_cluster::ClusterId;
+
+    use super::*;
+    use crate::Config;
+
+    fn messenger(me: u32, boot_id: u64) -> Messenger {
+        let server = Config::new("founder:1").server;
+        let (metadata, _) = Metadata::found(ClusterId(1), server);
+        Messenger::new(ServerId(me), format!("server:{me}").into(), boot_id, Arc::new(metadata))
+    }
+
+    fn header(from: &mut Messenger, to: u32) -> Header {
+        let mut outputs = Vec::new();
+        from.greet(ServerId(to));
+        from.flush(&mut outputs);
+        let [Output::Send { message, .. }] = &outputs[..] else { panic!("not one envelope") };
+        let Ok(Envelope::Messages(header)) = format::decode(message) else {
+            panic!("not messages")
+        };
+        header
+    }
+
+    #[test]
+    fn an_envelope_is_new_once_even_out_of_order_and_across_the_receivers_restart() {
+        let (mut receiver, mut sender) = (messenger(0, 10), messenger(1, 20));
+        receiver.receive(&header(&mut sender, 0));
+        sender.receive(&header(&mut receiver, 1));
+
+        let first = header(&mut sender, 0);
+        let second = header(&mut sender, 0);
+        assert!(receiver.receive(&second) && receiver.receive(&first));
+        assert!(!receiver.receive(&second) && !receiver.receive(&first));
+        assert!(!messenger(0, 11).receive(&second));
+    }
+
+    #[test]
+    fn a_number_too_old_to_remember_counts_as_seen() {
+        let mut window = Window::default();
+        assert!(window.admit(200) && window.admit(73));
+        assert!(!window.admit(72));
+    }
+}

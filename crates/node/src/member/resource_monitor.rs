@@ -1,0 +1,102 @@
+//! Watches the free space and memory, and finds what this server no longer has to keep.
+
+use trellis_cluster::planner::ClusterHealth;
+use trellis_store::{Blobs, Log};
+use trellis_types::PartitionId;
+
+use super::MemberContext;
+use super::gossip::Gossip;
+use super::replicas::Replicas;
+use crate::Lane;
+use crate::job::JobResult;
+
+/// Replicas leave this share of the memory to the rest of the process. That hardly grows with them,
+/// so on a large server it is a fixed amount.
+const HEADROOM_DIVISOR: u64 = 10;
+const MAX_HEADROOM_BYTES: u64 = 256 << 20;
+
+#[derive(Default)]
+pub struct ResourceMonitor {
+    is_short_of_room: bool,
+    is_short_of_memory: bool,
+    is_measuring: bool,
+    is_inspecting: bool,
+}
+
+impl ResourceMonitor {
+    pub fn is_short_of_room(&self) -> bool {
+        self.is_short_of_room
+    }
+
+    pub fn is_short_of_memory(&self) -> bool {
+        self.is_short_of_memory
+    }
+
+    /// Done at every tick, because the groups then need a lease's time to do without a full server.
+    pub fn measure_room(&mut self, cx: &mut MemberContext) {
+        if !std::mem::replace(&mut self.is_measuring, true) {
+            let disk = cx.disk.clone();
+            cx.spawn(Lane::Quick, move || JobResult::FreeBytes(disk.free_bytes().ok()));
+        }
+    }
+
+    pub fn handle_free_bytes(&mut self, cx: &MemberContext, measured: Option<u64>) {
+        self.is_measuring = false;
+        if let Some(free_bytes) = measured {
+            self.is_short_of_room = free_bytes < cx.config.reserved_disk_bytes;
+        }
+    }
+
+    /// The block cache gives way to the replicas. Once they need nearly the whole budget, only
+    /// refusing new vectors keeps the server within it.
+    pub fn inspect_memory(&mut self, cx: &MemberContext, replica_bytes: u64) {
+        let budget_bytes = cx.config.server.memory_bytes;
+        let headroom_bytes = (budget_bytes / HEADROOM_DIVISOR).min(MAX_HEADROOM_BYTES);
+        self.is_short_of_memory = replica_bytes > budget_bytes - headroom_bytes;
+    }
+
+    /// Sets room aside for the log, and looks for blobs that belong to no replica.
+    pub fn inspect_disk(&mut self, cx: &mut MemberContext, replicas: &Replicas, gossip: &Gossip) {
+        if std::mem::replace(&mut self.is_inspecting, true) {
+            return;
+        }
+        let disk = cx.disk.clone();
+        let reserve_bytes = cx.config.log_file_bytes / 4;
+        let wants_reserve = !replicas.all().is_empty() && !self.is_short_of_room;
+        cx.spawn(Lane::Quick, move || {
+            if wants_reserve && let Err(error) = Log::lay_reserve(&disk, reserve_bytes) {
+                tracing::warn!("cannot set room aside for the log: {error}");
+            }
+            JobResult::BlobOwners(Blobs::owners(&*disk).into_iter().flatten().collect())
+        });
+        // A group that replaced this server while it was dead may have forgotten to tell it. One
+        // that still has a leader is being let go in good order: writes wait for its grants.
+        for &id in replicas.all().keys() {
+            let is_forsaken = cx.groups.status(id).is_some_and(|group| group.is_leaderless);
+            if is_forsaken && is_unneeded_here(cx, gossip, id) {
+                cx.groups.retire(id);
+            }
+        }
+    }
+
+    /// Keeps those of the blobs' `owners` whose blobs may all be removed.
+    pub fn handle_owners(
+        &mut self,
+        cx: &MemberContext,
+        replicas: &Replicas,
+        gossip: &Gossip,
+        owners: &mut Vec<PartitionId>,
+    ) {
+        self.is_inspecting = false;
+        owners.retain(|id| !replicas.all().contains_key(id) && is_unneeded_here(cx, gossip, *id));
+    }
+}
+
+/// What is left of a replica may be the last copy, until all the others are known to be well.
+fn is_unneeded_here(cx: &MemberContext, gossip: &Gossip, owner: PartitionId) -> bool {
+    let voters = cx.metadata.voters(owner);
+    let is_well_elsewhere = |&server: &_| server != cx.me && cx.votes(server, owner);
+    let is_replaced = !voters.is_empty() && voters.iter().all(is_well_elsewhere);
+    let is_read_replica = cx.metadata.non_voters(owner).contains(&cx.me);
+    cx.metadata.is_dropped(owner) || (gossip.is_current(cx) && is_replaced && !is_read_replica)
+}

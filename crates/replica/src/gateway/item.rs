@@ -1,0 +1,113 @@
+//! One id of a client's request, on its way through the cluster.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use trellis_types::{CellId, Moment, PartitionId, ServerId};
+
+use crate::message::{Action, Upsert};
+use crate::state::DirectoryEntry;
+use crate::{Refusal, RequestId, WriteLayout};
+
+pub(super) struct PendingItem {
+    pub request: RequestId,
+    pub layout: Arc<WriteLayout>,
+    pub id: u64,
+    pub task: ItemTask,
+    /// The partition that is believed to own the id.
+    pub directory_owner: PartitionId,
+    /// A write that has not been taken by then is refused, in time for its client to be told so.
+    pub take_by: Moment,
+    /// The server that may hold its request. While there is none, a write cannot take effect.
+    pub holder: Option<ServerId>,
+    /// The partition that it is waiting for.
+    pub awaited: PartitionId,
+    /// Why it was last turned back, if a new leader may not have that reason.
+    pub setback: Option<Refusal>,
+}
+
+pub(super) enum ItemTask {
+    /// The home cell is found only when it is needed, so that a large batch is not one long pause.
+    Upsert {
+        vector: Bytes,
+        home: Option<CellId>,
+        /// Makes it a move, of the version that is listed so.
+        from: Option<DirectoryEntry>,
+    },
+    Delete,
+    Get,
+    /// One directory's page of ids.
+    List {
+        directory: PartitionId,
+        from: u64,
+        shares: usize,
+    },
+}
+
+/// Items of each class queue apart, so that a flood of one class does not hold up the others.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Class {
+    Write,
+    Get,
+    List,
+}
+
+impl Class {
+    pub const ALL: [Self; 3] = [Self::Write, Self::Get, Self::List];
+}
+
+impl PendingItem {
+    pub fn class(&self) -> Class {
+        match self.task {
+            ItemTask::Upsert { .. } | ItemTask::Delete => Class::Write,
+            ItemTask::Get => Class::Get,
+            ItemTask::List { .. } => Class::List,
+        }
+    }
+
+    pub fn set_layout(&mut self, layout: Arc<WriteLayout>) {
+        if let ItemTask::Upsert { home, .. } = &mut self.task {
+            *home = None;
+        }
+        self.layout = layout;
+    }
+
+    pub fn is_move(&self) -> bool {
+        matches!(self.task, ItemTask::Upsert { from: Some(_), .. })
+    }
+
+    pub fn is_read(&self) -> bool {
+        self.class() != Class::Write
+    }
+
+    /// What it adds to the gateway's memory.
+    pub fn bytes(&self) -> usize {
+        match &self.task {
+            ItemTask::Upsert { vector, .. } => size_of::<Self>() + vector.len(),
+            _ => size_of::<Self>(),
+        }
+    }
+
+    pub fn action(&mut self) -> Action {
+        match &mut self.task {
+            ItemTask::Upsert { vector, home, from } => {
+                let cell = *home.get_or_insert_with(|| self.layout.home(vector));
+                let generation = self.layout.stage.written_generation();
+                let upsert = Upsert { cell, generation, vector: vector.clone() };
+                match *from {
+                    Some(from) => Action::Move(from, upsert),
+                    None => Action::Upsert(upsert),
+                }
+            }
+            ItemTask::Delete => Action::Delete,
+            ItemTask::Get => Action::Locate,
+            &mut ItemTask::List { from, shares, .. } => Action::List { from, shares },
+        }
+    }
+
+    /// The partition that is to store an upsert's vector.
+    pub fn owner(&mut self) -> Option<PartitionId> {
+        let (Action::Upsert(upsert) | Action::Move(_, upsert)) = self.action() else { return None };
+        Some(self.layout.owner(upsert.cell))
+    }
+}

@@ -1,0 +1,417 @@
+//! The leader's side of the directory: it takes the requests for each id one at a time.
+//!
+//! A request waits until the id's previous write has finished, and the id's directory entry is
+//! looked up. A write is then refused, or its intent is proposed. Once that commits, outbox
+//! messages do the rest. Writes that have queued up for one id are not made in turn: the last
+//! stands for those ahead of it, as if it had overwritten them at once. So a hot id's line does not
+//! grow. The partitions that would have stored the overtaken vectors are told where the id has
+//! gone.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use trellis_consensus::{Groups, ReadId};
+use trellis_store::Result;
+use trellis_types::{CellId, Moment, PartitionId};
+
+use super::Proposals;
+use crate::context::WriteContext;
+use crate::job::JobWork;
+use crate::message::{Action, ItemRequest, ItemResponse, ItemTicket, Upsert};
+use crate::state::{
+    DirectoryEntry, DirectoryLookup, DirectoryTable, Ownership, PartitionCommand, PartitionState,
+};
+use crate::{Output, Refusal};
+
+const MAX_WAITING_REQUESTS: usize = 8192;
+/// How many unfinished writes may wait for any one other partition. The bound is for each, so
+/// that one that is down holds up no writes but its own.
+const MAX_OWED_WRITES: usize = 2048;
+/// Lookups are split into jobs of this many, so that several threads can wait on the disk.
+const LOOKUPS_PER_JOB: usize = 8;
+const EXPIRY_INTERVAL: Duration = Duration::from_millis(100);
+
+struct Waiting {
+    request: ItemRequest,
+    deadline: Moment,
+    /// It is a write, and one that came after it has gone first.
+    is_overtaken: bool,
+}
+
+/// The requests for one id.
+#[derive(Default)]
+struct IdQueue {
+    waiting: VecDeque<Waiting>,
+    step: QueueStep,
+    /// The partition of the write that overtook others, once that has been proposed.
+    overtaken_to: Option<PartitionId>,
+}
+
+impl IdQueue {
+    /// If a client's write is next, puts the last one in front of it.
+    fn overtake(&mut self) {
+        let is_write = |w: &Waiting| matches!(w.request.action, Action::Upsert(_) | Action::Delete);
+        if !is_write(&self.waiting[0]) {
+            return;
+        }
+        let last = self.waiting.iter().rposition(is_write).expect("the first is one");
+        for (place, waiting) in self.waiting.iter_mut().enumerate() {
+            waiting.is_overtaken = place < last && is_write(waiting);
+        }
+        self.waiting.make_contiguous()[..=last].rotate_right(1);
+    }
+
+    fn take_overtaken(&mut self) -> Vec<ItemTicket> {
+        let overtaken = self.waiting.iter().filter(|waiting| waiting.is_overtaken);
+        let tickets = overtaken.map(|waiting| waiting.request.ticket).collect();
+        self.waiting.retain(|waiting| !waiting.is_overtaken);
+        tickets
+    }
+}
+
+/// How far the first request in a line has got.
+#[derive(Default, PartialEq)]
+enum QueueStep {
+    #[default]
+    Free,
+    /// The disk is being read for the first request in the line.
+    LookingUp,
+    /// An intent has been decided on but not applied.
+    Proposed,
+}
+
+#[derive(Default)]
+pub(super) struct DirectoryOwner {
+    lines: BTreeMap<u64, IdQueue>,
+    waiting_requests: usize,
+    /// Ids whose lines may be able to move.
+    ready: Vec<u64>,
+    /// Answers that are true only if this replica still leads, before and after asking whether.
+    unconfirmed: Vec<(ItemTicket, ItemResponse)>,
+    confirming: VecDeque<(ReadId, ItemTicket, ItemResponse)>,
+    next_expiry: Moment,
+    /// Of these ids, those that are leaving for other directories begin nothing new.
+    held: Option<RangeInclusive<u64>>,
+}
+
+impl DirectoryOwner {
+    pub fn handle_request(
+        &mut self,
+        cx: &mut WriteContext,
+        request: ItemRequest,
+        patience: Duration,
+    ) {
+        if self.waiting_requests + self.confirming.len() >= MAX_WAITING_REQUESTS {
+            return cx.respond(request.ticket, ItemResponse::Refused(Refusal::Overloaded));
+        }
+        self.waiting_requests += 1;
+        self.ready.push(request.id);
+        let line = self.lines.entry(request.id).or_default();
+        line.waiting.push_back(Waiting {
+            request,
+            deadline: cx.now + patience,
+            is_overtaken: false,
+        });
+    }
+
+    /// Whether a request waits for `id`'s present write to finish.
+    pub fn is_awaited(&self, id: u64) -> bool {
+        self.lines.get(&id).is_some_and(|line| !line.waiting.is_empty())
+    }
+
+    /// Begins no write of those of these ids that are leaving, while they are handed over.
+    pub fn hold(&mut self, ids: RangeInclusive<u64>) {
+        self.held = Some(ids);
+    }
+
+    pub fn release(&mut self) {
+        if let Some(ids) = self.held.take() {
+            self.ready.extend(self.lines.range(ids).map(|(&id, _)| id));
+        }
+    }
+
+    /// Whether any of these ids that is leaving has a write under way, or may be about to.
+    pub fn is_writing(&self, state: &PartitionState, ids: &RangeInclusive<u64>) -> bool {
+        let busy = self.lines.range(ids.clone()).filter(|(_, line)| line.step != QueueStep::Free);
+        let begun = state.protocol.intents.range(ids.clone()).map(|(&id, _)| id);
+        busy.map(|(&id, _)| id).chain(begun).any(|id| state.is_leaving(id))
+    }
+
+    /// The state now has the intent that was proposed for `id`.
+    pub fn handle_intended(&mut self, id: u64) {
+        if let Some(line) = self.lines.get_mut(&id) {
+            line.step = QueueStep::Free;
+            self.ready.push(id);
+        }
+    }
+
+    pub fn handle_finished(&mut self, id: u64) {
+        self.ready.push(id);
+    }
+
+    pub fn handle_looked_up(
+        &mut self,
+        cx: &mut WriteContext,
+        state: &PartitionState,
+        proposals: &mut Proposals,
+        id: u64,
+        dir_entry: Result<Option<DirectoryEntry>>,
+    ) {
+        let request = self.take_first(id);
+        self.ready.push(id);
+        match dir_entry {
+            Ok(dir_entry) => self.decide(cx, state, proposals, request, dir_entry),
+            Err(error) => {
+                cx.respond(
+                    request.ticket,
+                    ItemResponse::Refused(Refusal::Unreadable(state.partition)),
+                );
+                cx.output(Output::Damaged { partition: state.partition, error });
+            }
+        }
+    }
+
+    pub fn answer_once_confirmed(&mut self, ticket: ItemTicket, response: ItemResponse) {
+        self.unconfirmed.push((ticket, response));
+    }
+
+    pub fn handle_readable(&mut self, cx: &mut WriteContext, read: ReadId) {
+        while let Some((_, ticket, response)) = self.confirming.pop_front_if(|c| c.0 <= read) {
+            cx.respond(ticket, response);
+        }
+    }
+
+    pub fn poll(
+        &mut self,
+        cx: &mut WriteContext,
+        groups: &mut Groups,
+        state: &PartitionState,
+        proposals: &mut Proposals,
+        leader_epoch: u64,
+    ) {
+        if self.waiting_requests > 0 && cx.due(self.next_expiry) {
+            self.expire(cx, state);
+        }
+        let mut lookups = Vec::new();
+        for id in std::mem::take(&mut self.ready) {
+            lookups.extend(self.advance(cx, state, proposals, id).map(|table| (id, table)));
+        }
+        for lookups in lookups.chunks(LOOKUPS_PER_JOB) {
+            let work = JobWork::LookUp { leader_epoch, lookups: lookups.to_vec() };
+            cx.spawn(state.partition, work);
+        }
+        self.confirm(cx, groups, state.partition);
+    }
+
+    /// The requests that this replica holds and has not decided to take.
+    pub fn tickets(&self) -> impl Iterator<Item = ItemTicket> {
+        let waiting = self.lines.values().flat_map(|line| &line.waiting).map(|w| w.request.ticket);
+        let unconfirmed = self.unconfirmed.iter().map(|&(ticket, _)| ticket);
+        waiting.chain(unconfirmed).chain(self.confirming.iter().map(|&(_, ticket, _)| ticket))
+    }
+
+    /// Moves `id`'s line as far as it can go. Returns the table to read, if that is what it needs.
+    fn advance(
+        &mut self,
+        cx: &mut WriteContext,
+        state: &PartitionState,
+        proposals: &mut Proposals,
+        id: u64,
+    ) -> Option<Arc<DirectoryTable>> {
+        loop {
+            let line = self.lines.get_mut(&id).filter(|line| line.step == QueueStep::Free)?;
+            if line.waiting.is_empty() {
+                self.lines.remove(&id);
+                return None;
+            }
+            if state.protocol.intents.contains_key(&id) {
+                // The write ahead may be done, with its ack waiting to be recorded.
+                proposals.hurry();
+                return None;
+            }
+            // The write that overtook others has finished, and so have they.
+            if let Some(owner) = line.overtaken_to.take() {
+                for ticket in line.take_overtaken() {
+                    self.waiting_requests -= 1;
+                    cx.respond(ticket, ItemResponse::Saved(owner));
+                }
+                continue;
+            }
+            let response = match state.ownership(id) {
+                Ownership::Here => None,
+                Ownership::Elsewhere(other) => Some(ItemResponse::Elsewhere(other)),
+                Ownership::Coming(donor) => Some(
+                    cx.topology_cache
+                        .writable(donor)
+                        .map_or_else(ItemResponse::Refused, |()| ItemResponse::NotTaken),
+                ),
+            };
+            if let Some(response) = response {
+                cx.respond(self.take_first(id).ticket, response);
+                continue;
+            }
+            if self.held.as_ref().is_some_and(|held| held.contains(&id) && state.is_leaving(id)) {
+                return None;
+            }
+            line.overtake();
+            match state.directory.lookup(id) {
+                DirectoryLookup::Known(dir_entry) => {
+                    let request = self.take_first(id);
+                    self.decide(cx, state, proposals, request, dir_entry);
+                }
+                DirectoryLookup::OnDisk(table) => {
+                    line.step = QueueStep::LookingUp;
+                    return Some(table);
+                }
+            }
+        }
+    }
+
+    fn take_first(&mut self, id: u64) -> ItemRequest {
+        let line = self.lines.get_mut(&id).expect("a line stays while it has requests");
+        line.step = QueueStep::Free;
+        self.waiting_requests -= 1;
+        line.waiting.pop_front().expect("a request stays while it is looked up").request
+    }
+
+    /// Answers a request, refuses it, or proposes its intent. `old` is the id's present directory
+    /// entry.
+    fn decide(
+        &mut self,
+        cx: &mut WriteContext,
+        state: &PartitionState,
+        proposals: &mut Proposals,
+        ItemRequest { ticket, id, action }: ItemRequest,
+        old: Option<DirectoryEntry>,
+    ) {
+        let is_move = matches!(action, Action::Move(..));
+        let mut new = match (action, old) {
+            (Action::Locate, _) => {
+                return self.unconfirmed.push((ticket, ItemResponse::Located(old)));
+            }
+            (Action::List { .. }, _) => unreachable!("it waits in no line"),
+            (Action::Delete, None) => {
+                let overtaken = self.lines.entry(id).or_default().take_overtaken();
+                self.waiting_requests -= overtaken.len();
+                let saved = |ticket| (ticket, ItemResponse::Saved(state.partition));
+                return self.unconfirmed.extend(overtaken.into_iter().chain([ticket]).map(saved));
+            }
+            (Action::Delete, Some(_)) => None,
+            // A client has got there first, so there is nothing left to move.
+            (Action::Move(from, _), _) if old != Some(from) => {
+                return self.unconfirmed.push((ticket, ItemResponse::Saved(state.partition)));
+            }
+            (Action::Upsert(upsert) | Action::Move(_, upsert), _) => Some(upsert),
+        };
+        // The directory has the last word on homes, so that an id never goes back to a former one.
+        let generation = state.layout.stage.written_generation();
+        if new.is_some() && generation < state.stage().written_generation() {
+            return cx.respond(ticket, ItemResponse::NotTaken);
+        }
+        if let Some(upsert) = &mut new {
+            upsert.cell = present_home(state, upsert);
+            upsert.generation = generation;
+        }
+        let cells = new.iter().map(|new| new.cell).chain(old.map(|old| old.address.cell));
+        let mut needed = cells.map(|cell| state.owner(cell)).chain([state.partition]);
+        if let Err(why) = needed.try_for_each(|partition| has_room(cx, state, partition)) {
+            return cx.respond(ticket, ItemResponse::Refused(why));
+        }
+        if self.lines.len() > MAX_WAITING_REQUESTS {
+            return cx.respond(ticket, ItemResponse::Refused(Refusal::Overloaded));
+        }
+        // After a delete there is nowhere to forward searches to, and a move overtakes nothing.
+        let is_upsert = new.is_some() && !is_move;
+        let overtaken_in =
+            if is_upsert { self.admit_overtaken(cx, state, id) } else { BTreeSet::new() };
+        let line = self.lines.entry(id).or_default();
+        line.step = QueueStep::Proposed;
+        let cell = new.as_ref().map(|new| new.cell).or(old.map(|old| old.address.cell));
+        line.overtaken_to = cell.filter(|_| !is_move).map(|cell| state.owner(cell));
+        proposals.push(PartitionCommand::Intend { ticket, id, old, new, is_move, overtaken_in });
+    }
+
+    /// Returns the partitions of `id`'s overtaken upserts. An upsert whose partition takes no writes
+    /// is refused instead, as it would have been in its turn, so that it holds up no other.
+    fn admit_overtaken(
+        &mut self,
+        cx: &mut WriteContext,
+        state: &PartitionState,
+        id: u64,
+    ) -> BTreeSet<PartitionId> {
+        let mut partitions = BTreeSet::new();
+        self.lines.entry(id).or_default().waiting.retain(|waiting| {
+            let (true, Action::Upsert(upsert)) = (waiting.is_overtaken, &waiting.request.action)
+            else {
+                return true;
+            };
+            let partition = state.owner(present_home(state, upsert));
+            if let Err(why) = has_room(cx, state, partition) {
+                self.waiting_requests -= 1;
+                cx.respond(waiting.request.ticket, ItemResponse::Refused(why));
+                return false;
+            }
+            partitions.insert(partition);
+            true
+        });
+        partitions
+    }
+
+    /// A deposed leader may not know it yet, so an answer that skips the log is first confirmed.
+    fn confirm(&mut self, cx: &mut WriteContext, groups: &mut Groups, partition: PartitionId) {
+        if self.unconfirmed.is_empty() {
+            return;
+        }
+        let read = groups.read(partition);
+        for (ticket, response) in self.unconfirmed.drain(..) {
+            match read {
+                Ok(read) => self.confirming.push_back((read, ticket, response)),
+                Err(_) => cx.respond(ticket, ItemResponse::NotTaken),
+            }
+        }
+    }
+
+    /// Refuses the requests that have waited too long, or behind a write that cannot finish.
+    fn expire(&mut self, cx: &mut WriteContext, state: &PartitionState) {
+        self.next_expiry = cx.now + EXPIRY_INTERVAL;
+        cx.wake_at(self.next_expiry);
+        for (&id, line) in self.lines.iter_mut().filter(|(_, l)| l.step != QueueStep::LookingUp) {
+            let ahead = state.protocol.intents.get(&id).into_iter();
+            let mut needed = ahead.flat_map(|intent| intent.needs());
+            let obstacle = needed.find_map(|partition| cx.topology_cache.writable(partition).err());
+            line.waiting.retain(|waiting| {
+                // An overtaken write began with the one that stands for it. So it is not late, and
+                // it is stalled if that is.
+                let has_begun = waiting.is_overtaken && line.overtaken_to.is_some();
+                let late = (waiting.deadline < cx.now && !has_begun).then_some(Refusal::Overloaded);
+                let Some(why) = obstacle.or(late) else { return true };
+                self.waiting_requests -= 1;
+                self.ready.push(id);
+                let is_stalled = has_begun && matches!(why, Refusal::NoMajority(_));
+                let response =
+                    if is_stalled { ItemResponse::Stalled } else { ItemResponse::Refused(why) };
+                cx.respond(waiting.request.ticket, response);
+                false
+            });
+        }
+    }
+}
+
+/// The cell that an upsert belongs in. Its gateway may have chosen by another generation.
+fn present_home(state: &PartitionState, upsert: &Upsert) -> CellId {
+    let is_current = upsert.generation == state.layout.stage.written_generation();
+    if is_current { upsert.cell } else { state.layout.home(&upsert.vector) }
+}
+
+/// Whether a write that needs `partition` may begin.
+fn has_room(
+    cx: &WriteContext,
+    state: &PartitionState,
+    partition: PartitionId,
+) -> Result<(), Refusal> {
+    cx.topology_cache.writable(partition)?;
+    let owed = state.protocol.mailboxes.outboxes.get(&partition).map_or(0, |o| o.urgent_count());
+    if owed < MAX_OWED_WRITES { Ok(()) } else { Err(Refusal::Overloaded) }
+}

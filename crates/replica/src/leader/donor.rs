@@ -1,0 +1,123 @@
+//! The leader's part in handing new partitions their shares of its directory.
+//!
+//! A directory entry must not change between being read and being handed over. So the directory
+//! owner holds back the requests for one range of ids, their writes finish, and only then is the
+//! range read. A new leader carries on after the last range in the log.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use trellis_store::Result;
+use trellis_types::{Moment, Phase};
+
+use super::{DirectoryOwner, Proposals};
+use crate::Output;
+use crate::context::WriteContext;
+use crate::job::JobWork;
+use crate::state::{DirectoryEntry, IdRange, PartitionCommand, PartitionState};
+
+/// The pause after a range could not be read.
+const REREAD_PAUSE: Duration = Duration::from_millis(250);
+/// A leader's first range is cut to this many directory entries, and each that follows to four
+/// times as many. So a small directory, as in a simulation, goes through the same steps as a large
+/// one.
+const FIRST_DIR_ENTRIES: usize = 8;
+
+pub(super) struct Donor {
+    step: HandoverStep,
+    max_dir_entries: usize,
+    paused_until: Moment,
+}
+
+enum HandoverStep {
+    Idle,
+    Draining(RangeInclusive<u64>),
+    Reading { last: u64 },
+    Proposed { last: u64 },
+}
+
+impl Donor {
+    pub fn new() -> Self {
+        Self {
+            step: HandoverStep::Idle,
+            max_dir_entries: FIRST_DIR_ENTRIES,
+            paused_until: Moment::ZERO,
+        }
+    }
+
+    pub fn handle_read(
+        &mut self,
+        cx: &mut WriteContext,
+        state: &PartitionState,
+        proposals: &mut Proposals,
+        dir_entries: Result<Vec<(u64, DirectoryEntry)>>,
+    ) {
+        let HandoverStep::Reading { last } = self.step else { unreachable!("one read at a time") };
+        match dir_entries {
+            Ok(mut dir_entries) => {
+                dir_entries.retain(|&(id, _)| state.is_leaving(id));
+                let last = dir_entries.get(self.max_dir_entries).map_or(last, |&(id, _)| id - 1);
+                dir_entries.truncate(self.max_dir_entries);
+                self.max_dir_entries = self.max_dir_entries.saturating_mul(4);
+                proposals.push(PartitionCommand::HandOver(IdRange { last, dir_entries }));
+                self.step = HandoverStep::Proposed { last };
+            }
+            Err(error) => {
+                cx.output(Output::Damaged { partition: state.partition, error });
+                self.step = HandoverStep::Idle;
+                self.paused_until = cx.now + REREAD_PAUSE;
+            }
+        }
+    }
+
+    pub fn poll(
+        &mut self,
+        cx: &mut WriteContext,
+        state: &PartitionState,
+        directory_owner: &mut DirectoryOwner,
+        proposals: &mut Proposals,
+        leader_epoch: u64,
+    ) {
+        let next = || state.next_to_hand_over().filter(|_| state.stage().phase == Phase::Switched);
+        // With a partition down, a write might never finish, or a message never come.
+        let are_all_up = |cx: &WriteContext| {
+            state.partitions().iter().all(|&p| cx.topology_cache.writable(p).is_ok())
+        };
+        match &self.step {
+            HandoverStep::Idle => {
+                directory_owner.release();
+                if let Some(first) = next()
+                    && !state.is_handing_over()
+                    && cx.due(self.paused_until)
+                    && are_all_up(cx)
+                {
+                    let ids = state.directory.id_range_from(first);
+                    directory_owner.hold(ids.clone());
+                    self.go(cx, HandoverStep::Draining(ids));
+                }
+            }
+            HandoverStep::Draining(_) if !are_all_up(cx) => self.go(cx, HandoverStep::Idle),
+            // The last of a write may be an ack that waits to be recorded.
+            HandoverStep::Draining(ids) if directory_owner.is_writing(state, ids) => {
+                proposals.hurry()
+            }
+            HandoverStep::Draining(ids) => {
+                let work = JobWork::RangeScan {
+                    leader_epoch,
+                    range_scan: state.directory.range_scan(ids.clone()),
+                };
+                cx.spawn(state.partition, work);
+                self.step = HandoverStep::Reading { last: *ids.end() };
+            }
+            HandoverStep::Proposed { last } if next().is_none_or(|first| first > *last) => {
+                self.go(cx, HandoverStep::Idle);
+            }
+            HandoverStep::Reading { .. } | HandoverStep::Proposed { .. } => {}
+        }
+    }
+
+    fn go(&mut self, cx: &mut WriteContext, step: HandoverStep) {
+        self.step = step;
+        cx.resume_soon();
+    }
+}

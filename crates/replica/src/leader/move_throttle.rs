@@ -1,0 +1,39 @@
+//! Shares a busy partition's linking between clients' upserts and moves.
+//!
+//! Left alone, whichever has more under way starves the other: a bulk load stops its collection
+//! from splitting, or a generation stops its clients from writing. So while a partition is behind
+//! with its linking, a directory sends it one move for each upsert, and otherwise as many as come.
+
+use std::collections::BTreeMap;
+
+use trellis_types::PartitionId;
+
+use crate::context::WriteContext;
+use crate::message::Action;
+use crate::state::PartitionState;
+
+/// How many moves to one partition all directories together may save up for.
+const MAX_CREDIT: usize = 256;
+
+#[derive(Default)]
+pub(super) struct MoveThrottle {
+    credits: BTreeMap<PartitionId, usize>,
+}
+
+impl MoveThrottle {
+    pub fn admits(&mut self, cx: &WriteContext, state: &PartitionState, action: &Action) -> bool {
+        let (Action::Upsert(upsert) | Action::Move(_, upsert)) = action else { return true };
+        let owner = state.layout.owners.get(upsert.cell.0 as usize);
+        let Some(&owner) = owner.filter(|&&owner| cx.topology_cache.is_busy(owner, cx.now)) else {
+            return true;
+        };
+        let credit = self.credits.entry(owner).or_default();
+        let before = *credit;
+        if matches!(action, Action::Upsert(_)) {
+            *credit = MAX_CREDIT.div_ceil(state.layout.directory_owners().len()).min(before + 1);
+            return true;
+        }
+        *credit = before.saturating_sub(1);
+        before > 0
+    }
+}

@@ -1,0 +1,92 @@
+//! When a leader looks for *orphans*: live vertices that no walk within the partition leads to.
+//!
+//! It searches the live graph a slice at a time: a clone would be copied slab by slab as writes
+//! went on, while searches waited.
+
+use std::time::Duration;
+
+use trellis_graph::OrphanSearch;
+use trellis_types::Moment;
+
+use super::Proposals;
+use crate::context::WriteContext;
+use crate::state::{PartitionCommand, PartitionState};
+
+/// A search begins after this many edits for each live vertex. An insert makes about twenty.
+const EDITS_PER_SEARCH: u64 = 2;
+/// Fewer edits are looked into after a time that grows with the cost of doing so.
+const MOP_UP_AFTER: Duration = Duration::from_secs(120);
+const MOP_UP_AFTER_PER_VERTEX: Duration = Duration::from_micros(250);
+/// Writes wait during a slice, which takes about a quarter of a millisecond.
+const SLICE_STEPS: usize = 512;
+const SLICE_INTERVAL: Duration = Duration::from_millis(20);
+/// When `check` is waiting, slices are longer and follow each other at once.
+const HURRIED_SLICE_STEPS: usize = 8192;
+const IDLE_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(super) struct Orphans {
+    search: Option<OrphanSearch>,
+    next_visit: Moment,
+    /// When the last search began, and the count of edits then.
+    began: Moment,
+    edits: u64,
+    found_none: bool,
+}
+
+impl Orphans {
+    pub fn new(state: &PartitionState, now: Moment) -> Self {
+        let edits = state.protocol.totals.edits;
+        Self { search: None, next_visit: now, began: now, edits, found_none: false }
+    }
+
+    /// Whether a whole search has found none, and nothing has changed since it began.
+    pub fn are_none(&self, state: &PartitionState) -> bool {
+        self.search.is_none() && self.found_none && self.edits == state.protocol.totals.edits
+    }
+
+    pub fn poll(
+        &mut self,
+        cx: &mut WriteContext,
+        state: &PartitionState,
+        proposals: &mut Proposals,
+        is_hurried: bool,
+    ) {
+        let is_ready = || proposals.is_idle() && state.is_at_rest() && !self.are_none(state);
+        let is_awaited =
+            is_hurried && !proposals.is_backed_up() && (self.search.is_some() || is_ready());
+        if !is_awaited && !cx.due(self.next_visit) {
+            return;
+        }
+        let graph = &state.index.read().graph;
+        let edits = state.protocol.totals.edits;
+        if self.search.is_none()
+            && (is_awaited || self.is_due(cx.now, edits, graph.counts().live()))
+        {
+            self.search = Some(OrphanSearch::new(graph));
+            self.began = cx.now;
+            self.edits = edits;
+            self.found_none = true;
+        }
+        if let Some(search) = self.search.as_mut().filter(|_| !proposals.is_backed_up()) {
+            let plan =
+                search.advance(graph, if is_awaited { HURRIED_SLICE_STEPS } else { SLICE_STEPS });
+            if !plan.is_empty() {
+                self.found_none = false;
+                proposals.push_lazily(PartitionCommand::Adopt(plan), cx.now);
+            }
+            self.search.take_if(|search| search.is_over());
+        }
+        self.next_visit =
+            cx.now + if self.search.is_some() { SLICE_INTERVAL } else { IDLE_INTERVAL };
+        cx.wake_at(self.next_visit);
+        if is_awaited {
+            cx.resume_soon();
+        }
+    }
+
+    fn is_due(&self, now: Moment, edits: u64, live: usize) -> bool {
+        let mop_up_at = self.began + MOP_UP_AFTER + MOP_UP_AFTER_PER_VERTEX * live as u32;
+        edits - self.edits > EDITS_PER_SEARCH * live as u64
+            || edits > self.edits && now >= mop_up_at
+    }
+}

@@ -1,0 +1,123 @@
+//! When a leader reclaims slots.
+//!
+//! That costs a pass over the whole partition, so it is paced by how much has been deleted: its cost
+//! per write is then the same at any size and any rate. A slow timer mops up after the last write.
+
+use std::f64::consts::GOLDEN_RATIO;
+use std::time::Duration;
+
+use trellis_types::Moment;
+
+use super::Proposals;
+use crate::context::{ROUND, WriteContext};
+use crate::state::{PartitionCommand, PartitionState};
+
+/// A round begins when this share of the vertices are tombstones, and a sweep takes no longer than
+/// it takes to delete that share again.
+const RECLAIM_SHARE: f64 = 0.02;
+const MIN_ROUND_SLOTS: f64 = 8.0;
+/// With no deletes to pace it, a sweep still passes this many slabs a second.
+const IDLE_SLABS_PER_SECOND: f64 = 5.0;
+/// Sweeping one slab takes a fraction of a millisecond, on the thread that applies writes.
+const MAX_SLABS_PER_ENTRY: f64 = 12.0;
+/// What is too little to be worth a pass is done anyway after this long.
+const MOP_UP_AFTER: Duration = Duration::from_secs(120);
+/// How long one request to hurry lasts.
+const HURRY: Duration = Duration::from_secs(1);
+
+pub(super) struct ReclaimScheduler {
+    visit: Moment,
+    hurry_until: Moment,
+    last_round: Moment,
+    /// How many slabs may be swept, and the count of deletes when that was reckoned.
+    sweep_credit: f64,
+    credited_deletes: u64,
+}
+
+impl ReclaimScheduler {
+    pub fn new(state: &PartitionState, now: Moment) -> Self {
+        Self {
+            visit: Moment::ZERO,
+            hurry_until: Moment::ZERO,
+            last_round: now,
+            sweep_credit: 0.0,
+            credited_deletes: state.protocol.totals.deletes,
+        }
+    }
+
+    /// Does everything now, however little it is, because `check` is waiting.
+    pub fn hurry(&mut self, now: Moment) {
+        self.hurry_until = now + HURRY;
+    }
+
+    pub fn is_hurried(&self, now: Moment) -> bool {
+        now < self.hurry_until
+    }
+
+    pub fn poll(
+        &mut self,
+        cx: &mut WriteContext,
+        state: &PartitionState,
+        proposals: &mut Proposals,
+    ) {
+        let hurried = self.is_hurried(cx.now);
+        if hurried && proposals.is_idle() {
+            self.reclaim_now(state, proposals);
+        }
+        if cx.is_new_round(&mut self.visit) && !hurried && !proposals.is_backed_up() {
+            self.reclaim_in_time(cx, state, proposals);
+        }
+    }
+
+    fn reclaim_now(&mut self, state: &PartitionState, proposals: &mut Proposals) {
+        let reclaim = &state.protocol.reclaim;
+        if !reclaim.is_in_round() && state.index.read().graph.counts().tombstones > 0 {
+            proposals.push(PartitionCommand::Condemn);
+        }
+        if reclaim.is_freeing() {
+            proposals.push(PartitionCommand::Free);
+        }
+        if reclaim.is_sweeping() {
+            proposals.push(PartitionCommand::Sweep { slabs: MAX_SLABS_PER_ENTRY as u32 });
+        }
+    }
+
+    fn reclaim_in_time(
+        &mut self,
+        cx: &WriteContext,
+        state: &PartitionState,
+        proposals: &mut Proposals,
+    ) {
+        let graph = &state.index.read().graph;
+        let reclaim = &state.protocol.reclaim;
+        let counts = graph.counts();
+        let round_slots = (RECLAIM_SHARE * counts.live() as f64).max(MIN_ROUND_SLOTS);
+        // Each round sends messages to every partition, so they must not all begin at once.
+        let stagger = 0.75 + (f64::from(state.partition.0) * GOLDEN_RATIO).fract() / 2.0;
+        let mop_up_at = self.last_round + MOP_UP_AFTER.mul_f64(stagger);
+        let overdue = counts.tombstones > 0 && cx.now >= mop_up_at;
+        if reclaim.is_in_round() {
+            self.last_round = cx.now;
+        } else if counts.tombstones as f64 >= stagger * round_slots || overdue {
+            proposals.push_lazily(PartitionCommand::Condemn, cx.now);
+        }
+
+        if reclaim.is_freeing() {
+            proposals.push_lazily(PartitionCommand::Free, cx.now);
+        }
+
+        let deletes = state.protocol.totals.deletes;
+        let deleted = deletes - std::mem::replace(&mut self.credited_deletes, deletes);
+        if !reclaim.is_sweeping() {
+            self.sweep_credit = 0.0;
+            return;
+        }
+        let for_deletes = graph.all_slabs().count() as f64 * deleted as f64 / round_slots;
+        self.sweep_credit += for_deletes.max(IDLE_SLABS_PER_SECOND * ROUND.as_secs_f64());
+        let slabs = self.sweep_credit.min(MAX_SLABS_PER_ENTRY).floor();
+        if slabs >= 1.0 {
+            self.sweep_credit -= slabs;
+            proposals.push_lazily(PartitionCommand::Sweep { slabs: slabs as u32 }, cx.now);
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! Whom each message from another server, or from this one, is for: the gateway, a replica, a
+//! leader or a check. One for a leader that is not here is answered with where to try instead.
+
+use trellis_types::{PartitionId, ServerId};
+
+use super::Partitions;
+use crate::job::Asker;
+use crate::message::{ItemResponse, ItemTicket, ReplicaMessage};
+
+impl Partitions {
+    pub(super) fn handle_loopback(&mut self) {
+        while let Some(message) = self.cx.loopback.pop_front() {
+            self.cx.resume_soon();
+            self.handle_message(self.cx.me, message);
+        }
+    }
+
+    pub(super) fn handle_message(&mut self, sender: ServerId, message: ReplicaMessage) {
+        match message {
+            ReplicaMessage::Request { partition, request, patience } => match self
+                .leading(partition)
+            {
+                Some((leader, state, cx)) => leader.handle_request(cx, state, request, patience),
+                None => {
+                    self.redirect(sender, partition);
+                    self.cx.respond(request.ticket, ItemResponse::NotTaken);
+                }
+            },
+            ReplicaMessage::Fetch { partition, number, id, dir_entry } => {
+                let ticket = ItemTicket { gateway: sender, number };
+                match self.replicas.get_mut(&partition) {
+                    Some(replica) => replica.handle_fetch(&mut self.cx, ticket, id, dir_entry),
+                    None => {
+                        self.redirect(sender, partition);
+                        self.cx.respond(ticket, ItemResponse::Fetched(None));
+                    }
+                }
+            }
+            ReplicaMessage::Response { number, response } => {
+                self.gateway.handle_response(&mut self.cx, number, response)
+            }
+            ReplicaMessage::Batch { from, to, batch } => {
+                self.cx.topology_cache.hear_from_leader(from, sender);
+                match self.leading(to) {
+                    Some((leader, state, cx)) => leader.handle_batch(cx, state, from, batch),
+                    None => self.redirect(sender, to),
+                }
+            }
+            ReplicaMessage::Ack { from, to, ack } => {
+                if let Some((leader, state, cx)) = self.leading(to) {
+                    leader.handle_ack(cx, state, from, ack);
+                }
+            }
+            ReplicaMessage::Redirect { partition, leader } => {
+                self.cx.topology_cache.redirect(partition, sender, leader);
+            }
+            ReplicaMessage::Congestion { partition, backlog } => {
+                self.gateway.handle_congestion(&mut self.cx, partition, backlog);
+            }
+            ReplicaMessage::CheckRequest { partition, attempt, request } => {
+                if request.is_for_leader() && self.leading(partition).is_none() {
+                    self.redirect(sender, partition);
+                }
+                if let Some(replica) = self.replicas.get_mut(&partition) {
+                    let asker = Asker { server: sender, attempt };
+                    replica.handle_check_request(&mut self.cx, asker, request);
+                }
+            }
+            ReplicaMessage::CheckResponse { partition, attempt, response } => {
+                if let Some(check) = self.checks.iter_mut().find(|check| check.attempt == attempt) {
+                    check.handle_check_response(&mut self.cx, sender, partition, response);
+                }
+            }
+        }
+    }
+
+    fn redirect(&mut self, sender: ServerId, partition: PartitionId) {
+        let leader = self.cx.topology_cache.reported_leader(partition);
+        self.cx.send(sender, ReplicaMessage::Redirect { partition, leader });
+    }
+}

@@ -1,0 +1,86 @@
+//! What a partition has agreed to about its collection's cells.
+//!
+//! Servers hear of a new generation at different times, and a replica must apply the same entry in
+//! the same way on each. So all that applying needs to know of a generation comes through the log.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use trellis_types::{CellId, PartitionId, Phase, Stage};
+
+use super::{Handover, PartitionState};
+use crate::WriteLayout;
+
+/// The lists are empty in the first generation, which every layout knows.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct AppliedLayout {
+    pub stage: Stage,
+    owners: Arc<[PartitionId]>,
+    partitions: Arc<[PartitionId]>,
+    /// How many of the partitions are new in a generation that is not yet stable.
+    pub new_partitions: usize,
+}
+
+/// Takes a partition to a later stage.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Advance {
+    applied_layout: AppliedLayout,
+    /// The partition's new cells, with their centroids.
+    opened: Vec<(CellId, Vec<f32>)>,
+}
+
+impl Advance {
+    pub fn to(layout: &WriteLayout, partition: PartitionId) -> Self {
+        let WriteLayout { stage, owners, partitions, router, former, .. } = layout;
+        let new = (layout.first_new_cell().0..owners.len() as u32).map(CellId);
+        let own =
+            new.filter(|&cell| stage.phase == Phase::Announced && layout.owner(cell) == partition);
+        let new_partitions =
+            former.as_ref().map_or(0, |former| partitions.len() - former.partitions);
+        let owners = owners.as_slice().into();
+        let partitions = partitions.as_slice().into();
+        Self {
+            applied_layout: AppliedLayout { stage: *stage, owners, partitions, new_partitions },
+            opened: own.map(|cell| (cell, router.centroid(cell).to_vec())).collect(),
+        }
+    }
+}
+
+impl PartitionState {
+    pub(super) fn advance(&mut self, Advance { applied_layout, opened }: Advance) {
+        if applied_layout.stage <= self.stage() {
+            return;
+        }
+        if applied_layout.stage.phase == Phase::Announced {
+            self.protocol.writes_in_generation = 0;
+            self.protocol.handover = Handover::default();
+        }
+        let mut index = self.index.write();
+        index.generation = applied_layout.stage.generation;
+        opened.into_iter().for_each(|(cell, centroid)| index.graph.open_cell(cell, centroid));
+        self.protocol.applied_layout = applied_layout;
+    }
+
+    pub fn stage(&self) -> Stage {
+        self.protocol.applied_layout.stage
+    }
+
+    /// Nothing names a cell until every partition has advanced to its generation.
+    pub fn owner(&self, cell: CellId) -> PartitionId {
+        let agreed = self.protocol.applied_layout.owners.get(cell.0 as usize);
+        agreed.copied().unwrap_or_else(|| self.layout.owner(cell))
+    }
+
+    /// No cell that this partition has heard of is numbered this high.
+    pub(super) fn cell_count(&self) -> usize {
+        self.protocol.applied_layout.owners.len().max(self.layout.owners.len())
+    }
+
+    /// Every partition that may have an edge into this one.
+    pub fn partitions(&self) -> &[PartitionId] {
+        match &*self.protocol.applied_layout.partitions {
+            [] => &self.layout.partitions[..self.layout.first_partitions],
+            agreed => agreed,
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! Reading a directory's entries in order of id, a bounded range at a time.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use trellis_store::Result;
+
+use super::{Directory, DirectoryChange, DirectoryEntry, DirectoryTable, ROWS_PER_BLOCK, overlay};
+
+/// A range has at most this many blocks of the table, and as many rows of each list of changes.
+const ID_RANGE_BLOCKS: usize = 8;
+pub(super) const ID_RANGE_ROWS: usize = ID_RANGE_BLOCKS * ROWS_PER_BLOCK;
+
+/// Some ids' directory entries as they were at one moment. Those in the table are yet to be read.
+pub(crate) struct RangeScan {
+    ids: RangeInclusive<u64>,
+    table: Option<Arc<DirectoryTable>>,
+    changes: Vec<DirectoryChange>,
+}
+
+impl Directory {
+    /// The ids from `first` on whose directory entries make one range scan of a handy size.
+    pub fn id_range_from(&self, first: u64) -> RangeInclusive<u64> {
+        let in_table = self.table.as_ref().filter(|table| first <= table.fences.last_id);
+        let after_table = in_table.and_then(|table| {
+            table
+                .fences
+                .first_ids
+                .get(table.block_of(first).unwrap_or(0) + ID_RANGE_BLOCKS)
+                .copied()
+        });
+        let after_patch = self.patch_from(first).get(ID_RANGE_ROWS).map(|&(id, _)| id);
+        let mut recent: Vec<u64> = self.recent.keys().copied().filter(|&id| id >= first).collect();
+        let after_recent =
+            (recent.len() > ID_RANGE_ROWS).then(|| *recent.select_nth_unstable(ID_RANGE_ROWS).1);
+        let after = [after_table, after_patch, after_recent].into_iter().flatten().min();
+        first..=after.map_or(u64::MAX, |after| after - 1)
+    }
+
+    pub fn range_scan(&self, ids: RangeInclusive<u64>) -> RangeScan {
+        let patched = self.patch_from(*ids.start()).iter().take_while(|(id, _)| ids.contains(id));
+        let recent = self.recent.iter().filter(|(id, _)| ids.contains(id));
+        let mut recent: Vec<DirectoryChange> = recent.map(|(&id, &new)| (id, new)).collect();
+        recent.sort_unstable_by_key(|&(id, _)| id);
+        let changes = overlay(patched.copied(), recent).collect();
+        RangeScan { ids, table: self.table.clone(), changes }
+    }
+
+    fn patch_from(&self, first: u64) -> &[DirectoryChange] {
+        &self.patch[self.patch.partition_point(|&(id, _)| id < first)..]
+    }
+}
+
+impl RangeScan {
+    /// Blocks on a read. The directory entries are ascending by id.
+    pub fn read(self) -> Result<Vec<(u64, DirectoryEntry)>> {
+        let Self { ids, table, changes } = self;
+        let mut rows = Vec::new();
+        if let Some(table) = table.filter(|table| *ids.start() <= table.fences.last_id) {
+            let first = table.block_of(*ids.start()).unwrap_or(0);
+            let end = table.fences.first_ids.partition_point(|id| id <= ids.end());
+            if first < end {
+                rows = table.read(first, end - first)?;
+            }
+        }
+        let rows = rows.into_iter().filter(|(id, _)| ids.contains(id));
+        let merged = overlay(rows.map(|(id, dir_entry)| (id, Some(dir_entry))), changes);
+        Ok(merged.filter_map(|(id, dir_entry)| Some((id, dir_entry?))).collect())
+    }
+}

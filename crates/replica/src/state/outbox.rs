@@ -1,0 +1,283 @@
+//! Outboxes: the only way in which one partition changes another.
+//!
+//! A message is enqueued by applying a command, so it is as durable as the change that called for
+//! it. Messages from one partition to another are numbered, and the destination applies each
+//! exactly once and in order, however often leaders on either side change or repeat themselves.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use trellis_graph::Neighbour;
+use trellis_types::{Address, CellId, PartitionId};
+
+use super::{DirectoryEntry, IdRange};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum OutboxMessage {
+    /// Store this vector, and answer with its address.
+    Put(Put),
+    /// Make a tombstone of this id's vertex.
+    Drop { id: u64, address: Address },
+    /// No search can return this id's old vector any more, so let them return the new.
+    /// It is also the last step of an insert that sent `ForwardingPointer`s, and then changes
+    /// nothing.
+    Confirm { id: u64 },
+    /// Your share of these ids is yours from now on. No write of one has had a later version.
+    TakeOver { id_range: IdRange, last_version: u64 },
+    /// Give each of your vertices `from` an edge back to my vertex `to`.
+    OfferBackEdges { from: Vec<Neighbour>, to: Address },
+    /// I want these slots (ascending) back: remove your edges to them, and make no more.
+    Condemn { epoch: u64, slots: Arc<[Address]> },
+    /// I have no edge to the slots that you condemned in this epoch.
+    Swept { epoch: u64 },
+    /// As `Drop`, for an overwrite or a move. Searches that are under way are told where the id has gone.
+    /// A move leaves the vector empty.
+    Supersede { id: u64, address: Address, new: DirectoryEntry, vector: Bytes },
+    /// An upsert of this id into your cells was overtaken, and so never stored. Tell searches
+    /// where the id is, as you would have on dropping that vector.
+    ForwardingPointer { id: u64, new: DirectoryEntry, vector: Bytes },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Put {
+    pub id: u64,
+    pub version: u64,
+    pub cell: CellId,
+    pub vector: Bytes,
+    /// The id's old vertex, if it has one. If that is in the same partition, it is dropped at once.
+    pub replaces: Option<Address>,
+    /// Searches must not return the vector until it is confirmed.
+    pub is_provisional: bool,
+}
+
+impl OutboxMessage {
+    /// The id whose write it is a step of.
+    pub fn id(&self) -> Option<u64> {
+        match *self {
+            Self::Put(Put { id, .. })
+            | Self::Drop { id, .. }
+            | Self::Supersede { id, .. }
+            | Self::ForwardingPointer { id, .. }
+            | Self::Confirm { id } => Some(id),
+            _ => None,
+        }
+    }
+
+    /// Whether a client is waiting for it.
+    pub fn is_urgent(&self) -> bool {
+        self.id().is_some() || matches!(self, Self::TakeOver { .. })
+    }
+
+    /// About how large it is once encoded.
+    pub fn bytes(&self) -> usize {
+        24 + match self {
+            Self::Put(Put { vector, .. })
+            | Self::Supersede { vector, .. }
+            | Self::ForwardingPointer { vector, .. } => vector.len(),
+            Self::TakeOver { id_range, .. } => size_of_val(id_range.dir_entries.as_slice()),
+            Self::OfferBackEdges { from, .. } => size_of_val(from.as_slice()),
+            Self::Condemn { slots, .. } => size_of_val::<[Address]>(slots),
+            Self::Drop { .. } | Self::Confirm { .. } | Self::Swept { .. } => 0,
+        }
+    }
+}
+
+/// Consecutive messages from one outbox.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct OutboxBatch {
+    /// The number of the first message.
+    pub first: u64,
+    pub messages: Vec<OutboxMessage>,
+    /// The source has recorded the answers to all messages before this one.
+    pub recorded: u64,
+}
+
+impl OutboxBatch {
+    /// Leaves only the messages from number `next` on: none, if some before them are missing.
+    pub fn skip_to(&mut self, next: u64) {
+        let known = next.checked_sub(self.first).map_or(usize::MAX, |known| known as usize);
+        self.messages.drain(..known.min(self.messages.len()));
+        self.first = next;
+    }
+}
+
+/// Proof that every message before number `next` has taken effect, for all searches.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct OutboxAck {
+    pub next: u64,
+    /// Where each `Put` went, by the number of its message, ascending.
+    pub answers: Vec<(u64, Address)>,
+}
+
+impl OutboxAck {
+    pub fn answer(&self, number: u64) -> Option<Address> {
+        let found = self.answers.binary_search_by_key(&number, |&(number, _)| number);
+        found.ok().map(|at| self.answers[at].1)
+    }
+}
+
+/// The messages to one destination whose ack has not been recorded.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Outbox {
+    first: u64,
+    messages: VecDeque<OutboxMessage>,
+    /// One past the number of the last urgent message.
+    urgent_end: u64,
+    urgent_count: usize,
+}
+
+impl Outbox {
+    pub fn first(&self) -> u64 {
+        self.first
+    }
+
+    /// The number that the next message will get.
+    pub fn end(&self) -> u64 {
+        self.first + self.messages.len() as u64
+    }
+
+    pub fn len(&self) -> usize {
+        self.messages.len()
+    }
+
+    pub fn urgent_count(&self) -> usize {
+        self.urgent_count
+    }
+
+    pub fn has_urgent_from(&self, number: u64) -> bool {
+        number < self.urgent_end
+    }
+
+    pub fn messages_from(&self, number: u64) -> impl Iterator<Item = &OutboxMessage> {
+        let skipped = number.saturating_sub(self.first) as usize;
+        self.messages.range(skipped.min(self.messages.len())..)
+    }
+
+    pub fn enqueue(&mut self, message: OutboxMessage) {
+        if message.is_urgent() {
+            self.urgent_end = self.end() + 1;
+            self.urgent_count += 1;
+        }
+        self.messages.push_back(message);
+    }
+
+    /// Removes the first message if `ack` covers it, and returns it with its answer.
+    pub fn take_acked(&mut self, ack: &OutboxAck) -> Option<(OutboxMessage, Option<Address>)> {
+        if self.first >= ack.next {
+            return None;
+        }
+        let message = self.messages.pop_front()?;
+        let answer = ack.answer(self.first);
+        self.first += 1;
+        self.urgent_count -= usize::from(message.is_urgent());
+        Some((message, answer))
+    }
+}
+
+/// How far one source's messages have been applied.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Inbox {
+    next: u64,
+    /// Kept until the source has recorded them, since any ack may be lost.
+    answers: VecDeque<(u64, Address)>,
+}
+
+impl Inbox {
+    pub fn next(&self) -> u64 {
+        self.next
+    }
+
+    /// Counts the new messages of `batch` as applied, and returns them with their numbers.
+    pub fn open(
+        &mut self,
+        mut batch: OutboxBatch,
+    ) -> impl Iterator<Item = (u64, OutboxMessage)> + use<> {
+        let recorded = self.answers.partition_point(|&(number, _)| number < batch.recorded);
+        self.answers.drain(..recorded);
+        batch.skip_to(self.next);
+        self.next += batch.messages.len() as u64;
+        (batch.first..).zip(batch.messages)
+    }
+
+    pub fn keep_answer(&mut self, number: u64, address: Address) {
+        self.answers.push_back((number, address));
+    }
+
+    pub fn ack(&self, next: u64) -> OutboxAck {
+        assert!(next <= self.next, "an ack is only for messages that have been applied");
+        let answers = self.answers.iter().copied().take_while(|&(number, _)| number < next);
+        OutboxAck { next, answers: answers.collect() }
+    }
+}
+
+/// One partition's outboxes and inboxes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Mailboxes {
+    pub outboxes: BTreeMap<PartitionId, Outbox>,
+    pub inboxes: BTreeMap<PartitionId, Inbox>,
+}
+
+impl Mailboxes {
+    pub fn outbox(&mut self, to: PartitionId) -> &mut Outbox {
+        self.outboxes.entry(to).or_default()
+    }
+
+    pub fn inbox(&mut self, from: PartitionId) -> &mut Inbox {
+        self.inboxes.entry(from).or_default()
+    }
+
+    /// The number of the next message that is expected from `from`.
+    pub fn expected(&self, from: PartitionId) -> u64 {
+        self.inboxes.get(&from).map_or(0, Inbox::next)
+    }
+
+    /// How many messages wait for an ack.
+    pub fn backlog(&self) -> usize {
+        self.outboxes.values().map(Outbox::len).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn batch(numbers: std::ops::Range<u64>, recorded: u64) -> OutboxBatch {
+        let first = numbers.start;
+        OutboxBatch {
+            first,
+            messages: numbers.map(|epoch| OutboxMessage::Swept { epoch }).collect(),
+            recorded,
+        }
+    }
+
+    fn opened(inbox: &mut Inbox, batch: OutboxBatch) -> Vec<u64> {
+        let checked = |(number, message)| {
+            assert_eq!(message, OutboxMessage::Swept { epoch: number });
+            number
+        };
+        inbox.open(batch).map(checked).collect()
+    }
+
+    #[test]
+    fn messages_are_opened_once_and_in_order() {
+        let mut inbox = Inbox::default();
+        assert_eq!(opened(&mut inbox, batch(0..2, 0)), [0, 1]);
+        assert!(opened(&mut inbox, batch(0..2, 0)).is_empty(), "a repeat");
+        assert!(opened(&mut inbox, batch(3..5, 0)).is_empty(), "a gap");
+        assert_eq!(opened(&mut inbox, batch(1..5, 0)), [2, 3, 4]);
+    }
+
+    #[test]
+    fn an_answer_is_repeated_until_the_source_has_recorded_it() {
+        let address = Address { cell: CellId(1), slot: 7 };
+        let mut inbox = Inbox::default();
+        opened(&mut inbox, batch(0..1, 0));
+        inbox.keep_answer(0, address);
+        opened(&mut inbox, batch(1..2, 0));
+        assert_eq!(inbox.ack(2).answer(0), Some(address));
+        opened(&mut inbox, batch(2..3, 1));
+        assert_eq!(inbox.ack(3).answer(0), None);
+    }
+}

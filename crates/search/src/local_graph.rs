@@ -1,0 +1,456 @@
+//! The part of the graph that a walk can see from one server: the slabs of every replica that
+//! holds a lease. It locks a replica, and prepares the query for a slab, when the walk first
+//! comes to it, and it remembers which vertices have been seen.
+
+use std::cell::OnceCell;
+use std::hint::select_unpredictable;
+use std::sync::Arc;
+
+use parking_lot::RwLockReadGuard;
+use rustc_hash::FxHashMap;
+use trellis_graph::{SLAB_SLOTS, Slab, SlabId, SlotState};
+use trellis_routing::RoutingLayout;
+use trellis_store::{Index, Located, SharedIndex};
+use trellis_types::{Address, CellId, Moment, PartitionId};
+use trellis_vector::{Scorer, Scoring, prefetch};
+
+use crate::numbering::SlabNumbering;
+use crate::view::CollectionView;
+
+/// The replicas that may be searched, each locked from its first use until this is dropped.
+pub(crate) struct LockedReplicas<'a>(Vec<LockedReplica<'a>>);
+
+struct LockedReplica<'a> {
+    partition: PartitionId,
+    shared: &'a SharedIndex,
+    guard: OnceCell<RwLockReadGuard<'a, Index>>,
+}
+
+impl<'a> LockedReplicas<'a> {
+    /// `now` must have been read after the search reached this server. A lease that holds then
+    /// vouches for every write that was acknowledged before the search began.
+    pub fn leased(collection: &'a CollectionView, now: Moment) -> Self {
+        let leased = collection.local.iter().filter(|(_, shared)| now < shared.lease_until());
+        let replica = |(&partition, shared): (_, &'a Arc<SharedIndex>)| LockedReplica {
+            partition,
+            shared,
+            guard: OnceCell::new(),
+        };
+        Self(leased.map(replica).collect())
+    }
+
+    pub fn partitions(&self) -> impl Iterator<Item = PartitionId> {
+        self.0.iter().map(|replica| replica.partition)
+    }
+
+    pub fn get(&self, partition: PartitionId) -> Option<&Index> {
+        let replica = self.0.iter().find(|replica| replica.partition == partition)?;
+        Some(replica.guard.get_or_init(|| replica.shared.read()))
+    }
+}
+
+/// One of the slabs that the walk has heard of, here or elsewhere, and an index on it.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct WalkVertex(pub u32);
+
+impl WalkVertex {
+    #[inline]
+    pub fn new(local_slab: usize, index: usize) -> Self {
+        Self((local_slab * SLAB_SLOTS + index) as u32)
+    }
+
+    #[inline]
+    pub fn local_slab(self) -> usize {
+        self.0 as usize / SLAB_SLOTS
+    }
+
+    #[inline]
+    pub fn index(self) -> usize {
+        self.0 as usize % SLAB_SLOTS
+    }
+}
+
+/// A slab that is on this server.
+#[derive(Clone, Copy)]
+pub(crate) struct LocalSlab<'a> {
+    pub slab: &'a Slab,
+    pub index: &'a Index,
+    pub partition: PartitionId,
+}
+
+/// A slab's bits among those of the vertices that have been seen.
+#[derive(Clone, Copy)]
+struct SeenBits {
+    first: u32,
+    slots: u32,
+}
+
+/// Bit 0 is always set. It stands for every vertex that is not here, so none of those is scored.
+const ELSEWHERE: SeenBits = SeenBits { first: 0, slots: 0 };
+
+impl SeenBits {
+    #[inline]
+    fn is_here(self) -> bool {
+        self.first != ELSEWHERE.first
+    }
+
+    /// Copies the bits to the end of `seen`, with room for `slots`.
+    fn grow(self, slots: usize, seen: &mut Vec<u64>) -> Self {
+        let (old, new) = (self.first as usize / 64, seen.len());
+        seen.extend_from_within(old..old + self.slots.div_ceil(64) as usize);
+        seen.resize(new + slots.div_ceil(64), 0);
+        Self { first: 64 * new as u32, slots: slots as u32 }
+    }
+
+    /// A replica that lags behind another may not have the slot that the other's newest edge leads to.
+    #[inline]
+    fn see(self, index: usize, seen: &mut [u64]) -> bool {
+        let index = index as u32;
+        let at = select_unpredictable(index < self.slots, self.first + index, ELSEWHERE.first);
+        let (word, bit) = (&mut seen[at as usize / 64], 1 << (at % 64));
+        std::mem::replace(word, *word | bit) & bit == 0
+    }
+}
+
+/// Buffers that a thread keeps from one walk to the next. All but `seen` are by a slab's number.
+#[derive(Default)]
+pub(crate) struct Scratch {
+    numbering: SlabNumbering,
+    /// For the slabs' main anchors.
+    scorers: Vec<Scorer>,
+    is_scanned: Vec<bool>,
+    spans: Vec<SeenBits>,
+    seen: Vec<u64>,
+}
+
+impl Scratch {
+    /// Forgets the last walk.
+    pub fn clear(&mut self) {
+        self.numbering.clear();
+        self.spans.clear();
+        self.is_scanned.clear();
+        self.seen.clear();
+        self.seen.push(1);
+    }
+}
+
+/// [`LockedReplicas::get`], less the lifetime of the locks.
+type IndexOf<'a> = &'a dyn Fn(PartitionId) -> Option<&'a Index>;
+
+pub(crate) struct LocalGraph<'a> {
+    layout: &'a RoutingLayout,
+    index_of: IndexOf<'a>,
+    scoring: Scoring,
+    point: &'a [f32],
+    /// For each slab that has been looked up, its local slab, or `None` if it is not here.
+    local_slabs: Vec<Option<LocalSlab<'a>>>,
+    /// The local slabs that have no scorer yet.
+    unprepared: Vec<(usize, &'a Slab)>,
+    /// Whether any local slab has clumps, and the scorers for those that the walk has come to.
+    has_clumps: bool,
+    clump_scorers: FxHashMap<(usize, u8), Scorer>,
+    /// Room for [`Self::score_each`] to work in.
+    codes: Vec<(usize, &'a [u8])>,
+    /// What `index_of` has said, by the partition's position in the layout.
+    indexes: Vec<Option<Option<&'a Index>>>,
+    scratch: &'a mut Scratch,
+}
+
+impl<'a> LocalGraph<'a> {
+    /// Finds the slabs that `scratch` knows of from the walk's earlier slices, if it had any.
+    /// Returns `None` if one of them has gone, since the walk may still refer to its vertices.
+    pub fn new(
+        layout: &'a RoutingLayout,
+        index_of: IndexOf<'a>,
+        scoring: Scoring,
+        point: &'a [f32],
+        scratch: &'a mut Scratch,
+    ) -> Option<Self> {
+        let mut local_graph = Self {
+            layout,
+            index_of,
+            scoring,
+            point,
+            local_slabs: Vec::with_capacity(512),
+            unprepared: Vec::with_capacity(64),
+            has_clumps: false,
+            clump_scorers: FxHashMap::default(),
+            codes: Vec::with_capacity(512),
+            indexes: vec![None; layout.partitions.len()],
+            scratch,
+        };
+        for number in 0..local_graph.scratch.spans.len() {
+            let local_slab =
+                local_graph.local_slab_of(local_graph.scratch.numbering.slabs()[number]);
+            local_slab.inspect(|local_slab| local_slab.slab.prefetch_header());
+            local_graph.local_slabs.push(local_slab);
+        }
+        let Scratch { spans, seen, .. } = &mut *local_graph.scratch;
+        for (number, (span, local_slab)) in
+            spans.iter_mut().zip(&local_graph.local_slabs).enumerate()
+        {
+            let Some(LocalSlab { slab, .. }) = *local_slab else {
+                if span.is_here() {
+                    return None;
+                }
+                continue;
+            };
+            local_graph.has_clumps |= slab.has_clumps();
+            let new_slots = slab.slots().checked_sub(span.slots as usize)?;
+            if !span.is_here() {
+                local_graph.unprepared.push((number, slab));
+            }
+            if !span.is_here() || new_slots > 0 {
+                *span = span.grow(slab.slots(), seen);
+            }
+        }
+        Some(local_graph)
+    }
+
+    /// The partition of a cell, if it is here.
+    pub fn partition_here(&self, cell: CellId) -> Option<PartitionId> {
+        self.layout.partition_of(cell).filter(|&partition| (self.index_of)(partition).is_some())
+    }
+
+    /// The generation that a cell's partition has reached, if it is here.
+    pub fn generation_of(&self, cell: CellId) -> Option<u32> {
+        Some((self.index_of)(self.layout.partition_of(cell)?)?.generation)
+    }
+
+    /// The slabs of a cell. One that is elsewhere has none.
+    pub fn slabs(&self, cell: CellId) -> &'a [Arc<Slab>] {
+        let index = self.layout.partition_of(cell).and_then(|partition| (self.index_of)(partition));
+        index.map_or(&[], |index| index.graph.slabs(cell))
+    }
+
+    /// Gives an address a number. Nothing else is known of it until the next [`Self::look_up`].
+    #[inline]
+    pub fn mention(&mut self, address: Address) -> WalkVertex {
+        let (id, index) = SlabId::of(address);
+        WalkVertex::new(self.scratch.numbering.number(id), index)
+    }
+
+    /// Mentions the far end of each of a vertex's edges, and adds it to `edges` with `score`.
+    #[inline]
+    pub fn mention_neighbours(
+        &mut self,
+        vertex: WalkVertex,
+        score: f32,
+        edges: &mut Vec<(WalkVertex, f32)>,
+    ) {
+        let slab = self.local_slab(vertex).slab;
+        let (own, known) = (slab.edges(vertex.index()), edges.len());
+        edges.resize(known + own.len(), (vertex, score));
+        let (numbering, dictionary) = (&mut self.scratch.numbering, slab.dictionary());
+        for (edge, (target, _)) in own.iter().zip(&mut edges[known..]) {
+            *target = WalkVertex::new(numbering.number(dictionary[edge.entry()]), edge.index());
+        }
+    }
+
+    /// Finds all slabs that have been mentioned. Each takes a chain of cache misses, and in a
+    /// loop that does nothing else the chains overlap.
+    pub fn look_up(&mut self) {
+        let first = self.local_slabs.len();
+        for number in first..self.scratch.numbering.slabs().len() {
+            let local_slab = self.local_slab_of(self.scratch.numbering.slabs()[number]);
+            local_slab.inspect(|local_slab| local_slab.slab.prefetch_header());
+            self.local_slabs.push(local_slab);
+        }
+        let Scratch { spans, seen, .. } = &mut *self.scratch;
+        let mut words = seen.len();
+        for (number, local_slab) in self.local_slabs.iter().enumerate().skip(first) {
+            spans.push(local_slab.map_or(ELSEWHERE, |LocalSlab { slab, .. }| {
+                prefetch(slab.main_anchor());
+                self.has_clumps |= slab.has_clumps();
+                self.unprepared.push((number, slab));
+                let first = 64 * words as u32;
+                words += slab.slots().div_ceil(64);
+                SeenBits { first, slots: slab.slots() as u32 }
+            }));
+        }
+        seen.resize(words, 0);
+        self.scratch.is_scanned.resize(self.local_slabs.len(), false);
+    }
+
+    #[inline]
+    fn local_slab_of(&mut self, id: SlabId) -> Option<LocalSlab<'a>> {
+        let position = *self.layout.cells.get(id.cell.0 as usize)? as usize;
+        let partition = self.layout.partitions.get(position)?.id;
+        let index = (*self.indexes[position].get_or_insert_with(|| (self.index_of)(partition)))?;
+        Some(LocalSlab { slab: index.graph.slab(id)?, index, partition })
+    }
+
+    /// Whether a vertex's slab is on this server. The slot need not exist.
+    #[inline]
+    pub fn is_here(&self, vertex: WalkVertex) -> bool {
+        self.scratch.spans[vertex.local_slab()].is_here()
+    }
+
+    /// The vertex at a lone address, if its slab is here.
+    pub fn find(&mut self, address: Address) -> Option<WalkVertex> {
+        let vertex = self.mention(address);
+        self.look_up();
+        self.is_here(vertex).then_some(vertex)
+    }
+
+    /// Gives a scorer to each local slab that has none yet.
+    pub fn prepare(&mut self) {
+        let scorers = &mut self.scratch.scorers;
+        scorers.resize_with(scorers.len().max(self.local_slabs.len()), Scorer::default);
+        for (number, slab) in self.unprepared.drain(..) {
+            scorers[number].prepare(self.scoring, self.point, slab.main_anchor());
+        }
+    }
+
+    /// The local slab of a slab that is known to be here.
+    pub fn open(&mut self, slab: &Slab) -> usize {
+        self.find(slab.id().address(0)).expect("the slab is here").local_slab()
+    }
+
+    #[inline]
+    pub fn local_slab(&self, vertex: WalkVertex) -> LocalSlab<'a> {
+        self.local_slabs[vertex.local_slab()].expect("the vertex is here")
+    }
+
+    pub fn layout(&self) -> &'a RoutingLayout {
+        self.layout
+    }
+
+    pub fn point(&self) -> &'a [f32] {
+        self.point
+    }
+
+    pub fn scoring(&self) -> Scoring {
+        self.scoring
+    }
+
+    /// How many slabs the walk has heard of, here or elsewhere.
+    pub fn local_slabs(&self) -> usize {
+        self.local_slabs.len()
+    }
+
+    pub fn slots(&self, local_slab: usize) -> usize {
+        self.scratch.spans[local_slab].slots as usize
+    }
+
+    #[inline]
+    pub fn is_scanned(&self, local_slab: usize) -> bool {
+        self.scratch.is_scanned[local_slab]
+    }
+
+    /// Whether the walk has scored a vertex. This is slow.
+    pub fn has_seen(&self, address: Address) -> bool {
+        let (id, index) = SlabId::of(address);
+        let local_slab = self.scratch.numbering.slabs().iter().position(|&known| known == id);
+        local_slab.map(|local_slab| self.scratch.spans[local_slab]).is_some_and(|span| {
+            let at = span.first as usize + index;
+            index < span.slots as usize && self.scratch.seen[at / 64] >> (at % 64) & 1 == 1
+        })
+    }
+
+    pub fn address(&self, vertex: WalkVertex) -> Address {
+        self.scratch.numbering.slabs()[vertex.local_slab()].address(vertex.index())
+    }
+
+    #[inline]
+    pub fn state(&self, vertex: WalkVertex) -> SlotState {
+        self.local_slab(vertex).slab.state(vertex.index())
+    }
+
+    /// The partition and the record of a live vertex.
+    pub fn record(&self, vertex: WalkVertex) -> (PartitionId, Located<'a>) {
+        let LocalSlab { slab, index, partition } = self.local_slab(vertex);
+        // A tombstone's place may by now be that of any other record, even a deleted one.
+        assert!(self.state(vertex).is_live(), "only a live vertex may be a result");
+        let record = index.records.locate(slab.place(vertex.index()));
+        (partition, record.expect("a live vertex has a record"))
+    }
+
+    /// The scorer for a vertex's code.
+    #[inline]
+    pub fn scorer(&mut self, vertex: WalkVertex) -> &Scorer {
+        if !self.unprepared.is_empty() {
+            self.prepare();
+        }
+        let slab = self.local_slab(vertex).slab;
+        match slab.anchor_number(vertex.index()) {
+            0 => &self.scratch.scorers[vertex.local_slab()],
+            clump => (self.clump_scorers.entry((vertex.local_slab(), clump)))
+                .or_insert_with(|| Scorer::new(self.scoring, self.point, slab.anchor(clump))),
+        }
+    }
+
+    /// One standard deviation of the error in a vertex's score.
+    pub fn sigma(&mut self, vertex: WalkVertex, score: f32) -> f32 {
+        let code = self.local_slab(vertex).slab.code(vertex.index());
+        self.scorer(vertex).sigma(code, score)
+    }
+
+    /// Sets `scores` to the estimates for the far ends of `edges`, which must be here. Every load is
+    /// asked for before the first is waited for.
+    pub fn score_each(&mut self, edges: &[(WalkVertex, f32)], scores: &mut Vec<f32>) {
+        let mut codes = std::mem::take(&mut self.codes);
+        codes.clear();
+        codes.extend(edges.iter().map(|&(vertex, _)| {
+            let code = self.local_slab(vertex).slab.code(vertex.index());
+            prefetch(code);
+            (vertex.local_slab(), code)
+        }));
+        self.prepare();
+        Scorer::score_each(&self.scratch.scorers, &codes, scores);
+        if self.has_clumps {
+            for ((&(vertex, _), &(_, code)), score) in edges.iter().zip(&codes).zip(scores) {
+                if self.local_slab(vertex).slab.anchor_number(vertex.index()) != 0 {
+                    *score = self.scorer(vertex).score(code);
+                }
+            }
+        }
+        self.codes = codes;
+    }
+
+    /// The estimates for all of a local slab's slots, which count as seen from now on. Those that
+    /// had been seen before get an infinite score.
+    pub fn scan(&mut self, local_slab: usize) -> Vec<f32> {
+        let SeenBits { first, slots } = self.scratch.spans[local_slab];
+        let slab = self.local_slab(WalkVertex::new(local_slab, 0)).slab;
+        let mut scores = slab.scan(self.scoring, self.point, 0..slots as usize);
+        let words = &mut self.scratch.seen[first as usize / 64..];
+        for (word, scores) in words.iter_mut().zip(scores.chunks_mut(64)) {
+            let mut seen = std::mem::replace(word, u64::MAX >> (64 - scores.len()));
+            while seen != 0 {
+                scores[seen.trailing_zeros() as usize] = f32::INFINITY;
+                seen &= seen - 1;
+            }
+        }
+        self.scratch.is_scanned[local_slab] = true;
+        scores
+    }
+
+    /// Keeps the edges whose far ends are here and new, and marks those as seen. Adds the edges that
+    /// end elsewhere to `remote_candidates`, and sets `repeats` to the far ends that had been seen
+    /// before. It has no branch on these verdicts, which are a coin's toss.
+    pub fn sort_out(
+        &mut self,
+        edges: &mut Vec<(WalkVertex, f32)>,
+        remote_candidates: &mut Vec<(WalkVertex, f32)>,
+        repeats: &mut Vec<WalkVertex>,
+    ) {
+        let (spans, seen) = (&self.scratch.spans[..], &mut self.scratch.seen[..]);
+        let known = remote_candidates.len();
+        remote_candidates.extend(&*edges);
+        repeats.resize(edges.len(), WalkVertex(0));
+        let (all, elsewhere, again) =
+            (&mut edges[..], &mut remote_candidates[known..], &mut repeats[..]);
+        let (mut kept, mut led) = (0, 0);
+        for position in 0..all.len() {
+            let edge @ (vertex, _) = all[position];
+            let span = spans[vertex.local_slab()];
+            (all[kept], elsewhere[led], again[position - kept - led]) = (edge, edge, vertex);
+            kept += usize::from(span.see(vertex.index(), seen));
+            led += usize::from(!span.is_here());
+        }
+        repeats.truncate(edges.len() - kept - led);
+        edges.truncate(kept);
+        remote_candidates.truncate(known + led);
+    }
+}

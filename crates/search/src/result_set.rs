@@ -1,0 +1,100 @@
+//! What a search has to show so far. It travels in the baton, and goes home when the search ends.
+
+use serde::{Deserialize, Serialize};
+use trellis_routing::RoutingLayout;
+use trellis_types::{CellId, PartitionId};
+
+use crate::nearby::Nearby;
+use crate::request::{Answer, EngineHit, LinkCandidate, Trace};
+use crate::view::View;
+
+/// Hits kept beyond `k`, to stand in for one that turns out to have been overwritten.
+const SPARE_HITS: usize = 2;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ResultSet {
+    /// Nearest first, each put here by a replica of its own partition.
+    pub hits: Vec<VersionedHit>,
+    /// What the present holder has measured, and has yet to add to the hits.
+    #[serde(skip)]
+    pub ranked: Vec<VersionedHit>,
+    /// What a linking search brings back instead of hits.
+    pub neighbours: Nearby,
+    pub partial: bool,
+    pub missing_partitions: Vec<PartitionId>,
+    pub trace: Trace,
+}
+
+/// A hit, and which write of its id it comes from.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct VersionedHit {
+    pub hit: EngineHit,
+    pub version: u64,
+}
+
+impl ResultSet {
+    /// Records that the search needed `partition` and did not get all that it holds.
+    pub fn miss(&mut self, partition: PartitionId) {
+        self.partial = true;
+        if !self.missing_partitions.contains(&partition) {
+            self.missing_partitions.push(partition);
+        }
+    }
+
+    /// Whether a vector at this distance would be among the `k` results.
+    pub fn has_room_at(&self, distance: f32, k: usize) -> bool {
+        self.hits.get(k - 1).is_none_or(|kth| distance <= kth.hit.distance)
+    }
+
+    /// Whether a vector at this distance would add its id to the `k` results.
+    pub fn would_gain(&self, id: u64, distance: f32, k: usize) -> bool {
+        self.has_room_at(distance, k) && self.hits.iter().all(|found| found.hit.id != id)
+    }
+
+    /// Whether any server is up for a cell that the search cannot do without. If not, it is partial.
+    pub fn can_reach(&mut self, cell: CellId, layout: &RoutingLayout, view: &View) -> bool {
+        // A server that is a generation behind may not know the cell.
+        let Some(partition) = layout.partition_of(cell) else {
+            self.partial = true;
+            return false;
+        };
+        let is_up = layout.servers_of(partition).iter().any(|s| view.loads.contains_key(s));
+        if !is_up {
+            self.miss(partition);
+        }
+        is_up
+    }
+
+    pub fn into_answer(self, k: usize) -> Answer {
+        let Self { hits, partial, missing_partitions, trace, .. } = self;
+        let hits = hits.iter().take(k).map(|found| found.hit).collect();
+        Answer { hits, partial, missing_partitions, trace }
+    }
+
+    /// The result of a linking search for `point`. One that is partial and found nothing has
+    /// failed.
+    pub fn into_neighbours(self, point: &[f32]) -> Option<Vec<LinkCandidate>> {
+        Some(self.neighbours.unpack(point)).filter(|found| !(self.partial && found.is_empty()))
+    }
+
+    pub fn add_ranked(&mut self, k: usize) {
+        while let Some(found) = self.ranked.pop() {
+            self.add_hit(found, k);
+        }
+    }
+
+    /// Keeps `found` if it is among the `k` nearest.
+    pub fn add_hit(&mut self, found: VersionedHit, k: usize) {
+        // While an overwrite is under way, both of an id's vectors are stored.
+        if let Some(duplicate) = self.hits.iter().position(|other| other.hit.id == found.hit.id) {
+            if self.hits[duplicate].version >= found.version {
+                return;
+            }
+            self.hits.remove(duplicate);
+        }
+        let key = |found: &VersionedHit| (found.hit.distance, found.hit.id);
+        let rank = self.hits.partition_point(|other| key(other) < key(&found));
+        self.hits.insert(rank, found);
+        self.hits.truncate(k + SPARE_HITS);
+    }
+}

@@ -1,0 +1,129 @@
+//! What the servers of an import say to each other, and the connections that carry it.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tonic::transport::Channel;
+use trellis_api::Error;
+use trellis_api::proto::BuildMessage;
+use trellis_api::proto::import_client::ImportClient;
+use trellis_import::{Payload, Wanted};
+use trellis_types::format::{self, Format};
+use trellis_types::{CollectionId, ServerId};
+
+use crate::Handle;
+
+/// Leaves ample room for a batch of rows, or for the sizes of all cells.
+pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A stage may take any time, so only unanswered pings tell that a server is frozen or gone.
+const PING_INTERVAL: Duration = Duration::from_secs(2);
+const PING_TIMEOUT: Duration = Duration::from_secs(30);
+const WINDOW_BYTES: u32 = 4 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub enum ImportCommand {
+    Begin(ImportSpec),
+    Work(BuildTask),
+}
+
+impl Format for ImportCommand {
+    const NAME: &'static str = "import request";
+}
+
+/// What a worker needs beyond the collection's layout, which comes with the metadata.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ImportSpec {
+    /// The partition of each cell, as a position in `placement`.
+    pub owners: Vec<u32>,
+    pub placement: Vec<Vec<ServerId>>,
+    /// The servers that take part, and their URLs.
+    pub servers: Vec<(ServerId, String)>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum BuildTask {
+    /// Answered with a [`trellis_import::Sealed`].
+    Seal,
+    Link {
+        sizes: Vec<u32>,
+    },
+    /// Assemble each partition, and hand it to its replicas.
+    Write,
+    /// Answered with a [`WorkDone`].
+    Report,
+    /// The records are the message's body.
+    Accept {
+        payload: Payload,
+        runs: Vec<(u32, u32)>,
+    },
+    /// Answered with the bare codes.
+    Codes(Vec<Wanted>),
+}
+
+/// How much of an import's work a server has done so far.
+#[derive(Serialize, Deserialize)]
+pub struct WorkDone(pub u64);
+
+impl Format for WorkDone {
+    const NAME: &'static str = "import progress reply";
+}
+
+/// A connection to one server, for one import.
+#[derive(Clone)]
+pub struct ImportConnection {
+    pub server: ServerId,
+    collection: CollectionId,
+    stub: ImportClient<Channel>,
+}
+
+impl ImportConnection {
+    /// The connection is made when it is first used, on the runtime that is current now.
+    pub fn new(
+        handle: &Handle,
+        collection: CollectionId,
+        server: ServerId,
+        url: &str,
+    ) -> Result<Self, Error> {
+        let endpoint = handle.transport().grpc(url);
+        let channel = endpoint
+            .map_err(|_| Error::invalid(format!("server {server} has the bad URL `{url}`")))?
+            .connect_timeout(CONNECT_TIMEOUT)
+            .http2_keep_alive_interval(PING_INTERVAL)
+            .keep_alive_timeout(PING_TIMEOUT)
+            .initial_stream_window_size(WINDOW_BYTES)
+            .initial_connection_window_size(4 * WINDOW_BYTES)
+            .max_frame_size(256 << 10)
+            .connect_lazy();
+        // A reply is as large as what was asked for, which may be a huge cell's codes.
+        let stub = ImportClient::new(channel).max_decoding_message_size(usize::MAX);
+        Ok(Self { server, collection, stub })
+    }
+
+    /// Never repeats a command, because most must not be carried out twice.
+    pub async fn call(&self, command: &ImportCommand, body: Bytes) -> Result<Bytes, Error> {
+        let message = BuildMessage {
+            import: self.collection.0,
+            header: format::encode(command).into(),
+            body,
+        };
+        Ok(self.stub.clone().build(message).await?.into_inner().body)
+    }
+}
+
+pub fn decode<T: Format>(bytes: &[u8]) -> Result<T, Error> {
+    format::decode(bytes).map_err(|error| Error::invalid(error.to_string()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn golden_bytes_are_unchanged() {
+        trellis_golden::check::<ImportCommand>();
+        trellis_golden::check::<WorkDone>();
+        trellis_golden::check::<trellis_import::Sealed>();
+    }
+}

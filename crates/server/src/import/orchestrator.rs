@@ -1,0 +1,237 @@
+//! An import from beginning to end, on the server that the importer called.
+
+use std::pin::pin;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use tokio::time::{sleep, timeout};
+use tonic::Streaming;
+use trellis_api::proto::import_event::Event;
+use trellis_api::proto::import_step::Step;
+use trellis_api::proto::{ImportIntake, ImportStage, ImportStep, Imported};
+use trellis_api::{CollectionSettings, Error, validate_name};
+use trellis_import::{Plan, Sealed, Shape};
+use trellis_types::{CollectionId, Schema, ServerId};
+
+use super::commands::{BuildTask, ImportCommand, ImportConnection, ImportSpec, WorkDone, decode};
+use super::importer::{Events, Importer, RowSample, out_of_turn};
+use super::{build_failed, worker};
+use crate::api::from_node;
+use crate::{Handle, Reservation};
+
+const REPORT_INTERVAL: Duration = Duration::from_millis(250);
+const LATECOMER_TIMEOUT: Duration = Duration::from_secs(3);
+const ABORT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Ends with the importer told the outcome, and with the collection either published or gone.
+pub async fn conduct(handle: Handle, steps: Streaming<ImportStep>, events: Events) {
+    let (importer, gone) = Importer::new(steps, events.clone());
+    let mut orchestrator = Orchestrator { handle, importer, reserved: None };
+    let outcome = tokio::select! {
+        outcome = orchestrator.import() => outcome,
+        error = gone => Err(error),
+    };
+    match outcome {
+        Ok(imported) => orchestrator.importer.tell(Event::Imported(imported)).await,
+        Err(error) => {
+            tracing::warn!(%error, "an import failed");
+            // Dropping the reservation began the abort. A retry should find the name free.
+            if let Some(collection) = orchestrator.reserved {
+                let _ = timeout(ABORT_TIMEOUT, orchestrator.handle.import_ended(collection)).await;
+            }
+            let _ = events.send(Err(error.into())).await;
+        }
+    }
+}
+
+struct Orchestrator {
+    handle: Handle,
+    importer: Importer,
+    reserved: Option<CollectionId>,
+}
+
+/// A server that takes part.
+struct Participant {
+    line: ImportConnection,
+    url: String,
+    zone: Option<String>,
+}
+
+impl Orchestrator {
+    async fn import(&mut self) -> Result<Imported, Error> {
+        let Step::Start(start) = self.importer.next().await? else { return Err(out_of_turn()) };
+        validate_name(&start.collection)?;
+        let settings = CollectionSettings::try_from(start.settings.unwrap_or_default())?;
+        settings.validate()?;
+        let (rows, schema) = (start.rows, settings.schema());
+        if rows > u32::MAX.into() {
+            return Err(build_failed(trellis_import::Error::TooManyRows));
+        }
+        let reserved = self.handle.reserve(&start.collection, schema, settings.target_recall);
+        let reservation = reserved.await.map_err(from_node)?;
+        let collection = reservation.collection();
+        self.reserved = Some(collection);
+
+        let members = self.members(collection).await?;
+        let shape = Shape::new(rows, members.len());
+        let memory_bytes = worker::memory_bytes(&self.handle);
+        let loan = self.handle.borrow_memory(memory_bytes as u64);
+        let sample =
+            self.importer.sample(shape.sample_rows(schema.dim, memory_bytes), schema.dim).await?;
+        let plan = plan(schema, shape, sample, &members).await?;
+        drop(loan);
+        let partitions = plan.placement.len() as u32;
+        self.begin(&reservation, plan, &members).await?;
+
+        let urls = members.iter().map(|member| member.url.clone()).collect();
+        self.importer.tell(Event::Intake(ImportIntake { import: collection.0, urls })).await;
+        let Step::Finished(_) = self.importer.next().await? else { return Err(out_of_turn()) };
+
+        let stages = StageRunner { importer: &self.importer, members: &members, rows };
+        stages.build().await?;
+        let served = async { reservation.served().await.map_err(from_node) };
+        stages.watch(ImportStage::Replicating, served).await?;
+        reservation.publish().await.map_err(from_node)?;
+        tracing::info!(start.collection, rows, "imported");
+        Ok(Imported { rows, partitions })
+    }
+
+    /// The servers that are up. They must be enough to keep each partition as often as is promised.
+    async fn members(&self, collection: CollectionId) -> Result<Vec<Participant>, Error> {
+        // A server that is left out gets none of the collection, so a brief silence is forgiven.
+        let (registered, asked) =
+            (self.handle.metadata().map_err(from_node)?.servers.len(), Instant::now());
+        while self.handle.view().loads.len() < registered && asked.elapsed() < LATECOMER_TIMEOUT {
+            sleep(REPORT_INTERVAL).await;
+        }
+        let (metadata, view) = (self.handle.metadata().map_err(from_node)?, self.handle.view());
+        let member = |(&id, server): (&ServerId, &trellis_cluster::ServerMetadata)| {
+            let url = self.handle.transport().url(&server.endpoint);
+            let line = ImportConnection::new(&self.handle, collection, id, &url)?;
+            Ok(Participant { line, url, zone: server.zone.clone() })
+        };
+        let up = metadata.servers.iter().filter(|(id, _)| view.loads.contains_key(id));
+        let up = up.filter(|(id, _)| !metadata.draining.contains(id));
+        let members = up.map(member).collect::<Result<Vec<_>, Error>>()?;
+        let needed = metadata.servers.len().min(trellis_cluster::REPLICAS);
+        if members.len() < needed {
+            let up = members.len();
+            return Err(Error::unavailable(format!(
+                "an import needs {needed} servers up, not {up}"
+            )));
+        }
+        Ok(members)
+    }
+
+    async fn begin(
+        &self,
+        reservation: &Reservation,
+        plan: Plan,
+        members: &[Participant],
+    ) -> Result<(), Error> {
+        let Plan { router, owners, placement } = plan;
+        reservation.lay_out(&router, owners.clone(), placement.clone()).await.map_err(from_node)?;
+        let servers =
+            members.iter().map(|member| (member.line.server, member.url.clone())).collect();
+        command_all(members, &ImportCommand::Begin(ImportSpec { owners, placement, servers }))
+            .await
+            .map(drop)
+    }
+}
+
+async fn plan(
+    schema: Schema,
+    shape: Shape,
+    sample: RowSample,
+    members: &[Participant],
+) -> Result<Plan, Error> {
+    let zones: Vec<_> =
+        members.iter().map(|member| (member.line.server, member.zone.clone())).collect();
+    let plan = move || {
+        let zones: Vec<_> = zones.iter().map(|(id, zone)| (*id, zone.as_deref())).collect();
+        Plan::new(schema, shape, &sample.ids, &sample.vectors, &zones)
+    };
+    worker::on_pool(&worker::pool(usize::MAX)?, plan).await
+}
+
+struct StageRunner<'a> {
+    importer: &'a Importer,
+    members: &'a [Participant],
+    rows: u64,
+}
+
+impl StageRunner<'_> {
+    /// Makes a graph of the rows that the workers have taken in.
+    async fn build(&self) -> Result<(), Error> {
+        let mut sealed = Sealed::default();
+        for answer in self.run(ImportStage::Sealing, BuildTask::Seal).await? {
+            sealed.merge(decode(&answer)?);
+        }
+        if sealed.rows != self.rows {
+            let message = format!("{} rows were announced, but {} came", self.rows, sealed.rows);
+            return Err(Error::invalid(message));
+        }
+        self.run(ImportStage::Linking, BuildTask::Link { sizes: sealed.sizes }).await?;
+        self.run(ImportStage::Writing, BuildTask::Write).await?;
+        Ok(())
+    }
+
+    /// Has every worker do one stage, and returns their answers.
+    async fn run(&self, stage: ImportStage, task: BuildTask) -> Result<Vec<Bytes>, Error> {
+        self.watch(stage, command_all(self.members, &ImportCommand::Work(task))).await
+    }
+
+    /// Waits for `work`. Asking for progress meanwhile also notices a server that has failed.
+    async fn watch<T>(
+        &self,
+        stage: ImportStage,
+        work: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let (started, before) = (Instant::now(), self.work_done().await?);
+        self.importer.show(stage, 0, self.rows);
+        let mut work = pin!(work);
+        loop {
+            let report = async {
+                sleep(REPORT_INTERVAL).await;
+                self.work_done().await
+            };
+            tokio::select! {
+                done = report => self.importer.show(stage, done?.saturating_sub(before), self.rows),
+                outcome = &mut work => {
+                    let outcome = outcome?;
+                    self.importer.show(stage, self.rows, self.rows);
+                    let took = started.elapsed();
+                    tracing::info!(?stage, ?took, "finished a stage of an import");
+                    return Ok(outcome);
+                }
+            }
+        }
+    }
+
+    async fn work_done(&self) -> Result<u64, Error> {
+        let answers = command_all(self.members, &ImportCommand::Work(BuildTask::Report)).await?;
+        answers
+            .iter()
+            .try_fold(0u64, |sum, answer| Ok(sum.saturating_add(decode::<WorkDone>(answer)?.0)))
+    }
+}
+
+async fn command_all(
+    members: &[Participant],
+    command: &ImportCommand,
+) -> Result<Vec<Bytes>, Error> {
+    let call = async |Participant { line, .. }: &Participant| {
+        line.call(command, Bytes::new()).await.map_err(|error| {
+            if error.code.blames_request() {
+                return error;
+            }
+            let server = line.server;
+            Error::new(
+                error.code,
+                format!("the import failed on server {server}, so run it again: {error}"),
+            )
+        })
+    };
+    try_join_all(members.iter().map(call)).await
+}

@@ -1,0 +1,234 @@
+//! Each kind of fault: how it begins, and how it ends.
+
+use std::time::Duration;
+
+use trellis_cluster::{MetadataCommand, Settings};
+use trellis_node::Request;
+use trellis_store::{Disk, Faults, MemoryDisk};
+
+use super::Nemesis;
+use crate::checks::Breach;
+use crate::world::{Stall, World};
+
+const MAX_SERVERS: usize = 7;
+const OTHER_COLLECTION: &str = "other";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    Crash,
+    ShutDown,
+    PowerCut,
+    /// A power cut to every server at once.
+    Blackout,
+    Stall(Stall),
+    /// One server can neither send nor receive.
+    Isolation,
+    /// Two sides, of which perhaps only one hears the other.
+    Split,
+    /// Each direction of each link is cut, or not, by itself.
+    BrokenLinks,
+    /// Messages are lost, repeated and very late, and one server's connections are reset.
+    Noise,
+    /// One server's links lose packets, so its TCP connections stall, and now and then close.
+    PacketLoss,
+    /// Batons alone are slow, so that searches outlast whole writes.
+    SlowBatons,
+    SlowDisk,
+    FullDisk,
+    FailingSyncs,
+    EmptyDisk,
+    /// The disk goes back to a copy from an earlier episode, of its files or of the whole volume.
+    OldDisk,
+    /// Bits flip in any of the files, whether or not the server is running.
+    Rot,
+    /// Every read fails, which a server cannot tell from rot.
+    FailingReads,
+    /// Several servers crash, and take the majority of some partitions and perhaps the metadata's.
+    Outage,
+    /// No fault, but more to go wrong: a server joins.
+    Newcomer,
+    /// Likewise: a server is drained. Once it is removed, its machine is wiped and joins again.
+    Drain,
+    /// Likewise: another collection is created, and later perhaps deleted.
+    OtherCollection,
+}
+
+impl Fault {
+    pub const ALL: &[Self] = &[
+        Self::Crash,
+        Self::ShutDown,
+        Self::PowerCut,
+        Self::Blackout,
+        Self::Stall(Stall::Everything),
+        Self::Stall(Stall::ControlThread),
+        Self::Stall(Stall::Disk),
+        Self::Isolation,
+        Self::Split,
+        Self::BrokenLinks,
+        Self::Noise,
+        Self::PacketLoss,
+        Self::SlowBatons,
+        Self::SlowDisk,
+        Self::FullDisk,
+        Self::FailingSyncs,
+        Self::EmptyDisk,
+        Self::OldDisk,
+        Self::Rot,
+        Self::FailingReads,
+        Self::Newcomer,
+        Self::Drain,
+        Self::OtherCollection,
+    ];
+
+    /// Those that the rest of the cluster should serve through, when they come alone.
+    pub const GENTLE: &[Self] = &[
+        Self::Crash,
+        Self::ShutDown,
+        Self::PowerCut,
+        Self::Stall(Stall::Everything),
+        Self::Stall(Stall::ControlThread),
+        Self::Stall(Stall::Disk),
+        Self::Isolation,
+        Self::FullDisk,
+        Self::FailingSyncs,
+        Self::EmptyDisk,
+        Self::OldDisk,
+        Self::Outage,
+        Self::Outage,
+        Self::Newcomer,
+        Self::Drain,
+    ];
+
+    pub(super) fn loses_data(self) -> bool {
+        matches!(self, Self::EmptyDisk | Self::OldDisk | Self::Rot)
+    }
+}
+
+impl Nemesis {
+    pub(super) fn inflict(&mut self, world: &mut World, fault: Fault, server: usize) {
+        tracing::info!(time = ?world.now(), machine = server, "{fault:?} begins");
+        self.faults += 1;
+        let servers = world.scenario.servers;
+        let links = (0..servers).flat_map(|from| (0..servers).map(move |to| (from, to)));
+        let disk = world.machines[server].disk.clone();
+        match fault {
+            Fault::Crash => world.crash(server),
+            Fault::ShutDown => world.shut_down(server),
+            Fault::PowerCut => world.cut_power(server),
+            Fault::Blackout => (0..servers).for_each(|server| world.cut_power(server)),
+            Fault::Stall(stall) => world.set_stall(server, Some(stall)),
+            Fault::Isolation => {
+                world.network.cuts.extend(links.filter(|&(a, b)| (a == server) != (b == server)));
+            }
+            Fault::Split => {
+                let side: Vec<bool> = (0..servers).map(|_| world.rng.chance(0.5)).collect();
+                let both_ways = world.rng.chance(0.5);
+                let crosses =
+                    |&(a, b): &(usize, usize)| side[a] != side[b] && (both_ways || side[a]);
+                world.network.cuts.extend(links.filter(crosses));
+            }
+            Fault::BrokenLinks => {
+                world.network.cuts.extend(links.filter(|_| world.rng.chance(0.3)))
+            }
+            Fault::Noise => {
+                world.network.noise = world.rng.real(0.01..0.3);
+                world.break_connections(server, world.api_view(server).map(|s| s.server));
+            }
+            Fault::PacketLoss => {
+                world.network.packet_loss.insert(server, world.rng.real(0.02..0.3));
+            }
+            Fault::SlowBatons => world.network.baton_delay = Duration::from_millis(30),
+            Fault::SlowDisk => world.machines[server].disk_delay = Duration::from_millis(200),
+            Fault::FullDisk => {
+                let copy_on_write = world.rng.chance(0.5);
+                disk.set_faults(Faults { full: true, copy_on_write, ..disk.faults() });
+            }
+            Fault::FailingSyncs => disk.set_faults(Faults { fail_syncs: true, ..disk.faults() }),
+            Fault::FailingReads => disk.set_faults(Faults { fail_reads: true, ..disk.faults() }),
+            Fault::Outage => {
+                world.crash(server);
+                for _ in 0..servers / 2 {
+                    let other = world.rng.below(servers);
+                    world.crash(other);
+                }
+            }
+            Fault::Newcomer if servers < MAX_SERVERS => world.add_machine(),
+            Fault::Newcomer => {}
+            Fault::Drain => {
+                if let Some(id) = world.api_view(server).map(|api_view| api_view.server) {
+                    let asked = world.rng.below(servers);
+                    world.tell(asked, Request::Change(MetadataCommand::Drain(id)));
+                }
+            }
+            Fault::OtherCollection => {
+                let (name, schema) = (OTHER_COLLECTION.into(), world.scenario.schema);
+                world.tell(server, Request::Create(Settings { name, schema, target_recall: 0.95 }));
+            }
+            Fault::EmptyDisk => {
+                world.crash(server);
+                world.machines[server].disk = MemoryDisk::new();
+            }
+            Fault::OldDisk => {
+                world.crash(server);
+                let backup = world.rng.pick(&self.backups[server]);
+                world.machines[server].disk =
+                    if world.rng.chance(0.5) { backup.copy() } else { backup.image() };
+            }
+            Fault::Rot => {
+                self.rotten = Some(server);
+                let mut names = disk.list().expect("a disk in memory can always be listed");
+                world.rng.shuffle(&mut names);
+                names.truncate(world.rng.between(1..=4));
+                names.iter().for_each(|name| disk.flip_bit(name, world.rng.seed()));
+            }
+        }
+    }
+}
+
+pub(super) fn relieve(world: &mut World, fault: Fault, server: usize) -> Result<(), Breach> {
+    tracing::info!(time = ?world.now(), machine = server, "{fault:?} ends");
+    let disk = world.machines[server].disk.clone();
+    match fault {
+        Fault::Crash | Fault::PowerCut | Fault::EmptyDisk | Fault::OldDisk => {
+            restart(world, server)?;
+        }
+        Fault::ShutDown => {
+            // A supervisor's patience has an end.
+            world.crash(server);
+            restart(world, server)?;
+        }
+        Fault::Blackout | Fault::Outage => {
+            (0..world.scenario.servers).try_for_each(|s| restart(world, s))?
+        }
+        Fault::Stall(_) => world.set_stall(server, None),
+        Fault::Isolation | Fault::Split | Fault::BrokenLinks => world.network.cuts.clear(),
+        Fault::Noise => world.network.noise = 0.0,
+        Fault::PacketLoss => world.network.packet_loss.clear(),
+        Fault::SlowBatons => world.network.baton_delay = Duration::ZERO,
+        Fault::SlowDisk => world.machines[server].disk_delay = world.scenario.disk_delay,
+        Fault::FullDisk => disk.set_faults(Faults { full: false, ..disk.faults() }),
+        Fault::FailingSyncs => disk.set_faults(Faults { fail_syncs: false, ..disk.faults() }),
+        Fault::FailingReads => disk.set_faults(Faults { fail_reads: false, ..disk.faults() }),
+        Fault::Newcomer => {
+            let unborn = (0..world.scenario.servers).find(|&new| world.machines[new].runs == 0);
+            unborn.map_or(Ok(()), |new| restart(world, new))?;
+        }
+        Fault::OtherCollection if world.rng.chance(0.7) => {
+            let known = world.api_view(server).map(|api_view| api_view.metadata.clone());
+            if let Some((id, _)) = known.as_ref().and_then(|m| m.collection_named(OTHER_COLLECTION))
+            {
+                world.tell(server, Request::Change(MetadataCommand::Drop(id)));
+            }
+        }
+        Fault::OtherCollection | Fault::Drain | Fault::Rot => {}
+    }
+    Ok(())
+}
+
+/// A server may refuse to start on a failing disk. Its supervisor tries again once that has passed.
+fn restart(world: &mut World, server: usize) -> Result<(), Breach> {
+    world.start(server).or_else(|_| {
+        world.machines[server].disk.set_faults(Faults::default());
+        world.start(server)
+    })
+}

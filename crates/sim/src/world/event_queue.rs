@@ -1,0 +1,83 @@
+//! True time, and the events that lie ahead in it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use trellis_node::{Input, LinkingTicket};
+use trellis_search::{EngineRequest, LinkingRequest, RecordReadId};
+use trellis_store::RecordHandle;
+use trellis_types::ServerId;
+
+use crate::history::Time;
+
+pub enum WorldEvent {
+    /// It is for one run of a server's process, unless it comes over the network.
+    Server { server: usize, run: Option<u32>, server_event: ServerEvent },
+    /// The replicas' graphs are looked at.
+    Inspection,
+    /// Some client makes a request.
+    Client,
+    /// The owner of the second name creates, imports or drops a collection.
+    Owner,
+    /// The requests about that name go on to their next steps.
+    NameSteps,
+    /// Clients check up on a change to that name, which has just been acknowledged.
+    NameChanged,
+    /// A client checks up on a write that has just been acknowledged.
+    FollowUp { operation: usize },
+}
+
+pub enum ServerEvent {
+    Control(ControlEvent),
+    Search(SearchEvent),
+    /// A job gets its turn on the disk.
+    Job(u64),
+}
+
+/// What wakes a server's control thread.
+pub enum ControlEvent {
+    Input(Input),
+    Alarm,
+}
+
+/// What wakes a server's search thread.
+pub enum SearchEvent {
+    Request {
+        operation: usize,
+        request: EngineRequest,
+    },
+    Link(LinkingTicket, LinkingRequest),
+    Message(Bytes),
+    Read(RecordReadId, RecordHandle),
+    PeerLost(ServerId),
+    /// A suspended walk gets its next slice.
+    Resume,
+    Alarm,
+}
+
+#[derive(Default)]
+pub struct EventQueue {
+    now: Time,
+    /// Events at the same time happen in the order in which they were added.
+    events: BTreeMap<(Time, u64), Box<WorldEvent>>,
+    added: u64,
+}
+
+impl EventQueue {
+    pub fn now(&self) -> Time {
+        self.now
+    }
+
+    pub fn add(&mut self, delay: Duration, event: WorldEvent) {
+        self.added += 1;
+        self.events.insert((self.now + delay, self.added), Box::new(event));
+    }
+
+    /// Moves time on to the next event, or to `limit` if that comes first.
+    pub fn next(&mut self, limit: Time) -> Option<WorldEvent> {
+        let next = self.events.first_entry().filter(|next| next.key().0 <= limit);
+        self.now = next.as_ref().map_or(limit.max(self.now), |next| next.key().0);
+        next.map(|next| *next.remove())
+    }
+}

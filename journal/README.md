@@ -63,6 +63,7 @@ and [ARCHITECTURE.md](../ARCHITECTURE.md) says how the parts fit.
 ## Testing and measuring
 - [simulator.md](simulator.md): a whole cluster on one thread, from a seed.
 - [boundaries.md](boundaries.md): keeping storage out of the client, clocks out of the state machines, and a server's parts apart.
+- [words.md](words.md): the field's terms in place of coined ones, and the key to older commits.
 - [unsafe-code.md](unsafe-code.md): what Miri and AddressSanitizer can and cannot see of each `unsafe` module.
 - [bugs-found.md](bugs-found.md): what the fault tests found.
 - [load-generator.md](load-generator.md): measuring a collection that changes under the measurement.

@@ -1,0 +1,104 @@
+# Saying it in the field's words
+
+## The problem
+A review found that an engineer who knows Raft and HNSW had to learn about 70 coined words before reading the code, of which the
+glossary had 11. Some words had several meanings. A *lead* was a remote vertex and also Raft's leadership. *Mail* was what partitions send
+each other and also what servers do. Over 130 type names were each defined more than once: there were five `Layout`s and three `Ticket`s.
+
+## The choice
+A name is the field's usual term wherever there is one. The 20 words that are left are in [the glossary](../ARCHITECTURE.md#words).
+A longer glossary would have cost nothing to write, but every reader would have paid for it, and none of its words could be looked up
+anywhere else.
+
+This is the only page, besides the changelog, that uses the old words. It is the key to commits from before the change.
+
+| Before | Now |
+|---|---|
+| **Consensus** | |
+| life, run | incarnation, boot (`BootId`) |
+| keeper, reader | metadata voter, read replica |
+| founder of a group, of a cluster | initial member, bootstrap server |
+| a lead (Raft's) | leadership |
+| beat, stance, note | heartbeat, sender role, `GroupMessage` |
+| seat, standing | `MemberInfo`, `Admission` |
+| bystander, summons, testimony | outside witness, witness request, witness replies |
+| caution | vote guard |
+| pace, stumble, stumbler | peer latency, spike, spiking peer |
+| **The write path** | |
+| mail, letter, parcel, receipt | outbox (`Mailboxes`), outbox message, batch, ack |
+| courier, to post | outbox sender, to enqueue |
+| errand, order, verdict | item (`PendingItem`), request (`ItemRequest`), response (`ItemResponse`) |
+| note, a message of notes | `ReplicaMessage`, `ReplicaPacket` |
+| registrar, listing, custody | directory owner, directory entry, ownership |
+| giver, taker, stretch, excerpt | donor, recipient, id range, range scan |
+| ledger, atlas, reign | protocol state, topology cache, leader epoch |
+| division, annex, supplement | applied layout, sidecar, directory delta |
+| ration, shipment, upkeep | move throttle, move batch, reclaim scheduler |
+| a check's question, finding, survey | `CheckRequest`, `CheckResponse`, inventory |
+| the phases Posted and Settled | Preparing and Stable |
+| **The graph** | |
+| shelf, palette, mentions | slab, dictionary, cell reference counts |
+| to wire, frayed, stray | to link, under-linked, orphan |
+| to link, to unlink | to add a back-edge, to remove edges |
+| sighting (of a neighbour, by a linking search) | observed neighbour |
+| twin | duplicate |
+| **Searching** | |
+| lead, terrain, site | remote candidate, local graph, local slab |
+| survey, seed | cell ranking, near cell |
+| drained (of a partition), to scour | searched, to scan the next cell |
+| findings | result set |
+| doubt, inquiry | pending hit, resolution |
+| forward, trail | forwarding pointer, forwarded hit |
+| watch, trial | recall monitor, shadow search |
+| strain, appeal, prospects | load score, preference, server gains |
+| wary, upkeep | tracking, background |
+| **The node and the server** | |
+| mail, post, detour | messages, messenger, relay route |
+| pulse, roster | heartbeat payload, liveness table |
+| knock, pass | join request, cookie |
+| standing, survey, upkeep | API view, status poll, resource monitor |
+| goal | target placement |
+| sequel, chore | job result, file task |
+| wound, to mend, loan | damaged blob, to refetch, peer checkpoint |
+| badge, seat | nonce, connection permit |
+| manner, a log batch's site | checkpoint options, position |
+| **Import** | |
+| conductor, crew, order, brief | orchestrator, remote builders, command, spec |
+| workpiece, parcel, itinerary | partition build, payload, visit plan |
+| to regather, appeal | to relocate, affinity |
+| **Tools** | |
+| a local cluster's roster | cluster file |
+| the benchmark's ledger, order | write history, assignment |
+| the simulator's dice, agenda, happening | rng, event queue, server event |
+| the simulator's trouble, story | fault, id history |
+| the audit's incarnation, errand | instance, task |
+
+Outside tests and examples, every type now has a name of its own, such as `RoutingLayout`, `WriteLayout` and `StoredLayout`, or
+`SearchTicket`, `ItemTicket` and `ProposalTicket`. The exceptions are six that Rust code usually tells apart by their modules: `Args`,
+`Config`, `Done`, `Error`, `Output` and `Result`.
+
+## Hard choices
+| | |
+|---|---|
+| **Slab, not block** | A block is what the disk reads and the cache holds. Page, chunk, segment and bucket are taken too. A slab is an array of equal slots that are freed and used again, which is what this is. |
+| **Outbox message, not message** | Servers, Raft and searches all have messages. Only the code of the outboxes uses the short form. |
+| **Request and response, not write request and outcome** | They also carry gets and pages of ids, and an outcome is what the API tells a client. |
+| **Protocol state, not replicated state** | The index and the directory are replicated as well. |
+| **Near cell, not probe** | IVF's word is taken by the stopping rule, which probes vertices. A seed is now a seed of randomness, or the first server that a client is given. |
+| **Stable, not Settled** | A write settles. The last phase of a generation had nothing to do with that. |
+| **Linking** | It is HNSW's word for giving a vertex its edges. It had meant placing back-edges, which is now called that. A link between two servers keeps its usual name. |
+| **Clump stays** | The usual word is cluster, which means the servers. |
+| **Witness stays** | In other systems a witness is a voter with no data, so the glossary says what it is here. It is also in the name of a setting. |
+| **Condemn, sweep, sighting, halo and nemesis stay** | They are the usual terms of garbage collection, capture and recapture, graph partitioning, and Jepsen. |
+| **Holder, member, ticket and enrolment stay** | They mean what they do in English, and the last is in the name of a file on disk. |
+
+## How we know that nothing else changed
+The rename is one commit, 11fe104, which does nothing else. The one before it is b298f24.
+
+- **The simulator.** `cargo run -p trellis-sim -- --count 100` hashes every message of 100 runs, and when it was sent. It prints the digest
+  `ac20f478ae88bae8` both before and after.
+- **The formats.** No `.hex` file in `tests/golden` has changed, though three have new names. In the `.layout` files only the column of
+  names has changed.
+
+Two strings keep the old words: `"life"` and `"next run"` in `consensus/src/groups` are hashed to draw random numbers, so to change
+them would change the traces.

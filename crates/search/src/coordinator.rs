@@ -248,3 +248,18 @@ impl Coordinator {
         (usual.max(MIN_HEDGE_DELAY) * (1 + baton.effort.width as u32 / 64)).min(MAX_HEDGE_DELAY)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn searches_refill_the_budget_for_hedges() {
+        let mut coordinator = Coordinator::new(ServerId(1));
+        while coordinator.hedger.try_hedge(Diagnosis::Slow) {}
+        for _ in 0..20 {
+            coordinator.admit(&mut Baton::default(), &View::default(), Moment::ZERO);
+        }
+        assert!(coordinator.hedger.try_hedge(Diagnosis::Slow));
+    }
+}

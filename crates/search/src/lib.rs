@@ -52,7 +52,7 @@ pub use recall_monitor::{RecallMonitor, recall};
 pub use request::{
     Answer, EngineHit, EngineRequest, LinkCandidate, LinkingRequest, SearchError, Trace,
 };
-pub use shedding::{Shedder, affordable_wait};
+pub use shedding::{Shedder, WriteQuota, affordable_wait};
 pub use stopping::{Question, RecordedAssessment, Recorder};
 pub use trellis_routing::{FormerLayout, RoutingLayout, ServingReplicas};
 pub use view::{CollectionView, View};

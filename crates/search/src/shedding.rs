@@ -72,6 +72,21 @@ impl Shedder {
     }
 }
 
+/// Refuses a given share of writes, spread evenly among them.
+#[derive(Default)]
+pub struct WriteQuota {
+    /// The fraction of a refusal that earlier writes have left over.
+    owed: f32,
+}
+
+impl WriteQuota {
+    pub fn admits(&mut self, share_to_shed: f32) -> bool {
+        let total = self.owed + share_to_shed;
+        self.owed = total.fract();
+        total < 1.0
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -119,6 +134,23 @@ mod tests {
         assert_eq!(admitted(&[CALM, OVERLOADED]), [true, true, false]);
         assert_eq!(admitted(&[(1000, 5); 8]), [true, true, false], "a pause in every period");
         assert_eq!(admitted(&[OVERLOADED; 2]), [true, false, false]);
+        assert_eq!(admitted(&[OVERLOADED, OVERLOADED, CALM]), [true, true, false], "it is over");
+    }
+
+    #[test]
+    fn a_burst_is_shed_only_beyond_twice_the_time_that_is_left() {
+        let ((mut shedder, now), ms) = (after(&[CALM]), Duration::from_millis);
+        assert_eq!(
+            [30, 31].map(|wait| shedder.admits(ms(wait), ms(45 - wait), now)),
+            [true, false]
+        );
+    }
+
+    #[test]
+    fn the_share_of_writes_is_refused_evenly() {
+        let mut quota = WriteQuota::default();
+        let refused = Vec::from_iter((0..100).filter(|_| !quota.admits(0.375)));
+        assert_eq!((refused.len(), &refused[..3]), (37, &[2, 5, 7][..]));
     }
 
     #[test]

@@ -80,6 +80,7 @@ fn a_higher_target_is_met_for_more_work() {
     for target in [0.8, 0.95, 0.995] {
         let collections = rig.views.values_mut().flat_map(|view| view.collections.values_mut());
         collections.for_each(|collection| collection.target_recall = target);
+        assert!(recall(&answers(&mut rig, &QUERIES, |request| request), 10) >= target.into());
         let answers = answers(&mut rig, &hard, |request| request);
         let recall = recall_among(Metric::L2, &BASE, &hard, &answers);
         assert!(recall >= target.into(), "{recall} for {target}");

@@ -148,8 +148,10 @@ fn batons_go_round_a_server_with_a_backlog_until_that_is_old_news() {
     let usual = arrivals(&mut rig);
     rig.set_backlog(busy, 100);
     // A server learns of it only from a message, and some never get one unless they coordinate.
-    for via in (1..=8).map(ServerId) {
-        queries().for_each(|query| _ = rig.search_via(via, request(query, 10)).unwrap());
+    // So each coordinates searches until the busy server has answered one.
+    for via in (1..=8).map(ServerId).filter(|&via| via != busy) {
+        let last = |query| rig.search_via(via, request(query, 10)).unwrap().trace.servers.pop();
+        _ = queries().map(last).any(|last| last == Some(busy));
     }
     assert!(arrivals(&mut rig) < usual / 10, "usually {usual}");
 

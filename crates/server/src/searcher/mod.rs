@@ -18,7 +18,7 @@ use tokio::sync::mpsc;
 use tokio::task::LocalSet;
 use trellis_search::{
     Answer, EngineRequest, LinkCandidate, LinkingRequest, SearchError, SearchMessage, Shedder,
-    ThreadId, View, WorkCounts,
+    ThreadId, View, WorkCounts, WriteQuota,
 };
 use trellis_store::{BlockCache, Reader};
 use trellis_types::{Moment, ServerId};
@@ -123,8 +123,7 @@ pub struct Searchers {
     next_for_api: AtomicUsize,
     next_for_others: AtomicUsize,
     load: Mutex<LoadMeter>,
-    /// The part of a write that is still to be shed.
-    owed_write: Mutex<f32>,
+    write_quota: Mutex<WriteQuota>,
     recall_monitors: Arc<RecallMonitors>,
 }
 
@@ -168,8 +167,8 @@ impl Searchers {
                 tasks.block_on(&runtime, driver).expect("the driver does not panic");
             })?;
         }
-        let (next_for_api, next_for_others, load, owed_write) = Default::default();
-        Ok(Self { threads, next_for_api, next_for_others, load, owed_write, recall_monitors })
+        let (next_for_api, next_for_others, load, write_quota) = Default::default();
+        Ok(Self { threads, next_for_api, next_for_others, load, write_quota, recall_monitors })
     }
 
     /// Connections are dealt out in turn, so a client that opens one for each thread uses them all.
@@ -218,10 +217,8 @@ impl Searchers {
         let (threads, now) = (&self.threads, now());
         let shares =
             threads.iter().map(|thread| thread.report.lock().shedder.share_of_writes_to_shed(now));
-        let mut owed = self.owed_write.lock();
-        let total = *owed + shares.sum::<f32>() / threads.len() as f32;
-        *owed = total.fract();
-        total < 1.0
+        let share = shares.sum::<f32>() / threads.len() as f32;
+        self.write_quota.lock().admits(share)
     }
 
     pub fn recall_monitors(&self) -> &RecallMonitors {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::json;
 
-use crate::harness::{Cluster, Vectors, Writer, eventually, hit_ids};
+use crate::harness::{Cluster, Http, Vectors, eventually, hit_ids};
 
 const SERVERS: usize = 5;
 const ROWS: u64 = 12_000;
@@ -82,23 +82,46 @@ fn a_collection_that_began_empty_meets_its_target_at_once_and_after_it_has_been_
 
 #[test]
 fn cells_merge_as_a_collection_empties_though_a_server_dies_and_is_replaced_meanwhile() {
-    // Cells stay as they are until the deletes are over. Otherwise their number would depend on how
-    // many of the last deletes the plan had seen.
+    let mut cluster = Cluster::up_with(4, &["--move-rate", "100"]);
+    let imported_cells = empty_and_replace_a_server(&mut cluster, |_| {});
+    // How many merge depends on how many of the last deletes the plan had seen.
+    eventually("some cells have merged", || cells(&cluster) < imported_cells);
+}
+
+#[test]
+fn a_plan_that_has_seen_every_delete_merges_most_cells() {
     let mut cluster = Cluster::up_with(4, &["--move-rate", "0"]);
+    let imported_cells = empty_and_replace_a_server(&mut cluster, |cluster| {
+        cluster.down().unwrap();
+        cluster.set_flags(&["--move-rate", "100"]);
+        cluster.start().unwrap();
+    });
+    assert!(cells(&cluster) < imported_cells / 2, "{} of {imported_cells}", cells(&cluster));
+}
+
+fn cells(cluster: &Cluster) -> u64 {
+    cluster.http(0).describe("photos").ok()["cells"].as_u64().unwrap()
+}
+
+fn delete(http: &Http, ids: &[u64]) {
+    let reply = http.post("photos", "delete", json!({"ids": ids})).ok();
+    let outcomes = reply["results"].as_array().unwrap().iter().map(|result| &result["outcome"]);
+    assert_eq!(outcomes.filter(|&outcome| outcome == "saved").count(), ids.len(), "{reply}");
+}
+
+/// Imports a collection and deletes nine tenths of it. Once vectors have begun to move, replaces a
+/// server, and checks that exactly the rest is left. Returns how many cells were imported.
+fn empty_and_replace_a_server(cluster: &mut Cluster, after_deletes: fn(&mut Cluster)) -> u64 {
     let http = cluster.http(0);
     let vectors = Vectors::base(ROWS, 16);
     cluster.import("photos", &vectors, &[]);
-    let cells = || http.describe("photos").ok()["cells"].as_u64().unwrap();
-    let imported_cells = cells();
+    let imported_cells = cells(cluster);
 
     let mut ids = Vec::from_iter(0..ROWS);
     ids.sort_by(|&a, &b| vectors.row(a)[0].total_cmp(&vectors.row(b)[0]));
     let (kept, deleted) = ids.split_at(ROWS as usize / 10);
-    let mut writer = Writer::new(&cluster, "photos");
-    deleted.chunks(500).for_each(|ids| writer.delete(ids));
-    cluster.down().unwrap();
-    cluster.set_flags(&["--move-rate", "100"]);
-    cluster.start().unwrap();
+    deleted.chunks(500).for_each(|ids| delete(&http, ids));
+    after_deletes(cluster);
     eventually("vectors have begun to move", || {
         let status = http.get("/v1/cluster").ok();
         status["partitions"].as_array().unwrap().iter().any(|partition| partition["moves"] != 0)
@@ -111,12 +134,12 @@ fn cells_merge_as_a_collection_empties_though_a_server_dies_and_is_replaced_mean
     cluster.start().unwrap();
 
     assert_eq!(cluster.check("photos")["live"], kept.len());
-    assert!(cells() < imported_cells / 2, "{} cells are left of {imported_cells}", cells());
     let http = cluster.http(3);
     for &id in kept.iter().step_by(4).chain(deleted.iter().step_by(40)) {
         let found = hit_ids(&http.search("photos", vectors.row(id), 1)) == [id];
         assert_eq!(found, kept.contains(&id), "id {id}");
     }
+    imported_cells
 }
 
 #[test]
@@ -127,8 +150,7 @@ fn searches_meet_their_target_while_rows_come_and_go_and_the_service_measures_th
     let vectors = Vectors::base(ROWS, 16);
     http.create("photos", json!({"dim": 16})).ok();
     let rows: Vec<_> = vectors.rows().collect();
-    let mut writer = Writer::new(&cluster, "photos");
-    rows.chunks(250).for_each(|batch| writer.upsert(batch));
+    rows.chunks(250).for_each(|batch| http.save("photos", batch.iter().copied()));
 
     // A seventh of the rows come and go, so half of those are absent at any time.
     let leaving = Vec::from_iter(rows[..2400].chunks(300));
@@ -137,15 +159,15 @@ fn searches_meet_their_target_while_rows_come_and_go_and_the_service_measures_th
     let mut turn = 0;
     eventually("each of them has left, and the recall has been measured", || {
         let ids: Vec<u64> = leaving[turn % 8].iter().map(|&(id, _)| id).collect();
-        writer.delete(&ids);
-        writer.upsert(leaving[(turn + 4) % 8]);
+        delete(&http, &ids);
+        http.save("photos", leaving[(turn + 4) % 8].iter().copied());
         live.retain(|id, _| !ids.contains(id));
         live.extend(leaving[(turn + 4) % 8].iter().copied());
         http.assert_recall("photos", &Vec::from_iter(live.clone()), &queries, squared_distance);
         turn += 1;
         turn >= 8 && measured().is_some()
     });
-    // The target, less three times the standard error of the fewest trials that are reported.
+    // The target, less three times the standard error of the fewest shadow searches that are reported.
     assert!(measured() >= Some(0.9), "{:?} was measured", measured());
 }
 

@@ -2,7 +2,6 @@
 
 mod data;
 mod http;
-mod writer;
 
 use std::ffi::OsStr;
 use std::ops::{Deref, DerefMut};
@@ -17,7 +16,6 @@ use trellis_local::{ClusterOptions, Credentials, LocalCluster};
 
 pub use self::data::Vectors;
 pub use self::http::{Http, Reply, hit_ids};
-pub use self::writer::Writer;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_trellis");
 /// For searches whose answer is under test and whose speed is not, on a machine of any speed.

@@ -27,7 +27,9 @@ of its searches under 0.5, and 99% of its saved vectors found."""
 def case_name(name):
     if catalog.exists(name):
         return name
-    raise argparse.ArgumentTypeError(f"choose drawn-NN, composed-NN or one of {', '.join(CASES)}")
+    raise argparse.ArgumentTypeError(
+        f"choose drawn-NN, composed-NN, normalised-NN or one of {', '.join(CASES)}"
+    )
 
 
 def way_names(text):

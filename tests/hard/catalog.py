@@ -1,4 +1,4 @@
-"""Finds a case by its name: one that a file of this folder lists, or `drawn-N` or `composed-N`."""
+"""Finds a case by its name: one that a file of this folder lists, or a drawn one like `composed-07`."""
 
 import re
 import zlib
@@ -25,11 +25,11 @@ FITTED = [name for name in CASES if name not in SETS["unseen"]]
 
 
 def exists(name):
-    return name in CASES or bool(re.fullmatch(r"(drawn|composed)-\d+", name))
+    return name in CASES or re.sub(r"-\d+$", "", name, count=1) in drawn.FAMILIES.keys() - {name}
 
 
 def make(name):
     """The random seed comes from the name, so a case has the same data in every run."""
     assert exists(name), name
     rng = np.random.default_rng([1, zlib.crc32(name.encode())])
-    return CASES.get(name, drawn.composed if "composed" in name else drawn.case)(rng)
+    return (CASES.get(name) or drawn.FAMILIES[name.split("-")[0]])(rng)

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from .cases import Case, midpoints
+from .cases import Case, midpoints, unit, zipf_choice
 
 QUERIES = 200
 
@@ -123,3 +123,21 @@ def composed(rng):
     queries |= {to: draw(QUERIES, changed, to) for to in ("nothing", "new")}
     metric = rng.choice(["l2", "cosine", "dot"], p=[0.4, 0.4, 0.2])
     return Case(rows, queries, str(metric))
+
+
+def normalised(rng):
+    """Unit vectors, as most embeddings are. They are searched by dot product or by cosine.
+
+    In half of the cases the rows are near duplicates of a few, some much more popular than others.
+    """
+    made = composed(rng)
+    rows = made.rows
+    if rng.random() < 0.5:
+        originals = int(len(rows) / log_uniform(rng, 5, 100))
+        chosen = zipf_choice(rng, originals, len(rows), rng.uniform(0.5, 1.3))
+        rows = rows[chosen] + log_uniform(rng, 0.01, 0.3) * (rows - rows.mean(axis=0))
+    queries = {kind: unit(queries + 1e-9) for kind, queries in made.queries.items()}
+    return Case(unit(rows + 1e-9), queries, str(rng.choice(["dot", "cosine"], p=[0.6, 0.4])))
+
+
+FAMILIES = {"drawn": case, "composed": composed, "normalised": normalised}

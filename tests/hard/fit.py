@@ -46,7 +46,7 @@ class Question:
     stop: float
 
 
-QUESTIONS = [Question("here", 26, 0.02), Question("elsewhere", 29, 0.03)]
+QUESTIONS = [Question("here", 25, 0.02), Question("elsewhere", 28, 0.03)]
 
 
 def read_score(path):

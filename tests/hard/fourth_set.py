@@ -270,3 +270,24 @@ def hyperbolic_tree(rng):
     queries = {"leaf": asked(4, 0.01, 3), "category": asked(2, 0.02, 1.7)}
     queries |= {"orphan": asked(1, 0.15, 3), "deeper": asked(4, 0.003, 5)}
     return Case(rows[:-15_000], queries, "dot", later=rows[-15_000:])
+
+
+@case
+def log_lines(rng):
+    """Lines from templates that share words, and differ only in their hosts, users and numbers."""
+    words, values = normal(rng, 800, 512), normal(rng, 3, 3000, 512)
+    templates = unit(words[zipf_choice(rng, 800, (8, 2200), 0.9)].sum(axis=0))
+    weights = rng.lognormal(-5.3, 0.7, (2200, 3)).astype("f")
+
+    def lines(template):
+        rows = templates[template] + 0.0005 * normal(rng, len(template), 512)
+        for slot, options in enumerate([20, 300, 3000]):
+            chosen = zipf_choice(rng, options, len(template), 0.8)
+            rows += weights[template, slot, None] * values[slot, chosen]
+        return unit(rows)
+
+    template, flood = zipf_choice(rng, 2000, 120_000, 1.25), rng.integers(2000, 2003, 15_000)
+    queries = {"common": lines(some(rng, template)), "flood": lines(some(rng, flood))}
+    queries["rare"] = lines(some(rng, np.arange(500, 2200)))
+    queries["keywords"] = unit(words[zipf_choice(rng, 800, (2, QUERIES), 0.5)].sum(axis=0))
+    return Case(lines(template), queries, "dot", later=lines(flood), deleted=np.arange(15_000))

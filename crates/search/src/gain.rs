@@ -35,7 +35,7 @@ const NEGLIGIBLE: f32 = 5e-4;
 const GUESS_WEIGHTS: [f32; 2] = [0.1, 0.05];
 /// The model may raise the formula's total at most this many times. Beyond that, nothing points to
 /// where the missing results would be.
-const MOST_RAISED: f32 = 30.0;
+const MOST_RAISED: f32 = 1000.0;
 
 /// Sets the baton's gains, best first, and drops the remote candidates that no longer matter.
 pub(crate) fn estimate(
@@ -71,7 +71,8 @@ pub(crate) fn estimate(
     if let Some(tail) = found {
         let raised = model::missed_elsewhere(evidence, guesses) / total(&gains).max(1e-30);
         let wanted = baton.effort.distinct_results.clamp(1, baton.beam.len());
-        let factor = raised.min(MOST_RAISED) * tail.for_fewer(wanted, baton.beam[wanted - 1].score);
+        let fewer = tail.for_fewer(wanted, baton.beam[wanted - 1].score, evidence.contrast);
+        let factor = raised.min(MOST_RAISED) * fewer;
         gains.iter_mut().for_each(|(_, gain)| *gain *= factor);
     }
 

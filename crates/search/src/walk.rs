@@ -195,7 +195,10 @@ impl<'a> Walk<'a> {
             if self.scan_next_cell(replicas) || self.list_crowded_slabs() {
                 continue;
             }
-            let assessment = self.assess();
+            let mut assessment = self.assess();
+            if self.has_scanned_all(replicas) {
+                assessment.missed = 0.0;
+            }
             if let Some(recorder) = recorder {
                 self.record(recorder, &assessment);
             }
@@ -220,6 +223,20 @@ impl<'a> Walk<'a> {
         let seen =
             Seen { baton, beam, local_graph, near, probes, work, distinct_results, local_edges };
         stopping::assess(&seen, sure_since)
+    }
+
+    /// Whether the walk has scanned every live vertex on this server. Nothing is then left to find,
+    /// whatever the stopping rule estimates. That happens only in a small collection.
+    fn has_scanned_all(&self, replicas: &LockedReplicas) -> bool {
+        let graph = &self.local_graph;
+        if self.progress.near.iter().any(|near| near.live > 0 && !graph.is_scanned(near.local_slab))
+        {
+            return false;
+        }
+        let held = replicas.partitions().map(|id| replicas.get(id).expect("a leased replica"));
+        let scanned = (0..graph.local_slabs()).filter(|&number| graph.is_scanned(number));
+        let live_on = |number| graph.local_slab(WalkVertex::new(number, 0)).slab.counts().live();
+        scanned.map(live_on).sum::<usize>() == held.map(|index| index.graph.counts().live()).sum()
     }
 
     /// Asks the router for more cells, scans a slab or widens the beam, whichever should find the

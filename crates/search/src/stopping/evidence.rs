@@ -67,7 +67,6 @@ pub struct Evidence {
     pub contrast: f32,
     /// That distance over the squared distance between results. It is large outside a cluster.
     pub outlier: f32,
-    pub is_dot: bool,
 }
 
 /// A slab of one of the query's nearest cells, which this holder was the first to have.
@@ -109,7 +108,6 @@ impl Seen<'_, '_> {
             spread_of_cells: baton.near_cell_spread() / tail.scale,
             contrast: scale / distance.max(1e-30),
             outlier: distance / between_results.max(1e-30),
-            is_dot: self.local_graph.scoring() == Scoring::Dot,
             ..Evidence::default()
         };
         self.weigh_histories(&mut evidence);

@@ -46,13 +46,15 @@ impl ScoreTail {
 
     /// Turns the share missed of the results that are judged into that of the first `wanted`, of which
     /// the last scores `last_score`. If those stand out, little that is unfound can beat them.
-    pub fn for_fewer(self, wanted: usize, last_score: f32) -> f32 {
+    /// `contrast` is that of the [`Evidence`](super::Evidence).
+    pub fn for_fewer(self, wanted: usize, last_score: f32, contrast: f32) -> f32 {
         if wanted >= self.k {
             return 1.0;
         }
         let beaten = self.fall(self.kth - last_score) * self.k as f32 / wanted as f32;
         // They may stand out because they are a small cluster, of which another cell has the rest.
-        let nearness = if self.kth > 0.0 { last_score / self.kth } else { 0.0 };
+        // This is the last one's squared distance over that of the last that is judged.
+        let nearness = 1.0 - contrast * (self.kth - last_score) / self.scale;
         beaten.max(nearness).min(MOST_FOR_FEWER) * all_or_nothing(wanted)
     }
 }

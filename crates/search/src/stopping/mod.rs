@@ -64,7 +64,7 @@ pub(crate) fn assess(seen: &Seen, sure_since: &mut Option<usize>) -> Assessment 
     if let Some(since) = *sure_since {
         missed = missed.min(surest * (since as f32 / beam.width() as f32).powf(FALL_WITH_WIDTH));
     }
-    missed *= tail.for_fewer(distinct_results, beam.score_at(distinct_results));
+    missed *= tail.for_fewer(distinct_results, beam.score_at(distinct_results), evidence.contrast);
     Assessment { evidence, missed, share, best_scan }
 }
 

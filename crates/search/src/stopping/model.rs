@@ -18,7 +18,7 @@ const NEGLIGIBLE: f32 = 0.004;
 
 pub(super) const MEMBERS: usize = 8;
 pub(super) const UNITS: usize = 16;
-pub(super) const INPUTS_HERE: usize = 26;
+pub(super) const INPUTS_HERE: usize = 25;
 pub(super) const INPUTS_ELSEWHERE: usize = INPUTS_HERE + 3;
 
 pub(super) struct Network<const INPUTS: usize> {
@@ -84,7 +84,6 @@ pub(crate) fn inputs_here(evidence: &Evidence) -> [f32; INPUTS_HERE] {
         log(evidence.spread_of_cells, 0.1, 150.0),
         log(evidence.contrast, 0.001, 1.0),
         log(evidence.outlier, 0.1, 20.0),
-        f32::from(evidence.is_dot),
         log(evidence.recent_results, 0.03, 1.0),
         log(evidence.recent_best, 0.01, 1.0),
         log(evidence.missed_by_edges, 0.01, 1.0),

@@ -10,7 +10,7 @@ Two causes were not about effort at all: see [near-duplicates.md](near-duplicate
 
 ## How it is measured
 A *case* is a collection's history and several *kinds* of query. Each kind must reach a recall of 0.95 by itself, and at most 0.5% of
-its searches may be *poor*, which is to score under 0.5. There are four sets of cases that were fitted to, 150 more that are drawn at
+its searches may be *poor*, which is to score under 0.5. There are four sets of cases that were fitted to, 174 more that are drawn at
 random, and one set that is held out. Every set but the first was held out once, and the figures of its first run are given below.
 
     scripts/fit-stopping WORK 0 --fixed             # all but the held-out set, in one process
@@ -57,7 +57,7 @@ over 3.5%, with every rule set to the same work on the stand-in:
 | Each fitted to a bootstrap sample of the data sets, plus two standard deviations | 14 |
 
 Disagreement between the members is what finds unfamiliar data. A least number of steps gave nothing. Using all 64 inputs was worse
-than using 26, and so was an estimate of each cell's tail from its probes.
+than using 25, and so was an estimate of each cell's tail from its probes.
 
 The fourth set then chose how many standard deviations to add. It has 47 kinds, to which the stand-in's 5 at 10M are added:
 
@@ -67,6 +67,16 @@ The fourth set then chose how many standard deviations to add. It has 47 kinds, 
 | The ensemble's mean | 6, the worst 0.90 | 9 | 0.963, 66 |
 | Plus 1.5 deviations (chosen) | 0 | 3 | 0.978, 85 |
 | Plus 3 | 0 | 2 | 0.988, 104 |
+
+## The held-out set
+With the design fixed (b298f24, less its routing for the dot product), eleven of the twelve data sets reached 0.95 in every kind, at k of 1, 10
+and 100. One of their 42 kinds had 0.6% of poor searches at k = 1. The twelfth,
+`log-lines`, fell to 0.56. It is near duplicates of unit length, searched by dot product, which is an everyday thing to do.
+
+Half of that was a flaw in routing ([long-vectors.md](long-vectors.md)). To see the rest we drew 24 more such cases, and 15 of their 100
+kinds missed. The same rows did far better under cosine. The model had been told whether the metric was the dot product, and had learnt
+to stop earlier if it was. It is no longer told, and those cases and `log-lines` are now fitted to.
+A more exact ranking of cells under the dot product, which we tried first, gained nothing and took a fifth more steps.
 
 ## Hand-offs
 The formula of [remote-scoring.md](remote-scoring.md) still ranks the partitions, with its constants fitted again. What they hold together
@@ -80,6 +90,7 @@ reported. If it is too low, searches are made stricter. They are never made laxe
 - We expected a search to be able to judge itself from its scores alone. It cannot, for the reason above.
 - The first ensemble took ten times the steps. Members that said 0.001 and 0.000001 counted as disagreeing wildly.
 - The network never fell below a floor, so a strict search ran to the widest beam. Below 2% the estimate now falls with the beam's width.
+- A search that had scanned all 12,000 rows of a collection still went on to the widest beam, and was then marked partial. It now knows that it is done.
 - Later holders each worked as hard as the first, for a tenth of the results. A holder now answers only for its share.
 - Scanning made an insert's search for edges far dearer, so that one only walks.
 - Weighting each kind by its last score made the fit swing between two sets of failures. A weight that has proved too small is not tried again.

@@ -27,9 +27,8 @@ of its searches under 0.5, and 99% of its saved vectors found."""
 def case_name(name):
     if catalog.exists(name):
         return name
-    raise argparse.ArgumentTypeError(
-        f"choose drawn-NN, composed-NN, normalised-NN or one of {', '.join(CASES)}"
-    )
+    names = [*(f"{family}-NN" for family in catalog.drawn.FAMILIES), *CASES]
+    raise argparse.ArgumentTypeError(f"choose one of {', '.join(names)}")
 
 
 def way_names(text):

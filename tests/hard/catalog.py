@@ -1,4 +1,4 @@
-"""Finds a case by its name: one that a file of this folder lists, or a drawn one like `composed-07`."""
+"""Finds a case by its name: one that a file here lists, or a drawn one like `composed-07`."""
 
 import re
 import zlib

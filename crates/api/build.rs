@@ -2,7 +2,7 @@
 
 const PROTO_FILES: &[&str] = &["trellis.proto", "import.proto"];
 
-/// The messages that also serve as they are in JSON.
+/// The protobuf messages whose generated types are also used, unchanged, for JSON.
 const REPORTS: &[&str] = &[
     "Trace",
     "ClusterStatus",

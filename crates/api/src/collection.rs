@@ -61,7 +61,8 @@ impl CollectionSettings {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Collection {
     pub name: String,
-    /// It is never used again, so it tells this collection from any other that has had its name.
+    /// An id is never reused, so it tells this collection from any other that has had the same
+    /// name.
     pub id: u32,
     pub dim: u32,
     #[schema(schema_with = metric_schema)]
@@ -71,17 +72,20 @@ pub struct Collection {
     pub target_recall: f32,
     /// Live vectors.
     pub count: u64,
-    /// If not, a partition has no replica serving, and `count` has only an old figure for it, or none.
+    /// False if some partition has no replica serving. `count` then includes only an old figure for
+    /// that partition, or none.
     pub count_is_current: bool,
     pub partitions: u32,
-    /// The clusters that its vectors are stored by. They split and merge as it changes.
+    /// The number of k-means clusters in which the vectors are stored. They split and merge as the
+    /// collection changes.
     pub cells: u32,
-    /// Its vectors are moving to new cells, or its replicas to other servers.
+    /// Whether vectors are moving to new cells, or replicas to other servers.
     pub rebalancing: bool,
-    /// The recall of a sample of the searches that the answering server coordinated, against nearly
-    /// exact ones. It is null until twenty have been checked.
+    /// The recall of a sample of the searches that the answering server coordinated, measured
+    /// against nearly exact searches. It is null until twenty searches have been checked.
     pub measured_recall: Option<f32>,
-    /// Its deletion has begun, and has yet to finish. It takes no searches or writes.
+    /// Whether the collection's deletion has begun but not finished. It then accepts no searches or
+    /// writes.
     pub deleting: bool,
 }
 

@@ -1,4 +1,4 @@
-//! The one error of the API, and how HTTP and gRPC each carry it.
+//! The API's single error type, and how HTTP and gRPC each carry it.
 
 use serde::de::IntoDeserializer;
 use serde::de::value::{Error as ParseError, StrDeserializer};
@@ -9,8 +9,9 @@ use utoipa::ToSchema;
 
 use crate::proto;
 
-/// gRPC has fewer codes than we do, and its libraries make up statuses of their own. This key
-/// holds the exact code, and so also shows that a status came from Trellis itself.
+/// The gRPC metadata key that holds the exact [`ErrorCode`], which gRPC's own codes cannot express.
+/// gRPC libraries also generate statuses themselves, so the key shows that a status came from
+/// Trellis.
 const CODE_KEY: &str = "trellis-error";
 
 /// The kind of a failure, for programs to act on.
@@ -31,7 +32,7 @@ pub enum ErrorCode {
     AlreadyExists,
     /// The request or its reply is larger than one message may be.
     TooLarge,
-    /// The server turned the work away before it began.
+    /// The server rejected the request before starting on it.
     Overloaded,
     /// A server or a majority that the call needs cannot be reached.
     Unavailable,
@@ -51,7 +52,7 @@ impl ErrorCode {
         self.forms().1
     }
 
-    /// Whether the request itself is at fault, so that no server would take it.
+    /// Whether the request itself is at fault, so that no server would accept it.
     pub fn blames_request(self) -> bool {
         self != Self::Overloaded && self.http_status() < 500
     }
@@ -111,7 +112,8 @@ impl Error {
         Self::new(ErrorCode::NotFound, format!("there is no collection `{name}`; {advice}"))
     }
 
-    /// The error that a Trellis server put in `status`, or `None` if the transport made it up.
+    /// The error that a Trellis server put in `status`, or `None` if the transport generated the
+    /// status.
     pub fn sent_by_server(status: &Status) -> Option<Self> {
         let code = ErrorCode::from_name(status.metadata().get(CODE_KEY)?.to_str().ok()?)?;
         Some(Self::new(code, status.message()))

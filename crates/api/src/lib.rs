@@ -1,7 +1,7 @@
 //! The messages of Trellis's API, which servers and clients share.
 //!
 //! Each is a plain Rust type with the shape that it has in JSON, converts to and from its protobuf
-//! form in [`proto`], and knows its own limits. Every failure is an [`Error`].
+//! form in [`proto`], and validates its own fields. Every failure is an [`Error`].
 
 mod collection;
 mod error;

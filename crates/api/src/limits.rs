@@ -36,8 +36,8 @@ pub fn write_timeout(items: usize) -> Duration {
     REQUEST_TIMEOUT + Duration::from_millis(2) * items.min(MAX_BATCH) as u32
 }
 
-/// How long servers may work on a search. The rest of its deadline is for the reply's journey.
-/// This is taken off once, where the deadline is first known.
+/// How long servers may work on a search. The rest of the deadline is kept for sending the reply.
+/// Apply this only once: in the client for a streamed search, and in the server for any other.
 pub fn search_time(deadline: Duration) -> Duration {
     deadline - (deadline / 12).min(Duration::from_millis(40))
 }
@@ -71,15 +71,15 @@ pub fn size(bytes: usize, most: usize) -> Result<(), Error> {
     Err(Error::new(ErrorCode::TooLarge, message))
 }
 
-/// Counts the fields of a protobuf message before it is decoded. An empty item of a list takes two
-/// bytes to send and up to 64 to hold, so the size of a message does not bound its memory. Lists
-/// that are only a little too long are left to [`batch`], which can name them.
+/// Rejects a protobuf message with too many fields, before it is decoded. An empty list item takes
+/// two bytes on the wire and up to 64 in memory, so a message's size does not bound its memory. A
+/// list that is only a little too long is left to [`batch`], whose error can name the list.
 pub fn fields(mut message: &[u8]) -> Result<(), Error> {
     use prost::encoding::{DecodeContext, decode_key, skip_field};
     for _ in 0..2 * MAX_BATCH {
         let skipped = decode_key(&mut message)
             .and_then(|(tag, kind)| skip_field(kind, tag, &mut message, DecodeContext::default()));
-        // This is the end, or damage that the decoder will report.
+        // Stop at the end of the message, or at damage, which the decoder will report.
         if message.is_empty() || skipped.is_err() {
             return Ok(());
         }

@@ -38,7 +38,8 @@ fn batch_of_ids() -> ArrayBuilder {
     list_of_ids().max_items(Some(MAX_BATCH))
 }
 
-/// The derived schema would say `int64`, and clients made from it would lose half of the ids.
+/// The OpenAPI schema of a list of ids. The derived schema would say `int64`, and clients generated
+/// from it could not represent ids of 2^63 or more.
 pub(crate) fn list_of_ids() -> ArrayBuilder {
     let id = ObjectBuilder::new().schema_type(Type::Integer).minimum(Some(0));
     ArrayBuilder::new().items(id.format(Some(SchemaFormat::Custom("uint64".into()))))
@@ -58,11 +59,11 @@ pub struct ListIdsRequest {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum Outcome {
-    /// It is on disk on a majority of replicas, and every later search sees it.
+    /// The write is on disk on a majority of replicas, and every later search sees it.
     Saved,
-    /// It will never take effect.
+    /// The write will never take effect.
     Refused,
-    /// It may take effect once, later.
+    /// The write may take effect once, later.
     Unknown,
 }
 
@@ -72,9 +73,9 @@ pub struct WriteResult {
     #[schema(format = "uint64")]
     pub id: u64,
     pub outcome: Outcome,
-    /// The partition that owns the vector, or for a refusal the one that stood in the way.
+    /// The partition that owns the vector, or for a refusal the partition that caused it.
     pub partition: Option<u32>,
-    /// Why it was not saved.
+    /// Why the write was not saved.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reason: Option<String>,
 }

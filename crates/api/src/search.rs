@@ -36,7 +36,8 @@ impl SearchRequest {
         Self { vector, k: DEFAULT_K, deadline_ms: DEFAULT_DEADLINE_MS, beam: None, trace: false }
     }
 
-    /// Checks all but the vector, for which the collection must be known.
+    /// Checks every field but the vector, which can be checked only against the collection's
+    /// schema.
     pub fn validate(&self) -> Result<(), Error> {
         limits::within("k", self.k, limits::K)?;
         limits::within("deadline_ms", self.deadline_ms, limits::DEADLINE_MS)?;
@@ -66,7 +67,7 @@ pub struct SearchReply {
     pub trace: Option<Trace>,
 }
 
-/// A vector as a stream of searches carries it.
+/// Encodes a vector as little-endian floats, the form that search streams and imports carry.
 pub fn pack_vector(vector: &[f32]) -> Bytes {
     let components: Vec<[u8; 4]> = vector.iter().map(|x| x.to_le_bytes()).collect();
     components.into_flattened().into()

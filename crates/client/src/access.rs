@@ -1,4 +1,5 @@
-//! Where a cluster is, how to recognise its servers, and what to show them.
+//! How a client reaches a cluster: its URLs, the CA certificate that authenticates its servers, and
+//! the API key.
 
 use std::fmt;
 use std::path::PathBuf;
@@ -12,10 +13,11 @@ use tonic::{Request, Status};
 use trellis_api::Error;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-/// A host that loses power closes no connection, so only unanswered pings reveal it.
+/// How often to send an HTTP/2 ping. A host that loses power closes no connection, so only
+/// unanswered pings reveal the failure.
 const PING_INTERVAL: Duration = Duration::from_secs(2);
 
-/// The way into a cluster. A URL alone converts to one.
+/// The address of a cluster and the credentials for it. A plain URL converts to an `Access`.
 #[derive(Clone, Default)]
 #[cfg_attr(feature = "clap", derive(clap::Args), command(about = None, long_about = None))]
 pub struct Access {
@@ -48,7 +50,7 @@ impl From<&Self> for Access {
     }
 }
 
-/// Leaves out the key.
+/// Leaves out the API key, so that it is never logged.
 impl fmt::Debug for Access {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Self { url, ca, .. } = self;
@@ -98,7 +100,7 @@ impl Dialer {
         let (endpoint, key) = match (endpoint.uri().scheme_str(), &self.ca) {
             (Some("http"), _) => (endpoint, ShowKey(None)),
             (Some("https"), Some(ca)) => {
-                // A URL writes an IPv6 address in brackets, and a certificate without.
+                // A URL writes an IPv6 address in brackets, but a certificate does not.
                 let host = endpoint.uri().host().unwrap_or_default().trim_matches(['[', ']']);
                 let tls = ClientTlsConfig::new().ca_certificate(ca.clone()).domain_name(host);
                 let unusable = |_| Error::invalid(format!("`{url}` or the --ca file is malformed"));

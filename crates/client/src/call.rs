@@ -1,4 +1,4 @@
-//! Calls of one request and one reply, and the rule for when another server may be tried.
+//! Unary calls, and the rule for when a failed call may be retried on another server.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,14 +10,16 @@ use trellis_api::{Error, ErrorCode};
 use crate::routes::Routes;
 use crate::server::{Server, Stub};
 
-/// A replica set has three servers, so a fourth try would rarely find what three did not.
+/// The most servers that one call tries. A partition has three replicas, so a fourth try would
+/// rarely succeed where three had failed.
 pub const MAX_TRIES: usize = 3;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Retry {
-    /// The call changes nothing, so repeating it is harmless.
+    /// Retry whatever the outcome, because repeating the call is harmless.
     Always,
-    /// A repeat could land after someone else's later change and undo it.
+    /// Retry only if the call certainly had no effect. Otherwise the repeat could land after
+    /// someone else's later change and undo it.
     IfNotTaken,
 }
 

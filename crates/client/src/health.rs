@@ -1,5 +1,5 @@
-//! What a client believes about one server: how busy it is, and whether to avoid it. The rules are
-//! those of [`FailureDetector`], to which this adds a clock and a lock.
+//! The client's view of one server: how busy it is, and whether to avoid it. The rules are in
+//! [`FailureDetector`]. This module adds a clock and a lock.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
@@ -11,11 +11,13 @@ use tokio::time::Instant;
 use trellis_routing::FailureDetector;
 use trellis_types::{Moment, ServerId};
 
-/// One detector judges all of a client's servers, because it compares them.
+/// All of a client's servers share one failure detector, because it finds outliers by comparing
+/// them.
 pub type SharedDetector = Arc<Mutex<FailureDetector>>;
 
 pub fn new_detector() -> SharedDetector {
-    // An ejected server is probed, so no search need be risked on one that is still silent.
+    // An ejection never expires while the server stays silent. The client probes ejected servers,
+    // so it need not risk a search to learn that one has recovered.
     Arc::new(Mutex::new(FailureDetector::new(Duration::MAX)))
 }
 
@@ -27,9 +29,10 @@ pub fn now() -> Moment {
 pub struct ServerHealth {
     pub server: ServerId,
     pub detector: SharedDetector,
-    /// The other servers have stopped hearing from it, so its leases are running out.
+    /// Whether the routes say that the server is down or stopping, in which case its leases are
+    /// running out.
     reported_down: AtomicBool,
-    /// The bits of an `f32`.
+    /// The server's last reported load, as the bits of an `f32`.
     load: AtomicU32,
 }
 
@@ -49,13 +52,13 @@ impl ServerHealth {
         self.load_score(now()).is_some()
     }
 
-    /// Takes in what comes with a batch of the server's answers.
+    /// Records the load and backlog that the server sent with a batch of answers.
     pub fn hear_answers(&self, load: f32, backlog: u32) {
         self.load.store(load.to_bits(), Relaxed);
         self.detector.lock().hear(self.server, backlog, now());
     }
 
-    /// Takes in what another server says of this one.
+    /// Records this server's load as the routes give it. `None` means that it is down or stopping.
     pub fn hear_report(&self, load: Option<f32>) {
         self.reported_down.store(load.is_none(), Relaxed);
         self.load.store(load.unwrap_or_default().to_bits(), Relaxed);
@@ -67,7 +70,8 @@ impl ServerHealth {
 }
 
 impl Drop for ServerHealth {
-    /// Nobody probes the server any more, so an ejection would never end.
+    /// Removes the server from the detector. It will not be probed again, so an ejection would
+    /// otherwise never end.
     fn drop(&mut self) {
         self.detector.lock().forget(self.server);
     }

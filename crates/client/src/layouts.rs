@@ -1,4 +1,5 @@
-//! The layouts of the collections that this client searches: their routers, and who holds what.
+//! The layouts of the collections that this client searches: their routers, and which servers hold
+//! each partition.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,10 +12,12 @@ use trellis_types::format;
 use trellis_types::{PartitionId, ServerId, Stage};
 use trellis_vector::Space;
 
-/// Searches of any further collections still work, but start on any server.
+/// The most collections whose layouts are cached. Searches of other collections still work, but
+/// start on an arbitrary server.
 const MAX_FOLLOWED: usize = 256;
 
-/// `None` stands for a layout that is wanted and not yet fetched.
+/// The cached layouts, by collection name. `None` marks a layout that is needed but not yet
+/// fetched.
 #[derive(Default)]
 pub struct Layouts(ArcSwap<BTreeMap<String, Option<Versioned>>>);
 
@@ -28,7 +31,7 @@ pub enum Advice {
     StartAt(u32),
     /// The layout does not help with this search.
     Anywhere,
-    /// The layout has only now become wanted.
+    /// This is the collection's first search, so the caller should have the layout fetched.
     Fetch,
 }
 
@@ -42,7 +45,8 @@ impl Layouts {
     ) -> Advice {
         let followed = self.0.load();
         match followed.get(collection) {
-            // What is wrong with a vector is for a server to say: this layout may be stale.
+            // A vector that fails this check is still sent, for a server to judge, because the
+            // cached layout may be stale.
             Some(Some(Versioned { layout, .. })) if layout.space.check_query(vector).is_ok() => {
                 let server = layout.first_server(vector, |server| load_score(server.0));
                 server.map_or(Advice::Anywhere, |server| Advice::StartAt(server.0))
@@ -59,7 +63,8 @@ impl Layouts {
         self.0.load().keys().cloned().collect()
     }
 
-    /// Asks only for what has changed.
+    /// A request for a collection's routes. It names the cached version of the cell map, so that
+    /// the server sends the map only if it has changed.
     pub fn request(&self, collection: &str) -> proto::RoutesRequest {
         let map_version = self.known(collection).map(|known| known.map_version);
         proto::RoutesRequest { collection: collection.to_owned(), map_version }

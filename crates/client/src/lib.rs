@@ -14,9 +14,9 @@
 //! ```
 //!
 //! From one address the client learns the whole cluster (`routes`). It sends each search straight
-//! to a server that holds the query's neighbourhood, and to another if that one fails it
-//! (`search`). Searches to one server share a few streams (`stream`). A write is sent again only
-//! if it certainly was not taken (`write`).
+//! to a server that holds the query's neighbourhood, and to another if that server fails
+//! (`search`). Searches to one server share a few streams (`stream`). A write is sent again only if
+//! it certainly had no effect (`write`).
 
 mod access;
 mod call;
@@ -67,7 +67,7 @@ impl Client {
         Routes::discover(access.into(), false).await.map(Self::new)
     }
 
-    /// Connects to the server at a URL alone, which then coordinates every call.
+    /// Connects only to the server at a URL, which then coordinates every call.
     pub async fn pinned(access: impl Into<Access>) -> Result<Self, Error> {
         Routes::discover(access.into(), true).await.map(Self::new)
     }
@@ -76,8 +76,8 @@ impl Client {
         Self { routes, hedger: Arc::new(Mutex::new(Hedger::new(HEDGE_BURST))) }
     }
 
-    /// Does now what the first searches of `collection` would have to: fetches its router, and
-    /// connects to every search thread of every server that is up.
+    /// Warms the client up, so that the first searches of `collection` are not slow: fetches its
+    /// router, and connects to every search thread of every server that is up.
     pub async fn prepare(&self, collection: &str) -> Result<(), Error> {
         self.routes.follow(collection).await?;
         self.routes.connect_all().await;
@@ -118,13 +118,15 @@ impl Client {
     }
 
     /// Deletes a collection with all its points, and returns what it was. If one of its partitions
-    /// has no majority this times out, and the deletion finishes by itself when that returns.
+    /// has no majority this times out, and the deletion finishes by itself once the majority is
+    /// back.
     pub async fn delete_collection(&self, name: &str) -> Result<Collection, Error> {
         self.send_deletion(name, false).await
     }
 
-    /// Deletes a collection even if one of its partitions has lost the disks of its majority. Every
-    /// server must be up, since one that is merely cut off would go on answering.
+    /// Deletes a collection even if one of its partitions has lost the disks of a majority of its
+    /// replicas. Every server must be up, since a server that is merely cut off would go on
+    /// answering.
     pub async fn force_delete_collection(&self, name: &str) -> Result<Collection, Error> {
         self.send_deletion(name, true).await
     }
@@ -150,12 +152,13 @@ impl Client {
         Ok(call!(self, get_cluster(proto::Empty {}), Always, READ_TIMEOUT)?)
     }
 
-    /// Changes those of the cluster's settings that are given, and returns them all.
+    /// Changes the cluster settings that are given, and returns all of the settings.
     pub async fn configure(&self, settings: ClusterSettings) -> Result<ClusterSettings, Error> {
         Ok(call!(self, configure(settings), IfNotTaken, CALL_TIMEOUT)?)
     }
 
-    /// Begins to move everything off a server, which is then removed. Call it again to follow that.
+    /// Begins to move everything off a server, which is then removed. Call it again to see the
+    /// progress.
     pub async fn drain(&self, server: u32) -> Result<DrainReport, Error> {
         Ok(call!(self, drain(proto::DrainRequest { server: Some(server) }), Always, CALL_TIMEOUT)?)
     }

@@ -22,13 +22,13 @@ use crate::server::Server;
 const DISCOVER_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Routes {
-    /// The server that the client was pointed at. It is reached by the URL that was given, which
-    /// may work where the one that it advertises does not.
+    /// The server that the client first connected to. It is always reached by the URL that the user
+    /// gave, which may work where the server's advertised URL does not.
     seed: Arc<Server>,
     pinned: bool,
     pub dialer: Dialer,
     detector: SharedDetector,
-    /// Never empty.
+    /// The known servers, by id. Never empty.
     servers: ArcSwap<BTreeMap<u32, Arc<Server>>>,
     turn: AtomicUsize,
     layouts: Layouts,
@@ -36,7 +36,8 @@ pub struct Routes {
 }
 
 impl Routes {
-    /// Learns the cluster from the first URL that answers, and keeps following it.
+    /// Fetches the list of servers from the first URL that answers. Unless `pinned`, a background
+    /// task then keeps the list current.
     pub async fn discover(access: Access, pinned: bool) -> Result<Arc<Self>, Error> {
         let dialer = Dialer::new(&access)?;
         let mut failures = Vec::new();
@@ -98,7 +99,8 @@ impl Routes {
         self.any_server(tried)
     }
 
-    /// Each healthy server in turn, or if none is left, each ejected one.
+    /// Picks an untried server, round robin. An unhealthy server is picked only if no healthy one
+    /// is left.
     pub fn any_server(&self, tried: &[u32]) -> Option<Arc<Server>> {
         let servers = self.servers.load();
         let untried = servers.values().filter(|server| !tried.contains(&server.id));
@@ -138,7 +140,8 @@ impl Routes {
         }
     }
 
-    /// If no server answers, the routes at hand are still the best guess, so errors are dropped.
+    /// Fetches the routes again. Errors are ignored, because if no server answers, the cached
+    /// routes are still the best guess.
     async fn refresh(&self) {
         let collections = self.layouts.followed();
         if collections.is_empty() {
@@ -151,8 +154,8 @@ impl Routes {
 
     /// Asks for routes, and updates the servers from them.
     ///
-    /// A server that is cut off thinks that all the others are down. So one that sees no majority
-    /// is believed only if the others that are asked see no more.
+    /// A server that is cut off reports all the others as down. So if a reply shows no majority up,
+    /// more servers are asked, and the reply that shows the most servers up is used.
     async fn fetch(
         &self,
         request: proto::RoutesRequest,

@@ -1,8 +1,8 @@
 //! One search, as the client sees it: exactly one outcome, within the deadline.
 //!
-//! The search goes to the best server for its vector. It goes to another as well if the first is
-//! lost, overdue, overloaded or cut off from its peers, and the first full reply wins. Asking
-//! again is free if the first server is gone. Otherwise the [`Hedger`](trellis_routing::Hedger)
+//! The search goes to the best server for its vector. It is also sent to another if the first is
+//! lost, overdue, overloaded or cut off from its peers, and the first full reply wins. If the first
+//! server is gone, the retry is always allowed. Otherwise the [`Hedger`](trellis_routing::Hedger)
 //! decides, as it does for a coordinator's batons.
 
 use std::future::poll_fn;
@@ -37,12 +37,14 @@ impl Client {
         validate_name(collection)?;
         limits::within("the length of `vector`", request.vector.len(), 1..=limits::MAX_DIM)?;
         self.hedger.lock().record_request();
-        // This leaves time for the reply's journey, so that a partial reply arrives and not an error.
+        // Servers must answer a little before the deadline, so that a search that runs out of time
+        // still delivers its partial reply.
         let answer_by = start + limits::search_time(deadline);
-        // Timers round up to a millisecond, and the caller has still to be woken.
+        // The client gives up slightly early too, because timers round up to a millisecond and
+        // waking the caller takes time.
         let give_up_at = answer_by + (start + deadline - answer_by) / 4;
-        // Late enough for the coordinator to have tried its own hedge, and early enough to leave
-        // another server time for a whole search.
+        // The hedge is late enough for the coordinator to have tried its own, and early enough to
+        // leave another server time for a whole search.
         let hedge_at = start + (deadline * 2 / 5).min(Duration::from_secs(1));
         let SearchRequest { vector, k, beam, trace, .. } = request;
         let (collection, packed) = (collection.into(), pack_vector(&vector));
@@ -59,9 +61,9 @@ struct ClientSearch<'a> {
     vector: Vec<f32>,
     query: Query,
     tried: Vec<u32>,
-    /// The servers that may yet answer.
+    /// The attempts that are still waiting for an answer.
     open: Vec<(Arc<Server>, Asked)>,
-    /// The best that has come so far, short of a full reply.
+    /// The best partial reply or error so far. It is returned if no full reply comes.
     fallback: Option<Result<SearchReply, Error>>,
 }
 
@@ -73,7 +75,8 @@ enum AttemptEvent {
 impl ClientSearch<'_> {
     async fn run(mut self, hedge_at: Instant, give_up_at: Instant) -> Result<SearchReply, Error> {
         let mut timer = pin!(sleep_until(hedge_at));
-        // The timer is first set for the hedge, and once the search is overdue for giving up.
+        // The timer first fires at `hedge_at`, when the search becomes overdue, and then at
+        // `give_up_at`.
         let (mut overdue, mut excused) = (false, false);
         self.ask_another();
         let sent = health::now();
@@ -94,7 +97,8 @@ impl ClientSearch<'_> {
                 }
                 AttemptEvent::Ended(server, ending) => self.handle_setback(&server, ending),
                 AttemptEvent::Timer if overdue => break,
-                // The silence may be this process's own, with the reply unread in its socket.
+                // The timer fired late, so this process was itself paused and the reply may be
+                // unread in its socket. Wait a little longer, once, before blaming the server.
                 AttemptEvent::Timer if !excused && timer.deadline().elapsed() > OWN_PAUSE => {
                     excused = true;
                     timer.as_mut().reset((Instant::now() + OWN_PAUSE).min(give_up_at));
@@ -128,13 +132,15 @@ impl ClientSearch<'_> {
 
     fn handle_setback(&mut self, server: &Arc<Server>, ending: SearchEnding) {
         let (result, ask_again) = match ending {
-            // A server that is gone, starting or leaving has done no work.
+            // A server that is gone, starting or stopping has done no work, so a retry adds no load
+            // and needs no hedge budget.
             SearchEnding::Lost(error)
             | SearchEnding::Answered(Err(error @ Error { code: ErrorCode::Unavailable, .. })) => {
                 server.eject();
                 (Err(error), true)
             }
-            // The walk ran out of time or was narrowed, and would fare no better elsewhere.
+            // No partition is missing, so the walk ran out of time or was narrowed. Another server
+            // would do no better.
             SearchEnding::Answered(Ok(reply)) if reply.missing_partitions.is_empty() => {
                 (Ok(reply), false)
             }
@@ -153,7 +159,8 @@ impl ClientSearch<'_> {
     }
 
     fn handle_overdue(&mut self, sent: Moment) {
-        // A search that was sent again a moment ago is not the one that is overdue.
+        // Only the first attempt can be overdue. If it has already failed, the retry that replaced
+        // it may have been sent only a moment ago.
         let Some((server, _)) = self.open.iter().find(|(s, _)| s.id == self.tried[0]) else {
             return;
         };

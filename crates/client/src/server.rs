@@ -29,8 +29,8 @@ pub struct Server {
     pub id: u32,
     pub url: String,
     pub health: Arc<ServerHealth>,
-    /// A server deals connections to its threads in turn, so there is one for each thread. Each
-    /// connects when first used, and again after it breaks.
+    /// One stream for each of the server's search threads, to which the server assigns connections
+    /// round robin. A stream connects when first used, and again after it breaks.
     streams: Vec<SearchStream>,
     turn: AtomicUsize,
 }
@@ -51,7 +51,8 @@ impl Server {
         Ok(Arc::new(Self { id, url: url.to_owned(), health, streams, turn: 0.into() }))
     }
 
-    /// The less busy of the next two. A thread that is kept from running is then sent little more.
+    /// Picks the less busy of the next two streams, so that a stalled server thread is sent few new
+    /// searches.
     pub fn next_stream(&self) -> &SearchStream {
         let turn = self.turn.fetch_add(1, Relaxed);
         let [first, second] = [turn, turn + 1].map(|turn| &self.streams[turn % self.streams.len()]);
@@ -70,14 +71,15 @@ impl Server {
         self.call(timeout, |mut stub| async move { stub.get_routes(request).await }).await
     }
 
-    /// Opens every connection. A server that fails this is ejected.
+    /// Opens every connection. The server is ejected if it does not answer.
     pub async fn connect(self: &Arc<Self>) {
         let calls = self.streams.iter().map(|_| self.routes(CONNECT_TIMEOUT, Default::default()));
         futures::future::join_all(calls).await;
     }
 
-    /// Returns once neither its peers nor this client can hear it. A host that freezes or loses
-    /// power closes no connection, and writers should not wait out their time-outs for it.
+    /// Returns once the server is reported down by its peers and also fails a probe from this
+    /// client. A host that freezes or loses power closes no connection, so calls to it would
+    /// otherwise wait out their whole time-outs.
     pub async fn until_gone(&self) {
         loop {
             sleep(PROBE_INTERVAL).await;
@@ -99,7 +101,8 @@ impl Server {
         }
     }
 
-    /// Counts a search that was `sent` to this one of `servers` servers, and says why it is overdue.
+    /// Records that a search, sent to this server at `sent`, is overdue, and diagnoses why.
+    /// `servers` is the size of the cluster. If this ejects the server, probing begins.
     pub fn record_overdue(self: &Arc<Self>, sent: Moment, servers: usize) -> Diagnosis {
         let (mut detector, now) = (self.health.detector.lock(), now());
         let diagnosis = detector.diagnose(self.health.server, sent, servers, now);
@@ -120,6 +123,7 @@ async fn probe(server: Weak<Server>) {
 }
 
 fn stub(channel: GrpcChannel) -> Stub {
-    // Replies are bounded by what was asked for, and a large collection's router is tens of MB.
+    // Replies get no size limit. The request already bounds them, and a large collection's router
+    // is tens of MB.
     Stub::new(channel).max_decoding_message_size(usize::MAX)
 }

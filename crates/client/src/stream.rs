@@ -1,7 +1,8 @@
 //! One stream of searches to one server.
 //!
-//! Searches wait in an outbox only until the connection's task next runs, and then all leave in
-//! one message. So an idle client adds no delay, and a busy one pays for HTTP/2 once a batch.
+//! Searches are queued only until the connection's task next runs, and then all are sent in one
+//! message. So an idle client adds no delay, and a busy one pays HTTP/2's overhead once for each
+//! batch.
 
 use std::collections::VecDeque;
 use std::pin::Pin;
@@ -22,10 +23,10 @@ use crate::server::Stub;
 
 const MAX_UNSENT: usize = 16_384;
 const MAX_BATCH_SEARCHES: usize = 1024;
-/// Of vectors in one message.
+/// A batch is full once its vectors take this many bytes.
 const MAX_BATCH_BYTES: usize = 256 << 10;
 
-/// A search, as any server may be asked it.
+/// A search, in a form that can be sent to any server.
 #[derive(Clone)]
 pub struct Query {
     pub collection: Arc<str>,
@@ -47,7 +48,8 @@ pub enum SearchEnding {
 pub struct SearchStream {
     stub: Stub,
     health: Arc<ServerHealth>,
-    /// Opened by the first search, and again by the first after it breaks.
+    /// The open session and its task. The first search opens it, and the next search reopens it if
+    /// it has broken.
     current: Mutex<Option<(Arc<Mutex<StreamSession>>, AbortHandle)>>,
 }
 
@@ -55,14 +57,15 @@ pub struct SearchStream {
 #[derive(Default)]
 struct StreamSession {
     next_tag: u64,
-    outbox: VecDeque<(u64, Query)>,
-    /// Wakes the connection's task when the outbox stops being empty.
+    unsent: VecDeque<(u64, Query)>,
+    /// Wakes the connection's task when a search is queued.
     sender: Option<Waker>,
     waiting: FxHashMap<u64, oneshot::Sender<SearchEnding>>,
     closed: bool,
 }
 
-/// A search that one server has been asked. Dropping it gives up on the answer.
+/// A search that has been sent to one server, as a future of its outcome. Dropping it abandons the
+/// answer.
 pub struct Asked {
     session: Arc<Mutex<StreamSession>>,
     tag: u64,
@@ -117,8 +120,8 @@ impl Drop for SearchStream {
 }
 
 async fn run(mut stub: Stub, session: Arc<Mutex<StreamSession>>, health: Arc<ServerHealth>) {
-    let outbox = session.clone();
-    let batches = futures::stream::poll_fn(move |context| outbox.lock().poll_batch(context));
+    let sending = session.clone();
+    let batches = futures::stream::poll_fn(move |context| sending.lock().poll_batch(context));
     let receive = async {
         let mut answers = stub.search_stream(batches).await?.into_inner();
         while let Some(batch) = answers.message().await? {
@@ -140,13 +143,13 @@ impl StreamSession {
         self.next_tag += 1;
         if self.closed {
             reply.send(SearchEnding::Lost(closed())).ok();
-        } else if self.outbox.len() >= MAX_UNSENT {
+        } else if self.unsent.len() >= MAX_UNSENT {
             let message = "the server is not reading its searches; send fewer";
             reply
                 .send(SearchEnding::Answered(Err(Error::new(ErrorCode::Overloaded, message))))
                 .ok();
         } else {
-            self.outbox.push_back((self.next_tag, query));
+            self.unsent.push_back((self.next_tag, query));
             self.waiting.insert(self.next_tag, reply);
         }
         self.next_tag
@@ -164,11 +167,12 @@ impl StreamSession {
         Poll::Ready(Some(batch))
     }
 
-    /// The oldest searches that are of one collection and still wanted.
+    /// Takes a batch from the front of the queue. All of its searches are of one collection, and
+    /// abandoned searches are skipped.
     fn take_batch(&mut self, now: Instant) -> SearchBatch {
         let mut batch = SearchBatch::default();
         let mut bytes = 0;
-        while let Some((tag, query)) = self.outbox.pop_front_if(|(_, query)| {
+        while let Some((tag, query)) = self.unsent.pop_front_if(|(_, query)| {
             let has_room = bytes < MAX_BATCH_BYTES && batch.searches.len() < MAX_BATCH_SEARCHES;
             batch.searches.is_empty() || (has_room && *query.collection == batch.collection)
         }) {
@@ -196,7 +200,7 @@ impl StreamSession {
 
     fn close(&mut self, error: &Error) {
         self.closed = true;
-        self.outbox.clear();
+        self.unsent.clear();
         for (_, reply) in self.waiting.drain() {
             reply.send(SearchEnding::Lost(error.clone())).ok();
         }
@@ -251,7 +255,7 @@ mod tests {
     }
 
     #[test]
-    fn time_in_the_outbox_is_taken_from_the_deadline() {
+    fn time_in_the_queue_is_taken_from_the_deadline() {
         let (mut session, now) = (StreamSession::default(), Instant::now());
         enqueue(&mut session, "x", now + Duration::from_millis(40));
         let batch = session.take_batch(now + Duration::from_millis(15));

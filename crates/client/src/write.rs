@@ -35,7 +35,8 @@ impl Client {
     }
 }
 
-/// A little longer than the server's, so that its word on each item arrives first.
+/// The client's time-out for a write. It is a little longer than the server's, so that the server's
+/// outcome for each item arrives first.
 fn timeout(ids: &[u64]) -> Duration {
     limits::write_timeout(ids.len()) + Duration::from_secs(1)
 }

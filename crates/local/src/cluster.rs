@@ -1,4 +1,4 @@
-//! Starting, growing, stopping and harming a local cluster.
+//! Starting, growing and stopping a local cluster, and killing or pausing its servers.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -30,22 +30,24 @@ pub struct ClusterOptions {
     /// The `trellis` program.
     pub binary: PathBuf,
     pub servers: usize,
-    /// By default, any free range.
+    /// The first server's port. By default, the start of any free range.
     pub base_port: Option<u16>,
-    /// For each server. By default they share half of the host's memory.
+    /// The memory budget of each server. By default the servers share half of the host's memory.
     pub memory_bytes: Option<u64>,
-    /// For each server. By default they share the host's cores.
+    /// The search threads of each server. By default the servers share the host's cores.
     pub threads: Option<usize>,
-    /// Replicas hard-link their files instead of copying them. Never for tests of faults.
+    /// Whether replicas hard-link their files instead of copying them. Never use this in fault
+    /// tests, because damage to one copy would damage them all.
     pub share_files: bool,
-    /// The servers are dealt into this many zones in turn. By default they have none.
+    /// The number of zones, to which the servers are assigned round robin. By default there are
+    /// none.
     pub zones: Option<NonZeroUsize>,
-    /// Every connection needs TLS, and every client a key.
+    /// Whether every connection needs TLS, and every client an API key.
     pub tls: bool,
     /// More flags for every `trellis serve`.
     pub flags: Vec<String>,
-    /// The servers outlive this process. Otherwise they end when the cluster is dropped, or when
-    /// this process dies in any way.
+    /// Whether the servers outlive this process. Otherwise they end when the cluster is dropped, or
+    /// when this process dies in any way.
     pub detached: bool,
 }
 
@@ -66,7 +68,8 @@ impl ClusterOptions {
     }
 }
 
-/// Servers are named by their position in [`LocalCluster::servers`].
+/// A cluster of server processes on this host. Methods identify a server by its index in
+/// [`LocalCluster::servers`].
 pub struct LocalCluster {
     dir: PathBuf,
     binary: PathBuf,
@@ -76,7 +79,7 @@ pub struct LocalCluster {
     children: BTreeMap<usize, Child>,
 }
 
-/// What a server says of itself, as far as it matters here.
+/// The fields of a `/healthz` reply.
 #[derive(Deserialize)]
 struct HealthReply {
     server: Option<u32>,
@@ -121,7 +124,7 @@ impl LocalCluster {
         Ok(cluster)
     }
 
-    /// Takes charge of the detached cluster in `dir`, whether or not it is running.
+    /// Opens the detached cluster in `dir`, whether or not it is running.
     pub fn open(dir: &Path, binary: impl Into<PathBuf>) -> Result<Self> {
         let (cluster_file, binary) = (ClusterFile::load(dir)?, binary.into());
         Ok(Self {
@@ -133,7 +136,8 @@ impl LocalCluster {
         })
     }
 
-    /// Has servers that start from now on run another `trellis` program, as in an upgrade.
+    /// Replaces the `trellis` binary for the servers that are started from now on, as in an
+    /// upgrade.
     pub fn set_binary(&mut self, binary: impl Into<PathBuf>) {
         self.binary = binary.into();
     }
@@ -164,7 +168,8 @@ impl LocalCluster {
         let mut started = vec![false; self.servers().len()];
         let mut waiting_for = 0;
         let all_ready = poll_until(START_TIMEOUT, || {
-            // Looking again on every pass catches a server that was killed a moment before.
+            // Every pass checks all servers again, to catch one that was killed a moment ago and
+            // had not yet exited.
             for (index, started) in started.iter_mut().enumerate() {
                 if self.state(index) == ProcessState::Gone {
                     ensure!(!*started, self.complaint(index, "exited"));
@@ -244,7 +249,8 @@ impl LocalCluster {
         process::signal(&self.servers()[index], Signal::CONT)
     }
 
-    /// Servers join one at a time, so that their ids rise with their ports.
+    /// Starts a new server on each port. They join one at a time, so that their ids rise with their
+    /// ports.
     fn grow(&mut self, ports: Vec<u16>) -> Result<()> {
         let first = self.servers().len();
         for (index, port) in (first..).zip(ports) {
@@ -280,8 +286,8 @@ impl LocalCluster {
         command.args(["--threads", &self.cluster_file.threads.to_string()]);
         let depth = read_depth(self.cluster_file.threads * self.servers().len());
         command.args(["--read-depth", &depth.to_string()]);
-        // The bootstrap server too is told of its peers, lest it found a second cluster on an empty
-        // disk.
+        // The bootstrap server is given `--join` too, or it would start a second cluster if it
+        // restarted with an empty disk.
         for peer in self.servers().iter().filter(|peer| peer.url != server.url) {
             command.args(["--join", peer.address()]);
         }
@@ -297,7 +303,8 @@ impl LocalCluster {
         } else {
             command.arg("--exit-with-stdin").stdin(Stdio::piped());
         }
-        // In a group of its own, a Ctrl-C at the terminal does not reach it.
+        // The server gets its own process group, so that a Ctrl-C at the terminal does not reach
+        // it.
         command.stdout(log.try_clone()?).stderr(log).process_group(0);
         Ok(command)
     }
@@ -338,7 +345,7 @@ impl LocalCluster {
         Ok(())
     }
 
-    /// Asks a server how it is, and records its id. `None` if it does not answer.
+    /// Fetches a server's health, and records its id. Returns `None` if it does not answer.
     fn probe(&mut self, index: usize) -> Result<Option<HealthReply>> {
         let server = &mut self.cluster_file.servers[index];
         let request = ureq::get(format!("http://{}/healthz", server.address()));
@@ -374,7 +381,7 @@ impl Drop for LocalCluster {
     }
 }
 
-/// Whether `done` came true in time.
+/// Polls `done`, and returns whether it became true within `timeout`.
 fn poll_until(timeout: Duration, mut done: impl FnMut() -> Result<bool>) -> Result<bool> {
     let deadline = Instant::now() + timeout;
     while !done()? {

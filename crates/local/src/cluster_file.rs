@@ -14,9 +14,9 @@ use crate::Credentials;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClusterFile {
     pub servers: Vec<LocalServer>,
-    /// For each server.
+    /// The memory budget of each server.
     pub memory_bytes: u64,
-    /// For each server.
+    /// The search threads of each server.
     pub threads: usize,
     pub share_files: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -29,16 +29,16 @@ pub struct ClusterFile {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LocalServer {
-    /// The id that the cluster gave it, as in `GET /v1/cluster`.
+    /// The server's id in the cluster, as in `GET /v1/cluster`.
     pub id: u32,
-    /// Of its latest process, which may have ended.
+    /// The pid of the server's latest process, which may have ended.
     pub pid: u32,
     pub url: String,
     pub data_dir: PathBuf,
 }
 
 impl LocalServer {
-    /// Its `host:port`.
+    /// The server's `host:port`.
     pub fn address(&self) -> &str {
         self.url.split_once("://").map_or(&self.url, |(_, address)| address)
     }
@@ -61,7 +61,7 @@ impl ClusterFile {
         serde_json::from_slice(&text).with_context(|| format!("{} is damaged", path.display()))
     }
 
-    /// Replaces the file in one step, because other programs read it while servers start.
+    /// Replaces the file atomically, because other programs read it while servers start.
     pub fn save(&self, dir: &Path) -> Result<()> {
         let path = Self::path(dir);
         let draft = path.with_extension("json.new");

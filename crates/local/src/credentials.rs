@@ -6,16 +6,17 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use trellis_security::{Authority, Keys, Right};
 
-/// What a client needs.
+/// What a client needs to connect to the cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Credentials {
     pub ca: PathBuf,
-    /// It is read-write.
+    /// A read-write API key.
     pub api_key: String,
 }
 
 impl Credentials {
-    /// Makes them in `dir`, and returns with them the flags that make a server require them.
+    /// Creates the certificates and the key in `dir`. Also returns the flags that make a server
+    /// require them.
     pub(crate) fn make(dir: &Path) -> Result<(Self, [String; 2])> {
         let authority = Authority::open(&dir.join("certs"))?;
         let keys = dir.join("keys");

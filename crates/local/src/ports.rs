@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use anyhow::{Context, Result, ensure};
 
-/// Ports are drawn from below the range that Linux gives to outgoing connections, so that none of
-/// those takes the port of a server that is down for a while.
+/// Ports are chosen from below Linux's ephemeral range, so that no outgoing connection takes the
+/// port of a server while that server is down.
 const FIRST_PORT: u32 = 10_000;
 const BLOCK_PORTS: u32 = 10;
 const BLOCKS: u32 = 1000;
@@ -16,7 +16,8 @@ pub fn consecutive(base: Option<u16>, count: usize) -> Result<Vec<u16>> {
     if let Some(base) = base {
         return all_free(base.into(), count);
     }
-    // Clusters that start at once must look in different places, in one process or in several.
+    // Clusters that start at the same time must try different ports. The pid separates those of
+    // different processes, and this counter those of one process.
     static DRAWS: AtomicU32 = AtomicU32::new(0);
     let first_block = std::process::id().wrapping_mul(0x9e37_79b9) % BLOCKS;
     let stride = (count as u32).div_ceil(BLOCK_PORTS);

@@ -1,7 +1,7 @@
 //! Looking at, and signalling, a server's process when all that is known is a recorded pid.
 //!
-//! The pid may be days old and belong to something else by now. So it counts only while its
-//! command line says that it serves the very data directory.
+//! The pid may be days old, and reused by another process since. So it is trusted only while the
+//! process's command line is `serve --data` with this server's data directory.
 
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
@@ -16,7 +16,8 @@ use crate::LocalServer;
 pub enum ProcessState {
     Running,
     Paused,
-    /// It has no memory and so no command line, but may still hold its port and its files.
+    /// The process has released its memory, and so has no command line, but may still hold its port
+    /// and its files.
     Exiting,
     Gone,
 }
@@ -43,7 +44,7 @@ pub fn state(server: &LocalServer) -> ProcessState {
     }
 }
 
-/// Does nothing if the server is not running.
+/// Sends a signal to the server's process. Does nothing if the process is exiting or gone.
 pub fn signal(server: &LocalServer, signal: Signal) -> Result<()> {
     if matches!(state(server), ProcessState::Exiting | ProcessState::Gone) {
         return Ok(());

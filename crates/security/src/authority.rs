@@ -17,7 +17,8 @@ use crate::{CA_FILE, CERTIFICATE_FILE, KEY_FILE, PEER_NAME, secret_file};
 
 const CA_KEY_FILE: &str = "ca-key.pem";
 const CA_DAYS: u16 = 3650;
-/// A certificate is already valid on a machine whose clock is behind by this much.
+/// Certificates are backdated by this much, so that they are valid on a machine whose clock is
+/// behind.
 const CLOCK_SLACK: Duration = Duration::DAY;
 
 pub struct Authority {
@@ -26,10 +27,11 @@ pub struct Authority {
 }
 
 impl Authority {
-    /// The longest life that Apple's clients accept of a server's certificate, less the slack.
+    /// The default validity of a server's certificate: the 825 days that Apple's clients accept at
+    /// most, less the day of backdating.
     pub const DEFAULT_DAYS: u16 = 824;
 
-    /// The authority in `dir`, which is made if there is none.
+    /// Opens the authority in `dir`, and creates it first if there is none.
     pub fn open(dir: &Path) -> Result<Self> {
         let mut params = params("Trellis cluster authority", &[], CA_DAYS)?;
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
@@ -39,7 +41,8 @@ impl Authority {
         if !dir.join(CA_FILE).exists() {
             let key = KeyPair::generate()?;
             fs::create_dir_all(dir)?;
-            // A key without its certificate may be the only copy of one that is in use.
+            // Never overwrite a key. Even if its certificate is missing here, it may be the only
+            // copy of a key that is in use.
             let file = secret_file().create_new(true).open(&key_path);
             file.and_then(|mut file| file.write_all(key.serialize_pem().as_bytes()))
                 .with_context(|| format!("cannot create {}", key_path.display()))?;

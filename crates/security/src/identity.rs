@@ -1,4 +1,4 @@
-//! What one server shows in a TLS handshake, and what it accepts.
+//! A server's TLS configuration: the certificate that it presents, and those that it accepts.
 
 use std::fs;
 use std::path::Path;
@@ -16,17 +16,18 @@ use tonic::transport::{Certificate, ClientTlsConfig};
 use crate::{CA_FILE, CERTIFICATE_FILE, KEY_FILE, PEER_NAME, crypto};
 
 pub struct Identity {
-    /// For every caller. One that shows no certificate is let in, and may then show a key.
+    /// The configuration for incoming connections. A caller with no certificate is accepted, and
+    /// may then present an API key.
     pub accepting: Arc<ServerConfig>,
-    /// For calling a peer, by [`Self::peer_name`].
+    /// The configuration for connecting to a peer, which is verified as [`Self::peer_name`].
     pub dialing: Arc<ClientConfig>,
-    /// The same, for gRPC.
+    /// The same as `dialing`, in the form that gRPC channels need.
     pub dialing_grpc: ClientTlsConfig,
 }
 
 impl Identity {
-    /// Reads `ca.pem`, `cert.pem` and `key.pem`, and checks that its peers would accept them, and
-    /// so would clients that know it as `host`.
+    /// Reads `ca.pem`, `cert.pem` and `key.pem`, and checks that the certificate would be accepted
+    /// both by peers and by clients that reach this server as `host`.
     pub fn load(dir: &Path, host: &str) -> Result<Self> {
         let read = |name| fs::read(dir.join(name)).with_context(|| format!("cannot read {name}"));
         let ca_pem = read(CA_FILE)?;
@@ -58,7 +59,7 @@ impl Identity {
             .with_single_cert(chain.clone(), key.clone_key())
             .context("key.pem is not the key of cert.pem")?;
         accepting.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
-        // Connections last, so resuming them would save little.
+        // Connections are long-lived, so TLS session resumption would save little.
         accepting.send_tls13_tickets = 0;
         let mut dialing = ClientConfig::builder_with_provider(crypto)
             .with_protocol_versions(&[&rustls::version::TLS13])?
@@ -76,8 +77,8 @@ impl Identity {
         PEER_NAME.try_into().expect("a valid name")
     }
 
-    /// Whether the caller is a server of this cluster. The handshake has checked who signed its
-    /// certificate, and that it holds the key.
+    /// Whether the caller is a server of this cluster. Only the name is checked here. The handshake
+    /// has already verified the certificate's issuer, and that the caller holds its private key.
     pub fn is_peer(caller: &ServerConnection) -> bool {
         let Some([certificate, ..]) = caller.peer_certificates() else { return false };
         ParsedCertificate::try_from(certificate)

@@ -14,7 +14,7 @@ use subtle::ConstantTimeEq;
 
 use crate::secret_file;
 
-/// Nothing slows down guessing, so a key must be too long to guess.
+/// Failed attempts are not rate-limited, so a key must be too long to guess.
 const MIN_KEY_BYTES: usize = 24;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -61,7 +61,8 @@ impl Keys {
         Ok(key)
     }
 
-    /// The time that this takes does not show how much of a guess was right.
+    /// The right of the presented key, if it is known. The comparison takes constant time, so that
+    /// timing does not reveal how much of a guess was right.
     pub fn right_of(&self, shown: &[u8]) -> Option<Right> {
         let matches = self.0.iter().filter(|(_, key)| key.as_bytes().ct_eq(shown).into());
         matches.map(|&(right, _)| right).min()
@@ -81,7 +82,8 @@ impl FromStr for Keys {
     }
 }
 
-/// An error never quotes the line, which would put a key in a log.
+/// Parses one line of the file. An error never quotes the line, because that could put a key in a
+/// log.
 fn parse_line(line: &str) -> Result<Option<(Right, String)>> {
     let words = line.split_whitespace().take_while(|word| !word.starts_with('#'));
     match words.collect::<Vec<_>>()[..] {

@@ -1,4 +1,4 @@
-//! The one place where a server reads the time.
+//! The clock that a server gives to its state machines, and by which leases are measured.
 
 use rustix::time::{ClockId, clock_gettime};
 use trellis_types::Moment;

@@ -14,13 +14,13 @@ use trellis_types::ServerId;
 use crate::memory;
 use crate::transport::Transport;
 
-/// What a server with no data uses, and a little to work with.
+/// The smallest memory budget: what a server with no data uses, plus a little working space.
 const MIN_MEMORY_BYTES: u64 = 64 << 20;
 const MAX_THREADS: usize = 256;
 
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// What `status` calls this build.
+    /// The name of this build, as `trellis status` shows it.
     pub build_name: String,
     pub data_dir: PathBuf,
     /// The `host:port` that serves HTTP, gRPC and peers. Port 0 takes any free one.
@@ -28,43 +28,48 @@ pub struct Config {
     /// The `host:port` that others use, if it is not `listen`. When listening on every interface,
     /// the default is this host's address on the route to the cluster.
     pub advertise: Option<String>,
-    /// Servers of the cluster to join. With none, a server that no cluster claims founds one.
+    /// Servers of the cluster to join. If the list is empty, a server that belongs to no cluster
+    /// bootstraps a new one.
     pub join: Vec<String>,
     /// The directory of this server's certificate. With it, every connection needs TLS.
     pub tls_dir: Option<PathBuf>,
-    /// The file of API keys. With it, every client needs one.
+    /// The file of API keys. With it, every client needs a key.
     pub keys_file: Option<PathBuf>,
-    /// Listen beyond loopback even without both.
+    /// Allows listening beyond loopback without TLS and API keys.
     pub insecure: bool,
     /// Further domain names by which browsers may reach a server that has no keys.
     pub allow_hosts: Vec<String>,
     /// The most connections that the API keeps open, if there are descriptors and memory for them.
     pub max_connections: u32,
-    /// Replicas of a partition go to different zones where they can.
+    /// This server's failure zone. Replicas of a partition go to different zones where they can.
     pub zone: Option<String>,
-    /// The most that the process may use. By default, half of the machine or of its cgroup.
+    /// The process's memory budget. By default, half of the machine's memory or of its cgroup's
+    /// limit.
     pub memory_bytes: Option<u64>,
     /// Search threads. By default, one for each core.
     pub threads: Option<usize>,
-    /// Hard-link blobs from peers on this host instead of copying them. It saves disk, and gives
-    /// up the copies' independence.
+    /// Hard-link blobs from peers on this host instead of copying them. That saves disk, but damage
+    /// to one copy is then damage to all.
     pub share_files: bool,
     /// A server that is silent for this long has its replicas rebuilt elsewhere.
     pub rebuild_after: Duration,
     /// How long every server must have been able to read a newer format before the cluster uses it.
     pub finalize_after: Duration,
-    /// A partition whose other voters have all lost their disks goes on from this server's replica.
+    /// Whether a partition whose other voters have all lost their disks is recovered from this
+    /// server's replica alone.
     pub revive: bool,
-    /// The ids of servers that are gone for good. This one does not wait for them to vouch for its disk.
+    /// The ids of servers that are gone for good. This server does not wait for them, as witnesses,
+    /// to confirm that its disk is not an old one.
     pub without_witnesses: Vec<u32>,
     /// How many reads each search thread keeps in flight.
     pub read_depth: Option<NonZeroU8>,
     /// How fast this server may fetch blobs to rebuild a replica.
     pub rebuild_bytes_per_s: u64,
-    /// How fast it may move vectors, for each search thread. With none, it lets no cells change.
+    /// How many vectors this server may move to new cells each second, for each search thread. With
+    /// zero, it starts no new generation while it leads the metadata.
     pub moves_per_s: u32,
-    /// Writes are refused once less than this is free, so that the log and checkpoints can go on.
-    /// By default, 2% of the file system, from 16 MiB to 512 MiB.
+    /// Writes are refused once less than this much disk is free, so that the log and checkpoints
+    /// can go on. By default, 2% of the file system, from 16 MiB to 512 MiB.
     pub reserved_disk_bytes: Option<u64>,
 }
 
@@ -97,7 +102,8 @@ impl Config {
         }
     }
 
-    /// What protects a server that is listening on `bound`.
+    /// Loads the TLS identity and the API keys of a server that is listening on `bound`. Fails if
+    /// the settings would leave it exposed.
     pub(crate) fn protection(
         &self,
         bound: SocketAddr,
@@ -180,7 +186,8 @@ impl Config {
 
     /// This host's address on the route to its cluster, or else on its default route.
     fn outward_address(&self, bound: SocketAddr) -> SocketAddr {
-        // Connecting a UDP socket sends nothing, and the last address is reserved for examples.
+        // Connecting a UDP socket picks a route but sends nothing. The last address is reserved for
+        // documentation, so it selects the default route.
         let mut destinations = self.join.iter().map(String::as_str).chain(["192.0.2.1:9"]);
         let ip = destinations.find_map(|destination| {
             let socket = UdpSocket::bind((bound.ip(), 0)).ok()?;

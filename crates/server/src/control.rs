@@ -1,8 +1,9 @@
 //! The control thread: it sleeps until there is something to do, gives the [`Node`] all that has
 //! arrived, and carries out what the node asks.
 //!
-//! Its CPU time is taken from searches, and most of that goes on waking up and on system calls,
-//! which cost the same for one write as for fifty. So when it is busy it spaces its turns out.
+//! One pass of that loop is a turn. The thread competes with searches for CPU, and spends most of
+//! its time on wake-ups and system calls, which cost the same for one write as for fifty. So when
+//! it is busy it spaces its turns out, to batch more work into each.
 
 use std::collections::HashMap;
 use std::io;
@@ -22,16 +23,20 @@ use crate::jobs::Jobs;
 use crate::peers::PeerConnections;
 use crate::priority::Priority;
 
-/// The mean time between turns never falls below this. A write takes about a dozen in a row.
+/// The mean time between turns never falls below this. One write passes through about a dozen turns
+/// in sequence.
 const TURN_SPACING: Duration = Duration::from_micros(500);
-/// As clients' share of the search threads rises through this range, writes are made to wait for
-/// longer, so that they share turns, packets and syncs, and leave the CPU to searches.
+/// The server counts as crowded, from not at all to fully, as the load from clients' searches rises
+/// through this range. Turns are then spaced further apart, so that writes share turns, packets and
+/// syncs, and leave the CPU to searches.
 const CROWDED_LOAD: Range<f32> = 0.3..0.65;
-/// A crowded server waits this much longer for each peer that it writes to in a turn, within the
-/// bounds. So it sends hardly more packets in a large cluster than in a small one.
+/// A fully crowded server adds this much spacing for each peer that it wrote to in the last turn,
+/// clamped to [`CROWDED_WAIT`]. So it sends hardly more packets a second in a large cluster than in
+/// a small one.
 const CROWDED_WAIT_PER_PEER: Duration = Duration::from_micros(500);
 const CROWDED_WAIT: Range<Duration> = Duration::from_millis(2)..Duration::from_millis(10);
-/// After a lull, this much spacing is waived, so that a lone write is not slowed at all.
+/// The burst allowance: after an idle period, turns run without pauses until they are this far
+/// ahead of their even spacing. So a lone write is not slowed at all.
 const TURN_CREDIT: Duration = Duration::from_millis(16);
 const MEASURE_LOAD_EVERY: Duration = ticks(9).checked_div(10).unwrap();
 
@@ -84,8 +89,9 @@ impl Control {
         let mut spacing = TURN_SPACING;
         loop {
             self.wait(spacing, &mut ready)?;
-            // The time is read after the bytes. Were the process paused between the two, the node
-            // would otherwise date a lease that it grants from before the request for it.
+            // Read the sockets first and the clock second. In the other order, a pause of the
+            // process between the two would make the node date a lease from before the request for
+            // it was sent.
             let mut messages = Vec::new();
             for socket in &ready {
                 self.peers.handle_ready(socket, |message| messages.push(message));
@@ -111,7 +117,8 @@ impl Control {
         }
     }
 
-    /// How much of the search threads' work since the last call has been for clients.
+    /// The share of the search threads' steps since the last call that were for clients, and not
+    /// for linking or shadow searches.
     fn clients_share(&mut self) -> f32 {
         let work = self.handle.searchers().work();
         let before = std::mem::replace(&mut self.work, work);
@@ -149,9 +156,10 @@ impl Control {
         }
     }
 
-    /// Returns `false` once the node has stopped.
+    /// Polls the node, and carries out its outputs. Returns `false` once the node has stopped.
     fn finish_turn(&mut self) -> bool {
-        // The node's notes to itself take another poll each, which need not wait for a turn.
+        // A message that the node sends to itself is handled by its next poll. Polling up to three
+        // times saves such messages from waiting for the next turn.
         for _ in 0..3 {
             let turn = now();
             for output in self.node.poll(turn) {

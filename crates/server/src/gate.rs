@@ -1,23 +1,26 @@
 //! The gate keeps a server's walks apart from changes to its replicas, and is the only place where
 //! a search waits for a write.
 //!
-//! The control thread closes it at the first change of a turn, so it waits for the walks under way
-//! once and not for every change. Unlike a plain lock, the gate never stays closed for long: not
-//! behind a walk whose thread has lost its core, and not for a backlog of changes.
+//! The control thread closes the gate at the first change of a turn, so it waits for running walks
+//! once a turn and not for every change. Unlike a plain lock, the gate never stays closed for long.
+//! It reopens if a running walk is slow to end, as when its thread has been descheduled, and at
+//! intervals during a long backlog of changes.
 
 use std::sync::{Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use trellis_store::Gate;
 
-/// How long new walks are kept out for the sake of one that has not ended. Each further try waits
-/// four times as long, since all of a collection's walks may be slow.
+/// How long the gate keeps new walks out while it waits for running walks to end. After that it
+/// reopens until those stragglers have ended, and tries again. Each further try waits four times as
+/// long, since all of a collection's walks may be slow.
 const PATIENCE: Duration = Duration::from_micros(500);
-/// After changes have taken this long, the walks that wait get as long for themselves.
-const SPELL: Duration = Duration::from_micros(500);
-/// Changes may go on for as long as they had to wait, up to this. Otherwise they would all but stop
-/// on an overloaded machine, where every closing meets a straggler.
-const MAX_SPELL: Duration = Duration::from_millis(4);
+/// Once the gate has been closed for this long and walks are waiting, it reopens for the same time.
+const TIME_SLICE: Duration = Duration::from_micros(500);
+/// If closing the gate took longer than [`TIME_SLICE`], it may stay closed for as long as closing
+/// took, up to this. Otherwise changes would all but stop on an overloaded machine, where every
+/// closing waits for a straggler.
+const MAX_TIME_SLICE: Duration = Duration::from_millis(4);
 
 #[derive(Debug, Default)]
 pub struct WalkGate {
@@ -32,22 +35,25 @@ struct GateState {
     /// How long the gate last took to close.
     delay: Duration,
     waiting: usize,
-    /// The walks under way, in two shifts: the present one, and the stragglers of the last.
+    /// The running walks, counted in two groups. New walks join `walks[shift]`. When the gate
+    /// reopens behind stragglers, `shift` flips, so that the control thread can wait for the
+    /// stragglers alone.
     walks: [usize; 2],
     shift: usize,
     is_control_waiting: bool,
 }
 
-/// No replica changes while this lasts.
+/// Permission to walk. No replica changes until this is dropped.
 pub struct Pass<'a> {
     gate: &'a WalkGate,
     shift: usize,
 }
 
 impl WalkGate {
-    /// A search thread enters before it reads the clock, and leaves after one slice of a walk. So
-    /// the slice sees all replicas as they were when their leases were checked, however long the
-    /// thread is kept from running. A thread that already has a pass must not ask for another.
+    /// Waits until the gate is open. A search thread enters before it reads the clock, and leaves
+    /// after one slice of a walk. So the slice sees all replicas as they were when their leases
+    /// were checked, even if the thread is descheduled. A thread that already has a pass must not
+    /// ask for another.
     pub fn enter(&self) -> Pass<'_> {
         let mut state = self.lock();
         state.waiting += 1;
@@ -75,11 +81,12 @@ impl Gate for WalkGate {
     fn close(&self) {
         let mut state = self.lock();
         if let Some(since) = state.closed_since {
-            if state.waiting == 0 || since.elapsed() < state.delay.clamp(SPELL, MAX_SPELL) {
+            if state.waiting == 0 || since.elapsed() < state.delay.clamp(TIME_SLICE, MAX_TIME_SLICE)
+            {
                 return;
             }
             self.admit(state);
-            std::thread::sleep(SPELL);
+            std::thread::sleep(TIME_SLICE);
             state = self.lock();
         }
         let mut patience = PATIENCE;

@@ -1,4 +1,4 @@
-//! How the API reaches the control thread, and reads what that has published.
+//! How the API reaches the control thread, and reads the views that the control thread publishes.
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -26,8 +26,8 @@ use crate::transport::Transport;
 
 const MAX_REQUESTS: usize = 8192;
 const CHECK_TIMEOUT: Duration = Duration::from_secs(600);
-/// How long a change that has been made waits to reach the last live server, before it is reported
-/// as made all the same.
+/// How long a committed metadata change is given to reach every live server. After that it is
+/// reported as successful anyway.
 pub(crate) const SPREAD_TIMEOUT: Duration = Duration::from_secs(5);
 const SHORTEST_POLL: Duration = Duration::from_millis(10);
 const LONGEST_POLL: Duration = Duration::from_millis(200);
@@ -41,9 +41,10 @@ struct HandleState {
     transport: Transport,
     memory: Arc<Memory>,
     inbox: ControlInbox,
-    /// Set before any connection is accepted. The search threads need a handle to start.
+    /// Set after construction, because the search threads need a handle to start, but before any
+    /// connection is accepted.
     searchers: OnceLock<Searchers>,
-    /// Reads have their own, so that no flood of them can have a write turned away.
+    /// Reads have separate permits, so that a flood of reads cannot get a write refused.
     read_permits: Arc<Semaphore>,
     permits: Arc<Semaphore>,
     view: Arc<ArcSwap<View>>,
@@ -60,7 +61,7 @@ macro_rules! ask {
     };
 }
 
-/// What the server is, and what it knows.
+/// The server's settings, and the views that the control thread has published.
 impl Handle {
     pub(crate) fn new(
         server: ServerMetadata,
@@ -127,7 +128,7 @@ impl Handle {
         self.0.api_view.borrow().clone().ok_or_else(Error::not_a_member)
     }
 
-    /// Waits for an API view in which `find` finds something.
+    /// Waits until `find` returns `Some` for the current API view.
     pub(crate) async fn api_view_with<T>(&self, mut find: impl FnMut(&ApiView) -> Option<T>) -> T {
         let mut changes = self.0.api_view.subscribe();
         loop {
@@ -159,10 +160,10 @@ impl Handle {
     }
 }
 
-/// Requests.
+/// Requests to the control thread.
 impl Handle {
-    /// Metadata that is current as to what `name` stands for, or with no name, as to everything.
-    /// This server's own copy may be any way behind.
+    /// A linearizable lookup. The metadata that it returns is current for the collection `name`, or
+    /// with no name, for everything. This server's own copy may be arbitrarily stale.
     pub async fn look_up(
         &self,
         name: Option<&str>,
@@ -172,25 +173,28 @@ impl Handle {
         ask!(self, request, Reply::Metadata(metadata) => metadata)
     }
 
-    /// Returns once every live server can search it and write to it. The same settings again are a
-    /// success.
+    /// Creates a collection, and waits a while for every live server to serve it. Repeating the
+    /// call with the same settings succeeds.
     pub async fn create_collection(&self, settings: Settings) -> Result<CollectionId, Error> {
-        // The replicas are placed by this server's metadata, which should list every server.
+        // Bring the local metadata up to date first. Replicas are placed from it, so it should list
+        // every server.
         self.look_up(None, LOOKUP_TIMEOUT).await?;
         let (id, _) = self.change(Request::Create(settings)).await?;
         self.everywhere(SPREAD_TIMEOUT, |server| server.served.contains(&id)).await;
         Ok(id)
     }
 
-    /// Returns once no server can answer from it, and no live server shows it. With `force`, the
-    /// partitions that cannot be closed in time are given up, if every server has heard of the drop.
+    /// Drops a collection. Returns once no server can answer from it, and no live server shows it.
+    /// With `force`, partitions that cannot be closed in time are abandoned, provided that every
+    /// server has learned of the drop.
     pub async fn drop_collection(&self, id: CollectionId, force: bool) -> Result<(), Error> {
         let has_begun = |metadata: Arc<Metadata>| {
             metadata.collections.get(&id).is_some_and(|collection| collection.is_dropping)
         };
         match self.change_everywhere(MetadataCommand::Drop(id)).await {
             Err(Error::TimedOut(_)) if force && self.metadata().is_ok_and(has_begun) => {
-                // Whatever becomes of this step, the drop has begun and may yet end.
+                // The drop has begun and may still finish, so any failure here is reported as a
+                // time-out, whose outcome is unknown.
                 self.forget_collection(id).await.or_else(|error| match error {
                     Error::NoSuchCollection => Ok(()),
                     error @ Error::TimedOut(_) => Err(error),
@@ -201,8 +205,9 @@ impl Handle {
         }
     }
 
-    /// Ends a drop without closing its partitions. A server that has heard of the drop serves no
-    /// client from them, but one that has not may be merely cut off, and still serving.
+    /// Finishes a drop without closing its partitions, which is safe only if every server has saved
+    /// the drop. A server that has saved it serves no client from those partitions, but any other
+    /// may be merely cut off, and still serving.
     async fn forget_collection(&self, id: CollectionId) -> Result<(), Error> {
         match self.server_that_lacks(self.metadata()?.version).await? {
             None => self.change_everywhere(MetadataCommand::Forget(id)).await,
@@ -213,7 +218,7 @@ impl Handle {
         }
     }
 
-    /// Returns once the server is marked to be emptied and removed, which takes its own time.
+    /// Marks a server to be emptied and removed, and returns without waiting for that to happen.
     pub async fn drain(&self, server: ServerId) -> Result<(), Error> {
         let metadata = self.metadata()?;
         if metadata.draining.contains(&server) || metadata.has_removed(server) {
@@ -223,7 +228,8 @@ impl Handle {
     }
 
     /// Changes the cluster's settings. Turning `require_witness` on succeeds only once every server
-    /// has saved it, since one that lacks it could not tell a server with an old disk to wait.
+    /// has saved it, since a witness without the setting could not tell a server with an old disk
+    /// to wait.
     pub async fn configure(&self, settings: ClusterSettings) -> Result<(), Error> {
         let request = Request::Change(MetadataCommand::Configure(settings));
         let version = ask!(self, request, Reply::Changed { version, .. } => version)?;
@@ -236,7 +242,8 @@ impl Handle {
         }
     }
 
-    /// Forbids or allows finalizing. Once a hold has succeeded, the format cannot rise.
+    /// Forbids or allows raising the cluster's format version. Once a hold has succeeded, the
+    /// version cannot rise.
     pub async fn hold_format(&self, is_held: bool) -> Result<(), Error> {
         let request = Request::Change(MetadataCommand::HoldFormat(is_held));
         let version = ask!(self, request, Reply::Changed { version, .. } => version)?;
@@ -244,7 +251,7 @@ impl Handle {
         Ok(())
     }
 
-    /// One result for each write, in order. An error means that none was taken.
+    /// Returns one result for each write, in order. An error means that none was taken.
     pub async fn write(
         &self,
         collection: CollectionId,
@@ -283,7 +290,8 @@ impl Handle {
         ask!(self, request, Reply::Report(report) => report)
     }
 
-    /// Changes a collection's metadata, and returns its id and a version that shows the change.
+    /// Changes a collection's metadata, and returns the collection's id and a metadata version that
+    /// includes the change.
     pub(crate) async fn change(&self, request: Request) -> Result<(CollectionId, u64), Error> {
         ask!(self, request, Reply::Changed { collection: Some(id), version } => (id, version))
     }
@@ -304,7 +312,8 @@ impl Handle {
         Ok(servers.iter().find(|server| !has_saved(server)).map(|server| server.id))
     }
 
-    /// Waits until something is true of every live server, and says whether it came true in time.
+    /// Waits until `is_so` holds for every live server, and returns whether that happened within
+    /// `patience`.
     pub(crate) async fn everywhere(
         &self,
         patience: Duration,
@@ -335,7 +344,8 @@ impl Handle {
         match answer.await {
             Ok(Reply::Failed(error)) => Err(error),
             Ok(reply) => Ok(reply),
-            // A control thread that fails may already have passed the request on.
+            // The control thread has stopped. It may already have forwarded the request, so the
+            // outcome is unknown.
             Err(_) => Err(Error::TimedOut("the server stopped before it knew the outcome".into())),
         }
     }

@@ -19,7 +19,8 @@ pub const WAKE_TOKEN: Token = Token(0);
 pub enum InboxEvent {
     Input(Input),
     Request(Request, Caller),
-    /// The permit is given up once the socket counts among the peers' connections.
+    /// A new connection from a peer. Its permit is released once the control thread has taken the
+    /// socket, to which the limit on peer connections then applies.
     Accepted(Socket, ConnectionPermit),
     Dialed(Token, io::Result<Socket>),
 }
@@ -45,7 +46,8 @@ impl ControlInbox {
         Ok(Self(Arc::new((Mutex::default(), Waker::new(registry, WAKE_TOKEN)?))))
     }
 
-    /// Makes a system call only if the control thread is asleep.
+    /// Queues an event. It makes a system call only if the control thread is asleep and must be
+    /// woken.
     pub fn push(&self, event: InboxEvent) {
         let (queue, waker) = &*self.0;
         let mut queue = queue.lock();
@@ -56,7 +58,8 @@ impl ControlInbox {
         }
     }
 
-    /// Whether the control thread may sleep. If so, the next event wakes it.
+    /// Returns whether the queue is empty, so that the control thread may sleep. If so, the next
+    /// push wakes the thread.
     pub fn doze(&self) -> bool {
         let mut queue = self.0.0.lock();
         queue.asleep = queue.events.is_empty();

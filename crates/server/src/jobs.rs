@@ -1,5 +1,5 @@
-//! The threads that run the node's blocking jobs. Each lane has its own, so that a log sync or a
-//! directory lookup never waits behind a checkpoint.
+//! The threads that run the node's blocking jobs. Each lane has its own threads, so that a log sync
+//! or a directory lookup never waits behind a checkpoint.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -12,13 +12,15 @@ use trellis_node::{Done, Input, Job, Lane};
 use crate::inbox::{ControlInbox, InboxEvent};
 use crate::priority::Priority;
 
-/// The queues have no bound of their own, because the node bounds the jobs that it has out.
+/// A job queue for each lane. The queues need no bound, because the node limits how many jobs it
+/// has outstanding.
 pub struct Jobs {
     queues: BTreeMap<Lane, Arc<JobQueue>>,
 }
 
-/// Unlike a channel's receiver, a thread that finds this empty sleeps at once. It would otherwise
-/// yield its core several times after every sync, to no purpose.
+/// A queue on a condition variable, so that a thread that finds it empty sleeps at once. A
+/// channel's receiver would first yield its core several times, which wastes CPU after every log
+/// sync.
 #[derive(Default)]
 struct JobQueue {
     jobs: Mutex<VecDeque<Job>>,
@@ -69,7 +71,7 @@ impl Jobs {
     }
 }
 
-/// A plan is made in parallel, on threads that give way to searches and last no longer than it does.
+/// Runs one job. A planning job runs in parallel, on a temporary pool of low-priority threads.
 fn run(job: Job, search_threads: usize) -> Done {
     match (job.lane() == Lane::Plan).then(|| crate::import::pool(2 * search_threads + 2)) {
         Some(Ok(pool)) => pool.install(|| job.run()),

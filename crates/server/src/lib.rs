@@ -1,11 +1,11 @@
-//! One Trellis server: the threads and sockets around the state machines that do the thinking.
+//! One Trellis server: the threads and sockets around the state machines that hold its logic.
 //!
 //! | Threads | File | Work |
 //! |---|---|---|
-//! | the caller's | `listener`, `transport`, `connections` | accepts connections, shakes hands, and closes slow ones |
-//! | `memory` | `memory` | keeps the memory budget, and tends the block cache |
+//! | the caller's | `listener`, `transport`, `connections` | accepts connections, does their TLS handshakes, and closes slow ones |
+//! | `memory` | `memory` | keeps the memory budget, and maintains the block cache |
 //! | `control` | `control`, `peers` | drives the [`Node`]: Raft, writes, metadata, recovery |
-//! | `log`, `lookup`, `transfer`, `background` | `jobs` | the node's blocking jobs |
+//! | `log`, `lookup`, `transfer`, `background`, `plan` | `jobs` | the node's blocking jobs |
 //! | `search-N` | `searcher` | the API, batons, and reads for searches |
 //! | `import`, `import-lines` | `import` | this server's part in a bulk import, while one lasts |
 
@@ -55,7 +55,8 @@ use crate::searcher::Searchers;
 pub use crate::signals::log_fatal_signals;
 
 /// Runs a server until a signal such as SIGTERM stops it, and returns once it has handed over its
-/// leaderships. It takes charge of the process, which should exit afterwards.
+/// leaderships. It installs process-wide handlers and leaves threads running, so the process should
+/// exit afterwards.
 pub fn serve(config: Config) -> anyhow::Result<()> {
     prepare_process();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -99,8 +100,9 @@ fn start(config: Config, listener: &TcpListener) -> anyhow::Result<(Handle, Stop
         trellis_node::Config { gate: gate.clone(), ..config.resolve(listener.local_addr()?)? };
     let server = node_config.server.clone();
     let seed = getrandom::u64().map_err(|error| anyhow::anyhow!("no randomness: {error}"))?;
-    // The log's entries are freed as they are applied. mimalloc hands them back to the thread that
-    // read them, and one that lived on and allocated no more would keep that memory for ever.
+    // Open the node on a short-lived thread. The log entries that it reads are freed later, as they
+    // are applied, and mimalloc returns freed memory to the thread that allocated it. If that
+    // thread lived on and allocated no more, the memory would never be reused.
     let open = || Node::open(node_config, disk.clone(), seed, clock::now());
     let node = std::thread::scope(|scope| scope.spawn(open).join())
         .expect("a panic ends the process")
@@ -160,13 +162,15 @@ fn descriptors() -> u64 {
 }
 
 fn prepare_process() {
-    // A server that has lost a thread would look alive to its peers, which is worse than dying.
+    // Abort on any panic. A server that had lost only one thread would still look alive to its
+    // peers, which is worse than a crash.
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
         std::process::abort();
     }));
-    // The usual soft limit of 1,024 is less than a large cluster's connections alone.
+    // Raise the limit on descriptors. A large cluster's connections alone exceed the usual soft
+    // limit of 1,024.
     let maximum = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     trellis_allocator::tune();

@@ -1,4 +1,5 @@
-//! The server's one port. A connection's first byte, inside TLS if there is any, says who it is for.
+//! The server's one port. A connection's first byte, inside TLS if there is any, says whether it is
+//! for the API, for the control thread or for batons.
 
 use std::io;
 use std::sync::Arc;
@@ -16,7 +17,8 @@ use crate::transport::{Accepted, Trust};
 use crate::{Handle, refusals};
 
 const BACKLOG: u32 = 4096;
-/// Accepting fails when descriptors run out, and would fail again at once.
+/// The pause after `accept` fails. The usual cause is running out of descriptors, so an immediate
+/// retry would fail too.
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(50);
 
 pub async fn bind(address: &str) -> anyhow::Result<TcpListener> {
@@ -43,7 +45,8 @@ pub async fn accept_all(listener: TcpListener, handle: Handle, connections: Arc<
                         refusals::report(Some(from), why);
                     }
                 });
-                // A flood of connections must not keep those before it from being read.
+                // Yield, so that a flood of new connections cannot starve the tasks of those
+                // already accepted.
                 tokio::task::yield_now().await;
             }
             Err(error) => {

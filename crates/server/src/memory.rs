@@ -1,7 +1,7 @@
 //! One memory budget for the whole process. The block cache gets whatever the rest leaves.
 //!
-//! The rest is measured, not added up: the resident size counts the allocator's waste, threads'
-//! stacks and clients' buffers, which no sum of our own structures would.
+//! The rest is measured as the process's resident size, and not added up from Trellis's own
+//! structures. Such a sum would miss the allocator's waste, threads' stacks and clients' buffers.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -12,18 +12,21 @@ use trellis_allocator::{release_free_pages, release_holes};
 use trellis_store::BlockCache;
 
 const MEASURE_EVERY: Duration = Duration::from_millis(50);
-/// How much of each period may go to preloading, which keeps one long read in flight.
+/// How much of each measuring period may be spent preloading the block cache, which keeps one long
+/// read in flight.
 const PRELOAD_FOR: Duration = Duration::from_millis(40);
 /// Releasing the allocator's free pages locks its arenas in turn, so it is done seldom, and only
 /// while memory is short.
 const RELEASE_EVERY: Duration = Duration::from_secs(5);
-/// The cache shrinks at once, so the slack need only cover what is allocated between two
-/// measurements. It is this share of the budget, within limits.
+/// The slack that is left unused below the budget: the budget divided by this, within the two
+/// limits. The cache can shrink at once, so the slack need only cover what is allocated between two
+/// measurements.
 const SLACK_DIVISOR: u64 = 40;
 const MIN_SLACK_BYTES: u64 = 16 << 20;
 const MAX_SLACK_BYTES: u64 = 64 << 20;
-/// Holes between the slabs keep their huge pages whole. That is worth this share of the budget,
-/// which is about what growing slabs leave, but only so many times what the cache is left with.
+/// Free holes between slabs stay resident, because releasing one would split its huge page. They
+/// may take the budget divided by this, which is about what growing slabs leave behind. But they
+/// may take no more than [`HOLES_PER_SPARE_BYTE`] times the memory that is left for the cache.
 const HOLES_DIVISOR: u64 = 24;
 const HOLES_PER_SPARE_BYTE: u64 = 4;
 
@@ -68,8 +71,9 @@ impl Memory {
         self.unused_bytes().saturating_sub(self.lent_bytes.load(Ordering::Relaxed))
     }
 
-    /// Keeps memory from the cache for requests in flight, which can allocate it faster than it is
-    /// measured. What they have already allocated is then counted twice, which errs on the safe side.
+    /// Withholds memory from the cache for requests in flight, which can allocate faster than the
+    /// resident size is measured. What they have already allocated is then counted twice, which
+    /// errs on the safe side.
     pub fn add_requests(&self, bytes: u64) {
         self.lent_bytes.fetch_add(bytes, Ordering::Relaxed);
     }
@@ -91,7 +95,8 @@ impl Memory {
         MemoryLoan { memory: self.clone(), bytes }
     }
 
-    /// Runs for ever, on a thread of its own.
+    /// The memory thread's loop. It resizes, ages and preloads the block cache, and returns free
+    /// memory to the kernel.
     pub fn keep_budget(&self) {
         let mut released = Instant::now();
         loop {
@@ -117,7 +122,7 @@ impl Drop for MemoryLoan {
     }
 }
 
-/// Half of the machine, or of the container.
+/// Half of the machine's memory, or of the cgroup's limit if that is lower.
 pub fn default_budget_bytes() -> anyhow::Result<u64> {
     let machine_kib = number_in("/proc/meminfo", 1)
         .context("cannot tell how much memory there is; give --memory")?;

@@ -1,18 +1,21 @@
-//! What each kind of thread asks of the kernel's scheduler. None of it needs a privilege, all of it
-//! concerns only the calling thread and those that it starts, and a refusal does no harm.
+//! The scheduling priority of each kind of thread. No setting needs a privilege, each affects only
+//! the calling thread and the threads that it starts, and a failure does no harm.
 //!
-//! A write passes through a dozen wake-ups in a row, and searches wait at the gate while the control
-//! thread is kept from running. So those few threads go first. See journal/control-thread.md.
+//! The control thread and the log, lookup and plan threads are `Prompt`, and run ahead of searches.
+//! A write passes through a dozen wake-ups in sequence, and searches wait at the gate whenever the
+//! control thread is descheduled with the gate closed. See journal/control-thread.md.
 
 use std::io;
 use std::time::Duration;
 
-/// On a busy machine a woken thread may wait out another's time slice, about 3 ms, unless it has
-/// asked for a shorter one. Kernels before 6.12 ignore that.
+/// The time slice that a prompt thread asks for. On a busy machine a woken thread may have to wait
+/// out another's slice, about 3 ms, unless its own is shorter. Kernels before 6.12 ignore the
+/// request.
 const PROMPT_SLICE: Duration = Duration::from_micros(300);
-/// Half of a prompt thread's share of a busy core.
+/// Gives a search thread half of a prompt thread's share of a busy core.
 const SEARCH_NICENESS: i32 = 3;
-/// A third of a search thread's. Any less, and a checkpoint might never end under overload.
+/// Gives a background thread a third of a search thread's share. With any less, a checkpoint might
+/// never finish under overload.
 const BACKGROUND_NICENESS: i32 = 8;
 
 #[derive(Clone, Copy)]

@@ -1,6 +1,6 @@
-//! Reports connections that are turned away, or that turn this server away.
+//! Counts and logs the connections that this server refuses, or on which it is refused.
 //!
-//! Whoever is refused tries again at once, and may be a stranger, so the log takes few of them.
+//! At most one is logged each second, because a refused caller retries at once, and may be hostile.
 
 use std::fmt::Display;
 use std::net::SocketAddr;

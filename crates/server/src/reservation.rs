@@ -1,6 +1,8 @@
-//! The steps by which an import brings a collection into being, unseen until the last.
+//! The metadata changes by which an import creates a collection. Clients cannot see the collection
+//! until the last step publishes it.
 //!
-//! The importing server holds a [`Reservation`]. Every server that builds for it uses the rest.
+//! The import's orchestrator holds a [`Reservation`]. The workers on every server use the methods
+//! that this module adds to [`Handle`].
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,12 +18,14 @@ use trellis_types::{CollectionId, PartitionId, Schema, ServerId};
 
 use crate::{Handle, MemoryLoan};
 
-/// Every replica has to be copied in this time.
+/// How long an import waits for all of its replicas to be copied and to start serving.
 const SERVED_TIMEOUT: Duration = Duration::from_secs(1800);
-/// A collection that this server has not heard of by then was never reserved.
+/// How long a worker waits for a new collection to reach its copy of the metadata. After that it
+/// assumes that the collection was never reserved.
 const GOSSIP_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// The metadata is at its busiest when every builder attaches at once, with the whole build at stake.
+/// How often attaching a partition is tried. The metadata group is at its busiest when every
+/// builder attaches at once, and one failure would waste the whole build.
 const ATTACH_TRIES: usize = 8;
 const ATTACH_PAUSE: Duration = Duration::from_secs(1);
 
@@ -66,8 +70,8 @@ impl Handle {
         Blobs::new(self.disk().clone(), partition)
     }
 
-    /// Gives a partition its first state, whose blobs are on this server. Its replicas fetch them
-    /// and start.
+    /// Records a partition's first checkpoint, whose blobs are on this server, in the metadata. The
+    /// partition's replicas then fetch the blobs and start.
     pub async fn attach(&self, partition: PartitionId, manifest: Manifest) -> Result<(), Error> {
         let is_attached = |api_view: &ApiView| {
             api_view.metadata.partitions.get(&partition)?.origin.is_some().then_some(())
@@ -81,7 +85,8 @@ impl Handle {
             }
             self.change(Request::Attach(partition, manifest)).await.map(drop)
         };
-        // An earlier try may take effect late, and a later one is then rejected.
+        // Also watch the metadata, because a try that timed out may take effect late, and the retry
+        // is then rejected.
         tokio::select! {
             biased;
             () = self.api_view_with(is_attached) => Ok(()),
@@ -115,8 +120,9 @@ impl Reservation {
         self.collection
     }
 
-    /// Divides the collection. `owners` has a position in `placements` for each cell, and the
-    /// partitions' ids are returned in that order.
+    /// Records the collection's router and partitions in the metadata. For each cell, `owners`
+    /// gives its partition as an index into `placements`. Returns the partitions' ids, in the order
+    /// of `placements`.
     pub async fn lay_out(
         &self,
         router: &Router,
@@ -155,7 +161,7 @@ impl Reservation {
         }
     }
 
-    /// Returns once every live server shows the collection.
+    /// Makes the collection visible, and waits a while for every live server to show it.
     pub async fn publish(self) -> Result<(), Error> {
         self.handle.change_everywhere(MetadataCommand::Publish(self.collection)).await
     }

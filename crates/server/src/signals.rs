@@ -40,8 +40,8 @@ const FATAL: [(c_int, &str); 7] = [
     (libc::SIGTRAP, "SIGTRAP"),
 ];
 
-/// Takes over the signals that can be survived. The stream yields the name of each that asks the server to stop, and
-/// logs those that are ignored while it is polled.
+/// Installs handlers for the signals that are not fatal. The stream yields the name of each signal
+/// that asks the server to stop. While it is polled, it also logs the ignored signals.
 pub fn listen() -> io::Result<impl Stream<Item = &'static str> + Unpin> {
     let real_time = (libc::SIGRTMIN()..=libc::SIGRTMAX()).map(|number| (number, "SIGRT"));
     let mut streams = Vec::new();

@@ -1,6 +1,6 @@
 //! Connections, in the clear or under TLS, and how far the other end is trusted.
 //!
-//! Every connection to or from this server is made here, so that none can be left unprotected.
+//! Every connection to or from this server gets its TLS here, so that none can be left unprotected.
 
 use std::io::{self, ErrorKind};
 use std::os::fd::AsFd;
@@ -22,10 +22,10 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 
-/// What a caller has shown itself to be. Each may do all that those before it may.
+/// How far a caller is trusted. Each level may do all that the levels before it may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Trust {
-    /// It speaks in the clear to a server that has TLS.
+    /// The caller uses plain text, although this server has TLS.
     Exposed,
     Anonymous,
     Reader,
@@ -37,7 +37,8 @@ pub enum Trust {
 pub struct Accepted {
     pub stream: Stream,
     pub trust: Trust,
-    /// Inside TLS, if there is any. It has yet to be read.
+    /// The first byte of the stream, after decryption if there is TLS. It has been peeked at, and
+    /// not consumed.
     pub first_byte: u8,
 }
 
@@ -54,7 +55,8 @@ impl Transport {
         format!("{}://{endpoint}", if self.0.is_some() { "https" } else { "http" })
     }
 
-    /// Waits for a caller to say something. `None` if it leaves first.
+    /// Completes the TLS handshake, if any, and waits for the caller's first byte. Returns `None`
+    /// if the caller disconnects first.
     pub async fn accept(&self, socket: TcpStream) -> io::Result<Option<Accepted>> {
         socket.set_nodelay(true)?;
         let mut first = [0];
@@ -77,7 +79,7 @@ impl Transport {
         Ok(Some(Accepted { stream, trust, first_byte }))
     }
 
-    /// Protects a new connection to a peer.
+    /// Wraps a new connection to a peer in TLS, if this server has TLS.
     pub async fn protect(&self, socket: TcpStream) -> io::Result<Stream> {
         let Some(identity) = &self.0 else { return Ok(Either::Left(socket)) };
         let connector = TlsConnector::from(identity.dialing.clone());
@@ -85,7 +87,7 @@ impl Transport {
         Ok(Either::Right(Box::new(tls.into())))
     }
 
-    /// The same, for a socket that blocks.
+    /// Like [`Self::protect`], for a blocking socket.
     pub fn protect_blocking(
         &self,
         socket: &mut std::net::TcpStream,
@@ -97,7 +99,7 @@ impl Transport {
         if tls.is_handshaking() { Err(ErrorKind::TimedOut.into()) } else { Ok(Some(tls)) }
     }
 
-    /// The way to call a peer over gRPC.
+    /// A gRPC endpoint for a peer, with TLS if this server has TLS.
     pub fn grpc(&self, url: &str) -> Result<Endpoint, tonic::transport::Error> {
         let endpoint = Endpoint::from_shared(url.to_owned())?;
         let Some(identity) = &self.0 else { return Ok(endpoint) };

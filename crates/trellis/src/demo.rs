@@ -177,7 +177,7 @@ impl Demo {
         Ok(())
     }
 
-    /// Inserts some points and deletes them again, searching for each after both.
+    /// Inserts some points and deletes them again, and searches for each point after both steps.
     async fn write(&mut self) -> Result<()> {
         let ids = self.next_id..self.next_id + NEW_POINTS;
         self.next_id = ids.end;
@@ -206,7 +206,8 @@ impl Demo {
     }
 }
 
-/// Repeats a write until all of it is saved, as it may not be while leaders are being replaced.
+/// Retries a write until every item is saved, since items can fail while leaders are being
+/// replaced. Returns the time taken.
 async fn save<F>(write: impl Fn() -> F) -> Result<Duration>
 where
     F: Future<Output = Result<Vec<WriteResult>, Error>>,

@@ -1,8 +1,8 @@
 //! `trellis export`: writes a collection to a Parquet file, in order of id.
 //!
-//! It pages through the directory and gets each id, so an id that lives throughout is written
-//! exactly once, however often it is overwritten or moved meanwhile. The rows go to a temporary file,
-//! which gets its checksum and then its name only when all of them have been read.
+//! It pages through the directory and gets each id, so an id that exists throughout the export is
+//! written exactly once, however often it is overwritten or moved meanwhile. The rows go to a
+//! temporary file, which gets its checksum and then its name only when all of them have been read.
 
 use std::path::{Path, PathBuf};
 use std::pin::pin;
@@ -77,7 +77,8 @@ async fn copy(
         points.iter().try_for_each(|point| export.push(point.id, &point.vector))?;
         progress.inc(points.len() as u64);
     }
-    // Reads name the collection, so some may have gone to another that has taken its name.
+    // Reads identify the collection by name, so if it was dropped and recreated meanwhile, some
+    // rows came from the new one.
     ensure!(
         describe(client, args).await?.id == collection.id,
         "the collection was replaced by another"
@@ -94,7 +95,7 @@ fn ids(client: &Client, args: &Args) -> impl Stream<Item = Result<u64, Error>> {
     pages.try_flatten()
 }
 
-/// Repeats a read for as long as the cluster may yet recover.
+/// Retries a read for up to `--patience-s` seconds, unless the request itself is at fault.
 async fn insist<T, F>(args: &Args, read: impl Fn() -> F) -> Result<T, Error>
 where
     F: Future<Output = Result<T, Error>>,

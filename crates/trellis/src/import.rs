@@ -78,7 +78,8 @@ async fn create_empty(
     name: &str,
     settings: CollectionSettings,
 ) -> Result<ImportSummary> {
-    // Creating a collection that exists with the same settings succeeds, and would leave its points.
+    // Check for an existing collection first. If it had the same settings, creating it would
+    // succeed and leave its points in place.
     match client.collection(name).await {
         Ok(_) => bail!("a collection `{name}` exists already; delete it, or choose another name"),
         Err(error) if error.code == ErrorCode::NotFound => {}
@@ -88,7 +89,8 @@ async fn create_empty(
     Ok(ImportSummary { partitions: created.partitions, ..ImportSummary::default() })
 }
 
-/// Imports with a progress bar for each stage, or a line for each if nobody is watching.
+/// Imports with a progress bar for each stage, or a line for each if standard error is not a
+/// terminal.
 pub async fn import(
     client: &Client,
     collection: &str,

@@ -81,7 +81,8 @@ fn main() -> ExitCode {
 fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
     let runtime = tokio::runtime::Runtime::new()?;
     let outcome = runtime.block_on(command);
-    // An interrupted command may have left threads reading or computing.
+    // Do not wait for blocking threads, which an interrupted command may have left reading or
+    // computing.
     runtime.shutdown_background();
     outcome
 }

@@ -18,7 +18,7 @@ impl Remote {
         Ok(Client::pinned(&self.access).await?)
     }
 
-    /// Turns to the cluster's other servers if the named one goes away.
+    /// Connects to the whole cluster, so that calls fail over if the named server goes away.
     pub async fn connect_to_all(&self) -> Result<Client> {
         Ok(Client::connect(&self.access).await?)
     }
@@ -42,7 +42,7 @@ pub fn table(
     table.trim_fmt()
 }
 
-/// Like `println!`, but content if the reader has left, as `head` does.
+/// Like `println!`, but ignores a closed pipe, as when the output goes to `head`.
 pub fn print(text: &str) -> Result<()> {
     match writeln!(io::stdout(), "{text}") {
         Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),

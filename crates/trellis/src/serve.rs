@@ -108,7 +108,8 @@ pub fn run(args: Args) -> Result<()> {
     let config = Config { revive, without_witnesses, ..args.settings.over(file)? };
     let filter = EnvFilter::try_from_env("TRELLIS_LOG").unwrap_or_else(|_| "info".into());
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
-    // A failed write would otherwise panic, and so a closed terminal would end the server.
+    // Without this a failed write to the log would panic, so closing the terminal would end the
+    // server.
     let log = log.log_internal_errors(false);
     if log_json {
         log.json().flatten_event(true).init();
@@ -136,7 +137,7 @@ impl ServeSettings {
         let data = self.data.or(file.data).context("give the data directory with --data")?;
         let listen = self.listen.or(file.listen).unwrap_or_else(|| DEFAULT_LISTEN.to_owned());
         let join = if self.join.is_empty() { file.join } else { self.join };
-        // A server's URL is the address that its users have at hand, so take that too.
+        // Accept a URL as well as `host:port`, because a URL is what users have at hand.
         let address = |peer: &String| {
             let without_scheme = peer.split_once("://").map_or(&**peer, |(_, rest)| rest);
             without_scheme.trim_end_matches('/').to_owned()

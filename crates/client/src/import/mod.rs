@@ -102,7 +102,8 @@ async fn run(
     }
 }
 
-/// The servers that take rows, if any. Behind a proxy, their own addresses may be of no use here.
+/// The intake servers that this client can reach, or `None` if it can reach none. That can happen
+/// behind a proxy, where the addresses that the servers advertise may not be routable.
 async fn reachable(client: &Client, intake: &ImportIntake) -> Option<Vec<ImportStub>> {
     let reach = async |url: &String| {
         let mut stub = ImportStub::new(client.bulk_channel_to(url).ok()?);
@@ -144,7 +145,8 @@ async fn send_rows(
     Ok(())
 }
 
-/// A server that has no memory for a batch refuses it unread, so it is safe to send it again.
+/// Sends a batch, and retries while the server is overloaded. That is safe, because a server that
+/// has no memory for a batch refuses it without storing any row.
 async fn send_batch(server: &mut ImportStub, batch: SendRowsRequest) -> Result<(), Error> {
     let give_up_at = Instant::now() + OVERLOAD_PATIENCE;
     loop {
@@ -157,7 +159,7 @@ async fn send_batch(server: &mut ImportStub, batch: SendRowsRequest) -> Result<(
     }
 }
 
-/// Reads rows off the runtime's threads, and cuts them into messages.
+/// Reads rows on a blocking thread, and splits them into messages.
 async fn read(
     source: &Arc<dyn RowSource>,
     read: impl FnOnce(&dyn RowSource) -> Result<Rows, SourceError> + Send + 'static,

@@ -1,4 +1,5 @@
-//! The one call that lasts as long as an import. The server aborts the import when it ends.
+//! The streaming call that stays open for the whole of an import. The server aborts the import if
+//! the call ends early.
 
 use std::time::Duration;
 
@@ -35,12 +36,13 @@ impl ImportSession {
         Ok(Self { stub, steps, events })
     }
 
-    /// The server that conducts the import.
+    /// A stub for the server that orchestrates the import.
     pub fn stub(&self) -> ImportStub {
         self.stub.clone()
     }
 
-    /// Sends a step for which the server is waiting, so that all it could say meanwhile is an error.
+    /// Sends a step for which the server is waiting. Any event that arrives meanwhile is therefore
+    /// an error.
     pub async fn send(&mut self, step: Step) -> Result<(), Error> {
         let steps = self.steps.clone();
         tokio::select! {
@@ -55,7 +57,8 @@ impl ImportSession {
         self.events.message().await?.ok_or_else(ended)?.event.ok_or_else(out_of_turn)
     }
 
-    /// Waits for the server to end the call, by when the name of a failed import is free again.
+    /// Ends the client's half of the call, and waits for the server to end its own. By then the
+    /// name of a failed import is free again.
     pub async fn close(mut self) {
         drop(self.steps);
         let drained = async { while let Ok(Some(_)) = self.events.message().await {} };

@@ -25,14 +25,15 @@ pub trait RowSource: Send + Sync {
     /// The rows of `range`, which lies within `0..len()`. The same range always gives the same rows.
     fn read(&self, range: Range<u64>) -> Result<Rows, SourceError>;
 
-    /// Ranges that start at a multiple of this many rows and are that long are the cheapest to read.
+    /// The preferred size of a read. The cheapest ranges have this many rows and start at a
+    /// multiple of it.
     fn batch_rows(&self) -> u64 {
         ((4 << 20) / (4 * self.dim() + 8) as u64).clamp(1, 16_384)
     }
 
     /// About `count` distinct rows from all over the source, or every row if there are no more.
     ///
-    /// The default reads many short runs. A source for which that is slow should do better.
+    /// The default reads many short runs. A source for which that is slow should override it.
     fn sample(&self, count: u64) -> Result<Rows, SourceError> {
         const RUN_ROWS: u64 = 16;
         let len = self.len();

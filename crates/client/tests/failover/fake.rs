@@ -22,7 +22,7 @@ pub enum Behaviour {
     Failing(Error),
     /// Takes a request, and then fails as a broken connection does.
     Breaking,
-    /// Answers searches with nothing, for want of a partition.
+    /// Answers searches with an empty partial reply that names a missing partition.
     CutOff,
 }
 
@@ -30,7 +30,7 @@ pub struct Fake {
     id: u32,
     urls: Vec<String>,
     behaviour: Mutex<Behaviour>,
-    /// Searches and writes taken.
+    /// How many searches and writes it has received.
     requests: AtomicUsize,
     /// The servers that it says are down.
     lost: Mutex<Vec<u32>>,
@@ -38,7 +38,8 @@ pub struct Fake {
 
 pub struct FakeCluster {
     servers: Vec<Arc<Fake>>,
-    /// One for each server, so that ending it closes the server's sockets as a crash would.
+    /// One runtime for each server, so that dropping it closes the server's sockets as a crash
+    /// would.
     runtimes: Vec<Option<Runtime>>,
 }
 

@@ -28,7 +28,7 @@ async fn search_many(
     join_all((0..count).map(|_| client.search("c", request.clone()))).await
 }
 
-/// The servers whose replies won, of searches that must all be answered in full.
+/// Runs `count` searches, none of which may fail, and returns the servers whose replies won.
 async fn answerers(client: &Client, count: usize) -> BTreeSet<u64> {
     let replies = search_many(client, count, DEADLINE_MS).await;
     replies.into_iter().map(|reply| reply.unwrap().hits[0].id).collect()

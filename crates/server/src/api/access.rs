@@ -1,4 +1,5 @@
-//! Who may make which call. It is decided from a request's head, before its body is read.
+//! Authorization: who may make which call. It is decided from a request's method, path and headers,
+//! before the body is read.
 
 use axum::http::header::AUTHORIZATION;
 use axum::http::{HeaderMap, Method, Request};
@@ -7,7 +8,8 @@ use trellis_security::{Keys, Right};
 
 use crate::transport::Trust;
 
-/// `connection` is what the handshake showed, to which a key may add.
+/// Fails unless the caller may make this request. `connection` is the trust that the TLS handshake
+/// established, which an API key may raise.
 pub fn admit<B>(request: &Request<B>, connection: Trust, keys: Option<&Keys>) -> Result<(), Error> {
     let trust = match (connection, keys) {
         (Trust::Peer, _) => return Ok(()),
@@ -44,13 +46,15 @@ pub fn is_read(method: &Method, path: &str) -> bool {
     needed(method, path) <= Trust::Reader
 }
 
-/// Whatever is not named here needs a read-write key, so a new call cannot be left open by mistake.
+/// The least trust that a call needs. A route that is not listed needs a read-write key, so a new
+/// call cannot be left open by mistake.
 fn needed(method: &Method, path: &str) -> Trust {
     let is_get = matches!(*method, Method::GET | Method::HEAD);
     match path.split('/').skip(1).collect::<Vec<_>>()[..] {
-        // Load balancers and init systems ask these, and learn only a server's id and readiness.
+        // Load balancers and init systems call these without credentials. They reveal only a
+        // server's id and readiness.
         ["healthz" | "readyz"] => Trust::Exposed,
-        // These are the same in every cluster.
+        // These static files are the same in every cluster, so they need no key.
         ["" | "openapi.json"] | ["page", _] => Trust::Anonymous,
         ["metrics"] | ["v1", "collections", _, "search" | "get" | "ids"] => Trust::Reader,
         ["v1", ..] if is_get => Trust::Reader,

@@ -22,19 +22,23 @@ use crate::connections::{Charge, ClientTransfer, Direction};
 /// A body is charged this many times its size: for itself, for the numbers that it is parsed into,
 /// which can be twice as large, and for the copy that a write makes of those.
 const EXPANSION: usize = 4;
-/// The rest of a body is reserved only once this much has arrived, so announcing one holds nothing.
+/// Memory for a whole body is reserved only once this much of it has arrived, so that a client
+/// cannot hold memory just by announcing a large body.
 const FIRST_BYTES: usize = 12 << 10;
-/// A body of unknown length is given this much, and then as much as it is allowed.
+/// The first reservation for a body of unknown length. If the body outgrows it, the route's maximum
+/// is reserved.
 const UNKNOWN_LENGTH_BYTES: usize = 1 << 20;
 /// How long an upload waits for memory.
 const UPLOAD_PATIENCE: Duration = Duration::from_secs(10);
-/// Most clients do not read a reply until they have sent the whole body, and would see only a
-/// broken connection. So one that is refused is still read, up to this size, and thrown away.
+/// The body of a refused request is still read and discarded, up to this size. Most clients do not
+/// read a reply until they have sent the whole body, and would otherwise see only a broken
+/// connection.
 const MAX_DISCARDED_BYTES: usize = 1 << 30;
 /// A gRPC message begins with a flag and its length.
 const GRPC_PREFIX_BYTES: usize = 5;
 
-/// Gives a request a body that is charged to `call`. That of a unary call is read here.
+/// Returns the request's body, with its memory charged to `call`. A unary call's body is read in
+/// full here, and a stream's is charged as it arrives.
 pub async fn receive(head: &Parts, body: Body, call: &Call, terms: Terms) -> Result<Body, Error> {
     match terms.shape {
         _ if body.is_end_stream() => Ok(body),
@@ -65,7 +69,8 @@ async fn read_whole(
 ) -> Result<Bytes, Error> {
     let is_grpc = is_grpc(&head.headers);
     let max_bytes = max_bytes + if is_grpc { GRPC_PREFIX_BYTES } else { 0 };
-    // The streams of an HTTP/2 connection share one window, which a waiting one would use up.
+    // An HTTP/2 request never waits for memory. Its unread bytes would use up the flow-control
+    // window that all streams of the connection share.
     let patience = if head.version == Version::HTTP_2 { Duration::ZERO } else { UPLOAD_PATIENCE };
     let begin_transfer = |bytes| call.connection().begin_transfer(Direction::Request, bytes);
     let (mut bytes, mut charge, mut reserved) = (Vec::new(), call.new_charge(), 0);
@@ -84,7 +89,8 @@ async fn read_whole(
                 reserved = needed;
                 charge.resize(EXPANSION * reserved)?;
             } else {
-                // While the server keeps the client waiting, the client is not being slow.
+                // Stop timing the client while the server waits for memory, since that delay is not
+                // the client's fault.
                 drop(transfer);
                 reserved = whole;
                 charge.resize_waiting(EXPANSION * reserved, patience).await?;
@@ -124,7 +130,8 @@ struct Messages {
     chunks: BodyDataStream,
     pending: BytesMut,
     terms: Terms,
-    /// For searches it never shrinks, since the decoder keeps a buffer for the largest message.
+    /// The charge for the stream's buffers. In a search stream it never shrinks, because the gRPC
+    /// decoder keeps a buffer as large as the largest message.
     charge: Charge,
 }
 
@@ -145,7 +152,8 @@ impl Messages {
                 limits::size(length - GRPC_PREFIX_BYTES, self.terms.max_bytes)?;
                 if self.pending.len() >= length {
                     limits::fields(&self.pending[GRPC_PREFIX_BYTES..length])?;
-                    // An import's call lasts until its rows are in, so it must leave room for them.
+                    // Release the charge. An import's stream stays open until all rows have been
+                    // sent, and the calls that carry those rows need the memory.
                     if self.terms.shape == CallShape::ImportStream {
                         self.charge.resize(0)?;
                     }
@@ -158,14 +166,15 @@ impl Messages {
                     Some(connection.begin_transfer(Direction::Request, self.terms.max_bytes));
             }
             let Some(chunk) = self.chunks.next().await else {
-                // The decoder reports a message that was cut short.
+                // Pass on any incomplete message, so that the gRPC decoder reports the error.
                 return Ok(Some(self.pending.split().freeze()).filter(|rest| !rest.is_empty()));
             };
             let chunk = chunk.map_err(|_| Error::unavailable("the stream was cut short"))?;
-            // This buffer and the decoder's each hold the message.
+            // The message is held twice: in `pending`, and in the gRPC decoder's buffer.
             let needed = 2 * (self.pending.len() + chunk.len());
             if needed > self.charge.bytes() {
-                // An import cannot be resumed, so it waits.
+                // An import cannot be resumed, so its stream waits for memory instead of failing at
+                // once.
                 let waits = self.terms.shape == CallShape::ImportStream;
                 let patience = if waits { UPLOAD_PATIENCE } else { Duration::ZERO };
                 self.charge.resize_waiting(needed, patience).await?;
@@ -175,16 +184,18 @@ impl Messages {
     }
 }
 
-/// A reply's body. Each piece of it is charged for, and timed, until the socket has taken it.
+/// A reply's body. Until the socket has taken a chunk, the chunk is charged to the memory budget
+/// and the client is timed on reading it.
 pub struct ReplyBody {
     body: Body,
     call: Call,
     shape: CallShape,
-    /// A stream's encoder keeps a buffer as large as the largest piece.
+    /// The charge for a gRPC stream's encoder, which keeps a buffer as large as the largest chunk.
     encoder: Charge,
 }
 
-/// The owner of a piece of a reply.
+/// A chunk of a reply, with the charge and the transfer timer that are released when the chunk is
+/// dropped.
 struct Unsent {
     bytes: Bytes,
     _held: (Call, Charge, ClientTransfer),

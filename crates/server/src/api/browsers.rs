@@ -8,7 +8,8 @@
 //! - A page points its own domain at the server's address (DNS rebinding), so that the browser takes
 //!   the two for one origin and shows it the replies. That domain is then in `Host`.
 //!
-//! Other programs may use any host name and any content type, since no page controls them.
+//! Clients that are not browsers may use any host name and any content type, since no page controls
+//! them.
 
 use std::net::IpAddr;
 
@@ -44,8 +45,8 @@ impl AllowedHosts {
         let text = |name: &str| headers.get(name).map(|value| value.to_str().unwrap_or("?"));
         let host = request.uri().authority().map(Authority::as_str).or(text("host")).unwrap_or("");
         let origin = text("origin");
-        // Node.js sends headers like a browser's, but `Sec-Fetch-Mode` without `Sec-Fetch-Site`.
-        // No browser does that, and no page can set either.
+        // Let Node.js through. Its headers resemble a browser's, but it sends `Sec-Fetch-Mode`
+        // without `Sec-Fetch-Site`. No browser does that, and no page can set either header.
         if origin.is_none() && text("sec-fetch-mode").is_some() && text("sec-fetch-site").is_none()
         {
             return Ok(());
@@ -58,7 +59,8 @@ impl AllowedHosts {
         }
         let is_json = text("content-type").is_some_and(|kind| kind.starts_with("application/json"));
         match origin {
-            // Behind a proxy that rewrites `Host`, only the browser can tell that the two match.
+            // Behind a proxy that rewrites `Host`, only the browser can tell that the page and the
+            // request have the same origin.
             Some(_) if text("sec-fetch-site") == Some("same-origin") => Ok(()),
             Some(origin) if !self.is_own_page(origin, host) => refuse(format!(
                 "a page from `{origin}` may not use this server; if that is a proxy for it, start \
@@ -75,8 +77,8 @@ impl AllowedHosts {
         }
     }
 
-    /// Whether `host` is one that a stranger cannot point at this server. Nobody can register a
-    /// name without a dot, or one under `localhost`.
+    /// Whether `host` is safe from DNS rebinding: an IP address, one of this server's known names,
+    /// or a name that nobody can register because it has no dot or is under `localhost`.
     fn is_own(&self, host: &str) -> bool {
         name_in(host).is_some_and(|name| {
             name.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
@@ -96,7 +98,8 @@ impl AllowedHosts {
     }
 }
 
-/// A page can change some of these headers, but cannot keep its browser from sending them all.
+/// Whether the request has any header that marks a browser. A page can change some of these
+/// headers, but cannot suppress them all.
 fn is_from_browser(headers: &HeaderMap) -> bool {
     [ORIGIN, REFERER, ACCEPT_LANGUAGE].iter().any(|name| headers.contains_key(name))
         || headers.get(USER_AGENT).is_some_and(|agent| agent.as_bytes().starts_with(b"Mozilla/"))

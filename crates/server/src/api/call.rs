@@ -12,15 +12,17 @@ use trellis_api::{Error, ErrorCode};
 use super::access;
 use crate::connections::{Charge, Connection, Side, WorkGuard};
 
-/// What any call holds before its body: its head, its task and its buffers.
+/// The memory that every call is charged apart from its body: for its headers, its task and its
+/// buffers.
 const CALL_BYTES: usize = 8 << 10;
-/// A call that reports on the cluster also holds a copy of its status.
+/// The base charge of every route that may hold a copy of the cluster's status.
 const REPORT_BYTES: usize = 48 << 10;
 /// How long a call whose request has arrived waits for the memory for its reply.
 const REPLY_PATIENCE: Duration = Duration::from_secs(3);
 
-/// Parsing or printing a large message would hold up a search thread, so other threads do that,
-/// though only so many that they cannot crowd the server's own threads out.
+/// Limits how many large messages are parsed or serialized at once. That work is moved to other
+/// threads so that it does not hold up a search thread, and too many of those would starve the
+/// server's own threads.
 static OFFLOADED: Semaphore = Semaphore::const_new(4);
 
 /// How a call's request arrives.
@@ -28,15 +30,17 @@ static OFFLOADED: Semaphore = Semaphore::const_new(4);
 pub enum CallShape {
     /// One body, which is read whole before the call is handled.
     Unary,
-    /// Messages, for as long as the client likes. The call is idle between them.
+    /// A stream of messages that lasts as long as the client likes. The call counts as idle between
+    /// them.
     SearchStream,
-    /// Messages, for as long as an import lasts.
+    /// A stream of messages that lasts as long as an import.
     ImportStream,
-    /// From another server of an import. Its memory was set aside when the import began.
+    /// A request from another server of an import. It is not charged, because its memory was set
+    /// aside when the import began.
     Build,
 }
 
-/// What a route's calls are allowed.
+/// The limits on one route's calls, and the memory pool that they draw on.
 #[derive(Clone, Copy)]
 pub struct Terms {
     pub shape: CallShape,
@@ -47,7 +51,8 @@ pub struct Terms {
 }
 
 impl Terms {
-    /// A route that is not named here gets a small body, so a new one is bounded by default.
+    /// The terms of a route. One that is not listed gets the small body limit, so a new route is
+    /// bounded by default.
     pub fn of(method: &Method, path: &str, is_importing: impl Fn() -> bool) -> Self {
         let side = if access::is_read(method, path) { Side::Reads } else { Side::Writes };
         let (shape, max_bytes, base_bytes) = match path.rsplit_once('/').unwrap_or_default() {
@@ -70,20 +75,22 @@ impl Terms {
     }
 }
 
-/// Handlers find this among a request's extensions. Its memory counts against the budget until the
-/// last clone is dropped, so work that goes on after the client has left must keep one.
+/// One request's claim on the memory budget. Handlers find it among the request's extensions. The
+/// memory stays charged until the last clone is dropped, so work that goes on after the client has
+/// left must keep a clone.
 #[derive(Clone)]
 pub struct Call(Arc<CallState>);
 
 struct CallState {
     base: Charge,
-    /// For the request's body, and then for the work on it and for its reply.
+    /// The charges for the request's body at first, and later for the work on it and for its reply.
     data: Mutex<Vec<Charge>>,
     _work: Option<WorkGuard>,
 }
 
 impl Call {
-    /// Fails, and closes the connection, if there is not even the memory to refuse the call.
+    /// Charges a call's base memory. If even that is not available, no refusal can be sent, so this
+    /// fails and closes the connection.
     pub fn begin(connection: &Arc<Connection>, terms: Terms) -> Result<Self, Error> {
         let mut base = Charge::new(connection.clone(), terms.side);
         base.resize_or_close(CALL_BYTES)?;
@@ -91,10 +98,12 @@ impl Call {
         Ok(Self(Arc::new(CallState { base, data: Mutex::default(), _work })))
     }
 
-    /// Takes the memory that a call on these terms needs, whatever its body.
+    /// Charges the rest of the route's base memory, and the headers if they are large. The body is
+    /// charged separately.
     pub fn admit(&self, terms: Terms, headers: &HeaderMap) -> Result<(), Error> {
         let head_bytes: usize = headers.values().map(|value| value.len()).sum();
-        // The usual head is part of what every call holds.
+        // `begin` has already charged `CALL_BYTES`, which covers headers of up to a quarter of
+        // that.
         self.reserve_now(
             (terms.base_bytes + head_bytes).saturating_sub(CALL_BYTES + CALL_BYTES / 4),
         )
@@ -116,14 +125,14 @@ impl Call {
         }
     }
 
-    /// Gives up all that the call has kept, but for the largest charge, which is returned. A reply
-    /// takes that over, so the memory that was reserved for it cannot go to another call meanwhile.
+    /// Releases all of the call's charges but the largest, which it returns. The reply reuses that
+    /// charge, so that no other call can take the memory that was reserved for the reply.
     pub fn take_charge(&self) -> Charge {
         let largest = self.0.data.lock().drain(..).max_by_key(Charge::bytes);
         largest.unwrap_or_else(|| self.new_charge())
     }
 
-    /// Takes `bytes` more, or fails at once.
+    /// Charges `bytes` more, or fails without waiting.
     pub fn reserve_now(&self, bytes: usize) -> Result<(), Error> {
         if bytes == 0 {
             return Ok(());
@@ -134,8 +143,8 @@ impl Call {
         Ok(())
     }
 
-    /// Exchanges the charge for the body, which has been parsed, for `bytes` that cover the work and
-    /// the reply. It waits a little for them if need be.
+    /// Once the body has been parsed, replaces its charge with one of `bytes` for the work and the
+    /// reply. Waits briefly for the memory if need be.
     pub async fn reserve(&self, bytes: usize) -> Result<(), Error> {
         let mut charge = self.take_charge();
         charge.resize_waiting(bytes, REPLY_PATIENCE).await?;
@@ -156,7 +165,8 @@ impl Call {
         done.await.map_err(|error| Error::new(ErrorCode::Internal, error.to_string()))
     }
 
-    /// Runs `work` to its end even if the client leaves, for work that cannot be called back.
+    /// Runs `work` to its end even if the client leaves, and keeps the call's memory charged until
+    /// then. Use it for work that cannot be cancelled.
     pub async fn detach<T: Send + 'static>(
         &self,
         work: impl Future<Output = T> + Send + 'static,

@@ -1,9 +1,10 @@
 //! The calls on collections, and how every other call finds the collection that it names.
 //!
-//! This server's copy of the metadata may be stale, and one rule keeps that harmless: **the copy may
-//! accept a request, but never answers one.** An accepted request goes to the collection's
-//! partitions, which turn it away if the collection has been dropped. Any reply that would rest on
-//! the metadata alone, such as a 404 or a complaint about a vector's length, waits for a lookup.
+//! This server's copy of the metadata may be stale, and one rule keeps that harmless: **the copy
+//! may accept a request, but never answers one.** An accepted request goes to the collection's
+//! partitions, which reject it if the collection has been dropped. Any reply that would rest on the
+//! metadata alone, such as a 404 or a complaint about a vector's length, waits for a linearizable
+//! lookup.
 
 use std::time::Duration;
 
@@ -51,7 +52,7 @@ impl Service {
 
     pub async fn delete_collection(&self, name: &str, force: bool) -> Result<Collection, Error> {
         let collection = self.collection(name).await?;
-        // By its id, so that a request that is delayed cannot drop a later collection of the name.
+        // Drop by id, so that a delayed request cannot drop a later collection of the same name.
         let dropped = self.handle.drop_collection(CollectionId(collection.id), force);
         dropped.await.map_err(about(name))?;
         Ok(collection)
@@ -94,8 +95,8 @@ impl Service {
 
 /// Finding a collection by its name.
 impl Service {
-    /// The collection to send a request to, provided that the request passes `check` against its
-    /// schema. It asks no other server, unless it would otherwise fail.
+    /// Finds the collection `name`, and runs `check` on its schema. The local copy of the metadata
+    /// is enough to succeed, but a failure is first confirmed by a lookup.
     pub async fn resolve(
         &self,
         name: &str,
@@ -112,7 +113,8 @@ impl Service {
         check(stored.schema).map(|()| id)
     }
 
-    /// Like [`resolve`](Self::resolve), for a batch. An empty one would reach no partition.
+    /// Like [`resolve`](Self::resolve), for a batch. An empty batch always needs a lookup, because
+    /// it reaches no partition that could notice a dropped collection.
     pub async fn resolve_for(
         &self,
         name: &str,
@@ -137,7 +139,8 @@ impl Service {
         }
     }
 
-    /// What a name stands for, as of some moment during this call.
+    /// Finds the collection `name` by a linearizable lookup: the answer was true at some moment
+    /// during this call.
     async fn look_up(
         &self,
         name: &str,

@@ -1,5 +1,5 @@
-//! A histogram of search times that both Prometheus and `/v1/cluster` can read. The library's own
-//! shows its counts to Prometheus alone.
+//! A histogram of search times that both Prometheus and `/v1/cluster` can read. The Prometheus
+//! library's histogram does not expose its counts to other code.
 
 use std::f64::consts::SQRT_2;
 use std::fmt;
@@ -13,7 +13,8 @@ use prometheus_client::metrics::MetricType;
 
 const BUCKETS: usize = 28;
 
-/// Each bucket's upper bound, from 125 µs to a second. `ServerStatus` promises these.
+/// Each bucket's upper bound, from 125 µs to a second. These are part of the API: see
+/// `ServerStatus.latency_counts`.
 static BOUNDS_SECONDS: LazyLock<[f64; BUCKETS]> = LazyLock::new(|| {
     let bound = |bucket: usize| 125e-6 * f64::from(1 << (bucket / 2)) * [1.0, SQRT_2][bucket % 2];
     std::array::from_fn(|bucket| if bucket + 1 < BUCKETS { bound(bucket) } else { f64::INFINITY })

@@ -25,7 +25,8 @@ pub struct Metrics {
     handoffs: Counter,
 }
 
-/// A counter with one label of three values, which are looked up once and not on every call.
+/// A counter whose `outcome` label has three values. Their series are looked up once, and not on
+/// every call.
 struct Outcomes {
     family: Family<[(&'static str, &'static str); 1], Counter>,
     counters: [Counter; 3],
@@ -171,7 +172,8 @@ fn register_server(registry: &mut Registry, server: &ServerStatus, usage: &Usage
     }
 }
 
-/// As this server sees it. A partition with no leader has nobody else to report it.
+/// Registers cluster-wide gauges, as this server sees them. Every server reports these, because a
+/// partition with no leader would otherwise go unreported.
 fn register_cluster(
     registry: &mut Registry,
     servers: &[ServerStatus],

@@ -45,7 +45,7 @@ const MAX_CALLS_PER_CONNECTION: u32 = 1024;
 const PING_INTERVAL: Duration = Duration::from_secs(60);
 /// How much an HTTP/2 client may send on a connection before the server has handled any of it.
 const WINDOW_BYTES: u32 = 1 << 20;
-/// The read buffer of an HTTP/1 connection, and so the largest head of a request.
+/// The read buffer of an HTTP/1 connection, and so the limit on a request's headers.
 const HEAD_BYTES: usize = 64 << 10;
 
 /// One connection to the API.
@@ -86,8 +86,8 @@ impl Api {
         Self(Arc::new(ApiState { handle, routes: TowerToHyperService::new(routes), keys, hosts }))
     }
 
-    /// Serves HTTP/1.1 or HTTP/2 until the client leaves, or is too slow. Searches run on `searcher`,
-    /// which belongs to the calling thread, so that they cross no thread on their way in or out.
+    /// Serves HTTP/1.1 or HTTP/2 until the client leaves or is too slow. `searcher` belongs to the
+    /// calling thread, so neither a search nor its reply has to change threads.
     pub async fn serve_connection(self, client: ApiClient, searcher: Searcher) {
         let ApiClient { stream, trust, permit } = client;
         let Ok(stream) = transport::adopt(stream) else { return };
@@ -114,7 +114,8 @@ impl Api {
 }
 
 impl ApiSession {
-    /// An error means that the connection is being closed.
+    /// Handles one request. A refusal is an ordinary response: an error means that the connection
+    /// is being closed.
     async fn serve(
         self: Arc<Self>,
         request: Request<Incoming>,
@@ -134,7 +135,7 @@ impl ApiSession {
         Ok(response.map(|body| ReplyBody::new(body, call, shape)))
     }
 
-    /// Decides from its head whether a request may be made, and then takes its body.
+    /// Authorizes a request from its headers, and only then receives its body.
     async fn admit(
         &self,
         request: Request<Incoming>,
@@ -143,7 +144,8 @@ impl ApiSession {
     ) -> Result<Request<Body>, Error> {
         let ApiState { keys, hosts, .. } = &*self.api.0;
         access::admit(&request, self.trust, keys.as_ref())?;
-        // A page has no key, unless its user has given it one.
+        // The checks on browsers are needed only without API keys. With keys, a foreign page is
+        // refused for not having one.
         if keys.is_none() {
             hosts.admit(&request, self.is_tls)?;
         }

@@ -18,7 +18,7 @@ impl Service {
         Health { server: self.handle.id().ok().map(|id| id.0), ready: self.handle.is_ready() }
     }
 
-    /// The load that this server last told its peers of.
+    /// The load that this server last reported to its peers.
     pub fn load(&self) -> f32 {
         let told = self.handle.id().ok().and_then(|id| self.handle.view().loads.get(&id).copied());
         told.unwrap_or_default()
@@ -150,7 +150,8 @@ impl Service {
             return Ok(routes);
         }
 
-        // Routes are only advice, so those of a collection that has been dropped do no harm.
+        // Stale metadata is good enough here. Routes are only hints, so those of a dropped
+        // collection do no harm.
         let id = self.resolve(&request.collection, ROUTES_TIMEOUT / 2, |_| Ok(())).await?;
         let loading = || Error::unavailable("this server is still catching up; try another");
         let view = self.handle.view();
@@ -162,13 +163,15 @@ impl Service {
         });
         routes.partitions = partitions.collect();
         let generation = layout.stage.generation - u32::from(layout.former.is_some());
-        // Changes with the router, and when a collection is made again under the same name.
+        // The map's version changes with the router, and also when a collection is recreated under
+        // the same name.
         let version = u64::from(generation) << 32 | u64::from(id.0);
         if request.map_version != Some(version) {
             let trellis_types::Schema { dim, metric, datatype } = layout.space.schema();
             let target_recall = collection.target_recall;
             let settings = CollectionSettings { dim: dim as u32, metric, datatype, target_recall };
-            // The router is encoded into a buffer that grows, and then copied into the reply.
+            // Reserve three times the router's size: it is encoded into a buffer that grows by
+            // doubling, and then copied into the reply.
             let router_bytes = layout.starting_router().cell_count() * dim * size_of::<f32>();
             call.reserve(3 * router_bytes).await?;
             let encode = move || proto::CellMap {

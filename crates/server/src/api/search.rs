@@ -1,4 +1,5 @@
-//! Between a client's search and the search engine: checks on the way in, counts on the way out.
+//! Passes a client's search to the search engine. It validates the request, and converts the answer
+//! and counts it in the metrics.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -22,8 +23,8 @@ pub struct SearchTarget {
 }
 
 impl SearchTarget {
-    /// Checks a search, and takes its vector if it passes. Its own `deadline_ms` gives way to
-    /// `time_left`.
+    /// Validates a search and builds the engine's request, moving the vector out of `search`. The
+    /// deadline is `time_left`, and not the search's own `deadline_ms`.
     pub fn admit(
         &self,
         search: &mut SearchRequest,
@@ -36,7 +37,7 @@ impl SearchTarget {
     }
 }
 
-/// About what a search holds while it runs: copies of its baton, its reads, and then its answer.
+/// Estimates the memory that a search holds: copies of its baton, its reads, and then its answer.
 pub fn memory_bytes(request: &EngineRequest) -> usize {
     let beam = request.beam.unwrap_or(0) as usize;
     2048 + 16 * request.vector.len() + 256 * request.k + 32 * beam
@@ -61,15 +62,16 @@ impl Service {
             _ => admit(self.look_up_target(name, budget).await?)?,
         };
         call.reserve_now(memory_bytes(&request))?;
-        // A search runs to its end even if its client leaves, so it keeps the call until then.
+        // A search runs to its end even if its client leaves, so the callback owns `call` to keep
+        // the memory charged until then.
         let (reply, answer) = oneshot::channel();
         searcher.submit(request, move |answer| drop(reply.send((answer, call))));
         let answer = answer.await.map_or(Err(SearchError::Overloaded), |(answer, _)| answer);
         self.conclude(answer, search.trace, began)
     }
 
-    /// The collection `name` in this server's own copy of the metadata. That may be stale, so it is
-    /// ground for accepting a search, but not for rejecting one.
+    /// The collection `name` in this server's own copy of the metadata. The copy may be stale, so
+    /// it may be used to accept a search, but never to reject one.
     pub fn known_target(&self, name: &str) -> Option<SearchTarget> {
         let (id, _) = self.handle.metadata().ok()?.collection_named(name)?;
         Some(SearchTarget {
@@ -78,14 +80,15 @@ impl Service {
         })
     }
 
-    /// The collection that `name` is sure to stand for.
+    /// Finds the collection `name` by a linearizable lookup.
     pub async fn look_up_target(
         &self,
         name: &str,
         patience: Duration,
     ) -> Result<SearchTarget, Error> {
-        // The lookup is given longer, so that this thread's timer is the one that ends it. A client
-        // would take "unavailable" for a fault of this server, and avoid it for other collections.
+        // The lookup gets a longer time-out than the timer here, so that a slow lookup ends as
+        // "deadline exceeded". Its own error is "unavailable", which would make the client eject
+        // this server for other collections too.
         let lookup = self.look_up_in_service(name, patience + LOOKUP_SLACK);
         let (id, collection) = tokio::time::timeout(patience, lookup).await.map_err(|_| {
             let message = "the collection could not be looked up within the deadline; try again, \
@@ -122,7 +125,8 @@ impl Service {
 
 fn refusal(error: SearchError) -> Error {
     let code = match error {
-        // Only a lookup can say that there is no such collection.
+        // Not a 404, because only a linearizable lookup can establish that a collection does not
+        // exist.
         SearchError::UnknownCollection => return from_node(trellis_node::Error::not_served()),
         SearchError::Overloaded => ErrorCode::Overloaded,
         SearchError::DeadlineExceeded => ErrorCode::DeadlineExceeded,

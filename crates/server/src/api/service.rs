@@ -1,6 +1,7 @@
 //! The calls on points, whichever protocol brought them.
 //!
-//! Each checks its whole input before it changes anything, so that an error never means "partly".
+//! Each call validates its whole input before it changes anything, so an error never means that a
+//! request was partly applied.
 
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -20,7 +21,7 @@ use super::metrics::Metrics;
 use super::usage::UsageClients;
 use crate::Handle;
 
-/// What a get or a write holds for each id, on the control thread and in its reply.
+/// The memory that a get or a write holds for each id, on the control thread and in its reply.
 const BYTES_PER_ID: usize = 512;
 /// A float that a get returns takes four bytes, and up to sixteen more as JSON.
 const BYTES_PER_FLOAT: usize = 20;
@@ -129,7 +130,8 @@ impl Service {
             self.metrics.time_write(began.elapsed());
             written.map_err(about(name))?.into_iter().map(result).collect()
         } else {
-            // Not an error, which a client would take to the next server.
+            // Refuse each item instead of failing the call. A client would retry a failed call on
+            // another server, and the write would not be shed.
             writes.iter().map(turned_away).collect()
         };
         results.iter().for_each(|result| self.metrics.count_write(result.outcome));

@@ -1,7 +1,7 @@
 //! The server's end of a stream of searches.
 //!
 //! Each time the connection can send, every answer that is ready leaves in one message. Nothing
-//! waits for a batch to fill: batches grow only because a busy thread comes round less often.
+//! waits for a batch to fill: batches grow only because a busy thread polls the stream less often.
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -20,30 +20,32 @@ use super::service::Service;
 use crate::connections::{Charge, WorkGuard};
 use crate::searcher::Searcher;
 
-/// Beyond this the stream is not read, and HTTP/2's flow control holds the client back.
+/// With this many searches unanswered the stream is not read, and HTTP/2's flow control holds the
+/// client back.
 const MAX_UNANSWERED: usize = 8192;
 /// Keeps a message under gRPC's usual limit of 4 MB even if every `k` is 1,000.
 const MAX_BATCH_ANSWERS: usize = 192;
-/// What even a search that is refused holds, besides its vector.
+/// The memory charged for every search in a batch, even a refused one, besides its vector.
 const REFUSAL_BYTES: usize = 512;
 const MAX_TIME_LEFT: Duration = Duration::from_millis(*limits::DEADLINE_MS.end() as u64);
 
 pub struct Answers {
-    /// `None` once the client has sent its last.
+    /// The incoming batches, or `None` once the client has sent its last.
     searches: Option<Streaming<SearchBatch>>,
     service: Arc<Service>,
     searcher: Searcher,
     call: Call,
     answers: mpsc::UnboundedSender<Queued>,
     ready: mpsc::UnboundedReceiver<Queued>,
-    /// Also the bound on `ready`.
+    /// How many searches have been received whose answers are not yet sent. This also bounds the
+    /// length of `ready`.
     unanswered: usize,
 }
 
 /// An answer, with the charges for its search and its batch, which it holds until it is sent.
 type Queued = (TaggedAnswer, Option<Charge>, Arc<Starter>);
 
-/// Starts the searches of one batch, and sees that each puts exactly one answer in the queue.
+/// Starts the searches of one batch, and ensures that each puts exactly one answer in the queue.
 struct Starter {
     service: Arc<Service>,
     searcher: Searcher,
@@ -117,7 +119,8 @@ impl Starter {
         if let Some(target) = self.service.known_target(&collection) {
             searches.retain(|search| self.start(&target, search, began).is_err());
         }
-        // Any that are left need a lookup, which must not hold up the stream's other searches.
+        // The searches that remain could not be accepted on the local metadata, so they need a
+        // lookup. It runs in its own task, so as not to hold up the stream's other searches.
         let Some(patience) = searches.iter().map(time_left).min() else { return };
         tokio::spawn(async move {
             let target = self.service.look_up_target(&collection, patience).await;
@@ -130,7 +133,8 @@ impl Starter {
         });
     }
 
-    /// If this fails, the search has yet to be answered.
+    /// Starts one search, or queues its refusal. On an error nothing has been queued, and the
+    /// caller must retry or refuse the search.
     fn start(
         self: &Arc<Self>,
         target: &SearchTarget,

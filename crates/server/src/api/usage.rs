@@ -15,7 +15,8 @@ use trellis_api::proto::{Empty, Usage};
 use super::service::Service;
 use crate::transport::Transport;
 
-/// A frozen server that is not yet known to be down delays a status by this much.
+/// How long to wait for a peer's usage. A frozen server that is not yet known to be down delays a
+/// status by this much.
 const PEER_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Service {
@@ -48,8 +49,8 @@ fn proc_field(file: &str, name: &str) -> Option<u64> {
     text.lines().find_map(|line| line.strip_prefix(name))?.split_whitespace().next()?.parse().ok()
 }
 
-/// Connections for asking other servers. The node cannot bring their usage with the rest of a
-/// status, because it knows nothing of the process that it runs in.
+/// gRPC connections for fetching other servers' usage. Usage is not part of the node's status,
+/// because the node does no I/O and cannot measure its process.
 #[derive(Default)]
 pub struct UsageClients(Mutex<BTreeMap<String, Channel>>);
 

@@ -16,11 +16,12 @@ use trellis_api::{Error, ErrorCode};
 use super::Connection;
 use crate::memory::Memory;
 
-/// What a connection may hold without drawing on a pool. A larger charge is a *large* one.
+/// What a connection may hold without drawing on a pool. A charge that grows by more than this at
+/// once counts as large, and may fill only three quarters of a pool.
 pub(super) const ALLOWANCE_BYTES: usize = 64 << 10;
 /// Once a connection holds this much of a pool, even its small charges count as large.
 const FAIR_SHARE_BYTES: usize = 4 << 20;
-/// Each pool is this share of `--memory`, unless the data leaves less than that.
+/// Each pool's limit is the memory budget divided by this, or less if the data leaves little free.
 const POOL_DIVISOR: u64 = 6;
 const MIN_POOL_BYTES: u64 = 8 << 20;
 /// A charge this large shrinks the block cache at once, and not at the next measurement.
@@ -44,7 +45,7 @@ pub struct Budget {
 struct MemoryPool {
     used_bytes: AtomicUsize,
     limit_bytes: AtomicUsize,
-    /// A charge has been refused since the last call of [`Budget::take_shortages`].
+    /// Whether a charge has been refused since the last call of [`Budget::take_shortages`].
     is_short: AtomicBool,
 }
 
@@ -53,7 +54,8 @@ struct MemoryPool {
 enum Ceiling {
     Large = 3,
     Small = 4,
-    /// For memory that is already allocated, such as a reply's.
+    /// Exceeds the limit by a quarter. It is for memory that is already allocated, such as a
+    /// reply's.
     Overdraft = 5,
 }
 
@@ -64,7 +66,7 @@ impl Budget {
         budget
     }
 
-    /// Sets the pools' limits by what the data leaves of the server's memory.
+    /// Recomputes the pools' limits from the memory that would be free without the block cache.
     pub(super) fn revise(&self) {
         let most = self.memory.target_bytes() / POOL_DIVISOR;
         let limit = (self.memory.unused_bytes() / 2).min(most).max(MIN_POOL_BYTES);
@@ -96,8 +98,8 @@ impl Budget {
         self.memory.remove_requests(bytes as u64);
     }
 
-    /// No charge counts for more than this, so that the largest request that the API allows can be
-    /// served, one at a time, by a server with little memory.
+    /// The cap on one charge. A larger request is counted as this size, so that even a server with
+    /// little memory can serve the largest requests that the API allows, one at a time.
     fn largest_charge(&self, side: Side) -> usize {
         self.pools[side as usize].limit_bytes.load(Relaxed) / 2
     }
@@ -134,7 +136,8 @@ impl Charge {
         self.resize_within(bytes, None)
     }
 
-    /// Like [`Self::resize`], but waits for room. Smaller requests may get in meanwhile.
+    /// Like [`Self::resize`], but waits for room. There is no queue, so smaller requests may
+    /// overtake this one.
     pub async fn resize_waiting(&mut self, bytes: usize, patience: Duration) -> Result<(), Error> {
         let (mut give_up_at, mut pause) = (None, FIRST_PAUSE);
         while let Err(error) = self.resize(bytes) {
@@ -148,8 +151,9 @@ impl Charge {
         Ok(())
     }
 
-    /// Like [`Self::resize`], for memory that refusing a request would not save. If even the
-    /// overdraft is used up, the connection is closed, which does free it.
+    /// Like [`Self::resize`], for memory that refusing a request would not save. It may overdraw
+    /// the pool. If even the overdraft is used up, it closes the connection, which does free the
+    /// memory.
     pub fn resize_or_close(&mut self, bytes: usize) -> Result<(), Error> {
         let resized = self.resize_within(bytes, Some(Ceiling::Overdraft));
         resized.inspect_err(|_| self.connection.close("requests in flight have used all memory"))

@@ -1,5 +1,5 @@
-//! What is known of one client's connection: whether the server is working for it, waiting for it,
-//! or neither, and how much memory it holds.
+//! The state of one client's connection: whether the server is working for it, waiting for it, or
+//! neither, and how much memory it holds.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -19,7 +19,7 @@ pub struct Connection {
     pub(super) client: SocketAddr,
     pub(super) budget: Arc<Budget>,
     pub(super) allowance_used: AtomicUsize,
-    /// By [`Side`](super::Side).
+    /// The bytes that this connection holds of each pool, indexed by [`Side`](super::Side).
     pub(super) pools_used: [AtomicUsize; 2],
     state: Mutex<ConnectionState>,
     is_closing: AtomicBool,
@@ -27,11 +27,12 @@ pub struct Connection {
 }
 
 struct ConnectionState {
-    /// When the server began to wait for the head of a request. A new connection owes one.
+    /// When the server began to wait for a request's headers. For a new connection the wait starts
+    /// at once.
     head_due_since: Option<Moment>,
     /// HTTP/2 has traffic between requests, so its bytes do not show that a request has begun.
     is_http2: bool,
-    /// How many [`WorkGuard`] guards there are, and when the last one ended.
+    /// How many [`WorkGuard`]s exist. `idle_since` is when the last one was dropped.
     work: usize,
     idle_since: Moment,
     transfers: Vec<TransferState>,
@@ -54,7 +55,7 @@ pub enum Direction {
     Reply,
 }
 
-/// What a connection is doing. The earlier here, the sooner it is closed to make room.
+/// What a connection is doing. The variants are in the order in which connections are evicted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Activity {
     /// The server is waiting for the client to finish a request, or to read a reply.
@@ -86,7 +87,7 @@ impl Connection {
         }
     }
 
-    /// Notes bytes from the client. Returns whether a reply is waiting for it to read.
+    /// Records bytes read from the client. Returns whether the client has yet to read a reply.
     pub fn note_read(&self, bytes: usize) -> bool {
         let mut state = self.state.lock();
         state.moved_bytes += bytes as u64;
@@ -100,7 +101,7 @@ impl Connection {
         self.state.lock().moved_bytes += bytes as u64;
     }
 
-    /// Notes that the whole head of a request has arrived.
+    /// Records that all of a request's headers have arrived.
     pub fn note_request(&self, is_http2: bool) {
         let mut state = self.state.lock();
         (state.head_due_since, state.is_http2) = (None, is_http2);
@@ -111,7 +112,7 @@ impl Connection {
         WorkGuard(self.clone())
     }
 
-    /// Starts the clock on up to `bytes` that the client has to send or to read.
+    /// Starts timing a transfer of up to `bytes`, which the client has to send or to read.
     pub fn begin_transfer(self: &Arc<Self>, direction: Direction, bytes: usize) -> ClientTransfer {
         let mut state = self.state.lock();
         state.next_transfer += 1;
@@ -121,8 +122,8 @@ impl Connection {
         ClientTransfer { connection: self.clone(), number }
     }
 
-    /// What the connection is doing, and for how long it has kept the server waiting. A transfer is
-    /// forgiven a second for each `bytes_per_s` that has moved.
+    /// What the connection is doing, and for how long it has kept the server waiting. One second is
+    /// deducted from a transfer's time for every `bytes_per_s` bytes that have moved.
     pub(super) fn activity(&self, now: Moment, bytes_per_s: u64) -> (Activity, Duration) {
         let state = self.state.lock();
         let lags = state.transfers.iter().map(|transfer| {
@@ -136,7 +137,7 @@ impl Connection {
         }
     }
 
-    /// Asks whoever serves the connection to drop it.
+    /// Signals the task that serves the connection to drop it, and reports the reason.
     pub fn close(&self, why: &str) {
         if !self.is_closing() {
             refusals::report(Some(self.client), why);
@@ -155,7 +156,8 @@ impl Connection {
 
     /// Runs `serve` until it ends, or until the connection is to be closed.
     pub async fn unless_closed<T>(&self, serve: impl Future<Output = T>) -> Option<T> {
-        // The notification may have gone to the thread that had the connection before.
+        // Check the flag first, because the notification may have been consumed before the
+        // connection moved to this thread.
         if self.is_closing() {
             return None;
         }
@@ -167,7 +169,7 @@ impl Connection {
     }
 }
 
-/// The server is working for a connection, which is therefore not idle, until this is dropped.
+/// Marks a connection as having a request in progress, and so not idle, until this is dropped.
 pub struct WorkGuard(Arc<Connection>);
 
 impl Drop for WorkGuard {
@@ -180,7 +182,7 @@ impl Drop for WorkGuard {
     }
 }
 
-/// The server is waiting for a client until this is dropped.
+/// Marks the server as waiting for a client to send or to read, until this is dropped.
 pub struct ClientTransfer {
     connection: Arc<Connection>,
     number: u64,

@@ -1,10 +1,9 @@
 //! Bounds what clients' connections can hold: descriptors, memory and time.
 //!
-//! Every accepted socket has a [`ConnectionPermit`] until it closes, or shows that it is from
-//! another server. A newcomer is never refused. If all permits are taken, the connection that is
-//! least likely to be missed is closed for it. So no number of slow or idle sockets keeps a working
-//! client out, and they never take the descriptors that files and peers need. See
-//! journal/hostile-requests.md.
+//! Every accepted socket holds a [`ConnectionPermit`] until it closes, or turns out to be from
+//! another server. A new connection is never refused: if all permits are taken, a slow or idle
+//! connection is evicted instead. So no number of slow or idle sockets keeps a working client out,
+//! and they never take the descriptors that files and peers need. See journal/hostile-requests.md.
 
 mod budget;
 mod connection;
@@ -29,18 +28,22 @@ pub use self::watched::Watched;
 use crate::clock::now;
 
 /// How long a client may keep the server waiting for a request, or with a reply unread. A transfer
-/// gets another second for each [`SLOWEST_BYTES_PER_S`] that has moved.
+/// gets another second for every [`SLOWEST_BYTES_PER_S`] bytes that have moved.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
 const SLOWEST_BYTES_PER_S: u64 = 32 << 10;
-/// The same, for a connection that holds memory that other requests are waiting for.
+/// The stricter time-out and rate for a connection that holds memory from a pool that has run
+/// short.
 const URGENT_TIMEOUT: Duration = Duration::from_secs(1);
 const URGENT_BYTES_PER_S: u64 = 1 << 20;
-/// A client whose host has vanished closes nothing, so idle connections are closed for it.
+/// How long a connection may be idle before it is closed. A client whose host has vanished never
+/// closes its end.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 const SWEEP_EVERY: Duration = Duration::from_millis(250);
-/// How many connections may be on their way to being closed before the listener waits for them.
+/// How many evicted connections may still be open before the listener stops accepting and waits for
+/// them to close.
 const CLOSING_PERMITS: usize = 16;
-/// A connection's buffers and allowance come to about a quarter of this at most.
+/// A server has at most one permit for this much of its memory budget. A connection's buffers and
+/// allowance come to about a quarter of this at most.
 const MEMORY_PER_PERMIT: u64 = 512 << 10;
 
 /// All connections that have a permit.
@@ -94,12 +97,14 @@ impl Connections {
         ConnectionPermit { connection, connections: self.clone(), number, _descriptor: descriptor }
     }
 
-    /// Closes a connection because the process has run out of descriptors all the same.
+    /// Evicts a connection when `accept` fails, as it does if the process runs out of descriptors
+    /// despite the permits.
     pub fn free_a_descriptor(&self) {
         self.table.lock().evict(now());
     }
 
-    /// Runs for ever, and closes the connections that have had their time.
+    /// Runs for ever. It periodically recomputes the pools' limits, and closes the connections that
+    /// have timed out.
     pub async fn keep_time(self: Arc<Self>) {
         loop {
             tokio::time::sleep(SWEEP_EVERY).await;
@@ -132,12 +137,14 @@ impl Connections {
 }
 
 impl ConnectionTable {
-    /// Closes a connection of the address that has the most, so that one client's flood displaces
-    /// only its own. Of those it takes the one that has kept the server waiting longest: one in the
-    /// middle of a transfer first, then an idle one, and last one that is being worked for.
+    /// Evicts a connection from the IP address that has the most, so that a flooding client
+    /// displaces only its own. It prefers a connection in the middle of a transfer, then an idle
+    /// one, and last one with a request in progress. Within each class it takes the one that has
+    /// been in that state longest.
     ///
-    /// Every new connection begins as a transfer. So while transfers are few they are taken last, or
-    /// each newcomer to a table full of idle connections would only displace the one before it.
+    /// The exception is that transfers come last while they are at most about a quarter of the
+    /// address's connections. Every new connection begins as a transfer, so in a table full of idle
+    /// connections each new one would otherwise evict the one before it.
     fn evict(&mut self, now: Moment) {
         let Some(crowd) = self.by_address.values().max_by_key(|crowd| crowd.len()) else { return };
         let activity = |connection: &Connection| connection.activity(now, SLOWEST_BYTES_PER_S);

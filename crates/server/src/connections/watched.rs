@@ -1,4 +1,5 @@
-//! A client's socket, which tells its [`Connection`] how many bytes move.
+//! A wrapper for a client's socket, which reports to the [`Connection`] how many bytes are read and
+//! written.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -11,8 +12,9 @@ use super::{Charge, Connection, Side};
 
 pub struct Watched<S> {
     socket: S,
-    /// A stream's requests are not handled while its last reply is unread. HTTP/2 buffers them
-    /// meanwhile, up to its flow-control window, so they are charged for here.
+    /// The charge for requests that HTTP/2 has buffered. A stream's requests are not handled while
+    /// the client leaves its last reply unread, so they pile up to the size of the flow-control
+    /// window.
     buffered: Charge,
     window_bytes: usize,
 }

@@ -1,4 +1,4 @@
-//! What the servers of an import say to each other, and the connections that carry it.
+//! The commands that the servers of an import send each other, and the connections that carry them.
 
 use std::time::Duration;
 
@@ -17,7 +17,8 @@ use crate::Handle;
 /// Leaves ample room for a batch of rows, or for the sizes of all cells.
 pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
-/// A stage may take any time, so only unanswered pings tell that a server is frozen or gone.
+/// How often to send an HTTP/2 ping. A stage has no time-out, so only unanswered pings reveal that
+/// a server is frozen or gone.
 const PING_INTERVAL: Duration = Duration::from_secs(2);
 const PING_TIMEOUT: Duration = Duration::from_secs(30);
 const WINDOW_BYTES: u32 = 4 << 20;
@@ -53,12 +54,12 @@ pub enum BuildTask {
     Write,
     /// Answered with a [`WorkDone`].
     Report,
-    /// The records are the message's body.
+    /// Delivers records from another builder. They are in the message's body.
     Accept {
         payload: Payload,
         runs: Vec<(u32, u32)>,
     },
-    /// Answered with the bare codes.
+    /// Answered with the raw bytes of the codes.
     Codes(Vec<Wanted>),
 }
 
@@ -96,12 +97,13 @@ impl ImportConnection {
             .initial_connection_window_size(4 * WINDOW_BYTES)
             .max_frame_size(256 << 10)
             .connect_lazy();
-        // A reply is as large as what was asked for, which may be a huge cell's codes.
+        // Replies get no size limit, because one may hold all the codes of a huge cell.
         let stub = ImportClient::new(channel).max_decoding_message_size(usize::MAX);
         Ok(Self { server, collection, stub })
     }
 
-    /// Never repeats a command, because most must not be carried out twice.
+    /// Sends a command, and returns the body of the reply. It never retries, because most commands
+    /// are not idempotent.
     pub async fn call(&self, command: &ImportCommand, body: Bytes) -> Result<Bytes, Error> {
         let message = BuildMessage {
             import: self.collection.0,

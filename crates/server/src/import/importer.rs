@@ -10,7 +10,8 @@ use trellis_api::proto::import_step::Step;
 use trellis_api::proto::{ImportEvent, ImportProgress, ImportStage, ImportStep};
 use trellis_api::{Error, unpack_vector};
 
-/// An importer says something every few seconds, so one that is silent for this long is gone.
+/// An importer sends a heartbeat every few seconds, so one that is silent for this long is taken to
+/// be gone.
 const SILENCE_LIMIT: Duration = Duration::from_secs(30);
 
 pub type Events = mpsc::Sender<Result<ImportEvent, Status>>;
@@ -20,7 +21,7 @@ pub struct Importer {
     events: Events,
 }
 
-/// Rows from all over the data. `vectors` holds one for each id.
+/// A sample of rows from the whole of the data. `vectors` holds a vector for each id.
 #[derive(Default)]
 pub struct RowSample {
     pub ids: Vec<u64>,
@@ -28,7 +29,8 @@ pub struct RowSample {
 }
 
 impl Importer {
-    /// Also returns the future that listens. It must be polled, and ends when the importer is gone.
+    /// Also returns the future that reads the importer's stream. The caller must poll it. It
+    /// resolves, with the reason, when the importer is gone.
     pub fn new(
         mut stream: Streaming<ImportStep>,
         events: Events,
@@ -39,7 +41,8 @@ impl Importer {
                 match timeout(SILENCE_LIMIT, stream.message()).await {
                     Ok(Ok(Some(ImportStep { step: Some(Step::Alive(_)) | None }))) => {}
                     Ok(Ok(Some(ImportStep { step: Some(step) }))) => {
-                        // Only an importer that speaks out of turn is kept waiting here.
+                        // The channel stays full only if the importer has sent steps that the
+                        // orchestrator is not expecting.
                         if !matches!(timeout(SILENCE_LIMIT, sender.send(step)).await, Ok(Ok(()))) {
                             return out_of_turn();
                         }
@@ -58,11 +61,13 @@ impl Importer {
     }
 
     pub async fn tell(&self, event: Event) {
-        // If the importer has gone, the listener ends the import.
+        // A failed send is ignored: if the importer has gone, the future from `new` ends the
+        // import.
         let _ = self.events.send(Ok(ImportEvent { event: Some(event) })).await;
     }
 
-    /// Progress is not worth waiting for, so it is dropped if the importer is slow to read.
+    /// Reports progress. The report is dropped if the importer is slow to read, so that it never
+    /// delays the import.
     pub fn show(&self, stage: ImportStage, done: u64, total: u64) {
         let progress = ImportProgress { stage: stage.into(), done: done.min(total), total };
         let _ = self.events.try_send(Ok(ImportEvent { event: Some(Event::Progress(progress)) }));
@@ -81,7 +86,8 @@ impl Importer {
             if vectors.len() != batch.ids.len() * dim {
                 return Err(Error::invalid(format!("send {dim} floats for each id")));
             }
-            // "About" that many rows is allowed, and more than that is ignored.
+            // The importer may send more rows than were asked for. Batches that arrive once there
+            // are enough are ignored.
             if (sample.ids.len() as u64) < rows {
                 sample.ids.extend(batch.ids);
                 sample.vectors.extend(vectors);

@@ -1,8 +1,8 @@
 //! Bulk import. The server that the importer calls is the `orchestrator`: it plans the collection,
-//! takes every server's `worker` through the stages of the build, and publishes.
+//! takes every server's `worker` through the stages of the build, and publishes the collection.
 //!
-//! Nothing is resumed. If any server that takes part fails, or the importer does, the collection
-//! is dropped from the metadata, and each server clears up when it sees that.
+//! Nothing is resumed. If any server that takes part fails, or the importer does, the collection is
+//! dropped from the metadata, and each server clears up when it sees the drop.
 
 mod commands;
 mod importer;
@@ -45,7 +45,7 @@ impl Import for Imports {
         request: Request<Streaming<ImportStep>>,
     ) -> Result<Response<BoxStream<ImportEvent>>, Status> {
         let (events, mut queued) = mpsc::channel(16);
-        tokio::spawn(orchestrator::conduct(self.handle.clone(), request.into_inner(), events));
+        tokio::spawn(orchestrator::orchestrate(self.handle.clone(), request.into_inner(), events));
         Ok(Response::new(Box::pin(stream::poll_fn(move |context| queued.poll_recv(context)))))
     }
 

@@ -24,8 +24,9 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 const LATECOMER_TIMEOUT: Duration = Duration::from_secs(3);
 const ABORT_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Ends with the importer told the outcome, and with the collection either published or gone.
-pub async fn conduct(handle: Handle, steps: Streaming<ImportStep>, events: Events) {
+/// Runs one import, and sends the outcome to the importer. Afterwards the collection is either
+/// published or gone.
+pub async fn orchestrate(handle: Handle, steps: Streaming<ImportStep>, events: Events) {
     let (importer, gone) = Importer::new(steps, events.clone());
     let mut orchestrator = Orchestrator { handle, importer, reserved: None };
     let outcome = tokio::select! {
@@ -36,7 +37,8 @@ pub async fn conduct(handle: Handle, steps: Streaming<ImportStep>, events: Event
         Ok(imported) => orchestrator.importer.tell(Event::Imported(imported)).await,
         Err(error) => {
             tracing::warn!(%error, "an import failed");
-            // Dropping the reservation began the abort. A retry should find the name free.
+            // Dropping the reservation began the abort. Wait for it to finish, so that a retry
+            // finds the name free.
             if let Some(collection) = orchestrator.reserved {
                 let _ = timeout(ABORT_TIMEOUT, orchestrator.handle.import_ended(collection)).await;
             }
@@ -51,9 +53,9 @@ struct Orchestrator {
     reserved: Option<CollectionId>,
 }
 
-/// A server that takes part.
+/// A server that takes part in the import.
 struct Participant {
-    line: ImportConnection,
+    connection: ImportConnection,
     url: String,
     zone: Option<String>,
 }
@@ -97,9 +99,11 @@ impl Orchestrator {
         Ok(Imported { rows, partitions })
     }
 
-    /// The servers that are up. They must be enough to keep each partition as often as is promised.
+    /// The servers that are up and not draining. Fails if they are too few to give each partition
+    /// its full number of replicas.
     async fn members(&self, collection: CollectionId) -> Result<Vec<Participant>, Error> {
-        // A server that is left out gets none of the collection, so a brief silence is forgiven.
+        // Wait briefly for silent servers, because a server that is left out gets none of the
+        // collection.
         let (registered, asked) =
             (self.handle.metadata().map_err(from_node)?.servers.len(), Instant::now());
         while self.handle.view().loads.len() < registered && asked.elapsed() < LATECOMER_TIMEOUT {
@@ -108,8 +112,8 @@ impl Orchestrator {
         let (metadata, view) = (self.handle.metadata().map_err(from_node)?, self.handle.view());
         let member = |(&id, server): (&ServerId, &trellis_cluster::ServerMetadata)| {
             let url = self.handle.transport().url(&server.endpoint);
-            let line = ImportConnection::new(&self.handle, collection, id, &url)?;
-            Ok(Participant { line, url, zone: server.zone.clone() })
+            let connection = ImportConnection::new(&self.handle, collection, id, &url)?;
+            Ok(Participant { connection, url, zone: server.zone.clone() })
         };
         let up = metadata.servers.iter().filter(|(id, _)| view.loads.contains_key(id));
         let up = up.filter(|(id, _)| !metadata.draining.contains(id));
@@ -133,7 +137,7 @@ impl Orchestrator {
         let Plan { router, owners, placement } = plan;
         reservation.lay_out(&router, owners.clone(), placement.clone()).await.map_err(from_node)?;
         let servers =
-            members.iter().map(|member| (member.line.server, member.url.clone())).collect();
+            members.iter().map(|member| (member.connection.server, member.url.clone())).collect();
         command_all(members, &ImportCommand::Begin(ImportSpec { owners, placement, servers }))
             .await
             .map(drop)
@@ -147,7 +151,7 @@ async fn plan(
     members: &[Participant],
 ) -> Result<Plan, Error> {
     let zones: Vec<_> =
-        members.iter().map(|member| (member.line.server, member.zone.clone())).collect();
+        members.iter().map(|member| (member.connection.server, member.zone.clone())).collect();
     let plan = move || {
         let zones: Vec<_> = zones.iter().map(|(id, zone)| (*id, zone.as_deref())).collect();
         Plan::new(schema, shape, &sample.ids, &sample.vectors, &zones)
@@ -182,7 +186,8 @@ impl StageRunner<'_> {
         self.watch(stage, command_all(self.members, &ImportCommand::Work(task))).await
     }
 
-    /// Waits for `work`. Asking for progress meanwhile also notices a server that has failed.
+    /// Waits for `work`, and meanwhile polls the workers and reports their progress. The polling
+    /// also detects a server that has failed.
     async fn watch<T>(
         &self,
         stage: ImportStage,
@@ -221,12 +226,12 @@ async fn command_all(
     members: &[Participant],
     command: &ImportCommand,
 ) -> Result<Vec<Bytes>, Error> {
-    let call = async |Participant { line, .. }: &Participant| {
-        line.call(command, Bytes::new()).await.map_err(|error| {
+    let call = async |Participant { connection, .. }: &Participant| {
+        connection.call(command, Bytes::new()).await.map_err(|error| {
             if error.code.blames_request() {
                 return error;
             }
-            let server = line.server;
+            let server = connection.server;
             Error::new(
                 error.code,
                 format!("the import failed on server {server}, so run it again: {error}"),

@@ -22,11 +22,12 @@ use super::commands::{BuildTask, ImportCommand, ImportConnection, ImportSpec, Wo
 use crate::api::from_node;
 use crate::{Handle, MemoryLoan};
 
-/// Searches of other collections go on during an import, and should hardly notice it.
+/// Import threads run at low priority, so that they hardly slow the searches of other collections.
 const NICENESS: i32 = 10;
-/// With less, a build would crawl. A server that is this short of memory overdraws it.
+/// The least memory that a build gets, even if the server then exceeds its budget. With less, a
+/// build would be far too slow.
 const MIN_MEMORY_BYTES: usize = 64 << 20;
-/// How many of other builders' requests may each hold a thread and a buffer.
+/// How many requests from other builders are served at once. Each holds a thread and a buffer.
 const REQUESTS_AT_ONCE: usize = 8;
 
 pub struct Worker {
@@ -38,19 +39,20 @@ pub struct Worker {
     loan: Mutex<Option<MemoryLoan>>,
 }
 
-/// The builder, and its way to the others.
+/// This server's builder, and its connections to the other builders.
 struct RemoteBuilders {
     me: ServerId,
     builder: Builder,
-    lines: BTreeMap<ServerId, ImportConnection>,
+    connections: BTreeMap<ServerId, ImportConnection>,
     runtime: tokio::runtime::Handle,
-    /// Dropping this ends the thread that drives the lines.
+    /// Dropping this ends the thread that drives the connections.
     _stop: oneshot::Sender<()>,
 }
 
-/// What a server can set aside for an import.
+/// How much memory this server can give to an import's builder.
 pub fn memory_bytes(handle: &Handle) -> usize {
-    // The rest is for the allocator's slack, and for messages in flight.
+    // Three fifths of the spare memory. The rest is for the allocator's slack, and for messages in
+    // flight.
     (handle.spare_memory_bytes() as usize / 5 * 3).max(MIN_MEMORY_BYTES)
 }
 
@@ -62,7 +64,7 @@ pub fn pool(most: usize) -> Result<ThreadPool, Error> {
         .num_threads(threads.min(most))
         .thread_name(|_| "import".into())
         .start_handler(|_| {
-            // On Linux this concerns the calling thread alone. A refusal does no harm.
+            // On Linux this affects only the calling thread. A failure does no harm.
             let _ = rustix::process::nice(NICENESS);
         });
     pool.build().map_err(no_thread)
@@ -91,11 +93,13 @@ impl Worker {
         }
         let schema = layout.space.schema();
         let memory_bytes = memory_bytes(&handle);
-        // Servers that share a host have few search threads each, and all build at the same time.
+        // Size the pool by the search threads and not by the cores, because servers that share a
+        // host all build at the same time.
         let pool = pool(Builder::most_threads(schema.dim, memory_bytes).min(2 * handle.threads()))?;
         let loan = Mutex::new(Some(handle.borrow_memory(handle.spare_memory_bytes())));
 
-        // Gigabytes of codes come in over the lines, so they get a thread that serves no searches.
+        // Gigabytes of codes come in over the connections to other builders, so those connections
+        // get a thread that serves no searches.
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .build()
@@ -104,11 +108,11 @@ impl Worker {
         let (_stop, stopped) = oneshot::channel();
         let drive = move || drop(driver.block_on(stopped));
         thread::Builder::new().name("import-lines".into()).spawn(drive).map_err(no_thread)?;
-        let line = |(server, url): &(ServerId, String)| {
+        let connection = |(server, url): &(ServerId, String)| {
             let _entered = runtime.enter();
             Ok((*server, ImportConnection::new(&handle, collection, *server, url)?))
         };
-        let lines = spec.servers.iter().map(line).collect::<Result<_, Error>>()?;
+        let connections = spec.servers.iter().map(connection).collect::<Result<_, Error>>()?;
 
         let plan =
             Plan { router: layout.router.clone(), owners: spec.owners, placement: spec.placement };
@@ -117,7 +121,7 @@ impl Worker {
         let builders = Arc::new(RemoteBuilders {
             me,
             builder: on_pool(&pool, open).await?,
-            lines,
+            connections,
             runtime,
             _stop,
         });
@@ -130,7 +134,7 @@ impl Worker {
         self.stage(move |builders| builders.builder.route(&rows.ids, &vectors, builders)).await
     }
 
-    /// Returns the body of the answer.
+    /// Performs a task, and returns the body of the reply.
     pub async fn perform(&self, task: BuildTask, body: Bytes) -> Result<Vec<u8>, Error> {
         let nothing = |()| Vec::new();
         match task {
@@ -151,7 +155,8 @@ impl Worker {
         }
     }
 
-    /// Makes a stage that is still running give up, so that the builder's files and memory go.
+    /// Cancels any stage that is still running, so that the builder's files and memory are
+    /// released.
     pub fn stop(&self) {
         self.builders.builder.cancel();
     }
@@ -179,7 +184,8 @@ impl Worker {
         on_pool(&self.pool, move || work(&builders)).await
     }
 
-    /// Answers another builder. The pool cannot, since all of it may be waiting for that builder.
+    /// Serves another builder's request on a blocking thread. Using the pool could deadlock, since
+    /// all of its threads may be waiting for that builder.
     async fn serve<T: Send + 'static>(
         &self,
         work: impl FnOnce(&Builder) -> trellis_import::Result<T> + Send + 'static,
@@ -194,8 +200,9 @@ impl Worker {
 impl RemoteBuilders {
     fn ask(&self, server: ServerId, task: BuildTask, body: Bytes) -> trellis_import::Result<Bytes> {
         let failed = |reason: String| trellis_import::Error::Peer { server, reason };
-        let line = self.lines.get(&server).ok_or_else(|| failed("it takes no part".into()))?;
-        let answer = self.runtime.block_on(line.call(&ImportCommand::Work(task), body));
+        let connection =
+            self.connections.get(&server).ok_or_else(|| failed("it takes no part".into()))?;
+        let answer = self.runtime.block_on(connection.call(&ImportCommand::Work(task), body));
         answer.map_err(|error| failed(error.message))
     }
 }

@@ -1,16 +1,17 @@
-//! How messages are laid on a connection between two servers' control threads.
+//! The framing of messages on a connection between two servers' control threads.
 //!
 //! Each direction opens with [`GREETING`], and then carries frames: a length of four bytes,
 //! little-endian, and that many bytes, of which the last four are a checksum.
 
 use bytes::{Buf, Bytes, BytesMut};
 
-/// No HTTP request begins with this byte.
+/// The first byte of a connection between control threads. No HTTP request begins with it.
 pub const PEER_PREFIX: u8 = 0xF7;
 /// The last byte is the version of the framing. Servers that differ in it cannot talk at all, so it
 /// must not change. Each message carries its own format version.
 pub const GREETING: [u8; 4] = [PEER_PREFIX, b'T', b'R', 6];
-/// Far above any honest message. The largest is the metadata.
+/// The largest frame that is accepted. It is far above the largest real message, which is the
+/// metadata.
 const MAX_FRAME_BYTES: usize = 64 << 20;
 const CHECKSUM_BYTES: usize = 4;
 
@@ -26,7 +27,8 @@ pub enum Violation {
     Checksum,
 }
 
-/// A greeting's last byte is its protocol's version. Servers that differ in it exchange nothing.
+/// Checks a peer's greeting, and distinguishes a different framing version, in the last byte, from
+/// a caller that is not a Trellis server.
 pub fn check_greeting(received: [u8; 4], expected: [u8; 4]) -> Result<(), Violation> {
     match (received, expected) {
         _ if received == expected => Ok(()),
@@ -41,13 +43,14 @@ pub fn encode(message: &[u8], into: &mut BytesMut) {
     into.extend_from_slice(&checksum(message));
 }
 
-/// Servers believe what their peers say, and TCP's own checksum lets one damaged packet in 65,536
-/// through. One that got into a Raft log would be damaged on every replica for good.
+/// A message's CRC-32. TCP's own checksum lets one damaged packet in 65,536 through, and servers
+/// trust their peers' messages. Damage that got into a Raft log would stay on every replica for
+/// good.
 pub fn checksum(message: &[u8]) -> [u8; CHECKSUM_BYTES] {
     crc32fast::hash(message).to_le_bytes()
 }
 
-/// The message in a frame that ends in its [`checksum`].
+/// Checks the [`checksum`] at the end of a frame, and returns the message before it.
 pub fn verify(frame: &[u8]) -> Result<&[u8], Violation> {
     match frame.split_last_chunk() {
         Some((message, &given)) if given == checksum(message) => Ok(message),
@@ -55,7 +58,8 @@ pub fn verify(frame: &[u8]) -> Result<&[u8], Violation> {
     }
 }
 
-/// Cuts a stream into frames. It allocates for bytes that have arrived, never for a mere length.
+/// Splits a byte stream into frames. It allocates only for bytes that have arrived, never for the
+/// length that a frame claims.
 #[derive(Default)]
 pub struct Decoder {
     greeted: bool,

@@ -14,43 +14,48 @@ use super::frame::{self, Decoder};
 use crate::refusals;
 use crate::transport::Transport;
 
-/// Beyond this, messages are dropped. The protocols above repeat what matters.
+/// Messages are dropped while this much is queued. The protocols above retransmit whatever matters.
 const MAX_QUEUED_BYTES: usize = 4 << 20;
 /// A buffer larger than this is given back once it is empty.
 const KEPT_BUFFER_BYTES: usize = 64 << 10;
-/// Shorter than the kernel's second try, so that a healed network is noticed sooner than by it.
+/// Shorter than the second after which the kernel first retransmits a SYN, so that redialling
+/// notices a healed network sooner than the kernel would.
 const DIAL_TIMEOUT: Duration = Duration::from_millis(800);
-/// Left alone, TCP backs off for minutes across a cut, and stays silent long after it has healed.
+/// `TCP_USER_TIMEOUT`: a connection is closed if data stays unacknowledged for this long. Otherwise
+/// TCP backs off for minutes while the network is cut, and stays silent long after it has healed.
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_millis(1500);
 /// How long a connection may be idle before the kernel asks whether its peer is there.
 const KEEPALIVE_AFTER: Duration = Duration::from_secs(30);
 
-/// Names a process. Unlike an address, it cannot be claimed by two that were set up alike.
+/// A random number that identifies a server's process. Unlike an address, it differs even between
+/// two processes with the same configuration.
 pub type Nonce = u64;
 
 pub struct PeerLink {
-    /// Absent while it is being dialled.
+    /// `None` while the connection is being dialled.
     socket: Option<Socket>,
     queue: BytesMut,
     decoder: Decoder,
-    /// The other end's first frame, once that has come.
+    /// `None` until the other end's first frame has arrived, and then the nonce in that frame, if
+    /// it had one.
     introduction: Option<Option<Nonce>>,
 }
 
 impl PeerLink {
-    /// Its first frame shows `nonce`, or is empty.
+    /// A link with the greeting and the first frame already queued. That frame holds `nonce`, or is
+    /// empty if there is none.
     pub fn new(nonce: Option<Nonce>) -> Self {
         let mut queue = BytesMut::from(&frame::GREETING[..]);
         frame::encode(nonce.map(Nonce::to_le_bytes).as_slice().as_flattened(), &mut queue);
         Self { socket: None, queue, decoder: Decoder::default(), introduction: None }
     }
 
-    /// The nonce that the other end has shown.
+    /// The nonce that the other end has sent.
     pub fn peer(&self) -> Option<Nonce> {
         self.introduction?
     }
 
-    /// Queues a message, or drops it.
+    /// Queues a message, or drops it if the queue is full.
     pub fn push(&mut self, message: &[u8]) {
         if self.queue.len() < MAX_QUEUED_BYTES {
             frame::encode(message, &mut self.queue);
@@ -85,7 +90,8 @@ impl PeerLink {
 
     /// Delivers what has arrived. Returns whether the connection is still good.
     ///
-    /// It reads on any event, because TLS may hold the first messages before the socket is polled.
+    /// It reads on any readiness event, because the TLS session may have buffered the first
+    /// messages before the socket was registered for polling.
     pub fn read(
         &mut self,
         ready: &Readiness,
@@ -105,7 +111,8 @@ impl PeerLink {
                         refusals::report(socket.tcp.peer_addr().ok(), violation);
                         return false;
                     }
-                    // A short read has emptied the socket, and saves the call that would say so.
+                    // A short read shows that the socket is empty, which saves a further read that
+                    // would only return `WouldBlock`.
                     let is_emptied = len < buffer.len() && socket.short_read_empties();
                     if is_emptied && !ready.is_read_closed() {
                         return true;
@@ -142,7 +149,8 @@ pub fn dial(endpoint: &str, transport: &Transport) -> io::Result<Socket> {
     Ok(Socket::new(stream, tls.map(Into::into)))
 }
 
-/// A peer that is down is reported elsewhere. One that disagrees about certificates is not.
+/// Reports TLS errors, such as a rejected certificate. Other errors mean that the peer is down,
+/// which is reported elsewhere.
 fn report_if_refused(peer: Option<SocketAddr>, error: &io::Error) {
     if error.get_ref().is_some_and(|cause| cause.is::<rustls::Error>()) {
         refusals::report(peer, error);

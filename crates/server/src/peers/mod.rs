@@ -1,9 +1,10 @@
 //! The control thread's connections to other servers.
 //!
-//! A server dials every peer that it writes to, and so learns who is really at that address. Once
-//! two have dialled each other, both write to the connection of the one with the lower nonce, so
-//! that TCP's acknowledgements ride on messages. Blobs have connections of their own, so that a
-//! heartbeat never queues behind one. All that a turn sends to a peer goes out in one write.
+//! A server dials every peer that it writes to, and so learns the nonce of the process that is
+//! really at that address. Once two servers have dialled each other, both write to the connection
+//! that the one with the lower nonce dialled, so that TCP's acknowledgements are piggybacked on
+//! messages. Blobs have connections of their own, so that a heartbeat never queues behind a blob.
+//! All that a turn sends to a peer goes out in one write.
 
 pub mod frame;
 mod link;
@@ -28,20 +29,22 @@ use crate::refusals;
 use crate::transport::Transport;
 
 const READ_BYTES: usize = 256 << 10;
-/// Each way, two for each server of the largest cluster, and room for those that are dying.
+/// The limit on dialled connections, and separately on accepted ones. It allows two for each server
+/// of the largest cluster, with room for connections that are closing.
 const MAX_CONNECTIONS: usize = 4096;
 /// An accepted connection is closed after this much silence, unless it is known to be a peer's.
 const STRANGER_TIMEOUT: Duration = Duration::from_secs(30);
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
 
-/// How things stand with an address that this server has dialled.
+/// The state of this server's connection to an address that it has dialled.
 enum DialState {
     Linked(Token),
     Closed { dial_at: Instant },
 }
 
-/// When an accepted connection last brought a message, or else when it was accepted. Of two, the
-/// lesser is closed first.
+/// When an accepted connection last brought a message, or else when it was accepted. The order is
+/// that of eviction: connections that have never brought a message come first, and then those that
+/// have been silent longest.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Silence {
     has_spoken: bool,
@@ -57,9 +60,11 @@ pub struct PeerConnections {
     links: FxHashMap<Token, PeerLink>,
     routes: FxHashMap<(Endpoint, Channel), DialState>,
     accepted: BTreeMap<Token, Silence>,
-    /// Without TLS anyone can connect as a peer, so these get only a quarter of the descriptors.
+    /// The limit on accepted connections. Without TLS anyone can connect as a peer, so they get at
+    /// most a quarter of the descriptors.
     max_accepted: usize,
-    /// The latest connection from each peer with a lower nonce.
+    /// For each peer with a lower nonce, the latest connection that it dialled. This server writes
+    /// to that connection instead of its own.
     shared: FxHashMap<Nonce, Token>,
     unflushed: BTreeSet<Token>,
     buffer: Vec<u8>,
@@ -89,7 +94,7 @@ impl PeerConnections {
         }
     }
 
-    /// Queues a message for the next [`Self::flush`]. It may be lost.
+    /// Queues a message for the next [`Self::flush`]. Delivery is not guaranteed.
     pub fn send(&mut self, to: Endpoint, channel: Channel, message: &[u8]) {
         let Some(own) = self.route(to, channel) else { return };
         let peer = self.links[&own].peer().filter(|_| channel == Channel::Control);
@@ -109,7 +114,8 @@ impl PeerConnections {
         count
     }
 
-    /// This server's own link to an address, which is dialled if it is time to.
+    /// This server's own link to an address. If there is none it dials one, unless the last link
+    /// closed too recently.
     fn route(&mut self, to: Endpoint, channel: Channel) -> Option<Token> {
         match self.routes.get(&(to.clone(), channel)) {
             Some(&DialState::Linked(token)) => return Some(token),
@@ -136,7 +142,8 @@ impl PeerConnections {
         }
     }
 
-    /// If there are too many connections, the stranger that has said least makes room.
+    /// Takes an incoming connection. At the limit, it first closes the quietest of the
+    /// [`Self::strangers`].
     pub fn accept(&mut self, socket: Socket) {
         if self.accepted.len() >= self.max_accepted {
             let quietest = self.strangers().min_by_key(|&(_, silence)| silence);
@@ -152,7 +159,9 @@ impl PeerConnections {
         }
     }
 
-    /// A peer that only sends blobs, or asks to join, dials again when it next has something to say.
+    /// Closes the [`Self::strangers`] that have been silent for too long. That does no harm to a
+    /// real peer that only sends blobs or asks to join, because it dials again for its next
+    /// message.
     pub fn close_silent_strangers(&mut self, now: Instant) {
         let silent = self.strangers().filter(|(_, silence)| silence.since + STRANGER_TIMEOUT < now);
         for (token, _) in silent.collect::<Vec<_>>() {
@@ -160,8 +169,9 @@ impl PeerConnections {
         }
     }
 
-    /// The accepted connections, less those that show the nonce of a peer that this server has
-    /// dialled. Those may rightly be silent, since two servers write to only one of their two.
+    /// The accepted connections that are not known to be from a peer, because their nonce is not
+    /// that of any server that this one has dialled. A known peer's connection may rightly be
+    /// silent, since two servers use only one of their two connections.
     fn strangers(&self) -> impl Iterator<Item = (Token, Silence)> {
         let dialled = self.links.iter().filter(|(token, _)| !self.accepted.contains_key(token));
         let known: BTreeSet<Nonce> = dialled.filter_map(|(_, link)| link.peer()).collect();

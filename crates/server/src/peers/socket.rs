@@ -15,7 +15,7 @@ pub struct Socket {
 }
 
 impl Socket {
-    /// `tls` has finished its handshake.
+    /// `tls`, if given, must have finished its handshake.
     pub fn new(tcp: std::net::TcpStream, tls: Option<Connection>) -> Self {
         Self { tcp: TcpStream::from_std(tcp), tls: tls.map(Box::new) }
     }
@@ -54,7 +54,7 @@ impl Read for Socket {
 }
 
 impl Write for Socket {
-    /// What this takes may not leave until the next write or flush.
+    /// Under TLS, the bytes that this accepts may stay buffered until the next write or flush.
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.flush()?;
         match &mut self.tls {

@@ -33,7 +33,8 @@ const MAX_QUEUED: usize = 16_384;
 const BACKGROUND_WAIT: Duration = Duration::from_millis(20);
 const MAX_SLEEP: Duration = Duration::from_secs(60);
 
-/// A read, and whether it was the one to ask the disk for its block.
+/// A read's id, and whether it was the first to request its block from the disk. Later reads of the
+/// block share that I/O.
 pub(super) type ReadTag = (RecordReadId, bool);
 
 pub(super) struct Driver {
@@ -49,15 +50,15 @@ pub(super) struct Driver {
     report: Arc<Mutex<DriverReport>>,
     /// `None` until the server has joined a cluster.
     joined: Option<(Engine, Links)>,
-    /// Walks to be made, with when each arrived. The one that can wait the least comes first.
+    /// The events that start a walk, each with its arrival time. They are ordered by the latest
+    /// time at which each can afford to start.
     queue: BTreeMap<(Moment, u64), (SearcherEvent, Moment)>,
     enqueued: u64,
-    /// The walks of linking and of shadow searches wait apart. A bulk load sends as many as the
-    /// thread can make, and clients' searches would otherwise queue behind them, or be turned away
-    /// for the wait.
+    /// A separate queue for the walks of linking and of shadow searches. A bulk load sends as many
+    /// as the thread can run, so in one queue they would delay clients' searches or get them shed.
     background_queue: VecDeque<(SearcherEvent, Moment)>,
     answers: FxHashMap<SearchTicket, Callback<Result<Answer, SearchError>>>,
-    wirings: FxHashMap<SearchTicket, Callback<Option<Vec<LinkCandidate>>>>,
+    linkings: FxHashMap<SearchTicket, Callback<Option<Vec<LinkCandidate>>>>,
 }
 
 impl Driver {
@@ -70,7 +71,7 @@ impl Driver {
         report: Arc<Mutex<DriverReport>>,
     ) -> Self {
         let serve_api = (setup.api)(searchers[usize::from(thread)].clone());
-        let (joined, queue, enqueued, answers, wirings) = Default::default();
+        let (joined, queue, enqueued, answers, linkings) = Default::default();
         Self {
             thread,
             setup,
@@ -86,12 +87,12 @@ impl Driver {
             enqueued,
             background_queue: VecDeque::new(),
             answers,
-            wirings,
+            linkings,
         }
     }
 
     pub async fn run(mut self, mut inbox: UnboundedReceiver<(SearcherEvent, Moment)>) {
-        let reads = recall_monitor(&self.reader).expect("a reader can be polled");
+        let reads = register_reader(&self.reader).expect("a reader can be polled");
         let (mut timer, mut timer_at) = (pin!(sleep(MAX_SLEEP)), Moment::NEVER);
         let mut events = Vec::new();
         loop {
@@ -110,7 +111,8 @@ impl Driver {
                 events.extend(std::iter::from_fn(|| inbox.try_recv().ok()));
             }
             let wake = self.turn(events.drain(..));
-            // Waking early is harmless, so the timer is seldom touched.
+            // Reset the timer only if it has fired or must fire sooner. Waking too early is
+            // harmless.
             if wake < timer_at || timer.is_elapsed() {
                 timer_at = wake;
                 timer.as_mut().reset(Instant::now() + (wake - now()).min(MAX_SLEEP));
@@ -140,7 +142,7 @@ impl Driver {
                 (SearcherEvent::Search { reply, .. }, _) if self.queue.len() >= MAX_QUEUED => {
                     reply(Err(SearchError::Overloaded));
                 }
-                // Its coordinator will send another.
+                // Drop the message. If it is a baton, its coordinator will send another copy.
                 (SearcherEvent::Message(_), _) if self.queue.len() >= 2 * MAX_QUEUED => {}
                 (event, Some(affordable)) => {
                     self.enqueued += 1;
@@ -217,10 +219,12 @@ impl Driver {
         }
     }
 
-    /// An event that may lead to a walk has been in the queue, since `queued`.
+    /// Handles one event. `queued` is the arrival time of an event that has waited in a queue. Only
+    /// those events can start a walk, so only they enter the gate.
     fn handle(&mut self, view: &View, event: SearcherEvent, queued: Option<Moment>) {
         let pass = queued.map(|_| self.setup.gate.enter());
-        // Read afresh for each event: a lease is checked against a time after the search arrived.
+        // Read the clock afresh for each event, because a lease must be checked against a time
+        // after the search arrived.
         let now = now();
         let waited = now - queued.unwrap_or(now);
         if let Some((engine, _)) = &mut self.joined {
@@ -228,23 +232,19 @@ impl Driver {
         }
         match (event, self.joined.as_mut().map(|(engine, _)| engine)) {
             (SearcherEvent::Search { mut request, reply }, Some(engine)) => {
-                // Background work is made to wait, so its wait is no sign of overload.
+                // Shadow searches are delayed on purpose, so their wait is no sign of overload.
                 if !request.is_shadow {
                     engine.set_queue_wait(waited);
                 }
                 request.deadline = request.deadline.saturating_sub(waited);
                 let searcher = &self.searchers[usize::from(self.thread)];
                 let me = engine.endpoint().server;
-                let reply = self.recall_monitors.recall_monitor(
-                    &mut request,
-                    reply,
-                    (view, me, now),
-                    searcher,
-                );
+                let reply =
+                    self.recall_monitors.observe(&mut request, reply, (view, me, now), searcher);
                 self.answers.insert(engine.search(view, request, now), reply);
             }
             (SearcherEvent::Link { request, reply }, Some(engine)) => {
-                self.wirings.insert(engine.link(view, request, now), reply);
+                self.linkings.insert(engine.link(view, request, now), reply);
             }
             (SearcherEvent::Message(mut message), Some(engine)) => {
                 message.spend(waited);
@@ -332,7 +332,7 @@ impl Driver {
                     self.answers.remove(&ticket).expect("one answer for each search")(result);
                 }
                 Output::Neighbours { ticket, neighbours } => {
-                    self.wirings.remove(&ticket).expect("one answer for each search")(neighbours);
+                    self.linkings.remove(&ticket).expect("one answer for each search")(neighbours);
                 }
             }
         }
@@ -341,7 +341,7 @@ impl Driver {
 
 /// Registers a copy of the reader's descriptor with this thread's runtime.
 #[allow(unsafe_code)]
-fn recall_monitor(reader: &impl AsFd) -> std::io::Result<AsyncFd<OwnedFd>> {
+fn register_reader(reader: &impl AsFd) -> std::io::Result<AsyncFd<OwnedFd>> {
     let descriptor = reader.as_fd().try_clone_to_owned()?;
     // SAFETY: an `OwnedFd` stays open, and stays the same, for as long as the `AsyncFd` owns it.
     Ok(unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE) }?)

@@ -1,9 +1,9 @@
 //! The connections that carry batons, each between a search thread and one of another server.
 //!
-//! After a greeting a connection carries messages, each between its length and its checksum. A
-//! thread writes back on one that its counterpart has dialled, so that a baton is acknowledged by
-//! the news of it. Nothing is sent twice: what a broken or clogged connection loses, the coordinator
-//! starts again.
+//! After a greeting, a connection carries frames: a length, a message and a checksum. A thread also
+//! writes on the connection that its counterpart has dialled, so that TCP's acknowledgement of a
+//! baton is piggybacked on the next message back. Nothing is retransmitted here. If a broken or
+//! full connection loses a baton, the search's coordinator sends its copy.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -29,7 +29,7 @@ use crate::peers::frame;
 use crate::refusals;
 use crate::transport::{Stream, adopt, socket_of};
 
-/// No HTTP request begins with this byte.
+/// The first byte of a baton connection. No HTTP request begins with it.
 pub const BATON_PREFIX: u8 = 0xF8;
 /// The last byte is the version of the framing, which must not change. See [`frame::GREETING`].
 const MAGIC: [u8; 4] = [BATON_PREFIX, b'T', b'R', 8];
@@ -38,7 +38,8 @@ const MAX_MESSAGE_BYTES: usize = 8 << 20;
 /// Messages to a peer that has this much waiting are dropped.
 const MAX_UNSENT_BYTES: usize = 4 << 20;
 const KEPT_BUFFER_BYTES: usize = 64 << 10;
-/// How long connecting, greeting or one write may take.
+/// How long connecting, the TLS handshake or the greeting may take, and how long written data may
+/// stay unacknowledged.
 const STALL: Duration = Duration::from_secs(1);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(5);
 
@@ -63,7 +64,7 @@ pub(super) struct Links {
     me: ThreadId,
     setup: Arc<Setup>,
     searcher: Searcher,
-    /// The one to write to, for each peer.
+    /// For each peer thread, the link to write to.
     current: Rc<RefCell<BTreeMap<ThreadId, Rc<BatonLink>>>>,
 }
 
@@ -71,7 +72,8 @@ pub(super) struct Links {
 #[derive(Default)]
 struct BatonLink {
     unsent: RefCell<Vec<u8>>,
-    /// Another has taken its place, so it ends when all is written.
+    /// Whether another link to the same peer has replaced this one, which then closes once `unsent`
+    /// is written.
     is_replaced: Cell<bool>,
     changed: Notify,
 }
@@ -99,8 +101,10 @@ impl Links {
         }
     }
 
-    /// Takes a connection that has been greeted. If each end has dialled the other, the one from
-    /// the lower server is kept. Only threads of one number pair up, so that there is no third.
+    /// Takes an incoming connection whose greeting has been read, and may use it for writing too.
+    /// If each end has dialled the other, both write to the connection that the lower server
+    /// dialled. Only threads with the same number share a connection in this way, so that no third
+    /// connection competes for the pair.
     pub fn accept(&self, stream: Stream, from: ThreadId) {
         let mut current = self.current.borrow_mut();
         let link = Rc::<BatonLink>::default();
@@ -122,11 +126,13 @@ impl Links {
         Ok(stream)
     }
 
-    /// Serves a connection to its end, and then says so if batons may have gone with it.
+    /// Runs a connection until it ends. If it was the link for writing to `peer`, batons may have
+    /// been lost with it, so the engine is told.
     async fn run(self, peer: ThreadId, link: Rc<BatonLink>, stream: io::Result<Stream>) {
         let converse = async {
             let mut stream = stream?;
-            // Without this, one that was cut off would back off for long after it had healed.
+            // Without `TCP_USER_TIMEOUT`, a connection that was cut off would keep backing off long
+            // after the network had healed.
             SockRef::from(&*socket_of(&mut stream)).set_tcp_user_timeout(Some(STALL))?;
             let (reader, writer) = tokio::io::split(stream);
             tokio::select! {
@@ -206,14 +212,14 @@ pub(super) async fn greet(
             io::Result::Ok((thread, ThreadId { server, thread: stream.read_u16().await? }))
         };
         let (thread, from) = timeout(STALL, rest).await??;
-        // Servers may differ in their numbers of threads.
+        // The thread number wraps around, because servers may differ in their numbers of threads.
         let searcher = &searchers[usize::from(thread) % searchers.len()];
         searcher.send(SearcherEvent::BatonConnection { stream, from });
     }
     Ok(())
 }
 
-/// Delivers a connection's messages until it ends or sends nonsense.
+/// Delivers a connection's messages until it ends or a frame is invalid.
 async fn receive(reader: impl AsyncRead + Unpin, searcher: &Searcher) -> io::Result<()> {
     let mut codec = LengthDelimitedCodec::builder();
     let mut frames = codec.max_frame_length(MAX_MESSAGE_BYTES).new_read(reader);

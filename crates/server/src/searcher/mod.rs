@@ -49,7 +49,7 @@ pub struct Setup {
     pub identity: Box<dyn Fn() -> Option<(u64, ServerId)> + Send + Sync>,
     pub address_of: Box<dyn Fn(ServerId) -> Option<String> + Send + Sync>,
     pub on_damage: Box<dyn Fn(trellis_types::PartitionId, trellis_store::Error) + Send + Sync>,
-    /// Called once on each thread.
+    /// Makes the function that serves API connections. It is called once on each thread.
     pub api: Box<dyn Fn(Searcher) -> ServeApi + Send + Sync>,
 }
 
@@ -67,17 +67,18 @@ enum SearcherEvent {
     ApiConnection(ApiClient),
     /// A baton connection whose greeting has yet to be read. It keeps its permit until then.
     Ungreeted(Stream, ConnectionPermit),
-    /// One whose greeting has named this thread.
+    /// A baton connection whose greeting has been read, and names this thread.
     BatonConnection {
         stream: Stream,
         from: ThreadId,
     },
 }
 
-/// A way to search on one thread.
+/// A handle for submitting searches to one search thread.
 #[derive(Clone)]
 pub struct Searcher {
-    /// The driver empties this on every turn, into queues that it bounds.
+    /// This channel needs no bound, because the driver empties it on every turn into queues that
+    /// have one.
     events: mpsc::UnboundedSender<(SearcherEvent, Moment)>,
     backlog: Arc<AtomicU32>,
 }
@@ -92,13 +93,13 @@ impl Searcher {
         self.send(SearcherEvent::Search { request, reply: Box::new(reply) });
     }
 
-    /// The searches that the thread had in hand at the end of its last turn.
+    /// The searches that the thread had queued or running at the end of its last turn.
     pub fn backlog(&self) -> u32 {
         self.backlog.load(Ordering::Relaxed)
     }
 
     fn send(&self, event: SearcherEvent) {
-        // A thread stops only with the process.
+        // The send cannot fail in practice, because a search thread stops only with the process.
         let _ = self.events.send((event, now()));
     }
 }
@@ -171,7 +172,8 @@ impl Searchers {
         Ok(Self { threads, next_for_api, next_for_others, load, write_quota, recall_monitors })
     }
 
-    /// Connections are dealt out in turn, so a client that opens one for each thread uses them all.
+    /// Assigns an API connection to a thread, round robin, so that a client that opens one for each
+    /// thread uses them all.
     pub fn accept_api(&self, client: ApiClient) {
         self.next(&self.next_for_api).send(SearcherEvent::ApiConnection(client));
     }
@@ -212,7 +214,8 @@ impl Searchers {
         load
     }
 
-    /// Whether to take a request to write. Overloaded threads shed a share of them.
+    /// Whether to accept a write request. A share of them is shed while the search threads are
+    /// overloaded.
     pub fn admit_write(&self) -> bool {
         let (threads, now) = (&self.threads, now());
         let shares =

@@ -15,24 +15,25 @@ type AnswerCallback = Callback<Result<Answer, SearchError>>;
 /// One server's recall monitors, which its search threads share.
 pub struct RecallMonitors {
     view: Arc<ArcSwap<View>>,
-    recall_monitors: Mutex<BTreeMap<CollectionId, RecallMonitor>>,
+    monitors: Mutex<BTreeMap<CollectionId, RecallMonitor>>,
 }
 
 impl RecallMonitors {
     pub(super) fn new(view: Arc<ArcSwap<View>>) -> Self {
-        Self { view, recall_monitors: Mutex::default() }
+        Self { view, monitors: Mutex::default() }
     }
 
     /// The recall that was last measured, and the strictness that searches are given.
     pub fn reading(&self, collection: CollectionId) -> Option<(Option<f32>, f32)> {
-        self.recall_monitors
+        self.monitors
             .lock()
             .get(&collection)
-            .map(|recall_monitor| (recall_monitor.recall(), recall_monitor.strictness()))
+            .map(|monitor| (monitor.recall(), monitor.strictness()))
     }
 
-    /// Sets a search's strictness, and returns what to do with its answer. `me` is this server.
-    pub(super) fn recall_monitor(
+    /// Sets a search's strictness, and returns the callback for its answer. If the monitor samples
+    /// this search, the callback also starts the shadow search. `me` is this server.
+    pub(super) fn observe(
         self: &Arc<Self>,
         request: &mut EngineRequest,
         reply: AnswerCallback,
@@ -44,13 +45,12 @@ impl RecallMonitors {
             return reply;
         }
         let load = view.loads.get(&me).copied().unwrap_or(1.0);
-        let shadow =
-            self.recall_monitors.lock().entry(id).or_default().recall_monitor(request, load, now);
+        let shadow = self.monitors.lock().entry(id).or_default().recall_monitor(request, load, now);
         let Some(shadow) = shadow else { return reply };
-        let (recall_monitors, searcher) = (self.clone(), searcher.clone());
+        let (monitors, searcher) = (self.clone(), searcher.clone());
         Box::new(move |result| {
             if let Some(usual) = result.as_ref().ok().filter(|usual| !usual.partial).cloned() {
-                searcher.submit(shadow, move |shadow| recall_monitors.record(id, &usual, shadow));
+                searcher.submit(shadow, move |shadow| monitors.record(id, &usual, shadow));
             }
             reply(result);
         })
@@ -58,11 +58,11 @@ impl RecallMonitors {
 
     fn record(&self, id: CollectionId, usual: &Answer, shadow: Result<Answer, SearchError>) {
         let view = self.view.load();
-        let mut recall_monitors = self.recall_monitors.lock();
-        recall_monitors.retain(|id, _| view.collections.contains_key(id));
-        if let (Some(recall_monitor), Ok(shadow)) = (recall_monitors.get_mut(&id), shadow) {
+        let mut monitors = self.monitors.lock();
+        monitors.retain(|id, _| view.collections.contains_key(id));
+        if let (Some(monitor), Ok(shadow)) = (monitors.get_mut(&id), shadow) {
             let collection = &view.collections[&id];
-            recall_monitor.record(
+            monitor.record(
                 usual,
                 &shadow,
                 collection.layout.router.dim(),

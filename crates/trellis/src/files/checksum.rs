@@ -11,13 +11,15 @@ use std::os::unix::fs::FileExt;
 use anyhow::{Context, Result};
 use xxhash_rust::xxh3::Xxh3;
 
-/// It is as long as a checksum, which is an XXH3-128 hash in hexadecimal.
+/// Stands in for the checksum while the file is hashed. It has the checksum's length: an XXH3-128
+/// hash in hexadecimal.
 pub const PLACEHOLDER: &str = "00000000000000000000000000000000";
 /// The checksum must lie within this many bytes of the file's end.
 const TAIL_BYTES: u64 = 4096;
 const READ_BYTES: usize = 1 << 20;
 
-/// Hashes bytes on their way to a file, so that the checksum also covers what the disk does to them.
+/// Hashes bytes on their way to a file, and not by reading them back, so that the checksum also
+/// detects damage during the write.
 pub struct ChecksumWriter {
     file: File,
     hasher: Xxh3,

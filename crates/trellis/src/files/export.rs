@@ -14,7 +14,8 @@ use trellis_client::{CollectionSettings, Rows};
 
 use super::checksum::{self, ChecksumWriter};
 
-/// Every `f16` is also an `f32`, so one type serves both, and every reader knows it.
+/// The file's schema. Vectors are always written as `f32`, which holds every `f16` exactly and
+/// which every Parquet reader supports.
 const SCHEMA: &str = "message trellis {
     required int64 id (UINT_64);
     required group vector (LIST) { repeated group list { required float element; } }
@@ -87,8 +88,9 @@ impl Export {
 
 /// Fails if the file is an export, and is not exactly as it was written.
 ///
-/// Any one of three marks makes it an export. Damage to one of them, such as the checksum's own
-/// key, therefore cannot pass it off as another tool's file, which has no checksum to compare.
+/// A file counts as an export if it has any of three marks: the checksum key, the settings key or
+/// the schema's name. So damage to one mark cannot make an export pass for another tool's file,
+/// which would not be verified.
 pub fn verify(file: &File, footer: &FileMetaData) -> Result<()> {
     let stored = value_of(footer, CHECKSUM_KEY);
     let is_export = stored.is_some()

@@ -18,7 +18,7 @@ pub struct Matrix {
     element: Element,
 }
 
-/// All are little-endian.
+/// The type of a vector's components in the file. All are little-endian.
 #[derive(Clone, Copy)]
 enum Element {
     U8,
@@ -108,8 +108,9 @@ impl Matrix {
     }
 }
 
-/// `npyz` allocates whatever length a header claims, and its parser takes time exponential in the
-/// depth of brackets. A matrix has a short header, with two pairs.
+/// Rejects a header that is too long or has too many brackets, before `npyz` sees it. `npyz`
+/// allocates whatever length a header claims, and its parser takes time exponential in the depth of
+/// brackets. A matrix's header is short, and has two pairs.
 fn screen_npy_header(file: &File) -> Result<()> {
     let mut start = [0; 12];
     file.read_exact_at(&mut start, 0).context("it is truncated in its header")?;

@@ -1,6 +1,6 @@
 //! The files that can be imported. Opening one checks its shape, its length and, for an export, its
-//! checksum, so a bad file is refused before the cluster hears of it. Rows are decoded only as they
-//! are asked for.
+//! checksum, so a bad file is refused before anything is sent to the cluster. Rows are decoded only
+//! as they are asked for.
 
 mod checksum;
 mod columns;
@@ -38,7 +38,8 @@ pub struct Opened {
     pub settings: Option<CollectionSettings>,
 }
 
-/// A file's first bytes decide its format. Only .fbin has none to tell it by, and needs its name.
+/// Opens a file to import. Its magic bytes or its extension decide the format. A .fbin file has no
+/// magic bytes, so it must have that extension.
 pub fn open(path: &Path, options: &ReadOptions) -> Result<Opened> {
     let file = File::open(path)?;
     ensure!(

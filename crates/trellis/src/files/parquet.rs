@@ -19,7 +19,8 @@ use trellis_client::{CollectionSettings, RowSource, Rows, SourceError};
 
 use super::{ReadOptions, export};
 
-/// More than an import reads at once. Each takes at most 4 MiB.
+/// How many decoded batches are kept, which is more than an import reads at once. Each takes at
+/// most 4 MiB.
 const KEPT_BATCHES: usize = 64;
 
 pub struct Parquet {
@@ -41,7 +42,7 @@ struct DecodeState {
 }
 
 struct RowCursor {
-    /// What is left of its row group.
+    /// The rows of the cursor's row group that are not yet decoded.
     rows: Range<u64>,
     vectors: ColumnReader,
     ids: Option<ColumnReader>,
@@ -122,8 +123,8 @@ impl Parquet {
     }
 }
 
-/// The Parquet library panics on some damaged pages. An error ends the import, so nothing that the
-/// panic left half done is used again.
+/// Runs `read`, and turns a panic into an error, because the Parquet library panics on some damaged
+/// pages. The error ends the import, so no state that the panic left inconsistent is used again.
 fn contained<T>(read: impl FnOnce() -> Result<T>) -> Result<T> {
     catch_unwind(AssertUnwindSafe(read)).unwrap_or_else(|_| bail!("it is damaged"))
 }
@@ -168,7 +169,8 @@ impl RowCursor {
 /// Some rows of one column, flattened and without their nulls.
 struct Cells<T> {
     values: Vec<T>,
-    /// One for each value or null of a list: zero where a row begins.
+    /// Parquet's repetition levels, one for each value or null of a list. Zero marks the start of a
+    /// row.
     repetitions: Vec<i16>,
 }
 
@@ -195,7 +197,8 @@ fn read_floats(column: &mut ColumnReader, rows: usize) -> Result<Cells<f32>> {
     }
 }
 
-/// Parquet keeps unsigned numbers in its signed types.
+/// Reads ids, and rejects negative ones. Parquet stores unsigned numbers in its signed types, so
+/// `unsigned` says how to interpret the top bit.
 fn read_ids(column: &mut ColumnReader, rows: usize, unsigned: bool) -> Result<Vec<u64>> {
     let id = |negative: bool, bits: u64| (unsigned || !negative).then_some(bits);
     let cells = match column {

@@ -17,9 +17,11 @@ use utoipa::{IntoParams, IntoResponses};
 
 use crate::api::call::Call;
 
-/// Parsing more than this would hold up the thread's searches for over a millisecond.
+/// A larger body is parsed on another thread, because it would hold up this thread's searches for
+/// over a millisecond.
 const MAX_INLINE_BYTES: usize = 128 << 10;
-/// The parser quotes an unexpected string whole in its error, at up to six times its length.
+/// The longest JSON string that is accepted. The parser's error quotes an unexpected string in
+/// full, which can take six times the string's length.
 const MAX_STRING_BYTES: usize = MAX_INLINE_BYTES;
 const MAX_MESSAGE_CHARS: usize = 300;
 
@@ -77,8 +79,8 @@ impl<S: Send + Sync> FromRequestParts<S> for Name {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Deletion {
-    /// Finish even if a partition has lost the disks of its majority. Every server must be up,
-    /// since one that is merely cut off would go on answering from the collection.
+    /// Finish even if a partition has lost the disks of a majority of its replicas. Every server
+    /// must be up, since a server that is merely cut off would go on answering from the collection.
     #[serde(default)]
     pub force: bool,
 }
@@ -119,7 +121,7 @@ fn check_strings(json: &[u8]) -> Result<(), Error> {
 }
 
 fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
-    // Serde would also take an array of the fields' values.
+    // Require an object, because Serde would also accept an array of the fields' values.
     if !bytes.trim_ascii_start().starts_with(b"{") {
         return Err(Error::invalid(
             "send a JSON object as the body; /openapi.json gives its fields",
@@ -128,7 +130,8 @@ fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
     serde_json::from_slice(bytes).map_err(|error| explain::<T>(bytes, &error))
 }
 
-/// Parses again to find the field at fault, which would slow down every good request.
+/// Builds the error message, parsing the body again to find the field at fault. Tracking the path
+/// in the first parse would slow down every valid request.
 fn explain<T: DeserializeOwned>(bytes: &[u8], error: &serde_json::Error) -> Error {
     let again =
         serde_path_to_error::deserialize::<_, T>(&mut serde_json::Deserializer::from_slice(bytes));

@@ -31,7 +31,8 @@ use crate::searcher::Searcher;
 type ServiceState = State<Arc<Service>>;
 type HttpResult<T> = Result<Json<T>, Failed>;
 
-/// Printing more than this would hold up the thread's searches for over a millisecond.
+/// A reply with more floats is serialized on another thread, because it would hold up this thread's
+/// searches for over a millisecond.
 const MAX_INLINE_FLOATS: usize = 16 << 10;
 const OPENMETRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -40,7 +41,7 @@ const OPENMETRICS: &str = "application/openmetrics-text; version=1.0.0; charset=
     info(title = "Trellis", description = "Vector search over one graph on many servers."),
     components(schemas(ErrorBody)),
     modifiers(&Document),
-    // A key, or none if the cluster has no keys.
+    // A call needs a bearer key, or nothing if the cluster has no keys.
     security(("key" = []), ())
 )]
 struct Document;
@@ -109,7 +110,7 @@ async fn get_collection(State(service): ServiceState, name: Name) -> HttpResult<
 /// Delete a collection with all its points
 ///
 /// It succeeds once no server can answer from the collection. If one of its partitions has no
-/// majority the call times out, and the deletion finishes by itself when that returns.
+/// majority the call times out, and the deletion finishes by itself once the majority is back.
 #[utoipa::path(delete, path = "/v1/collections/{collection}", tag = "collections",
     params(Name, Deletion),
     responses((status = OK, description = "What it was", body = Collection), Failures))]
@@ -170,7 +171,8 @@ async fn get_points(
 
 /// List the ids, a page at a time
 ///
-/// A page has every id in its range that lives throughout the call, and none that is absent throughout.
+/// A page has every id in its range that exists throughout the call, and none that is absent
+/// throughout.
 #[utoipa::path(post, path = "/v1/collections/{collection}/ids", tag = "points", params(Name),
     request_body = ListIdsRequest,
     responses((status = OK, description = "Ids in ascending order", body = IdPage), Failures))]
@@ -214,9 +216,9 @@ async fn cluster(State(service): ServiceState) -> HttpResult<ClusterStatus> {
 
 /// Change the cluster's settings
 ///
-/// A setting that is left out stays as it is. `GET /v1/cluster` shows them.
-/// Turning `require_witness` on succeeds only once every server has
-/// saved it; if one is down, repeat the call when it is back.
+/// A setting that is left out stays as it is. `GET /v1/cluster` shows the settings. Turning
+/// `require_witness` on succeeds only once every server has saved it; if one is down, repeat the
+/// call when it is back.
 #[utoipa::path(put, path = "/v1/cluster/settings", tag = "cluster", request_body = ClusterSettings,
     responses((status = OK, description = "They are in force", body = ClusterSettings), Failures))]
 async fn configure(
@@ -274,7 +276,7 @@ pub fn is_grpc(headers: &HeaderMap) -> bool {
     headers.get(CONTENT_TYPE).is_some_and(|kind| kind.as_bytes().starts_with(b"application/grpc"))
 }
 
-/// Turns a request away, in the protocol that it came in.
+/// Builds the refusal of a request, as gRPC or as JSON to match the request.
 pub fn refuse(is_grpc: bool, error: Error) -> Response {
     if is_grpc {
         return tonic::Status::from(error).into_http();

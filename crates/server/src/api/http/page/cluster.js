@@ -1,4 +1,4 @@
-// The servers, the partitions, and how well they are.
+// The servers, the partitions, and their health.
 
 import { bytes, compact, counted, find, fixed, html, sum } from "./dom.js";
 
@@ -25,7 +25,7 @@ export function showCluster({ servers, partitions, warnings }, rates) {
 
   find("#warnings").replaceChildren(...warnings.map((warning) => html("li", {}, warning)));
   find("#servers-summary").textContent = `${servers.length - down} of ${servers.length} up`;
-  // Among hundreds, those that need attention must not have to be looked for.
+  // Unhealthy servers come first, so that they are easy to find among hundreds.
   const isWell = (server) => serverState(server) === "good";
   const rows = servers.toSorted((a, b) => isWell(a) - isWell(b)).map((server) => row(server, rates.get(server.id)));
   find("#servers tbody").replaceChildren(...rows);

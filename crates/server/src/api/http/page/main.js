@@ -1,4 +1,4 @@
-// Two loops: one polls the cluster, and one traces searches. Both rest while the tab is hidden.
+// Two loops: one polls the cluster, and one traces searches. Both pause while the tab is hidden.
 
 import * as api from "./api.js";
 import { showNoSearch, showRing, showSearch } from "./baton.js";

@@ -19,7 +19,8 @@ const FILES: [(&str, &str, &str); 9] = [
     ("/page/traffic.js", SCRIPT, include_str!("traffic.js")),
 ];
 
-/// The page holds an API key, so it may load nothing from elsewhere, and send nothing there.
+/// The content security policy. The page holds an API key, so it may neither load from nor send to
+/// any other origin.
 const POLICY: &str = "default-src 'self'; form-action 'none'; frame-ancestors 'none'";
 
 pub fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {

@@ -27,7 +27,7 @@ export function measure(servers) {
   return rates;
 }
 
-/** The time in ms that `share` of the searches kept within, supposing them even in each bucket. */
+/** The latency in ms at the quantile `share`, interpolated linearly within its bucket. */
 export function percentile(counts, share) {
   const bound = (bucket) => (bucket < 0 ? 0 : 0.125 * Math.SQRT2 ** bucket);
   let left = share * sum(counts);

@@ -12,8 +12,8 @@ use trellis_types::ServerId;
 pub struct Config {
     /// What the cluster is told about this server.
     pub server: ServerMetadata,
-    /// Servers of the cluster to join. If there are none, or the first is this server itself, it
-    /// may found a cluster, unless one claims it.
+    /// The servers of the cluster to join. If the list is empty or starts with this server, the
+    /// server may found a new cluster, unless an existing cluster already lists it as a member.
     pub join: Vec<Endpoint>,
     /// This server's data directory, if blobs may be hard-linked between it and its peers'.
     pub shared_dir: Option<PathBuf>,
@@ -22,7 +22,8 @@ pub struct Config {
     /// How long every member must have been able to read a newer format before this server, if it
     /// leads the metadata, finalizes it. Until then servers can be rolled back.
     pub finalize_after: Duration,
-    /// A partition whose other voters have all lost their disks goes on from this server's replica.
+    /// Whether a partition whose other voters have all lost their disks may continue from this
+    /// server's replica alone.
     pub revive: bool,
     /// Servers that are gone for good. This one does not wait for them to vouch for its disk.
     pub without_witnesses: Vec<ServerId>,
@@ -31,11 +32,12 @@ pub struct Config {
     /// Writes are refused once less than this is free, so that the log has room to go on.
     pub reserved_disk_bytes: u64,
     pub log_file_bytes: usize,
-    /// About how large the log may grow. A quarter as much may be left for a restart to apply.
+    /// About how large the log may grow. Checkpoints aim to leave no more than a quarter of this
+    /// for a restart to apply.
     pub log_bytes: u64,
     /// How much of each group's log its leader keeps in memory for a replica that is away.
     pub tail_bytes: u64,
-    /// With none, no collection's cells change while this server leads the metadata.
+    /// If this is `None`, no collection's cells change while this server leads the metadata.
     pub growth: Option<Growth>,
     /// Keeps walks out while replicas change. A host that searches on other threads must set it.
     pub gate: Arc<dyn Gate>,
@@ -46,7 +48,7 @@ pub struct Config {
 pub struct Growth {
     /// The fewest writes between two generations.
     pub min_writes: u64,
-    /// How many vectors this server may send to new homes, if it has no searches to serve.
+    /// How many vectors a second this server may send to new homes, if it has no searches to serve.
     pub moves_per_s: u32,
     /// A collection is divided as if it had this many times its vectors.
     pub magnification: u64,

@@ -1,5 +1,6 @@
-//! What a disk says about the server that owns it: its id, its cluster's metadata, and its log.
-//! All of this blocks.
+//! A disk's *enrolment* says which server owns it, and holds that server's copy of the metadata.
+//! This module saves the enrolment, and reads it and the log at start-up. All of its functions
+//! block.
 
 use std::sync::Arc;
 
@@ -12,14 +13,17 @@ use trellis_types::{Moment, ServerId};
 
 use crate::{Config, wire};
 
-/// Two copies, because a server that cannot tell whose its log is has to throw the log away.
+/// The enrolment is saved twice, because a server that cannot tell whose log it has must discard
+/// the log.
 const FILES: [&str; 2] = ["enrolment-a", "enrolment-b"];
 
-/// Written once and never read. Its identity tells the data directory from a copy of it.
+/// An empty file that is written once. The file system's identity for it distinguishes the data
+/// directory from a copy.
 const IDENTITY_FILE: &str = "identity";
 
-/// An empty file's name, which ends in the newest format version that the disk may hold. A build
-/// checks it before it reads anything else, since it might take a newer file for a damaged one.
+/// The start of the name of an empty marker file. The name ends in the newest format version that
+/// the disk may hold. A build checks this before it reads anything else, since it might mistake a
+/// newer file for a damaged one.
 const FORMAT_PREFIX: &str = "format-";
 
 #[derive(Debug, thiserror::Error)]
@@ -78,9 +82,10 @@ impl Enrolment {
         FILES.iter().try_for_each(|name| write_small_file(disk, name, &bytes))
     }
 
-    /// Makes a disk this server's, removing what it held for any other.
+    /// Enrols a disk for this server, first erasing any log and blobs that it holds.
     pub fn begin(&self, disk: &Arc<dyn Disk>) -> Result<(), Error> {
-        // The log goes first: one cluster's enrolment must never be found beside another's log.
+        // The log is erased first, so that a crash cannot leave one cluster's enrolment beside
+        // another's log.
         Log::erase(&**disk)?;
         for owner in Blobs::owners(&**disk)? {
             Blobs::new(disk.clone(), owner).retain([])?;
@@ -88,7 +93,8 @@ impl Enrolment {
         self.save(disk)
     }
 
-    /// The first sound copy, which is never the older.
+    /// Reads the first undamaged copy. The copies are written in the same order, so it is never the
+    /// older one.
     fn load(disk: &Arc<dyn Disk>) -> Result<Option<Self>, Error> {
         for name in FILES {
             match read_small_file(disk, name) {
@@ -108,7 +114,7 @@ pub fn has_remains(disk: &dyn Disk) -> Result<bool, Error> {
         || !Blobs::owners(disk)?.is_empty())
 }
 
-/// Reads a disk. `None` if it does not say which server it belongs to.
+/// Reads a disk's enrolment and log. Returns `None` if the disk has no enrolment.
 pub fn recover(
     config: &Config,
     disk: &Arc<dyn Disk>,
@@ -123,7 +129,8 @@ pub fn recover(
     let open = || open_log(config, disk, enrolment.server, seed, now);
     let (log, groups) = match open() {
         Err(damage @ Error::Damaged { .. }) => {
-            // Without this vote, a group of fewer than three has no majority to rebuild it.
+            // A group of fewer than three has no majority without this server, so it could not
+            // rebuild the replica.
             let Enrolment { server, metadata } = &enrolment;
             let mut placements = metadata.groups().map(|group| metadata.placement(group));
             if placements.any(|servers| servers.contains(server) && servers.len() < REPLICAS) {
@@ -179,7 +186,8 @@ fn open_log(
     now: Moment,
 ) -> Result<(Log, Groups), Error> {
     let damaged = |reason: BadLog| match reason {
-        // Were this taken for damage, an upgrade of every server would erase every log.
+        // An unknown format must not count as damage, or an upgrade of every server could erase
+        // every log.
         BadLog::Unreadable(error) => Error::Unreadable(error),
         BadLog::Damaged(reason) => Error::Damaged { file: "the log".into(), reason: reason.into() },
     };

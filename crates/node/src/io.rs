@@ -14,7 +14,7 @@ use trellis_types::{CollectionId, ServerId};
 use crate::{Done, Job, Reply, Request};
 
 pub enum Input {
-    /// What another node sent. It may be late, repeated or garbage.
+    /// A message from another node. It may be late, repeated or garbage.
     Message(Bytes),
     /// The connection to this address was closed or refused, so its server has probably stopped.
     Disconnected(Endpoint),
@@ -26,27 +26,29 @@ pub enum Input {
     Damaged(BlobId),
     /// The busy share of the search threads, from 0 to 1.
     Load(f32),
-    /// The part of that which is for clients, and not for linking or shadow searches.
+    /// The part of that load which is for clients' searches, and not for linking or the recall
+    /// monitor.
     SearchLoad(f32),
     /// Hand over leadership, and then give [`Output::Stopped`].
     Shutdown,
 }
 
 pub enum Output {
-    /// It may be lost.
+    /// A message for another node. The host need not guarantee its delivery.
     Send {
         to: Endpoint,
         channel: Channel,
         message: Bytes,
     },
-    /// To be run on any thread, and answered with [`Input::Done`]. Jobs may end in any order.
+    /// A job to run on any thread, and to answer with [`Input::Done`]. Jobs may end in any order.
     Job(Job),
     Link(LinkingTicket, LinkingRequest),
-    /// Every request gets exactly one.
+    /// The reply to a request. Every request gets exactly one.
     Reply(RequestId, Reply),
-    /// Searches should use this from now on.
+    /// The view that searches should use from now on.
     View(Arc<View>),
-    /// `None` while the server belongs to no cluster, or is reading its disk again.
+    /// The view that the API should use from now on. It is `None` while the server belongs to no
+    /// cluster, or is reading its disk again.
     ApiView(Option<Arc<ApiView>>),
     /// The node has shut down, and has no job left running.
     Stopped,
@@ -59,7 +61,7 @@ pub enum Channel {
     Bulk,
 }
 
-/// A server's place in its cluster.
+/// What the server's API needs to know about the server and its cluster.
 pub struct ApiView {
     pub server: ServerId,
     pub metadata: Arc<Metadata>,

@@ -10,7 +10,7 @@ use trellis_types::{CollectionId, PartitionId};
 use crate::enrolment::{OpenError, Recovered};
 use crate::member::{collections, growth, log_writer, replicas, transfer};
 
-/// What a job is like. A host should not let one lane's jobs hold up another's.
+/// The kind of a job. A host should not let one lane's jobs hold up another's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lane {
     /// Appending to the log. There is one such job at a time.
@@ -33,7 +33,7 @@ pub struct Job {
 /// A job's result, for the node that gave it out.
 pub struct Done(pub(crate) Box<JobResult>);
 
-/// What a job has found or done. All but the first are for one part of a member.
+/// What a job has found or done. Each variant but `Recovered` is for one part of a `Member`.
 #[expect(clippy::large_enum_variant, reason = "it travels in a box")]
 pub(crate) enum JobResult {
     /// The disk has been read, and the node can start from it.

@@ -1,8 +1,9 @@
 //! A server whose disk names no cluster: a new one, or one that has lost its disk.
 //!
-//! It cannot tell which. So it listens before it founds a cluster: one that it belongs to is still
-//! sending heartbeats to its address, and takes it back under its old id. If it has been told of
-//! other servers, it also waits to hear that most of them have no cluster either.
+//! The server cannot tell which it is. So it listens before it founds a cluster: if it already
+//! belongs to one, that cluster is still sending heartbeats to its address, and takes it back under
+//! its old id. If it has a list of servers to join, it also waits to hear that most of them have no
+//! cluster either.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -18,15 +19,16 @@ use crate::wire::Envelope;
 use crate::{Config, Output};
 
 const JOIN_REQUEST_EVERY: Duration = Duration::from_millis(50);
-/// Long enough for two of the slowest heartbeats.
+/// How long a server listens before it founds a cluster. This covers two heartbeats at the slowest
+/// rate.
 const LISTEN_BEFORE_FOUNDING: Duration = ticks(2 * DISTANT_HEARTBEAT_TICKS + 2);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
-const MAX_DOORS: usize = 16;
+const MAX_CONTACTS: usize = 16;
 
 pub struct Joiner {
     config: Arc<Config>,
     /// Where to send join requests.
-    doors: Vec<Endpoint>,
+    contacts: Vec<Endpoint>,
     /// The other `join` servers that are known to have no cluster either.
     joining_peers: BTreeSet<Endpoint>,
     join_request_at: Moment,
@@ -34,17 +36,19 @@ pub struct Joiner {
     complain_at: Moment,
     cookie: Option<u64>,
     welcome: Option<Enrolment>,
-    /// The format of a cluster that has turned this build away.
+    /// The format of a cluster that has refused this server, because its build cannot read that
+    /// format.
     pub incompatible: Option<FormatVersion>,
-    /// The last message that could not be decoded. It may be the welcome that is waited for.
+    /// The error from the last message that could not be decoded, which may have been the awaited
+    /// `Welcome`.
     unreadable: Option<Unreadable>,
 }
 
 impl Joiner {
     pub fn new(config: Arc<Config>, may_found: bool, now: Moment) -> Self {
-        let others = config.join.iter().filter(|&door| *door != config.server.endpoint);
+        let others = config.join.iter().filter(|&contact| *contact != config.server.endpoint);
         Self {
-            doors: others.cloned().collect(),
+            contacts: others.cloned().collect(),
             joining_peers: BTreeSet::new(),
             join_request_at: now,
             found_at: if may_found { now + LISTEN_BEFORE_FOUNDING } else { Moment::NEVER },
@@ -61,9 +65,9 @@ impl Joiner {
         match format::take(&mut bytes) {
             Ok(Envelope::Messages(header)) => {
                 self.found_at = Moment::NEVER;
-                if !self.doors.contains(&header.endpoint) {
-                    self.doors.insert(0, header.endpoint);
-                    self.doors.truncate(MAX_DOORS + self.config.join.len());
+                if !self.contacts.contains(&header.endpoint) {
+                    self.contacts.insert(0, header.endpoint);
+                    self.contacts.truncate(MAX_CONTACTS + self.config.join.len());
                 }
             }
             Ok(Envelope::Welcome(metadata)) => {
@@ -81,7 +85,8 @@ impl Joiner {
             }
             Ok(_) => {}
             Err(error) => {
-                // A cluster of another build may be claiming this server, so it must found none.
+                // The message may come from this server's own cluster, in another build's format.
+                // So the server must not found a new one.
                 self.found_at = Moment::NEVER;
                 self.unreadable = Some(error);
             }
@@ -105,7 +110,8 @@ impl Joiner {
             self.join_request_at = now + JOIN_REQUEST_EVERY;
             let join_request =
                 Envelope::JoinRequest { server: self.config.server.clone(), cookie: self.cookie };
-            outputs.extend(self.doors.iter().map(|door| join_request.send_to(door.clone())));
+            outputs
+                .extend(self.contacts.iter().map(|contact| join_request.send_to(contact.clone())));
         }
         if now >= self.complain_at {
             self.complain_at = now + COMPLAIN_EVERY;
@@ -113,7 +119,7 @@ impl Joiner {
                 tracing::error!("this server could not read a message: {error}");
             }
             tracing::warn!(
-                asking = ?self.doors,
+                asking = ?self.contacts,
                 "no cluster has taken this server in yet; check --join, and that others can reach {}",
                 self.config.server.endpoint,
             );

@@ -26,7 +26,8 @@ pub struct Node {
     state: NodeState,
     outputs: Vec<Output>,
     running_jobs: usize,
-    /// Never once the disk has been seen to hold anything.
+    /// Whether the server may found a cluster. It never may once its disk has been seen to hold
+    /// data.
     may_found: bool,
     shutting_down: bool,
     failure: Option<Incompatible>,
@@ -35,7 +36,8 @@ pub struct Node {
 enum NodeState {
     Joining(Joiner),
     Member(Box<Member>),
-    /// The disk will be read again at this time, or once the last job has stopped touching it.
+    /// The member has failed. The disk will be read again at `until`, or after that once the last
+    /// job has ended.
     Resting {
         until: Moment,
     },
@@ -184,7 +186,8 @@ impl Node {
     /// Reads the disk again, after giving it a new enrolment if there is one.
     fn recover(&mut self, enrolment: Option<Enrolment>, now: Moment) {
         if self.running_jobs > 0 {
-            // The jobs of a member that has just ended. The cluster will welcome this server again.
+            // The jobs of a member that has just ended may still touch the disk. The enrolment can
+            // be dropped, since the cluster will welcome this server again.
             return;
         }
         let config = self.config.clone();

@@ -22,7 +22,7 @@ pub enum Request {
         ids: Vec<u64>,
         timeout: Duration,
     },
-    /// A page of ids, from this one on.
+    /// Lists a page of ids, starting at `from`.
     List {
         collection: CollectionId,
         from: u64,
@@ -32,14 +32,14 @@ pub enum Request {
         collection: CollectionId,
         timeout: Duration,
     },
-    /// A linearizable read of what a name stands for, or with no name, of all the metadata.
+    /// A linearizable read of which collection has this name or, with no name, of all the metadata.
     Lookup {
         name: Option<String>,
         timeout: Duration,
     },
-    /// Asks every live server how it is.
+    /// Polls every live server for the cluster's status.
     Status,
-    /// Creates an empty collection. The same settings again are a success.
+    /// Creates an empty collection. Repeating this with the same settings succeeds.
     Create(Settings),
     /// Begins an import. Unless it has been published, it is aborted once `importer` is dropped.
     Reserve {
@@ -57,12 +57,13 @@ pub enum Request {
 pub enum Reply {
     /// One for each write, in the order given.
     Written(Vec<Written>),
-    /// In the order asked for, with absent ids left out.
+    /// The vectors in the order asked for, with absent ids left out.
     Found(Vec<StoredVector>),
     Listed(IdPage),
     Report(CheckSummary),
     Status(Status),
-    /// What was looked up was as this shows it, at some moment between the request and the reply.
+    /// A copy of the metadata. What was looked up is as the copy shows it, at some moment between
+    /// the request and the reply.
     Metadata(Arc<Metadata>),
     /// The change is committed, and this server's metadata has it.
     Changed {
@@ -128,7 +129,8 @@ impl From<trellis_replica::WritePathReply> for Reply {
             Answer::Listed(page) => Self::Listed(page),
             Answer::Report(report) => Self::Report(report),
             Answer::Failed(failure) => Self::Failed(match failure {
-                // What this server lacks says nothing about what the collection's name means now.
+                // That this server lacks the collection does not prove that it does not exist,
+                // since the server's metadata may be stale.
                 Failure::NoSuchCollection => Error::not_served(),
                 Failure::Invalid(reason) => Error::Invalid(reason),
                 Failure::Overloaded => Error::Overloaded,

@@ -17,14 +17,15 @@ pub struct Status {
     pub warnings: Vec<String>,
 }
 
-/// What only the server itself knows is zero, empty or false if it did not answer.
+/// One server's status. Fields that only the server itself can report are zero, empty or false if
+/// it did not answer.
 #[derive(Clone, Debug)]
 pub struct ServerStatus {
     pub id: ServerId,
     pub endpoint: String,
     pub zone: Option<String>,
     pub threads: u32,
-    /// The one that it last ran, if it is down.
+    /// The server's build or, if it is down, the build that it last ran.
     pub build: Build,
     pub up: bool,
     /// Whether every replica placed on it may answer searches.
@@ -37,7 +38,8 @@ pub struct ServerStatus {
     /// Live vectors, over all of its replicas.
     pub stored_vectors: u64,
     pub metadata_version: u64,
-    /// The collections of which it sees every partition led, and every live replica serving.
+    /// The collections in which, as this server sees it, every partition has a leader and every
+    /// live replica is serving.
     pub served: Vec<CollectionId>,
 }
 
@@ -51,20 +53,22 @@ pub struct PartitionStatus {
     /// The servers with an extra replica that has no vote: one that is moving there, or that a hot
     /// partition was given.
     pub read_replicas: Vec<ServerId>,
-    /// Those of `replicas` that may answer searches now, and a replica that is moving if it may.
+    /// The members of `replicas` that may answer searches now, plus any moving replica that may.
     pub serving: Vec<ServerId>,
     pub leader: Option<ServerId>,
-    /// Live vectors. Unless it is current, it is the last figure that this server heard, or zero.
+    /// Live vectors. Unless `count_is_current`, this is the last figure that this server heard, or
+    /// zero.
     pub count: u64,
     pub count_is_current: bool,
     /// How many log entries the slowest replica is behind.
     pub lag: u64,
     /// Vectors that are saved and wait to be linked.
     pub unlinked: u64,
-    /// Messages to other partitions that wait for an ack.
+    /// Outbox messages that wait for an ack, plus one for each vertex's worth of back-edges that
+    /// wait to be placed.
     pub outbox_messages: u64,
     /// Deleted vectors whose slots are not yet free.
     pub tombstones: u64,
-    /// The moves to new cells that its directory has made.
+    /// How many moves of vectors to new cells the partition's directory has begun.
     pub moves: u64,
 }

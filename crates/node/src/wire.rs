@@ -27,18 +27,18 @@ pub enum Envelope {
         server: ServerMetadata,
         cookie: Option<u64>,
     },
-    /// The answer to a newcomer's first join request. By asking again with it, the newcomer shows
-    /// that it can be reached, so a wrong address or stray bytes never become a member.
+    /// The answer to a new server's first join request. By asking again with the cookie, the server
+    /// shows that it can be reached, so a wrong address or stray bytes never become a member.
     Cookie(u64),
     /// The answer to a join request, once the metadata lists the endpoint that asked.
     Welcome(Arc<Metadata>),
     Messages(Header),
     /// Pass the bytes that follow on to this server, which the sender cannot reach.
     Relay(ServerId, Channel),
-    /// Messages follow, which did not come straight from their sender.
+    /// A `Messages` envelope follows, which came through a relay.
     Relayed,
-    /// The answer to a join request from a build that cannot read the cluster's format, which is
-    /// this.
+    /// The answer to a join request from a build that cannot read the cluster's format. It names
+    /// that format.
     Incompatible(FormatVersion),
 }
 
@@ -52,26 +52,29 @@ impl Envelope {
     }
 }
 
-/// It must never gain a field. It is how an outdated build learns that it must stop.
+/// The start of every envelope of messages. It must never gain a field, because an outdated build
+/// has to decode it to learn that it must stop.
 #[derive(Serialize, Deserialize)]
 pub struct Header {
     pub cluster: ClusterId,
     pub from: ServerId,
     pub to: ServerId,
-    /// The sender's, so that it can be answered by a server whose metadata is stale or lost.
+    /// The sender's endpoint, so that a server whose metadata is stale or lost can still answer.
     pub endpoint: Endpoint,
     /// Drawn at random each time the sender starts.
     pub boot_id: u64,
     /// The receiver's boot, as the sender last heard it.
     pub to_boot_id: u64,
     pub sequence: u64,
-    /// Whoever sees a version newer than its own asks for it. That is all the gossip there is.
+    /// The sender's version of the metadata. A receiver whose own is older asks for a copy, which
+    /// is the only way that gossip spreads it.
     pub metadata_version: u64,
     /// The cluster's format version, according to that metadata.
     pub format: FormatVersion,
-    /// That metadata has the setting `require_witness`. An old disk may be from before it was set.
+    /// Whether that metadata has `require_witness` set. The receiver's disk may be from before it
+    /// was.
     pub requires_witness: bool,
-    /// The servers from which nothing has lately come straight to the sender.
+    /// The servers that the sender has not heard from directly of late.
     pub unheard: Vec<ServerId>,
 }
 
@@ -110,7 +113,8 @@ pub enum MetadataMessage {
         lookup: u64,
         collection: Option<CollectionId>,
     },
-    /// The answer: a copy of the metadata that has at least this version will do for the lookup.
+    /// The answer to `Confirm`: any copy of the metadata with at least this version may answer the
+    /// lookup.
     Confirmed {
         lookup: u64,
         version: u64,
@@ -142,7 +146,8 @@ pub enum TransferMessage {
 
 #[derive(Serialize, Deserialize)]
 pub enum PeerCheckpointMessage {
-    /// From a damaged replica, which has the entries after `at_least`.
+    /// From a damaged replica, which can use a checkpoint at index `at_least` or later, since it
+    /// keeps the entries after that.
     Want {
         partition: PartitionId,
         at_least: u64,
@@ -156,7 +161,8 @@ pub enum PeerCheckpointMessage {
 
 #[derive(Serialize, Deserialize)]
 pub enum GrowthMessage {
-    /// From the leader of the metadata, perhaps with the router of a generation that it has drafted.
+    /// From the leader of the metadata, which asks for `Reports`. It may also offer the router of a
+    /// generation that it has drafted.
     Ask {
         offer: Option<(CollectionId, Stage, BlobId)>,
     },
@@ -184,7 +190,7 @@ pub enum LongVectorsMessage {
 /// How far a server has got with one collection.
 #[derive(Serialize, Deserialize)]
 pub struct GrowthReport {
-    /// The stage by which it searches and writes.
+    /// The stage that the server uses for searches and writes.
     pub stage: Stage,
     pub latest_router: Option<BlobId>,
     pub led: Vec<(PartitionId, GrowthProgress)>,
@@ -194,7 +200,8 @@ pub struct GrowthReport {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct HeartbeatPayload {
     pub load_percent: u8,
-    /// The newest format that its build reads. After a roll-back, the metadata is briefly wrong.
+    /// The newest format that the server's build reads. The metadata records this too, but is
+    /// briefly out of date after a roll-back.
     pub newest_format: FormatVersion,
     pub condition: Condition,
 }
@@ -209,28 +216,29 @@ pub struct Condition {
     pub disk_full: bool,
     pub memory_full: bool,
     pub leaving: bool,
-    /// It has no replica of any partition.
+    /// The server has no replica of any partition.
     pub empty: bool,
-    /// Replicas that vote, but whose state is not in memory.
+    /// Replicas whose state is not in memory, or is still being replayed. They may vote all the
+    /// same.
     pub unloaded: Vec<PartitionId>,
     /// Replicas that have no vote, or are in the middle of gaining or losing it.
     pub non_voting: Vec<PartitionId>,
     /// Replicas with a blob that cannot be read.
     pub damaged: Vec<PartitionId>,
-    /// Replicas that have another history than their leaders.
+    /// Replicas whose history has forked from their leaders'.
     pub forked: Vec<PartitionId>,
-    /// It has restarted, and takes no part until these servers have vouched for its disk.
+    /// The server has restarted, and takes no part until these servers have vouched for its disk.
     pub awaited_witnesses: Vec<ServerId>,
 }
 
-/// What a server says of itself when it is asked.
+/// A server's answer to a status poll.
 #[derive(Default, Serialize, Deserialize)]
 pub struct ServerSummary {
     pub metadata_version: u64,
     pub ready: bool,
     pub served: Vec<CollectionId>,
     pub replicas: Vec<ReplicaSummary>,
-    /// What it has been unable to decode, as warnings for an operator.
+    /// What the server has been unable to decode, as warnings for an operator.
     pub unreadable: Vec<String>,
 }
 
@@ -238,7 +246,8 @@ pub struct ServerSummary {
 pub struct ReplicaSummary {
     pub partition: PartitionId,
     pub leads: bool,
-    /// It may answer searches. Otherwise its figures may be any way behind, whatever `applied` says.
+    /// Whether the replica may answer searches. If not, its figures may be arbitrarily stale,
+    /// whatever `applied` says.
     pub serves: bool,
     pub applied: u64,
     pub lag: u64,

@@ -1,6 +1,7 @@
 //! Saving and loading a replica's state, and deciding when a checkpoint is worth its cost.
 //!
-//! The store saves the index. Two attachments hold the rest: the directory's table, and a sidecar.
+//! `trellis_store` saves the index. Two attachments to its manifest hold the rest: the directory's
+//! table, and a [`Sidecar`].
 
 use std::time::Duration;
 
@@ -20,15 +21,18 @@ use crate::state::{
 /// The version of every record that an import writes. Later writes have higher ones.
 pub const IMPORTED_VERSION: u64 = 0;
 
-/// Only a checkpoint gives back the disk of deleted vectors, so one is taken when this share of the
-/// vertices have been inserted or deleted, even if the log has room.
+/// A checkpoint is taken once this share of the vertices have been inserted or deleted, even if the
+/// log has room, because only a checkpoint frees the disk space of deleted vectors.
 const CHANGED_SHARE: f64 = 0.05;
-/// A checkpoint has a fixed cost, of several syncs.
+/// The fewest inserts and deletes that make a checkpoint due, since each costs several syncs
+/// however little it saves.
 const MIN_CHANGES: f64 = 4096.0;
-/// Between two steps of switching to a checkpoint. Each keeps searches out of the replica.
+/// The pause between two steps of switching to a checkpoint's files. Each step keeps searches out
+/// of the replica.
 const INSTALL_PAUSE: Duration = Duration::from_millis(5);
 
-/// The second attachment.
+/// A checkpoint's second attachment: the protocol state, and all of the directory that is not in
+/// its table.
 #[derive(Serialize, Deserialize)]
 struct Sidecar {
     protocol: ProtocolState,
@@ -69,7 +73,7 @@ pub struct Stored {
 }
 
 impl Stored {
-    /// Blocks on the disk. With no manifest, the partition is empty.
+    /// Reads a checkpoint, blocking on the disk. With no manifest, returns an empty partition.
     pub fn load(blobs: &Blobs, layout: &WriteLayout, manifest: Option<&Manifest>) -> Result<Self> {
         let schema = layout.space.schema();
         let Some(manifest) = manifest else {
@@ -89,7 +93,8 @@ impl Stored {
     }
 }
 
-/// What a replica had not saved at one moment. Writing it does not hold the replica up.
+/// A snapshot of a replica's unsaved state. It is written in a background job, while the replica
+/// goes on applying entries.
 pub struct ReplicaCapture {
     saver_id: u64,
     patience: f64,
@@ -127,7 +132,7 @@ impl ReplicaCheckpoint {
 
 /// One replica's progress from checkpoint to checkpoint.
 pub(crate) struct Saver {
-    /// Tells this replica's checkpoints from those of one that it has replaced.
+    /// Distinguishes this replica's checkpoints from those of an earlier replica that it replaced.
     saver_id: u64,
     saved: Totals,
     step: SaveStep,
@@ -151,8 +156,9 @@ impl Saver {
         self.is_idle() && changes >= (CHANGED_SHARE * live as f64).max(MIN_CHANGES)
     }
 
-    /// The entries that a restart would apply, and what they did to the graph: a sweep does much in
-    /// a few bytes. The RAM that a checkpoint would free is less than this.
+    /// The size of the entries that a restart would apply, plus that of the graph's journal. The
+    /// journal is counted because a short entry, such as a sweep, can change much of the graph. A
+    /// checkpoint would free less RAM than this. It is zero while a checkpoint is under way.
     pub fn unsaved_bytes(&self, state: &PartitionState) -> u64 {
         let entry_bytes = state.protocol.totals.entry_bytes - self.saved.entry_bytes;
         if self.is_idle() { entry_bytes + state.index.read().journal_bytes() as u64 } else { 0 }
@@ -168,7 +174,8 @@ impl Saver {
             return None;
         }
         self.step = SaveStep::Writing;
-        // Replicas that change alike would otherwise all come to their rewrites at once.
+        // Each replica compacts at a slightly different threshold. Replicas that change at the same
+        // rate would otherwise all rewrite their files at once.
         let seed = [self.saver_id, state.partition.0.into()].map(u64::to_le_bytes);
         let patience = 1.0 - (xxh3_64(seed.as_flattened()) % 400) as f64 / 1000.0;
         Some(ReplicaCapture {

@@ -1,5 +1,5 @@
-//! What every part of the write path shares during a turn: the time, what this server believes
-//! about the cluster, and the means to ask for things to be done.
+//! What every part of the write path shares during a turn: the time, this server's view of the
+//! cluster, and the queues of outgoing messages, jobs and replies.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -19,19 +19,21 @@ use crate::{LinkingTicket, ReplicaJob, ReplicaPacket, RequestId, WritePathReply}
 /// Messages for one server are packed into packets of about this size.
 const PACKET_BYTES: usize = 256 << 10;
 
-/// How often leaders see to what no client waits for.
+/// How often leaders do the background work that no client waits for.
 pub(crate) const ROUND: Duration = Duration::from_millis(100);
 
 /// What the write path asks of the server around it.
 pub enum Output {
-    /// Never to this server itself.
+    /// A packet for another server. `to` is never this server.
     Send {
         to: ServerId,
         message: ReplicaPacket,
     },
-    /// Run it on any thread, and give the result to [`Partitions::handle_done`](crate::Partitions).
+    /// A job to run on any thread. Give its result to
+    /// [`Partitions::handle_done`](crate::Partitions).
     Job(ReplicaJob),
-    /// Answer with [`Partitions::handle_neighbours`](crate::Partitions).
+    /// A linking search to run. Give its result to
+    /// [`Partitions::handle_neighbours`](crate::Partitions).
     Link(LinkingTicket, LinkingRequest),
     Reply(RequestId, WritePathReply),
     /// The replica's files could not be read, and must be repaired or rebuilt.
@@ -53,9 +55,11 @@ pub(crate) struct WriteContext {
     pub loopback: VecDeque<ReplicaMessage>,
     /// How many vertices this server's leaders have to link.
     pub linking_backlog: usize,
-    /// What leaders have for the gateway to move.
+    /// The moves that this server's leaders have prepared, which the gateway sends at the next
+    /// poll.
     pub move_batches: Vec<MoveBatch>,
-    /// The pace of all of this server's movers together, and when it next allows a move.
+    /// The time between two moves, over all of this server's movers. `next_move` is when the next
+    /// is allowed.
     pub move_interval: Duration,
     next_move: Moment,
     next_round: Moment,
@@ -86,7 +90,8 @@ impl WriteContext {
         }
     }
 
-    /// A number that has not been used in this boot, nor, very nearly surely, in an earlier one.
+    /// Returns a number that is unique within this boot. The sequence starts at random, so an
+    /// earlier boot is very unlikely to have used it either.
     pub fn number(&mut self) -> u64 {
         self.next_number += 1;
         self.next_number
@@ -116,21 +121,22 @@ impl WriteContext {
         self.send(ticket.gateway, ReplicaMessage::Response { number: ticket.number, response });
     }
 
-    /// Makes sure of a turn at `moment`, if that is still to come.
+    /// Schedules a turn at `moment`, if that is in the future.
     pub fn wake_at(&mut self, moment: Moment) {
         if moment > self.now {
             self.wake = self.wake.min(moment);
         }
     }
 
-    /// Whether `moment` has come. If not, there will be a turn when it does.
+    /// Returns whether `moment` has come. If it has not, schedules a turn for then.
     pub fn due(&mut self, moment: Moment) -> bool {
         self.wake_at(moment);
         moment <= self.now
     }
 
-    /// Whether a round has begun since `seen` was last given to this. All of a server's leaders
-    /// make theirs together, so it wakes once for them, and their outbox messages share packets.
+    /// Returns whether a new [`ROUND`] has begun since the caller last passed `seen`, and updates
+    /// `seen`. All of a server's leaders share the same rounds, so the server wakes once for all of
+    /// them, and their outbox messages share packets.
     pub fn is_new_round(&mut self, seen: &mut Moment) -> bool {
         if self.now >= self.next_round {
             self.next_round = self.now + ROUND;
@@ -139,7 +145,7 @@ impl WriteContext {
         std::mem::replace(seen, self.next_round) != self.next_round
     }
 
-    /// Whether the pace allows a move. If not, there will be a turn when it does.
+    /// Returns whether the rate limit allows a move now. If not, schedules a turn for when it will.
     pub fn may_move(&mut self) -> bool {
         self.due(self.next_move)
     }
@@ -153,7 +159,7 @@ impl WriteContext {
         self.wake = self.now;
     }
 
-    /// Something has happened, which the next poll may have to follow up.
+    /// Records the time of an event, and asks for a poll at once to follow the event up.
     pub fn note_event(&mut self, now: Moment) {
         self.now = now;
         self.resume_soon();
@@ -169,7 +175,7 @@ impl WriteContext {
         self.wake
     }
 
-    /// Packs the turn's messages into packets, and returns all that is to be done.
+    /// Packs the turn's messages into packets, and returns all of the turn's outputs.
     pub fn end_poll(&mut self) -> Vec<Output> {
         for (to, messages) in std::mem::take(&mut self.messages) {
             let (mut packed, mut bytes) = (Vec::new(), 0);

@@ -12,7 +12,7 @@ use crate::leader::{Inspection, Misplaced};
 use crate::message::ItemTicket;
 use crate::state::{DirectoryEntry, DirectoryTable, IdPage, RangeScan, UnreadPage};
 
-/// It may be run on any thread, at any later time.
+/// A piece of blocking work for one replica. It may be run on any thread, at any later time.
 pub struct ReplicaJob {
     partition: PartitionId,
     work: JobWork,
@@ -41,7 +41,8 @@ pub(crate) struct Asker {
 }
 
 pub(crate) enum Audit {
-    /// `rest` is the state apart from the graph, encoded. `listed` is set if a census is wanted.
+    /// `rest` is the encoded state apart from the graph. `listed` is the number of ids in the
+    /// directory, and is set only if a census is wanted.
     Inventory {
         rest: Vec<u8>,
         listed: Option<u64>,
@@ -51,7 +52,7 @@ pub(crate) enum Audit {
     },
 }
 
-/// What a [`ReplicaJob`] came to.
+/// The result of a [`ReplicaJob`].
 pub struct Done {
     pub(crate) partition: PartitionId,
     pub(crate) product: Product,
@@ -71,7 +72,8 @@ impl ReplicaJob {
         Self { partition, work }
     }
 
-    /// Whether it is a read or two that a client waits for. It must not queue behind slow jobs.
+    /// Whether the job is a read or two that a client waits for, and so must not queue behind slow
+    /// jobs.
     pub fn is_quick(&self) -> bool {
         matches!(
             self.work,

@@ -8,8 +8,8 @@ use trellis_store::directory_share;
 use trellis_types::{CellId, CollectionId, PartitionId, Phase, Stage};
 use trellis_vector::Space;
 
-/// How a collection is divided, at one stage. Later stages only add cells and partitions, so a
-/// server that is behind knows less than the others but nothing false.
+/// How a collection is divided into cells and partitions, at one stage. Later stages only add cells
+/// and partitions, so an outdated layout is incomplete but never wrong.
 pub struct WriteLayout {
     pub collection: CollectionId,
     pub space: Space,
@@ -21,7 +21,7 @@ pub struct WriteLayout {
     /// How many partitions the first generation had.
     pub first_partitions: usize,
     pub stage: Stage,
-    /// Present unless the stage is stable.
+    /// The previous generation's layout. It is present unless the stage is stable.
     pub former: Option<FormerLayout>,
 }
 
@@ -33,18 +33,18 @@ impl WriteLayout {
         router.home(&self.space.point_of_stored(stored))
     }
 
-    /// The partition that stores `cell`, which this layout must know of.
+    /// The partition that stores `cell`. Panics if the cell is not in this layout.
     pub fn owner(&self, cell: CellId) -> PartitionId {
         self.owners[cell.0 as usize]
     }
 
     /// The partition whose directory lists `id`, and which orders its writes. While ids are being
-    /// handed over, it is the one to ask first.
+    /// handed over, this is the former owner, which redirects requests once the id has left.
     pub fn directory_owner(&self, id: u64) -> PartitionId {
         self.directory_owners()[directory_share(id, self.directory_owners().len())]
     }
 
-    /// The partitions that share out the ids.
+    /// The partitions among which the directory is divided.
     pub fn directory_owners(&self) -> &[PartitionId] {
         let former = self.former.as_ref().filter(|_| self.stage.phase < Phase::Moving);
         former.map_or(&self.partitions, |former| &self.partitions[..former.partitions])

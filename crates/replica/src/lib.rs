@@ -8,8 +8,8 @@
 //!    cell, and then a `Drop` to that of the old vector, if any, after which a `Confirm` lets
 //!    searches return the new one. The last ack shows that every search sees the write, and the
 //!    client is told so.
-//! 4. The vertex is fresh, and searches find it by scanning. Its leader has it linked by a search
-//!    of its own. Outbox messages offer back-edges to other partitions, whose leaders place them
+//! 4. The vertex is fresh, and searches find it by scanning. Its leader links it, with a search of
+//!    its own. Outbox messages offer back-edges to other partitions, whose leaders place them
 //!    (`back_edges`).
 //! 5. A dropped vertex is a tombstone until every partition has swept its edges to it (`reclaim`).
 //!

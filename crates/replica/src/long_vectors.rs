@@ -12,14 +12,15 @@ use trellis_types::{Address, Metric, Moment};
 use crate::context::WriteContext;
 use crate::state::PartitionState;
 
-/// A slice of a pass scores about this many components, in a fraction of a millisecond.
+/// One slice of a pass over the graph scores about this many vector components, which takes a
+/// fraction of a millisecond.
 const SLICE_COMPONENTS: usize = 2 << 20;
 /// The list changes at most this often, since every server fetches each version of it.
 const REVISE_INTERVAL: Duration = Duration::from_millis(15);
 
 pub(crate) struct LongVectorTracker {
     longest: Longest,
-    /// `None` until the first pass is over. During a later pass, the list from before it.
+    /// `None` until the first pass is over. During a later pass, this is still the previous list.
     list: Option<Arc<LongVectors>>,
     /// The partition's count of inserts and deletes when the list was last found to be right.
     revised_at_changes: Option<u64>,

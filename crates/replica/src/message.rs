@@ -1,4 +1,4 @@
-//! What the write paths of two servers say to each other.
+//! The messages between the write paths of two servers.
 
 use std::time::Duration;
 
@@ -10,13 +10,15 @@ use crate::Refusal;
 use crate::check::{CheckRequest, CheckResponse};
 use crate::state::{DirectoryEntry, IdPage, OutboxAck, OutboxBatch};
 
-/// It may be lost or late, but must not arrive twice: a repeated request would be a second write.
+/// The messages for one server. A packet may be lost or late, but the host must not deliver it
+/// twice, since a repeated request would be a second write.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReplicaPacket(pub(crate) Vec<ReplicaMessage>);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ReplicaMessage {
-    /// From a gateway to the leader of the id's directory, who has `patience` to take it.
+    /// From a gateway to the leader of the id's directory. The leader refuses a request that it has
+    /// not begun within `patience`.
     Request {
         partition: PartitionId,
         request: ItemRequest,
@@ -67,7 +69,7 @@ pub(crate) enum ReplicaMessage {
 }
 
 impl ReplicaMessage {
-    /// About how large it is once encoded.
+    /// About how large the message is once encoded.
     pub fn bytes(&self) -> usize {
         64 + match self {
             Self::Request {
@@ -77,24 +79,24 @@ impl ReplicaMessage {
             } => upsert.vector.len(),
             Self::Response { response: ItemResponse::Fetched(Some(vector)), .. } => vector.len(),
             Self::Response { response: ItemResponse::Listed(page), .. } => 8 * page.ids.len(),
-            Self::Batch { batch, .. } => batch.messages.iter().map(|l| l.bytes()).sum(),
+            Self::Batch { batch, .. } => batch.messages.iter().map(|m| m.bytes()).sum(),
             _ => 0,
         }
     }
 }
 
-/// What a partition's unlinked vertices call for.
+/// How far behind a partition's linking is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum BacklogLevel {
     #[default]
     Small,
-    /// Moves to it must make way for clients' upserts.
+    /// Moves to the partition are throttled, to make way for clients' upserts.
     Busy,
-    /// Gateways must hold those back too.
+    /// Gateways hold back clients' upserts to the partition too.
     Congested,
 }
 
-/// Names one item of a client's request, throughout the cluster.
+/// Identifies one item of a client's request, throughout the cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct ItemTicket {
     pub gateway: ServerId,
@@ -111,14 +113,14 @@ pub(crate) struct ItemRequest {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Action {
     Upsert(Upsert),
-    /// Write the id's own vector again, in its new home, unless it has a directory entry other than
-    /// this.
+    /// Write the id's own vector again, in its new home, but only if the id still has this
+    /// directory entry.
     Move(DirectoryEntry, Upsert),
     Delete,
     /// Say where the id's vector is.
     Locate,
-    /// List the directory from this id on. The request is for no id of its own. It has gone to all
-    /// of the directories, of which the gateway takes there to be `shares`.
+    /// List the directory's ids, starting at `from`. The request's own `id` is not used. The
+    /// gateway sends this to every directory, and `shares` is how many it believes there are.
     List {
         from: u64,
         shares: usize,
@@ -135,17 +137,17 @@ pub(crate) struct Upsert {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ItemResponse {
-    /// The vector is, or was, in this partition.
+    /// The write is saved. Its vector is in this partition, or was before it was deleted.
     Saved(PartitionId),
     Refused(Refusal),
     /// The request will never take effect, so it is safe to send again.
     NotTaken,
-    /// Likewise, and the id is owned by this other partition.
+    /// As `NotTaken`, because this other partition owns the id.
     Elsewhere(PartitionId),
     /// The write has begun, and cannot end until a partition has its majority back.
     Stalled,
     Located(Option<DirectoryEntry>),
     Listed(IdPage),
-    /// `None` if this replica does not hold that version.
+    /// The vector, or `None` if the replica does not hold the version that was asked for.
     Fetched(Option<Bytes>),
 }

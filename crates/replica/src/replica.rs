@@ -1,4 +1,5 @@
-//! One replica: a partition's state, the leader's duties while it leads, and what it does regardless.
+//! One replica of a partition: its state, its [`Leader`] while it leads, and the work that every
+//! replica does, such as fetches, audits and checkpoints.
 
 use std::collections::BTreeMap;
 use std::ops::RangeBounds;
@@ -20,7 +21,8 @@ use crate::message::{ItemResponse, ItemTicket, ReplicaMessage};
 use crate::state::{DirectoryEntry, PartitionState, StateEvent};
 use crate::{GrowthProgress, Output, ReplicaFigures, WriteLayout};
 
-/// Beyond this many reads for gets, more are turned away to be tried again.
+/// The most disk reads for gets that may be under way. Further fetches are turned away, and their
+/// gateways retry.
 const MAX_FETCHES: usize = 256;
 
 pub(crate) struct Replica {
@@ -28,10 +30,12 @@ pub(crate) struct Replica {
     pub leader: Option<Leader>,
     pub saver: Saver,
     pub long_vectors: Option<LongVectorTracker>,
-    /// The writes that this replica has proposed and not seen applied, with their log index. It
-    /// outlives leadership: when another entry is applied in a write's place, it was not taken.
+    /// The writes that this replica has proposed and not seen applied, each with its log index.
+    /// This outlives the leadership: if another entry is applied at a write's index, the write was
+    /// not taken, and its gateway can be told so.
     in_doubt: BTreeMap<ItemTicket, u64>,
-    /// The index of the latest entry that dropped a vertex, until its Raft group has been told.
+    /// The index of the latest entry that dropped a vertex. It is cleared once the Raft group has
+    /// been asked to announce when that entry settles.
     last_drop: Option<u64>,
     fetches: usize,
     auditing: bool,
@@ -106,7 +110,8 @@ impl Replica {
         Ok(())
     }
 
-    /// Hands back the writes in doubt that were proposed at these indexes, which other entries have.
+    /// Answers `NotTaken` for the writes in doubt that were proposed at the indexes `taken`, which
+    /// other entries have filled.
     pub fn hand_back(&mut self, cx: &mut WriteContext, taken: impl RangeBounds<u64>) {
         for (ticket, _) in self.in_doubt.extract_if(.., |_, proposed| taken.contains(proposed)) {
             cx.respond(ticket, ItemResponse::NotTaken);
@@ -124,7 +129,8 @@ impl Replica {
         self.note_turn(cx.now);
         self.saver.poll(cx, &self.state);
         self.long_vectors.iter_mut().for_each(|long| long.poll(cx, &self.state));
-        // Searches wait for a drop to settle, and cannot ask a leader that is slow or moving away.
+        // A search at any replica may be waiting for a drop to settle. It cannot rely on asking the
+        // leader, which may be slow or changing, so every replica is told at once.
         if let Some(index) = self.last_drop.take() {
             groups.announce_once_settled(self.state.partition, index);
         }
@@ -261,8 +267,8 @@ impl Replica {
         }
     }
 
-    /// A turn may be held up for long after its clock was read, so its forwarding pointers are
-    /// dated by the next.
+    /// Dates the forwarding pointers of earlier turns, when a new turn begins. A turn may stall
+    /// long after it read the clock, so its own time could make them expire too soon.
     fn note_turn(&mut self, now: Moment) {
         if std::mem::replace(&mut self.turn_at, now) < now {
             self.state.index.forwarding_pointers.date(now);
@@ -280,7 +286,8 @@ fn in_leader_epoch(leader: &mut Option<Leader>, leader_epoch: u64) -> Option<&mu
     leader.as_mut().filter(|leader| leader.leader_epoch == leader_epoch)
 }
 
-/// The slot may by now hold another version, or another id.
+/// Answers a fetch, after checking the record: the slot may by now hold another version, or another
+/// id.
 fn answer_fetch(cx: &mut WriteContext, wanted: &WantedVersion, record: Option<Record<'_>>) {
     let record = record.filter(|record| (record.id, record.version) == (wanted.id, wanted.version));
     cx.respond(

@@ -5,7 +5,7 @@ use trellis_types::{CellId, PartitionId, ServerId, Stage};
 
 use crate::IdPage;
 
-/// The caller's name for a request. Its [`WritePathReply`] carries the same one.
+/// The caller's identifier for a request. The [`WritePathReply`] comes with the same one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RequestId(pub u64);
 
@@ -28,17 +28,18 @@ impl Write {
 pub struct Written {
     pub id: u64,
     pub outcome: WriteOutcome,
-    /// The partition that stores the vector, or stored the deleted one. Where a delete found no
-    /// vector or never got so far, the partition whose directory would list the id.
+    /// The partition that stores the vector, or stored the deleted one. If a delete found no vector
+    /// or ended before looking, this is the partition whose directory would list the id. If one
+    /// partition caused a refusal, it is that partition.
     pub partition: PartitionId,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WriteOutcome {
     Saved,
-    /// It will never take effect.
+    /// The write will never take effect.
     Refused(Refusal),
-    /// It may take effect once, later.
+    /// The write may have taken effect or may do so later, but at most once.
     Unknown,
 }
 
@@ -58,7 +59,7 @@ pub enum Refusal {
 }
 
 impl Refusal {
-    /// The partition that is in the way, if one is.
+    /// The partition that caused the refusal, if any did.
     pub fn partition(self) -> Option<PartitionId> {
         match self {
             Self::NoMajority(id) | Self::DiskFull(id) | Self::Unreadable(id) => Some(id),
@@ -92,12 +93,12 @@ pub struct CheckSummary {
     pub unlisted: u64,
 }
 
-/// Every request gets exactly one.
+/// The reply to a request. Every request gets exactly one.
 #[derive(Clone, Debug, PartialEq)]
 pub enum WritePathReply {
     /// One for each write, in the order given.
     Written(Vec<Written>),
-    /// In the order asked for, with absent ids left out.
+    /// The vectors in the order asked for, with absent ids left out.
     Found(Vec<StoredVector>),
     Listed(IdPage),
     Report(CheckSummary),
@@ -127,7 +128,8 @@ pub struct ReplicaFigures {
     pub live: u64,
     /// Vertices that wait to be linked, for the first time or again.
     pub unlinked: u64,
-    /// Messages to other partitions that wait for an ack.
+    /// Outbox messages that wait for an ack, plus one for each vertex's worth of back-edges that
+    /// wait to be placed.
     pub outbox_messages: u64,
     /// Deleted vertices whose slots are not yet free.
     pub tombstones: u64,
@@ -135,15 +137,16 @@ pub struct ReplicaFigures {
     pub memory_bytes: u64,
 }
 
-/// What a partition's leader says of its part in the collection's growth.
+/// What a partition's leader reports about its part in the collection's growth.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GrowthProgress {
-    /// The partition has done all that this stage asks of it.
+    /// The partition's stage, if it has done all that the stage asks of it.
     pub finished: Option<Stage>,
-    /// How many writes by clients its directory has taken since the generation was announced.
+    /// How many writes by clients the partition's directory has taken since the generation was
+    /// announced.
     pub writes: u64,
     pub writes_ever: u64,
-    /// The live vectors in each of its cells that has any.
+    /// The number of live vectors in each of the partition's cells that has any.
     pub cells: Vec<(CellId, u64)>,
 }
 

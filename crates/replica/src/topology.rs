@@ -1,6 +1,6 @@
-//! What one server believes about the others: where partitions are, who leads them, who is up.
+//! One server's view of the cluster: where partitions are, who leads them, and who is up.
 //!
-//! A stale belief costs time or an early refusal, and never a wrong answer.
+//! A stale view can cost time or cause a needless refusal, but never a wrong answer.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,9 +12,10 @@ use crate::Refusal;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Topology {
     pub partitions: BTreeMap<PartitionId, KnownPlacement>,
-    /// Includes this server.
+    /// The servers that are up, including this one.
     pub up: BTreeSet<ServerId>,
-    /// Those that are up, and finishing what they have taken before they stop.
+    /// The servers that are up but shutting down, and are finishing the requests that they have
+    /// taken.
     pub leaving: BTreeSet<ServerId>,
     pub disk_full: BTreeSet<ServerId>,
     pub memory_full: BTreeSet<ServerId>,
@@ -34,7 +35,8 @@ pub(crate) struct TopologyCache {
     leaders: BTreeMap<PartitionId, ServerId>,
     /// Since when each partition with enough servers up has had no leader.
     electing_since: BTreeMap<PartitionId, Moment>,
-    /// Those for which that is too long.
+    /// The partitions that have had no leader for longer than an election takes. They count as
+    /// having no majority.
     stranded: BTreeSet<PartitionId>,
     /// Until when each partition's linking is taken to be behind.
     busy_until: BTreeMap<PartitionId, Moment>,
@@ -42,7 +44,8 @@ pub(crate) struct TopologyCache {
 
 impl TopologyCache {
     pub fn set_topology(&mut self, topology: Topology, now: Moment) {
-        // What was learned from messages stands until the topology has news of that partition.
+        // A leader that was learned from messages is kept until the topology of its partition
+        // changes.
         self.leaders.retain(|partition, _| {
             let placement = topology.partitions.get(partition);
             placement.is_some() && placement == self.topology.partitions.get(partition)
@@ -112,15 +115,16 @@ impl TopologyCache {
         self.leaders.insert(partition, leader);
     }
 
-    /// `sender` led `partition` when it wrote. If it is slow that was long ago, and heartbeats know
-    /// better.
+    /// Notes that `sender` led `partition` when it sent a message. This is ignored if heartbeats
+    /// name another leader, since a slow server's message may be long out of date.
     pub fn hear_from_leader(&mut self, partition: PartitionId, sender: ServerId) {
         if self.reported_leader(partition).is_none_or(|reported| reported == sender) {
             self.learn_leader(partition, sender);
         }
     }
 
-    /// `asked` does not lead `partition`. Follows its hint, or else turns to the next replica.
+    /// Notes that `asked` does not lead `partition`. The next guess is its `hint`, or else the next
+    /// replica.
     pub fn redirect(&mut self, partition: PartitionId, asked: ServerId, hint: Option<ServerId>) {
         if self.leader(partition) != Some(asked) {
             return;

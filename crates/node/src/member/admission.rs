@@ -1,4 +1,5 @@
-//! A member's dealings with servers that are not in its cluster, or do not know that they are.
+//! Handles join requests, and messages from other clusters that list this server's address as a
+//! member.
 
 use std::time::Duration;
 
@@ -12,8 +13,8 @@ use crate::wire::{Envelope, Header};
 
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 
-/// Takes a server in: under its old id if its endpoint is known, and otherwise under a new one.
-/// The first needs no majority, since it changes nothing.
+/// Admits a server: under its old id if its endpoint is known, and otherwise under a new one.
+/// Readmitting a known server needs no majority, since it does not change the metadata.
 pub fn handle_join_request(
     cx: &mut MemberContext,
     changes: &mut MetadataChanges,
@@ -23,7 +24,8 @@ pub fn handle_join_request(
     let right_cookie = xxh3_64_with_seed(server.endpoint.as_bytes(), cx.metadata.cluster.0);
     let answer = match cx.metadata.server_at(&server.endpoint) {
         _ if !server.build.reads(cx.metadata.format) => Envelope::Incompatible(cx.metadata.format),
-        // The id's owner has moved, and the metadata is about to say so.
+        // The server with this id has moved to another endpoint, and the metadata is about to say
+        // so. The newcomer must not get its id.
         Some(id) if id == cx.me || cx.messenger.endpoint_of(id) != Some(&server.endpoint) => return,
         Some(_) => Envelope::Welcome(cx.metadata.clone()),
         None if cookie == Some(right_cookie) => {
@@ -34,7 +36,7 @@ pub fn handle_join_request(
     cx.outputs.push(answer.send_to(server.endpoint));
 }
 
-/// Deals with other clusters that take this server for one of their own.
+/// Handles messages from other clusters that list this server's address as a member.
 #[derive(Default)]
 pub struct Strangers {
     complain_at: Moment,
@@ -60,9 +62,9 @@ impl Strangers {
     }
 }
 
-/// A bootstrap server that lost its disk while its peers could not be heard has founded a second
-/// cluster. It goes back to the first, whose metadata is `other`, as long as nothing is in the
-/// second.
+/// Whether this server should leave its cluster for the one whose metadata is `other`. A bootstrap
+/// server that loses its disk while its peers cannot be heard founds a second cluster by mistake.
+/// It returns to the first as long as the second has no other servers and no collections.
 pub fn is_claimed_by(cx: &MemberContext, other: &Metadata) -> bool {
     let is_listed = other.server_at(&cx.config.server.endpoint).is_some();
     is_listed && other.cluster != cx.metadata.cluster && is_unused(&cx.metadata)

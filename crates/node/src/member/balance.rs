@@ -15,7 +15,8 @@ use super::collections::Collections;
 use crate::Lane;
 use crate::job::JobResult;
 
-/// Servers often come several together, and one that has just come back may not stay.
+/// How long every server must have been up before replicas are rebalanced. Servers often join
+/// several at a time, and one that has just come back may not stay.
 const SHARE_AFTER: Duration = Duration::from_secs(3);
 
 const DRAIN_NEEDS_A_ZONE: &str =
@@ -23,14 +24,15 @@ const DRAIN_NEEDS_A_ZONE: &str =
 
 #[derive(Default)]
 pub struct Balancer {
-    /// A target placement is being worked out. Annealing can take seconds, so that is done as a
-    /// job.
-    is_aiming: bool,
+    /// Whether a job is choosing a target placement. That is done in a job because annealing can
+    /// take seconds.
+    is_choosing_target: bool,
 }
 
 impl Balancer {
-    /// Plans the next step of a move or a drain. It is called at every tick and for every new version
-    /// of the metadata, since a small replica moves in a fraction of the time between rounds.
+    /// Plans the next step of a move or a drain. It is called at every tick and for every new
+    /// version of the metadata, since a small replica moves in much less than the second between
+    /// the planner's regular runs.
     pub fn continue_moves(
         &mut self,
         cx: &mut MemberContext,
@@ -58,11 +60,11 @@ impl Balancer {
             let open = collections.open().get(&id)?;
             Some((open.layout.partitions.clone(), open.plan(|id| cx.metadata.placement(id))))
         };
-        if !self.is_aiming
+        if !self.is_choosing_target
             && let Some(servers) = servers_to_even_out(cx).filter(|s| s.iter().all(is_steady))
             && let Some(plans) = cx.metadata.visible_collections().map(plan).collect()
         {
-            self.is_aiming = true;
+            self.is_choosing_target = true;
             let metadata = cx.metadata.clone();
             cx.spawn(Lane::Plan, move || {
                 JobResult::TargetPlacement(choose_target_placement(&metadata, &servers, plans))
@@ -76,7 +78,7 @@ impl Balancer {
         changes: &mut MetadataChanges,
         target_placement: TargetPlacement,
     ) {
-        self.is_aiming = false;
+        self.is_choosing_target = false;
         if cx.leads(METADATA_GROUP)
             && servers_to_even_out(cx).as_ref() == Some(&target_placement.servers)
         {
@@ -95,7 +97,8 @@ fn is_moving(metadata: &Metadata) -> bool {
     metadata.target_placement.is_some() || metadata.moving_partitions().next().is_some()
 }
 
-/// The servers to make a target placement for, if one is needed and nothing is left of the last.
+/// The servers to make a target placement for, if their shares are uneven and all earlier moves
+/// have finished.
 fn servers_to_even_out(cx: &MemberContext) -> Option<Vec<ServerId>> {
     let sharers = (!is_moving(&cx.metadata)).then(|| balance::sharers(&cx.metadata, cx))?;
     sharers.filter(|servers| balance::is_uneven(&cx.metadata, servers))
@@ -141,7 +144,8 @@ fn choose_target_placement(
     for (partitions, plan) in plans {
         let dealt: Vec<_> =
             partitions.iter().map(|id| target_placement.placements[id].clone()).collect();
-        // A collection that is even already is left alone, whatever might be gained.
+        // A collection that is already even is left alone, even if annealing could improve its
+        // placement.
         if dealt != plan.placement
             && let Some(better) = plan.relocate(&dealt, &servers)
         {

@@ -1,4 +1,4 @@
-//! Changes to the metadata: how any server proposes one, and learns what became of it.
+//! Changes to the metadata: how any server proposes one, and learns its outcome.
 
 use std::collections::BTreeMap;
 use std::sync::Weak;
@@ -24,7 +24,8 @@ const MAX_PROPOSALS: usize = 256;
 pub struct MetadataChanges {
     next_ticket: ProposalTicket,
     proposals: BTreeMap<ProposalTicket, Proposal>,
-    /// The imports that this boot of the server began, and whether each is still being driven.
+    /// The imports that this boot of the server began. An importer holds the strong reference for
+    /// as long as it runs.
     imports: BTreeMap<ProposalTicket, Weak<()>>,
     drops: Drops,
 }
@@ -32,10 +33,10 @@ pub struct MetadataChanges {
 struct Proposal {
     command: MetadataCommand,
     request: Option<RequestId>,
-    /// `None` until it has been sent, after which it may take effect.
+    /// `None` until the proposal has been sent, after which it may take effect.
     sent_at: Option<Moment>,
     deadline: Moment,
-    /// The outcome, and the version that shows it.
+    /// The outcome, and the version of the metadata that includes it.
     decided: Option<(CommandOutcome, u64)>,
 }
 
@@ -59,7 +60,8 @@ impl MetadataChanges {
         }
     }
 
-    /// Reserves a name for an import, which is aborted once `by` is gone.
+    /// Reserves a name for an import. The import is aborted once the last strong reference to `by`
+    /// is dropped.
     pub fn reserve(
         &mut self,
         cx: &mut MemberContext,
@@ -101,21 +103,23 @@ impl MetadataChanges {
         self.send_due(cx);
     }
 
-    /// Proposes something that this server will think of again if it fails.
+    /// Proposes a command that no client asked for, unless the same one is pending. A failure is
+    /// not reported, so the caller must propose it again for as long as it is needed.
     pub fn propose_unasked(&mut self, cx: &mut MemberContext, command: MetadataCommand) {
         if !self.proposals.values().any(|proposal| proposal.command == command) {
             self.propose(cx, None, command);
         }
     }
 
-    /// Tells the cluster if this server's address, zone, size or build is not what it was.
+    /// Updates the metadata if this server's address, zone, size or build has changed.
     pub fn describe_self(&mut self, cx: &mut MemberContext) {
         if cx.metadata.servers.get(&cx.me).is_some_and(|me| *me != cx.config.server) {
             self.propose_unasked(cx, MetadataCommand::Describe(cx.me, cx.config.server.clone()));
         }
     }
 
-    /// A plan is dropped if the last is still undecided, since it was made without regard to that.
+    /// Proposes a planner's commands. They are discarded if any proposal is still pending, since
+    /// the plan did not take that into account.
     pub fn propose_plan(&mut self, cx: &mut MemberContext, commands: Vec<MetadataCommand>) {
         if self.is_idle() {
             for command in commands {
@@ -129,7 +133,8 @@ impl MetadataChanges {
         self.proposals.is_empty()
     }
 
-    /// The leader has applied a change, and `version` of the metadata shows it.
+    /// Records that the leader has applied a proposal, and that `version` of the metadata includes
+    /// it.
     pub fn handle_decided(
         &mut self,
         cx: &mut MemberContext,
@@ -148,7 +153,8 @@ impl MetadataChanges {
         self.drops.answer(cx);
     }
 
-    /// Ends the imports and drops that are left to this server, and repeats overdue proposals.
+    /// Aborts abandoned imports, closes the partitions of dropped collections, and fails or resends
+    /// overdue proposals.
     pub fn tick(&mut self, cx: &mut MemberContext) {
         self.abort_abandoned_imports(cx);
         if let Some(closed) = drops::close_partitions(cx) {
@@ -190,7 +196,8 @@ impl MetadataChanges {
         }
     }
 
-    /// A proposer is answered once its own metadata shows the change, so that it can build on it.
+    /// Answers the decided proposals that this server's own metadata includes. Waiting for that
+    /// lets the client's next request here rely on the change.
     fn answer_decided(&mut self, cx: &mut MemberContext) {
         let version = cx.metadata.version;
         let is_shown = |_: &ProposalTicket, proposal: &mut Proposal| {
@@ -212,7 +219,8 @@ impl MetadataChanges {
         }
     }
 
-    /// Aborts this server's imports that nothing drives, those of its earlier boots included.
+    /// Aborts this server's imports whose importers have gone, including those of its earlier
+    /// boots.
     fn abort_abandoned_imports(&mut self, cx: &mut MemberContext) {
         self.imports.retain(|_, importer| importer.strong_count() > 0);
         for (&id, collection) in &cx.metadata.clone().collections {
@@ -232,9 +240,9 @@ impl Proposal {
     }
 }
 
-/// What a new partition's group begins with. A server that has never been heard has no known
-/// incarnation, so it cannot be an initial member. Without it the group would take writes that the
-/// loss of one disk could strand.
+/// The origin of a new partition's Raft group. Fails if a server of the placement has never been
+/// heard from, since an initial member's incarnation must be known. Starting the group without that
+/// server would let it take writes that the loss of one disk could strand.
 pub fn origin(
     cx: &MemberContext,
     placement: &[ServerId],

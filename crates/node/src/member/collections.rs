@@ -1,5 +1,5 @@
-//! Makes a collection usable on this server, which needs its routers whether or not it has a
-//! replica, and keeps it at the stage that the metadata has.
+//! Opens each collection on this server, and keeps it at the stage that the metadata has. That
+//! needs the collection's routers, which every server fetches whether or not it holds a replica.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -24,11 +24,13 @@ pub struct Collections {
     open: BTreeMap<CollectionId, Open>,
     /// The routers that are in use, and one that has been offered for a next generation.
     routers: BTreeMap<CollectionId, Vec<(BlobId, Arc<Router>)>>,
-    /// A router of theirs is being fetched or read, or their old ones are being removed.
+    /// The collections for which a router is being fetched or read, or old routers are being
+    /// removed.
     busy: BTreeSet<CollectionId>,
-    /// Their routers could not be had. They are tried again after a pause.
+    /// The collections for which a router could not be fetched or read. They are retried after a
+    /// pause.
     failed: BTreeSet<CollectionId>,
-    /// Their routers' files are not to be trusted.
+    /// The collections whose router files may be damaged, and so are verified by the next fetch.
     suspect: BTreeSet<CollectionId>,
 }
 
@@ -41,7 +43,8 @@ pub struct Open {
 }
 
 impl Open {
-    /// The collection's plan as it stands, if each partition is on the servers that are given for it.
+    /// The collection's present plan, with each partition placed on the servers that `servers_of`
+    /// gives.
     pub fn plan<'a>(&self, servers_of: impl Fn(PartitionId) -> &'a [ServerId]) -> Plan {
         let placement = self.layout.partitions.iter().map(|&id| servers_of(id).to_vec()).collect();
         Plan { router: self.layout.router.clone(), owners: self.cells.to_vec(), placement }
@@ -50,7 +53,7 @@ impl Open {
 
 /// The results of this module's jobs.
 pub enum Done {
-    /// A fetch that has failed shows when the blob cannot be read.
+    /// The fetch has ended. A failure is not reported here, but shows when the blob cannot be read.
     Fetched(BlobId),
     Read(BlobId, Result<Arc<Router>, Error>),
     Removed(Result<(), Error>),
@@ -103,7 +106,8 @@ impl Collections {
         self.routers.retain(|id, _| is_kept(id));
     }
 
-    /// A router that is in memory. Otherwise it is fetched, from `source` first, for a later call.
+    /// Returns a router if it is in memory. Otherwise starts to fetch it, trying `source` first, so
+    /// that a later call will find it.
     pub fn router(
         &mut self,
         cx: &mut MemberContext,
@@ -156,7 +160,8 @@ impl Collections {
         self.busy.remove(&id);
     }
 
-    /// Returns the routers that the metadata names.
+    /// Drops from memory the routers that the metadata does not name, and returns those that it
+    /// does.
     fn forget_unused_routers(&mut self, cx: &MemberContext, id: CollectionId) -> Vec<BlobId> {
         let layout = cx.metadata.collections.get(&id).and_then(|c| c.layout.as_ref());
         let named = layout.map(|l| [l.router, l.former.and_then(|former| former.router)]);
@@ -192,8 +197,8 @@ impl Collections {
         self.open.insert(id, Open { layout, space: Arc::new(Space::new(schema)), cells });
         cx.is_stale = true;
 
-        // Old routers' files are removed in the middle of a generation, when no router for the next
-        // is being offered.
+        // Old routers' files are removed in the middle of a generation, because no router for the
+        // next generation can be on offer then and be removed with them.
         let in_use = self.forget_unused_routers(cx, id);
         if agreed.stage.phase == Phase::Moving && self.busy.insert(id) {
             let blobs = cx.blobs(Metadata::router_owner(id));

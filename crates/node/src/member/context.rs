@@ -1,5 +1,5 @@
-//! What all parts of a member stand on: what the server knows of its cluster, the two state
-//! machines that it hosts, and the means to send, to reply and to start jobs.
+//! What all parts of a member share: what the server knows of its cluster, the two state machines
+//! that it hosts (`Groups` and `Partitions`), and the means to send, to reply and to start jobs.
 
 use std::fmt::Display;
 use std::sync::Arc;
@@ -28,7 +28,7 @@ pub struct MemberContext {
     pub now: Moment,
     /// The newest format that this server may write or send.
     pub format: FormatVersion,
-    /// The version that this server acts on.
+    /// The version of the metadata that this server acts on.
     pub metadata: Arc<Metadata>,
     pub liveness: LivenessTable,
     pub groups: Groups,
@@ -36,8 +36,8 @@ pub struct MemberContext {
     pub messenger: Messenger,
     pub outputs: Vec<Output>,
     pub unreadables: Unreadables,
-    /// Something has changed that the view or the heartbeat payload may show, or that lets a
-    /// replica start.
+    /// Whether the member needs a refresh: something has changed that may affect the views or the
+    /// heartbeat payload, or that lets a replica start.
     pub is_stale: bool,
 }
 

@@ -1,9 +1,9 @@
 //! Stopping in good order, so that no search fails and no write waits.
 //!
 //! A server that is leaving says so in its heartbeats, and takes no more writes. Its peers send
-//! their batons elsewhere and tell their clients. It passes on its leaderships and finishes the
-//! writes that it has taken, answering searches all the while. Last of all it gives its leases
-//! back.
+//! their batons elsewhere and tell their clients. It transfers its leaderships and finishes the
+//! writes that it has taken, and goes on answering searches meanwhile. Last of all it gives its
+//! leases back.
 
 use std::time::Duration;
 
@@ -12,10 +12,11 @@ use trellis_types::timing::{ROUTES_PERIOD, ticks};
 
 use super::MemberContext;
 
-/// Longer than clients go without routes. One that had not heard might send a write just as the
-/// connection closed, and could not tell what became of it.
+/// How long a leaving server stays at least, so that every client has refreshed its routes. A
+/// client that had not might send a write just as the connection closed, and could not learn its
+/// outcome.
 const LINGER: Duration = ROUTES_PERIOD.saturating_add(ticks(3));
-/// After this long it goes, whatever is unfinished.
+/// After this long the server stops, whatever is unfinished.
 const LEAVE_WITHIN: Duration = Duration::from_secs(5);
 
 #[derive(Default)]

@@ -118,7 +118,7 @@ impl Member {
         }
     }
 
-    /// `is_new` unless the envelope that it came in may have been received before.
+    /// `is_new` is false if the message's envelope may have been received before.
     fn handle_message(&mut self, from: ServerId, message: Message, is_new: bool) {
         let cx = &mut self.cx;
         match message {
@@ -189,7 +189,8 @@ impl Member {
             let cx = &mut self.cx;
             match event {
                 Event::Send { to, packet } => {
-                    // Packets come after the entries, and searches need not wait for their encoding.
+                    // Raft emits its packets after the entries to apply, so the gate can open now.
+                    // Searches need not wait for the packets to be encoded.
                     cx.config.gate.open();
                     cx.send(to, Message::Consensus(packet))
                 }
@@ -218,7 +219,7 @@ impl Member {
         self.cx.config.gate.open();
     }
 
-    /// Handles what Raft says of the metadata's group.
+    /// Handles an event from the metadata's Raft group.
     fn handle_registry_event(&mut self, event: Event) {
         let cx = &mut self.cx;
         match event {
@@ -226,7 +227,7 @@ impl Member {
                 let Some((proposer, decided)) = self.metadata_voter.apply(cx, index, &data) else {
                     return;
                 };
-                self.offer_kept_metadata();
+                self.offer_applied_metadata();
                 match self.cx.leads(METADATA_GROUP) {
                     true if proposer == self.cx.me => {
                         self.handle_metadata_message(proposer, decided)
@@ -237,11 +238,11 @@ impl Member {
             }
             Event::Fetch { snapshot, .. } => {
                 self.metadata_voter.install(cx, snapshot);
-                self.offer_kept_metadata();
+                self.offer_applied_metadata();
             }
             Event::Readable { read, .. } => {
-                if let Some(kept) = self.metadata_voter.metadata() {
-                    self.lookups.handle_readable(cx, read, kept.version);
+                if let Some(applied) = self.metadata_voter.metadata() {
+                    self.lookups.handle_readable(cx, read, applied.version);
                 }
             }
             Event::Deposed { .. } => self.lookups.handle_deposed(),
@@ -265,7 +266,8 @@ impl Member {
                 if is_saved {
                     cx.use_format(metadata.format);
                 }
-                // A server with a full disk must still learn of the deletion that will make room.
+                // The version is adopted even if it could not be saved, since a server with a full
+                // disk must still learn of the deletion that will make room.
                 if metadata.version > cx.metadata.version {
                     self.adopt(metadata);
                 }
@@ -281,7 +283,7 @@ impl Member {
             JobResult::Replica(id, done) => {
                 let arrived = self.replicas.handle_done(cx, id, done);
                 if let Some((arrival, stored)) = arrived {
-                    // What Raft has yet to say of the old state must not reach the new.
+                    // Raft's pending events are for the old state, and must not reach the new one.
                     self.drain_groups();
                     self.replicas.install(&mut self.cx, id, arrival, stored);
                 }
@@ -299,7 +301,7 @@ impl Member {
         }
     }
 
-    pub(super) fn offer_kept_metadata(&mut self) {
+    pub(super) fn offer_applied_metadata(&mut self) {
         if let Some(metadata) = self.metadata_voter.metadata() {
             self.offer_metadata(metadata);
         }
@@ -311,8 +313,9 @@ impl Member {
         }
     }
 
-    /// Stops the server, and returns `true`, if the cluster has reached a format that is too new for
-    /// it. That happens when it was rolled back while the cluster finalized.
+    /// Stops the server, and returns `true`, if the cluster has reached a format that this build
+    /// cannot read. That happens if the server was rolled back while the cluster finalized an
+    /// upgrade.
     fn stop_if_outdated(&mut self, format: FormatVersion) -> bool {
         let is_outdated = format > self.cx.config.server.build.newest_format();
         if is_outdated {

@@ -1,7 +1,7 @@
 //! Dropping a collection, so that no server answers from it once the drop is acknowledged.
 //!
-//! Searches and writes never ask the metadata, so removing a collection from it would not stop a
-//! server that has not heard. What stops that server is the partitions themselves:
+//! Searches and writes never consult the metadata, so removing a collection from it would not stop
+//! a server whose copy is stale. The partitions themselves stop that server:
 //!
 //! 1. The metadata marks the collection as being dropped. It keeps its name.
 //! 2. Each partition's leader closes its Raft group, and reports when that has settled. No replica
@@ -25,7 +25,8 @@ pub struct Drops(Vec<PendingDrop>);
 pub struct PendingDrop {
     pub request: RequestId,
     pub collection: CollectionId,
-    /// To be given once the collection is gone. Of several drops only the first is a success.
+    /// The reply to give once the collection is gone. Of several drops of one collection, only the
+    /// first succeeds.
     pub reply: Reply,
     pub deadline: Moment,
 }

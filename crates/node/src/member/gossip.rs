@@ -1,7 +1,7 @@
-//! How every server comes by the metadata, whether or not it votes on it.
+//! How every server gets the metadata, whether or not it is a metadata voter.
 //!
-//! A version is saved to disk before it is used. So a server that restarts knows all that it ever
-//! acted on, and can serve with no help from the metadata's group.
+//! A version is saved to disk before it is used, unless the save fails. So a server that restarts
+//! knows all that it acted on, and can serve with no help from the metadata's group.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,8 +17,8 @@ use crate::wire::{Message, MetadataMessage};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
-/// How long a server makes do with a new copy. In a large cluster, changes can come faster than
-/// the metadata voters could send each of them to everyone.
+/// How long a server waits after receiving a copy before it asks for another. In a large cluster,
+/// changes can come faster than the metadata voters could send each of them to everyone.
 fn pause_after_copy(servers: usize) -> Duration {
     Duration::from_millis(10) * servers.saturating_sub(50) as u32
 }
@@ -27,17 +27,17 @@ pub struct Gossip {
     /// The newest version that has arrived. It is in use once it has been saved.
     newest: Arc<Metadata>,
     /// The newest version that any peer has been heard to hold.
-    rumoured: u64,
+    newest_heard: u64,
     ask_at: Moment,
     is_saving: bool,
-    /// The version in use could not be saved.
+    /// Whether the version in use could not be saved.
     is_unsaved: bool,
 }
 
 impl Gossip {
     pub fn new(metadata: Arc<Metadata>) -> Self {
         Self {
-            rumoured: metadata.version,
+            newest_heard: metadata.version,
             newest: metadata,
             ask_at: Moment::ZERO,
             is_saving: false,
@@ -47,11 +47,11 @@ impl Gossip {
 
     /// Whether the version in use is as new as any that a peer is known to hold.
     pub fn is_current(&self, cx: &MemberContext) -> bool {
-        cx.metadata.version >= self.rumoured
+        cx.metadata.version >= self.newest_heard
     }
 
     pub fn hear_of_version(&mut self, cx: &mut MemberContext, holder: ServerId, version: u64) {
-        self.rumoured = self.rumoured.max(version);
+        self.newest_heard = self.newest_heard.max(version);
         if version > self.newest.version && cx.now >= self.ask_at {
             self.ask_at = cx.now + ASK_AGAIN_AFTER;
             cx.send(holder, Message::Metadata(MetadataMessage::Want));
@@ -73,7 +73,8 @@ impl Gossip {
         self.save(cx);
     }
 
-    /// Called once the saved version is in use. A newer one may have come meanwhile.
+    /// Called when a save has ended and its version is in use. Starts the next save if a newer
+    /// version has arrived meanwhile.
     pub fn handle_saved(&mut self, cx: &mut MemberContext, is_saved: bool) {
         self.is_saving = false;
         self.is_unsaved = !is_saved;

@@ -1,5 +1,5 @@
-//! Tells the leader of the metadata where searches go, and there gives hot partitions read
-//! replicas.
+//! Reports each server's search load to the leader of the metadata, which uses the reports to give
+//! hot partitions read replicas.
 
 use trellis_cluster::METADATA_GROUP;
 use trellis_cluster::read_replicas::{Heat, ReplicaUsage, Usage};
@@ -12,8 +12,8 @@ use crate::wire::Message;
 
 #[derive(Default)]
 pub struct UsageReports {
-    /// The share of the search threads that clients take. Read replicas would not help with the
-    /// rest.
+    /// The share of the search threads' time that clients' searches take. Other load is left out,
+    /// since read replicas would not relieve it.
     search_load: f32,
     /// As the metadata's leader: what the servers have reported.
     heat: Heat,
@@ -24,7 +24,7 @@ impl UsageReports {
         self.search_load = load;
     }
 
-    /// Says what has happened here since it was last called.
+    /// Returns this server's usage since the last call.
     pub fn take_own(&self, cx: &MemberContext, replicas: &Replicas) -> Usage {
         let replica = |&id| {
             let turns = cx.partitions.index(id)?.take_turns();

@@ -8,19 +8,20 @@ use trellis_types::{PartitionId, ServerId};
 
 use super::MemberContext;
 
-/// A hand-over delays the writes that are under way, so a server that has just come back must
-/// first show that it will stay.
+/// How long a server must have been up before leaderships are returned to it. A transfer delays the
+/// writes that are under way, so it is not worth making to a server that may go down again.
 const STEADY_AFTER: Duration = Duration::from_secs(3);
 
-/// Passes on every leadership that this server is unfit for. Returns whether any is still to go.
+/// Transfers every leadership that this server is unfit for, if another voter is fit. Returns
+/// whether any transfer is under way.
 pub fn give_up_unfit_leaderships(cx: &mut MemberContext) -> bool {
     let mut any = false;
     for group in led_groups(cx) {
         let mut voters = cx.metadata.voters(group).iter().copied();
         if !is_fit_to_lead(cx, cx.me, group)
-            && let Some(heir) = voters.find(|&server| is_fit_to_lead(cx, server, group))
+            && let Some(successor) = voters.find(|&server| is_fit_to_lead(cx, server, group))
         {
-            cx.groups.transfer_leadership(group, heir);
+            cx.groups.transfer_leadership(group, successor);
             any = true;
         }
     }
@@ -29,7 +30,7 @@ pub fn give_up_unfit_leaderships(cx: &mut MemberContext) -> bool {
 
 /// Gives leaderships back to the servers that the placement names first, which spreads them evenly.
 pub fn return_leaderships(cx: &mut MemberContext) {
-    // They would soon be lost again.
+    // While servers keep stalling, a returned leadership would soon be lost again.
     if cx.groups.is_unsteady() {
         return;
     }
@@ -53,6 +54,7 @@ fn is_fit_to_lead(cx: &MemberContext, server: ServerId, group: PartitionId) -> b
         let troubled = condition.unloaded.contains(&group) || condition.damaged.contains(&group);
         !(troubled || condition.leaving || condition.disk_full)
     });
-    // A new leader gets its own lease a moment after its election.
+    // This server need not be serving, since a new leader gets its own lease only a moment after
+    // its election.
     is_fit && (server == cx.me || cx.serves(server, group))
 }

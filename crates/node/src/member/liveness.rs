@@ -35,8 +35,9 @@ impl LivenessTable {
         self.own.load_percent = 5 * (load.clamp(0.0, 1.0) * 20.0).round() as u8;
     }
 
-    /// Puts this server's condition on its heartbeats, and reads those of the others. A server whose
-    /// heartbeat payload cannot be decoded counts as down. Returns one such, if there are any.
+    /// Puts this server's condition in its heartbeats, and reads the conditions of the others. A
+    /// server whose heartbeat payload cannot be decoded counts as down. Returns one such server and
+    /// its error, if there are any.
     pub fn refresh(
         &mut self,
         own: Condition,
@@ -51,7 +52,7 @@ impl LivenessTable {
         self.up.retain(|server, _| metadata.servers.contains_key(server));
         for &server in metadata.servers.keys() {
             let mut heard = || match groups.peer(server).filter(|peer| peer.up)?.payload {
-                // A server's first heartbeat may leave before it has made its heartbeat payload.
+                // A server's first heartbeat may be sent before its payload has been set.
                 payload if payload.is_empty() => Some(HeartbeatPayload::default()),
                 payload => format::decode(payload).map_err(|e| unreadable = Some((server, e))).ok(),
             };

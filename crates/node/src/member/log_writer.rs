@@ -1,7 +1,7 @@
 //! Group commit: all that the Raft groups write during one sync goes into the next.
 //!
-//! A sync writes at least a page, however little it saves. So those that would not fill one are
-//! spaced out, which under a steady stream of small writes is what bounds the bytes written.
+//! A sync writes at least a page, however little it saves. So syncs that would not fill a page are
+//! spaced out, which bounds the bytes written under a steady stream of small writes.
 
 use std::time::Duration;
 
@@ -14,20 +14,21 @@ use crate::job::JobResult;
 
 const RETRY_FULL_DISK_AFTER: Duration = Duration::from_millis(200);
 const SYNC_SPACING: Duration = Duration::from_millis(2);
-/// After a lull, this much spacing is waived, so that a lone write is not slowed at all.
+/// After a lull, this much spacing is waived, so that a lone write is not delayed at all.
 const SYNC_CREDIT_NANOS: u64 = 16_000_000;
 
 /// A batch of the Raft groups is one record of the log, and its number is that record's position.
 pub struct LogWriter {
-    /// Absent while a job has it.
+    /// `None` while a job is appending to the log.
     log: Option<Log>,
-    /// Raft stops sending to a replica that does not acknowledge, which bounds these.
+    /// The records for the next sync. They are bounded because Raft stops sending to a replica that
+    /// does not acknowledge.
     waiting: Vec<Vec<u8>>,
     next_batch: u64,
     obsolete_before_batch: u64,
     /// Set while the disk has no room for the records that wait.
     retry_at: Option<Moment>,
-    /// Until then, a sync must fill a page.
+    /// Until this time, a sync starts only if it would fill a page.
     paced_until: Moment,
 }
 
@@ -87,8 +88,10 @@ impl LogWriter {
         });
     }
 
-    /// After an error nobody knows what the disk holds, and a second sync could succeed without
-    /// having written it. Only reading the log again, as after a crash, can tell.
+    /// Handles the end of a sync. Any error but a full disk is returned, and the member must start
+    /// again from the disk. After a failed sync the disk's contents are unknown, and a second sync
+    /// could succeed without writing the data. Only reading the log again, as after a crash, can
+    /// tell what it holds.
     pub fn handle_appended(
         &mut self,
         cx: &mut MemberContext,

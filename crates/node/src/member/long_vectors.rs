@@ -1,12 +1,13 @@
 //! How every server learns the longest vectors of every partition that ranks by dot product.
 //!
-//! A server with a current replica uses that replica's list. To all others the partition's leader
-//! announces the list's digest, whenever it changes and again at intervals, and a server that has
-//! another list asks for this one. A server with no list at all asks any replica without waiting, or
-//! any server if none is up. Meanwhile its searches go to that partition, whatever their query.
+//! A server with a current replica uses that replica's list. For all other servers, the partition's
+//! leader announces the list's digest whenever it changes and again at intervals, and a server
+//! whose list differs asks for the new one. A server with no list at all does not wait for an
+//! announcement, but asks any replica, or any server if no replica is up. Until it has the list,
+//! all of its searches visit that partition, whatever their query.
 //!
-//! The lists are soft state, and only hints. One that is out of date stays in use until it is
-//! replaced, since a search checks every vertex that it names at that vertex's own partition.
+//! The lists are soft state, and only hints. An outdated list stays in use until it is replaced.
+//! That is safe because a search checks each listed vertex at the vertex's own partition.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -27,7 +28,7 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 #[derive(Default)]
 pub struct LongVectorLists {
     lists: BTreeMap<PartitionId, Arc<LongVectors>>,
-    /// A list has changed since the view was published.
+    /// Whether a list has changed since the view was published.
     is_unpublished: bool,
     announce_at: Moment,
     ask_at: Moment,
@@ -36,13 +37,14 @@ pub struct LongVectorLists {
 }
 
 impl LongVectorLists {
-    /// Those of these partitions' lists that name any vector.
+    /// The lists of these partitions, leaving out those that are empty.
     pub fn of(&self, partitions: &[PartitionId]) -> Vec<Arc<LongVectors>> {
         let lists = partitions.iter().filter_map(|partition| self.lists.get(partition));
         lists.filter(|list| !list.is_empty()).cloned().collect()
     }
 
-    /// Takes up and announces the local replicas' lists. Returns whether any list has changed.
+    /// Copies the local replicas' lists, and announces those of the partitions that this server
+    /// leads. Returns whether any list has changed.
     pub fn poll(&mut self, cx: &mut MemberContext) -> bool {
         let is_round = cx.now >= self.announce_at;
         if is_round {
@@ -90,7 +92,8 @@ impl LongVectorLists {
         partitions.filter(move |id| by_dot && !self.lists.contains_key(id))
     }
 
-    /// Those of them whose lists it could get from a replica.
+    /// The [`unlisted`](Self::unlisted) partitions that have a serving replica, and whose lists can
+    /// therefore be fetched.
     pub fn missing(&self, cx: &MemberContext, open: &Open) -> impl Iterator<Item = PartitionId> {
         self.unlisted(open).filter(|&id| cx.servers_serving(id).next().is_some())
     }
@@ -126,7 +129,7 @@ impl LongVectorLists {
         self.lists.get(&partition).is_some_and(|list| list.digest() == digest)
     }
 
-    /// Returns whether the list is a new one.
+    /// Stores a partition's list, and returns whether it differs from the last.
     fn keep(&mut self, partition: PartitionId, list: &Arc<LongVectors>) -> bool {
         let is_new = !self.has(partition, list.digest());
         if is_new {

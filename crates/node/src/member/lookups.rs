@@ -1,10 +1,10 @@
 //! Linearizable reads of the metadata, for the replies that no partition takes part in: that there
 //! is no such collection, that a vector does not fit its schema, or what its settings are.
 //!
-//! A server's own copy may be any way behind, so another must confirm it. Either of two can:
+//! A server's own copy may be arbitrarily stale, so it must be confirmed, in either of two ways:
 //!
-//! - The metadata's leader, by a Raft read, names a version that the copy must reach.
-//! - A replica with a lease shows that its collection still has its name, since a name is freed
+//! - The metadata's leader makes a Raft read, and names a version that the copy must reach.
+//! - A replica with a lease proves that its collection still has its name, since a name is freed
 //!   only after every lease has ended (see `drops`). This needs no majority of the metadata.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -18,14 +18,15 @@ use super::MemberContext;
 use crate::wire::{Message, MetadataMessage};
 use crate::{Error, Reply, RequestId};
 
-/// Bounds both this server's lookups, and the reads that it makes for others. It is well below the
-/// requests that a server takes at once, so lookups that cannot end leave room for writes.
+/// Bounds both this server's lookups and the Raft reads that it makes for others. It is well below
+/// the number of requests that a server takes at once, so that stuck lookups leave room for writes.
 const MAX_LOOKUPS: usize = 1024;
 const UNCONFIRMED: &str = "this server cannot make sure which collections exist, because it is \
                            cut off or the metadata has no majority; try again, or try another";
 
 pub struct Lookups {
-    /// Starts from a random number, so that no answer to an earlier boot of the server is mistaken.
+    /// Starts from a random number, so that an answer to an earlier boot is not mistaken for one to
+    /// this boot.
     next_number: u64,
     waiting: BTreeMap<u64, MetadataLookup>,
     /// As the metadata's leader: the reads under way, each with who asked and the lookup's number.
@@ -36,7 +37,7 @@ struct MetadataLookup {
     request: RequestId,
     name: Option<String>,
     deadline: Moment,
-    /// Once it has been confirmed, the version that this server's copy must reach.
+    /// Once the lookup has been confirmed, the version that this server's copy must reach.
     version: Option<u64>,
 }
 
@@ -72,7 +73,8 @@ impl Lookups {
         self.ask(cx, number, collection);
     }
 
-    /// Asks again, since a message may have been lost, a leader replaced, or the copy updated.
+    /// Repeats the unconfirmed lookups, since a message may have been lost, the leader replaced, or
+    /// this server's copy updated.
     pub fn repeat(&mut self, cx: &mut MemberContext) {
         let unconfirmed = self.waiting.iter().filter(|(_, l)| l.version.is_none());
         let due: Vec<_> =
@@ -133,7 +135,8 @@ impl Lookups {
         collection: Option<CollectionId>,
     ) {
         if collection.is_some_and(|collection| holds_lease_in(cx, collection)) {
-            // The asker's copy is right about the name as it is, so any version will do.
+            // The lease proves that the asker's copy is right about this name, so any version will
+            // do.
             self.confirm(cx, from, lookup, 0);
         } else if self.reads.len() < MAX_LOOKUPS
             && let Ok(read) = cx.groups.read(METADATA_GROUP)
@@ -142,7 +145,8 @@ impl Lookups {
         }
     }
 
-    /// The reads up to `read` may be answered, and `version` is the newest that is committed.
+    /// Confirms the lookups whose Raft reads, up to `read`, have completed. `version` is the newest
+    /// committed version of the metadata.
     pub fn handle_readable(&mut self, cx: &mut MemberContext, read: ReadId, version: u64) {
         while let Some((_, asker, lookup)) = self.reads.pop_front_if(|r| r.0 <= read) {
             self.confirm(cx, asker, lookup, version);
@@ -163,7 +167,7 @@ impl Lookups {
     }
 }
 
-/// What a name stands for in this server's copy.
+/// The collection that has this name, according to this server's copy of the metadata.
 fn known_as(cx: &MemberContext, name: Option<&str>) -> Option<CollectionId> {
     Some(cx.metadata.published_as(name?)?.0)
 }

@@ -1,5 +1,5 @@
-//! What a member sends to its peers, and receives. All that one turn sends to a peer leaves in one
-//! envelope, and an envelope that the network repeats is recognised.
+//! Sends and receives a member's messages. All that one turn sends to a peer on one channel leaves
+//! in one envelope. Envelopes are numbered, so that one that the network duplicates is recognised.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -14,8 +14,8 @@ use crate::{Channel, Output};
 
 /// An envelope is closed once it is this large.
 const ENVELOPE_BYTES: usize = 1 << 20;
-/// How many of a peer's boots are remembered. A message would have to outlive that many restarts to
-/// be taken twice.
+/// How many of a peer's boots are remembered. A message would have to be delayed across that many
+/// restarts to be accepted twice.
 const REMEMBERED_BOOTS: usize = 16;
 
 pub struct Messenger {
@@ -31,10 +31,11 @@ pub struct Messenger {
 
 #[derive(Default)]
 struct PeerChannel {
-    /// Where it last wrote from, which is newer than what the metadata says.
+    /// The endpoint in the peer's last envelope, which may be newer than the one in the metadata.
     endpoint: Option<Endpoint>,
     sent: u64,
-    /// The one that was heard last comes first.
+    /// The peer's recent boots, each with the sequence numbers seen from it. The one heard last
+    /// comes first.
     boot_ids: VecDeque<(u64, Window)>,
 }
 
@@ -79,7 +80,8 @@ impl Messenger {
         self.envelope(to, Channel::Control);
     }
 
-    /// Chooses which links to go round, and tries them again. Returns whether the choice has changed.
+    /// Chooses again which peers to reach through a relay, and probes the direct link to each of
+    /// those. Returns whether the choice has changed.
     pub fn revise_relay_routes(&mut self, now: Moment) -> bool {
         let has_changed = self.relay_routes.revise(self.metadata.servers.keys().copied(), now);
         for to in self.relay_routes.indirect().collect::<Vec<_>>() {
@@ -105,7 +107,8 @@ impl Messenger {
         peer.boot_ids.push_front((boot_id, window));
         peer.boot_ids.truncate(REMEMBERED_BOOTS);
         peer.endpoint = Some(header.endpoint.clone());
-        // One that was meant for an earlier boot of this server may have been seen by that boot.
+        // An envelope that was addressed to an earlier boot of this server may have been handled by
+        // that boot.
         let is_for_this_boot = header.to_boot_id == self.boot_id;
         if known.is_none() {
             self.greet(header.from);
@@ -166,7 +169,8 @@ impl Messenger {
     }
 }
 
-/// The sequence numbers that have been seen. Any that is too old to tell counts as seen.
+/// A sliding window of the sequence numbers that have been seen. A number that is older than the
+/// window counts as seen.
 #[derive(Default)]
 struct Window {
     highest: u64,

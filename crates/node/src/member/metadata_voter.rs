@@ -1,7 +1,8 @@
-//! The part of a *metadata voter*: one of the few servers that vote on the metadata, and apply its
+//! The work of a *metadata voter*: one of the few servers that vote on the metadata, and apply its
 //! log.
 //!
-//! The registry is small, so a checkpoint's manifest is the registry itself.
+//! The state machine is the [`Registry`]. It is small, so a checkpoint stores all of it as its
+//! manifest, and has no blobs.
 
 use std::sync::Arc;
 
@@ -26,8 +27,8 @@ impl Format for MetadataEntry {
     const NAME: &'static str = "metadata command";
 }
 
-/// Puts a change into the metadata's log, if this server leads it. If not, the proposer sends it
-/// again to whoever leads by then.
+/// Appends a change to the metadata's log, if this server leads the metadata. If not, the change is
+/// dropped, and its proposer resends it to whoever leads by then.
 pub fn append(cx: &mut MemberContext, ticket: ProposalTicket, command: MetadataCommand) {
     let entry = wire::encode(&MetadataEntry { ticket, command });
     let _ = cx.groups.propose(METADATA_GROUP, entry, Urgency::Prompt);
@@ -41,7 +42,8 @@ pub struct MetadataVoter {
 }
 
 impl MetadataVoter {
-    /// Starts the registry from the log, or else founds it if this server has founded the cluster.
+    /// Loads the registry from the log's checkpoint. If this server has just founded the cluster,
+    /// it first creates the metadata's Raft group.
     pub fn open(&mut self, cx: &mut MemberContext) {
         if cx.metadata.version == 0 {
             let manifest = wire::encode(&Registry::new(cx.metadata.clone()));

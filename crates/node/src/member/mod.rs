@@ -1,9 +1,9 @@
 //! A server that belongs to a cluster. This file holds its turn: the order in which work is done.
 //!
-//! A [`Member`] is made of parts that each keep their state to themselves. A part is given the
+//! A [`Member`] is made of parts that each keep their state private. A part is given the
 //! [`MemberContext`], and any other part that it needs, as an argument. It never sees the member,
-//! which only connects them: `dispatch` passes each input to a part, and `report` gathers their
-//! news.
+//! which only connects the parts: `dispatch` passes each input to one of them, and `report` gathers
+//! their status.
 //!
 //! | For | Read |
 //! |---|---|
@@ -66,12 +66,12 @@ const ROUNDS_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub enum MemberEnding {
-    /// It was asked to shut down, or its cluster has removed it.
+    /// The server was asked to shut down, or its cluster has removed it.
     Left,
     LogFailed,
-    /// It founded a cluster by mistake, and its true one has turned up.
+    /// The server founded a cluster by mistake, and has now heard from the one that it belongs to.
     Claimed,
-    /// Its cluster is in this format, which its build cannot read.
+    /// The cluster is in this format, which the server's build cannot read.
     Incompatible(FormatVersion),
 }
 
@@ -99,7 +99,7 @@ pub struct Member {
     long_vectors: long_vectors::LongVectorLists,
     status_polls: status_poll::StatusPolls,
 
-    /// The versions of Raft's and the liveness table's knowledge when the view was last made.
+    /// The versions of `Groups`' view and of the liveness table at the last refresh.
     seen_versions: (u64, u64),
     rounds_at: Moment,
     ending: Option<MemberEnding>,
@@ -141,7 +141,7 @@ impl Member {
         growth::pace_moves(&mut member.cx, 0.0);
         member.cx.use_format(member.cx.format);
         member.metadata_voter.open(&mut member.cx);
-        member.offer_kept_metadata();
+        member.offer_applied_metadata();
         member.adopt(member.cx.metadata.clone());
         member
     }
@@ -199,7 +199,8 @@ impl Member {
             .min(self.lookups.next_timeout())
     }
 
-    /// In a large cluster, news from other servers waits for the next tick.
+    /// Whether to refresh before the next tick. In a large cluster, changes in other servers'
+    /// leases and leaderships are too frequent for that, and wait for the tick.
     fn needs_refresh(&self) -> bool {
         let has_news = self.cx.groups.view_version() != self.seen_versions.0;
         self.cx.is_stale || has_news && self.cx.metadata.servers.len() <= MAX_PROMPT_SERVERS
@@ -215,7 +216,8 @@ impl Member {
             cx.report_unreadable(format_args!("a heartbeat from server {server}"), &error);
         }
         if cx.liveness.version() != self.seen_versions.1 {
-            // A newcomer first looks for routers before it has heard from any server that has them.
+            // Retry when a server comes up, since a new server first looks for routers before it
+            // has heard from any peer that has them.
             self.collections.retry_failures();
         }
         self.collections.follow_metadata(cx);
@@ -270,7 +272,7 @@ impl Member {
         self.balancer.plan(cx, &mut self.changes, &self.collections);
         self.upgrade.finalize_when_due(cx, &mut self.changes);
         self.usage.report(cx, &mut self.changes, usage);
-        // A group's voters can change with no news in the heartbeats.
+        // A group's voters can change without any change in the heartbeats.
         publish::update_topology(cx);
     }
 
@@ -281,7 +283,8 @@ impl Member {
         cx.groups.set_servers(&servers);
         cx.messenger.set_metadata(metadata.clone());
         if cx.leads(METADATA_GROUP) {
-            // The header tells of the new version sooner than the next heartbeat would.
+            // An empty envelope's header tells each peer of the new version, sooner than the next
+            // heartbeat would.
             servers.into_iter().filter(|&to| to != cx.me).for_each(|to| cx.messenger.greet(to));
         }
         cx.metadata = metadata.clone();

@@ -89,7 +89,7 @@ impl Published {
 
 pub fn update_topology(cx: &mut MemberContext) {
     let voters = |id| {
-        // A replica with no lease may be catching up, and know only the voters of long ago.
+        // A replica with no lease may still be catching up, so its list of voters may be stale.
         let status = cx.groups.status(id).filter(|_| cx.groups.holds_lease(cx.me, id))?;
         Some(status.replicas.iter().filter(|r| r.voter).map(|r| r.server).collect())
     };

@@ -1,9 +1,9 @@
-//! Ways round a broken link.
+//! Relays messages round a broken link.
 //!
 //! Two servers that cannot reach each other may both reach a third. Every partition then has its
-//! majority, yet no write could pass between the leaders on those two. So every envelope says whom
-//! its sender does not hear, and what would be lost goes by way of a server that hears both.
-//! Search threads use the same relays for their batons.
+//! majority, yet no write could pass between the leaders on those two. So every envelope lists the
+//! servers that its sender does not hear, and messages for a broken link go through a server that
+//! is linked to both ends. Search threads use the same relays for their batons.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -26,10 +26,11 @@ pub struct RelayRoutes {
 
 #[derive(Default)]
 struct PeerRoute {
-    /// Until when it counts as heard directly, and as heard at all.
+    /// Until when the peer counts as heard directly. `known_until` is the same, but also counts
+    /// relayed messages.
     direct_until: Moment,
     known_until: Moment,
-    /// Whom it last said that it does not hear.
+    /// The servers that the peer last reported that it does not hear.
     unheard: Vec<ServerId>,
 }
 
@@ -47,7 +48,7 @@ impl RelayRoutes {
         self.relays.get(&to).copied()
     }
 
-    /// For each server that is reached only through another, that other.
+    /// The relay for each server that cannot be reached directly.
     pub fn relays(&self) -> &BTreeMap<ServerId, ServerId> {
         &self.relays
     }
@@ -72,7 +73,7 @@ impl RelayRoutes {
         let direct_until = now + silence(self.peers.len());
         let mut earlier = std::mem::take(&mut self.peers);
         for server in servers.filter(|&server| server != self.me) {
-            // A server that is new here is given time to be heard.
+            // A new server counts as heard at first, to give its messages time to arrive.
             let new = || PeerRoute { direct_until, ..PeerRoute::default() };
             self.peers.insert(server, earlier.remove(&server).unwrap_or_else(new));
         }
@@ -80,11 +81,11 @@ impl RelayRoutes {
         self.unheard = silent.map(|(&server, _)| server).collect();
 
         let is_known = |server| self.peers.get(&server).filter(|peer| now < peer.known_until);
-        let is_deaf_to = |server, other| match is_known(server) {
+        let cannot_hear = |server, other| match is_known(server) {
             Some(peer) => peer.unheard.contains(&other),
             None => server == self.me && self.unheard.contains(&other),
         };
-        let are_linked = |a, b| !is_deaf_to(a, b) && !is_deaf_to(b, a);
+        let are_linked = |a, b| !cannot_hear(a, b) && !cannot_hear(b, a);
         let relay_for = |to| {
             let known = self.peers.keys().copied().filter(|&relay| is_known(relay).is_some());
             let mut fit =

@@ -1,5 +1,5 @@
-//! What a member says of itself, which it gathers from all of its parts: on every heartbeat, to a
-//! load balancer, and in answer to a status poll.
+//! What a member reports about itself, gathered from all of its parts: its condition for
+//! heartbeats, its readiness for a load balancer, and its summary for a status poll.
 
 use std::time::Duration;
 
@@ -33,19 +33,21 @@ impl Member {
         let (cx, was_ever_ready) = (&self.cx, self.published.was_ever_ready());
         let visible =
             || cx.metadata.visible_collections().map(|(id, _)| self.collections.open().get(&id));
-        // On a starved host every server is always just short of some lease, and a load balancer
-        // must not be left with none.
-        let has_only_spiked = |id| {
+        // A short lapse of a lease does not make a server unready. On a starved host every server
+        // keeps losing some lease, and a load balancer must not be left with no server.
+        let had_lease_recently = |id| {
             let replica = self.replicas.all().get(&id).filter(|_| was_ever_ready);
             replica.is_some_and(|replica| replica.had_lease_within(READY_WITHOUT_LEASE, cx.now))
         };
-        // A replica that is moving here is still served where it comes from.
+        // Only voters count, since a replica that is moving here is still served by its old server.
         let is_served = |&id: &PartitionId| {
-            !cx.metadata.voters(id).contains(&cx.me) || cx.serves(cx.me, id) || has_only_spiked(id)
+            !cx.metadata.voters(id).contains(&cx.me)
+                || cx.serves(cx.me, id)
+                || had_lease_recently(id)
         };
         let serves_its_share = |open: &Open| open.layout.partitions_in_use().iter().all(is_served);
-        // These are asked only at first, so that trouble with the metadata's group later on does
-        // not take every server out of a load balancer.
+        // These conditions apply only until the server is first ready, so that later trouble with
+        // the metadata's group does not take every server out of a load balancer.
         let has_settled_in = || {
             let votes = cx.groups.status(METADATA_GROUP).is_some_and(|status| status.votes)
                 && !cx.unreadables.is_halted(METADATA_GROUP);

@@ -1,4 +1,5 @@
-//! Watches the free space and memory, and finds what this server no longer has to keep.
+//! Watches the free disk space and memory, and finds replicas and blobs that this server no longer
+//! has to keep.
 
 use trellis_cluster::planner::ClusterHealth;
 use trellis_store::{Blobs, Log};
@@ -10,8 +11,8 @@ use super::replicas::Replicas;
 use crate::Lane;
 use crate::job::JobResult;
 
-/// Replicas leave this share of the memory to the rest of the process. That hardly grows with them,
-/// so on a large server it is a fixed amount.
+/// Replicas must leave the memory divided by this to the rest of the process. The rest hardly grows
+/// with the replicas, so on a large server the headroom is a fixed amount.
 const HEADROOM_DIVISOR: u64 = 10;
 const MAX_HEADROOM_BYTES: u64 = 256 << 20;
 
@@ -32,7 +33,8 @@ impl ResourceMonitor {
         self.is_short_of_memory
     }
 
-    /// Done at every tick, because the groups then need a lease's time to do without a full server.
+    /// Measures the free disk space. This is done at every tick, because a nearly full disk must be
+    /// noticed early: the groups need the length of a lease to stop depending on this server.
     pub fn measure_room(&mut self, cx: &mut MemberContext) {
         if !std::mem::replace(&mut self.is_measuring, true) {
             let disk = cx.disk.clone();
@@ -47,8 +49,8 @@ impl ResourceMonitor {
         }
     }
 
-    /// The block cache gives way to the replicas. Once they need nearly the whole budget, only
-    /// refusing new vectors keeps the server within it.
+    /// Checks whether the replicas fit in memory. The block cache shrinks as they grow. Once they
+    /// need nearly the whole budget, only refusing new vectors keeps the server within it.
     pub fn inspect_memory(&mut self, cx: &MemberContext, replica_bytes: u64) {
         let budget_bytes = cx.config.server.memory_bytes;
         let headroom_bytes = (budget_bytes / HEADROOM_DIVISOR).min(MAX_HEADROOM_BYTES);
@@ -69,17 +71,18 @@ impl ResourceMonitor {
             }
             JobResult::BlobOwners(Blobs::owners(&*disk).into_iter().flatten().collect())
         });
-        // A group that replaced this server while it was dead may have forgotten to tell it. One
-        // that still has a leader is being let go in good order: writes wait for its grants.
+        // Retire the replicas of groups that replaced this server while it was down, and may never
+        // tell it so. A replica that still has a leader is left for that leader to remove, since
+        // writes wait for its lease grants.
         for &id in replicas.all().keys() {
-            let is_forsaken = cx.groups.status(id).is_some_and(|group| group.is_leaderless);
-            if is_forsaken && is_unneeded_here(cx, gossip, id) {
+            let is_leaderless = cx.groups.status(id).is_some_and(|group| group.is_leaderless);
+            if is_leaderless && is_unneeded_here(cx, gossip, id) {
                 cx.groups.retire(id);
             }
         }
     }
 
-    /// Keeps those of the blobs' `owners` whose blobs may all be removed.
+    /// Reduces `owners` to the partitions whose blobs may all be removed from this server.
     pub fn handle_owners(
         &mut self,
         cx: &MemberContext,
@@ -92,7 +95,9 @@ impl ResourceMonitor {
     }
 }
 
-/// What is left of a replica may be the last copy, until all the others are known to be well.
+/// Whether this server may delete what it has of a partition. Its files may be the last copy, so
+/// they are kept until the partition is dropped, or all of its voters are known to be serving
+/// elsewhere.
 fn is_unneeded_here(cx: &MemberContext, gossip: &Gossip, owner: PartitionId) -> bool {
     let voters = cx.metadata.voters(owner);
     let is_well_elsewhere = |&server: &_| server != cx.me && cx.votes(server, owner);

@@ -1,5 +1,5 @@
-//! Reads through every blob, slowly and for ever. A bad block that no search happens to touch would
-//! otherwise be found only by a rebuild, on the day that this copy is one of the last two.
+//! Reads through every blob, slowly and continually. A bad block that no search happens to touch
+//! would otherwise be found only by a rebuild, when this copy is one of the last two.
 
 use std::collections::BTreeSet;
 
@@ -10,7 +10,7 @@ use super::replicas::Replicas;
 use crate::Lane;
 use crate::job::JobResult;
 
-/// A round is a second, so a pass over 100 GB takes about a day.
+/// How much one round reads. There is a round each second, so a pass over 100 GB takes about a day.
 const BYTES_PER_ROUND: u64 = 1 << 20;
 const MAX_BLOBS_PER_ROUND: usize = 16;
 

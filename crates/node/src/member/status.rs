@@ -1,4 +1,4 @@
-//! Puts the servers' answers to a status poll together as the cluster's status, and words its
+//! Combines the servers' answers to a status poll into the cluster's status, and writes its
 //! warnings.
 
 use std::collections::BTreeMap;
@@ -27,14 +27,14 @@ pub fn status(
         .map(|&id| server_status(cx, id, summaries.get(&id).unwrap_or(&silent)))
         .collect();
 
-    // Of each partition's replicas, the serving one that knows the most speaks for it.
+    // A partition's figures come from its most up-to-date replica, preferring one that is serving.
     let mut replicas: Vec<_> = summaries.values().flat_map(|summary| &summary.replicas).collect();
     replicas.sort_by_key(|replica| (replica.serves, replica.applied, replica.leads));
-    let speakers: BTreeMap<_, _> =
+    let best_replicas: BTreeMap<_, _> =
         replicas.into_iter().map(|replica| (replica.partition, replica)).collect();
     let last_count = |id| last_counts.get(&id).copied().unwrap_or(0);
     let partitions: Vec<_> = (cx.metadata.partitions.keys())
-        .filter_map(|&id| partition_status(cx, id, speakers.get(&id).copied(), last_count(id)))
+        .filter_map(|&id| partition_status(cx, id, best_replicas.get(&id).copied(), last_count(id)))
         .collect();
 
     let mut status = Status {
@@ -100,13 +100,13 @@ fn server_status(cx: &MemberContext, id: ServerId, summary: &ServerSummary) -> S
 fn partition_status(
     cx: &MemberContext,
     id: PartitionId,
-    speaker: Option<&ReplicaSummary>,
+    best_replica: Option<&ReplicaSummary>,
     last_count: u64,
 ) -> Option<PartitionStatus> {
     let partition = &cx.metadata.partitions[&id];
     let collection = cx.metadata.collections.get(&partition.collection);
     let collection = collection.filter(|collection| collection.importer.is_none())?;
-    let figures = speaker.map(|replica| replica.figures).unwrap_or_default();
+    let figures = best_replica.map(|replica| replica.figures).unwrap_or_default();
     Some(PartitionStatus {
         id,
         collection: partition.collection,
@@ -115,9 +115,9 @@ fn partition_status(
         read_replicas: cx.metadata.non_voters(id),
         serving: cx.servers_serving(id).collect(),
         leader: cx.groups.leader(id),
-        count: speaker.map_or(last_count, |replica| replica.figures.live),
-        count_is_current: speaker.is_some_and(|replica| replica.serves),
-        lag: speaker.map_or(0, |replica| replica.lag),
+        count: best_replica.map_or(last_count, |replica| replica.figures.live),
+        count_is_current: best_replica.is_some_and(|replica| replica.serves),
+        lag: best_replica.map_or(0, |replica| replica.lag),
         unlinked: figures.unlinked,
         outbox_messages: figures.outbox_messages,
         tombstones: figures.tombstones,

@@ -1,4 +1,5 @@
-//! For a status, one server asks all the others how they are, so that heartbeats need not say.
+//! Gathers the cluster's status on request, by polling every live server. That keeps the details
+//! out of heartbeats.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,16 +14,19 @@ use crate::{Error, Reply, RequestId};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// Vectors that move between two answers are counted twice or not at all, so a status poll that
-/// takes longer than this has no current count of a collection whose cells are changing.
+/// If a status poll takes longer than this, the count of a collection whose cells are changing is
+/// marked as not current. Vectors that move between two servers' answers are counted twice or not
+/// at all.
 const BRIEF: Duration = Duration::from_millis(50);
 
 pub struct StatusPolls {
     round: u64,
     current: Option<StatusPoll>,
-    /// A request is answered by a round that began after it, so it sees all that came before it.
+    /// The requests for the next poll. A request never joins a poll that is under way, so that its
+    /// reply reflects everything that happened before it.
     queued: Vec<RequestId>,
-    /// The last round's, for a partition of which no replica answers in the next.
+    /// Each partition's count from the last poll. It is reported again if no replica of the
+    /// partition answers.
     counts: BTreeMap<PartitionId, u64>,
 }
 
@@ -94,7 +98,7 @@ impl StatusPolls {
 }
 
 /// Whether a peer has vectors in a partition that is newer than this server's metadata. They may
-/// have come from any collection's partitions, whose counts then no longer add up to its own.
+/// have moved out of any collection's known partitions, whose counts would then add up to too few.
 fn lacks_partitions_of(cx: &MemberContext, summaries: &BTreeMap<ServerId, ServerSummary>) -> bool {
     let is_new = |id| !cx.metadata.partitions.contains_key(&id) && !cx.metadata.is_dropped(id);
     let mut replicas = summaries.values().flat_map(|summary| &summary.replicas);

@@ -21,20 +21,23 @@ const CHUNK_BYTES: usize = 256 * BLOCK_PAYLOAD_BYTES;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// A fetch fails when every source has failed this often in a row.
 const TRIES_PER_SOURCE: usize = 2;
-/// Requests beyond this are ignored, and come again.
+/// The most chunks that a source reads at once. Further requests are ignored, and their senders
+/// repeat them.
 const MAX_CHUNKS_BEING_READ: usize = 16;
 /// How long after sending a chunk a source keeps that partition's old blobs for the receiver.
 const KEEP_FOR_RECEIVER: Duration = Duration::from_secs(3);
-/// A move can wait, so it leaves more of the disk and the network to searches than a rebuild does.
+/// How many times slower a move is copied than a rebuild. A move can wait, so it leaves more of the
+/// disk and the network to searches.
 const MOVE_SLOWNESS: u32 = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum TransferPurpose {
-    /// Something new, which a user waits for. It goes at full speed.
+    /// A new partition or router, which a user may be waiting for. It is copied at full speed.
     Start,
-    /// A rebuild or a repair. It is paced, and trusts no local copy that it has not read through.
+    /// A rebuild or a repair. It is rate-limited, and a local copy of a blob is used only after it
+    /// has been verified.
     Repair,
-    /// Likewise, but the partition has all its replicas already, so there is no hurry.
+    /// As `Repair`, but slower, since the partition already has all of its replicas.
     Move,
 }
 
@@ -48,21 +51,21 @@ pub enum TransferFailure {
 
 /// The results of this module's jobs.
 pub enum Done {
-    /// The fetch knows which blobs it lacks, and can begin.
+    /// The fetch has found which blobs are missing, and can begin.
     Inspected(Fetch),
     /// A chunk for a peer.
     Read(ServerId, BlobId, Result<TransferMessage, Error>),
-    /// The writer is absent if the blob is complete.
+    /// A chunk has been written. The writer is `None` if that completed the blob.
     Written(Result<Option<Box<BlobWriter>>, Error>),
     Linked(bool),
 }
 
 #[derive(Default)]
 pub struct Transfers {
-    /// By the owner of their blobs.
+    /// The fetches under way, by the owner of their blobs.
     fetches: BTreeMap<PartitionId, Fetch>,
     finished: Vec<JobResult>,
-    /// When the pace of repairs allows the next chunk.
+    /// When the rate limit on repairs and moves allows the next chunk.
     next_repair_at: Moment,
     chunks_being_read: usize,
     wanted_until: BTreeMap<PartitionId, Moment>,
@@ -70,11 +73,11 @@ pub struct Transfers {
 
 pub struct Fetch {
     purpose: TransferPurpose,
-    /// The one to ask comes first.
+    /// The servers to fetch from. The first is the one being asked.
     sources: Vec<ServerId>,
     failures: usize,
     may_link: bool,
-    /// The one being copied comes last.
+    /// The blobs that are still to be copied. The last is the one being copied.
     missing: Vec<BlobId>,
     writer: Option<Box<BlobWriter>>,
     step: FetchStep,
@@ -83,7 +86,7 @@ pub struct Fetch {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum FetchStep {
-    /// A job is at work.
+    /// A job is writing a chunk or linking a blob.
     OnDisk,
     ToAsk,
     Asked {
@@ -91,8 +94,8 @@ enum FetchStep {
     },
 }
 
-/// Gets those of one owner's blobs that are not here. An owner has one fetch at a time. Like a job,
-/// it ends in a [`JobResult`], which `then` makes.
+/// Fetches those of the `wanted` blobs that are not on this server. An owner may have only one
+/// fetch at a time. Like a job, a fetch ends in a [`JobResult`], which `then` makes.
 pub fn fetch(
     cx: &mut MemberContext,
     owner: PartitionId,
@@ -109,7 +112,8 @@ pub fn fetch(
         let is_missing = |id: &BlobId| {
             let Ok(blob) = blobs.open(id) else { return true };
             let is_damaged = purpose != TransferPurpose::Start && blob.verify().is_err();
-            // A link would not replace the damaged file, and may well be that very file.
+            // A hard link would not replace the damaged file, and the peer's file may well be the
+            // same one.
             may_link &= !is_damaged;
             is_damaged
         };
@@ -127,7 +131,8 @@ impl Transfers {
         self.wanted_until.get(&owner).is_some_and(|&until| now < until)
     }
 
-    /// Returns a blob that a peer asked for, if it could not be read.
+    /// Handles the result of a job. If a blob that a peer asked for could not be read, returns that
+    /// blob.
     pub fn handle_done(
         &mut self,
         cx: &mut MemberContext,
@@ -152,7 +157,8 @@ impl Transfers {
             Done::Written(Ok(writer)) => self.resume(of).advance(writer),
             Done::Written(Err(error)) => self.finish(of, Err(TransferFailure::Disk(error))),
             Done::Linked(true) => self.resume(of).advance(None),
-            // The peer is on another host or file system after all.
+            // Hard-linking failed, so the peer must be on another host or file system. Copy
+            // instead.
             Done::Linked(false) => self.resume(of).may_link = false,
         }
         None
@@ -265,7 +271,7 @@ impl Transfers {
             .then_some(fetch)
     }
 
-    /// The fetch whose job has just ended.
+    /// Returns the fetch whose job has just ended, ready to ask for its next chunk.
     fn resume(&mut self, owner: PartitionId) -> &mut Fetch {
         let fetch = self.fetches.get_mut(&owner).expect("a fetch outlives its jobs");
         fetch.step = FetchStep::ToAsk;

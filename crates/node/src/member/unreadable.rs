@@ -15,7 +15,8 @@ use trellis_types::{Moment, PartitionId, ServerId};
 
 use super::MemberContext;
 
-/// A peer repeats its messages many times a second, so the log takes only a few of them.
+/// How often undecodable messages are logged at most, since a peer repeats them many times a
+/// second.
 const LOG_EVERY: Duration = Duration::from_secs(10);
 const SHOW_FOR: Duration = Duration::from_secs(60);
 const ADVICE: &str = "see \"When a server cannot read something\" in docs/operations.md";
@@ -29,7 +30,7 @@ pub struct Unreadables {
 }
 
 /// Takes a group's replica out of service until the server restarts, and leaves its files as they
-/// are. Returns whether there was one.
+/// are. Returns whether this server had a replica of the group.
 pub fn halt(
     cx: &mut MemberContext,
     group: PartitionId,

@@ -14,13 +14,15 @@ pub struct Upgrade {
 }
 
 impl Upgrade {
-    /// Every member keeps the time, so that a change of leader does not restart the wait.
+    /// Proposes to finalize the next format, once that is due. Every member tracks the wait, and
+    /// not only the leader, so that a change of leader does not restart it.
     pub fn finalize_when_due(&mut self, cx: &mut MemberContext, changes: &mut MetadataChanges) {
         let since = |next| self.next.filter(|&(known, _)| known == next).unwrap_or((next, cx.now));
         self.next = cx.metadata.next_format().map(since);
         let Some((next, since)) = self.next else { return };
 
-        // A server that is down may be in the middle of a roll-back.
+        // Every server must be up to confirm the format, since one that is down may be in the
+        // middle of a roll-back.
         let confirming =
             cx.liveness.heartbeats().filter(|(_, heartbeat)| heartbeat.newest_format >= next);
         if confirming.count() == cx.metadata.servers.len()

@@ -1,11 +1,11 @@
 //! Which servers must confirm that a restarted server's disk is not old, before it takes part.
 //!
-//! With the cluster setting `require_witness`, every other server must. It is not enough to ask
-//! those that share a partition with this one, because an old disk has an old list of them.
+//! With the cluster setting `require_witness`, every other server must. It is not enough to ask the
+//! servers that share a partition with this one, because an old disk has an outdated list of them.
 //!
 //! An old disk may also be from before the setting was turned on, or before a server joined. So
-//! every message says whether its sender has the setting. A restarted server that hears of it
-//! first fetches metadata as new as the sender's, and goes by that.
+//! every envelope says whether its sender has the setting. A restarted server that sees this first
+//! fetches metadata as new as the sender's, and takes its list of witnesses from that.
 
 use std::collections::BTreeMap;
 
@@ -22,17 +22,19 @@ pub struct Witnesses {
 }
 
 impl Witnesses {
-    /// Must be called before the messages behind `header` are handled, since one may vouch for the disk.
+    /// Notes whether a peer requires witnesses. This must be called before the messages that follow
+    /// `header` are handled, since one of them may vouch for the disk.
     pub fn hear(&mut self, cx: &mut MemberContext, header: &Header) {
-        // The latest word of each peer counts, and not the highest version ever heard. A peer may
-        // come back with an old disk itself, and then nobody may have that version.
+        // Each peer's latest version counts, and not the highest ever heard. A peer may itself come
+        // back with an old disk, and then no server may have the higher version.
         if header.requires_witness && !cx.groups.is_admitted() {
             self.versions.insert(header.from, header.metadata_version);
             self.require(cx);
         }
     }
 
-    /// Tells Raft whom to wait for. It has no effect once the server takes part.
+    /// Tells Raft which witnesses to wait for. This has no effect once the server has been
+    /// admitted.
     pub fn require(&self, cx: &mut MemberContext) {
         let MemberContext { me, metadata, config, groups, .. } = cx;
         let others = metadata.servers.keys().copied().filter(|server| server != me);

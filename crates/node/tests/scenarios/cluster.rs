@@ -1,4 +1,4 @@
-//! Nodes on one thread and in virtual time. Messages and jobs take none of it.
+//! A cluster of nodes on one thread and in virtual time. Messages and jobs take no time.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,13 +18,13 @@ const STEP: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub struct Cluster {
-    /// By the address at which each can really be reached.
+    /// The servers, by the address at which each can really be reached.
     pub hosts: BTreeMap<String, Host>,
     pub now: Moment,
     pub counter: u64,
     pub replies: BTreeMap<RequestId, Reply>,
     pub sent: Vec<Bytes>,
-    /// What the first sends to the second is lost.
+    /// Broken links: messages from the first address to the second are lost.
     pub cuts: Vec<(&'static str, &'static str)>,
     /// A message that contains this text is lost.
     pub lost_text: Option<&'static str>,

@@ -1,4 +1,4 @@
-//! A whole data directory, as one build left it.
+//! Checks that a whole data directory, recorded by an earlier build, can still be served.
 
 use std::sync::Arc;
 

@@ -1,4 +1,4 @@
-//! Short scripts for what random faults seldom reach.
+//! Scripted scenarios for a cluster of nodes, which cover cases that random faults seldom reach.
 
 mod checkpoints;
 mod cluster;
@@ -115,7 +115,7 @@ fn a_server_that_has_not_heard_of_new_partitions_does_not_call_its_count_current
         layout.partitions.len() > 1 && layout.stage.is_stable()
     });
 
-    // It hears its peers again, but cannot save their metadata and so keeps to its own.
+    // Server d hears its peers again, but cannot save their metadata and so keeps using its own.
     cluster.cuts.clear();
     for _ in 0..100 {
         let Reply::Status(status) = cluster.ask("d", Request::Status) else { panic!("no status") };
@@ -358,7 +358,7 @@ fn two_histories_are_reported_and_kept_until_an_operator_revives_one() {
             assert_eq!(cluster.write("b", collection, upsert(1)), WriteOutcome::Saved);
             cluster.run_for(1);
 
-            // These two cannot tell this from a restart after a power cut.
+            // To b and the laggard, b's old disk looks just like a restart after a power cut.
             let (ahead, _) = (cluster.kill(witness), cluster.kill("b"));
             cluster.start("b", config("b"), Arc::new(old));
             cluster.start(laggard, config(laggard), behind);

@@ -67,7 +67,7 @@ fn a_metadata_voter_that_cannot_decode_a_change_to_the_metadata_stops_voting_on_
 fn a_checkpoint_that_cannot_be_decoded_is_kept_and_not_replaced() {
     for (group, name) in [(PartitionId(2), "partition 2"), (METADATA_GROUP, "the metadata")] {
         let mut cluster = Cluster::of(&["a", "b"]);
-        // With so short a log it takes checkpoints, which its peers do not have.
+        // With so short a log, c takes checkpoints that its peers do not have.
         cluster.start("c", Config { log_bytes: 16 << 10, ..config("c") }, Arc::default());
         cluster.until_ready("c");
         let collection = cluster.create();

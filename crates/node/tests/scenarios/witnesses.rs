@@ -45,7 +45,7 @@ fn a_disk_from_before_the_setting_was_turned_on_waits_for_its_witness_too() {
     let disks = others.map(|address| cluster.kill(address));
     cluster.cuts.clear();
     cluster.start("f", config("f"), Arc::new(old));
-    // It must wait both while copies of the metadata do not reach it, and once one has.
+    // Server f must wait both while copies of the metadata do not reach it, and after one has.
     for lost_text in [Some("on-d-e-f"), None] {
         cluster.lost_text = lost_text;
         cluster.run_for(40);

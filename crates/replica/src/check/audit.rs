@@ -1,4 +1,5 @@
-//! One replica's share of a check. Each part reads a clone of the graph, in a background job.
+//! One replica's part in a check. Each function here reads a clone of the graph, in a background
+//! job.
 
 use std::collections::BTreeSet;
 
@@ -7,15 +8,15 @@ use serde::{Deserialize, Serialize};
 use trellis_graph::{Graph, Slab, SlabId, SlotState as Slot};
 use trellis_types::Address;
 
-/// A leader's account of its vertices. A slab is named by the address of its first slot.
+/// What a leader reports about its vertices. A slab is identified by the address of its first slot.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Census {
     pub live: u64,
-    /// How many ids its directory lists.
+    /// How many ids the partition's directory lists.
     pub listed: u64,
     pub unreachable: u64,
     pub slabs: Vec<(Address, Occupancy)>,
-    /// The slabs that its edges point into.
+    /// The slabs that the partition's edges point into.
     pub targets: Vec<Address>,
 }
 
@@ -37,7 +38,7 @@ impl Occupancy {
     }
 }
 
-/// A leader's account of its edges.
+/// What a leader reports about its edges.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct EdgeTally {
     pub edges: u64,
@@ -57,7 +58,8 @@ pub(crate) fn census(graph: &Graph, listed: u64) -> Census {
     }
 }
 
-/// Counts the graph's edges. `targets` describes those of the census's targets that exist.
+/// Counts the graph's edges. `targets` has the occupancy of each slab in [`Census::targets`] that
+/// exists. An edge to any other slab is dangling.
 pub(crate) fn tally(graph: &Graph, targets: &[(Address, Occupancy)]) -> EdgeTally {
     let targets: FxHashMap<_, _> =
         targets.iter().map(|(first, occupancy)| (SlabId::of(*first).0, occupancy)).collect();

@@ -5,9 +5,9 @@
 //!    slots.
 //! 3. **Tally.** Each leader is sent the bits of the slabs that it points into, and counts edges.
 //!
-//! Every answer says how many entries the replica had applied. If that ever differs from the drain,
-//! something has been written meanwhile and the check starts again. So a report describes one
-//! moment of the whole collection.
+//! Every response says how many entries the replica had applied. If a replica has applied more than
+//! its leader had when it drained, something has been written meanwhile and the check starts again.
+//! So a report describes the whole collection at one moment.
 
 mod audit;
 
@@ -23,19 +23,23 @@ use crate::context::WriteContext;
 use crate::message::ReplicaMessage;
 use crate::{CheckSummary, Error, RequestId, WriteLayout, WritePathReply};
 
-/// Questions that have no answer yet are repeated this often.
+/// Requests that have no response yet are repeated this often.
 const REPEAT: Duration = Duration::from_millis(100);
-/// A question for a tally is large, so it is repeated seldom and only a few are out at once.
+/// A request for a tally is large, so it is seldom repeated, and only a few are outstanding at
+/// once.
 const REPEAT_TALLY: Duration = Duration::from_secs(5);
 const MAX_OPEN_TALLIES: usize = 8;
-/// Long enough for an election or a restart. After it, waiting for backlogs is pointless.
+/// How long a partition may have no leader before the check fails. This allows for an election or a
+/// restart. After any longer, the backlogs are unlikely to drain.
 const LEADER_PATIENCE: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum CheckRequest {
-    /// Busy, unless the partition is stable at this stage.
+    /// Asks a leader to finish its background work. The response is `Busy` until it has, and also
+    /// unless the partition is at this stage and the stage is stable.
     Drain(Stage),
-    /// To be answered once this many entries have been applied.
+    /// Asks a replica for a digest of its state. The response is `Busy` unless it has applied
+    /// exactly `entries` entries.
     Inventory {
         entries: u64,
         with_census: bool,
@@ -65,7 +69,7 @@ pub(crate) enum CheckResult {
     Tallied(EdgeTally),
 }
 
-/// What is known of one drained partition.
+/// What the check has gathered about one drained partition.
 #[derive(Default)]
 struct Subject {
     leader: ServerId,
@@ -80,7 +84,7 @@ struct Subject {
 pub(crate) struct Check {
     pub request: RequestId,
     pub layout: Arc<WriteLayout>,
-    /// Names this attempt. Answers to earlier ones are ignored.
+    /// Identifies the present attempt. Responses to earlier attempts are ignored.
     pub attempt: u64,
     deadline: Moment,
     next_poll: Moment,
@@ -135,7 +139,7 @@ impl Check {
         }
     }
 
-    /// Returns the reply, once there is one.
+    /// Sends the requests that are due. Returns the reply once the check has finished or failed.
     pub fn poll(&mut self, cx: &mut WriteContext) -> Option<WritePathReply> {
         if !cx.due(self.next_poll) {
             return None;
@@ -176,10 +180,11 @@ impl Check {
         self.subjects.clear();
     }
 
-    /// Like the two below, returns whether its step is unfinished.
+    /// Sends the requests of step 1. Like the other `ask_` methods, returns whether its step is
+    /// unfinished.
     fn ask_to_drain(&self, cx: &mut WriteContext) -> bool {
-        // Even the drained are asked again, since the others' outbox messages may give them more to
-        // do.
+        // Partitions that have drained are asked again too, since outbox messages from the others
+        // may have given them more work.
         for &partition in self.layout.partitions.iter().filter(|_| self.is_draining()) {
             if let Some(leader) = cx.topology_cache.leader(partition) {
                 ask(cx, self.attempt, leader, partition, CheckRequest::Drain(self.layout.stage));

@@ -1,4 +1,5 @@
-//! A client's request while its items are under way, and the reply that they add up to.
+//! A client's request while its items are under way, and the reply that is built from their
+//! results.
 
 use rustc_hash::FxHashMap;
 use trellis_types::{Moment, PartitionId};
@@ -7,13 +8,13 @@ use crate::{Error, IdPage, StoredVector, WriteOutcome, WritePathReply, Written};
 
 pub(super) struct RequestBatch {
     pub deadline: Moment,
-    /// The numbers of its items, finished or not.
+    /// The numbers of the request's items, finished or not.
     pub items: Vec<u64>,
     pub unfinished: usize,
-    /// As the client gave them, repeats included.
+    /// The ids as the client gave them, repeats included.
     pub ids: Vec<u64>,
     pub results: Results,
-    /// It is a mover's, and no client's.
+    /// Whether the request comes from a leader's mover instead of a client.
     pub is_move_batch: bool,
 }
 

@@ -1,5 +1,6 @@
-//! How items end: by a response, by running out of time, or by being given up. A write that ends
-//! without a response is refused only if no server holds it.
+//! How items end: with a response, by timing out, or by being abandoned. A write that ends without
+//! a response is reported as refused only if no server holds its request. Otherwise it may still
+//! take effect, so its outcome is unknown.
 
 use std::collections::BTreeSet;
 
@@ -12,10 +13,11 @@ use crate::context::WriteContext;
 use crate::{Error, Refusal, RequestId, StoredVector, WriteLayout, WriteOutcome};
 
 impl Gateway {
-    /// Stops waiting for the servers that have just `failed`, and for directories that have no
-    /// majority, so that clients can get on with other things.
+    /// Stops waiting for servers that have just `failed`, and for directories that have no
+    /// majority, so that clients are not kept waiting until their time-outs. The writes affected
+    /// end as unknown, and reads that a failed server held are retried.
     pub fn abandon(&mut self, cx: &mut WriteContext, failed: &[ServerId]) {
-        if failed.is_empty() && self.lanes.keys().all(|&id| cx.topology_cache.has_majority(id)) {
+        if failed.is_empty() && self.queues.keys().all(|&id| cx.topology_cache.has_majority(id)) {
             return;
         }
         let is_hopeless = |item: &PendingItem| {
@@ -23,7 +25,8 @@ impl Gateway {
             item.holder.is_some_and(|holder| failed.contains(&holder) || is_stranded())
         };
         let hopeless = self.items.iter().filter(|(_, item)| is_hopeless(item));
-        for (number, is_read) in hopeless.map(|(&n, e)| (n, e.is_read())).collect::<Vec<_>>() {
+        for (number, is_read) in hopeless.map(|(&n, item)| (n, item.is_read())).collect::<Vec<_>>()
+        {
             match is_read {
                 true => self.retry(cx, number),
                 false => self.end_write(cx, number, WriteOutcome::Unknown, None),
@@ -33,14 +36,14 @@ impl Gateway {
 
     /// Gives up on the requests for a collection that is gone.
     pub fn forget(&mut self, cx: &mut WriteContext, layout: &WriteLayout) {
-        let items = self.items.values().filter(|e| e.layout.collection == layout.collection);
+        let items = self.items.values().filter(|item| item.layout.collection == layout.collection);
         for request in items.map(|item| item.request).collect::<BTreeSet<_>>() {
             self.expire(cx, request);
         }
-        self.lanes.retain(|partition, _| !layout.partitions.contains(partition));
+        self.queues.retain(|partition, _| !layout.partitions.contains(partition));
     }
 
-    /// Ends a request now, whatever its items are doing.
+    /// Ends a request now, by ending each of its unfinished items.
     pub(super) fn expire(&mut self, cx: &mut WriteContext, request: RequestId) {
         for number in self.batches[&request].items.clone() {
             let Some(item) = self.items.get(&number) else { continue };
@@ -59,7 +62,7 @@ impl Gateway {
     /// Refuses a write that no server holds, and that has run out of time.
     pub(super) fn refuse_late(&mut self, cx: &mut WriteContext, number: u64) {
         let PendingItem { directory_owner: partition, setback, .. } = self.items[&number];
-        let between_leaders = self.lanes[&partition].is_between_leaders(cx.now);
+        let between_leaders = self.queues[&partition].is_between_leaders(cx.now);
         let why =
             if between_leaders { Refusal::NoMajority(partition) } else { Refusal::Overloaded };
         self.end_write(cx, number, WriteOutcome::Refused(setback.unwrap_or(why)), None);
@@ -94,7 +97,8 @@ impl Gateway {
         });
     }
 
-    /// Has an item `record` its result, and replies if it was the last of its request.
+    /// Ends an item, calling `record` to add its result to the request's. Replies to the request if
+    /// this was its last item.
     pub(super) fn end(
         &mut self,
         cx: &mut WriteContext,
@@ -103,7 +107,7 @@ impl Gateway {
     ) {
         let mut item = self.items.remove(&number).expect("an item ends once");
         self.waiting_bytes[item.class() as usize] -= item.bytes();
-        self.lanes.entry(item.directory_owner).or_default().window.remove(&number);
+        self.queues.entry(item.directory_owner).or_default().window.remove(&number);
         let request = item.request;
         let batch = self.batches.get_mut(&request).expect("an item has a batch");
         record(&mut item, &mut batch.results);

@@ -1,4 +1,4 @@
-//! One id of a client's request, on its way through the cluster.
+//! An item: the operation on one id of a client's request, while the gateway waits for its result.
 
 use std::sync::Arc;
 
@@ -16,27 +16,32 @@ pub(super) struct PendingItem {
     pub task: ItemTask,
     /// The partition that is believed to own the id.
     pub directory_owner: PartitionId,
-    /// A write that has not been taken by then is refused, in time for its client to be told so.
+    /// If no leader has accepted a write by this time, it is refused. This is before the request's
+    /// deadline, so that the refusal reaches the client in time.
     pub take_by: Moment,
-    /// The server that may hold its request. While there is none, a write cannot take effect.
+    /// The server that may hold the item's request. While there is none, a write cannot take
+    /// effect.
     pub holder: Option<ServerId>,
-    /// The partition that it is waiting for.
+    /// The partition that the item is waiting for.
     pub awaited: PartitionId,
-    /// Why it was last turned back, if a new leader may not have that reason.
+    /// The last refusal that was retried because another leader might not repeat it. It is reported
+    /// if the write runs out of time.
     pub setback: Option<Refusal>,
 }
 
 pub(super) enum ItemTask {
-    /// The home cell is found only when it is needed, so that a large batch is not one long pause.
+    /// `home` is computed only when it is first needed, so that routing a large batch does not
+    /// stall the control thread.
     Upsert {
         vector: Bytes,
         home: Option<CellId>,
-        /// Makes it a move, of the version that is listed so.
+        /// Set for a move: the directory entry that the id must still have for the move to take
+        /// effect.
         from: Option<DirectoryEntry>,
     },
     Delete,
     Get,
-    /// One directory's page of ids.
+    /// A request for one directory's page of ids.
     List {
         directory: PartitionId,
         from: u64,
@@ -44,7 +49,7 @@ pub(super) enum ItemTask {
     },
 }
 
-/// Items of each class queue apart, so that a flood of one class does not hold up the others.
+/// Each class of item has its own queues, so that a flood of one class does not hold up the others.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Class {
     Write,
@@ -80,7 +85,7 @@ impl PendingItem {
         self.class() != Class::Write
     }
 
-    /// What it adds to the gateway's memory.
+    /// How much of the gateway's memory the item takes.
     pub fn bytes(&self) -> usize {
         match &self.task {
             ItemTask::Upsert { vector, .. } => size_of::<Self>() + vector.len(),

@@ -5,7 +5,8 @@
 //! out is refused if no server holds it, and unknown otherwise. A get changes nothing, so it is
 //! simply repeated.
 //!
-//! This file takes requests and responses. `sending` gets items to leaders, and `ending` answers.
+//! This file accepts requests and handles responses. `sending` sends items to leaders, and `ending`
+//! ends items and replies to clients.
 
 mod batch;
 mod ending;
@@ -28,29 +29,31 @@ use crate::leader::{Misplaced, MoveBatch};
 use crate::message::ItemResponse;
 use crate::{Error, IdPage, Refusal, RequestId, Write, WriteLayout, WriteOutcome};
 
-/// Once the items of one class take this much memory, new requests of it are turned away.
+/// Once the items of one class take this much memory, new requests of that class are refused.
 const MAX_WAITING_BYTES: usize = 32 << 20;
 const MOVE_BATCH_TIMEOUT: Duration = LONGEST_ELECTION.saturating_mul(2);
 
-/// Queues hold items by number, and skip those that have finished meanwhile.
+/// The gateway's queues hold the numbers of items. An item that ends stays in its queue, and is
+/// skipped when it reaches the front.
 #[derive(Default)]
 pub(crate) struct Gateway {
     batches: BTreeMap<RequestId, RequestBatch>,
     items: BTreeMap<u64, PendingItem>,
-    /// By [`Class`].
+    /// The memory that items take, indexed by [`Class`].
     waiting_bytes: [usize; Class::ALL.len()],
-    lanes: BTreeMap<PartitionId, DirectoryQueue>,
+    queues: BTreeMap<PartitionId, DirectoryQueue>,
     congestion: BTreeMap<PartitionId, Congestion>,
     deadlines: BTreeSet<(Moment, RequestId)>,
-    /// When each get that was sent is to start again, soonest first.
+    /// When each read that has been sent is to be retried if it has no answer, soonest first.
     repeats: VecDeque<(Moment, u64)>,
-    /// The move batches that have ended, and the ids whose moves were not saved.
+    /// The move batches that have ended, each with the ids whose moves were not saved.
     shipped: Vec<(RequestId, Vec<u64>)>,
 }
 
 impl Gateway {
-    /// Of several writes to one id only the last is sent, and the others share its outcome. That
-    /// is the same as their taking effect in order with no time between them.
+    /// Starts a batch of writes. Of several writes to one id only the last is sent, and the others
+    /// share its outcome. That is the same as if they took effect in order, with no time between
+    /// them.
     pub fn write(
         &mut self,
         cx: &mut WriteContext,
@@ -133,7 +136,8 @@ impl Gateway {
     }
 
     pub fn set_layout(&mut self, layout: &Arc<WriteLayout>) {
-        let own = self.items.values_mut().filter(|e| e.layout.collection == layout.collection);
+        let own =
+            self.items.values_mut().filter(|item| item.layout.collection == layout.collection);
         own.for_each(|item| item.set_layout(layout.clone()));
     }
 
@@ -167,10 +171,10 @@ impl Gateway {
                 setback: None,
             };
             self.waiting_bytes[item.class() as usize] += item.bytes();
-            self.lanes
+            self.queues
                 .entry(item.directory_owner)
                 .or_default()
-                .queue(item.class())
+                .of_class(item.class())
                 .push_back(number);
             self.items.insert(number, item);
             batch.items.push(number);
@@ -180,14 +184,15 @@ impl Gateway {
         assert!(self.batches.insert(request, batch).is_none(), "request ids must be distinct");
     }
 
-    /// Takes a leader's word on the item with this number.
+    /// Handles a response to the item with this number.
     pub fn handle_response(&mut self, cx: &mut WriteContext, number: u64, response: ItemResponse) {
         let Some(item) = self.items.get_mut(&number) else { return };
         match (response, item.is_read()) {
             (ItemResponse::Saved(partition), false) => {
                 self.end_write(cx, number, WriteOutcome::Saved, Some(partition));
             }
-            // A leader whose files are damaged passes the leadership on within a tick.
+            // A leader whose files are damaged transfers its leadership within a tick, so the retry
+            // should reach a sound replica.
             (ItemResponse::Refused(why @ Refusal::Unreadable(_)), false) => {
                 item.setback = Some(why);
                 self.retry(cx, number);

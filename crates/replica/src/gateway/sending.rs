@@ -1,5 +1,6 @@
-//! Getting items to the leaders of their directories: a window at a time, held back while the
-//! partition that would store them is congested, and again if they were not taken.
+//! Sends items to the leaders of their directories. Each leader has a bounded window of outstanding
+//! items. An upsert is held back while the partition that would store it is congested, and an item
+//! that was not taken is sent again.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -15,23 +16,26 @@ use crate::state::DirectoryEntry;
 
 /// How many requests one directory's leader may hold from this gateway.
 const WINDOW: usize = 128;
-/// Routing a vector takes some microseconds, and other work waits for the turn to end.
+/// How many items one turn may send. Routing a vector takes some microseconds, and other work waits
+/// for the turn to end.
 const ITEMS_PER_TURN: usize = 256;
 /// The pause before trying again a partition that is between leaders.
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
-/// A get that has had no answer for this long starts again.
+/// A read that has had no answer for this long is retried.
 const GET_PATIENCE: Duration = Duration::from_millis(500);
-/// Word of congestion lapses unless it is repeated, in case word of its end is lost.
+/// How long a report of congestion lasts unless it is repeated. Reports expire because the one that
+/// ends the congestion may be lost.
 const CONGESTION_LAPSES: Duration = Duration::from_secs(1);
 
 /// The items for one directory.
 #[derive(Default)]
 pub(super) struct DirectoryQueue {
-    /// By [`Class`]. The queues take turns.
+    /// One queue for each [`Class`]. They are served round-robin.
     waiting: [VecDeque<u64>; Class::ALL.len()],
     last_turn: usize,
-    /// The page of ids that was asked for last. A page costs the leader as much as thousands of
-    /// gets, on the thread that looks up the ids of writes, so it is asked for one at a time.
+    /// The number of the last list item that was sent. Only one is outstanding at a time, because a
+    /// page costs the leader as much as thousands of gets, on the thread that also looks up the ids
+    /// of writes.
     last_list: u64,
     /// The items that the present leader holds.
     pub window: BTreeSet<u64>,
@@ -40,7 +44,7 @@ pub(super) struct DirectoryQueue {
 }
 
 impl DirectoryQueue {
-    pub fn queue(&mut self, class: Class) -> &mut VecDeque<u64> {
+    pub fn of_class(&mut self, class: Class) -> &mut VecDeque<u64> {
         &mut self.waiting[class as usize]
     }
 
@@ -56,12 +60,12 @@ impl DirectoryQueue {
                 return self.waiting[self.last_turn].pop_front();
             }
             let is_listing = self.window.contains(&self.last_list);
-            self.last_list = self.queue(Class::List).pop_front_if(|_| !is_listing)?;
+            self.last_list = self.of_class(Class::List).pop_front_if(|_| !is_listing)?;
             Some(self.last_list)
         })
     }
 
-    /// Whether a request has just come back untaken.
+    /// Whether an item has just been retried, which suggests that the partition is between leaders.
     pub fn is_between_leaders(&self, now: Moment) -> bool {
         now < self.paused_until + RETRY_PAUSE
     }
@@ -94,36 +98,37 @@ impl Gateway {
         for (_, ended) in self.congestion.extract_if(.., |_, congestion| cx.due(congestion.until)) {
             for number in ended.held.into_iter().rev() {
                 if let Some(item) = self.items.get(&number) {
-                    let lane = self.lanes.entry(item.directory_owner).or_default();
-                    lane.queue(item.class()).push_front(number);
+                    let queue = self.queues.entry(item.directory_owner).or_default();
+                    queue.of_class(item.class()).push_front(number);
                 }
             }
         }
-        let busy = self.lanes.iter().filter(|(_, lane)| lane.is_busy());
+        let busy = self.queues.iter().filter(|(_, queue)| queue.is_busy());
         let busy: Vec<_> = busy.map(|(&partition, _)| partition).collect();
         let share = ITEMS_PER_TURN.div_ceil(busy.len().max(1));
         for partition in busy {
             self.follow_leader(cx, partition);
-            self.drain_lane(cx, partition, share);
+            self.drain_queue(cx, partition, share);
         }
     }
 
-    /// What an earlier leader holds must not keep requests from its successor.
+    /// Empties the window when a partition's leader changes, so that items held by the former
+    /// leader do not block those for the new one.
     fn follow_leader(&mut self, cx: &mut WriteContext, partition: PartitionId) {
-        let lane = self.lanes.entry(partition).or_default();
+        let queue = self.queues.entry(partition).or_default();
         let leader = cx.topology_cache.leader(partition);
-        if std::mem::replace(&mut lane.leader, leader) != leader {
-            lane.window.clear();
+        if std::mem::replace(&mut queue.leader, leader) != leader {
+            queue.window.clear();
         }
     }
 
-    fn drain_lane(&mut self, cx: &mut WriteContext, partition: PartitionId, most: usize) {
+    fn drain_queue(&mut self, cx: &mut WriteContext, partition: PartitionId, most: usize) {
         for _ in 0..most {
-            let lane = self.lanes.entry(partition).or_default();
-            if lane.window.len() >= WINDOW || !cx.due(lane.paused_until) {
+            let queue = self.queues.entry(partition).or_default();
+            if queue.window.len() >= WINDOW || !cx.due(queue.paused_until) {
                 return;
             }
-            let Some(number) = lane.pop() else { return };
+            let Some(number) = queue.pop() else { return };
             self.dispatch(cx, number);
         }
         cx.resume_soon();
@@ -145,21 +150,21 @@ impl Gateway {
                 return self.refuse_late(cx, number);
             }
         }
-        // Directories throttle the moves.
+        // Moves are not held back here, since the directory's leader throttles them.
         let held_for = owner.filter(|_| !item.is_move());
         if let Some(congestion) = held_for.and_then(|owner| self.congestion.get_mut(&owner)) {
             return congestion.held.push(number);
         }
-        let lane = self.lanes.entry(partition).or_default();
-        // With no server to ask, a get waits here until it is repeated.
-        item.holder = Some(lane.leader.unwrap_or(cx.me));
+        let queue = self.queues.entry(partition).or_default();
+        // If there is no server to ask, a read counts as held by this server until it is retried.
+        item.holder = Some(queue.leader.unwrap_or(cx.me));
         item.awaited = partition;
         if item.is_read() {
             self.repeats.push_back((cx.now + GET_PATIENCE, number));
             cx.wake_at(cx.now + GET_PATIENCE);
         }
-        let Some(leader) = lane.leader else { return };
-        lane.window.insert(number);
+        let Some(leader) = queue.leader else { return };
+        queue.window.insert(number);
         let ticket = ItemTicket { gateway: cx.me, number };
         let request = ItemRequest { ticket, id: item.id, action: item.action() };
         cx.send(
@@ -170,41 +175,43 @@ impl Gateway {
 
     /// Takes an item back from a server that has not acted on it, to be sent again.
     pub(super) fn retry(&mut self, cx: &WriteContext, number: u64) {
-        let Some(item) = self.items.get_mut(&number).filter(|e| e.holder.is_some()) else {
+        let Some(item) = self.items.get_mut(&number).filter(|item| item.holder.is_some()) else {
             return;
         };
-        let lane = self.lanes.entry(item.directory_owner).or_default();
+        let queue = self.queues.entry(item.directory_owner).or_default();
         item.holder = None;
-        lane.window.remove(&number);
-        lane.queue(item.class()).push_front(number);
-        lane.paused_until = cx.now + RETRY_PAUSE;
+        queue.window.remove(&number);
+        queue.of_class(item.class()).push_front(number);
+        queue.paused_until = cx.now + RETRY_PAUSE;
     }
 
-    /// Likewise, and to another directory.
+    /// Takes an item back as [`retry`](Self::retry) does, but queues it for the directory `to`.
     pub(super) fn redirect(&mut self, cx: &WriteContext, number: u64, to: PartitionId) {
-        let Some(item) = self.items.get_mut(&number).filter(|e| e.holder.is_some()) else {
+        let Some(item) = self.items.get_mut(&number).filter(|item| item.holder.is_some()) else {
             return;
         };
         let from = std::mem::replace(&mut item.directory_owner, to);
         item.holder = None;
-        self.lanes.entry(from).or_default().window.remove(&number);
-        let lane = self.lanes.entry(to).or_default();
-        lane.queue(item.class()).push_back(number);
-        // Ids move only to later partitions. A leader that says otherwise may be out of date.
+        self.queues.entry(from).or_default().window.remove(&number);
+        let queue = self.queues.entry(to).or_default();
+        queue.of_class(item.class()).push_back(number);
+        // Ids are handed over only to newer partitions. A leader that points to an older one may be
+        // out of date, so pause before asking there.
         if to <= from {
-            lane.paused_until = cx.now + RETRY_PAUSE;
+            queue.paused_until = cx.now + RETRY_PAUSE;
         }
     }
 }
 
-/// Asks for the vector that a get has located. A version never changes, so no lease is needed.
+/// Asks for the vector that a get has located. The vector of a given version never changes, so the
+/// replica that answers needs no lease.
 pub(super) fn fetch(
     cx: &mut WriteContext,
     number: u64,
     item: &mut PendingItem,
     dir_entry: DirectoryEntry,
 ) {
-    // A server that is a generation behind may not know the cell. The get is soon repeated.
+    // A server that is a generation behind may not know the cell. The get will soon be retried.
     let Some(&partition) = item.layout.owners.get(dir_entry.address.cell.0 as usize) else {
         return;
     };

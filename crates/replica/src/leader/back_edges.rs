@@ -1,5 +1,6 @@
-//! Deciding where back-edges go. An insert offers 21, and each has to be measured against the edges
-//! that are already there. The leader does that once, while searches run, and replicas only splice.
+//! Plans where back-edges go. An insert offers 21, and each has to be compared with the edges that
+//! its source vertex already has. The leader does that once, without keeping searches out, and
+//! replicas only splice in the result.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -10,18 +11,20 @@ use super::proposals::Proposals;
 use crate::context::WriteContext;
 use crate::state::{PartitionCommand, PartitionState};
 
-/// Planning this many takes about a millisecond, in which no write is attended to.
+/// The most back-edges in one plan. Planning them takes about a millisecond, during which the
+/// control thread handles no writes.
 const MAX_BATCH: usize = 256;
 const MIN_BATCH: usize = 48;
-/// With one batch for each round of the log, a partition could link only a dozen vertices a round.
+/// How many plans may be proposed and not yet applied. With only one for each round trip of the
+/// log, a partition could link only a dozen vertices in that time.
 const MAX_UNDER_WAY: usize = 6;
-/// How long fewer than that wait for company.
+/// How long a batch of fewer than [`MIN_BATCH`] back-edges waits for more before it is planned.
 const LINGER: Duration = Duration::from_millis(30);
 
 #[derive(Default)]
 pub(super) struct BackEdgePlanner {
-    /// A command names no offers but takes the first few. These are how many each will take that
-    /// has not been applied yet.
+    /// How many offers each unapplied plan covers, oldest first. A plan does not name its offers,
+    /// but consumes that many from the front of the queue, so the next plan must skip them.
     under_way: VecDeque<usize>,
     due: Option<Moment>,
 }
@@ -38,7 +41,8 @@ impl BackEdgePlanner {
         proposals: &mut Proposals,
     ) {
         self.plan(cx, state, proposals);
-        // A plan rides in some write's entry, unless it holds many offers up.
+        // A plan normally waits to share a log entry with a write. With many offers waiting, it is
+        // proposed at once.
         if state.protocol.offers.len() >= MAX_BATCH {
             proposals.hurry();
         }
@@ -46,7 +50,8 @@ impl BackEdgePlanner {
 
     fn plan(&mut self, cx: &mut WriteContext, state: &PartitionState, proposals: &mut Proposals) {
         let offers = state.protocol.offers.iter().skip(self.under_way.iter().sum());
-        // A plan cannot see those ahead of it, so only a full one goes before they are applied.
+        // A plan does not take account of earlier plans that have not been applied. So while there
+        // are any, only a full batch is planned.
         let fewest = if self.under_way.is_empty() { 1 } else { MAX_BATCH };
         if offers.len() < fewest || self.under_way.len() >= MAX_UNDER_WAY {
             return;

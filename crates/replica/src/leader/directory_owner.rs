@@ -1,11 +1,13 @@
-//! The leader's side of the directory: it takes the requests for each id one at a time.
+//! The leader's side of the directory. It handles the requests for each id one at a time.
 //!
-//! A request waits until the id's previous write has finished, and the id's directory entry is
-//! looked up. A write is then refused, or its intent is proposed. Once that commits, outbox
-//! messages do the rest. Writes that have queued up for one id are not made in turn: the last
-//! stands for those ahead of it, as if it had overwritten them at once. So a hot id's line does not
-//! grow. The partitions that would have stored the overtaken vectors are told where the id has
-//! gone.
+//! A request waits in its id's queue until the previous write has finished. The id's directory
+//! entry is then looked up, and a write is either refused or has its intent proposed. Once the
+//! intent commits, outbox messages do the rest.
+//!
+//! Writes that have queued up for one id are coalesced, so that a hot id's queue does not grow. The
+//! last *overtakes* those ahead of it: it alone is made, as if it had overwritten them at once, and
+//! they share its outcome. The partitions that would have stored the overtaken vectors get a
+//! forwarding pointer to the id's new place.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
@@ -26,8 +28,8 @@ use crate::state::{
 use crate::{Output, Refusal};
 
 const MAX_WAITING_REQUESTS: usize = 8192;
-/// How many unfinished writes may wait for any one other partition. The bound is for each, so
-/// that one that is down holds up no writes but its own.
+/// How many unfinished writes may wait for any one other partition. The bound is per partition, so
+/// that one that is down holds up only the writes that need it.
 const MAX_OWED_WRITES: usize = 2048;
 /// Lookups are split into jobs of this many, so that several threads can wait on the disk.
 const LOOKUPS_PER_JOB: usize = 8;
@@ -36,7 +38,7 @@ const EXPIRY_INTERVAL: Duration = Duration::from_millis(100);
 struct Waiting {
     request: ItemRequest,
     deadline: Moment,
-    /// It is a write, and one that came after it has gone first.
+    /// Whether this is a write that a later write of the same id has overtaken.
     is_overtaken: bool,
 }
 
@@ -45,12 +47,14 @@ struct Waiting {
 struct IdQueue {
     waiting: VecDeque<Waiting>,
     step: QueueStep,
-    /// The partition of the write that overtook others, once that has been proposed.
+    /// The partition that stores the result of the overtaking write. It is set when that write is
+    /// proposed, and is reported to the overtaken writes when it finishes.
     overtaken_to: Option<PartitionId>,
 }
 
 impl IdQueue {
-    /// If a client's write is next, puts the last one in front of it.
+    /// If a client's write is first in the queue, moves the last such write to the front, and marks
+    /// the others as overtaken.
     fn overtake(&mut self) {
         let is_write = |w: &Waiting| matches!(w.request.action, Action::Upsert(_) | Action::Delete);
         if !is_write(&self.waiting[0]) {
@@ -71,12 +75,12 @@ impl IdQueue {
     }
 }
 
-/// How far the first request in a line has got.
+/// How far the first request in an id's queue has got.
 #[derive(Default, PartialEq)]
 enum QueueStep {
     #[default]
     Free,
-    /// The disk is being read for the first request in the line.
+    /// The id's directory entry is being read from disk.
     LookingUp,
     /// An intent has been decided on but not applied.
     Proposed,
@@ -84,15 +88,17 @@ enum QueueStep {
 
 #[derive(Default)]
 pub(super) struct DirectoryOwner {
-    lines: BTreeMap<u64, IdQueue>,
+    queues: BTreeMap<u64, IdQueue>,
     waiting_requests: usize,
-    /// Ids whose lines may be able to move.
+    /// The ids whose queues may be able to make progress.
     ready: Vec<u64>,
-    /// Answers that are true only if this replica still leads, before and after asking whether.
+    /// Responses that bypass the log, and so are valid only if this replica still leads. They move
+    /// to `confirming` when a Raft read is started for them, and are sent when it completes.
     unconfirmed: Vec<(ItemTicket, ItemResponse)>,
     confirming: VecDeque<(ReadId, ItemTicket, ItemResponse)>,
     next_expiry: Moment,
-    /// Of these ids, those that are leaving for other directories begin nothing new.
+    /// The range of ids that is being handed over. Requests for the ids in it that are leaving for
+    /// other directories wait.
     held: Option<RangeInclusive<u64>>,
 }
 
@@ -108,8 +114,8 @@ impl DirectoryOwner {
         }
         self.waiting_requests += 1;
         self.ready.push(request.id);
-        let line = self.lines.entry(request.id).or_default();
-        line.waiting.push_back(Waiting {
+        let queue = self.queues.entry(request.id).or_default();
+        queue.waiting.push_back(Waiting {
             request,
             deadline: cx.now + patience,
             is_overtaken: false,
@@ -118,31 +124,34 @@ impl DirectoryOwner {
 
     /// Whether a request waits for `id`'s present write to finish.
     pub fn is_awaited(&self, id: u64) -> bool {
-        self.lines.get(&id).is_some_and(|line| !line.waiting.is_empty())
+        self.queues.get(&id).is_some_and(|queue| !queue.waiting.is_empty())
     }
 
-    /// Begins no write of those of these ids that are leaving, while they are handed over.
+    /// Holds back requests for the ids in this range that are leaving, until
+    /// [`release`](Self::release) is called.
     pub fn hold(&mut self, ids: RangeInclusive<u64>) {
         self.held = Some(ids);
     }
 
     pub fn release(&mut self) {
         if let Some(ids) = self.held.take() {
-            self.ready.extend(self.lines.range(ids).map(|(&id, _)| id));
+            self.ready.extend(self.queues.range(ids).map(|(&id, _)| id));
         }
     }
 
-    /// Whether any of these ids that is leaving has a write under way, or may be about to.
+    /// Whether any id in this range that is leaving has a write under way, or a request that may
+    /// become one.
     pub fn is_writing(&self, state: &PartitionState, ids: &RangeInclusive<u64>) -> bool {
-        let busy = self.lines.range(ids.clone()).filter(|(_, line)| line.step != QueueStep::Free);
+        let busy =
+            self.queues.range(ids.clone()).filter(|(_, queue)| queue.step != QueueStep::Free);
         let begun = state.protocol.intents.range(ids.clone()).map(|(&id, _)| id);
         busy.map(|(&id, _)| id).chain(begun).any(|id| state.is_leaving(id))
     }
 
-    /// The state now has the intent that was proposed for `id`.
+    /// Notes that the intent proposed for `id` has been applied.
     pub fn handle_intended(&mut self, id: u64) {
-        if let Some(line) = self.lines.get_mut(&id) {
-            line.step = QueueStep::Free;
+        if let Some(queue) = self.queues.get_mut(&id) {
+            queue.step = QueueStep::Free;
             self.ready.push(id);
         }
     }
@@ -207,12 +216,14 @@ impl DirectoryOwner {
 
     /// The requests that this replica holds and has not decided to take.
     pub fn tickets(&self) -> impl Iterator<Item = ItemTicket> {
-        let waiting = self.lines.values().flat_map(|line| &line.waiting).map(|w| w.request.ticket);
+        let waiting =
+            self.queues.values().flat_map(|queue| &queue.waiting).map(|w| w.request.ticket);
         let unconfirmed = self.unconfirmed.iter().map(|&(ticket, _)| ticket);
         waiting.chain(unconfirmed).chain(self.confirming.iter().map(|&(_, ticket, _)| ticket))
     }
 
-    /// Moves `id`'s line as far as it can go. Returns the table to read, if that is what it needs.
+    /// Advances `id`'s queue as far as possible. Returns the directory's table if the id must be
+    /// looked up on disk.
     fn advance(
         &mut self,
         cx: &mut WriteContext,
@@ -221,19 +232,19 @@ impl DirectoryOwner {
         id: u64,
     ) -> Option<Arc<DirectoryTable>> {
         loop {
-            let line = self.lines.get_mut(&id).filter(|line| line.step == QueueStep::Free)?;
-            if line.waiting.is_empty() {
-                self.lines.remove(&id);
+            let queue = self.queues.get_mut(&id).filter(|queue| queue.step == QueueStep::Free)?;
+            if queue.waiting.is_empty() {
+                self.queues.remove(&id);
                 return None;
             }
             if state.protocol.intents.contains_key(&id) {
-                // The write ahead may be done, with its ack waiting to be recorded.
+                // The write ahead may lack only the recording of its ack, so propose that now.
                 proposals.hurry();
                 return None;
             }
-            // The write that overtook others has finished, and so have they.
-            if let Some(owner) = line.overtaken_to.take() {
-                for ticket in line.take_overtaken() {
+            // The overtaking write has finished, so the writes that it overtook are saved too.
+            if let Some(owner) = queue.overtaken_to.take() {
+                for ticket in queue.take_overtaken() {
                     self.waiting_requests -= 1;
                     cx.respond(ticket, ItemResponse::Saved(owner));
                 }
@@ -255,14 +266,14 @@ impl DirectoryOwner {
             if self.held.as_ref().is_some_and(|held| held.contains(&id) && state.is_leaving(id)) {
                 return None;
             }
-            line.overtake();
+            queue.overtake();
             match state.directory.lookup(id) {
                 DirectoryLookup::Known(dir_entry) => {
                     let request = self.take_first(id);
                     self.decide(cx, state, proposals, request, dir_entry);
                 }
                 DirectoryLookup::OnDisk(table) => {
-                    line.step = QueueStep::LookingUp;
+                    queue.step = QueueStep::LookingUp;
                     return Some(table);
                 }
             }
@@ -270,10 +281,10 @@ impl DirectoryOwner {
     }
 
     fn take_first(&mut self, id: u64) -> ItemRequest {
-        let line = self.lines.get_mut(&id).expect("a line stays while it has requests");
-        line.step = QueueStep::Free;
+        let queue = self.queues.get_mut(&id).expect("a queue stays while it has requests");
+        queue.step = QueueStep::Free;
         self.waiting_requests -= 1;
-        line.waiting.pop_front().expect("a request stays while it is looked up").request
+        queue.waiting.pop_front().expect("a request stays while it is looked up").request
     }
 
     /// Answers a request, refuses it, or proposes its intent. `old` is the id's present directory
@@ -291,21 +302,23 @@ impl DirectoryOwner {
             (Action::Locate, _) => {
                 return self.unconfirmed.push((ticket, ItemResponse::Located(old)));
             }
-            (Action::List { .. }, _) => unreachable!("it waits in no line"),
+            (Action::List { .. }, _) => unreachable!("a list waits in no queue"),
             (Action::Delete, None) => {
-                let overtaken = self.lines.entry(id).or_default().take_overtaken();
+                let overtaken = self.queues.entry(id).or_default().take_overtaken();
                 self.waiting_requests -= overtaken.len();
                 let saved = |ticket| (ticket, ItemResponse::Saved(state.partition));
                 return self.unconfirmed.extend(overtaken.into_iter().chain([ticket]).map(saved));
             }
             (Action::Delete, Some(_)) => None,
-            // A client has got there first, so there is nothing left to move.
+            // A client has overwritten or deleted the id since the mover read it, so there is
+            // nothing left to move.
             (Action::Move(from, _), _) if old != Some(from) => {
                 return self.unconfirmed.push((ticket, ItemResponse::Saved(state.partition)));
             }
             (Action::Upsert(upsert) | Action::Move(_, upsert), _) => Some(upsert),
         };
-        // The directory has the last word on homes, so that an id never goes back to a former one.
+        // The directory's leader decides a vector's home, so that an id never returns to its home
+        // in a former generation. If this server's layout is behind the log, it cannot decide.
         let generation = state.layout.stage.written_generation();
         if new.is_some() && generation < state.stage().written_generation() {
             return cx.respond(ticket, ItemResponse::NotTaken);
@@ -319,22 +332,24 @@ impl DirectoryOwner {
         if let Err(why) = needed.try_for_each(|partition| has_room(cx, state, partition)) {
             return cx.respond(ticket, ItemResponse::Refused(why));
         }
-        if self.lines.len() > MAX_WAITING_REQUESTS {
+        if self.queues.len() > MAX_WAITING_REQUESTS {
             return cx.respond(ticket, ItemResponse::Refused(Refusal::Overloaded));
         }
-        // After a delete there is nowhere to forward searches to, and a move overtakes nothing.
+        // Only a client's upsert leaves forwarding pointers. After a delete there is nowhere to
+        // forward searches to, and a move overtakes nothing.
         let is_upsert = new.is_some() && !is_move;
         let overtaken_in =
             if is_upsert { self.admit_overtaken(cx, state, id) } else { BTreeSet::new() };
-        let line = self.lines.entry(id).or_default();
-        line.step = QueueStep::Proposed;
+        let queue = self.queues.entry(id).or_default();
+        queue.step = QueueStep::Proposed;
         let cell = new.as_ref().map(|new| new.cell).or(old.map(|old| old.address.cell));
-        line.overtaken_to = cell.filter(|_| !is_move).map(|cell| state.owner(cell));
+        queue.overtaken_to = cell.filter(|_| !is_move).map(|cell| state.owner(cell));
         proposals.push(PartitionCommand::Intend { ticket, id, old, new, is_move, overtaken_in });
     }
 
-    /// Returns the partitions of `id`'s overtaken upserts. An upsert whose partition takes no writes
-    /// is refused instead, as it would have been in its turn, so that it holds up no other.
+    /// Returns the partitions that would have stored `id`'s overtaken upserts. An upsert whose
+    /// partition takes no writes is refused instead, as it would have been if made in turn. Its
+    /// forwarding pointer would otherwise hold up the overtaking write.
     fn admit_overtaken(
         &mut self,
         cx: &mut WriteContext,
@@ -342,7 +357,7 @@ impl DirectoryOwner {
         id: u64,
     ) -> BTreeSet<PartitionId> {
         let mut partitions = BTreeSet::new();
-        self.lines.entry(id).or_default().waiting.retain(|waiting| {
+        self.queues.entry(id).or_default().waiting.retain(|waiting| {
             let (true, Action::Upsert(upsert)) = (waiting.is_overtaken, &waiting.request.action)
             else {
                 return true;
@@ -359,7 +374,8 @@ impl DirectoryOwner {
         partitions
     }
 
-    /// A deposed leader may not know it yet, so an answer that skips the log is first confirmed.
+    /// Starts a Raft read for the responses that bypass the log, since this leader may have been
+    /// deposed without knowing it.
     fn confirm(&mut self, cx: &mut WriteContext, groups: &mut Groups, partition: PartitionId) {
         if self.unconfirmed.is_empty() {
             return;
@@ -377,14 +393,14 @@ impl DirectoryOwner {
     fn expire(&mut self, cx: &mut WriteContext, state: &PartitionState) {
         self.next_expiry = cx.now + EXPIRY_INTERVAL;
         cx.wake_at(self.next_expiry);
-        for (&id, line) in self.lines.iter_mut().filter(|(_, l)| l.step != QueueStep::LookingUp) {
+        for (&id, queue) in self.queues.iter_mut().filter(|(_, q)| q.step != QueueStep::LookingUp) {
             let ahead = state.protocol.intents.get(&id).into_iter();
             let mut needed = ahead.flat_map(|intent| intent.needs());
             let obstacle = needed.find_map(|partition| cx.topology_cache.writable(partition).err());
-            line.waiting.retain(|waiting| {
-                // An overtaken write began with the one that stands for it. So it is not late, and
-                // it is stalled if that is.
-                let has_begun = waiting.is_overtaken && line.overtaken_to.is_some();
+            queue.waiting.retain(|waiting| {
+                // An overtaken write begins when the overtaking write does. From then on it cannot
+                // be refused as late, and it is stalled if the overtaking write is.
+                let has_begun = waiting.is_overtaken && queue.overtaken_to.is_some();
                 let late = (waiting.deadline < cx.now && !has_begun).then_some(Refusal::Overloaded);
                 let Some(why) = obstacle.or(late) else { return true };
                 self.waiting_requests -= 1;
@@ -399,7 +415,8 @@ impl DirectoryOwner {
     }
 }
 
-/// The cell that an upsert belongs in. Its gateway may have chosen by another generation.
+/// The cell that an upsert belongs in. It is computed again if the gateway routed the vector under
+/// another generation.
 fn present_home(state: &PartitionState, upsert: &Upsert) -> CellId {
     let is_current = upsert.generation == state.layout.stage.written_generation();
     if is_current { upsert.cell } else { state.layout.home(&upsert.vector) }

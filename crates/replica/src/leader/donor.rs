@@ -1,8 +1,8 @@
 //! The leader's part in handing new partitions their shares of its directory.
 //!
 //! A directory entry must not change between being read and being handed over. So the directory
-//! owner holds back the requests for one range of ids, their writes finish, and only then is the
-//! range read. A new leader carries on after the last range in the log.
+//! owner holds back new requests for one range of ids, the writes under way finish, and only then
+//! is the range read. A new leader resumes after the last range in the log.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -18,9 +18,9 @@ use crate::state::{DirectoryEntry, IdRange, PartitionCommand, PartitionState};
 
 /// The pause after a range could not be read.
 const REREAD_PAUSE: Duration = Duration::from_millis(250);
-/// A leader's first range is cut to this many directory entries, and each that follows to four
-/// times as many. So a small directory, as in a simulation, goes through the same steps as a large
-/// one.
+/// The most directory entries in a leader's first range. Each later range may have four times as
+/// many as the one before. Starting small makes a small directory, as in a simulation, go through
+/// several ranges just as a large one does.
 const FIRST_DIR_ENTRIES: usize = 8;
 
 pub(super) struct Donor {
@@ -79,7 +79,8 @@ impl Donor {
         leader_epoch: u64,
     ) {
         let next = || state.next_to_hand_over().filter(|_| state.stage().phase == Phase::Switched);
-        // With a partition down, a write might never finish, or a message never come.
+        // The hand-over pauses while any partition is unwritable. A write in the range might never
+        // finish, or the range might never reach its new owner, and its ids would be blocked.
         let are_all_up = |cx: &WriteContext| {
             state.partitions().iter().all(|&p| cx.topology_cache.writable(p).is_ok())
         };
@@ -97,7 +98,7 @@ impl Donor {
                 }
             }
             HandoverStep::Draining(_) if !are_all_up(cx) => self.go(cx, HandoverStep::Idle),
-            // The last of a write may be an ack that waits to be recorded.
+            // The write may lack only the recording of its ack, so propose that now.
             HandoverStep::Draining(ids) if directory_owner.is_writing(state, ids) => {
                 proposals.hurry()
             }

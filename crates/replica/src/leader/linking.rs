@@ -14,23 +14,26 @@ use crate::context::WriteContext;
 use crate::message::{BacklogLevel, ReplicaMessage};
 use crate::state::{ObservedNeighbour, PartitionCommand, PartitionState};
 
-/// A server has about this many searches out at once. Its leaders share them by their backlogs,
-/// because writers wait for the partition that is furthest behind.
+/// About how many linking searches a server runs at once. They are divided among its leaders in
+/// proportion to their backlogs, because writers wait for the partition that is furthest behind.
 const MAX_SEARCHES: usize = 192;
 const MIN_SEARCHES: usize = 4;
 /// How many vertices may be between the start of their search and their `Link` command's effect.
 const MAX_UNDER_WAY: usize = 512;
-/// Linking must not outrun its back-edges, or it would search a graph that lacks them.
+/// Linking pauses while this many back-edges wait to be placed. Otherwise it would search a graph
+/// that lacks them.
 const MAX_WAITING_OFFERS: usize = 2048;
 /// How long linking pauses after a search has failed, which usually means that it was shed.
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
-/// Upserts are held back from when this many vertices are fresh, until half as many are.
+/// Upserts are held back once this many vertices wait to be linked for the first time, until half
+/// as many do.
 const CONGESTED_FRESH: usize = 1024;
-/// Moves make way much sooner, so that they are never what holds an upsert back.
+/// Moves are throttled once this many vertices wait. This is far below [`CONGESTED_FRESH`], so that
+/// moves never cause upserts to be held back.
 const BUSY_FRESH: usize = 128;
 const CONGESTION_REMINDER: Duration = Duration::from_millis(250);
 
-/// Names one linking search.
+/// Identifies one linking search.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LinkingTicket {
     pub(crate) partition: PartitionId,
@@ -39,14 +42,15 @@ pub struct LinkingTicket {
 
 #[derive(Default)]
 pub(super) struct Linking {
-    /// The two queues take turns, so that neither inserts nor deletes can starve the other.
+    /// `fresh` and `under_linked` are served alternately, so that neither inserts nor the repairs
+    /// after deletes can starve the other.
     fresh: VecDeque<Address>,
     under_linked: VecDeque<Address>,
     under_linked_next: bool,
     searches: BTreeMap<LinkingTicket, (Address, Vec<f32>)>,
     proposed: BTreeSet<Address>,
     paused_until: Moment,
-    /// What the other servers were last told, and when to tell them again.
+    /// The backlog level that was last reported to all servers. `reminder` is when to repeat it.
     reported: BacklogLevel,
     reminder: Moment,
 }
@@ -84,9 +88,10 @@ impl Linking {
         let Some((vertex, point)) = self.searches.remove(&ticket) else { return };
         let graph = &state.index.read().graph;
         if !graph.state(vertex).is_live() || graph.point(vertex).as_ref() != Some(&point) {
-            return; // It was deleted during the search, and the slot may have a new tenant.
+            return; // It was deleted during the search, and its slot may have been reused.
         }
-        // An edge into a cell that does not exist would stop every replica, at every restart.
+        // Candidates in unknown cells are left out: applying an edge into a cell that does not
+        // exist would crash every replica, and again at every restart.
         let is_known =
             |found: &&LinkCandidate| (found.address.cell.0 as usize) < state.layout.owners.len();
         // Only a vertex that is alone in its collection may be linked with no edges.

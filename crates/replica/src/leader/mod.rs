@@ -1,17 +1,18 @@
 //! The duties of a partition's leader. It alone decides; all replicas apply what it proposes.
 //!
-//! Nothing here is replicated or durable. A new leader finds all unfinished work in the state:
-//! messages in the outboxes, fresh and under-linked vertices, open sweeps.
+//! Nothing here is replicated or durable. A new leader finds all unfinished work in the replicated
+//! state: messages in the outboxes, fresh and under-linked vertices, and open sweeps.
 //!
 //! - **Writes.** The `directory_owner` takes the requests for its ids, and the `outbox_sender`
 //!   sends the outbox messages.
-//! - **Edges.** `linking` finds a new vertex's, `back_edges` places those that lead back to it, and
-//!   `orphans` looks for vertices that nothing leads to.
-//! - **Deletes.** `reclaim_scheduler` paces the rounds that free their slots.
+//! - **Edges.** `linking` finds a new vertex's edges, `back_edges` places the edges that lead back
+//!   to it, and `orphans` looks for vertices that nothing leads to.
+//! - **Deletes.** `reclaim_scheduler` paces the rounds that free the slots of tombstones.
 //! - **Growth.** The `donor` hands ids to new partitions, the `mover` sends vectors to new homes,
 //!   and `move_throttle` keeps moves and clients from starving each other.
 //!
-//! All of them put their commands in `proposals`, which ends each turn with at most one entry.
+//! All of them add their commands to `proposals`, which proposes at most one log entry in each
+//! turn.
 
 mod back_edges;
 mod directory_owner;
@@ -50,7 +51,7 @@ use crate::state::{DirectoryEntry, OutboxAck, OutboxBatch, PartitionState, State
 use crate::{IdPage, Refusal, RequestId};
 
 pub(crate) struct Leader {
-    /// Tells this leader's jobs from those of an earlier one on the same server.
+    /// Distinguishes this leader's jobs from those of an earlier leader on the same server.
     pub leader_epoch: u64,
     settled: u64,
     proposals: Proposals,
@@ -86,7 +87,7 @@ impl Leader {
         leader
     }
 
-    /// Hands back every request that is certain not to be in the log.
+    /// Steps down, answering `NotTaken` to every request that is certain not to be in the log.
     pub fn abdicate(self, cx: &mut WriteContext) {
         for ticket in self.directory_owner.tickets().chain(self.proposals.tickets()) {
             cx.respond(ticket, ItemResponse::NotTaken);
@@ -118,7 +119,7 @@ impl Leader {
         }
     }
 
-    /// The state has a new layout.
+    /// Follows up a change of `state.layout`.
     pub fn handle_layout(&mut self, state: &PartitionState) {
         self.mover.follow_layout(state, &mut self.proposals);
     }
@@ -149,7 +150,7 @@ impl Leader {
         self.mover.finished(state, self.settled)
     }
 
-    /// Some partition has a new leader.
+    /// Notes that `partition`, which may be any partition, has a new leader.
     pub fn handle_elected(&mut self, partition: PartitionId) {
         self.outbox_sender.handle_elected(partition);
     }
@@ -241,13 +242,14 @@ impl Leader {
         self.linking.backlog()
     }
 
-    /// Hurries all background work, and says whether none is left.
+    /// Speeds up all background work for a check, and returns whether none is left.
     pub fn drain(&mut self, state: &PartitionState, now: Moment) -> bool {
         self.reclaim_scheduler.hurry(now);
         self.proposals.is_idle() && state.is_at_rest() && self.orphans.are_none(state)
     }
 
-    /// If it proposed an entry, returns its index and the writes that it begins.
+    /// Does the turn's work. If that proposes a log entry, returns the entry's index and the writes
+    /// that it begins.
     pub fn poll(
         &mut self,
         cx: &mut WriteContext,

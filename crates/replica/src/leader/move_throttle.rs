@@ -1,8 +1,9 @@
 //! Shares a busy partition's linking between clients' upserts and moves.
 //!
-//! Left alone, whichever has more under way starves the other: a bulk load stops its collection
-//! from splitting, or a generation stops its clients from writing. So while a partition is behind
-//! with its linking, a directory sends it one move for each upsert, and otherwise as many as come.
+//! Without a throttle, whichever has more requests under way starves the other: a bulk load stops
+//! its collection from splitting, or a generation stops clients from writing. So while a partition
+//! is behind with its linking, a directory sends it one move for each upsert. Otherwise moves are
+//! not limited.
 
 use std::collections::BTreeMap;
 
@@ -12,7 +13,8 @@ use crate::context::WriteContext;
 use crate::message::Action;
 use crate::state::PartitionState;
 
-/// How many moves to one partition all directories together may save up for.
+/// The most credit, in moves to one partition, that all directories together may accumulate. Each
+/// upsert earns one move.
 const MAX_CREDIT: usize = 256;
 
 #[derive(Default)]

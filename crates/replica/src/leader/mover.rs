@@ -1,9 +1,9 @@
 //! The leader's part in a change of generation: it takes its partition through each stage, and
 //! moves out the vectors whose homes have changed.
 //!
-//! A move is an ordinary overwrite of an id by its own vector, which the directory takes only if
-//! the id still has the version that was read here. So it never undoes a client's write, and it may
-//! be repeated: a new leader simply starts again from the first slab.
+//! A move is an ordinary overwrite of an id with its own vector, which the directory accepts only
+//! if the id still has the version that was read here. So a move never undoes a client's write, and
+//! is safe to repeat: a new leader simply starts again from the first slab.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -20,9 +20,9 @@ use crate::job::JobWork;
 use crate::state::{Advance, DirectoryEntry, PartitionCommand, PartitionState};
 use crate::{Output, RequestId, WriteLayout};
 
-const MOVES_PER_MOVE_BATCH: usize = 64;
+const MOVES_PER_BATCH: usize = 64;
 const MAX_MOVE_BATCHES: usize = 8;
-/// Reading a record and finding its home costs about this many times less than a move.
+/// Reading this many records and finding their homes costs about as much as one move.
 const INSPECTIONS_PER_MOVE: usize = 32;
 /// The pauses after a slab could not be read, and after a move was not saved.
 const REREAD_PAUSE: Duration = Duration::from_millis(250);
@@ -47,7 +47,7 @@ pub(crate) struct MoveBatch {
 pub(super) struct Mover {
     /// The latest stage that has been proposed or applied.
     proposed: Stage,
-    /// The latest stage that has been applied, and a log index that is not before its entry.
+    /// The latest stage that has been applied, and a log index at or after the entry that began it.
     reached: (Stage, u64),
     /// The slabs before this one have nothing to move.
     cursor: SlabId,
@@ -73,8 +73,9 @@ impl Mover {
         }
     }
 
-    /// Must come before any write is decided under the server's layout, so that the log shows the
-    /// stage ahead of the writes that rely on it.
+    /// Proposes an `Advance` if the server's layout is at a later stage than the log. This must be
+    /// called before any write is decided under that layout, so that the stage comes before the
+    /// writes that rely on it in the log.
     pub fn follow_layout(&mut self, state: &PartitionState, proposals: &mut Proposals) {
         let stage = state.layout.stage;
         if stage > self.proposed && stage.phase != Phase::Preparing {
@@ -87,7 +88,8 @@ impl Mover {
     pub fn finished(&self, state: &PartitionState, settled: u64) -> Option<Stage> {
         let (stage, index) = self.reached;
         let is_done = match stage.phase {
-            // No replica may answer a search any more without knowing of the generation.
+            // Once the entry has settled, every replica that may answer a search has applied the
+            // new generation.
             Phase::Announced => settled >= index,
             Phase::Switched => {
                 state.protocol.intents.values().all(|intent| intent.stage >= stage)
@@ -129,7 +131,8 @@ impl Mover {
     }
 
     pub fn poll(&mut self, cx: &mut WriteContext, state: &PartitionState, leader_epoch: u64) {
-        // Another leader's word may have ended the stage, but only once nothing was left to move.
+        // Start afresh at a new stage. An earlier leader's report may have ended the old stage
+        // while this mover was still at work, but only if nothing was left to move.
         if state.stage() > self.reached.0 && !matches!(self.step, MoveStep::Inspecting) {
             *self = Self { proposed: self.proposed, ..Self::new(state) };
         }
@@ -152,9 +155,10 @@ impl Mover {
                     && cx.due(self.paused_until)
                     && cx.may_move() =>
             {
-                let moves: Vec<_> = rest.drain(..rest.len().min(MOVES_PER_MOVE_BATCH)).collect();
+                let moves: Vec<_> = rest.drain(..rest.len().min(MOVES_PER_BATCH)).collect();
                 cx.spend_moves(moves.len());
-                // Clients' requests are numbered from the other end.
+                // The top bit keeps this id apart from those of clients' requests, which count up
+                // from zero.
                 let request = RequestId(cx.number() | 1 << 63);
                 awaited.insert(request, moves.clone());
                 cx.move_batches.push(MoveBatch { request, layout: state.layout.clone(), moves });
@@ -164,7 +168,8 @@ impl Mover {
         }
     }
 
-    /// The new cells need no inspection: only writes under the new router have reached them.
+    /// Starts a job that finds the misplaced vectors of the next slab. New cells are skipped, since
+    /// only writes under the new router have reached them.
     fn inspect_next_slab(
         &mut self,
         cx: &mut WriteContext,
@@ -188,7 +193,8 @@ impl Mover {
     }
 }
 
-/// The live records of one slab, whose homes are to be found. Codes are too coarse to tell.
+/// The live records of one slab, whose homes are to be found. This needs the full vectors, since
+/// codes are too coarse to tell which centroid is nearest.
 pub(crate) struct Inspection {
     layout: Arc<WriteLayout>,
     in_memory: Vec<(Address, OwnedRecord)>,
@@ -212,7 +218,7 @@ impl Inspection {
         Self { layout, in_memory, on_disk }
     }
 
-    /// Blocks on the disk.
+    /// Returns the vectors that are not in their homes. Blocks on the disk.
     pub fn run(self) -> Result<Vec<Misplaced>> {
         let mut misplaced = Vec::new();
         let mut inspect = |&address: &Address, Record { id, version, vector }: Record<'_>| {

@@ -1,7 +1,8 @@
-//! When a leader looks for *orphans*: live vertices that no walk within the partition leads to.
+//! Schedules a leader's searches for *orphans*: live vertices that no walk within the partition
+//! leads to.
 //!
-//! It searches the live graph a slice at a time: a clone would be copied slab by slab as writes
-//! went on, while searches waited.
+//! The search runs on the live graph, a slice at a time. A background job would need a clone, and
+//! writes would then have to copy each slab that they changed, while searches waited.
 
 use std::time::Duration;
 
@@ -14,10 +15,11 @@ use crate::state::{PartitionCommand, PartitionState};
 
 /// A search begins after this many edits for each live vertex. An insert makes about twenty.
 const EDITS_PER_SEARCH: u64 = 2;
-/// Fewer edits are looked into after a time that grows with the cost of doing so.
+/// After fewer edits than that, a search still begins after this long, plus a time for each vertex,
+/// since a larger graph costs more to search.
 const MOP_UP_AFTER: Duration = Duration::from_secs(120);
 const MOP_UP_AFTER_PER_VERTEX: Duration = Duration::from_micros(250);
-/// Writes wait during a slice, which takes about a quarter of a millisecond.
+/// The length of a slice. It takes about a quarter of a millisecond, during which writes wait.
 const SLICE_STEPS: usize = 512;
 const SLICE_INTERVAL: Duration = Duration::from_millis(20);
 /// When `check` is waiting, slices are longer and follow each other at once.
@@ -39,7 +41,8 @@ impl Orphans {
         Self { search: None, next_visit: now, began: now, edits, found_none: false }
     }
 
-    /// Whether a whole search has found none, and nothing has changed since it began.
+    /// Whether the last search finished without finding an orphan, and the graph has not changed
+    /// since it began.
     pub fn are_none(&self, state: &PartitionState) -> bool {
         self.search.is_none() && self.found_none && self.edits == state.protocol.totals.edits
     }

@@ -1,4 +1,5 @@
-//! The leader's side of the outboxes: sending messages until they are acked, and acking others'.
+//! The leader's side of the outboxes. It sends this partition's messages until they are acked, and
+//! acks the messages of other partitions.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -15,7 +16,8 @@ use crate::state::{
 
 /// Messages are sent again after this long without an ack.
 const RESEND_AFTER: Duration = Duration::from_millis(500);
-/// Sooner if a client waits, since any change of leader can lose a batch or its ack.
+/// The shorter time-out that applies while a client is waiting, since any change of leader can lose
+/// a batch or its ack.
 const RESEND_URGENT_AFTER: Duration = Duration::from_millis(70);
 /// How many messages may be on their way to one destination.
 const WINDOW: u64 = 1024;
@@ -28,7 +30,7 @@ struct SendState {
     acked: u64,
     sent: u64,
     /// The clients of the messages before this one have been told that their writes are stalled.
-    excused: u64,
+    stalled_end: u64,
     server: Option<ServerId>,
     /// When the wait for the next ack began.
     waiting_since: Moment,
@@ -44,9 +46,11 @@ struct Owed {
 #[derive(Default)]
 pub(super) struct OutboxSender {
     routes: BTreeMap<PartitionId, SendState>,
-    /// The destinations that may have urgent messages to send. Most turns concern very few.
-    stirred: Vec<PartitionId>,
-    /// Messages that no client waits for leave in rounds, which also notice what has been lost.
+    /// The destinations to look at in the next poll, because they may have urgent messages to send.
+    /// Most turns concern very few.
+    to_visit: Vec<PartitionId>,
+    /// The last round that was seen. Messages that no client waits for are sent once a round, which
+    /// is also when lost messages are noticed.
     round: Moment,
     /// For each source, the number after the last message that has been proposed.
     accepted: BTreeMap<PartitionId, u64>,
@@ -63,7 +67,8 @@ impl OutboxSender {
         }
     }
 
-    /// Answers the clients that the next leader may never hear of.
+    /// Answers the saved deletes whose acks have not been recorded, since the next leader may never
+    /// answer them.
     pub fn abdicate(self, cx: &mut WriteContext) {
         for (ticket, owner) in self.unrecorded_deletes.into_values() {
             cx.respond(ticket, ItemResponse::Saved(owner));
@@ -71,14 +76,15 @@ impl OutboxSender {
     }
 
     pub fn handle_enqueued(&mut self, to: PartitionId) {
-        self.stirred.push(to);
+        self.to_visit.push(to);
     }
 
-    /// What was on its way to the former leader is lost, and goes again at once.
+    /// Resends at once the unacked messages to a partition that has a new leader, since those sent
+    /// to its former leader are probably lost.
     pub fn handle_elected(&mut self, partition: PartitionId) {
         if let Some(route) = self.routes.get_mut(&partition) {
             route.sent = route.acked;
-            self.stirred.push(partition);
+            self.to_visit.push(partition);
         }
     }
 
@@ -113,11 +119,14 @@ impl OutboxSender {
         }
     }
 
-    /// Answers the clients whose writes an ack completes. They need not wait for it to be
-    /// recorded: if this leader dies first, the next will be given the same ack.
+    /// Handles an ack, and answers the clients whose writes it completes. They need not wait for
+    /// the ack to be recorded in the log: if this leader dies first, the next resends the messages
+    /// and gets the same ack.
     ///
-    /// That takes the ack's sender, which the id's next write needs anyway, as it holds the
-    /// vector. After a delete it holds nothing, so a delete's client does wait for the record.
+    /// Getting the ack again needs its sender to be up. After an upsert that costs nothing, since
+    /// the sender holds the vector and the id's next write needs it anyway. After a delete the next
+    /// write should not depend on that partition, so a delete's client does wait until the ack is
+    /// recorded.
     pub fn handle_ack(
         &mut self,
         cx: &mut WriteContext,
@@ -130,7 +139,8 @@ impl OutboxSender {
         let Some(outbox) = state.protocol.mailboxes.outboxes.get(&from) else { return };
         let route = self.routes.entry(from).or_default();
         route.acked = route.acked.max(outbox.first());
-        // An ack for messages that this replica has not yet enqueued was meant for its successor.
+        // Ignore a repeated ack, and one for messages that this replica has not enqueued yet, which
+        // was meant for a later leader.
         if ack.next <= route.acked || ack.next > outbox.end() {
             return;
         }
@@ -149,7 +159,7 @@ impl OutboxSender {
         }
         route.acked = ack.next;
         route.waiting_since = cx.now;
-        self.stirred.push(from);
+        self.to_visit.push(from);
         proposals.push_lazily(PartitionCommand::Record { from, ack }, cx.now);
         if awaited {
             proposals.hurry();
@@ -168,15 +178,15 @@ impl OutboxSender {
         let is_round = cx.is_new_round(&mut self.round);
         if is_round {
             let unacked = outboxes.iter().filter(|(_, outbox)| outbox.len() > 0);
-            self.stirred.extend(unacked.map(|(&to, _)| to));
+            self.to_visit.extend(unacked.map(|(&to, _)| to));
         }
-        for to in self.stirred.drain(..) {
+        for to in self.to_visit.drain(..) {
             let outbox = &outboxes[&to];
             let route = self.routes.entry(to).or_default();
             route.acked = route.acked.max(outbox.first());
             route.sent = route.sent.max(route.acked);
             if is_round && !cx.topology_cache.has_majority(to) {
-                route.excuse(cx, state, outbox);
+                route.report_stalled(cx, state, outbox);
             }
             if route.acked < outbox.end() && (is_round || outbox.has_urgent_from(route.sent)) {
                 route.send(cx, outbox, from, to);
@@ -186,13 +196,16 @@ impl OutboxSender {
 }
 
 impl SendState {
-    /// Writes that wait for a lost partition would fill their gateways' windows, and so hold up
-    /// those that do not need it.
-    fn excuse(&mut self, cx: &mut WriteContext, state: &PartitionState, outbox: &Outbox) {
-        for id in outbox.messages_from(self.excused.max(self.acked)).filter_map(OutboxMessage::id) {
+    /// Tells the gateways that their writes are stalled, because the destination has no majority.
+    /// Those writes would otherwise fill the gateways' windows, and hold up writes that do not need
+    /// that partition.
+    fn report_stalled(&mut self, cx: &mut WriteContext, state: &PartitionState, outbox: &Outbox) {
+        for id in
+            outbox.messages_from(self.stalled_end.max(self.acked)).filter_map(OutboxMessage::id)
+        {
             cx.respond(state.protocol.intents[&id].ticket, ItemResponse::Stalled);
         }
-        self.excused = outbox.end();
+        self.stalled_end = outbox.end();
     }
 
     fn send(&mut self, cx: &mut WriteContext, outbox: &Outbox, from: PartitionId, to: PartitionId) {

@@ -1,4 +1,4 @@
-//! The commands that a leader has decided on, gathered into as few log entries as can be.
+//! The commands that a leader has decided on, batched into as few log entries as possible.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -10,21 +10,24 @@ use crate::context::WriteContext;
 use crate::message::ItemTicket;
 use crate::state::PartitionCommand;
 
-/// How long a command that no client waits for may wait for an entry to ride in.
+/// How long a command that no client waits for is held, in the hope of sharing an entry with
+/// others.
 const LINGER: Duration = Duration::from_millis(50);
-/// Commands gather while this many entries are uncommitted, so entries grow with the load.
+/// No entry is proposed while this many have yet to be applied. Commands accumulate meanwhile, so
+/// entries grow with the load.
 const MAX_UNAPPLIED_ENTRIES: usize = 2;
 /// An entry is applied in one go, so its size bounds a pause of the control thread.
 const MAX_ENTRY_BYTES: usize = 256 << 10;
 const BACKED_UP_COMMANDS: usize = 1024;
-/// The pause before offering an entry again to a group that was busy.
+/// The pause before proposing an entry again, after the Raft group has refused it.
 const BUSY_PAUSE: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 pub(crate) struct Proposals {
-    /// Each source of commands bounds how many it has outstanding.
+    /// The commands that have not been proposed. This needs no bound of its own, since each source
+    /// of commands limits how many it has outstanding.
     commands: VecDeque<PartitionCommand>,
-    /// When the commands must go. `None` if there are none.
+    /// When the commands must be proposed. `None` if there are none.
     due: Option<Moment>,
     unapplied: VecDeque<u64>,
     paused_until: Moment,
@@ -51,7 +54,7 @@ impl Proposals {
         self.commands.is_empty() && self.unapplied.is_empty()
     }
 
-    /// Whether the log is so far behind that work which can be put off should be.
+    /// Whether so many commands are waiting that background work should be put off.
     pub fn is_backed_up(&self) -> bool {
         self.commands.len() >= BACKED_UP_COMMANDS
     }

@@ -1,7 +1,8 @@
-//! When a leader reclaims slots.
+//! Decides when a leader reclaims the slots of tombstones.
 //!
-//! That costs a pass over the whole partition, so it is paced by how much has been deleted: its cost
-//! per write is then the same at any size and any rate. A slow timer mops up after the last write.
+//! Reclaiming costs a pass over the whole partition, so it is paced by how much has been deleted.
+//! Its cost per write is then the same at any size and any rate. A slow timer reclaims what is left
+//! after the last write.
 
 use std::f64::consts::GOLDEN_RATIO;
 use std::time::Duration;
@@ -12,24 +13,26 @@ use super::Proposals;
 use crate::context::{ROUND, WriteContext};
 use crate::state::{PartitionCommand, PartitionState};
 
-/// A round begins when this share of the vertices are tombstones, and a sweep takes no longer than
-/// it takes to delete that share again.
+/// A round begins when tombstones amount to this share of the live vertices. A sweep is paced to
+/// finish by the time that as many again have been deleted.
 const RECLAIM_SHARE: f64 = 0.02;
 const MIN_ROUND_SLOTS: f64 = 8.0;
 /// With no deletes to pace it, a sweep still passes this many slabs a second.
 const IDLE_SLABS_PER_SECOND: f64 = 5.0;
-/// Sweeping one slab takes a fraction of a millisecond, on the thread that applies writes.
+/// The most slabs that one command sweeps. Each takes a fraction of a millisecond, on the thread
+/// that applies writes.
 const MAX_SLABS_PER_ENTRY: f64 = 12.0;
-/// What is too little to be worth a pass is done anyway after this long.
+/// Tombstones that are too few to begin a round are reclaimed anyway after about this long.
 const MOP_UP_AFTER: Duration = Duration::from_secs(120);
-/// How long one request to hurry lasts.
+/// How long a call of `hurry` stays in effect.
 const HURRY: Duration = Duration::from_secs(1);
 
 pub(super) struct ReclaimScheduler {
     visit: Moment,
     hurry_until: Moment,
     last_round: Moment,
-    /// How many slabs may be swept, and the count of deletes when that was reckoned.
+    /// How many slabs may be swept now. `credited_deletes` is the count of deletes when this was
+    /// last topped up.
     sweep_credit: f64,
     credited_deletes: u64,
 }
@@ -45,7 +48,8 @@ impl ReclaimScheduler {
         }
     }
 
-    /// Does everything now, however little it is, because `check` is waiting.
+    /// Reclaims at full speed for a while, however few tombstones there are, because `check` is
+    /// waiting.
     pub fn hurry(&mut self, now: Moment) {
         self.hurry_until = now + HURRY;
     }
@@ -92,7 +96,8 @@ impl ReclaimScheduler {
         let reclaim = &state.protocol.reclaim;
         let counts = graph.counts();
         let round_slots = (RECLAIM_SHARE * counts.live() as f64).max(MIN_ROUND_SLOTS);
-        // Each round sends messages to every partition, so they must not all begin at once.
+        // Partitions have staggered thresholds so that their rounds do not all begin at once, since
+        // each round sends messages to every partition.
         let stagger = 0.75 + (f64::from(state.partition.0) * GOLDEN_RATIO).fract() / 2.0;
         let mop_up_at = self.last_round + MOP_UP_AFTER.mul_f64(stagger);
         let overdue = counts.tombstones > 0 && cx.now >= mop_up_at;

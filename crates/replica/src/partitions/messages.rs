@@ -1,5 +1,5 @@
-//! Whom each message from another server, or from this one, is for: the gateway, a replica, a
-//! leader or a check. One for a leader that is not here is answered with where to try instead.
+//! Passes each incoming message to the gateway, a replica, a leader or a check. If the message is
+//! for a leader that is not on this server, the sender is told where to try instead.
 
 use trellis_types::{PartitionId, ServerId};
 

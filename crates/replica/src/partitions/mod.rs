@@ -25,7 +25,8 @@ use crate::{
     ReplicaFigures, ReplicaPacket, Stored, Topology, WriteLayout, WritePathReply,
 };
 
-/// However slow the pace is meant to be, a generation must end.
+/// The lowest rate that [`Partitions::pace_moves`] can set, so that a generation ends however busy
+/// the server is.
 const MIN_MOVES_PER_S: u32 = 20;
 
 /// A state machine with no I/O of its own. Give it a turn's events, and then [`poll`](Self::poll).
@@ -37,9 +38,10 @@ pub struct Partitions {
     checks: Vec<Check>,
 }
 
-/// What the server holds and believes.
+/// The server's collections, replicas, checkpoints and view of the cluster.
 impl Partitions {
-    /// `seed` must differ from boot to boot, so that no answer to an earlier boot is mistaken.
+    /// `seed` must differ from boot to boot, so that a response to an earlier boot is not mistaken
+    /// for one to this boot.
     pub fn new(me: ServerId, seed: u64) -> Self {
         Self {
             cx: WriteContext::new(me, seed),
@@ -50,7 +52,8 @@ impl Partitions {
         }
     }
 
-    /// Any call that changes an index closes `gate`. The host opens it again, once for many calls.
+    /// Sets the gate, which any call that changes an index closes. The host must open it again, and
+    /// may do so once after many calls.
     pub fn behind(mut self, gate: Arc<dyn Gate>) -> Self {
         self.cx.gate = gate;
         self
@@ -132,7 +135,7 @@ impl Partitions {
         }
     }
 
-    /// What searches read. It is a new one after each [`start`](Self::start).
+    /// The replica's index, which searches read. Each [`start`](Self::start) makes a new one.
     pub fn index(&self, partition: PartitionId) -> Option<&Arc<SharedIndex>> {
         self.replicas.get(&partition).map(|replica| &replica.state.index)
     }
@@ -146,7 +149,7 @@ impl Partitions {
         self.replicas.get(&partition).map(|replica| replica.state.beside_index())
     }
 
-    /// `None` unless the replica leads.
+    /// The partition's progress with its collection's growth. `None` unless the replica leads.
     pub fn progress(&self, partition: PartitionId) -> Option<GrowthProgress> {
         self.replicas.get(&partition)?.progress()
     }
@@ -168,13 +171,15 @@ impl Partitions {
         replica.map_or(0, |replica| replica.saver.unsaved_bytes(&replica.state))
     }
 
-    /// Begins a checkpoint, unless one is under way. `afresh`, it needs no earlier layer of the graph.
+    /// Begins a checkpoint, unless one is under way. With `afresh` it saves the whole graph, and so
+    /// depends on no earlier layer.
     pub fn capture(&mut self, partition: PartitionId, afresh: bool) -> Option<ReplicaCapture> {
         let replica = self.replicas.get_mut(&partition)?;
         replica.saver.capture(&replica.state, afresh, self.cx.format)
     }
 
-    /// Begins to switch to the checkpoint's files, and free what it saved. `None` if it failed.
+    /// Begins to switch to a checkpoint's files, and to free the RAM of what it saved. Pass `None`
+    /// if writing the checkpoint failed.
     pub fn finish_checkpoint(
         &mut self,
         partition: PartitionId,
@@ -186,7 +191,7 @@ impl Partitions {
     }
 }
 
-/// What the partitions' Raft groups report, in their order.
+/// Events from the partitions' Raft groups, which must be passed on in order.
 impl Partitions {
     /// Applies a committed entry. Searches see it on return. If the entry cannot be decoded, the
     /// host must [`remove`](Self::remove) the replica and halt it in its Raft group.
@@ -228,7 +233,8 @@ impl Partitions {
         }
     }
 
-    /// No replica will ever again answer a search without the entries up to `index`.
+    /// Notes that the entries up to `index` have settled: every replica that answers a search from
+    /// now on has applied them.
     pub fn handle_settled(&mut self, partition: PartitionId, index: u64) {
         let Some(replica) = self.replicas.get_mut(&partition) else { return };
         replica.state.index.raise_settled(index);
@@ -262,7 +268,8 @@ impl Partitions {
         }
     }
 
-    /// Every linking search must end here, with `None` if it failed.
+    /// Takes the result of a linking search. The host must call this for every search, with `None`
+    /// if the search failed.
     pub fn handle_neighbours(
         &mut self,
         ticket: LinkingTicket,

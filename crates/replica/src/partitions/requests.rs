@@ -26,7 +26,7 @@ impl Partitions {
         });
     }
 
-    /// Each id is read linearizably.
+    /// Reads the vectors of these ids. Each id is read linearizably.
     pub fn get(
         &mut self,
         request: RequestId,
@@ -40,8 +40,8 @@ impl Partitions {
         });
     }
 
-    /// The page has every id in its range that lives from the request until the reply, and
-    /// none that is absent for all that time.
+    /// Lists a page of ids, starting at `from`. The page has every id in its range that exists from
+    /// the request until the reply, and none that is absent for all that time.
     pub fn list(
         &mut self,
         request: RequestId,

@@ -1,7 +1,7 @@
-//! What a partition has agreed to about its collection's cells.
+//! The collection's layout as a partition's log has recorded it.
 //!
-//! Servers hear of a new generation at different times, and a replica must apply the same entry in
-//! the same way on each. So all that applying needs to know of a generation comes through the log.
+//! Servers learn of a new generation at different times, yet every replica must apply an entry in
+//! the same way. So everything about a generation that applying depends on comes through the log.
 
 use std::sync::Arc;
 
@@ -11,7 +11,8 @@ use trellis_types::{CellId, PartitionId, Phase, Stage};
 use super::{Handover, PartitionState};
 use crate::WriteLayout;
 
-/// The lists are empty in the first generation, which every layout knows.
+/// The layout of the last `Advance` that was applied. In the first generation the lists are empty,
+/// and the server's own layout is used instead, since every later layout includes the first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct AppliedLayout {
     pub stage: Stage,
@@ -65,13 +66,14 @@ impl PartitionState {
         self.protocol.applied_layout.stage
     }
 
-    /// Nothing names a cell until every partition has advanced to its generation.
+    /// The partition that stores `cell`. This is the same on every replica, because no command
+    /// refers to a cell until every partition has advanced to the cell's generation.
     pub fn owner(&self, cell: CellId) -> PartitionId {
         let agreed = self.protocol.applied_layout.owners.get(cell.0 as usize);
         agreed.copied().unwrap_or_else(|| self.layout.owner(cell))
     }
 
-    /// No cell that this partition has heard of is numbered this high.
+    /// The number of cells in the applied layout or in the server's, whichever has more.
     pub(super) fn cell_count(&self) -> usize {
         self.protocol.applied_layout.owners.len().max(self.layout.owners.len())
     }

@@ -12,8 +12,8 @@ use crate::message::{ItemTicket, Upsert};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum PartitionCommand {
-    /// Begin a write of `id`, whose present directory entry is `old`. Without `new`, it is a
-    /// delete.
+    /// Begin a write of `id`, whose present directory entry is `old`. It is a delete if `new` is
+    /// `None`.
     Intend {
         ticket: ItemTicket,
         id: u64,
@@ -23,9 +23,10 @@ pub(crate) enum PartitionCommand {
         /// The partitions that would have stored the upserts that this one has overtaken.
         overtaken_in: BTreeSet<PartitionId>,
     },
-    /// Do what another partition's messages say.
+    /// Apply a batch of outbox messages from the partition `from`.
     Deliver { from: PartitionId, batch: OutboxBatch },
-    /// Forget the messages that an ack covers, and take the next step of their writes.
+    /// Record an ack: remove the messages that it covers from the outbox, and take the next step of
+    /// their writes.
     Record { from: PartitionId, ack: OutboxAck },
     /// Give a vertex these edges, and ask their targets for edges back.
     Link { vertex: Address, edges: Vec<ObservedNeighbour> },
@@ -37,10 +38,10 @@ pub(crate) enum PartitionCommand {
     Adopt(Vec<Adoption>),
     /// Go on to a later stage of the collection.
     Advance(Advance),
-    /// Send these directory entries to the new partitions, and take no more requests for their
-    /// shares of ids.
+    /// Send these directory entries to the new partitions, and stop taking requests for the ids in
+    /// the range that those partitions now own.
     HandOver(IdRange),
-    /// Take up the oldest offers of back-edges, or turn them down, one for each item.
+    /// Resolve the oldest offers of back-edges, one for each element. `None` declines the offer.
     PlaceBackEdges(Vec<Option<Splice>>),
     /// Free the next few slots of a round that every partition has answered.
     Free,
@@ -71,13 +72,13 @@ impl PartitionCommand {
         Ok(commands)
     }
 
-    /// The client's write that it begins.
+    /// The ticket of the write that the command begins, if it is an `Intend`.
     pub fn ticket(&self) -> Option<ItemTicket> {
         if let Self::Intend { ticket, .. } = self { Some(*ticket) } else { None }
     }
 
-    /// Whether a client waits until all searches see its effect.
+    /// Whether a client is waiting for the command to settle.
     pub fn must_settle_promptly(&self) -> bool {
-        matches!(self, Self::Deliver { batch, .. } if batch.messages.iter().any(|l| l.is_urgent()))
+        matches!(self, Self::Deliver { batch, .. } if batch.messages.iter().any(|m| m.is_urgent()))
     }
 }

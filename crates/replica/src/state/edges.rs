@@ -8,15 +8,17 @@ use trellis_types::{Address, PartitionId};
 
 use super::{ObservedNeighbour, OutboxMessage, PartitionState, StateEvent};
 
-/// Back-edges are not sent to a partition that is this many messages behind. They only improve
+/// Back-edges are not offered to a partition that has this many unacked messages. They only improve
 /// the graph, and a partition that is down must not fill the memory of those that are up.
 const MAX_UNACKED_MESSAGES: usize = 8192;
-/// Linking can outrun the leader's planning. Beyond this many offers, each replica measures a
-/// back-edge for itself: that slows writes, whereas dropping it would cost recall for good.
+/// The most offers that may wait for the leader's planning, which linking can outrun. Beyond this,
+/// each replica works out a back-edge's place for itself. That slows writes, whereas dropping the
+/// edge would cost recall for good.
 const MAX_OFFERS: usize = 4096;
+/// How many of a new vertex's nearest local neighbours get a back-edge without waiting for a plan.
 const BACK_EDGES_AT_ONCE: usize = 2;
 
-/// A back-edge that waits for the leader to find it a place.
+/// A back-edge that waits for the leader to plan its place among the edges of `from`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Offer {
     pub from: Address,
@@ -24,7 +26,7 @@ pub(crate) struct Offer {
 }
 
 impl PartitionState {
-    /// Gives a vertex its edges, and offers each of their targets one back.
+    /// Gives a vertex its edges, and offers each of their targets a back-edge.
     pub(super) fn link(&mut self, vertex: Address, edges: Vec<ObservedNeighbour>) {
         self.events.push(StateEvent::Linked(vertex));
         for observed in &edges {
@@ -48,19 +50,20 @@ impl PartitionState {
         }
         for (owner, from) in by_owner {
             if owner == self.partition {
-                // The vertex is no longer fresh, so some edge must lead to it from now on.
+                // The vertex is no longer fresh, so scans will not find it. Its nearest neighbours
+                // get their back-edges at once, so that it stays reachable.
                 let (nearest, others) = from.split_at(from.len().min(BACK_EDGES_AT_ONCE));
                 self.add_back_edges_at_once(nearest, vertex);
                 self.offer(others, vertex);
             } else if self.protocol.mailboxes.outbox(owner).len() < MAX_UNACKED_MESSAGES {
-                // The vertex is live, so this message goes ahead of any that condemns it.
+                // The vertex is live, so this message is ahead of any `Condemn` of its slot.
                 self.enqueue(owner, OutboxMessage::OfferBackEdges { from, to: vertex });
             }
         }
     }
 
-    /// Whether the vertex that was seen is sure not to have been condemned, as far as this
-    /// partition has heard. If it is condemned later, the sweep will find the edge.
+    /// Whether an edge to an observed neighbour may be added: it must not be in any `Condemn` that
+    /// this partition has applied. If it is condemned later, the sweep will remove the edge.
     fn admits(&self, &ObservedNeighbour { neighbour, epoch }: &ObservedNeighbour) -> bool {
         match self.owner(neighbour.address.cell) {
             owner if owner == self.partition => {
@@ -103,8 +106,9 @@ impl PartitionState {
         }
     }
 
-    /// Voids the offers of edges to these slots, which are in order. No more can come: a vertex is
-    /// offered only while it is live, and so ahead of the message that condemns it.
+    /// Cancels the waiting offers of edges to these condemned slots, which must be ascending. No
+    /// more such offers can arrive: a vertex is offered only while it is live, and so ahead of the
+    /// message that condemns it.
     pub(super) fn void_offers(&mut self, condemned: &[Address]) {
         for offer in &mut self.protocol.offers {
             offer.take_if(|offer| condemned.binary_search(&offer.to.address).is_ok());
@@ -114,7 +118,8 @@ impl PartitionState {
     pub(super) fn adopt(&mut self, adoption: Adoption) {
         self.index.write().graph.adopt(adoption);
         self.protocol.totals.edits += 1;
-        // The orphan may have taken over an edge from a slab that the sweep has yet to reach.
+        // The orphan may have taken over an edge to a condemned slot, from a slab that the sweep
+        // has yet to reach. The sweep may have passed the orphan's own slab, so remove it here.
         let from = adoption.orphan;
         let targets: Vec<_> = self.index.read().graph.neighbours(from).collect();
         let condemned = targets.into_iter().filter(|&to| self.is_condemned(to));

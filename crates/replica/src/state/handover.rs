@@ -1,10 +1,10 @@
 //! Which partition owns an id, and how directories hand new partitions their shares.
 //!
-//! Each directory goes through its ids in order, a range at a time. One entry takes a range's
-//! directory entries out of it and enqueues them, and from that entry on it sends those ids'
-//! requests elsewhere. A new partition takes requests for an id once the message has come. So no id
-//! ever has two directory owners, and only those of one range have none, for as long as a message
-//! takes.
+//! Each older directory, a *donor*, goes through its ids in order, a range at a time. One log entry
+//! removes the range's departing directory entries and puts them in the outboxes, and from then on
+//! the donor redirects requests for those ids. A new partition, a *recipient*, takes requests for
+//! an id once that message has arrived. So no id ever has two directory owners, and only the ids of
+//! one range have none, while the message is in transit.
 
 use std::collections::BTreeMap;
 
@@ -17,14 +17,15 @@ use super::{DirectoryEntry, OutboxMessage, PartitionState};
 /// How far the present generation's hand-over has got.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Handover {
-    /// In an older partition, the last id that it has handed over, and the messages on their way.
+    /// In a donor, the last id that it has handed over. `unacked` counts its `TakeOver` messages
+    /// that have no recorded ack.
     handed: Option<u64>,
     pub unacked: usize,
-    /// In a new partition, the last id that each older one has handed over.
+    /// In a recipient, the last id that each donor has handed over.
     received: BTreeMap<PartitionId, u64>,
 }
 
-/// All of the directory entries that change hands, from the end of the range before up to the id
+/// The directory entries that change owner, among the ids after the previous range and up to
 /// `last`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct IdRange {
@@ -34,9 +35,9 @@ pub(crate) struct IdRange {
 
 pub(crate) enum Ownership {
     Here,
-    /// This partition has it, or knows better who does.
+    /// The given partition owns the id, or can say which does.
     Elsewhere(PartitionId),
-    /// It is on its way from this partition.
+    /// The id will be this partition's, but has yet to arrive from the given donor.
     Coming(PartitionId),
 }
 
@@ -44,12 +45,13 @@ impl PartitionState {
     pub fn ownership(&self, id: u64) -> Ownership {
         let (donor, recipient) = (self.donor(id), self.recipient(id));
         let Handover { handed, received, .. } = &self.protocol.handover;
-        // `None` is less than any id, so before the first range nothing has left or come.
+        // `None` compares below any id, so before the first range no id has left or arrived.
         if self.partition == donor {
             let has_left = recipient != donor && Some(id) <= *handed;
             if has_left { Ownership::Elsewhere(recipient) } else { Ownership::Here }
         } else if self.partition == recipient {
-            // The donor wrote to the new homes, and an id must not go back to a former one.
+            // The donor has been writing to the new homes, and an id must not return to a former
+            // home. So the recipient takes no requests until it has switched too.
             let has_switched = self.stage().phase >= Phase::Switched;
             let has_come = has_switched && Some(&id) <= received.get(&donor);
             if has_come { Ownership::Here } else { Ownership::Coming(donor) }
@@ -58,7 +60,8 @@ impl PartitionState {
         }
     }
 
-    /// Whether the directory has every id that would be its own if there were so many shares.
+    /// Whether this directory holds every id of its share, if the ids are divided among `shares`
+    /// directories. A list is complete only if that is so of every directory.
     pub fn has_whole_share(&self, shares: usize) -> bool {
         let (donors, recipients) = self.donors_and_recipients();
         let Handover { handed, received, .. } = &self.protocol.handover;
@@ -84,7 +87,7 @@ impl PartitionState {
         self.protocol.handover.handed.map_or(Some(0), |last| last.checked_add(1))
     }
 
-    /// Whether a range is still in an outbox.
+    /// Whether a range that was handed over has yet to be acked.
     pub fn is_handing_over(&self) -> bool {
         self.protocol.handover.unacked > 0
     }

@@ -1,9 +1,9 @@
 //! The replicated state of one partition, and how a command changes it.
 //!
 //! Applying a command reads no disk and no clock, so replicas stay identical. It takes the index's
-//! write lock for one small change at a time: this thread is the only writer, so nothing moves
-//! between two holds. Walks wait at the gate from the first change on, and are let through between
-//! two holds if the changes go on for long.
+//! write lock for one small change at a time. That is safe because the control thread is the only
+//! writer, so nothing changes while the lock is released. Walks wait at the gate from the first
+//! change on, and are let through between two changes if applying takes long.
 
 mod applied_layout;
 mod command;
@@ -42,14 +42,14 @@ use crate::message::ItemTicket;
 
 pub(crate) struct PartitionState {
     pub partition: PartitionId,
-    /// This server's, which may be ahead of the protocol state's stage or behind it.
+    /// This server's layout, whose stage may be ahead of the one in the log or behind it.
     pub layout: Arc<WriteLayout>,
     pub index: Arc<SharedIndex>,
     pub directory: Directory,
     pub protocol: ProtocolState,
     /// The log index that this state reflects.
     pub applied: u64,
-    /// What the commands since these were last taken have done.
+    /// The events of the commands that have been applied since this was last drained.
     pub events: Vec<StateEvent>,
 }
 
@@ -59,13 +59,14 @@ pub(crate) struct ProtocolState {
     /// The writes that have begun and not finished, by id.
     pub intents: BTreeMap<u64, Intent>,
     last_version: u64,
-    /// The vertices here that wait to be confirmed, by id. Searches read the index's copy.
+    /// This partition's provisional vertices, by id. Searches read a copy of this in the index.
     pub provisional: BTreeMap<u64, Provisional>,
     pub mailboxes: Mailboxes,
     pub reclaim: Reclaim,
     /// Vertices that sweeps have left with too few edges, and that are to be linked again.
     pub under_linked: BTreeSet<Address>,
-    /// Back-edges for the leader to plan, oldest first. One that is void keeps its place.
+    /// Back-edges for the leader to plan, oldest first. A cancelled offer becomes `None` and keeps
+    /// its position, because plans refer to offers by position.
     pub offers: VecDeque<Option<Offer>>,
     pub totals: Totals,
     applied_layout: AppliedLayout,
@@ -83,7 +84,7 @@ impl Format for ProtocolState {
 pub(crate) struct Totals {
     pub entries: u64,
     pub entry_bytes: u64,
-    /// Writes by clients that this directory has begun, and moves.
+    /// How many writes by clients this directory has begun. `moves` counts its moves.
     pub writes: u64,
     pub moves: u64,
     pub inserts: u64,
@@ -98,7 +99,7 @@ pub(crate) enum StateEvent {
         ticket: ItemTicket,
         id: u64,
     },
-    /// The id's write has finished, so its next may begin.
+    /// The id's write has finished, so its next write may begin.
     Finished {
         id: u64,
     },
@@ -113,19 +114,19 @@ pub(crate) enum StateEvent {
     UnderLinked(Address),
     /// A `Link` command was applied, whether or not the vertex was still there.
     Linked(Address),
-    /// A `PlaceBackEdges` command was applied, so the next may be planned.
+    /// A `PlaceBackEdges` command was applied, so the leader has one plan fewer under way.
     BackEdgesPlaced,
 }
 
 impl PartitionState {
-    /// Changes nothing unless the whole entry can be decoded.
+    /// Applies a log entry. Changes nothing unless the whole entry can be decoded.
     pub fn apply(&mut self, index: u64, entry: &[u8]) -> Result<(), Unreadable> {
         assert!(index > self.applied, "entries are applied once, in order");
         let commands = PartitionCommand::decode_entry(entry)?;
         self.applied = index;
         self.protocol.totals.entries += 1;
         self.protocol.totals.entry_bytes += entry.len() as u64;
-        commands.into_iter().for_each(|command| self.obey(command));
+        commands.into_iter().for_each(|command| self.apply_command(command));
         Ok(())
     }
 
@@ -134,7 +135,7 @@ impl PartitionState {
         [format::encode(&self.protocol), format::encode(&self.directory.summary())].concat()
     }
 
-    /// Whether it holds no unfinished work.
+    /// Whether the partition has no unfinished background work.
     pub fn is_at_rest(&self) -> bool {
         let counts = self.index.read().graph.counts();
         let protocol = &self.protocol;
@@ -148,7 +149,7 @@ impl PartitionState {
             && !protocol.reclaim.is_sweeping()
     }
 
-    fn obey(&mut self, command: PartitionCommand) {
+    fn apply_command(&mut self, command: PartitionCommand) {
         match command {
             PartitionCommand::Intend { ticket, id, old, new, is_move, overtaken_in } => {
                 self.protocol.writes_in_generation += u64::from(!is_move);

@@ -2,7 +2,8 @@
 //!
 //! A message is enqueued by applying a command, so it is as durable as the change that called for
 //! it. Messages from one partition to another are numbered, and the destination applies each
-//! exactly once and in order, however often leaders on either side change or repeat themselves.
+//! exactly once and in order, however often it is resent and however often either side changes its
+//! leader.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -20,23 +21,24 @@ pub(crate) enum OutboxMessage {
     Put(Put),
     /// Make a tombstone of this id's vertex.
     Drop { id: u64, address: Address },
-    /// No search can return this id's old vector any more, so let them return the new.
-    /// It is also the last step of an insert that sent `ForwardingPointer`s, and then changes
-    /// nothing.
+    /// No search can return this id's old vector any more, so searches may return the new one. This
+    /// is also the last step of an insert that sent `ForwardingPointer`s, where it changes nothing.
     Confirm { id: u64 },
-    /// Your share of these ids is yours from now on. No write of one has had a later version.
+    /// The destination now owns its share of this range of ids. No write of any of them has had a
+    /// version above `last_version`.
     TakeOver { id_range: IdRange, last_version: u64 },
-    /// Give each of your vertices `from` an edge back to my vertex `to`.
+    /// Offers each of the destination's vertices `from` a back-edge to the sender's vertex `to`.
     OfferBackEdges { from: Vec<Neighbour>, to: Address },
-    /// I want these slots (ascending) back: remove your edges to them, and make no more.
+    /// The sender wants to free these slots, which are ascending. The destination must remove its
+    /// edges to them, and add no more.
     Condemn { epoch: u64, slots: Arc<[Address]> },
-    /// I have no edge to the slots that you condemned in this epoch.
+    /// The sender has no edges left to the slots that the destination condemned in this epoch.
     Swept { epoch: u64 },
-    /// As `Drop`, for an overwrite or a move. Searches that are under way are told where the id has gone.
-    /// A move leaves the vector empty.
+    /// As `Drop`, for an overwrite or a move. It also leaves a forwarding pointer, which tells
+    /// searches that are under way where the id has gone. For a move, `vector` is empty.
     Supersede { id: u64, address: Address, new: DirectoryEntry, vector: Bytes },
-    /// An upsert of this id into your cells was overtaken, and so never stored. Tell searches
-    /// where the id is, as you would have on dropping that vector.
+    /// An upsert of this id into the destination's cells was overtaken, and so never stored. Leave
+    /// the forwarding pointer that superseding its vector would have left.
     ForwardingPointer { id: u64, new: DirectoryEntry, vector: Bytes },
 }
 
@@ -46,14 +48,15 @@ pub(crate) struct Put {
     pub version: u64,
     pub cell: CellId,
     pub vector: Bytes,
-    /// The id's old vertex, if it has one. If that is in the same partition, it is dropped at once.
+    /// The id's old vertex, if it has one. If it is in the same partition as the new vertex, it is
+    /// dropped at once.
     pub replaces: Option<Address>,
     /// Searches must not return the vector until it is confirmed.
     pub is_provisional: bool,
 }
 
 impl OutboxMessage {
-    /// The id whose write it is a step of.
+    /// The id that is being written, if the message is a step of a write.
     pub fn id(&self) -> Option<u64> {
         match *self {
             Self::Put(Put { id, .. })
@@ -65,12 +68,12 @@ impl OutboxMessage {
         }
     }
 
-    /// Whether a client is waiting for it.
+    /// Whether a client may be waiting for the message.
     pub fn is_urgent(&self) -> bool {
         self.id().is_some() || matches!(self, Self::TakeOver { .. })
     }
 
-    /// About how large it is once encoded.
+    /// About how large the message is once encoded.
     pub fn bytes(&self) -> usize {
         24 + match self {
             Self::Put(Put { vector, .. })
@@ -90,12 +93,14 @@ pub(crate) struct OutboxBatch {
     /// The number of the first message.
     pub first: u64,
     pub messages: Vec<OutboxMessage>,
-    /// The source has recorded the answers to all messages before this one.
+    /// The source has recorded the acks of all messages before this number, so the destination may
+    /// forget their answers.
     pub recorded: u64,
 }
 
 impl OutboxBatch {
-    /// Leaves only the messages from number `next` on: none, if some before them are missing.
+    /// Discards the messages before number `next`. If the batch begins after `next`, there is a
+    /// gap, and all of its messages are discarded.
     pub fn skip_to(&mut self, next: u64) {
         let known = next.checked_sub(self.first).map_or(usize::MAX, |known| known as usize);
         self.messages.drain(..known.min(self.messages.len()));
@@ -103,11 +108,11 @@ impl OutboxBatch {
     }
 }
 
-/// Proof that every message before number `next` has taken effect, for all searches.
+/// Says that every message before number `next` has settled at its destination.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct OutboxAck {
     pub next: u64,
-    /// Where each `Put` went, by the number of its message, ascending.
+    /// The address at which each `Put` was stored, by the number of its message, ascending.
     pub answers: Vec<(u64, Address)>,
 }
 
@@ -180,7 +185,8 @@ impl Outbox {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Inbox {
     next: u64,
-    /// Kept until the source has recorded them, since any ack may be lost.
+    /// The address at which each `Put` was stored. An answer is kept until the source has recorded
+    /// it, since any ack may be lost.
     answers: VecDeque<(u64, Address)>,
 }
 

@@ -1,10 +1,11 @@
 //! Reclaiming the slots of deleted vertices, so that no edge ever points at a reused one.
 //!
-//! A partition works in rounds. It raises its epoch and condemns its tombstones to every partition,
-//! itself included. From then on each admits only edges whose targets were seen alive in the new
-//! epoch, sweeps its slabs once for the edges that it already has, and answers. After the last
-//! answer the slots are freed, a few at a time. One cursor serves all sweeps, so a pass costs the
-//! same however many partitions are waiting for it.
+//! A partition reclaims in rounds. It raises its epoch, and sends a `Condemn` that lists its
+//! tombstones to every partition, itself included. From then on, each of those admits an edge into
+//! that partition only if its target was seen alive in the new epoch. Each also sweeps its slabs
+//! once, to remove the edges that it already has to the condemned slots, and answers with `Swept`.
+//! After the last answer the slots are freed, a few at a time. One cursor serves all sweeps, so a
+//! pass costs the same however many partitions are waiting for it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,7 +16,7 @@ use trellis_types::{Address, CellId, PartitionId};
 
 use super::{OutboxMessage, PartitionState, StateEvent};
 
-/// Bounds the size of a message.
+/// The most slots in one round, which bounds the size of a `Condemn` message.
 const MAX_ROUND_SLOTS: usize = 1 << 15;
 const SLOTS_FREED_AT_ONCE: usize = 1024;
 
@@ -28,7 +29,8 @@ pub(crate) struct Reclaim {
     cursor: SweepCursor,
 }
 
-/// This partition's own slots, while others sweep.
+/// This partition's own round: the slots that it has condemned, and the partitions that have yet to
+/// sweep.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct ReclaimRound {
     slots: Arc<[Address]>,
@@ -36,14 +38,15 @@ struct ReclaimRound {
     freed: usize,
 }
 
-/// One partition's slots, while this one sweeps.
+/// A sweep that this partition owes for one `Condemn`. It is done when the cursor reaches `until`,
+/// a full lap after it began.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Sweep {
     slots: Arc<[Address]>,
     until: SweepCursor,
 }
 
-/// The first slab that this lap of the partition has not swept.
+/// The next slab to sweep, and how many laps of the partition's slabs came before.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct SweepCursor {
     lap: u64,
@@ -91,8 +94,9 @@ impl PartitionState {
         self.protocol.reclaim.epochs.insert(owner, epoch);
         self.index.open_gate();
         self.void_offers(slots);
-        // Most partitions are far away. Keeping all their slots would take memory in proportion
-        // to the whole collection.
+        // Keep only the slots in cells that this partition has edges into. Most partitions are far
+        // away, and keeping all their slots would take memory in proportion to the whole
+        // collection.
         let slots: Arc<[_]> = {
             let (index, cells) = (self.index.read(), self.cell_count());
             let is_near = |cell: CellId| (cell.0 as usize) < cells && index.graph.refers_to(cell);

@@ -1,12 +1,13 @@
 //! The steps of a write, at the partition that lists its id and at those that store its vectors.
 //!
-//! The directory commits an intent, has the new vector put, and only then has the old one dropped,
-//! so an overwritten id is never absent. Until the old one is gone from every replica the new one
-//! is *provisional*, so no search returns the old after another has returned the new. Each step is
-//! enqueued by applying the ack for the one before, so a write finishes under any leader.
+//! The directory commits an intent, has the new vector stored, and only then has the old one
+//! dropped, so an overwritten id is never absent. Until the old vector is gone from every replica
+//! the new one is *provisional*, so no search returns the old after another has returned the new.
+//! Each step is enqueued by applying the ack for the one before, so a write finishes under any
+//! leader.
 //!
-//! An upsert that stands for others, which it overtook in the directory's queue, also has a
-//! forwarding pointer left in each of their partitions. Searches then find the id just as if those
+//! An upsert that overtook others in the directory's queue also leaves a forwarding pointer in each
+//! partition that would have stored one of them. Searches then find the id just as if those upserts
 //! had been stored and overwritten.
 
 use std::collections::BTreeSet;
@@ -23,36 +24,37 @@ use crate::message::{ItemTicket, Upsert};
 /// A write that has begun.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Intent {
-    /// Whom to tell. It is replicated so that a new leader can.
+    /// The gateway's item to respond to. It is replicated so that a new leader can respond.
     pub ticket: ItemTicket,
-    /// The partition of the new vector, or of the old one if there is no new.
+    /// The partition of the new vector or, for a delete, of the old one.
     pub owner: PartitionId,
     /// The partition's stage when the write began.
     pub stage: Stage,
-    /// The id's directory entry before the write, and after as much of it as has been recorded.
+    /// The id's directory entry before the write. `new` is its entry afterwards, and is set once
+    /// the ack of the `Put` has been recorded.
     old: Option<DirectoryEntry>,
     new: Option<DirectoryEntry>,
-    /// The old vertex's partition, if that is not the new one's and so needs a message of its own.
-    /// This and `overtaken_in` are cleared when only the `Confirm` is left.
+    /// The old vertex's partition, if it differs from the new vertex's and so needs a message of
+    /// its own. This and `overtaken_in` are cleared when only the `Confirm` is left.
     drops_in: Option<PartitionId>,
-    /// The partitions that are sent a `ForwardingPointer`, at the same time as the old vertex's
-    /// message.
+    /// The partitions that are sent a `ForwardingPointer`, in the same step as the old vertex's
+    /// `Supersede`.
     overtaken_in: BTreeSet<PartitionId>,
     /// How many messages of the present step still lack a recorded ack.
     unacked: u32,
-    /// It overwrites a vector, whether stored or overtaken, and so ends with a `Confirm`. A move
-    /// does not: whichever copy a search returns, the vector is the same.
+    /// Whether the write ends with a `Confirm`, which it does if it overwrites a stored or an
+    /// overtaken vector. A move does not: whichever copy a search returns, the vector is the same.
     confirms: bool,
     pub is_delete: bool,
 }
 
 impl Intent {
-    /// The partitions that it has yet to finish with.
+    /// The partitions that the write may still need in order to finish.
     pub fn needs(&self) -> impl Iterator<Item = PartitionId> {
         self.drops_in.into_iter().chain([self.owner]).chain(self.overtaken_in.iter().copied())
     }
 
-    /// Whether the write is saved once this message of it has been acked.
+    /// Whether the write is saved once `message`, which is one of its own, has been acked.
     pub fn is_last_step(&self, message: &OutboxMessage) -> bool {
         match message {
             OutboxMessage::Put(_) => self.drops_in.is_none() && !self.confirms,
@@ -61,7 +63,8 @@ impl Intent {
         }
     }
 
-    /// The messages of the next step, with their destinations. `message` is one of the step before.
+    /// The messages of the write's next step, with their destinations. `message` belongs to the
+    /// step that has just been acked.
     fn step_after(&mut self, id: u64, message: OutboxMessage) -> Vec<(PartitionId, OutboxMessage)> {
         let mut step = Vec::new();
         if let (OutboxMessage::Put(Put { vector, .. }), Some(new)) = (message, self.new) {
@@ -128,7 +131,8 @@ impl PartitionState {
         self.events.push(StateEvent::Intended { ticket, id });
     }
 
-    /// At the directory: takes each write whose message was acked a step further, or ends it.
+    /// At the directory: records an ack, and advances or finishes each write whose message it
+    /// covers.
     pub(super) fn record(&mut self, from: PartitionId, ack: &OutboxAck) {
         while let Some((message, answer)) = self.protocol.mailboxes.outbox(from).take_acked(ack) {
             self.protocol.handover.unacked -=
@@ -177,15 +181,15 @@ impl PartitionState {
         address
     }
 
-    /// The forwarding pointer comes first, so that a search which meets the tombstone is sure to
-    /// find it.
+    /// Drops a vertex that has been overwritten or moved. The forwarding pointer is left first, so
+    /// that a search which meets the tombstone is sure to find the pointer.
     pub(super) fn supersede(&mut self, old: Address, forwarding_pointer: ForwardingPointer) {
         self.index.forwarding_pointers.leave(forwarding_pointer);
         self.drop_vertex(old);
     }
 
-    /// A forwarding pointer to a vertex that has settled, and which every replica that answers
-    /// therefore has. `vector` is empty for a move.
+    /// Makes a forwarding pointer to a vertex that has settled, so that every replica that answers
+    /// searches already has it. `vector` is empty for a move.
     pub(super) fn forward_to_settled(
         &self,
         id: u64,

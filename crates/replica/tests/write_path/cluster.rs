@@ -45,7 +45,7 @@ pub struct Cluster {
     /// A linking search answers with what it saw up to this long ago.
     pub search_time: Duration,
     pub searches_fail: bool,
-    /// As real linking searches may, since no edge leads to a fresh vertex.
+    /// Whether linking searches miss fresh vertices, as real ones may, since no edge leads to them.
     pub searches_miss_fresh: bool,
     pub replies: BTreeMap<RequestId, WritePathReply>,
     arrivals: BTreeMap<(Moment, u64), (ServerId, Arrival)>,

@@ -14,7 +14,8 @@ const IDS: u64 = 300;
 
 type Value = Option<Vec<f32>>;
 
-/// What an id may hold. It has one write at a time, but an unknown one may land whenever it likes.
+/// The values that an id may hold. It has one write at a time, but a write whose outcome is unknown
+/// may take effect at any later time.
 #[derive(Default)]
 struct Register {
     saved: Value,

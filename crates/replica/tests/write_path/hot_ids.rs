@@ -35,7 +35,7 @@ fn outcomes(cluster: &mut Cluster, requests: Vec<RequestId>) -> Vec<WriteOutcome
 }
 
 /// Whether a replica has a forwarding pointer that leads a search to this vector of this id.
-fn forwarding_pointers_to(
+fn has_forwarding_pointer_to(
     cluster: &Cluster,
     replica: &SharedIndex,
     id: u64,
@@ -66,8 +66,8 @@ fn an_overtaken_upsert_leaves_a_forwarding_pointer_in_its_partition() {
         assert_eq!(outcomes(&mut cluster, requests), [WriteOutcome::Saved; 6]);
         for partition in (1..=5).map(PartitionId) {
             let replicas = cluster.searchable(partition);
-            let forwarding =
-                replicas.filter(|index| forwarding_pointers_to(&cluster, index, id, &vectors[5]));
+            let forwarding = replicas
+                .filter(|index| has_forwarding_pointer_to(&cluster, index, id, &vectors[5]));
             assert_eq!(forwarding.count(), 3, "id {id} in {partition:?}");
         }
     }
@@ -113,7 +113,7 @@ fn an_upsert_whose_forwarding_pointer_is_held_up_ends_unknown_and_is_finished_la
     let down = [ServerId(0), ServerId(2)];
     let id = (0..).find(|&id| cluster.layout.directory_owner(id) == PartitionId(4)).unwrap();
     let vectors = [1, 4].map(|partition| vector_in(&mut cluster, partition));
-    // Nobody knows yet that the first upsert's partition is lost, so both begin.
+    // No server has noticed yet that the first upsert's partition is down, so both upserts begin.
     down.into_iter().for_each(|server| cluster.crash(server));
     let requests = begin_upserts(&mut cluster, id, &vectors);
     assert_eq!(outcomes(&mut cluster, requests), [WriteOutcome::Unknown; 2]);

@@ -20,7 +20,7 @@ fn vertices_without_edges(cluster: &Cluster) -> usize {
 
 #[test]
 fn vertices_get_their_edges_however_long_linking_searches_keep_failing() {
-    // Two vertices are each alone in their partitions. A hundred are not.
+    // With two vertices, each is alone in its partition. With a hundred, none is.
     for count in [2, 100] {
         let mut cluster = Cluster::new(11);
         cluster.searches_fail = true;

@@ -274,7 +274,8 @@ fn writes_that_a_lost_partition_left_half_done_hold_up_no_others() {
     insert(&mut cluster, 1000..3000);
     let down = [ServerId(0), ServerId(2)];
     down.into_iter().for_each(|server| cluster.crash(server));
-    // Nobody knows yet, so these begin. Some overwrites stick fast at dropping the old vector.
+    // No server has noticed the crashes yet, so these writes begin. Some overwrites then stall at
+    // dropping the old vector.
     let (via, began) = (ServerId(3), cluster.now);
     let lost = |partition| partition == PartitionId(1);
     let mut vectors = std::iter::repeat_with(|| cluster.vector()).take(100).collect::<Vec<_>>();
@@ -369,7 +370,8 @@ fn a_flood_of_reads_neither_turns_a_write_away_nor_goes_ahead_of_it() {
     assert!(!cluster.is_answered(gets[5]) && !cluster.is_answered(lists[500]));
 }
 
-/// A search may be waiting for that at any of them, and cannot wait for the next heartbeat.
+/// A search at any replica may be waiting for a drop to settle, and cannot wait for the next
+/// heartbeat.
 #[test]
 fn every_replica_hears_at_once_that_a_drop_has_settled() {
     let mut cluster = Cluster::new(13);

@@ -1,4 +1,4 @@
-//! The least that a server can be: the write path over real Raft groups and a disk in memory.
+//! A minimal server for these tests: the write path over real Raft groups and a disk in memory.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -19,14 +19,16 @@ use crate::member::collections::Open;
 use crate::member::{MemberContext, balance};
 use crate::wire::{self, GrowthMessage};
 
-/// A generation reads every record, so it waits for writes to one in this many of them.
+/// A generation reads every record, so one begins only after at least one write for every this many
+/// vectors.
 const ROWS_PER_WRITE: u64 = 32;
-/// The sample may take this share of the server's memory.
+/// The sample may take the server's memory divided by this.
 const MEMORY_PER_SAMPLE_BYTE: u64 = 8;
 /// One partition's sample must fit in a message.
 const MAX_MESSAGE_BYTES: u64 = 32 << 20;
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
-/// A draft that has made no progress for this long is stale, and keeps other collections waiting.
+/// A draft that has made no progress for this long is abandoned, since it keeps other collections
+/// waiting.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 
 pub(super) struct Draft {
@@ -50,7 +52,8 @@ struct Sampling {
     sizes: Vec<u64>,
     tolerance: Tolerance,
     one_in: u32,
-    /// They are asked one at a time, the last first.
+    /// The partitions that have yet to send a sample. They are asked one at a time, from the end of
+    /// the list.
     unsampled: Vec<PartitionId>,
     ask_at: Moment,
     points: Vec<f32>,
@@ -77,7 +80,8 @@ impl Draft {
         let rows: u64 = progress.iter().map(rows_of).sum();
         let writes: u64 = progress.iter().map(|progress| progress.writes).sum();
         let shape = Shape::new(rows * growth.magnification, cx.liveness.live_servers().len());
-        // Its cells were dealt out to suit far fewer servers, which moving replicas cannot mend.
+        // A collection is outgrown if its partitions were made for far fewer servers. Moving
+        // replicas cannot mend that, so it needs a generation even without new writes.
         let is_outgrown = shape.outgrows(layout.partitions.len())
             && rows >= growth.min_writes
             && cx.metadata.draining.is_empty();
@@ -114,7 +118,8 @@ impl Draft {
         cx.now >= self.deadline || layout.is_none_or(|layout| layout.stage != self.from)
     }
 
-    /// Returns a request for the next sample, if one is due. After the last it starts the revision.
+    /// Returns a request for the next sample, if one is due. Once all samples are in, starts the
+    /// job that revises the plan.
     pub fn advance(&mut self, cx: &mut MemberContext) -> Option<(ServerId, GrowthMessage)> {
         let DraftStep::Sampling(sampling) = &mut self.step else { return None };
         let Some(&partition) = sampling.unsampled.last() else {
@@ -126,7 +131,8 @@ impl Draft {
         Some((leader, GrowthMessage::WantSample { partition, one_in: sampling.one_in }))
     }
 
-    /// Returns whether it is the sample that was asked for.
+    /// Adds a partition's sample if it is valid and the one that was asked for. Returns whether it
+    /// was.
     pub fn add_sample(&mut self, now: Moment, of: PartitionId, one_in: u32, new: Vec<f32>) -> bool {
         let DraftStep::Sampling(sampling) = &mut self.step else { return false };
         let is_awaited = one_in == sampling.one_in
@@ -172,7 +178,8 @@ impl Draft {
             && matches!(self.step, DraftStep::Revising)
     }
 
-    /// Goes on to offer the new generation, unless one of its partitions cannot be founded.
+    /// Moves on to offering the new generation. Returns `None` if one of its new partitions cannot
+    /// be created.
     pub fn revised(self, cx: &MemberContext, additions: PlanAdditions) -> Option<Self> {
         let PlanAdditions { router, owners, placements } = additions;
         let founded = |servers: Vec<_>| origin(cx, &servers, Bytes::new()).map(|o| (servers, o));
@@ -181,7 +188,7 @@ impl Draft {
         Some(Self { step, deadline: cx.now + GIVE_UP_AFTER, ..self })
     }
 
-    /// The router that servers should fetch, if they are at this stage.
+    /// The new router, with its collection and the stage at which servers should fetch it.
     pub fn offer(&self) -> Option<(CollectionId, Stage, BlobId)> {
         let DraftStep::Offering(generation) = &self.step else { return None };
         Some((self.collection, self.from, generation.router))
@@ -193,8 +200,8 @@ impl Draft {
         if !can_store_router(cx) {
             return None;
         }
-        // An initial member that has lost its disk since the plan was made is in another
-        // incarnation, and its partitions would begin with only two members.
+        // Refresh the initial members' incarnations. A server that has lost its disk since the plan
+        // was made has a new one, and its partitions would otherwise begin with only two members.
         for (servers, first) in &mut generation.partitions {
             if let Ok(current) = origin(cx, servers, Bytes::new()) {
                 *first = current;
@@ -204,8 +211,9 @@ impl Draft {
     }
 }
 
-/// The servers that are up and staying. There are none to use while a zone of the collection has
-/// no such server, because vectors would then move to partitions with a narrower spread.
+/// The servers that may hold new partitions: those that are up and not being drained. Returns
+/// `None` if they span fewer zones than the collection does, because vectors would then move to
+/// partitions with a narrower spread.
 fn servers_for_new_partitions(
     cx: &MemberContext,
     collection: CollectionId,
@@ -217,7 +225,8 @@ fn servers_for_new_partitions(
     (metadata.spread(&able) >= widest.min(able.len())).then_some(able)
 }
 
-/// Every live server needs a new router, and it must be as safe from loss as the vectors are.
+/// Whether a new router can be stored. Every live server needs room for it, and enough must be up
+/// for it to have as many copies as the vectors have.
 fn can_store_router(cx: &MemberContext) -> bool {
     let live = cx.liveness.live_servers();
     live.len() >= REPLICAS.min(cx.metadata.servers.len()) && live.iter().all(|&s| cx.has_room(s))

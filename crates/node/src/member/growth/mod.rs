@@ -1,8 +1,8 @@
 //! Takes collections from generation to generation, as they grow and drift.
 //!
 //! The leader of the metadata asks every server how far it has got, and ends a stage when all have
-//! finished it. It keeps nothing that its successor could not ask for again. While a server that is
-//! up, or any partition, does not answer, the collection stays as it is and goes on serving.
+//! finished it. It keeps no state that its successor could not ask for again. If any live server or
+//! any partition does not answer, the collection stays at its stage and goes on serving.
 
 mod draft;
 
@@ -24,23 +24,26 @@ use crate::job::JobResult;
 use crate::wire::{GrowthMessage, GrowthReport, Message};
 use crate::{Channel, Lane};
 
-/// How often servers are asked while a generation is being made, and otherwise.
+/// How often servers are asked for their progress: the first while a generation is being made, and
+/// the second otherwise.
 const ASK_BUSY_EVERY: Duration = Duration::from_millis(200);
 const ASK_IDLE_EVERY: Duration = Duration::from_secs(1);
-/// A collection that has had no write for this long is taken to be loaded.
+/// A collection that has had no write for this long counts as idle, and is then held to a tighter
+/// tolerance.
 const IDLE_AFTER: Duration = Duration::from_secs(3);
 
-/// Moves cost what upserts do, and can wait. An idle server makes them as fast as they are linked,
-/// but one that is fully taken up by clients' searches goes this many times slower.
+/// How many times slower moves go on a server that is fully taken up by clients' searches. Moves
+/// cost as much as upserts, and can wait. An idle server makes them as fast as they can be linked.
 const SLOWEST_MOVES: f32 = 300.0;
 
 #[derive(Default)]
 pub struct Grower {
     ask_at: Moment,
     reports: BTreeMap<ServerId, BTreeMap<CollectionId, GrowthReport>>,
-    /// Each collection's count of writes, and since when it has stood there.
+    /// Each collection's count of writes, and when that last changed.
     writes: BTreeMap<CollectionId, (u64, Moment)>,
-    /// One at a time, because each holds a sample in memory.
+    /// The generation that is being prepared. There is one at a time, because each holds a sample
+    /// in memory.
     draft: Option<Draft>,
     is_sampling: bool,
 }
@@ -84,9 +87,9 @@ impl Grower {
         let router_at = |server, id| self.report_of(server, id)?.latest_router;
         if let Some((id, _, router)) = offer
             && cx.liveness.heartbeats().all(|(server, _)| router_at(server, id) == Some(router))
-            && let Some(messenger) = self.draft.as_mut().and_then(|draft| draft.proposal(cx))
+            && let Some(command) = self.draft.as_mut().and_then(|draft| draft.proposal(cx))
         {
-            changes.propose_unasked(cx, messenger);
+            changes.propose_unasked(cx, command);
         }
         if cx.now >= self.ask_at {
             let is_busy = is_busy || self.draft.is_some();
@@ -104,7 +107,8 @@ impl Grower {
         }
     }
 
-    /// A collection is not idle until every partition's leader has reported its count of writes.
+    /// Whether a collection has had no write for [`IDLE_AFTER`]. It is not idle until every
+    /// partition's leader has reported its count of writes.
     fn is_idle(&mut self, cx: &MemberContext, collections: &Collections, id: CollectionId) -> bool {
         let reports = cx.liveness.heartbeats().filter_map(|(server, _)| self.report_of(server, id));
         let led: BTreeMap<_, _> = reports.flat_map(|r| &r.led).map(|(p, led)| (p, led)).collect();
@@ -119,7 +123,8 @@ impl Grower {
         cx.now - *since >= IDLE_AFTER
     }
 
-    /// Every partition's progress, if all have finished the stage and all live servers are at it.
+    /// Every partition's progress, provided that all partitions have finished the present stage and
+    /// all live servers have reached it.
     fn progress_of_all(
         &self,
         cx: &MemberContext,
@@ -133,7 +138,8 @@ impl Grower {
             finished.extend(done.map(|(partition, progress)| (partition, progress)));
         }
         if layout.stage.phase == Phase::Preparing {
-            // Partitions have nothing to do yet, but searches are about to need the new ones.
+            // Partitions have no work in this phase. It ends once all of them are being served,
+            // since searches are about to need the new ones.
             let is_served = |&partition: &PartitionId| {
                 let mut servers = cx.metadata.placement(partition).iter();
                 cx.has_leader(partition)
@@ -200,7 +206,8 @@ impl Grower {
         }
     }
 
-    /// The points are decoded from their codes, which is near enough and needs no reads.
+    /// Starts a job that samples a partition's points. They are decoded from their codes, which is
+    /// accurate enough and needs no reads.
     fn sample(
         &mut self,
         cx: &mut MemberContext,

@@ -1,5 +1,6 @@
-//! How a replica's state comes from another server: its blobs are fetched and read, and only then
-//! is it asked whether the state is still wanted.
+//! How a replica gets its state from another server, which is called an *arrival*. The blobs are
+//! fetched and read first. Only then does the replica check that it still wants the state, and
+//! install it.
 
 use std::sync::Arc;
 
@@ -21,16 +22,16 @@ use crate::member::transfer::{self, TransferFailure, TransferPurpose};
 const MAX_ARRIVALS: usize = 3;
 
 pub enum Arrival {
-    /// What the partition's group begins with.
+    /// The first checkpoint of a new partition.
     First(Arc<PartitionOrigin>),
-    /// A leader's checkpoint, for a replica that its log can no longer help.
+    /// A leader's checkpoint, for a replica that is too far behind to catch up from the log.
     Snapshot(Snapshot),
     /// A peer's checkpoint, for a replica that cannot read its own. Raft is not involved.
     PeerCheckpoint { index: u64, manifest: Bytes },
 }
 
 impl Arrival {
-    /// The index of the last entry that it covers, and its manifest.
+    /// The checkpoint's manifest, after the index of the last entry that it covers.
     pub(super) fn checkpoint(&self) -> (u64, Bytes) {
         match self {
             Self::First(origin) => (1, origin.manifest.clone()),
@@ -43,7 +44,8 @@ impl Arrival {
 }
 
 impl Replicas {
-    /// Does nothing if it cannot begin now. Every kind of arrival is offered again.
+    /// Starts to fetch a state, or does nothing if that cannot begin now. No retry is needed here,
+    /// since every kind of arrival is offered again.
     pub(super) fn receive(
         &mut self,
         cx: &mut MemberContext,
@@ -72,8 +74,8 @@ impl Replicas {
         let others = placement.iter().copied().filter(|&server| cx.liveness.is_up(server));
         let sources = std::iter::once(from).chain(others).collect();
         let mut wanted = blobs_of(&arrival.checkpoint().1);
-        // A replica that has only fallen behind shares its largest blobs with its peers. They need
-        // no more reading through than at any restart.
+        // A replica that has only fallen behind shares its largest blobs with its peers. Those are
+        // neither fetched nor verified, just as they would not be at a restart.
         if let Some(replica) = self.all.get(&id).filter(|replica| !replica.damage.is_known()) {
             let own = replica.checkpoints.blobs();
             wanted.retain(|blob| !own.contains(blob));
@@ -107,8 +109,8 @@ impl Replicas {
         if !self.accept(cx, id, arrival) {
             return;
         }
-        // A peer checkpoint's blobs are needed until the log names a checkpoint that is taken after
-        // now.
+        // The log does not name a peer checkpoint, so its blobs must be kept until the log names
+        // one of this replica's own that is taken after now.
         let kept_until = cx.groups.status(id).map_or(index, |status| status.applied.max(index));
         let replica = self.all.entry(id).or_insert_with(|| LocalReplica::new(id));
         replica.checkpoints.add(kept_until, manifest, is_peer_checkpoint);

@@ -15,8 +15,9 @@ use crate::member::MemberContext;
 use crate::member::transfer::Transfers;
 
 const RETRY_AFTER: Duration = Duration::from_secs(3);
-/// The replicas together may leave this share of the log's size unsaved. The oldest unsaved entry is
-/// then about half a log back, so only an idle replica has a checkpoint forced on it by the log.
+/// The replicas together may leave the log's size divided by this unsaved. The oldest unsaved entry
+/// is then about half a log back, so only an idle replica is ever forced to checkpoint by a full
+/// log.
 const UNSAVED_DIVISOR: u64 = 4;
 
 /// One replica's checkpoints.
@@ -25,7 +26,7 @@ pub struct Checkpoints {
     /// The index and manifest of every checkpoint that a restart might find in the log.
     kept: Vec<(u64, Bytes)>,
     is_wanted: bool,
-    /// Another member of the group is waiting to be sent the next one.
+    /// Whether another member of the group is waiting to be sent the next checkpoint.
     is_awaited: bool,
     retry_at: Moment,
     has_garbage: bool,
@@ -44,13 +45,13 @@ impl Checkpoints {
         self.kept.last()
     }
 
-    /// The blobs of the newest.
+    /// The blobs of the newest checkpoint.
     pub fn blobs(&self) -> Vec<BlobId> {
         self.newest().map(|(_, manifest)| blobs_of(manifest)).unwrap_or_default()
     }
 
-    /// Adds a peer's checkpoint. A peer checkpoint is not in the log, so the replica must soon take
-    /// its own.
+    /// Adds a checkpoint that came from another server. One that was borrowed for a repair
+    /// (`is_peer_checkpoint`) is not in the log, so the replica must soon take its own.
     pub(super) fn add(&mut self, kept_until: u64, manifest: Bytes, is_peer_checkpoint: bool) {
         self.kept.push((kept_until, manifest));
         self.is_wanted = is_peer_checkpoint;
@@ -82,9 +83,9 @@ pub(super) fn blobs_of(manifest: &[u8]) -> Vec<BlobId> {
     Manifest::decode(manifest).map(|manifest| manifest.blobs().collect()).unwrap_or_default()
 }
 
-/// The blobs that an imported partition began with, while one of its initial members may not have
-/// started. That initial member cannot vote without them, and with no leader it can be sent no
-/// snapshot instead.
+/// The blobs that an imported partition began with, if one of its initial members may not have
+/// started yet. They must be kept, since that member cannot vote without them, and a group with no
+/// leader cannot send it a snapshot instead.
 fn blobs_for_late_initial_members(cx: &MemberContext, id: PartitionId) -> Option<Vec<BlobId>> {
     let partition = cx.metadata.partitions.get(&id)?;
     let origin = partition.origin.as_ref()?;
@@ -96,7 +97,8 @@ fn blobs_for_late_initial_members(cx: &MemberContext, id: PartitionId) -> Option
 }
 
 impl Replicas {
-    /// One at a time, which bounds both the RAM that they take and the disk's queue.
+    /// Starts the next checkpoint, if one is due. They are taken one at a time, which bounds both
+    /// their RAM and the disk's queue.
     pub fn checkpoint_next(&mut self, cx: &mut MemberContext) {
         if self.doing(FileTask::Checkpoint) == 0
             && let Some(id) = self.next_to_checkpoint(cx)
@@ -116,9 +118,10 @@ impl Replicas {
         }
     }
 
-    /// Those that have a reason of their own take turns, and one that another server waits for goes
-    /// first. Otherwise, when too much is unsaved, it is the one with the most. That spreads the
-    /// checkpoints of replicas that change alike.
+    /// Chooses the replica to checkpoint. Replicas that are due a checkpoint take turns, and one
+    /// that another server waits for goes first. If none is due but too much is unsaved in all, the
+    /// replica with the most is chosen. That staggers the checkpoints of replicas that change at
+    /// the same rate.
     fn next_to_checkpoint(&self, cx: &MemberContext) -> Option<PartitionId> {
         let ready = self.all.values().filter(|r| {
             r.is_current()

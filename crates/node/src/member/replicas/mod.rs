@@ -39,9 +39,10 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 pub struct Replicas {
     all: BTreeMap<PartitionId, LocalReplica>,
     file_tasks: BTreeMap<PartitionId, FileTask>,
-    /// When to try again to found or load a replica.
+    /// When to try again to create or load each replica that has failed to start.
     retry_at: BTreeMap<PartitionId, Moment>,
-    /// The partitions that it is too late to found, because this server has been in them.
+    /// The partitions that this server has had a replica of. It must not create their Raft groups a
+    /// second time.
     founded: BTreeSet<PartitionId>,
     /// Replicas take turns to checkpoint, starting after this one.
     last_checkpointed: PartitionId,
@@ -51,7 +52,7 @@ pub struct Replicas {
 enum FileTask {
     /// Fetching and reading a checkpoint from another server.
     Arrive,
-    /// Reading its own checkpoint into memory.
+    /// Reading the replica's own checkpoint into memory.
     Load,
     Checkpoint,
     /// Removing the blobs that no checkpoint needs.
@@ -99,7 +100,7 @@ impl Replicas {
         self.all.values().any(|replica| replica.presence() == Presence::Replaying)
     }
 
-    /// Handles what Raft says of a partition's group.
+    /// Handles an event from a partition's Raft group.
     pub fn handle_event(&mut self, cx: &mut MemberContext, id: PartitionId, event: Event) {
         match (event, self.all.get_mut(&id)) {
             (Event::Fetch { from, snapshot }, _) => {
@@ -117,14 +118,15 @@ impl Replicas {
         }
     }
 
-    /// Returns a peer's state that has been read, for [`install`](Self::install).
+    /// Handles the end of a step of a file task. If the step has read a peer's state, returns that
+    /// for [`install`](Self::install).
     pub fn handle_done(
         &mut self,
         cx: &mut MemberContext,
         id: PartitionId,
         done: Done,
     ) -> Option<(Arrival, Stored)> {
-        // A file task ends with any step but these.
+        // Every step but these is the last of its file task.
         if !matches!(done, Done::Fetched(_, Ok(())) | Done::Examined(_) | Done::Refetched(_)) {
             self.file_tasks.remove(&id);
         }
@@ -182,7 +184,8 @@ impl Replicas {
         self.retry_at.retain(|id, _| is_kept(id));
     }
 
-    /// Loads the replicas that are on disk, and founds those that this server should.
+    /// Loads the replicas that are on disk, and creates those of which this server is an initial
+    /// member.
     pub fn start_missing(&mut self, cx: &mut MemberContext) {
         let initial_member = (cx.me, cx.groups.incarnation());
         for (&id, partition) in &cx.metadata.clone().partitions {
@@ -200,15 +203,16 @@ impl Replicas {
         }
     }
 
-    /// Applies a share of the backlogs.
+    /// Applies one turn's share of the entries that replaying replicas have queued.
     pub fn replay(&mut self, cx: &mut MemberContext) {
         let mut budget_bytes = REPLAY_BYTES_PER_TURN;
         let mut replaying = self.all.values_mut().filter(|r| r.presence() == Presence::Replaying);
         replaying.try_for_each(|replica| replica.replay(cx, &mut budget_bytes));
     }
 
-    /// A server that is starting answers slowly until it has replayed everything. Were its first
-    /// replicas to take leases meanwhile, writes throughout the cluster would go at that pace.
+    /// Tells Raft which replicas want leases. A starting server wants none until it has loaded and
+    /// replayed every replica. It answers slowly until then, and writes wait for every holder of a
+    /// lease, so they would be slowed throughout the cluster.
     pub fn ask_for_leases(&self, cx: &mut MemberContext, was_ever_ready: bool) {
         let is_starting =
             !was_ever_ready && (self.is_replaying() || self.doing(FileTask::Load) > 0);
@@ -245,7 +249,7 @@ impl Replicas {
         self.retry_at.insert(id, cx.now + RETRY_AFTER);
     }
 
-    /// Takes a partition's files for a file task, unless another has them.
+    /// Reserves a partition's files for a task. Returns `false` if another task has them.
     fn begin(&mut self, id: PartitionId, file_task: FileTask) -> bool {
         let is_free = !self.file_tasks.contains_key(&id);
         self.file_tasks.entry(id).or_insert(file_task);

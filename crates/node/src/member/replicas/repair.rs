@@ -1,6 +1,6 @@
-//! What becomes of a replica with a blob that cannot be read.
+//! Repairs a replica that has a blob that cannot be read.
 //!
-//! First it is *refetched*: a peer that has the same blob sends it. If none has, the replica takes
+//! First the blob is *refetched* from a peer that has the same one. If none has, the replica takes
 //! a peer's checkpoint instead, applies its own later entries to that, and saves the result. Either
 //! way it keeps its log and its vote, so damage to blobs never costs a group its majority.
 
@@ -19,7 +19,8 @@ use crate::member::MemberContext;
 use crate::member::transfer::{self, TransferPurpose};
 use crate::wire::{Message, PeerCheckpointMessage};
 
-/// A read error may pass, so the first pause is short. It grows, since an attempt reads every file.
+/// The pause after a refetch. A read error may be transient, so the first pause is short. Each
+/// later one is twice as long, since an attempt reads every file.
 const FIRST_REFETCH_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_REFETCH_PAUSE: Duration = Duration::from_secs(16);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
@@ -28,7 +29,8 @@ const PATCH_BYTES: u64 = 256 << 10;
 #[derive(Default)]
 pub struct Damage {
     is_known: bool,
-    /// Until then, damage shows that the last refetching failed or did not help.
+    /// When the next refetch may begin. Damage before then shows that the last refetch failed or
+    /// did not help, so the replica asks for a peer's checkpoint instead.
     refetch_at: Moment,
     refetch_pause: Duration,
     ask_at: Moment,
@@ -53,7 +55,7 @@ impl Replicas {
         }
     }
 
-    /// A blob that no checkpoint needs any more does not matter.
+    /// Marks a blob's replica as damaged, unless its newest checkpoint does not use the blob.
     pub fn handle_bad_blob(&mut self, cx: &mut MemberContext, blob: &BlobId) {
         if self.all.get(&blob.owner).is_some_and(|owner| owner.checkpoints.blobs().contains(blob)) {
             self.note_damage(cx, blob.owner, blob);
@@ -123,16 +125,16 @@ impl LocalReplica {
         let is_sound = |&server: &ServerId| {
             cx.liveness.condition(server).is_some_and(|c| !c.damaged.contains(&partition))
         };
-        let donor = cx.servers_serving(partition).filter(|&server| server != cx.me).find(is_sound);
+        let source = cx.servers_serving(partition).filter(|&server| server != cx.me).find(is_sound);
         self.damage.ask_at = cx.now + ASK_AGAIN_AFTER;
-        if donor.is_none() || self.backlog_bytes() > cx.config.log_bytes {
+        if source.is_none() || self.backlog_bytes() > cx.config.log_bytes {
             self.forget_peer_checkpoint();
         }
-        if let Some(donor) = donor
+        if let Some(source) = source
             && let Some(at_least) = self.prepare_for_peer_checkpoint(status.applied)
         {
             cx.send(
-                donor,
+                source,
                 Message::PeerCheckpoint(PeerCheckpointMessage::Want { partition, at_least }),
             );
         }
@@ -152,7 +154,8 @@ impl LocalReplica {
     }
 }
 
-/// Refetching takes three steps: this, [`refetch`] and [`patch_open_files`].
+/// Finds the damaged blobs. This is the first step of refetching, and is followed by [`refetch`]
+/// and [`patch_open_files`].
 fn examine(cx: &mut MemberContext, id: PartitionId, all: Vec<BlobId>) {
     let (disk, blobs) = (cx.disk.clone(), cx.blobs(id));
     cx.spawn(Lane::Slow, move || {
@@ -186,8 +189,9 @@ fn is_sound(blobs: &Blobs, blob: &BlobId) -> bool {
     blobs.open(blob).and_then(|blob| blob.verify()).is_ok()
 }
 
-/// A good copy has taken the blob's name, but searches go on reading the file that they have open.
-/// It needs no sync: it is gone after a restart.
+/// Copies a refetched blob over the damaged file that is still open. The good copy has taken the
+/// blob's name, but searches go on reading the old file. No sync is needed, since the old file is
+/// gone after a restart.
 fn patch(disk: &dyn Disk, blob: &BlobId, open: &dyn File) -> Result<(), Error> {
     let good = disk.open(&blob.file_name())?;
     let size_bytes = good.size_bytes()?;

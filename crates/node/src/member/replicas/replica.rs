@@ -1,5 +1,5 @@
-//! One local replica, between its Raft group and its state in memory. It passes on what Raft says,
-//! and holds that back for as long as the state is not loaded or has not caught up.
+//! One local replica, between its Raft group and its state in memory. It passes Raft's events on to
+//! the state, and holds them back while the state is not loaded or has not caught up.
 
 use std::collections::VecDeque;
 use std::fmt::Display;
@@ -20,15 +20,16 @@ pub struct LocalReplica {
     pub checkpoints: Checkpoints,
     pub damage: Damage,
     presence: Presence,
-    /// Entries for a state that is not in memory yet: the replica's own, or a peer's that is to
-    /// replace it. Raft holds the former in any case, since there can be no checkpoint meanwhile.
+    /// Committed entries for a state that is not in memory yet: the replica's own, or a peer's that
+    /// is to replace it. In the first case they cost little, since Raft keeps them anyway until the
+    /// next checkpoint.
     backlog: VecDeque<(u64, Bytes)>,
     /// Set while the backlog has every entry after this index.
     backlog_after: Option<u64>,
     leads: bool,
     settled: u64,
     lease_until: Moment,
-    /// The latest that any of its leases was to last.
+    /// The latest expiry of any lease that the replica has held.
     last_leased: Moment,
 }
 
@@ -39,7 +40,8 @@ pub enum Presence {
     OnDisk,
     Replaying,
     Current,
-    /// It met something that it cannot decode, and stays out of memory until the server restarts.
+    /// The replica met something that it cannot decode, and stays out of memory until the server
+    /// restarts.
     Halted,
 }
 
@@ -119,8 +121,9 @@ impl LocalReplica {
         self.backlog_after = None;
     }
 
-    /// The replica gets its lease and its leadership only after the last entry, since until then it
-    /// knows less than Raft has vouched for. Returns `None` if it has halted.
+    /// Applies entries from the backlog, within the budget. The state is given its lease and its
+    /// leadership only after the last one, since until then it is behind what Raft has reported as
+    /// applied. Returns `None` if the replica has halted.
     pub(super) fn replay(
         &mut self,
         cx: &mut MemberContext,
@@ -153,22 +156,23 @@ impl LocalReplica {
         }
     }
 
-    /// Keeps entries from now on, and returns the lowest index that a peer checkpoint may then
-    /// cover.
+    /// Starts to keep applied entries in the backlog, and returns the lowest index at which a
+    /// peer's checkpoint could then be used. Returns `None` while the replica is replaying.
     pub(super) fn prepare_for_peer_checkpoint(&mut self, applied: u64) -> Option<u64> {
         (self.presence != Presence::Replaying).then(|| *self.backlog_after.get_or_insert(applied))
     }
 
-    /// Stops keeping entries for a peer checkpoint. Those of a replica that is not loaded are
-    /// needed anyway.
+    /// Stops keeping entries for a peer checkpoint. A replica that is not loaded keeps its backlog,
+    /// which it needs anyway.
     pub(super) fn forget_peer_checkpoint(&mut self) {
         if self.is_current() {
             self.forget_backlog();
         }
     }
 
-    /// The backlog must lead from the peer checkpoint's index to where Raft takes this replica to
-    /// be. A leader may not switch, since its proposals under way rest on the state that it has.
+    /// Whether a damaged replica can switch to a peer's checkpoint at `index`. The backlog must
+    /// hold every entry from there to Raft's applied index. A leader may not switch, since its
+    /// pending proposals depend on its present state.
     pub(super) fn can_take_peer_checkpoint(&self, cx: &MemberContext, index: u64) -> bool {
         let covered = self.backlog_after.zip(cx.groups.status(self.id));
         covered.is_some_and(|(after, status)| (after..=status.applied).contains(&index))

@@ -1,8 +1,9 @@
 //! The directory: where each id's vector is stored.
 //!
-//! It is one sorted table on disk, so a lookup costs at most one read. What has changed since the
-//! table was written is in RAM: a sorted patch, which each checkpoint saves whole, and a map of the
-//! changes after that. The table is rewritten when the patch has grown large.
+//! The directory is one sorted table on disk, so a lookup costs at most one read. What has changed
+//! since the table was written is in RAM, in two parts: a sorted *patch*, which each checkpoint
+//! saves whole, and a map of the *recent* changes since the last checkpoint. The table is rewritten
+//! when the patch has grown large.
 
 mod page;
 mod range_scan;
@@ -24,7 +25,8 @@ const ROW_BYTES: usize = 24;
 const ROWS_PER_BLOCK: usize = BLOCK_PAYLOAD_BYTES / ROW_BYTES;
 /// How much of the old table a rewrite holds in RAM.
 const REWRITE_BLOCKS: usize = 64;
-/// The table is rewritten by the time that the patch has this share of its rows.
+/// The table is rewritten, at the latest, when the patch has this share of the table's number of
+/// rows.
 const MAX_PATCH_SHARE: f64 = 1.0 / 16.0;
 
 /// An id's entry in the directory.
@@ -49,7 +51,8 @@ fn decode_row(row: &Row) -> (u64, DirectoryEntry) {
     (word(0), DirectoryEntry { address, version: word(2) })
 }
 
-/// Describes a set of directory entries, however they are split between disk and RAM.
+/// The count and checksum of a set of directory entries. They do not depend on how the entries are
+/// split between disk and RAM, so replicas can compare them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct DirectorySummary {
     pub count: u64,
@@ -73,12 +76,13 @@ impl DirectorySummary {
     }
 }
 
-/// The part of a table that is kept in RAM.
+/// The part of a table that is kept in RAM: fence pointers, which say which block may hold an id.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Fences {
     /// The first id of each block.
     first_ids: Vec<u64>,
-    /// Ids often rise with time, and then a new one is known to be absent without a read.
+    /// The table's highest id. Ids often rise with time, and a new one is then known to be absent
+    /// without a read.
     last_id: u64,
     summary: DirectorySummary,
 }
@@ -106,7 +110,7 @@ impl DirectoryTable {
         Ok(rows.map(decode_row).collect())
     }
 
-    /// Blocks on a read.
+    /// Looks an id up, blocking on at most one read.
     pub fn find(&self, id: u64) -> Result<Option<DirectoryEntry>> {
         let Some(block) = self.block_of(id) else { return Ok(None) };
         let mut rows = self.read(block, 1)?.into_iter();
@@ -144,7 +148,7 @@ impl TableWriter {
 
 pub(crate) enum DirectoryLookup {
     Known(Option<DirectoryEntry>),
-    /// The answer is in this table, if anywhere.
+    /// The id must be looked up in this table.
     OnDisk(Arc<DirectoryTable>),
 }
 
@@ -162,9 +166,9 @@ pub(crate) struct DirectoryDelta {
 #[derive(Clone, Default)]
 pub(crate) struct Directory {
     table: Option<Arc<DirectoryTable>>,
-    /// Overrides the table. It is ascending by id.
+    /// Changes that override the table, ascending by id.
     patch: Arc<[DirectoryChange]>,
-    /// Overrides the patch. `None` is a deleted id.
+    /// Changes that override the patch. `None` marks a deleted id.
     recent: FxHashMap<u64, Option<DirectoryEntry>>,
     summary: DirectorySummary,
 }
@@ -184,7 +188,8 @@ impl Directory {
         Ok(Self { patch, summary, ..Self::new(DirectoryTable::open(blobs, table, fences)?) })
     }
 
-    /// Describes a directory that has not changed since [`Self::new`] or [`Self::write`] made it.
+    /// The table's blob and the delta, for a checkpoint. The directory must not have changed since
+    /// [`Self::new`] or [`Self::write`] made it.
     pub fn saved_form(&self) -> (BlobId, DirectoryDelta) {
         let table = self.table.as_ref().filter(|_| self.recent.is_empty()).expect("it was written");
         let fences = table.fences.clone();
@@ -215,8 +220,8 @@ impl Directory {
         }
     }
 
-    /// `old` must be the id's present directory entry. The leader has looked it up, so that no
-    /// other replica need read the disk.
+    /// Sets or removes an id's entry. `old` must be its present entry, which the summary needs. The
+    /// leader has looked that up, so that no other replica need read the disk.
     pub fn replace(&mut self, id: u64, old: Option<DirectoryEntry>, new: Option<DirectoryEntry>) {
         if let Some(old) = old {
             self.summary.remove(&encode_row(id, old));
@@ -227,8 +232,9 @@ impl Directory {
         self.recent.insert(id, new);
     }
 
-    /// The same directory entries, with nothing recent. It blocks if the table has to be rewritten,
-    /// which a `patience` below 1 brings forward.
+    /// Returns an equal directory in which the recent changes are merged into the patch. If the
+    /// patch is then too large, rewrites the table, which blocks. A `patience` below 1 lowers the
+    /// limit on the patch.
     pub fn write(&self, blobs: &Blobs, patience: f64) -> Result<Self> {
         let mut recent: Vec<DirectoryChange> =
             self.recent.iter().map(|(&id, &new)| (id, new)).collect();
@@ -248,7 +254,8 @@ impl Directory {
         Ok(Self::new(table))
     }
 
-    /// Switches to what `captured`, an earlier clone of this directory, wrote.
+    /// Switches to the table and patch of `written`, and keeps only the changes made since.
+    /// `written` must come from writing `captured`, an earlier clone of this directory.
     pub fn install(&mut self, captured: &Directory, written: Directory) {
         self.recent.retain(|id, dir_entry| captured.recent.get(id) != Some(dir_entry));
         self.recent.shrink_to_fit();

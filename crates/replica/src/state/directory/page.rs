@@ -8,7 +8,8 @@ use trellis_store::Result;
 use super::range_scan::ID_RANGE_ROWS;
 use super::{Directory, RangeScan};
 
-/// All the ids from some first one up to `next`, or to the end if there is none.
+/// A page of ids: all those from the requested first id up to, but not including, `next`. If `next`
+/// is `None`, this is the last page.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IdPage {
     pub ids: BTreeSet<u64>,
@@ -16,7 +17,8 @@ pub struct IdPage {
 }
 
 impl IdPage {
-    /// Takes in another directory's page from the same first id, as far as both reach.
+    /// Merges in another directory's page from the same first id. The result ends where the shorter
+    /// page does.
     pub(crate) fn merge(&mut self, other: Self) {
         self.ids.extend(other.ids);
         self.end_before(other.next);
@@ -38,8 +40,9 @@ pub(crate) struct UnreadPage {
 }
 
 impl Directory {
-    /// `writing` has the ids with a write under way, and whether each exists after it. Such a write
-    /// is certain to finish and may be saved already, so it overrides what the directory has recorded.
+    /// Prepares the page that starts at `from`. `writing` has the ids with a write under way, and
+    /// whether each exists after it. Such a write is certain to finish and may already have been
+    /// acknowledged, so it overrides the directory's entry.
     pub fn page(&self, from: u64, writing: impl Iterator<Item = (u64, bool)>) -> UnreadPage {
         let id_range = self.id_range_from(from);
         let writing = writing.filter(|(id, _)| id_range.contains(id)).collect();
@@ -49,7 +52,7 @@ impl Directory {
 }
 
 impl UnreadPage {
-    /// Blocks on a read.
+    /// Completes the page, blocking on a read of the table.
     pub fn read(self) -> Result<IdPage> {
         let Self { range_scan, writing, next } = self;
         let ids = range_scan.read()?.into_iter().map(|(id, _)| id).collect();

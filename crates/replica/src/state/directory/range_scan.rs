@@ -7,11 +7,13 @@ use trellis_store::Result;
 
 use super::{Directory, DirectoryChange, DirectoryEntry, DirectoryTable, ROWS_PER_BLOCK, overlay};
 
-/// A range has at most this many blocks of the table, and as many rows of each list of changes.
+/// A range covers at most this many blocks of the table. The patch and the recent changes may each
+/// add as many rows as those blocks hold.
 const ID_RANGE_BLOCKS: usize = 8;
 pub(super) const ID_RANGE_ROWS: usize = ID_RANGE_BLOCKS * ROWS_PER_BLOCK;
 
-/// Some ids' directory entries as they were at one moment. Those in the table are yet to be read.
+/// A snapshot of the directory entries for a range of ids. The entries in the table have yet to be
+/// read from disk.
 pub(crate) struct RangeScan {
     ids: RangeInclusive<u64>,
     table: Option<Arc<DirectoryTable>>,
@@ -19,7 +21,7 @@ pub(crate) struct RangeScan {
 }
 
 impl Directory {
-    /// The ids from `first` on whose directory entries make one range scan of a handy size.
+    /// The range of ids that starts at `first` and is small enough for one range scan.
     pub fn id_range_from(&self, first: u64) -> RangeInclusive<u64> {
         let in_table = self.table.as_ref().filter(|table| first <= table.fences.last_id);
         let after_table = in_table.and_then(|table| {
@@ -52,7 +54,7 @@ impl Directory {
 }
 
 impl RangeScan {
-    /// Blocks on a read. The directory entries are ascending by id.
+    /// Returns the directory entries, ascending by id. Blocks on a read of the table.
     pub fn read(self) -> Result<Vec<(u64, DirectoryEntry)>> {
         let Self { ids, table, changes } = self;
         let mut rows = Vec::new();

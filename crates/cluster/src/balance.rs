@@ -1,7 +1,8 @@
 //! Decides whether replicas should move, and how many each server should end up with.
 //!
-//! It counts replicas and does not weigh them. A collection's partitions are of much the same size,
-//! and counts change only with the metadata, so a cluster that is even stays so until its servers change.
+//! Balance is measured in replica counts, not in bytes or load. A collection's partitions are of
+//! much the same size, and counts change only with the metadata, so a balanced cluster stays
+//! balanced until its servers change.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -15,16 +16,18 @@ use crate::{Metadata, REPLICAS};
 /// Where replicas are to be once they have all moved.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TargetPlacement {
-    /// The servers that it was made for. It is given up if they change.
+    /// The servers that this target was computed for. The target is abandoned if that set changes.
     pub servers: Vec<ServerId>,
-    /// It has every partition that clients could see then, and is given up if those change too.
+    /// The target servers of every partition that was visible to clients when this was computed.
+    /// The target is also abandoned if that set of partitions changes.
     pub placements: Placements,
 }
 
 pub type Placements = BTreeMap<PartitionId, Vec<ServerId>>;
 
-/// The servers that should share the replicas. There is no telling while one that has some is down:
-/// it will either return or be replaced, and moving others meanwhile would only add to the risk.
+/// The servers that should share the replicas: those that are up and not draining. Returns `None`
+/// while a server that has replicas, and is not draining, is down. That server will either return
+/// or be replaced, and moving other replicas meanwhile would only add to the risk.
 pub fn sharers(metadata: &Metadata, health: &impl ClusterHealth) -> Option<Vec<ServerId>> {
     let counts = replica_counts(metadata);
     let (up, down): (Vec<_>, Vec<_>) =
@@ -32,16 +35,18 @@ pub fn sharers(metadata: &Metadata, health: &impl ClusterHealth) -> Option<Vec<S
     (!down.iter().any(|server| counts.contains_key(server))).then_some(up)
 }
 
-/// Whether any replica would be better off on another of `servers`. None would while some
-/// partition has too many, being in the middle of a move, or too few, and so is to be topped up first.
+/// Whether moving some replica to another of `servers` would improve the balance. It is `false`
+/// while any partition has too many replicas (a move is under way) or too few (a repair comes
+/// first).
 pub fn is_uneven(metadata: &Metadata, servers: &[ServerId]) -> bool {
     let (pools, totals) = (pools(metadata), replica_counts(metadata));
     pools.iter().flat_map(Placements::values).all(|placement| placement.len() == REPLICAS)
         && pools.iter().any(|pool| best_move(metadata, pool, servers, &totals).is_some())
 }
 
-/// A target placement that leaves each server its share by the fewest moves. It pays no heed to
-/// which partitions are adjacent, so it is a starting point for swaps that do.
+/// A target placement that gives each server its share of the replicas in the fewest moves. It
+/// ignores which partitions are adjacent, so it is only the starting point for the annealing that
+/// keeps adjacent partitions together.
 pub fn even_out(metadata: &Metadata, servers: &[ServerId]) -> TargetPlacement {
     let (mut totals, mut placements) = (replica_counts(metadata), Placements::new());
     for mut pool in pools(metadata) {
@@ -59,8 +64,8 @@ pub fn even_out(metadata: &Metadata, servers: &[ServerId]) -> TargetPlacement {
     TargetPlacement { servers: servers.to_vec(), placements }
 }
 
-/// The partitions that are dealt out together: each collection's, since collections differ in size,
-/// except that those with only one are counted as one collection.
+/// Groups the partitions into pools, each of which is balanced on its own. Every collection is a
+/// pool, since collections differ in size, except that all single-partition collections share one.
 fn pools(metadata: &Metadata) -> Vec<Placements> {
     let (mut pools, mut singles) = (Vec::new(), Placements::new());
     for layout in metadata.visible_collections().filter_map(|(_, c)| c.layout.as_ref()) {
@@ -80,8 +85,10 @@ struct ReplicaMove {
     to: ServerId,
 }
 
-/// A move must empty a server that is not to stay, or else reach more zones, or else narrow a gap
-/// of two replicas. None of these undoes one that is named before it, so moves come to an end.
+/// The most useful move within `pool`, if there is one. In order of priority, a move must take a
+/// replica off a server that is not in `servers`, spread a partition over more zones, or narrow a
+/// gap of two or more replicas between servers. No move undoes one of higher priority, so a series
+/// of moves always ends.
 fn best_move(
     metadata: &Metadata,
     pool: &Placements,
@@ -94,7 +101,8 @@ fn best_move(
     let fullness = |server| (count(server), totals.get(&server).copied().unwrap_or(0));
     let mut emptiest_first = servers.to_vec();
     emptiest_first.sort_by_key(|&server| fullness(server));
-    // A placement cannot have all of a zone's emptiest few, so the rest need not be looked at.
+    // Only the `REPLICAS + 1` emptiest servers of each zone are considered as receivers, since at
+    // least one of them is outside any given placement.
     let mut ranks = BTreeMap::new();
     emptiest_first.retain(|server| {
         let zone = metadata.servers.get(server).map(|server| &server.zone);

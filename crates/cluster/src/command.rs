@@ -15,7 +15,8 @@ use crate::{
     PartitionOrigin, REPLICAS, ServerMetadata, Settings, StoredLayout,
 };
 
-/// Names one request for a change, however often it is sent.
+/// Identifies one request for a change. A retry carries the same ticket, so it is applied only
+/// once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ProposalTicket {
     pub server: ServerId,
@@ -25,9 +26,10 @@ pub struct ProposalTicket {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum MetadataCommand {
-    /// Takes in a new server, unless one is known at its endpoint.
+    /// Adds a new server, unless one is already registered at its endpoint.
     Admit(ServerMetadata),
-    /// Records what a known server was restarted with.
+    /// Replaces a known server's description, after it has restarted with other settings or another
+    /// build.
     Describe(ServerId, ServerMetadata),
     /// Creates an empty collection of one partition.
     Create {
@@ -37,32 +39,35 @@ pub enum MetadataCommand {
     },
     /// Begins to delete a collection. Its partitions' leaders then close them.
     Drop(CollectionId),
-    /// Removes partitions that have been closed. Their collection, and its name, go with the last.
+    /// Removes partitions that have been closed. Removing a collection's last partition also
+    /// removes the collection, and frees its name.
     Closed(Vec<PartitionId>),
-    /// Ends a drop without waiting for the partitions that are left, on an operator's word that
-    /// they will never serve again.
+    /// Ends a drop without waiting for the remaining partitions to close. An operator asks for
+    /// this, and thereby asserts that they will never serve again.
     Forget(CollectionId),
-    /// Begins an import by taking the collection's name.
+    /// Begins an import by reserving the collection's name.
     Reserve(Settings),
-    /// Divides a collection that is being imported. `owners` has a position in `placements` for
-    /// each cell.
+    /// Divides a collection that is being imported into partitions. For each cell, `owners` gives
+    /// the index in `placements` of that cell's partition.
     LayOut {
         collection: CollectionId,
         router: BlobId,
         owners: Vec<u32>,
         placements: Vec<Vec<ServerId>>,
     },
-    /// Gives a partition its first state.
+    /// Records an imported partition's first checkpoint and initial members.
     Attach(PartitionId, PartitionOrigin),
-    /// Ends an import by showing its collection to clients.
+    /// Ends an import by making its collection visible to clients.
     Publish(CollectionId),
     /// Ends an import by deleting its collection, unless it has been published.
     Abort(CollectionId),
-    /// Begins a collection's next generation, if it is still at the stage that was planned from.
+    /// Begins a collection's next generation, if the collection is still at the given stage, from
+    /// which the generation was planned.
     Prepare(CollectionId, Stage, Generation),
-    /// Ends this stage of a collection's generation.
+    /// Moves a collection on to its next stage, if it is still at the given one.
     Advance(CollectionId, Stage),
-    /// Moves replicas, if the placement is still the one that the plan was made for.
+    /// Changes a group's placement to `to`, if it is still `from`, for which the change was
+    /// planned.
     Place {
         group: PartitionId,
         from: Vec<ServerId>,
@@ -71,21 +76,23 @@ pub enum MetadataCommand {
     /// Gives a partition a replica that answers searches, but has no vote.
     AddReadReplica(PartitionId, ServerId),
     RetireReadReplica(PartitionId, ServerId),
-    /// Sets or ends the target placement that replicas move towards.
+    /// Sets the target placement that replicas move towards, or clears it with `None`.
     Aim(Option<TargetPlacement>),
-    /// Marks a server to be emptied and removed. It is a success if it has been already.
+    /// Marks a server to be emptied and removed. This succeeds too if the server is already
+    /// draining, or has been removed.
     Drain(ServerId),
-    /// Forgets a server that has been drained.
+    /// Removes a drained server from the cluster.
     Remove(ServerId),
     /// Replaces the cluster's settings.
     Configure(ClusterSettings),
-    /// Raises the cluster's format version, if every member can read this one.
+    /// Raises the cluster's format version, if the given one is the newest that every member can
+    /// read.
     Finalize(FormatVersion),
-    /// Forbids finalizing, or allows it again.
+    /// With `true`, forbids raising the format version. With `false`, allows it again.
     HoldFormat(bool),
 }
 
-/// The collection that a command concerned, if any.
+/// The result of a command. On success it names the collection that the command concerned, if any.
 pub type CommandOutcome = Result<Option<CollectionId>, Rejection>;
 
 /// Why a command changed nothing.
@@ -183,15 +190,12 @@ impl Metadata {
                 None
             }
             MetadataCommand::RetireReadReplica(partition, server) => {
-                self.partition_mut(partition)?
-                    .read_replicas
-                    .retain(|&read_replica| read_replica != server);
+                self.partition_mut(partition)?.read_replicas.retain(|&other| other != server);
                 None
             }
             MetadataCommand::Aim(target_placement) => {
-                let mut placements = target_placement
-                    .iter()
-                    .flat_map(|target_placement| target_placement.placements.values());
+                let mut placements =
+                    target_placement.iter().flat_map(|target| target.placements.values());
                 placements.try_for_each(|placement| self.check_placement(placement))?;
                 self.target_placement = target_placement.map(Arc::new);
                 None
@@ -361,7 +365,7 @@ impl Metadata {
             self.voters = to;
         } else {
             let partition = self.partition_mut(group)?;
-            partition.read_replicas.retain(|read_replica| !to.contains(read_replica));
+            partition.read_replicas.retain(|server| !to.contains(server));
             partition.placement = to;
             spread_leaders(&mut self.partitions);
         }

@@ -1,4 +1,5 @@
-//! The commands that take a collection from one division into cells to the next.
+//! The commands that take a collection from one generation (its router and its map of cells to
+//! partitions) to the next.
 
 use std::sync::Arc;
 
@@ -15,9 +16,10 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Generation {
     pub router: BlobId,
-    /// For each new cell, a position among the present partitions followed by the new.
+    /// The partition of each new cell, as an index into the existing partitions followed by the new
+    /// ones.
     pub owners: Vec<u32>,
-    /// The new partitions, which begin empty.
+    /// The placement and origin of each new partition. They all begin empty.
     pub partitions: Vec<(Vec<ServerId>, PartitionOrigin)>,
 }
 

@@ -1,8 +1,8 @@
 //! What a cluster agrees on, and how it decides where replicas go. There is no I/O here.
 //!
 //! [`Metadata`] changes only by [`MetadataCommand`]s, which a [`Registry`] applies in the order of
-//! one Raft group's log. It says where each partition's replicas *should* be. Who votes in a
-//! partition is that partition's own business, so searches and writes never wait for the metadata.
+//! one Raft group's log. It says where each partition's replicas *should* be. Each partition's own
+//! Raft group decides who actually votes in it, so searches and writes never wait for the metadata.
 
 pub mod balance;
 mod command;

@@ -20,7 +20,8 @@ pub const REPLICAS: usize = 3;
 /// The Raft group that orders changes to the metadata. No partition has this id.
 pub const METADATA_GROUP: PartitionId = PartitionId(0);
 
-/// Drawn at random by the bootstrap server, so that two clusters never take each other's messages.
+/// Identifies a cluster. The bootstrap server draws it at random, so that two clusters never accept
+/// each other's messages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterId(pub u64);
 
@@ -37,7 +38,7 @@ pub type Endpoint = Arc<str>;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Metadata {
     pub cluster: ClusterId,
-    /// Rises with every change, so of two copies the higher is the newer.
+    /// Rises with every change, so of two copies the one with the higher version is newer.
     pub version: u64,
     /// The newest format that servers may write or send. Every member can read it.
     pub format: FormatVersion,
@@ -53,10 +54,11 @@ pub struct Metadata {
     pub partitions: BTreeMap<PartitionId, PartitionMetadata>,
     /// Present while replicas are moving.
     pub target_placement: Option<Arc<TargetPlacement>>,
-    /// No id is used twice, so a server that has been removed is never taken for another.
+    /// The id of the next server to join. No id is used twice, so a removed server is never
+    /// mistaken for a new one.
     pub(crate) next_server: ServerId,
-    /// Collections and partitions draw their ids from this one counter, so that either can own
-    /// files under its number.
+    /// The id of the next collection or partition. They share one counter because both own blobs,
+    /// which are named by their owner's number.
     pub(crate) next_id: u32,
 }
 
@@ -73,7 +75,7 @@ pub struct ServerMetadata {
     pub endpoint: Endpoint,
     pub zone: Option<String>,
     pub memory_bytes: u64,
-    /// How many threads it searches on.
+    /// The number of its search threads.
     pub threads: u32,
     pub build: Build,
 }
@@ -91,41 +93,42 @@ pub struct CollectionMetadata {
     pub name: String,
     pub schema: Schema,
     pub target_recall: f32,
-    /// The request that began its import. While this is set the collection holds its name, but
-    /// clients cannot see it.
+    /// The request that began the collection's import. While this is set the name is reserved, but
+    /// clients cannot see the collection.
     pub importer: Option<ProposalTicket>,
-    /// Set from the moment that a drop is asked for. The collection keeps its name until the last
-    /// of its partitions has been closed, because until then some server may answer from it.
+    /// Set once a drop has been requested. The collection keeps its name until the last of its
+    /// partitions has been closed, because until then some server may still answer from it.
     pub is_dropping: bool,
-    /// Absent until an import has divided the collection.
+    /// Absent until an import has divided the collection into partitions.
     pub layout: Option<Arc<StoredLayout>>,
 }
 
 impl CollectionMetadata {
-    /// A collection that has yet to be divided.
+    /// A collection that has no partitions yet.
     pub fn new(Settings { name, schema, target_recall }: Settings) -> Self {
         Self { name, schema, target_recall, importer: None, is_dropping: false, layout: None }
     }
 
-    /// Whether it is in service: neither being imported nor being dropped.
+    /// Whether the collection is in service: neither being imported nor being dropped.
     pub fn is_visible(&self) -> bool {
         self.importer.is_none() && !self.is_dropping
     }
 }
 
-/// How a collection is divided.
+/// How a collection is divided into cells and partitions.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StoredLayout {
-    /// Absent if the collection has a single cell.
+    /// The blob that holds the router. It is absent if the collection has a single cell.
     pub router: Option<BlobId>,
-    /// The partition of each cell that there has ever been. A cell never changes its partition.
+    /// The partition of every cell, including retired ones, indexed by cell id. A cell never
+    /// changes its partition.
     pub owners: Vec<PartitionId>,
     /// Every partition, oldest first.
     pub partitions: Vec<PartitionId>,
     /// How many partitions the first generation had.
     pub first_partitions: usize,
     pub stage: Stage,
-    /// Present unless the stage is stable.
+    /// The previous generation. It is present unless the stage is stable.
     pub former: Option<StoredFormerLayout>,
 }
 
@@ -133,15 +136,16 @@ pub struct StoredLayout {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StoredFormerLayout {
     pub router: Option<BlobId>,
-    /// How many of the partitions it had.
+    /// How many partitions that generation had. They are the first so many of the current layout's.
     pub partitions: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PartitionMetadata {
     pub collection: CollectionId,
-    /// Where its replicas should be, with the one that should lead first. Its Raft group follows
-    /// this. While a replica moves there is a fourth server, which is last and has no vote yet.
+    /// The servers that should hold the replicas, with the preferred leader first. The partition's
+    /// Raft group changes its membership to match. While a replica moves there is a fourth server,
+    /// the receiver, which is last and has no vote yet.
     pub placement: Vec<ServerId>,
     /// Servers with an extra replica that only answers searches, oldest first.
     pub read_replicas: Vec<ServerId>,
@@ -171,17 +175,17 @@ impl PartitionMetadata {
 /// How a partition's Raft group begins.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PartitionOrigin {
-    /// Its first voters. A server that has lost its disk since has another incarnation, and so
-    /// cannot found the group a second time with the state that it began with.
+    /// The group's first voters. A server that has since lost its disk has another incarnation, and
+    /// so cannot create the group a second time from its initial state.
     pub initial_members: Vec<(ServerId, Incarnation)>,
-    /// Its first checkpoint. No bytes stand for a partition with no vectors.
+    /// The manifest of the group's first checkpoint. It is empty for a partition with no vectors.
     pub manifest: Bytes,
     /// The server that wrote the checkpoint's blobs.
     pub builder: ServerId,
 }
 
 impl Metadata {
-    /// The metadata of a cluster that has just been founded, and the id of its bootstrap server.
+    /// The metadata of a new cluster, and the id of its bootstrap server.
     pub fn found(cluster: ClusterId, bootstrap_server: ServerMetadata) -> (Self, ServerId) {
         let id = ServerId(0);
         let metadata = Self {
@@ -223,7 +227,7 @@ impl Metadata {
         self.collections.iter().filter(|(_, c)| c.importer.is_none()).map(|(&id, c)| (id, c))
     }
 
-    /// The partitions that a collection has. One that is being dropped has only those still open.
+    /// A collection's partitions. If it is being dropped, these are only the ones not yet closed.
     pub fn partitions_of(&self, collection: CollectionId) -> impl Iterator<Item = PartitionId> {
         let own = self.partitions.iter().filter(move |(_, p)| p.collection == collection);
         own.map(|(&id, _)| id)
@@ -243,7 +247,8 @@ impl Metadata {
         self.servers.keys().copied().filter(|server| !self.draining.contains(server))
     }
 
-    /// Whether a server is gone for good. One that this version is too old to know of is not.
+    /// Whether a server has been removed for good. It is `false` for a server that joined after
+    /// this version of the metadata.
     pub fn has_removed(&self, server: ServerId) -> bool {
         server < self.next_server && !self.servers.contains_key(&server)
     }
@@ -271,11 +276,7 @@ impl Metadata {
         let misplaced = |(&id, wanted): (&PartitionId, &Vec<ServerId>)| {
             self.placement(id).iter().filter(|server| !wanted.contains(server)).count()
         };
-        self.target_placement
-            .iter()
-            .flat_map(|target_placement| &target_placement.placements)
-            .map(misplaced)
-            .sum()
+        self.target_placement.iter().flat_map(|target| &target.placements).map(misplaced).sum()
     }
 
     /// Where the replicas of a partition, or of the metadata itself, should be.
@@ -313,8 +314,8 @@ impl Metadata {
         PartitionId(collection.0)
     }
 
-    /// Whether a partition, or an owner of blobs, is gone for good. One that this version is too
-    /// old to know of is not.
+    /// Whether a partition, or a collection that owns blobs, has been dropped for good. It is
+    /// `false` for one that was created after this version of the metadata.
     pub fn is_dropped(&self, owner: PartitionId) -> bool {
         (METADATA_GROUP.0 + 1..self.next_id).contains(&owner.0)
             && !self.partitions.contains_key(&owner)

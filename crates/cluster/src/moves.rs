@@ -1,5 +1,5 @@
-//! Takes replicas towards the metadata's target placement a few at a time, and sees drained servers
-//! out.
+//! Moves replicas towards the metadata's target placement, a few at a time, and removes servers
+//! once they are drained.
 //!
 //! A move is two changes of placement. The first adds a fourth server, whose replica has no vote.
 //! The second drops an old one once the new one serves, and the vote passes in one step. So a
@@ -14,7 +14,8 @@ use crate::balance::{TargetPlacement, sharers};
 use crate::planner::{ClusterHealth, can_receive, is_catching_up, replica_counts};
 use crate::{METADATA_GROUP, Metadata, MetadataCommand, REPLICAS};
 
-/// One replica may be on its way for every so many servers, and always two.
+/// Limits the moves under way to one for every `SERVERS_PER_MOVE` servers, but at least
+/// `MIN_MOVES`.
 const SERVERS_PER_MOVE: usize = 4;
 const MIN_MOVES: usize = 2;
 
@@ -22,7 +23,7 @@ pub(crate) fn most_arrivals(servers: usize) -> usize {
     (servers / SERVERS_PER_MOVE).max(MIN_MOVES)
 }
 
-/// The second halves of the moves that are under way.
+/// The commands that complete or undo moves under way, each by dropping one of the four servers.
 pub(crate) fn finish(
     metadata: &Metadata,
     health: &impl ClusterHealth,
@@ -37,7 +38,8 @@ pub(crate) fn finish(
     metadata.moving_partitions().filter(|&id| health.has_leader(id)).filter_map(finish).collect()
 }
 
-/// The server that a partition with too many can do without, if that is clear yet.
+/// Chooses which of a moving partition's four servers to drop, or `None` to keep waiting. Dropping
+/// the receiver undoes the move.
 fn surplus(
     metadata: &Metadata,
     health: &impl ClusterHealth,
@@ -60,10 +62,8 @@ fn surplus(
         return dead.or_else(|| replaceable.find(|&s| is_idle(s) && !can_receive(health, s)));
     }
     let counts = replica_counts(metadata);
-    let wanted = metadata
-        .target_placement
-        .as_ref()
-        .and_then(|target_placement| target_placement.placements.get(&group));
+    let wanted =
+        metadata.target_placement.as_ref().and_then(|target| target.placements.get(&group));
     replaceable.chain([receiver]).max_by_key(|&server| {
         let is_unwanted = wanted.is_some_and(|wanted| !wanted.contains(&server));
         let crowding = metadata.crowding(placement, server, server);
@@ -80,7 +80,7 @@ pub(crate) fn is_dead(
     health.down_for(server).is_some_and(|span| span >= rebuild_after)
 }
 
-/// Whether a server is down, and is not to be waited for.
+/// Whether a server is down and should be replaced without more waiting: it is dead or draining.
 pub(crate) fn is_gone(
     metadata: &Metadata,
     health: &impl ClusterHealth,
@@ -91,22 +91,23 @@ pub(crate) fn is_gone(
         || (health.down_for(server).is_some() && metadata.draining.contains(&server))
 }
 
-/// The moves that may begin now, or else the end of a target placement that is reached or out of
-/// date.
+/// The commands that begin new moves. If the target placement has been reached or is out of date,
+/// this returns the command that clears it instead.
 pub(crate) fn begin(metadata: &Metadata, health: &impl ClusterHealth) -> Vec<MetadataCommand> {
     let (Some(target_placement), Some(servers)) =
         (&metadata.target_placement, sharers(metadata, health))
     else {
         return Vec::new();
     };
-    // Zones and placements may have changed since the target placement was set, and bar the rest of
-    // the way.
-    let has_way_on = |(&id, wanted): (&PartitionId, &Vec<ServerId>)| {
+    // A partition can make progress if it is being moved or repaired, or has a move that is
+    // allowed. Zones and placements may have changed since the target was set, and left no such
+    // move.
+    let can_progress = |(&id, wanted): (&PartitionId, &Vec<ServerId>)| {
         metadata.placement(id).len() != REPLICAS
             || servers.iter().any(|&receiver| is_step_towards(metadata, id, wanted, receiver))
     };
     if !is_current(metadata, target_placement, &servers)
-        || !target_placement.placements.iter().any(has_way_on)
+        || !target_placement.placements.iter().any(can_progress)
     {
         return vec![MetadataCommand::Aim(None)];
     }
@@ -116,7 +117,8 @@ pub(crate) fn begin(metadata: &Metadata, health: &impl ClusterHealth) -> Vec<Met
             && !is_catching_up(metadata, health, server)
     };
     let mut receivers: Vec<_> = servers.iter().copied().filter(is_free).collect();
-    // The emptiest go first, which gives the others time to shrink before they grow.
+    // The emptiest servers receive first, so that fuller ones give replicas away before they get
+    // more.
     let counts = replica_counts(metadata);
     receivers.sort_by_key(|server| counts.get(server));
 
@@ -136,7 +138,8 @@ pub(crate) fn begin(metadata: &Metadata, health: &impl ClusterHealth) -> Vec<Met
     receivers.into_iter().filter_map(begin).take(room).collect()
 }
 
-/// Whether `receiver` is wanted, and may take the place of a voter that is not.
+/// Whether `receiver` is one of the `wanted` servers, has no vote yet, and may replace a voter that
+/// is not wanted.
 fn is_step_towards(
     metadata: &Metadata,
     id: PartitionId,
@@ -162,8 +165,8 @@ fn is_current(
         && target_placement.placements.keys().eq(visible.map(|(id, _)| id))
 }
 
-/// Whether a group has a leader, all the servers of its placement vote and serve, and no other
-/// serves but its read replicas.
+/// Whether a group matches its placement: it has a leader, every server of the placement votes and
+/// serves, and no other server serves except its read replicas.
 fn is_at_rest(metadata: &Metadata, health: &impl ClusterHealth, group: PartitionId) -> bool {
     let is_as_placed = |server| match metadata.placement(group).contains(&server) {
         true => health.votes(server, group),
@@ -172,23 +175,27 @@ fn is_at_rest(metadata: &Metadata, health: &impl ClusterHealth, group: Partition
     health.has_leader(group) && metadata.servers.keys().copied().all(is_as_placed)
 }
 
-/// Takes the metadata's vote from a draining server, and removes one that nothing needs any more.
-pub(crate) fn see_out(metadata: &Metadata, health: &impl ClusterHealth) -> Option<MetadataCommand> {
+/// The next step in removing a draining server: to take it out of the metadata voters, or to remove
+/// it from the cluster once nothing needs it.
+pub(crate) fn remove_drained(
+    metadata: &Metadata,
+    health: &impl ClusterHealth,
+) -> Option<MetadataCommand> {
     let from = &metadata.voters;
     let without_vote = |&server: &ServerId| {
-        let to: Vec<_> =
-            from.iter().copied().filter(|&metadata_voter| metadata_voter != server).collect();
+        let to: Vec<_> = from.iter().copied().filter(|&voter| voter != server).collect();
         // Another metadata voter is added afterwards, if the cluster has a server to spare.
         let is_safe = to.len() >= REPLICAS
             && (health.down_for(server).is_some()
-                || to.iter().all(|&metadata_voter| health.serves(metadata_voter, METADATA_GROUP)));
+                || to.iter().all(|&voter| health.serves(voter, METADATA_GROUP)));
         (to.len() < from.len() && is_safe).then(|| MetadataCommand::Place {
             group: METADATA_GROUP,
             from: from.clone(),
             to,
         })
     };
-    // A placement is only a wish. The groups must be seen to have carried it out.
+    // A placement says only where replicas should be. A server is removed only when every group is
+    // observed to match its placement.
     let is_done = |&&server: &&ServerId| {
         !metadata.needs(server)
             && (health.down_for(server).is_some() || health.is_empty(server))

@@ -8,24 +8,25 @@ use trellis_types::{PartitionId, ServerId};
 
 use crate::{METADATA_GROUP, Metadata, MetadataCommand, PartitionMetadata, REPLICAS, moves};
 
-/// Five voters let the metadata outlive any two servers, and more would only slow it down.
+/// With five voters the metadata survives the loss of any two servers. More would only slow it
+/// down.
 pub(crate) const MAX_METADATA_VOTERS: usize = 5;
 
 /// An import whose server is silent for this long is aborted, which frees its name and its files.
 const ABORT_IMPORT_AFTER: Duration = Duration::from_secs(10);
 
-/// What the planner is told of the living cluster.
+/// What the planner needs to know about the current state of the servers and groups.
 pub trait ClusterHealth {
     /// How long it is since the server was last heard, or `None` if it is up.
     fn down_for(&self, server: ServerId) -> Option<Duration>;
     fn has_room(&self, server: ServerId) -> bool;
-    /// Whether its memory could take more vectors.
+    /// Whether the server has enough free memory to take more vectors.
     fn has_memory(&self, server: ServerId) -> bool;
-    /// Whether it is up, and says that it has no replica of any partition.
+    /// Whether the server is up, and reports that it has no replica of any partition.
     fn is_empty(&self, server: ServerId) -> bool;
     /// Whether the server's replica of the group has caught up.
     fn serves(&self, server: ServerId, group: PartitionId) -> bool;
-    /// Whether it serves, and the group has also finished making it a voter.
+    /// Whether the server's replica has caught up, and the group has finished making it a voter.
     fn votes(&self, server: ServerId, group: PartitionId) -> bool;
     fn has_leader(&self, group: PartitionId) -> bool;
 }
@@ -61,13 +62,15 @@ pub fn plan(
     let repairs = repairs(metadata, health, rebuild_after);
     if repairs.is_empty() {
         commands.extend(moves::begin(metadata, health));
-        commands.extend(moves::see_out(metadata, health));
+        commands.extend(moves::remove_drained(metadata, health));
     }
     commands.extend(repairs);
     commands
 }
 
-/// A server is given one replica at a time, so that rebuilding never takes much of its disk or
+/// The commands that replace lost replicas, and that add replicas to groups with too few.
+///
+/// A server receives one replica at a time, so that rebuilding never takes much of its disk or
 /// network, and the work of replacing a dead server is spread over all the others.
 fn repairs(
     metadata: &Metadata,
@@ -90,7 +93,8 @@ fn repairs(
         if to.len() >= wanted {
             return None;
         }
-        // A draining server is a last resort, and only for a partition that could leave it again.
+        // A draining server receives a replica only as a last resort, and only if the zone rules
+        // would let that replica move off it again.
         let could_leave =
             |server| has_all_zones || gone.is_some_and(|gone| metadata.share_zone(gone, server));
         let others = able().filter(|server| !from.contains(server));
@@ -103,8 +107,9 @@ fn repairs(
         });
         let server = best.filter(|server| !busy.contains(server))?;
         if is_partition && weakens(server) {
-            // Only a dead server's vote may go to a zone that has one already. It keeps the vote until
-            // the copy is done, as in a move, so that nothing is weakened if it returns meanwhile.
+            // A vote may go to a zone that already has one only if its server is dead. The dead
+            // server stays a voter until the copy is done, as in a move, so that the spread over
+            // zones is not weakened if it returns meanwhile.
             gone.filter(|&gone| moves::is_dead(health, gone, rebuild_after))?;
             to.clone_from(&from);
         }
@@ -112,15 +117,17 @@ fn repairs(
         to.push(server);
         Some(MetadataCommand::Place { group, from, to })
     };
-    // A group without a leader could not follow its placement, and needs its old servers back.
+    // A group without a leader cannot change its membership, so it must wait for its old servers.
     metadata.groups().filter(|&group| health.has_leader(group)).filter_map(repair).collect()
 }
 
-/// Reorders placements until no partition's first server leads two more than another of its own.
+/// Evens out the preferred leaders, which come first in each placement. It reorders placements
+/// until no preferred leader leads two or more partitions more than another voter of the same
+/// partition.
 pub(crate) fn spread_leaders(partitions: &mut BTreeMap<PartitionId, PartitionMetadata>) {
-    let mut leads = BTreeMap::<ServerId, usize>::new();
+    let mut leaderships = BTreeMap::<ServerId, usize>::new();
     for partition in partitions.values() {
-        *leads.entry(partition.placement[0]).or_default() += 1;
+        *leaderships.entry(partition.placement[0]).or_default() += 1;
     }
     // Every swap lowers the sum of the squares of the counts, so this ends.
     let mut swapped = true;
@@ -128,11 +135,12 @@ pub(crate) fn spread_leaders(partitions: &mut BTreeMap<PartitionId, PartitionMet
         for partition in partitions.values_mut() {
             let voters = partition.voters().len();
             let placement = &mut partition.placement[..voters];
-            let count = |position: usize| leads.get(&placement[position]).copied().unwrap_or(0);
+            let count =
+                |position: usize| leaderships.get(&placement[position]).copied().unwrap_or(0);
             let least = (0..placement.len()).min_by_key(|&position| count(position)).unwrap_or(0);
             if count(least) + 2 <= count(0) {
-                *leads.entry(placement[0]).or_default() -= 1;
-                *leads.entry(placement[least]).or_default() += 1;
+                *leaderships.entry(placement[0]).or_default() -= 1;
+                *leaderships.entry(placement[least]).or_default() += 1;
                 placement.swap(0, least);
                 swapped = true;
             }
@@ -154,7 +162,8 @@ pub(crate) fn is_catching_up(
     })
 }
 
-/// Lower is better: a zone that `chosen` lacks comes first, and then few replicas.
+/// Ranks `server` as an addition to `chosen`; lower is better. A server in a zone that `chosen`
+/// lacks comes first, and then one with fewer replicas.
 fn preference(
     metadata: &Metadata,
     counts: &BTreeMap<ServerId, usize>,

@@ -1,8 +1,10 @@
 //! Gives a partition that stays hot **read replicas**: extra replicas that answer searches but have
-//! no vote. They go to the idlest servers that have the memory, and are retired once it has cooled.
+//! no vote. They go to the idlest servers that have the memory, and are retired once the partition
+//! has cooled.
 //!
 //! Searches already spread over a partition's replicas by themselves, within milliseconds. So a
-//! read replica is wanted only when all of those are much busier than the cluster, because of it.
+//! read replica is added only when those replicas' servers are much busier than the cluster's mean,
+//! and this partition causes much of their load.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,24 +16,27 @@ use crate::moves::most_arrivals;
 use crate::planner::{ClusterHealth, can_receive};
 use crate::{Metadata, MetadataCommand, PartitionMetadata};
 
-/// Servers are busy if their load is above this, and this many times the cluster's mean.
+/// A server is busy if its load is above both `BUSY_LOAD` and `BUSY_OVER_MEAN` times the cluster's
+/// mean.
 const BUSY_LOAD: f32 = 0.6;
 const BUSY_OVER_MEAN: f32 = 1.25;
-/// The load that a partition puts on each of its servers, over the cluster's mean load or the busy
-/// one. With even traffic it is at most one part in the dozen replicas that a server has.
+/// Thresholds on the load that one partition puts on each of its servers, as a share of the
+/// cluster's mean load or of `BUSY_LOAD`, whichever is higher. With even traffic that share is at
+/// most a twelfth, since a server has about twelve replicas.
 const HOT_SHARE: f32 = 0.2;
 const COLD_SHARE: f32 = 0.125;
-/// A read replica costs a copy, and then minutes of upkeep. That pays only if the heat lasts, so a
-/// larger partition must have been hot for longer.
+/// A partition must be hot for `MIN_HOT_SECONDS`, and a second more for every
+/// `BYTES_PER_HOT_SECOND` of its size, before it gets a read replica. A read replica costs a copy
+/// and then minutes of applying writes, which pays only if the load lasts.
 const MIN_HOT_SECONDS: f32 = 20.0;
 const BYTES_PER_HOT_SECOND: f32 = 3e6;
 const COLD_SECONDS: f32 = 300.0;
-/// A server's replicas may fill this share of its memory with read replicas. It refuses upserts
-/// from 90%.
+/// A server gets a read replica only if all its replicas would then fit in this share of its
+/// memory. That keeps it below the 90% at which it refuses upserts.
 const MEMORY_SHARE: f64 = 0.87;
 const DROP_DEAD_AFTER: Duration = Duration::from_secs(10);
 
-/// What a server says of its searches in the last round.
+/// A server's report of its search load in the last round of planning.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Usage {
     pub load_percent: u8,
@@ -40,7 +45,7 @@ pub struct Usage {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ReplicaUsage {
-    /// The turns with a baton that it was the reason for.
+    /// How many batons came to the server for this replica.
     pub turns: u32,
     pub memory_bytes: u64,
 }
@@ -50,7 +55,8 @@ impl Usage {
         f32::from(self.load_percent) / 100.0
     }
 
-    /// The part of the load that is one partition's.
+    /// The part of the server's load that is due to one partition, estimated from its share of
+    /// batons.
     fn heat(&self, partition: PartitionId) -> f32 {
         let all: f32 = self.replicas.values().map(|replica| replica.turns as f32).sum();
         let own = self.replicas.get(&partition).map_or(0.0, |replica| replica.turns as f32);
@@ -62,19 +68,22 @@ impl Usage {
     }
 }
 
-/// What the leader of the metadata remembers of where searches go. A new leader starts afresh.
+/// The metadata leader's record of each server's and each partition's search load. It is not
+/// replicated, so a new leader starts with none.
 #[derive(Default)]
 pub struct Heat {
     usage: BTreeMap<ServerId, Usage>,
     periods: BTreeMap<PartitionId, Period>,
 }
 
-/// How long a partition has been hot, less the time that it has not, and how long it has been cold.
+/// How long a partition has been hot, less the time that it has not been, and how long it has been
+/// cold without a break.
 #[derive(Clone, Copy, Default)]
 struct Period {
     hot_s: f32,
     cold_s: f32,
-    /// Zero unless it is hot now, and has been for long enough.
+    /// The partition's mean load on its servers, which ranks it for a read replica. It is zero
+    /// unless the partition is hot now and has been for long enough.
     urgency: f32,
 }
 
@@ -83,7 +92,8 @@ impl Heat {
         self.usage.insert(server, usage);
     }
 
-    /// Takes stock after a `round`, and returns the changes that are due.
+    /// Advances the hot and cold periods by one `round`, and returns the read replicas to add or
+    /// retire.
     pub fn plan(
         &mut self,
         metadata: &Metadata,
@@ -156,7 +166,8 @@ impl Heat {
         metadata.partitions.iter().filter_map(retire).collect()
     }
 
-    /// A partition gets one at a time, and so does a server, since each changes what is measured.
+    /// The read replicas to add. Each partition and each server gets one at a time, since every
+    /// addition changes the loads from which the next is decided.
     fn additions(&self, metadata: &Metadata, health: &impl ClusterHealth) -> Vec<MetadataCommand> {
         let unserved = |(&id, partition): (&PartitionId, &PartitionMetadata)| {
             Some((id, partition.holders().find(|&server| !health.serves(server, id))?))

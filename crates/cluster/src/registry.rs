@@ -8,11 +8,12 @@ use trellis_types::format::Format;
 
 use crate::{CommandOutcome, Metadata, MetadataCommand, ProposalTicket};
 
-/// A server repeats a command for a few seconds at most, and the cluster makes far fewer changes
-/// than this in that time.
+/// How many recent commands are remembered, in order to detect retries. A server retries a command
+/// for a few seconds at most, and the cluster makes far fewer changes than this in that time.
 const REMEMBERED_TICKETS: usize = 4096;
 
-/// The metadata, and enough memory of recent commands to apply each only once.
+/// The metadata, and the outcomes of recent commands, so that a retried command is applied only
+/// once.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Registry {
     metadata: Arc<Metadata>,
@@ -32,7 +33,7 @@ impl Registry {
         &self.metadata
     }
 
-    /// What came of a recent command.
+    /// The outcome of a recent command.
     pub fn outcome(&self, ticket: ProposalTicket) -> Option<CommandOutcome> {
         self.recent.iter().rev().find(|(seen, _)| *seen == ticket).map(|&(_, outcome)| outcome)
     }

@@ -15,14 +15,14 @@ use crate::{Metadata, Rejection};
 /// The program that a server runs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Build {
-    /// For operators. No decision depends on it.
+    /// The build's name, which is only shown to operators. No decision depends on it.
     pub name: String,
-    /// The versions that it can read and write.
+    /// The format versions that the build can read and write.
     pub formats: RangeInclusive<FormatVersion>,
 }
 
 impl Build {
-    /// This very program.
+    /// The build of the running program.
     pub fn current(name: impl Into<String>) -> Self {
         Self { name: name.into(), formats: FormatVersion::SUPPORTED }
     }
@@ -56,7 +56,8 @@ impl Metadata {
         (common > self.format).then_some(common)
     }
 
-    /// The leader has checked this too, but a hold or an older server may have been committed since.
+    /// Raises the format version. The leader checked these conditions before it proposed the
+    /// command, but a hold, or a server with an older build, may have been committed since.
     pub(crate) fn finalize(&mut self, format: FormatVersion) -> Result<(), Rejection> {
         if self.is_format_held || self.next_format() != Some(format) {
             return Err(Rejection::OutOfOrder);

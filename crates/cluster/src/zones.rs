@@ -1,15 +1,16 @@
 //! The rules that keep a partition's voters spread over zones.
 //!
-//! A vote may pass only to a server in the same zone, or in a zone that the partition lacks. No zone
-//! then gains a majority of the voters, so a zone whose loss the partition could survive before a
-//! move, it can survive afterwards. A server with no zone is a zone to itself.
+//! A vote may pass only to a server in the same zone, or in a zone that the partition lacks. No
+//! zone then gains a majority of the voters, so a zone whose loss the partition could survive
+//! before a move, it can survive afterwards. A server with no zone counts as the only server of its
+//! own zone.
 
 use trellis_types::{PartitionId, ServerId};
 
 use crate::{Metadata, REPLICAS};
 
 impl Metadata {
-    /// How many zones these servers are in, counting no further than a partition can use.
+    /// How many distinct zones these servers are in, up to `REPLICAS`.
     pub fn spread(&self, servers: &[ServerId]) -> usize {
         let firsts =
             (0..servers.len()).filter(|&at| self.in_zone_of(servers[at], &servers[..at]) == 0);

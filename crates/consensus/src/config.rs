@@ -1,22 +1,24 @@
-//! The host's settings, and how the protocol's pace depends on the size of the cluster.
+//! The host's settings, and how heartbeat periods depend on the size of the cluster.
 
 use std::time::Duration;
 
 use trellis_types::ServerId;
 use trellis_types::timing::{DISTANT_HEARTBEAT_TICKS, TICK};
 
-/// The heartbeat period between servers that share no group. It grows with a large cluster, so that
-/// what an idle server sends does not.
+/// The heartbeat period between servers that share no group. It grows with the cluster, so that the
+/// number of heartbeats that an idle server sends each tick does not.
 pub(crate) fn distant_heartbeat_ticks(peers: usize) -> u8 {
     const HEARTBEATS_PER_TICK: usize = 10;
     (peers / HEARTBEATS_PER_TICK).clamp(DISTANT_HEARTBEAT_TICKS as usize, 100) as u8
 }
 
-/// In a cluster with more servers than this, somebody's leases or leaderships are always changing
-/// when times are bad. Passing each change on at once, and acting on it, would make them worse.
+/// The largest cluster in which a change of leases or leaders is sent to every server at once. In a
+/// larger one, such changes are constant during a fault or an overload, and broadcasting and acting
+/// on each would add to the load.
 pub const MAX_PROMPT_SERVERS: usize = 50;
 
-/// There, a server that shares no group with this one hears of a change within this long.
+/// In a cluster above [`MAX_PROMPT_SERVERS`], a server that shares no group with this one is sent a
+/// change within this many ticks.
 pub(crate) const NEWS_TICKS: u8 = 3;
 
 /// The longest time between heartbeats, for a server with this many peers.
@@ -32,12 +34,13 @@ pub(crate) const OUTAGE_WAIT_TICKS: u32 = 300;
 #[derive(Clone, Debug)]
 pub struct Config {
     pub server: ServerId,
-    /// Fresh randomness, which **must** differ at every start: it names this boot of the server.
+    /// A random number, which **must** differ at every start, because it becomes the boot id.
     pub seed: u64,
-    /// Something about the data directory that a copy of it would not share.
+    /// The identity of the data directory: a number that differs in a copy of it.
     pub directory: u64,
-    /// How much of a group's log a replica keeps in RAM for members that lag. With none it keeps
-    /// a sixteenth of that, and a leader keeps up to eight times as much for one that is catching up.
+    /// How much of a group's log a replica keeps in RAM for members that lag. If no member lags, it
+    /// keeps a sixteenth of this. A leader keeps up to eight times this for a member that is
+    /// catching up.
     pub tail_bytes: u64,
     /// Groups are asked for checkpoints so as to keep the log at about this size.
     pub log_bytes: u64,

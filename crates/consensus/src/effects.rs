@@ -1,4 +1,5 @@
-//! Where all groups put what they want done, so that it can leave in few packets and one batch.
+//! Collects the outputs, messages and log records of all groups, so that they can be sent in few
+//! packets and written in one batch.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -15,9 +16,9 @@ pub(crate) struct Effects {
     /// The cluster's format version. No packet or record may use anything newer.
     pub format: FormatVersion,
     pub log: LogBatcher,
-    /// What this server knows of its peers' logs. Every batch saves it.
+    /// How far each peer's log is known to have got. Every batch saves the changes to this.
     pub witness: Witness,
-    /// These leave after everything in `outputs`.
+    /// The messages for each server. They are sent after everything that is in `outputs`.
     pub outbox: BTreeMap<ServerId, Vec<GroupEnvelope>>,
 }
 

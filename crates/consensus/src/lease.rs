@@ -1,12 +1,16 @@
 //! Read leases: when a replica may answer on its own, and when a write may be acknowledged.
 //!
 //! A replica answers while it holds grants from a majority of voters, itself included. Each voter
-//! reports what it has applied and who may hold its grants. An index is **settled** once, for a
-//! majority of voters, the voter and all its holders have applied it. The two majorities share a
-//! voter, which either listed the replica, so the replica has the write, or began granting to it
-//! later, with a floor that includes the write. No rule mentions terms or leaders, so an election
-//! disturbs no lease. Nor does any ask that the holder votes, so a **read replica** holds a lease
-//! in just the same way, only without a grant of its own to count.
+//! reports what it has applied and which replicas may hold its grants. An index is **settled**
+//! once, for a majority of voters, the voter and all its holders have applied it.
+//!
+//! The majority that grants a lease and the majority that settles a write share a voter. Either
+//! that voter reported the replica as a holder, and so the replica has applied the write. Or it
+//! began granting to the replica later, with a floor (rule 2) that includes the write.
+//!
+//! No rule mentions terms or leaders, so an election disturbs no lease. Nor does any rule require
+//! the holder to be a voter, so a **read replica** holds a lease in just the same way, only without
+//! a grant of its own to count.
 //!
 //! The rules, each of which `tests::lease_model` shows to be needed:
 //!
@@ -42,12 +46,14 @@ pub(crate) struct Grant {
     pub floor: u64,
 }
 
-/// "Of my grants, only those to `holders` can have a floor below `applied`." Once true, it stays
-/// true, so a report may be late, repeated or from another term.
+/// A voter's statement that, of its grants, only those to `holders` can have a floor below
+/// `applied`. Once true this stays true, so a report may safely be late, repeated or from another
+/// term.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct LeaseReport {
     pub applied: u64,
-    /// Each with what it is known to have applied. `None` while the sender cannot tell.
+    /// The holders of the sender's grants, each with the index that it is known to have applied. It
+    /// is `None` while the sender, after a restart, cannot tell who they are.
     pub holders: Option<Vec<(MemberId, u64)>>,
 }
 
@@ -55,18 +61,19 @@ pub(crate) struct LeaseReport {
 struct Given {
     grant: Grant,
     until: Moment,
-    /// Until then, other boots of the holder than the one that last asked may have grants.
+    /// Until this moment, a boot of the holder other than the one that last asked may still have a
+    /// grant.
     others_until: Moment,
 }
 
-/// One replica's part, as grantor and as holder.
+/// One replica's lease state, both as a grantor and as a holder.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Leases {
     me: MemberId,
     applied: u64,
     /// The end of the log at the last restart, unless those entries were overwritten since.
     inherited: u64,
-    /// Until then, grants from before the restart may be in use.
+    /// Until this moment, grants that this replica gave before its restart may still be in use.
     unsure_until: Option<Moment>,
     given: BTreeMap<MemberId, Given>,
     held: BTreeMap<MemberId, Grant>,
@@ -74,7 +81,7 @@ pub(crate) struct Leases {
 }
 
 impl Leases {
-    /// For a member that has never run before.
+    /// The state of a member that has never run before.
     pub fn new(me: MemberId, applied: u64) -> Self {
         Self {
             me,
@@ -101,20 +108,23 @@ impl Leases {
         self.applied = index;
     }
 
-    /// The log beyond `index` was replaced, so none of that had ever been applied.
+    /// Notes that the log after `index` was replaced, which shows that those entries were never
+    /// applied.
     pub fn log_cut_after(&mut self, index: u64) {
         self.inherited = self.inherited.min(index);
     }
 
-    /// No less than this replica has ever reported as applied.
+    /// The floor for a new series of grants: at least every index that this replica has ever
+    /// reported as applied.
     fn floor(&self) -> u64 {
         self.applied.max(self.inherited)
     }
 
     /// Renews the grant to `holder`, and says whether that begins a new series.
     pub fn grant(&mut self, holder: MemberId, asked: Stamp, now: Moment) -> bool {
-        // Keeping the floor low is what lets a survivor that missed the dead leader's last
-        // entries go on answering. A restarted holder starts again, in case its disk lost some.
+        // A renewal keeps the series' floor, so a holder that missed a dead leader's last entries
+        // can go on answering. A holder that has restarted begins a new series, in case its disk
+        // has lost entries.
         let (floor, others_until) = match self.given.get(&holder) {
             Some(last) if last.grant.asked.boot_id == asked.boot_id => {
                 (Some(last.grant.floor), last.others_until)
@@ -126,7 +136,8 @@ impl Leases {
         floor.is_none()
     }
 
-    /// That boot of `holder` will never answer again, so writes need not wait for it.
+    /// Ends the grant to a boot of `holder` that will never answer again, so that writes need not
+    /// wait for it.
     pub fn handle_release(&mut self, holder: MemberId, boot_id: BootId, now: Moment) {
         if let Some(given) =
             self.given.get_mut(&holder).filter(|g| g.grant.asked.boot_id == boot_id)
@@ -138,7 +149,8 @@ impl Leases {
 
     pub fn grant_for(&self, holder: MemberId) -> Option<Grant> {
         let grant = self.given.get(&holder)?.grant;
-        // An inherited floor may have been cut since, and would then never be reached.
+        // The floor is capped because it may come from inherited entries that have since been
+        // replaced. The holder might then never reach it.
         Some(Grant { floor: grant.floor.min(self.floor()), ..grant })
     }
 
@@ -171,9 +183,11 @@ impl Leases {
         let with_progress = |holder| (holder, self.applied_by(holder));
         let holders = match self.unsure_until {
             None => Some(self.given.keys().copied().map(with_progress).collect()),
-            // The membership may be older than the one by which it gave grants.
+            // Until the inherited log is applied again, the membership may be older than the one
+            // under which this replica gave grants, so the holders are unknown.
             Some(_) if self.applied < self.inherited => None,
-            // Whoever has been removed since was first demoted, or had lost its state.
+            // Any current member may be a holder. A removed member holds no lease, because it was
+            // first demoted or had lost its state.
             Some(_) => Some(membership.ids().map(with_progress).collect()),
         };
         LeaseReport { applied: self.applied, holders }
@@ -205,7 +219,8 @@ impl Leases {
         membership.majority_value(vouched).min(self.applied)
     }
 
-    /// Drops what came from former members. Grants given to them stay until they expire.
+    /// Drops the grants and reports that came from former members. Grants given to them stay until
+    /// they expire.
     pub fn forget_removed(&mut self, membership: &Membership) {
         self.held.retain(|&id, _| !membership.has_removed(id));
         self.reports.retain(|&id, _| !membership.has_removed(id));

@@ -1,7 +1,7 @@
 //! All of one server's Raft groups, over one log, with read leases. No I/O, clock or thread.
 //!
 //! The host feeds [`Groups`] packets, ticks and news of syncs, and carries out its [`Output`]s.
-//! What entries and checkpoints mean is the host's business.
+//! Entries and checkpoint manifests are opaque here, and only the host interprets them.
 //!
 //! Four things are added to plain Raft:
 //!

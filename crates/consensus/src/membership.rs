@@ -20,7 +20,8 @@ pub(crate) struct MemberId {
 }
 
 impl MemberId {
-    /// Stands for a server that has no member in the group. No member has its serial.
+    /// The id by which a server outside the group is addressed as a witness. No member has serial
+    /// zero.
     pub fn outside_witness(server: ServerId) -> Self {
         Self { serial: 0, server }
     }
@@ -34,7 +35,7 @@ impl MemberId {
     }
 }
 
-/// A member, and the only incarnation of its server that may play it.
+/// A member, and the only incarnation of its server that may run it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct GroupMember {
     pub id: MemberId,
@@ -49,14 +50,14 @@ struct MemberInfo {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum Role {
-    /// It only follows the log, on its way in or out.
+    /// A member that only follows the log, because it is joining or leaving.
     Learner,
-    /// It follows the log and may hold a lease, but counts towards no majority.
+    /// A member that follows the log and may hold a lease, but counts towards no majority.
     ReadReplica,
     Voter,
-    /// In a joint configuration, it is one of the new voters and not one of the old.
+    /// In a joint configuration, a member that is one of the new voters and not one of the old.
     Incoming,
-    /// In a joint configuration, it is one of the old voters and not one of the new.
+    /// In a joint configuration, a member that is one of the old voters and not one of the new.
     Outgoing,
 }
 
@@ -80,19 +81,19 @@ impl Format for Membership {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum MembershipChange {
     AddLearner(ServerId, Incarnation),
-    /// To a voter.
+    /// Makes a learner or a read replica a voter.
     Promote(MemberId),
-    /// From a learner to a read replica.
+    /// Makes a learner a read replica, which may hold a lease.
     License(MemberId),
-    /// From a read replica to a learner.
+    /// Makes a read replica a learner.
     Demote(MemberId),
     Remove(MemberId),
     /// Swaps a member that has lost its state for a learner on the same server.
     Rebuild(MemberId, Incarnation),
     /// Ends every member's right to hold a lease.
     Close,
-    /// Begins to make the members on these servers the only voters. Until it is left, a quorum is a
-    /// majority of the old voters together with a majority of the new.
+    /// Enters a joint configuration whose new voters are the members on these servers. Until it is
+    /// left, a quorum is a majority of the old voters together with a majority of the new.
     EnterJoint {
         voters: BTreeSet<ServerId>,
         placement_version: u64,
@@ -107,17 +108,18 @@ impl Membership {
             Self { infos: BTreeMap::new(), last_serial: 0, is_closed: false, placement_version: 0 };
         for &(server, incarnation) in initial_members {
             assert!(membership.on(server).is_none(), "two replicas on server {server}");
-            membership.info(server, MemberInfo { incarnation, role: Role::Voter });
+            membership.add_member(server, MemberInfo { incarnation, role: Role::Voter });
         }
         membership
     }
 
-    fn info(&mut self, server: ServerId, info: MemberInfo) {
+    fn add_member(&mut self, server: ServerId, info: MemberInfo) {
         self.last_serial += 1;
         self.infos.insert(MemberId { serial: self.last_serial, server }, info);
     }
 
-    /// Whether Raft can run with it. To be asked of any that comes from the network or the disk.
+    /// Whether Raft can run with this membership. Check any that comes from the network or the
+    /// disk.
     pub fn is_valid(&self) -> bool {
         self.old_voters().next().is_some()
             && self.new_voters().next().is_some()
@@ -163,7 +165,7 @@ impl Membership {
         sets
     }
 
-    /// Those that do not vote, read replicas included, as Raft sees it.
+    /// The members that Raft treats as learners: all that do not vote, including read replicas.
     pub fn learners(&self) -> impl Iterator<Item = MemberId> {
         self.ids().filter(|&id| !self.is_voter(id))
     }
@@ -184,7 +186,7 @@ impl Membership {
         matches!(self.role(id), Some(Role::Voter | Role::Incoming | Role::Outgoing))
     }
 
-    /// Whether it votes, and is neither on its way in nor on its way out.
+    /// Whether `id` is a voter, and is neither incoming nor outgoing in a joint configuration.
     pub fn is_full_voter(&self, id: MemberId) -> bool {
         self.role(id) == Some(Role::Voter)
     }
@@ -217,7 +219,8 @@ impl Membership {
         self.infos.get_mut(&id).expect("only a member changes its role").role = role;
     }
 
-    /// Whether `id` was once a member and is no more, as opposed to not yet.
+    /// Whether `id` has been removed. It is `false` for a member that was added after this
+    /// membership.
     pub fn has_removed(&self, id: MemberId) -> bool {
         id.serial <= self.last_serial && !self.infos.contains_key(&id)
     }
@@ -244,7 +247,7 @@ impl Membership {
         let mut next = self.clone();
         match change {
             MembershipChange::AddLearner(server, incarnation) => {
-                next.info(server, MemberInfo { incarnation, role: Role::Learner })
+                next.add_member(server, MemberInfo { incarnation, role: Role::Learner })
             }
             MembershipChange::Promote(id) => next.set_role(id, Role::Voter),
             MembershipChange::License(id) => next.set_role(id, Role::ReadReplica),
@@ -254,7 +257,7 @@ impl Membership {
             }
             MembershipChange::Rebuild(id, incarnation) => {
                 next.infos.remove(&id);
-                next.info(id.server, MemberInfo { incarnation, role: Role::Learner });
+                next.add_member(id.server, MemberInfo { incarnation, role: Role::Learner });
             }
             MembershipChange::Close => next.is_closed = true,
             MembershipChange::EnterJoint { voters, placement_version } => {
@@ -285,11 +288,14 @@ impl Membership {
         state
     }
 
-    /// What to tell Raft so that it goes from this membership to `next`: to leave this one's joint
-    /// configuration, to change members one at a time, and to enter that of `next`.
+    /// The configuration changes that take Raft from this membership to `next`. They leave the
+    /// current joint configuration, if any, change members one at a time, and then enter the joint
+    /// configuration of `next`, if any.
     pub fn raft_steps_to(&self, next: &Self) -> Vec<ConfChangeV2> {
         use ConfChangeType::{AddLearnerNode, AddNode, RemoveNode};
-        // Raft may commit after each step, so a joint configuration that stays must not be left in passing.
+        // If no role changes, as when the group is closed, there must be no steps. Raft may commit
+        // after each one, so leaving a joint configuration and entering it again could commit
+        // entries with a majority of the new voters alone.
         if self.infos == next.infos {
             return Vec::new();
         }

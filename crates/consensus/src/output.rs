@@ -9,8 +9,9 @@ use crate::GroupId;
 use crate::membership::{GroupMember, MemberId, Membership};
 use crate::wire::{MAX_COUNTER, Packet};
 
-/// One thing for the host to do. Outputs must be carried out **in order**, each before the next:
-/// a packet may tell a peer that the entries before it are applied, or a lease shortened.
+/// One thing for the host to do. Outputs must be carried out **in order**, each before the next: a
+/// packet may tell a peer that entries have been applied, or that a lease has been given up, which
+/// is true only once the earlier outputs have been carried out.
 #[derive(Debug)]
 pub enum Output {
     /// Send this. It may be lost, delayed, duplicated or reordered.
@@ -31,16 +32,18 @@ pub enum Output {
     Overruled { group: GroupId, from: u64 },
     /// At the leader: no replica will ever again answer without the entries up to `index`.
     Settled { group: GroupId, index: u64 },
-    /// Like `Settled`, but at any other replica, which finds out later and only while all voters
-    /// keep up, unless the entry is [announced](crate::Groups::announce_once_settled). It is the
-    /// only such news while the group is changing its leader.
+    /// Like `Settled`, but at a replica that does not lead. Such a replica finds out later, and
+    /// only while all voters keep up, unless the entry is
+    /// [announced](crate::Groups::announce_once_settled). While the group is changing its leader,
+    /// this is the only way to learn that an entry has settled.
     SeenSettled { group: GroupId, index: u64 },
     /// At the leader: this read and all earlier ones may be answered from the present state.
     Readable { group: GroupId, read: ReadId },
-    /// The replica may answer until then. This replaces the last value, and may be earlier.
+    /// The replica may answer searches until this moment. It replaces the last one, and may be
+    /// earlier.
     Lease { group: GroupId, until: Moment },
     /// Take a checkpoint, unless one is under way. Repeated every second while it is needed.
-    /// It `is_awaited` if a member cannot catch up until it has been taken.
+    /// `is_awaited` is set if a member cannot catch up until the checkpoint has been taken.
     CheckpointWanted { group: GroupId, is_awaited: bool },
     /// The log now names this checkpoint durably, so the files of earlier ones may go.
     CheckpointSaved { group: GroupId, index: u64 },
@@ -57,7 +60,7 @@ pub enum Output {
 /// Why a replica is gone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Removal {
-    /// The group went on without it, or the host retired it.
+    /// The group removed this member, or the host retired it.
     Retired,
     /// This server's disk is older than what it told its peers. The group will rebuild the
     /// replica if it still has a majority; if not, the files are all that is left, so keep them.
@@ -67,9 +70,10 @@ pub enum Removal {
 /// How soon a proposal must settle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Urgency {
-    /// One round trip after it commits. Someone is waiting.
+    /// The entry settles one round trip after it commits. Use this when someone is waiting for it.
     Prompt,
-    /// Within two heartbeats, for half as many messages. The leader applies it just as soon.
+    /// The entry settles within two heartbeats, which takes half as many messages. The leader
+    /// applies it as soon as it would a prompt one.
     Lazy,
 }
 
@@ -98,14 +102,16 @@ pub struct Checkpoint {
 }
 
 impl Checkpoint {
-    /// Whether Raft can start from it. To be asked of any from the network or the disk.
+    /// Whether Raft can start from this checkpoint. Check any that comes from the network or the
+    /// disk.
     pub(crate) fn is_valid(&self) -> bool {
         let sane = |counter| (1..MAX_COUNTER).contains(counter);
         sane(&self.index) && sane(&self.term) && self.membership.is_valid()
     }
 }
 
-/// A leader's checkpoint, offered to a member that its log can no longer help.
+/// A leader's checkpoint, offered to a member that is new or too far behind to catch up from the
+/// log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Snapshot {
     pub group: GroupId,
@@ -131,10 +137,10 @@ pub struct Mark {
 pub struct GroupStatus {
     pub term: u64,
     pub leader: Option<ServerId>,
-    /// It has heard no leader for longer than an election takes.
+    /// The replica has heard no leader for longer than an election takes.
     pub is_leaderless: bool,
-    /// This very member is a voter. One that is catching up may find an earlier member of its own
-    /// server among the voters in `replicas`.
+    /// The local replica is a voter. `replicas` cannot tell this: while a rebuilt replica catches
+    /// up, the member that it replaces on the same server may still be listed there as a voter.
     pub votes: bool,
     pub applied: u64,
     pub checkpointed: u64,
@@ -148,8 +154,9 @@ pub struct GroupStatus {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ReplicaStatus {
     pub server: ServerId,
-    /// While the group changes its voters, this is whether it is one of the new.
+    /// Whether the member is a voter. In a joint configuration, only the new voters count.
     pub voter: bool,
-    /// How many entries fewer than the local replica it is known to have applied.
+    /// How many entries the member is behind the local replica, by its last report of what it has
+    /// applied.
     pub lag: u64,
 }

@@ -1,16 +1,18 @@
-//! How quickly a peer answers, so that a slow one can be done without, like a dead one.
+//! Measures round trips to a peer, so that its groups can stop waiting for it if it is slow, as
+//! they would if it were dead.
 //!
-//! Every heartbeat echoes the last one heard, which times a round trip on one clock. A disk that
-//! keeps its log waiting counts as part of the trip. Slowness is relative: a member is slow only if
-//! a majority of its group is far quicker, so a busy host or a long network loses nobody.
+//! Every heartbeat echoes the last one received, so a round trip is timed on one clock. Time that
+//! the peer's log spends waiting for its disk counts as part of the trip. Slowness is relative: a
+//! member is slow only if a majority of its group is far quicker, so an overloaded host or a
+//! high-latency network makes no member slow.
 //!
 //! Under packet loss most trips are quick, but TCP keeps stalling to retransmit. Each such stall is
 //! a **spike**. A server that two others find to keep spiking, while the rest do not, is slow
 //! too, whatever its best trips take.
 //!
-//! On a starved host all servers spike in turn. To do without each of them for a moment would
-//! only add elections to their troubles, so there spikes count against nobody, and a member must
-//! be slow for much longer.
+//! On a host that is short of CPU, all servers spike in turn. Excluding each of them for a moment
+//! would only add elections. So while several peers keep spiking, the cluster is **unsteady**:
+//! spikes are ignored, and a member must be slow for much longer before it is excluded.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -20,28 +22,32 @@ use trellis_types::timing::{LAG_TICKS, LEASE, TICK, ticks};
 
 /// A member is slow once it has made no quick trip for this long.
 const QUICK_WITHIN: Duration = ticks(LAG_TICKS);
-/// And its first slow trip must be this old. After a mere stall, a quick one would have followed.
+/// A member's first slow trip must also be this old. After a single stall, a quick trip would have
+/// followed by then.
 const CONFIRMED_AFTER: Duration = ticks(3).checked_div(2).unwrap();
-/// As `QUICK_WITHIN`, while several servers keep spiking.
+/// Replaces `QUICK_WITHIN` while several servers keep spiking.
 const QUICK_WITHIN_IF_UNSTEADY: Duration = Duration::from_millis(2500);
 /// A spike begins when a trip takes this much longer than the best of the recent ones. A lost
 /// heartbeat is sent again when the next one reveals the gap, a tick later, or else after 200 ms.
 const SPIKE: Duration = ticks(3).checked_div(4).unwrap();
 /// A peer keeps spiking once two spikes have begun this close together.
 const SPIKES_WITHIN: Duration = Duration::from_secs(2);
-/// From then on each spike adds this much to the time until it counts as steady again, up to a
-/// limit. So a false alarm is soon over, and a lull in a long fault is not taken for its end.
+/// Once a peer keeps spiking, each spike adds this much to the time until it counts as steady
+/// again, up to `MAX_PENALTY`. So a false alarm is soon over, and a lull in a long fault is not
+/// mistaken for its end.
 const PENALTY: Duration = Duration::from_secs(4);
 const MAX_PENALTY: Duration = Duration::from_secs(12);
 const MAX_TRIPS: usize = 32;
 /// A member is slow if its trips take twice those of the majority, and this much more.
 const SLACK: Duration = Duration::from_millis(30);
-/// A sound disk can take this long over a sync, while it also writes a checkpoint.
+/// The wait for a sync that is not counted as slowness. A healthy disk can take this long while it
+/// also writes a checkpoint.
 const FAIR_DISK_WAIT: Duration = Duration::from_millis(100);
-/// Longer trips are all alike: of two servers that are stuck, neither is the slow one.
+/// Trips are capped at this length, so that of two servers that are both stuck, neither counts as
+/// slower than the other.
 const LONGEST_TRIP: Duration = LEASE;
 
-/// How much of a wait for the disk is held against a server.
+/// The part of a wait for the disk that counts towards a server's slowness.
 pub(crate) fn undue(disk_wait: Duration) -> Duration {
     disk_wait.saturating_sub(FAIR_DISK_WAIT)
 }
@@ -50,20 +56,23 @@ pub(crate) fn undue(disk_wait: Duration) -> Duration {
 pub(crate) struct PeerLatency {
     /// When each of the latest trips ended, and how long it took. The newest is first.
     trips: VecDeque<(Moment, Duration)>,
-    /// The longest trip, fading with each later one.
+    /// The longest recent trip. It decays by an eighth with each new trip.
     peak: Option<Duration>,
     /// When the latest spike began.
     spiked_at: Option<Moment>,
-    /// Until when it counts as one that keeps spiking.
+    /// The peer counts as one that keeps spiking until this moment.
     steady_at: Moment,
-    /// The latest trip was part of a spike, so one that is late next does not begin another.
+    /// The latest trip was part of a spike, so a late trip that follows it does not begin a new
+    /// one.
     is_spiking: bool,
 }
 
 impl PeerLatency {
-    /// Times the heartbeat that left at `began`, and that the peer `held` before it echoed it.
+    /// Records a round trip: a heartbeat was sent at `began`, and the peer `held` it for a while
+    /// before echoing it.
     pub fn record(&mut self, began: Moment, held: Duration, disk_wait: Duration, now: Moment) {
-        // The next heartbeat left a tick later, so if this was held for longer, that one is late.
+        // At most one tick of the holding time is subtracted. The next heartbeat was sent a tick
+        // later, so if the peer was still echoing this one after that, the next one was delayed.
         let trip = (now - began).saturating_sub(held.min(TICK));
         // The wait for the disk is no part of a spike, because searches do not wait for the log.
         self.watch_for_spike(trip, now);
@@ -73,8 +82,9 @@ impl PeerLatency {
         self.trips.truncate(MAX_TRIPS);
     }
 
-    /// During one stall, trips grow longer or stay alike, and when it ends they shrink. So a new
-    /// spike begins when they grow again, even if they were never quick in between.
+    /// Detects the start of a spike. During one stall, trips grow longer or stay alike, and when it
+    /// ends they shrink. So a new spike begins when they grow again, even if they were never quick
+    /// in between.
     fn watch_for_spike(&mut self, trip: Duration, now: Moment) {
         let mut earlier = self.trips.iter().map(|&(_, took)| took);
         let Some(last) = earlier.next() else { return };
@@ -90,7 +100,7 @@ impl PeerLatency {
         }
     }
 
-    /// How long a trip may take, if that is known yet.
+    /// The longest recent trip, or `None` if none has been timed.
     pub fn peak(&self) -> Option<Duration> {
         self.peak
     }
@@ -99,12 +109,13 @@ impl PeerLatency {
         now < self.steady_at
     }
 
-    /// Whether it was still spiking at `moment`, or has since.
+    /// Whether the peer began a spike shortly before `moment`, or at any time since.
     pub fn has_spiked_since(&self, moment: Moment) -> bool {
         self.spiked_at.is_some_and(|at| at + SPIKES_WITHIN > moment)
     }
 
-    /// Whether its best is much worse than `peak`, the worst of some others.
+    /// Whether all of this peer's recent trips took much longer than `peak`, which is the longest
+    /// recent trip among a majority of its group.
     pub fn is_slow_beside(&self, peak: Duration, is_unsteady: bool, now: Moment) -> bool {
         let quick_within = if is_unsteady { QUICK_WITHIN_IF_UNSTEADY } else { QUICK_WITHIN };
         let limit = peak.saturating_mul(2).saturating_add(SLACK);

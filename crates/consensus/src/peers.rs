@@ -1,6 +1,7 @@
 //! What heartbeats tell about the other servers: who is up or slow, who leads, and who may answer.
 //!
-//! All of it is a hint for routing. Nothing here decides what is committed or fresh.
+//! All of this is only a hint. Nothing here decides what is committed, or whether an answer is up
+//! to date.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,10 +21,11 @@ use crate::witness::{DiskVerdict, Incarnation};
 
 /// A peer is down after two of its heartbeat periods and this much more.
 const SLACK_TICKS: u32 = SILENCE_TICKS - 2;
-/// One is enough, and a second saves waiting for one that has just failed.
+/// How many outside witnesses a leader asks. One reply is enough, and asking two avoids waiting for
+/// one that has just failed.
 const OUTSIDE_WITNESSES: usize = 2;
-/// How many servers, this one included, must find that another keeps spiking before it is done
-/// without. One such report may be due to one bad link, or to the reporter itself.
+/// How many servers, this one included, must report that a peer keeps spiking before it counts as
+/// slow. A single report may be due to one bad link, or to the reporter itself.
 const REPORTS: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,16 +38,16 @@ pub struct PeerStatus<'a> {
 
 #[derive(Debug, Default)]
 struct Peer {
-    /// Its latest heartbeat.
+    /// The peer's incarnation and its latest heartbeat.
     heard: Option<(Incarnation, ServerHeartbeat)>,
     heard_at: Moment,
     silent_ticks: u32,
-    peer_latency: PeerLatency,
+    latency: PeerLatency,
     suspected: bool,
-    /// What this server makes of its disk.
+    /// This server's verdict on whether the peer's disk is old.
     verdict: Option<DiskVerdict>,
     shares_group: bool,
-    /// This server's roles have changed since its last heartbeat to it.
+    /// This server's roles have changed since its last heartbeat to the peer.
     is_owed_news: bool,
 }
 
@@ -56,7 +58,8 @@ impl Peer {
             .then_some(heartbeat)
     }
 
-    /// Its latest heartbeat, if it is up: if messages get through both ways.
+    /// The peer's latest heartbeat, if the peer is up, which means that messages get through both
+    /// ways.
     fn live_heartbeat(&self) -> Option<&ServerHeartbeat> {
         self.recent_heartbeat().filter(|heartbeat| heartbeat.echo.is_some() && !self.suspected)
     }
@@ -66,7 +69,7 @@ impl Peer {
 pub(crate) struct Peers {
     me: ServerId,
     peers: BTreeMap<ServerId, Peer>,
-    /// The servers that the host says there are, once it has.
+    /// The cluster's servers, once the host has listed them.
     listed: Option<BTreeSet<ServerId>>,
     heartbeats_due: BTreeSet<ServerId>,
     roles: Roles,
@@ -75,11 +78,11 @@ pub(crate) struct Peers {
     version: u64,
     /// At the last tick, more than one peer kept spiking.
     pub is_unsteady: bool,
-    /// The last tick at which that was so.
+    /// The time of the last tick at which `is_unsteady` was set.
     unsteady_at: Moment,
     /// The peer that kept spiking at the last tick, if only one did. Heartbeats report it.
     spiking_peer: Option<ServerId>,
-    /// The peers that enough servers report.
+    /// The peers that at least `REPORTS` servers report to keep spiking.
     known_spiking_peers: BTreeSet<ServerId>,
 }
 
@@ -148,19 +151,21 @@ impl Peers {
         }
     }
 
-    /// Works out which peers keep spiking. One grant is enough to keep a lease, so all of a group
-    /// must agree, and a quiet link may take seconds to show a loss. So they share what they see.
+    /// Works out which peers keep spiking, from this server's own trips and its peers' reports. The
+    /// reports are needed because one other voter's grant is enough to keep a lease, so the whole
+    /// group must agree, and a link with little traffic may take seconds to show packet loss.
     pub fn judge_steadiness(&mut self, now: Moment) {
-        let mut spiking =
-            self.peers.iter().filter(|(_, peer)| peer.peer_latency.keeps_spiking(now));
+        let mut spiking = self.peers.iter().filter(|(_, peer)| peer.latency.keeps_spiking(now));
         let first = spiking.next();
         self.is_unsteady = spiking.next().is_some();
         if self.is_unsteady {
             self.unsteady_at = now;
         }
-        // When several servers recover together, one is the last to count as steady. It is no worse.
+        // A peer is reported only if it was still spiking when the cluster became steady, or has
+        // spiked since. When several servers recover together, one is the last to count as steady,
+        // but is no worse than the others.
         let stands_out =
-            |peer: &Peer| !self.is_unsteady && peer.peer_latency.has_spiked_since(self.unsteady_at);
+            |peer: &Peer| !self.is_unsteady && peer.latency.has_spiked_since(self.unsteady_at);
         self.spiking_peer = first.filter(|(_, peer)| stands_out(peer)).map(|(&server, _)| server);
 
         let mut reports = BTreeMap::<ServerId, usize>::new();
@@ -185,7 +190,8 @@ impl Peers {
         self.heartbeats_due.extend(self.peers.keys());
     }
 
-    /// Records what this server makes of a peer's disk. News of that is sent at once.
+    /// Records this server's verdict on a peer's disk. A changed verdict is sent to the peer at
+    /// once.
     pub fn set_verdict(&mut self, server: ServerId, verdict: DiskVerdict) {
         if self.peers.entry(server).or_default().verdict.replace(verdict) != Some(verdict) {
             self.heartbeats_due.insert(server);
@@ -212,7 +218,7 @@ impl Peers {
         if let Some(echo) =
             heartbeat.echo.filter(|echo| peer.shares_group && echo.sent.boot_id == now.boot_id)
         {
-            peer.peer_latency.record(echo.sent.at, echo.held, heartbeat.disk_wait, now.at);
+            peer.latency.record(echo.sent.at, echo.held, heartbeat.disk_wait, now.at);
         }
         peer.heard_at = now.at;
         let unchanged = peer.live_heartbeat().map(|last| &last.roles)
@@ -229,7 +235,8 @@ impl Peers {
         }
     }
 
-    /// Sets what this server does for its groups. Everyone soon hears of a change.
+    /// Sets the groups that this server leads and holds leases for, and schedules heartbeats to
+    /// tell every peer of a change.
     pub fn set_roles(&mut self, roles: Roles) {
         if roles != self.roles {
             self.roles = roles;
@@ -296,7 +303,8 @@ impl Peers {
         })
     }
 
-    /// The servers that a group is better off without, given how long this one's disk is taking.
+    /// The voters and read replicas of a group that are too slow to wait for. `disk_wait` is how
+    /// long this server's own log has been waiting for its disk.
     pub fn slow_in(
         &self,
         membership: &Membership,
@@ -307,7 +315,7 @@ impl Peers {
             self.peers
                 .get(&server)
                 .filter(|peer| peer.live_heartbeat().is_some())
-                .map(|peer| &peer.peer_latency)
+                .map(|peer| &peer.latency)
         };
         let peak = |voter: MemberId| match voter.server == self.me {
             true => peer_latency::undue(disk_wait),
@@ -319,11 +327,11 @@ impl Peers {
             is_up && !self.known_spiking_peers.contains(&voter.server)
         };
         let has_steady_majority = !self.is_unsteady && membership.majority_value(is_steady);
-        // A server that is down stays slow. Otherwise each stall long enough to make it look down
-        // would end with a new lease for it.
+        // A slow server still counts as slow while it is down. Otherwise each stall that is long
+        // enough to make it look down would end with a new lease for it.
         let is_slow = |server: &_| {
             let lags =
-                |peer: &Peer| peer.peer_latency.is_slow_beside(of_majority, self.is_unsteady, now);
+                |peer: &Peer| peer.latency.is_slow_beside(of_majority, self.is_unsteady, now);
             has_steady_majority && self.known_spiking_peers.contains(server)
                 || self.peers.get(server).is_some_and(lags)
         };
@@ -331,12 +339,14 @@ impl Peers {
         holders.map(|holder| holder.server).filter(is_slow).collect()
     }
 
-    /// Servers outside a group that can be witnesses for its members. They differ by group.
+    /// Servers outside a group that can be witnesses for its members. The choice varies by group,
+    /// to spread the work.
     pub fn outside_witnesses(&self, group: GroupId, membership: &Membership) -> Vec<ServerId> {
         let first = ServerId(group.0 % (self.peers.len() as u32 + 1));
         let peers = self.peers.range(first..).chain(self.peers.range(..first));
         let is_fit = |peer: &Peer| {
-            peer.live_heartbeat().is_some_and(|b| peer_latency::undue(b.disk_wait).is_zero())
+            peer.live_heartbeat()
+                .is_some_and(|heartbeat| peer_latency::undue(heartbeat.disk_wait).is_zero())
         };
         let outside = peers.filter(|&(&id, peer)| is_fit(peer) && membership.on(id).is_none());
         outside.map(|(&server, _)| server).take(OUTSIDE_WITNESSES).collect()

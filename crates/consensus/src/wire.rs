@@ -14,10 +14,11 @@ use crate::membership::{GroupMember, MemberId};
 use crate::output::Snapshot;
 use crate::witness::{BootId, Claim, DiskVerdict, Incarnation};
 
-/// No real index or term comes near this, and arithmetic below it cannot overflow.
+/// The limit on an index or a term from the network or the disk. No real one comes near it, and
+/// arithmetic below it cannot overflow.
 pub(crate) const MAX_COUNTER: u64 = 1 << 60;
 
-/// All that one server has to say to another at one moment.
+/// Everything that one server sends to another at one moment, for all of their groups.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Packet {
     pub(crate) claim: Claim,
@@ -29,7 +30,7 @@ pub struct Packet {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ServerHeartbeat {
     pub sent: Stamp,
-    /// The next comes within this many ticks.
+    /// The sender's next heartbeat comes within this many ticks.
     pub period_ticks: u8,
     /// Absent unless the sender has lately heard from the addressee.
     pub echo: Option<Echo>,
@@ -42,17 +43,19 @@ pub(crate) struct ServerHeartbeat {
     pub payload: Bytes,
 }
 
-/// When the addressee sent its latest heartbeat, and how long ago that arrived.
+/// When the addressee sent its latest heartbeat, and how long the sender has held that heartbeat
+/// since it arrived.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Echo {
     pub sent: Stamp,
     pub held: Duration,
 }
 
-/// What a server does for its groups, in order of group.
+/// The groups that a server leads, and those for which it holds a lease. Both lists are sorted by
+/// group.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Roles {
-    /// With the term.
+    /// The groups that it leads, each with the term.
     pub leads: Vec<(GroupId, u64)>,
     pub leases: Vec<GroupId>,
 }
@@ -70,20 +73,22 @@ pub(crate) struct GroupEnvelope {
 pub(crate) enum GroupMessage {
     Raft(RaftMessage),
     Heartbeat(GroupHeartbeat),
-    /// Apply up to here, and report at once.
+    /// Asks the addressee to apply the log up to this entry, and to report at once.
     Settle(Commit),
     Report(LeaseReport),
     /// This boot of the sender will never answer again.
     Release(BootId),
-    /// The sender's log is synced up to this index. Make a durable note of its claim, and say so.
+    /// Asks the addressee to save the sender's [`Claim`] durably, and to reply `Witnessed` with
+    /// this index, up to which the sender's log is synced.
     Witness(u64),
     /// The same request to an outside witness, with the claims of the sender's followers.
     WitnessFromOutside(u64, Vec<(ServerId, Claim)>),
     Witnessed(u64),
     Offer(Box<Snapshot>),
-    /// The addressee has not been created yet.
+    /// A reply: the member that was addressed has not been created on its server yet.
     Absent,
-    /// The addressee will never run again. Its server is now in this incarnation.
+    /// A reply: the member that was addressed will never run again. Its server is now in this
+    /// incarnation.
     Lost(Incarnation),
     /// The addressee has been removed from the group.
     Expelled,
@@ -91,14 +96,16 @@ pub(crate) enum GroupMessage {
     Settled(u64),
 }
 
-/// A committed entry. Any log that holds it is committed up to there, whoever says so.
+/// The index and term of a committed entry. Any log that holds this entry is committed up to it,
+/// whether or not the sender is the leader.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Commit {
     pub index: u64,
     pub term: u64,
 }
 
-/// Raft's heartbeat, its answer, and a renewal of leases both ways, in one.
+/// One message that serves as Raft's heartbeat or heartbeat response, and that renews leases in
+/// both directions.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct GroupHeartbeat {
     /// The incarnation of the server that the addressee belongs to, if the sender knows.
@@ -113,10 +120,11 @@ pub(crate) struct GroupHeartbeat {
     pub report: LeaseReport,
 }
 
-/// How the sender of a heartbeat stands to its addressee.
+/// The Raft role of a heartbeat's sender. It is `Follower` only if the addressee is its leader.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum SenderRole {
-    /// With the index of the first entry of its term.
+    /// The sender leads. This has its latest committed entry, and the index of its term's first
+    /// entry.
     Leader(Commit, u64),
     Follower,
     Neither,
@@ -135,11 +143,12 @@ impl GroupEnvelope {
     }
 }
 
-/// A log entry, whose index follows from its place. A new leader's first entry is empty.
+/// A log entry. Its index is not stored, but follows from its position. A new leader's first entry
+/// is empty.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct LogEntry {
     pub term: u64,
-    /// The data is the group's next membership, and not the host's.
+    /// The data is the group's next membership, and not an entry for the host to apply.
     pub is_membership: bool,
     pub data: Bytes,
 }
@@ -164,7 +173,7 @@ pub(crate) struct RaftMessage {
     term: u64,
     index: u64,
     log_term: u64,
-    /// Of the entry at `index`, if the sender still has that.
+    /// The checksum of the entry at `index`, if the sender still has that entry.
     pub checksum: Option<u32>,
     commit: u64,
     commit_term: u64,
@@ -203,8 +212,8 @@ impl RaftMessage {
         }
     }
 
-    /// `None` if no sound peer could have sent it to a replica whose log ends at `last_index`.
-    /// Raft would panic on some of those.
+    /// Converts to Raft's message. Returns `None` if no correct peer could have sent this to a
+    /// replica whose log ends at `last_index`, since Raft would panic on some such messages.
     pub fn into_raft(self, from: MemberId, last_index: u64) -> Option<Message> {
         let msg_type = *KINDS.get(usize::from(self.kind))?;
         let plausible = match msg_type {

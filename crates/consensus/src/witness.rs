@@ -1,10 +1,10 @@
 //! Noticing a server that has come back with an old disk.
 //!
-//! Every packet says how far its sender's log is synced, and every receiver remembers that, on its
-//! own disk too. A server that starts from less has forgotten promises: its peers ignore it and
-//! tell it so, and it begins a new [`Incarnation`] with no replicas. A restarted server takes no
-//! part in its groups until its peers have had the chance to say so. journal/old-disks.md has the
-//! limits.
+//! Every packet says how far its sender's log is synced, and every receiver saves that on its own
+//! disk. A server that restarts with a shorter log has lost votes or acknowledgements that others
+//! rely on. Its peers ignore it and tell it so, and it begins a new [`Incarnation`] with no
+//! replicas. A restarted server takes no part in its groups until its peers have had the chance to
+//! object. journal/old-disks.md describes the cases that this cannot catch.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,10 +15,12 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::config::OUTAGE_WAIT_TICKS;
 
-/// Disks from earlier incarnations than these belong to members that were replaced long ago.
+/// How many incarnations of each peer are remembered. Disks from earlier ones belong to members
+/// that were replaced long ago.
 const INCARNATIONS_REMEMBERED: usize = 8;
 
-/// A span of one server's unbroken memory. It begins with an empty disk, or one found to be old.
+/// Identifies a period in which a server has lost none of its durable state. A new incarnation
+/// begins with an empty disk, or with one that is found to be old.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -59,9 +61,9 @@ pub(crate) struct Witness {
 }
 
 impl Witness {
-    /// Judges a claim, and remembers it if it is sound.
+    /// Checks whether a claim shows an old disk, and remembers the claim if it does not.
     ///
-    /// A delayed packet from an earlier boot is judged old too. That verdict harms nobody, since it
+    /// A delayed packet from an earlier boot is judged old too. That verdict is harmless, since it
     /// names a boot that has ended.
     pub fn judge(&mut self, server: ServerId, claim: Claim) -> DiskVerdict {
         let incarnations = self.claims.entry(server).or_default();
@@ -117,10 +119,13 @@ pub struct RequiredWitnesses {
 
 /// A restarted server's wait to hear that its disk is not old.
 ///
-/// It ends when every known peer has vouched for the disk. Waiting for ever would let one dead
-/// server keep a restarted majority down, so it also ends a while after the first has: a long
-/// while, if most of the cluster has not. But there is no time-out for the witnesses that the host
-/// requires, nor for those of a directory that is known to be a copy, which is likely to be old.
+/// The wait ends when every known peer has vouched for the disk. Waiting for ever would let one
+/// dead server keep a restarted majority down, so the wait also times out, counting from the first
+/// peer's reply. The time-out is much longer if most of the cluster is silent.
+///
+/// There is no time-out for the witnesses that the host requires. Nor is there for the servers that
+/// share a group with this one, if its data directory is known to be a copy, since a copy is likely
+/// to be old.
 #[derive(Debug)]
 pub(crate) struct Probation {
     /// If the directory is a copy, the servers that share a group with it.
@@ -136,7 +141,7 @@ impl Probation {
         Self { partners_of_copy, required, vouched, waited_ticks: 0 }
     }
 
-    /// The witnesses that it cannot do without, and has yet to hear.
+    /// The witnesses that must vouch for the disk, with no time-out, and have not yet done so.
     pub fn awaited(&self) -> impl Iterator<Item = ServerId> {
         let needed = self.partners_of_copy.union(&self.required.servers).copied();
         needed.filter(|witness| !self.vouched.contains(witness))
@@ -151,7 +156,8 @@ impl Probation {
         self.vouched.insert(witness);
     }
 
-    /// A server that knows of no peer waits too, since its disk may be from before it had any.
+    /// Counts a tick towards the time-out, once any peer has vouched or if the server is `alone`. A
+    /// server with no known peers waits too, since its disk may date from before it had any.
     pub fn tick(&mut self, alone: bool) {
         if alone || !self.vouched.is_empty() {
             self.waited_ticks = self.waited_ticks.saturating_add(1);

@@ -16,7 +16,8 @@ pub type Samples = BTreeMap<String, Vec<u8>>;
 impl Store {
     pub(crate) fn read_samples(&self, name: &str) -> Samples {
         parse(&self.read(name, "hex")).unwrap_or_else(|| {
-            // An update replaces a file that a merge has left in pieces.
+            // A malformed file, such as one with merge conflicts, is accepted only by an update of
+            // formats that are not released, which replaces it.
             assert!(self.is_updating && !self.is_released, "tests/golden/{name}.hex is malformed");
             Samples::new()
         })

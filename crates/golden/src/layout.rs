@@ -9,7 +9,7 @@ use trellis_types::format::FormatVersion;
 
 use crate::{GUIDE, Store};
 
-/// The parts of a format, in order. No word of one has spaces.
+/// The fields and variants of a format, in order. No position, kind or name contains a space.
 #[derive(Clone, Default)]
 pub struct FieldLayout(Vec<Part>);
 
@@ -40,7 +40,8 @@ impl FieldLayout {
         format!("format {version}\n") + &self.0.iter().map(line).collect::<String>()
     }
 
-    /// Also returns the newest format version at the time of writing.
+    /// Parses a `.layout` file. Also returns the format version that was newest when the file was
+    /// written.
     fn parse(text: &str) -> Option<(Self, FormatVersion)> {
         let mut lines = text.lines();
         let version = lines.next()?.strip_prefix("format ")?.parse().ok()?;
@@ -51,7 +52,8 @@ impl FieldLayout {
         Some((layout, FormatVersion(version)))
     }
 
-    /// Checks that this has every part of `released`, in its place and perhaps under a new name.
+    /// Checks that this layout has every part of `released`, at the same position and of the same
+    /// kind. A part may have been renamed.
     fn check_extends(&self, released: &Self) -> Result<(), String> {
         let by_position: BTreeMap<_, _> = self.0.iter().map(|p| (&p.position, &p.kind)).collect();
         let by_name: BTreeMap<_, _> = self.0.iter().map(|p| (&p.name, &p.position)).collect();

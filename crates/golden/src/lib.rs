@@ -23,7 +23,8 @@ pub fn check<T: Format>() {
     let name = T::NAME.replace(' ', "-");
     let store = Store::from_environment();
     let kept = store.read_samples(&name);
-    // Samples from older versions are no longer made, but must mean what they always did.
+    // Released samples are no longer generated if they are of an older version, but each must still
+    // decode and encode to the same bytes.
     for (label, bytes) in kept.iter().filter(|_| store.is_released) {
         let again = format::decode::<T>(bytes).map(|value| format::encode(&value));
         assert_eq!(again.as_ref(), Ok(bytes), "sample {label} of {name} has changed; {GUIDE}");
@@ -98,7 +99,8 @@ impl Store {
         std::fs::read_to_string(self.dir.join(format!("{name}.{extension}"))).unwrap_or_default()
     }
 
-    /// Succeeds if the file holds `wanted`, or may be made to.
+    /// Succeeds if the file holds `wanted`. During an update, it writes `wanted` to the file
+    /// instead.
     fn expect(&self, name: &str, extension: &str, wanted: &str) -> Result<(), String> {
         let kept = self.read(name, extension);
         if kept == wanted {

@@ -1,5 +1,5 @@
-//! Makes sample values of any serde type, by acting as a deserializer that invents what it is asked
-//! for, and notes what that was.
+//! Makes sample values of any serde type. It acts as a deserializer that makes up each value that
+//! it is asked for, and records the kind and name of each.
 //!
 //! A part of a value has a *position*: the indexes of the fields and variants that lead to it. Each
 //! number is a hash of its position, each option is present, and each list has one item. So a
@@ -42,7 +42,8 @@ fn dotted(steps: &[impl ToString]) -> String {
 
 #[derive(Default)]
 struct Tracer {
-    /// The position of the variant that this sample is for. Enums off that path take their first.
+    /// The position of the variant that this sample is for. Every enum that is not on the path to
+    /// it takes its first variant.
     target: Position,
     position: Position,
     names: Vec<String>,
@@ -50,7 +51,7 @@ struct Tracer {
     types: Vec<&'static str>,
     /// The kind and the name at each position that any sample has reached.
     parts: BTreeMap<Position, (&'static str, String)>,
-    /// Variants that this sample has passed over.
+    /// The variants that this sample did not take, each of which needs a sample of its own.
     other_variants: Vec<Position>,
 }
 
@@ -72,7 +73,8 @@ impl Tracer {
         result
     }
 
-    /// Runs the visitor `V` of a struct or an enum, whose type stands for that of its value.
+    /// Runs the visitor `V` of a struct or an enum. The visitor's type name identifies the value's
+    /// type, so that recursion can be detected.
     fn within<V, T>(&mut self, run: impl FnOnce(&mut Self) -> T) -> T {
         self.types.push(std::any::type_name::<V>());
         let result = run(self);
@@ -80,7 +82,8 @@ impl Tracer {
         result
     }
 
-    /// Inside a type that contains itself, options are absent and lists are empty, so that it ends.
+    /// Whether the position is inside a type that contains itself. There options are absent and
+    /// lists are empty, so that the sample is finite.
     fn is_recursing(&self) -> bool {
         BTreeSet::from_iter(&self.types).len() < self.types.len()
     }
@@ -266,7 +269,7 @@ impl<'de> de::VariantAccess<'de> for &mut Tracer {
 /// The fields of a struct or a tuple, the item of a list, or the key and the value of a map.
 struct Parts<'a> {
     tracer: &'a mut Tracer,
-    /// A part with no name here goes by its index.
+    /// The names of the parts. A part with no name here is named by its index.
     names: &'static [&'static str],
     next: usize,
     count: usize,

@@ -1,7 +1,7 @@
 //! Measures what checkpoints write, and how long they take to load, as one replica is churned:
 //! `checkpoint_costs <empty directory> <vertices>`.
 //!
-//! Edges are random, among near cells. There is one delete for two inserts, as in the main job.
+//! Edges are random, among near cells. There is one delete for two inserts.
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;

@@ -2,7 +2,8 @@
 
 use xxhash_rust::xxh3::xxh3_64;
 
-/// Which of `shares` equal shares `id` falls in: a position in a collection's partitions.
+/// Divides all ids into `shares` equal shares, and returns the one that `id` falls in. The result
+/// is an index into the collection's partitions.
 ///
 /// It is Lamping and Veach's jump hash, so when shares are added an id moves only to a new one.
 pub fn directory_share(id: u64, shares: usize) -> usize {

@@ -23,7 +23,8 @@ pub enum Error {
     /// A blob is missing, unreadable or not what its name says. A peer's copy can replace it.
     #[error("blob {blob} is damaged: {reason}")]
     BadBlob { blob: BlobId, reason: String },
-    /// The checksums hold, so a peer's copy would be no better. Another build may have written it.
+    /// The file cannot be decoded although its checksums match, so a peer's copy would be no
+    /// better. Another build may have written it.
     #[error(transparent)]
     Unreadable(#[from] Unreadable),
     /// Any other failure. After a write or a sync, the file's contents are unknown.

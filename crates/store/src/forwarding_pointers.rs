@@ -1,11 +1,12 @@
-//! Where a replica's overwritten ids have lately gone.
+//! Records the new addresses of ids that were recently overwritten or moved out of a replica.
 //!
-//! A search can pass an id's new place just before an overwrite and its old place just after, or
-//! fail to come upon the new vertex at all. So the old place keeps a *forwarding pointer* for a
-//! second, and the search follows that. Forwarding pointers are in RAM alone, and only say where to
-//! look: they never make a hit.
+//! A search can pass an id's new address just before an overwrite and its old address just after,
+//! or never reach the new vertex at all. So the old vertex's replica keeps a *forwarding pointer*
+//! for a second, and the search follows that. Forwarding pointers are kept only in RAM. They only
+//! say where to look, and never put an id in the results themselves.
 //!
-//! Every search of the partition looks through them, so their codes are kept apart, side by side.
+//! Every search of the partition scans the pointers, so their codes are stored in one contiguous
+//! array.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -16,23 +17,26 @@ use trellis_types::timing::despite_drift;
 use trellis_types::{Address, Moment};
 use trellis_vector::{Scorer, Scoring, code_bytes, encode};
 
-/// A second, by any server's clock.
+/// How long a pointer is kept: at least a second by any server's clock.
 const KEPT_FOR: Duration = despite_drift(Duration::from_secs(1));
-/// Room for the points of 4 MiB of vectors, even if those are stored as f16.
+/// The most RAM that a replica's pointers may take. It has room for the f32 points of 4 MiB of
+/// vectors, even if those vectors are stored as f16.
 const MAX_BYTES: usize = 8 << 20;
-/// A forwarding pointer is passed over only if its code puts it this many standard deviations out
-/// of range.
+/// A search skips a pointer only if the score from its code is worse than the search's bound by
+/// this many standard deviations.
 const SIGMAS: f32 = 8.0;
 
 #[derive(Clone, Debug)]
 pub struct ForwardingPointer {
     pub id: u64,
     pub version: u64,
-    /// The new vector's point, by which a search tells whether it matters. A vector that has only
-    /// moved has none, since it matters only to a search that is already following the id.
+    /// The new vector's point, from which a search tells whether the id could be among its results.
+    /// It is `None` if the vector has only moved, since the pointer then matters only to a search
+    /// that is already following the id.
     pub point: Option<Box<[f32]>>,
     pub to: Address,
-    /// A replica of that address has the new vertex if its [`last_drop`](crate::Index) is this late.
+    /// An index in the log of the partition of `to`. A replica there has the new vertex if its
+    /// [`last_drop`](crate::Index) is at least this.
     pub there_by: u64,
 }
 
@@ -42,7 +46,8 @@ impl ForwardingPointer {
     }
 }
 
-/// Mostly empty, and searches can tell so without taking a lock.
+/// One replica's forwarding pointers. There are usually none, and searches can tell so without
+/// taking a lock.
 pub struct ForwardingPointers {
     kept: RwLock<Kept>,
     has_any: AtomicBool,
@@ -52,10 +57,11 @@ pub struct ForwardingPointers {
 
 #[derive(Default)]
 struct Kept {
-    /// Oldest first, each with a moment that is no earlier than its old vertex's drop.
-    forwarding_pointers: VecDeque<(Moment, ForwardingPointer)>,
-    /// It ends with one code for each forwarding pointer. Before those are the codes of some
-    /// forgotten ones.
+    /// The pointers, oldest first, each with a time that is no earlier than the drop of its old
+    /// vertex.
+    pointers: VecDeque<(Moment, ForwardingPointer)>,
+    /// The pointers' codes, in the same order. They may be preceded by codes of expired pointers,
+    /// which are removed in bulk.
     codes: Vec<u8>,
     bytes: usize,
 }
@@ -65,27 +71,26 @@ impl ForwardingPointers {
         Self { kept: RwLock::default(), has_any: AtomicBool::new(false), origin: vec![0.0; dim] }
     }
 
-    /// To be called before the old vertex is dropped. The forwarding pointer stays new until it is
-    /// dated.
-    pub fn leave(&self, forwarding_pointer: ForwardingPointer) {
+    /// Adds a pointer. Call this before the old vertex is dropped. The pointer does not begin to
+    /// age until [`date`](Self::date) gives it a time.
+    pub fn leave(&self, pointer: ForwardingPointer) {
         let mut code = vec![0; self.code_bytes()];
-        forwarding_pointer.point.iter().for_each(|point| encode(point, &self.origin, &mut code));
+        pointer.point.iter().for_each(|point| encode(point, &self.origin, &mut code));
         let mut kept = self.kept.write();
         kept.codes.extend(code);
-        kept.bytes += forwarding_pointer.bytes();
-        kept.forwarding_pointers.push_back((Moment::NEVER, forwarding_pointer));
+        kept.bytes += pointer.bytes();
+        kept.pointers.push_back((Moment::NEVER, pointer));
         self.forget_while(&mut kept, |_, bytes| bytes > MAX_BYTES);
     }
 
-    /// Dates the new forwarding pointers, and forgets the old. `now` must have been read since the
-    /// last drop.
+    /// Gives new pointers the time `now`, and removes expired ones. `now` must have been read after
+    /// the last vertex was dropped.
     pub fn date(&self, now: Moment) {
         if self.is_empty() {
             return;
         }
         let mut kept = self.kept.write();
-        let undated =
-            kept.forwarding_pointers.iter_mut().rev().take_while(|(at, _)| *at == Moment::NEVER);
+        let undated = kept.pointers.iter_mut().rev().take_while(|(at, _)| *at == Moment::NEVER);
         undated.for_each(|(at, _)| *at = now);
         self.forget_while(&mut kept, |at, _| at + KEPT_FOR < now);
     }
@@ -94,14 +99,9 @@ impl ForwardingPointers {
         !self.has_any.load(Ordering::SeqCst)
     }
 
-    /// Shows `visit` every forwarding pointer, oldest first.
+    /// Calls `visit` with every pointer, oldest first.
     pub fn for_each(&self, visit: impl FnMut(&ForwardingPointer)) {
-        self.kept
-            .read()
-            .forwarding_pointers
-            .iter()
-            .map(|(_, forwarding_pointer)| forwarding_pointer)
-            .for_each(visit);
+        self.kept.read().pointers.iter().map(|(_, pointer)| pointer).for_each(visit);
     }
 
     /// A scorer of `query` for [`Self::for_each_near`], on any replica of the collection.
@@ -109,7 +109,7 @@ impl ForwardingPointers {
         Scorer::new(scoring, query, &self.origin)
     }
 
-    /// Shows `visit` every forwarding pointer that may have been left in the last `span`, and whose
+    /// Calls `visit` with every pointer that may have been added in the last `span`, and whose
     /// score may be `bound` or better.
     pub fn for_each_near(
         &self,
@@ -118,14 +118,14 @@ impl ForwardingPointers {
         now: Moment,
         mut visit: impl FnMut(&ForwardingPointer),
     ) {
-        let Kept { forwarding_pointers, codes, .. } = &*self.kept.read();
-        let first = forwarding_pointers.partition_point(|(at, _)| now - *at > span);
-        let codes = &codes[codes.len() - (forwarding_pointers.len() - first) * self.code_bytes()..];
+        let Kept { pointers, codes, .. } = &*self.kept.read();
+        let first = pointers.partition_point(|(at, _)| now - *at > span);
+        let codes = &codes[codes.len() - (pointers.len() - first) * self.code_bytes()..];
         let mut scores = Vec::new();
         scorer.scan(codes, self.code_bytes(), &mut scores);
         for (position, (code, score)) in codes.chunks(self.code_bytes()).zip(scores).enumerate() {
             if score - SIGMAS * scorer.sigma(code, score) <= bound {
-                visit(&forwarding_pointers[first + position].1);
+                visit(&pointers[first + position].1);
             }
         }
     }
@@ -134,18 +134,17 @@ impl ForwardingPointers {
         code_bytes(self.origin.len())
     }
 
-    /// `is_due` is given the oldest forwarding pointer's date, and the size of all.
+    /// Removes the oldest pointer for as long as `is_due`, which is given that pointer's time and
+    /// the total size of all pointers.
     fn forget_while(&self, kept: &mut Kept, is_due: impl Fn(Moment, usize) -> bool) {
-        let Kept { forwarding_pointers, codes, bytes } = kept;
-        while let Some((_, oldest)) =
-            forwarding_pointers.pop_front_if(|(at, _)| is_due(*at, *bytes))
-        {
+        let Kept { pointers, codes, bytes } = kept;
+        while let Some((_, oldest)) = pointers.pop_front_if(|(at, _)| is_due(*at, *bytes)) {
             *bytes -= oldest.bytes();
         }
-        let needed = forwarding_pointers.len() * self.code_bytes();
+        let needed = pointers.len() * self.code_bytes();
         if codes.len() > 2 * needed {
             *codes = codes.split_off(codes.len() - needed);
         }
-        self.has_any.store(!forwarding_pointers.is_empty(), Ordering::SeqCst);
+        self.has_any.store(!pointers.is_empty(), Ordering::SeqCst);
     }
 }

@@ -3,14 +3,17 @@
 //! Waiting for other threads takes a clock, which the state machines must not read. So their host
 //! supplies the gate, as it does the disk.
 
-/// Only the thread that writes the replicas may call these.
+/// Keeps graph walks out of a server's replicas while they change. Only the thread that writes the
+/// replicas may call these methods.
 pub trait Gate: std::fmt::Debug + Send + Sync {
-    /// Returns once there is no walk, and keeps them out until [`open`](Self::open) or the next call.
+    /// Waits until no walk is running, and keeps new ones out until [`open`](Self::open). A later
+    /// call to `close` may also let waiting walks run for a while before it returns.
     fn close(&self);
 
     fn open(&self);
 
-    /// Opens the gate for a moment's work that changes nothing, unless it is too hard to close.
+    /// Opens the gate before a short piece of work that changes no replica, unless closing it has
+    /// lately been slow.
     fn ease(&self);
 }
 

@@ -12,12 +12,13 @@ use trellis_types::{Address, Moment, Schema};
 use crate::checkpoint::SavedLayers;
 use crate::{ForwardingPointers, Gate, Located, NoGate, Records};
 
-/// A clone is cheap, and is not affected by later changes.
+/// One replica's graph and records. A clone is cheap, and is not affected by later changes.
 #[derive(Clone)]
 pub struct Index {
     pub graph: Graph,
     pub records: Records,
-    /// Vectors may have left these cells for their homes in this generation, and in no later one.
+    /// The newest generation for which vectors may have moved out of this replica to their new home
+    /// cells.
     pub generation: u32,
     /// No vertex has been dropped after this index of the partition's log.
     pub last_drop: u64,
@@ -43,7 +44,7 @@ impl Index {
         slab.state(index).is_live().then(|| self.records.locate(slab.place(index)))?
     }
 
-    /// All RAM but cached blocks. It visits every slab.
+    /// The RAM that the index uses, without its cached blocks. This visits every slab.
     pub fn memory_bytes(&self) -> usize {
         self.graph.memory_bytes() + self.journal_bytes() + self.records.memory_bytes()
     }
@@ -53,13 +54,13 @@ impl Index {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Provisional {
     pub version: u64,
-    /// Of the new vector's point.
+    /// The fingerprint of the new vector's point.
     pub fingerprint: u16,
     /// The vertex of the old vector.
     pub replaces: Address,
 }
 
-/// Search threads read the index. Only the control thread writes it, and only briefly.
+/// An [`Index`] that the search threads read. Only the control thread writes it, and only briefly.
 pub struct SharedIndex {
     index: RwLock<Index>,
     gate: Arc<dyn Gate>,
@@ -67,14 +68,15 @@ pub struct SharedIndex {
     settled: AtomicU64,
     leads: AtomicBool,
     turns: AtomicU32,
-    /// By id. It is mostly empty, and searches can tell so without taking a lock.
+    /// The provisional vertices, by id. There are usually none, and `has_provisional` lets searches
+    /// tell so without taking a lock.
     provisional: RwLock<BTreeMap<u64, Provisional>>,
     has_provisional: AtomicBool,
     pub forwarding_pointers: ForwardingPointers,
 }
 
 impl SharedIndex {
-    /// It starts with no lease.
+    /// Shares an index, which starts with no lease.
     pub fn new(index: Index) -> Self {
         Self {
             forwarding_pointers: ForwardingPointers::new(index.graph.dim()),
@@ -94,24 +96,28 @@ impl SharedIndex {
         Self { gate, ..self }
     }
 
-    /// A thread that already holds a guard of this index must not take another.
+    /// Locks the index for reading. A thread that already holds a guard of this index must not take
+    /// another.
     pub fn read(&self) -> RwLockReadGuard<'_, Index> {
         self.index.read()
     }
 
-    /// Closes the gate, and leaves it to the caller to open it after the last change.
+    /// Closes the gate and locks the index for writing. The caller must open the gate after its
+    /// last change.
     pub fn write(&self) -> RwLockWriteGuard<'_, Index> {
         self.gate.close();
         self.index.write()
     }
 
-    /// For the thread that writes, before anything slow that walks need not wait for.
+    /// Lets walks in again, as [`Gate::ease`] does. The writing thread calls this before slow work
+    /// that walks need not wait for.
     pub fn open_gate(&self) {
         self.gate.ease();
     }
 
-    /// Marks an id's vertex before it is inserted, or with `None` confirms it. A confirmed vertex
-    /// stays so, and a search may therefore ask at any time after it has seen one.
+    /// Marks an id's new vertex as provisional, before it is inserted, or confirms it with `None`.
+    /// A confirmed vertex never becomes provisional again, so a search may check the mark at any
+    /// time after it has seen the vertex.
     pub fn set_provisional(&self, id: u64, mark: Option<Provisional>) {
         let mut marks = self.provisional.write();
         match mark {
@@ -129,8 +135,8 @@ impl SharedIndex {
         self.provisional.read().get(&id).copied().filter(|mark| mark.version == version)
     }
 
-    /// No replica will ever again answer a search without the log up to here. The leader finds
-    /// out first.
+    /// The log index that is known here to have settled: no replica will ever again answer a search
+    /// without having applied it. The leader learns of this before the other replicas do.
     pub fn settled(&self) -> u64 {
         self.settled.load(Ordering::SeqCst)
     }
@@ -139,7 +145,8 @@ impl SharedIndex {
         self.settled.fetch_max(index, Ordering::SeqCst);
     }
 
-    /// Whether this replica leads its partition. Searches wait there for an index to settle.
+    /// Whether this replica leads its partition. A search that needs an index to settle waits at
+    /// the leader.
     pub fn leads(&self) -> bool {
         self.leads.load(Ordering::Relaxed)
     }
@@ -148,7 +155,8 @@ impl SharedIndex {
         self.leads.store(leads, Ordering::Relaxed);
     }
 
-    /// Notes that a baton has come to this server for the sake of this replica.
+    /// Counts a baton that has come to this server for this replica. The counts measure how hot the
+    /// partition is.
     pub fn count_turn(&self) {
         self.turns.fetch_add(1, Ordering::Relaxed);
     }
@@ -157,8 +165,9 @@ impl SharedIndex {
         self.turns.swap(0, Ordering::Relaxed)
     }
 
-    /// Until this moment, every write that is acknowledged anywhere has been applied here first.
-    /// Check it before reading the index, against a time that is no earlier than the request.
+    /// The end of the read lease. Until then, every write that is acknowledged anywhere has been
+    /// applied here first. Check it before reading the index, against a time that is no earlier
+    /// than the request.
     pub fn lease_until(&self) -> Moment {
         Moment::from_nanos(self.lease_until_nanos.load(Ordering::SeqCst))
     }

@@ -1,10 +1,10 @@
 //! What a server keeps on disk, and how it gets it back.
 //!
 //! Only the [`Log`] is ever written in place. Everything else is an immutable [`Blob`], and a
-//! replica's checkpoint is a [`Manifest`] that lists some. An [`Index`] is what a replica keeps in
+//! replica's checkpoint is a [`Manifest`] that lists blobs. An [`Index`] is what a replica keeps in
 //! RAM: its graph, and the [`Records`] that say where each full vector lies. Searches fetch those
-//! through the [`BlockCache`] and a [`Reader`]. All of it stands on the [`Disk`] trait, so that a
-//! simulator can cut the power.
+//! through the [`BlockCache`] and a [`Reader`]. All of this is built on the [`Disk`] trait, so that
+//! a simulator can cut the power.
 
 mod blob;
 mod cache;

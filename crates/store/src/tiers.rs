@@ -1,14 +1,18 @@
 //! When the small files that checkpoints leave are merged: layers of the graph, and segments.
 //!
-//! No read looks at more than one of them, so there can be many. They are merged only when the result
-//! is much larger than any of them, and so a byte is rewritten just two or three times.
+//! A record is read from just one file, so having many files does not slow searches. They are
+//! merged only when the result is much larger than any of them, and so a byte is rewritten just two
+//! or three times.
 
-/// How many times larger than its largest source a merged file is.
+/// Files are merged when the result would be at least this many times as large as the largest of
+/// them.
 const MIN_GROWTH: f64 = 6.5;
-/// Sizes that are very uneven may never allow that. Of this many files, those that come nearest are merged.
+/// With this many files, the merge with the best growth is made even if it falls short of
+/// `MIN_GROWTH`, which files of very uneven sizes may never reach.
 const MAX_FILES: usize = 32;
 
-/// How many of the files with these sizes to merge with a new one. It is the first so many.
+/// How many existing files to merge with a new file of `new_size`. They are taken from the front of
+/// `sizes`.
 pub(crate) fn how_many_to_merge(new_size: u64, sizes: &[u64]) -> usize {
     let (mut total, mut largest) = (new_size, new_size);
     let (mut due, mut best) = (0, (0.0, 0));

@@ -1,4 +1,4 @@
-//! Every live vertex leads to its own record, whatever checkpoints do meanwhile.
+//! Checks that every live vertex points to its own record, whatever checkpoints do meanwhile.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -66,7 +66,8 @@ impl Replica {
         }
     }
 
-    /// Gives a cell one slab with a free slot, and then perhaps none.
+    /// Leaves a cell with one slab that has only a free slot, or with no slab if it `releases` the
+    /// cell.
     fn use_cell_briefly(&mut self, releases: bool) {
         let (graph, cell) = (&mut self.shared.write().graph, CellId(1000));
         let address = graph.insert(cell, &vec![0.0; self.schema.dim], 0);

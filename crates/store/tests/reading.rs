@@ -109,7 +109,8 @@ fn every_request_is_answered_once_and_those_for_one_block_share_a_read() {
     }
 }
 
-/// No sanitizer sees what the kernel writes, so this puts buffers where the reader's own just were.
+/// Sanitizers cannot see the kernel's writes. So this test allocates zeroed buffers in the memory
+/// that the reader has just freed, and checks that they stay zero.
 #[test]
 fn a_reader_that_is_dropped_with_reads_in_flight_leaves_the_kernel_no_freed_buffer_to_fill() {
     let (_directory, handles) = segment();

@@ -1,4 +1,4 @@
-//! Identifiers. None of them but a slot is ever given out twice.
+//! Identifiers. None of them is ever reused, except for the slot in an [`Address`].
 
 use std::fmt;
 

@@ -1,4 +1,4 @@
-//! The words that every part of Trellis shares: identifiers, time and time-outs, a collection's
+//! The types that every part of Trellis shares: identifiers, time and time-outs, a collection's
 //! settings, and the encoding of files and messages.
 
 pub mod format;

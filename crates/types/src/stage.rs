@@ -1,4 +1,4 @@
-//! How far a collection has got in changing from one division into cells to the next.
+//! How far a collection has got in changing from one generation to the next.
 
 use serde::{Deserialize, Serialize};
 
@@ -13,12 +13,13 @@ pub struct Stage {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Phase {
-    /// Servers load the new router and found the new partitions. Nothing uses either yet.
+    /// Servers load the new router and create the new partitions. Nothing uses either yet.
     Preparing,
-    /// Partitions learn of the new cells, and from then on make searches look in both homes.
+    /// Partitions learn of the new cells, and from then on make searches look in both the query's
+    /// former home cell and its new one.
     Announced,
-    /// Writes go to the new homes, and those on their way to the former ones finish. Directories
-    /// hand the new partitions their shares of the ids.
+    /// New writes go to the new home cells, and writes that are already on their way to the former
+    /// ones finish. The directories hand over to the new partitions their shares of the ids.
     Switched,
     /// Partitions move the vectors whose homes have changed.
     Moving,
@@ -43,12 +44,12 @@ impl Stage {
         self.phase == Phase::Stable
     }
 
-    /// The newest generation in whose homes searches look.
+    /// The newest generation whose router searches use to find a query's home cell.
     pub fn searched_generation(self) -> u32 {
         self.generation - u32::from(self.phase < Phase::Announced)
     }
 
-    /// The generation in whose homes writes put their vectors.
+    /// The generation whose router writes use to find a vector's home cell.
     pub fn written_generation(self) -> u32 {
         self.generation - u32::from(self.phase < Phase::Switched)
     }

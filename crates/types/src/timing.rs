@@ -1,6 +1,6 @@
 //! The cluster's timing. The periods and time-outs that depend on each other are all derived here,
-//! from the tick, the lease and the clocks' drift. What safety and the promises need of them is
-//! asserted at the end, so a change that breaks one does not compile.
+//! from the tick, the lease and the clocks' drift. The relations between them that safety and the
+//! guarantees depend on are asserted at the end, so a change that breaks one does not compile.
 //!
 //! Consensus counts every time-out but the lease in ticks that the server really ran. A server that
 //! was stalled therefore reads its waiting packets before it concludes that anyone is dead.
@@ -33,12 +33,13 @@ pub const DISTANT_HEARTBEAT_TICKS: u32 = LEASE_TICKS / 2;
 pub const LEASE: Duration = ticks(LEASE_TICKS);
 /// How long the grantor honours a grant, from the moment that it was asked.
 pub const GRANT: Duration = despite_drift(LEASE);
-/// A demoted member stays on as a learner until its grants have lapsed. Writes wait for it until
-/// then, and would stall if it stopped getting them.
+/// A demoted member stays on as a learner for this long, until its grants have lapsed. Writes wait
+/// for it until then, and would stall if it stopped receiving entries.
 pub const LINGER_TICKS: u32 = (GRANT.as_millis() / TICK.as_millis()) as u32 + 3;
 
-/// A server that has been silent for this long is taken for dead, by its followers, by its peers and
-/// by a restarted server that waits for it as a witness. A shorter stall costs nobody a lease.
+/// A server that has been silent for this long is taken for dead, by its followers, by its peers
+/// and by a restarted server that waits for it as a witness. No lease lapses during a shorter
+/// stall.
 pub const SILENCE_TICKS: u32 = LEASE_TICKS - 2;
 /// A leader steps down when it has not heard from a majority for longer than this.
 pub const QUORUM_SILENCE_TICKS: u32 = SILENCE_TICKS - 1;
@@ -47,8 +48,8 @@ pub const QUORUM_SILENCE_TICKS: u32 = SILENCE_TICKS - 1;
 pub const LAG_TICKS: u32 = SILENCE_TICKS / 2;
 /// Voters stand for election one after another, this far apart, so that votes seldom split.
 pub const TURN_TICKS: u32 = 2;
-/// Servers that are up but have elected nobody in this long are no majority. One of them may have
-/// lost its disk, and with it its vote.
+/// If a group's servers are up but have elected no leader in this long, they are taken to lack a
+/// majority. One of them may have lost its disk, and with it its vote.
 pub const LONGEST_ELECTION: Duration = ticks(2 * LEASE_TICKS);
 
 /// How long a server waits for a lookup in the metadata, which may have to elect a leader twice.
@@ -57,7 +58,8 @@ pub const LOOKUP_TIMEOUT: Duration = LONGEST_ELECTION.saturating_mul(2);
 pub const REQUEST_TIMEOUT: Duration = LOOKUP_TIMEOUT.saturating_add(LEASE);
 /// How long a server tries to make a change to the metadata.
 pub const CHANGE_TIMEOUT: Duration = LONGEST_ELECTION.saturating_mul(4);
-/// How long a client waits for a read, and for any other call but a write or a check.
+/// How long a client waits for a read (`READ_TIMEOUT`), and for any other call except a write or a
+/// check (`CALL_TIMEOUT`).
 pub const READ_TIMEOUT: Duration = LOOKUP_TIMEOUT.saturating_mul(2);
 pub const CALL_TIMEOUT: Duration = CHANGE_TIMEOUT.saturating_mul(5);
 
@@ -79,6 +81,6 @@ const _: () = {
     // Writes resume within the grace period, whether a server is dead or slow.
     assert!(is_shorter(ticks(LAG_TICKS).saturating_add(GRANT), GRACE));
     assert!(!is_shorter(GRACE, LONGEST_ELECTION));
-    // A server's own error reaches a client before that gives up.
+    // A server times out before its client does, so that the client gets the server's error.
     assert!(is_shorter(REQUEST_TIMEOUT, READ_TIMEOUT) && is_shorter(CHANGE_TIMEOUT, CALL_TIMEOUT));
 };

@@ -1,5 +1,5 @@
-//! Metadata voters of different builds apply the same commands, so what each does is part of the
-//! format.
+//! Pins the effect of each metadata command. Metadata voters of different builds apply the same
+//! commands, so those effects are part of the format.
 
 use trellis_cluster::{Generation, MetadataCommand};
 use trellis_types::format::FormatVersion;

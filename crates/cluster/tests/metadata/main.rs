@@ -1,4 +1,4 @@
-//! Commands and plans, on a registry with no Raft under it.
+//! Tests of the metadata commands and the planner, on a registry with no Raft under it.
 
 mod golden;
 mod moves;

@@ -1,4 +1,4 @@
-//! Sharing replicas out again as servers join and are drained.
+//! Rebalancing replicas as servers join and are drained.
 
 use trellis_cluster::balance;
 

@@ -1,4 +1,5 @@
-//! No change of placement lets the loss of one zone cost a partition a majority that it had.
+//! Checks that a partition that could survive the loss of a zone still can after any change of
+//! placement.
 
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -58,7 +59,7 @@ impl Cluster {
         let sharers = balance::sharers(self.metadata(), self).filter(|all| all.len() >= 3);
         match event {
             Event::Join(zone) => self.admit(&zone),
-            // A refusal is as good an outcome as any.
+            // The command may be rejected, which is a valid outcome here.
             Event::Drain(server) => drop(self.apply(MetadataCommand::Drain(*server.get(&servers)))),
             Event::AddReadReplica(partition, server) => {
                 let _ = self.apply(MetadataCommand::AddReadReplica(
@@ -130,7 +131,8 @@ proptest! {
                 cluster.apply(MetadataCommand::RetireReadReplica(id, read_replica)).unwrap();
             }
         }
-        // In two zones, a repair may have left a drain with no way on. `status` then asks for servers.
+        // With only two zones, a repair may have left a drain with no allowed move. `trellis
+        // status` then asks the operator to add servers, so the test adds some.
         let staying = Vec::from_iter(cluster.metadata().staying_servers());
         if has_a_death && !cluster.metadata().can_keep_spread_on(&staying) {
             cluster.admit("abc");

@@ -1,5 +1,6 @@
-//! Checkpoints, which let the log and its tail be cut short, and snapshots, which are checkpoints
-//! offered to a member that the tail no longer reaches.
+//! Checkpoints and snapshots. A checkpoint lets the log on disk be truncated. A snapshot is a
+//! checkpoint that is offered to a member that needs entries older than the leader's tail, which is
+//! the part of the log that it keeps in RAM.
 
 use std::collections::VecDeque;
 
@@ -15,20 +16,23 @@ use crate::output::{Checkpoint, Mark, Output, Snapshot};
 use crate::wire::GroupMessage;
 use crate::witness::BootId;
 
-/// The share of the leader's tail that is kept regardless, for whoever leads next.
+/// A replica keeps `tail_bytes` divided by this even if no member needs those entries, in case one
+/// turns out to need them after a change of leader.
 const SPARE_TAIL_DIVISOR: u64 = 16;
-/// How many times longer the tail may grow for a member that is running and catching up. If the
-/// tail moves on while it fetches a snapshot, it has to fetch another, and may never be done.
+/// How many times `tail_bytes` the tail may grow to for a member that is running and catching up.
+/// If the tail were trimmed past the snapshot that the member is fetching, the member would have to
+/// fetch another, and might never catch up.
 const CATCH_UP_TAIL_FACTOR: u64 = 8;
 
-/// What a restart would begin from.
+/// The latest checkpoint, from which a restart would begin.
 pub(super) struct SavedCheckpoint {
     checkpoint: Checkpoint,
     /// The group's `applied_bytes` at the checkpoint.
     applied_bytes: u64,
     /// The oldest batch that may hold an entry after the checkpoint.
     pub needs_batch: Option<u64>,
-    /// The indexes of checkpoints that are on their way to the disk, each with its batch.
+    /// The index of each checkpoint whose log record is not synced yet, and the batch that holds
+    /// the record.
     unsynced: VecDeque<(u64, u64)>,
 }
 
@@ -60,7 +64,7 @@ impl Group {
         let Snapshot { group, to, checkpoint } = snapshot;
         let durable = with_empty_log(to.id, checkpoint, (0, 0));
         let mut group = Self::new(group, durable, boot_id, tail_bytes);
-        group.asleep_until = Some(group.save_checkpoint(effects));
+        group.paused_until_batch = Some(group.save_checkpoint(effects));
         group.expect_first_leader();
         group
     }
@@ -81,7 +85,8 @@ impl Group {
         self.applied_bytes - self.saved.applied_bytes
     }
 
-    /// Logs all that is durable about this replica but its entries, and returns the batch.
+    /// Logs this replica's checkpoint and hard state, which is all of its durable state except its
+    /// entries. Returns the batch that holds them.
     pub fn restate(&self, effects: &mut Effects) -> u64 {
         let checkpoint = self.checkpoint().clone();
         effects.log.push(LogRecord::Base { group: self.id, member: self.me, checkpoint });
@@ -137,7 +142,8 @@ impl Group {
                 }
             }
         } else {
-            // Should this replica lead next, it can then do without a snapshot for the others.
+            // A follower keeps the entries that other members have yet to apply, so that it need
+            // not send them a snapshot if it becomes the leader.
             on_every_disk =
                 self.others().map(|id| self.leases.applied_by(id)).fold(applied, u64::min);
         }
@@ -147,26 +153,30 @@ impl Group {
         tail.trim(applied, self.tail_bytes * CATCH_UP_TAIL_FACTOR);
     }
 
-    /// Offers a snapshot to each member that needs one, and asks for a checkpoint if that, or
-    /// the length of the log, calls for it.
+    /// Offers a snapshot to each member that needs one. Asks the host for a checkpoint if the last
+    /// is too old to offer, or if the log has grown too long.
     pub fn tend_checkpoint(&mut self, effects: &mut Effects) {
         let overdue = self.needs_batch().is_some_and(|batch| effects.log.is_overdue(batch));
-        let stranded: Vec<_> = self.others().filter(|&id| self.is_stranded(id)).collect();
+        let needing_snapshot: Vec<_> =
+            self.others().filter(|&id| self.needs_snapshot(id)).collect();
         // The tail must still reach back to the snapshot when the member has fetched it.
         let reachable = self.checkpoint().index + 1 >= self.node.raft.raft_log.first_index();
         let recent = reachable && self.bytes_since_checkpoint() < self.tail_bytes / 2;
-        let is_awaited = !stranded.is_empty() && !recent;
+        let is_awaited = !needing_snapshot.is_empty() && !recent;
         if (overdue || is_awaited) && self.applied() > self.checkpoint().index {
             effects.emit(Output::CheckpointWanted { group: self.id, is_awaited });
         }
-        for to in stranded.into_iter().filter(|_| reachable).flat_map(|id| self.membership.get(id))
+        for to in needing_snapshot
+            .into_iter()
+            .filter(|_| reachable)
+            .flat_map(|id| self.membership.get(id))
         {
             let snapshot = Snapshot { group: self.id, to, checkpoint: self.checkpoint().clone() };
             self.send(to.id, GroupMessage::Offer(Box::new(snapshot)), effects);
         }
     }
 
-    fn is_stranded(&self, id: MemberId) -> bool {
+    fn needs_snapshot(&self, id: MemberId) -> bool {
         let Some(leadership) = &self.leadership else { return false };
         let raft = &self.node.raft;
         let beyond_tail = |peer: &raft::Progress| peer.next_idx < raft.raft_log.first_index();
@@ -174,15 +184,16 @@ impl Group {
             || leadership.is_responsive(id) && raft.prs().get(id.to_raft()).is_some_and(beyond_tail)
     }
 
-    /// Whether a checkpoint holds something that this replica's log does not. If the log has it
-    /// all, it must be kept: the entries that follow may have been acknowledged.
+    /// Whether this replica must install a checkpoint, because its log lacks the checkpoint's last
+    /// entry. If the log has that entry, this only commits up to it. The log must then be kept,
+    /// since the replica may have acknowledged later entries.
     fn needs(&mut self, checkpoint: &Checkpoint) -> bool {
         if self.node.raft.state == StateRole::Leader {
             return false;
         }
         let log = &mut self.node.raft.raft_log;
         log.maybe_commit(checkpoint.index, checkpoint.term);
-        self.stirred = true;
+        self.needs_advance = true;
         log.committed < checkpoint.index
     }
 
@@ -197,8 +208,9 @@ impl Group {
         }
     }
 
-    /// Restarts Raft from a snapshot. A checkpoint is committed whoever sent it and however long
-    /// ago, so terms do not come into it. Grants, given and held, carry over.
+    /// Restarts Raft from a snapshot. No term is checked, because a checkpoint holds only committed
+    /// entries, whoever sent it and however long ago. The grants that this replica has given and
+    /// holds stay valid.
     pub fn install(&mut self, checkpoint: Checkpoint, effects: &mut Effects) -> bool {
         if self.is_halted || !self.needs(&checkpoint) {
             return false;
@@ -214,7 +226,7 @@ impl Group {
         self.unsynced.clear();
         self.held.clear();
         effects.log.push(LogRecord::Cleared { group: self.id });
-        self.asleep_until = Some(self.save_checkpoint(effects));
+        self.paused_until_batch = Some(self.save_checkpoint(effects));
         true
     }
 }

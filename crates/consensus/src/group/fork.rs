@@ -1,9 +1,10 @@
-//! What a replica does when more has been lost than its group can bear.
+//! Detecting a forked history, and reviving a group that has lost a majority of its disks.
 //!
 //! An old disk that nobody recognised in time can make a majority that lacks committed entries, and
 //! that goes on to commit others. The group then has two histories, each of which may hold saved
-//! writes. A replica that finds this out falls silent and keeps its own, for an operator to choose.
-//! Once the other disks have been emptied, the one that is left can be told to **revive** the group.
+//! writes. A replica that finds this out stops taking part and keeps its own log, so that an
+//! operator can choose between them. Once the other disks have been emptied, the remaining replica
+//! can be told to **revive** the group.
 
 use raft::eraftpb::{Entry, Message};
 use trellis_types::Moment;
@@ -16,13 +17,14 @@ use crate::output::Output;
 use crate::witness::Incarnation;
 
 impl Group {
-    /// Whether an append shows that its leader's log is not of this replica's history. `previous`
-    /// is the checksum of the entry that it follows.
+    /// Whether an append shows that the leader's log and this replica's have different histories.
+    /// `previous` is the checksum of the entry just before the appended ones.
     pub(super) fn is_contradicted_by(&self, append: &Message, previous: Option<u32>) -> bool {
         let log = &self.node.raft.raft_log;
         let tail = self.node.store();
         let (committed, committed_term) = log.commit_info();
-        // A disk that has forgotten its vote can give one term two leaders, so terms do not tell all.
+        // Checksums are compared as well as terms, because an old disk that has lost its vote can
+        // give one term two leaders.
         let differs = |index, term, checksum: &dyn Fn() -> Option<u32>| {
             let has_other_term = log.term(index).is_ok_and(|own| own != 0 && own != term);
             let undoes_a_commit = index <= committed && (has_other_term || term > committed_term);
@@ -35,8 +37,10 @@ impl Group {
                 || append.entries.iter().any(entry_differs))
     }
 
-    /// Takes no more part in this boot. Even its grants would vouch for the wrong history.
-    pub(super) fn secede(&mut self, leader: MemberId, effects: &mut Effects) {
+    /// Marks the replica as forked, so that it takes no part in the group until its server
+    /// restarts. It gives no grants either, since those would let others answer from a conflicting
+    /// history.
+    pub(super) fn mark_forked(&mut self, leader: MemberId, effects: &mut Effects) {
         tracing::error!(
             group = %self.id,
             leader = %leader.server,
@@ -49,20 +53,22 @@ impl Group {
         self.node.raft.become_follower(self.node.raft.term, raft::INVALID_ID);
     }
 
-    /// Notes a member that will never run again, if that is because its server has a new
-    /// incarnation.
+    /// Records that `member` has lost its disk, if its server now has another incarnation than the
+    /// one in the membership.
     pub(super) fn note_lost(&mut self, member: MemberId, incarnation: Incarnation) {
-        if self.membership.get(member).is_some_and(|seated| seated.incarnation != incarnation) {
+        if self.membership.get(member).is_some_and(|known| known.incarnation != incarnation) {
             self.wiped.insert(member);
         }
     }
 
-    /// Becomes the only voter, if all the others have lost their disks. None of those can ever be
-    /// part of a majority again, so no other leader is possible. But whatever they had committed
-    /// without this replica is given up. The first change that it makes as leader saves the rest.
+    /// Makes this replica the only voter, if all the other voters have lost their disks. None of
+    /// them can ever be part of a majority again, so no other leader is possible. But whatever they
+    /// had committed without this replica is lost. The new membership is not a log entry, and is
+    /// first replicated with the next change of membership that this replica makes as leader.
     pub fn revive(&mut self, effects: &mut Effects) {
         let others: Vec<_> = self.membership.voters().filter(|&id| id != self.me).collect();
-        // A replica that missed its own removal knows only the members of long ago.
+        // Every voter must be in the host's placement. Otherwise this may be a replica that missed
+        // its own removal, and whose membership is long out of date.
         let is_wanted =
             |id: MemberId| self.desired.as_ref().is_some_and(|d| d.contains(&id.server));
         if others.is_empty()

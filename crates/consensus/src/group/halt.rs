@@ -1,6 +1,6 @@
 //! What a replica does when it cannot decode a committed entry or its own checkpoint.
 //!
-//! Skipping the entry would leave it with another state than replicas that can decode it. So it
+//! Skipping the entry would leave it in a different state from replicas that can decode it. So it
 //! **halts**: until its server restarts it holds no lease, does not vote, and reports nothing as
 //! applied. To its group that is the same as a crash. Its log and its checkpoint are kept, for a
 //! build that can read them.
@@ -34,7 +34,7 @@ impl Group {
             envelopes.retain(|envelope| envelope.group != id);
         }
         self.held.clear();
-        self.debts = Default::default();
+        self.owed = Default::default();
 
         self.release_lease(effects);
         self.node.raft.become_follower(self.node.raft.term, raft::INVALID_ID);

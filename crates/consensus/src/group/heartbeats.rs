@@ -1,4 +1,5 @@
-//! A group's clockwork: the heartbeats that its members exchange, and elections when they stop.
+//! A group's timers: the heartbeats that its members exchange, and the elections that follow when
+//! the leader's heartbeats stop.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -22,29 +23,32 @@ const INITIAL_LEADER_WAIT_TICKS: u32 = 30;
 /// How long a candidate that has had no answer waits before it stands again.
 const RETRY_TICKS: u32 = 3;
 
-/// Grants are asked only of members that were heard this recently. A replica that can speak but
-/// not hear would otherwise hold up writes with grants that never reach it.
+/// A replica asks for grants only from members that it has heard within this many ticks. Otherwise
+/// a replica that can send but not receive would hold up writes with grants that never reach it.
 const ASKING_TICKS: u32 = 3;
 
-/// A slow leader is ignored for this long after a candidate has come forward. A word from it would
-/// make the candidate a follower again, and an entry would put a voter ahead of the candidate.
-const REVOLT_TICKS: u32 = 2;
+/// How long a slow leader's messages are ignored once an election to replace it has begun. A
+/// heartbeat from it would turn the candidate back into a follower, and an entry from it would put
+/// a voter's log ahead of the candidate's.
+const IGNORE_LEADER_TICKS: u32 = 2;
 
 #[derive(Default)]
 pub(super) struct Timers {
     /// For each member that was heard lately, how many more ticks it will be asked for grants.
     asking: BTreeMap<MemberId, u32>,
     leader_silent_ticks: u32,
-    /// A voter with no leader stands for election this long after its turn has come.
+    /// The ticks left until this voter's election time-out. After that it waits for its turn, and
+    /// then stands.
     campaign_in_ticks: u32,
-    /// How long it has been waiting for its turn.
+    /// The ticks since the election time-out, which this voter has spent waiting for its turn.
     turn_ticks: u32,
-    revolt_ticks: u32,
+    ignore_leader_ticks: u32,
     last_leader: u64,
     last_vote: (u64, u64),
     pub heartbeat_due: bool,
-    /// What this replica had applied at the leader's latest heartbeats. With no leader it stands
-    /// still, so nobody is found to lag for missing entries that nobody is sending.
+    /// This replica's applied index at each of the leader's latest heartbeats, oldest first. A
+    /// member that is behind the oldest is lagging. The list does not advance while there is no
+    /// leader, so no member counts as lagging for want of entries that nobody is sending.
     applied_at_heartbeats: VecDeque<u64>,
 }
 
@@ -57,7 +61,7 @@ impl Group {
         if self.has_slow_leader() && !had_slow_leader {
             self.campaign_in(1);
         }
-        self.timers.revolt_ticks = self.timers.revolt_ticks.saturating_sub(1);
+        self.timers.ignore_leader_ticks = self.timers.ignore_leader_ticks.saturating_sub(1);
         self.leases.expire(now);
         self.timers.asking.retain(|_, ticks| {
             *ticks -= 1;
@@ -72,7 +76,8 @@ impl Group {
             let timers = &mut self.timers;
             timers.leader_silent_ticks = timers.leader_silent_ticks.saturating_add(1);
             if timers.leader_silent_ticks >= SILENCE_TICKS {
-                // Having a leader is what makes Raft turn candidates away.
+                // Raft rejects vote requests while it has a leader, so the silent leader is
+                // cleared.
                 self.node.raft.leader_id = raft::INVALID_ID;
             }
             match timers.campaign_in_ticks.checked_sub(1) {
@@ -110,37 +115,42 @@ impl Group {
         leader != raft::INVALID_ID && self.slow.contains(&MemberId::from_raft(leader).server)
     }
 
-    /// An election is beginning. Raft would turn candidates away for the sake of its leader.
-    pub(super) fn revolt_if_leader_is_slow(&mut self) {
+    /// Called when an election begins. If the leader is slow, this clears it, since Raft rejects
+    /// vote requests while it has a leader, and ignores its messages for a while.
+    pub(super) fn ignore_leader_if_slow(&mut self) {
         if self.has_slow_leader() {
             self.node.raft.leader_id = raft::INVALID_ID;
-            self.timers.revolt_ticks = REVOLT_TICKS;
+            self.timers.ignore_leader_ticks = IGNORE_LEADER_TICKS;
         }
     }
 
-    /// A candidate that another voter has turned down goes back to following at once.
+    /// Stops ignoring the slow leader, if a voter that is not itself slow has rejected this
+    /// replica's pre-vote.
     pub(super) fn hear_rejection(&mut self, voter: MemberId) {
         if !self.slow.contains(&voter.server) {
-            self.timers.revolt_ticks = 0;
+            self.timers.ignore_leader_ticks = 0;
         }
     }
 
-    pub(super) fn is_in_revolt_against(&self, member: MemberId) -> bool {
-        self.timers.revolt_ticks > 0 && self.slow.contains(&member.server)
+    pub(super) fn is_ignoring(&self, member: MemberId) -> bool {
+        self.timers.ignore_leader_ticks > 0 && self.slow.contains(&member.server)
     }
 
-    /// A slow leader is followed, but puts off no election. That is won only if a majority finds it
-    /// slow, so one bad link deposes nobody.
+    /// Notes a message from the leader, and restarts the election time-out unless the leader is
+    /// slow. The election that a slow leader thus causes succeeds only if a majority finds it slow,
+    /// so one bad link cannot depose a leader.
     pub(super) fn heard_leader(&mut self) {
         self.timers.leader_silent_ticks = 0;
         self.timers.last_leader = self.node.raft.leader_id;
         if !self.has_slow_leader() {
-            // One tick more than the silence, by when the other followers have given up too.
+            // The extra tick gives the other followers time to clear the silent leader too, so that
+            // they will accept a vote request.
             self.campaign_in(SILENCE_TICKS + 1);
         }
     }
 
-    /// For a replica that has just restarted, or been told that its leader leads no more.
+    /// Clears the leader and sets a short election time-out. This is for a replica that has just
+    /// restarted, or has learned that its leader no longer leads.
     pub(super) fn expect_leader_soon(&mut self) {
         self.node.raft.leader_id = raft::INVALID_ID;
         self.campaign_in(if self.membership.voters().eq([self.me]) { 0 } else { 2 });
@@ -150,8 +160,8 @@ impl Group {
         self.campaign_in(if self.is_initial_leader() { 0 } else { INITIAL_LEADER_WAIT_TICKS });
     }
 
-    /// A new group does not wait for a preferred leader that is down or slow. `incarnation_of`
-    /// knows the servers that are up.
+    /// Shortens a new group's wait for its preferred leader, if that server is down or slow.
+    /// `incarnation_of` returns a server's incarnation if the server is up.
     pub fn give_up_on_initial_leader(
         &mut self,
         incarnation_of: impl Fn(ServerId) -> Option<Incarnation>,
@@ -171,12 +181,14 @@ impl Group {
         self.me.serial == 1 && self.node.raft.term == 1
     }
 
-    /// Says whether the term or vote has changed, and if so gives that election time to finish.
+    /// Returns whether the term or the vote has changed. If so, it restarts the election time-out,
+    /// to give that election time to finish.
     pub(super) fn note_vote(&mut self) -> bool {
         let vote = (self.node.raft.term, self.node.raft.vote);
         let changed = std::mem::replace(&mut self.timers.last_vote, vote) != vote;
         if changed {
-            // Voters that disagree about their turns could otherwise split the vote for ever.
+            // Without jitter, voters that disagree about the order of their turns could split the
+            // vote for ever.
             let jitter = xxh3_64_with_seed(&vote.0.to_le_bytes(), self.boot_id.0) % 4;
             self.campaign_in(SILENCE_TICKS + 1 + jitter as u32);
         }
@@ -194,7 +206,8 @@ impl Group {
         }
     }
 
-    /// Raft insists that a new leader's log be synced, and a sole voter wins on the spot.
+    /// Whether this replica may stand for election. Its log must be synced, because Raft requires
+    /// that of a new leader, and a sole voter becomes leader as soon as it stands.
     pub(super) fn may_campaign(&self) -> bool {
         self.membership.is_voter(self.me) && self.node.raft.raft_log.persisted == self.last_index()
     }
@@ -203,12 +216,13 @@ impl Group {
         let due = self.timers.campaign_in_ticks == 0
             && self.node.raft.state != StateRole::Leader
             && self.timers.turn_ticks >= TURN_TICKS * self.turn();
-        if due && !self.may_back(self.log_end()) {
-            // Voters that were all held back would otherwise stand at once, and split the vote.
+        if due && !self.guard_allows(self.log_end()) {
+            // The vote guard forbids standing, so the wait for this voter's turn starts again.
+            // Otherwise voters whose guards ended together would stand at once, and split the vote.
             self.campaign_in(0);
         } else if due && self.may_campaign() {
             self.campaign_in(if self.is_initial_leader() { 1 } else { RETRY_TICKS });
-            self.revolt_if_leader_is_slow();
+            self.ignore_leader_if_slow();
             self.node.campaign().expect("standing for election cannot fail");
         }
     }
@@ -221,7 +235,7 @@ impl Group {
 
     pub fn heartbeat_soon(&mut self) {
         self.timers.heartbeat_due = true;
-        self.stirred = true;
+        self.needs_advance = true;
     }
 
     pub(super) fn heartbeat_if_due(&mut self, now: Moment, effects: &mut Effects) {
@@ -278,7 +292,7 @@ impl Group {
         };
         let raft = &self.node.raft;
         match heartbeat.sender_role {
-            SenderRole::Leader(..) if self.is_in_revolt_against(from) => {}
+            SenderRole::Leader(..) if self.is_ignoring(from) => {}
             SenderRole::Leader(commit, began) => {
                 self.step(message(MessageType::MsgHeartbeat));
                 self.learn_commit(commit);
@@ -316,7 +330,7 @@ impl Group {
         self.leases.handle_report(from, heartbeat.report);
     }
 
-    /// Stops answering for the rest of this boot, and tells the grantors.
+    /// Gives up the lease for the rest of this boot, and tells the grantors.
     pub fn release_lease(&mut self, effects: &mut Effects) {
         self.published_lease = Moment::ZERO;
         effects.emit(Output::Lease { group: self.id, until: Moment::ZERO });

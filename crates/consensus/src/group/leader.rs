@@ -1,4 +1,5 @@
-//! What only a leader does: take proposals and reads, and know when to stop.
+//! What only a leader does: accept proposals and reads, step down when it loses its majority, and
+//! transfer the leadership.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -28,7 +29,7 @@ pub(super) struct Leadership {
     term: u64,
     /// The index of the term's first entry.
     pub began: u64,
-    /// The host has been told.
+    /// Whether the host has been sent [`Output::Leading`] for this term.
     pub announced: bool,
     ticks: u32,
     /// The tick at which each follower was last heard.
@@ -38,7 +39,7 @@ pub(super) struct Leadership {
     /// Reads that a majority has confirmed, each with the index that must be applied first.
     reads: VecDeque<(u64, ReadId)>,
     transfer_ticks: u32,
-    /// Members that have yet to be created.
+    /// Members whose servers have yet to create their replicas, and so need a snapshot.
     pub absent: BTreeSet<MemberId>,
     /// Members that will never run again, with their server's present incarnation.
     pub lost: BTreeMap<MemberId, Incarnation>,
@@ -56,7 +57,7 @@ impl Leadership {
 }
 
 impl Group {
-    /// The term in which the host knows this replica to lead.
+    /// The term in which this replica leads, once the host has been told that it does.
     pub fn leading_term(&self) -> Option<u64> {
         let raft = &self.node.raft;
         let leadership = self.leadership.as_ref()?;
@@ -78,7 +79,8 @@ impl Group {
         self.propose_entry(LogEntry { term: 0, is_membership: false, data }, urgency)
     }
 
-    /// Only appends, so that all proposals up to the next `advance` share one message.
+    /// Appends an entry without sending it, so that all proposals up to the next `advance` share
+    /// one message.
     pub(super) fn propose_entry(
         &mut self,
         entry: LogEntry,
@@ -93,18 +95,18 @@ impl Group {
         if urgency == Urgency::Prompt {
             self.leadership_mut()?.settlement.prompt.push_back(index);
         }
-        self.stirred = true;
+        self.needs_advance = true;
         Ok(index)
     }
 
     pub fn read(&mut self) -> Result<ReadId, NotTaken> {
         self.check_open()?;
         self.leadership_mut()?.read_wanted = true;
-        self.stirred = true;
+        self.needs_advance = true;
         Ok(ReadId(self.next_read))
     }
 
-    /// Starts and ends terms as leader, as Raft has decided.
+    /// Creates or drops the [`Leadership`] to match Raft's current role and term.
     pub(super) fn track_leadership(&mut self, effects: &mut Effects) {
         let raft = &self.node.raft;
         let term = (raft.state == StateRole::Leader).then_some(raft.term);
@@ -115,7 +117,8 @@ impl Group {
         let mut next = term.map(|term| Leadership { term, began, ..Leadership::default() });
         if let Some(next) = &mut next {
             self.has_led = true;
-            // What it inherits may have clients waiting.
+            // Entries from earlier terms are settled promptly, since clients may be waiting for
+            // them.
             next.settlement.prompt.push_back(began);
         }
         if std::mem::replace(&mut self.leadership, next).is_some_and(|last| last.announced) {
@@ -129,7 +132,8 @@ impl Group {
     pub(super) fn replicate(&mut self) {
         let Some(leadership) = &mut self.leadership else { return };
         if std::mem::take(&mut leadership.read_wanted) {
-            // A context that came round again would let an old answer confirm a new read.
+            // The context includes the boot id, so that it never repeats. Otherwise a late answer
+            // from before a restart could confirm a new read.
             self.node.read_index([self.boot_id.0, self.next_read].map(u64::to_le_bytes).concat());
             self.next_read += 1;
         }
@@ -152,7 +156,8 @@ impl Group {
         }
     }
 
-    /// Tells the host and the followers what Raft's latest progress means for them.
+    /// Acts on Raft's latest progress as leader: announces the leadership, releases confirmed
+    /// reads, and settles entries.
     pub(super) fn lead(&mut self, effects: &mut Effects) {
         let (group, applied) = (self.id, self.applied());
         let Some(leadership) = &mut self.leadership else { return };
@@ -163,7 +168,8 @@ impl Group {
             leadership.announced = true;
             tracing::info!(%group, term = leadership.term, "leading");
             effects.emit(Output::Leading { group, term: leadership.term });
-            // Its predecessor's clients are waiting for the news.
+            // Send a heartbeat at once, so that the previous leader learns which of its proposals
+            // are void and can answer its clients.
             self.timers.heartbeat_due = true;
         }
         while let Some((_, read)) = leadership.reads.pop_front_if(|(index, _)| *index <= applied) {
@@ -172,8 +178,10 @@ impl Group {
         self.settle(effects);
     }
 
-    /// Once a later leader's first entry is committed, nothing of an earlier term can follow it.
-    /// A slow server would need several trips to learn that from the entries themselves.
+    /// Tells the host of a former leader that its proposals from index `began` on are void. `began`
+    /// is the index of the new leader's first entry, and once that is committed no entry of an
+    /// earlier term can follow it. Learning this from a heartbeat saves a slow server the several
+    /// round trips that replicating the entries would take.
     pub(super) fn hear_of_succession(
         &mut self,
         term: u64,
@@ -200,8 +208,8 @@ impl Group {
         }
     }
 
-    /// What a follower has applied is committed, and so matches this log. This is how the leader
-    /// learns that a snapshot has been installed.
+    /// Advances a follower's match index to what it has applied, which is committed and so matches
+    /// this log. This is how the leader learns that a snapshot has been installed.
     pub(super) fn match_applied(&mut self, from: MemberId, applied: u64) {
         if self.matched(from) < applied && applied <= self.node.raft.raft_log.committed {
             self.step(Message {
@@ -236,26 +244,27 @@ impl Group {
         }
     }
 
-    /// Passes the lead to the most advanced of the eligible voters that are fit to take it.
+    /// Transfers the leadership to the voter with the longest log, among those that are `eligible`,
+    /// responsive, not slow and not lagging.
     pub fn hand_over(&mut self, eligible: impl Fn(ServerId) -> bool) {
         let Some(leadership) = &self.leadership else { return };
         let fit = |&id: &MemberId| {
             let is_prompt = leadership.is_responsive(id) && !self.slow.contains(&id.server);
             eligible(id.server) && is_prompt && self.keeps_up(self.matched(id))
         };
-        // Raft would not let it stand with a change of membership unapplied, and proposals are
-        // refused until the transfer is abandoned.
+        // The successor must have applied the last change of membership. Otherwise Raft would not
+        // let it stand, and proposals would be refused until the transfer was abandoned.
         let may_stand =
             |&id: &MemberId| self.leases.applied_by(id) >= self.node.raft.pending_conf_index;
-        let heir = self
+        let successor = self
             .membership
             .new_voters()
             .filter(fit)
             .filter(may_stand)
             .max_by_key(|&id| self.matched(id));
-        if let (Some(heir), None) = (heir, self.node.raft.lead_transferee) {
-            self.node.transfer_leader(heir.to_raft());
-            self.stirred = true;
+        if let (Some(successor), None) = (successor, self.node.raft.lead_transferee) {
+            self.node.transfer_leader(successor.to_raft());
+            self.needs_advance = true;
             if let Some(leadership) = &mut self.leadership {
                 leadership.transfer_ticks = 0;
             }

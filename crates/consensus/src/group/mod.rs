@@ -24,7 +24,7 @@ use trellis_types::{Moment, ServerId};
 use self::checkpoints::SavedCheckpoint;
 use self::heartbeats::Timers;
 use self::leader::Leadership;
-use self::settle::{Announcements, Debts};
+use self::settle::{Announcements, OwedReplies};
 use self::tail::LogTail;
 use self::vote_guard::VoteGuard;
 use crate::GroupId;
@@ -36,7 +36,8 @@ use crate::output::{GroupStatus, Output, Removal, ReplicaStatus};
 use crate::wire::{Commit, GroupEnvelope, GroupMessage, RaftMessage};
 use crate::witness::BootId;
 
-/// Messages that wait for a stalled disk beyond this many are dropped, as the network might.
+/// The most messages that may wait for the log to sync. If the disk stalls, further ones are
+/// dropped, which is as safe as the network losing them.
 pub(crate) const MAX_HELD_MESSAGES: usize = 4096;
 
 pub(crate) struct Group {
@@ -44,13 +45,13 @@ pub(crate) struct Group {
     me: MemberId,
     boot_id: BootId,
     node: RawNode<LogTail>,
-    /// As of the last applied entry.
+    /// The membership as of the last applied entry.
     membership: Membership,
     /// The servers that the host wants as voters, if it has said.
     desired: Option<BTreeSet<ServerId>>,
-    /// The servers that it wants as read replicas, unless they are wanted as voters.
+    /// The servers that the host wants as read replicas, unless it wants them as voters.
     desired_read_replicas: BTreeSet<ServerId>,
-    /// The version of the placement that those two come from.
+    /// The version of the placement from which `desired` and `desired_read_replicas` come.
     desired_version: u64,
     /// The voters and read replicas that were much slower than a majority at the last tick.
     slow: Vec<ServerId>,
@@ -68,27 +69,30 @@ pub(crate) struct Group {
     /// The size of all entries applied in this boot.
     applied_bytes: u64,
     tail_bytes: u64,
-    /// The replica is deaf and mute until this batch, which holds its snapshot, is synced.
-    asleep_until: Option<u64>,
-    /// Batches on their way to the disk, each with the number of Raft's last `Ready` in it.
+    /// The batch that holds the replica's new snapshot. Until it is synced, the replica ignores all
+    /// messages and sends none.
+    paused_until_batch: Option<u64>,
+    /// The batches that are not synced yet, each with the number of the last Raft `Ready` that it
+    /// covers.
     unsynced: VecDeque<(u64, u64)>,
     /// The batch that holds the latest term and vote.
     vote_batch: Option<u64>,
-    /// Messages that may leave once their batch is synced.
+    /// Raft messages that are held back, each with the batch that must be synced before it is sent.
     held: VecDeque<(u64, Message)>,
-    debts: Debts,
-    /// The last index that the host was told to be settled, while this replica did not lead.
+    owed: OwedReplies,
+    /// The last index that was reported to the host in [`Output::SeenSettled`].
     seen_settled: u64,
     announcements: Announcements,
-    /// It has led, and has yet to hear how much of what it proposed still stands.
+    /// This replica has been leader in this boot, and has yet to learn from a successor which of
+    /// its proposals are void.
     has_led: bool,
     /// Members whose servers have begun new incarnations.
     wiped: BTreeSet<MemberId>,
     pub is_forked: bool,
     pub is_halted: bool,
     expelled: bool,
-    /// Something has happened since the last `advance`.
-    pub stirred: bool,
+    /// Something has happened since the last `advance`, so another is needed.
+    pub needs_advance: bool,
 }
 
 fn start_raft(durable: RecoveredGroup) -> RawNode<LogTail> {
@@ -135,11 +139,11 @@ impl Group {
             saved: SavedCheckpoint::new(&durable),
             applied_bytes: 0,
             tail_bytes,
-            asleep_until: None,
+            paused_until_batch: None,
             unsynced: VecDeque::new(),
             vote_batch: None,
             held: VecDeque::new(),
-            debts: Debts::default(),
+            owed: OwedReplies::default(),
             seen_settled: 0,
             announcements: Announcements::default(),
             has_led: false,
@@ -147,7 +151,7 @@ impl Group {
             is_forked: false,
             is_halted: false,
             expelled: false,
-            stirred: true,
+            needs_advance: true,
             node: start_raft(durable),
         }
     }
@@ -166,7 +170,7 @@ impl Group {
         group
     }
 
-    /// Tells the host that this replica is no more.
+    /// Tells the host that this replica has been removed.
     pub fn dissolve(self, why: Removal, effects: &mut Effects) {
         let group = self.id;
         effects.emit(Output::Lease { group, until: Moment::ZERO });
@@ -247,10 +251,10 @@ impl Group {
         now: Moment,
         effects: &mut Effects,
     ) {
-        if self.asleep_until.is_some() || self.is_forked || self.is_halted {
+        if self.paused_until_batch.is_some() || self.is_forked || self.is_halted {
             return;
         }
-        self.stirred = true;
+        self.needs_advance = true;
         match message {
             GroupMessage::Raft(message) => self.handle_raft(from, message, effects),
             GroupMessage::Heartbeat(heartbeat) => {
@@ -280,23 +284,21 @@ impl Group {
         let Some(message) = message.into_raft(from, self.last_index()) else { return };
         let is_append = message.msg_type == MessageType::MsgAppend;
         if is_append && self.is_contradicted_by(&message, checksum) {
-            return self.secede(from, effects);
+            return self.mark_forked(from, effects);
         }
         let refused = match message.msg_type {
-            MessageType::MsgAppend => {
-                effects.log.is_backlogged() || self.is_in_revolt_against(from)
-            }
-            MessageType::MsgHeartbeat => self.is_in_revolt_against(from),
+            MessageType::MsgAppend => effects.log.is_backlogged() || self.is_ignoring(from),
+            MessageType::MsgHeartbeat => self.is_ignoring(from),
             MessageType::MsgTimeoutNow => !self.may_campaign(),
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
-                !self.may_back((message.log_term, message.index))
+                !self.guard_allows((message.log_term, message.index))
             }
             _ => false,
         };
         match message.msg_type {
             MessageType::MsgAppendResponse => self.heard_follower(from, message.term),
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
-                self.revolt_if_leader_is_slow();
+                self.ignore_leader_if_slow();
             }
             MessageType::MsgRequestPreVoteResponse if message.reject => self.hear_rejection(from),
             _ => {}
@@ -317,7 +319,8 @@ impl Group {
     }
 
     fn learn_commit(&mut self, commit: Commit) {
-        // Raft gives the term of a missing entry as zero.
+        // Raft reports the term of a missing entry as zero, so a zero term would match an entry
+        // that this log lacks.
         if commit.term > 0 && self.node.raft.state == StateRole::Follower {
             self.node.raft.raft_log.maybe_commit(commit.index, commit.term);
         }
@@ -327,28 +330,29 @@ impl Group {
         let log = &effects.log;
         while let Some((_, ready)) = self.unsynced.pop_front_if(|(b, _)| log.is_synced(*b)) {
             self.node.on_persist_ready(ready);
-            self.stirred = true;
+            self.needs_advance = true;
         }
-        if self.asleep_until.take_if(|batch| log.is_synced(*batch)).is_some() {
+        if self.paused_until_batch.take_if(|batch| log.is_synced(*batch)).is_some() {
             self.heartbeat_soon();
         }
         while let Some((_, message)) = self.held.pop_front_if(|(b, _)| effects.log.is_synced(*b)) {
             self.send_raft(message, effects);
         }
-        self.testify_if_synced(effects);
+        self.send_synced_witness_replies(effects);
         self.announce_saved_checkpoints(effects);
-        self.stirred |= self.leadership.as_ref().is_some_and(|own| own.settlement.awaits_sync());
+        self.needs_advance |=
+            self.leadership.as_ref().is_some_and(|own| own.settlement.awaits_sync());
     }
 
-    /// Does all the work that has become possible. Until the server is `admitted`, that is only
-    /// to apply what its own log shows to be committed.
+    /// Does all the work that has become possible. Until the server is `admitted`, the replica only
+    /// applies the entries that its own log shows to be committed.
     pub fn advance(&mut self, admitted: bool, now: Moment, effects: &mut Effects) {
-        self.stirred = false;
+        self.needs_advance = false;
         if self.is_halted {
             return;
         }
         let admitted = admitted && !self.is_forked;
-        let awake = admitted && self.asleep_until.is_none();
+        let awake = admitted && self.paused_until_batch.is_none();
         if awake {
             self.campaign_if_due();
         }

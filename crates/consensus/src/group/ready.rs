@@ -1,5 +1,6 @@
 //! Carries out what Raft has made ready: entries to write, messages to send, and entries to apply.
-//! A message that vouches for anything waits until the log has synced that.
+//! A message that depends on durable state, such as a vote or an acknowledgement, is held until the
+//! log has synced that state.
 
 use raft::eraftpb::{self, Message, MessageType};
 
@@ -17,8 +18,8 @@ impl Group {
         let number = ready.number();
         let entries = ready.take_entries();
         if ready.must_sync() {
-            // The commit index goes with the entries. Without it a restart could find two
-            // membership changes in the log, and act on the membership before both.
+            // The commit index is saved with the entries. Without it, a restarted replica could
+            // find two membership changes in its log, and act on the membership from before both.
             let batch = effects.log.push(self.state_record());
             self.append(entries, effects);
             if self.note_vote() {
@@ -27,7 +28,8 @@ impl Group {
             self.unsynced.push_back((batch, number));
         }
 
-        // A leader sends its entries while it writes them, but nothing before its term is safe.
+        // A leader sends its entries in parallel with writing them, but sends nothing until its
+        // term and vote are synced.
         let after_vote = self.vote_batch.filter(|&batch| !effects.log.is_synced(batch));
         let after_all = self.unsynced.back().map(|&(batch, _)| batch);
         self.dispatch(ready.take_messages(), after_vote, effects);
@@ -58,8 +60,8 @@ impl Group {
 
     fn dispatch(&mut self, messages: Vec<Message>, after: Option<u64>, effects: &mut Effects) {
         for message in messages {
-            // Only reads need Raft's own answers to heartbeats. Group heartbeats stand in for the
-            // rest.
+            // Raft's own heartbeat responses are sent only to confirm a read. Otherwise the group's
+            // heartbeats replace them.
             if message.msg_type == MessageType::MsgHeartbeatResponse && message.context.is_empty() {
                 continue;
             }

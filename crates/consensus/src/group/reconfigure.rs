@@ -24,20 +24,21 @@ use crate::wire::LogEntry;
 use crate::witness::Incarnation;
 
 impl Group {
-    /// Proposes the next step, if this replica leads. `incarnation_of` knows the servers that are
-    /// up.
+    /// Proposes the next change of membership, if this replica leads. `incarnation_of` returns a
+    /// server's incarnation if the server is up.
     pub fn reconfigure(&mut self, incarnation_of: impl Fn(ServerId) -> Option<Incarnation>) {
         let Some(leadership) = self.leadership_free_to_change() else { return };
         if self.membership.is_joint() {
-            // A leader that left would have to step down, and writes would wait for an election.
+            // An outgoing leader transfers the leadership first. If it left the joint configuration
+            // itself it would have to step down, and writes would wait for an election.
             return match self.membership.is_outgoing(self.me) {
                 true => self.hand_over(|_| true),
                 false => self.propose_change(MembershipChange::LeaveJoint),
             };
         }
-        let seated = |id: &MemberId| !self.membership.is_read_replica(*id);
-        let seated = || self.membership.ids().filter(seated).map(|id| id.server).collect();
-        let wanted = self.desired.clone().unwrap_or_else(seated);
+        let is_placed = |id: &MemberId| !self.membership.is_read_replica(*id);
+        let current = || self.membership.ids().filter(is_placed).map(|id| id.server).collect();
+        let wanted = self.desired.clone().unwrap_or_else(current);
         let is_kept =
             |server| wanted.contains(&server) || self.desired_read_replicas.contains(&server);
         let newcomer = (wanted.iter().chain(&self.desired_read_replicas))
@@ -49,7 +50,7 @@ impl Group {
                 .map(|(server, incarnation)| MembershipChange::AddLearner(server, incarnation)))
             .or_else(|| self.promotion(leadership, &wanted))
             .or_else(|| self.replacement(leadership, &wanted))
-            .or_else(|| self.farewell(leadership, is_kept));
+            .or_else(|| self.removal(leadership, is_kept));
         if let Some(change) = change {
             self.propose_change(change);
         }
@@ -69,7 +70,8 @@ impl Group {
     /// `None` unless this replica leads, and the last change of membership has settled.
     fn leadership_free_to_change(&self) -> Option<&Leadership> {
         let leadership = self.leading_term().and(self.leadership.as_ref())?;
-        // Lease rule 6. A new leader's `pending_conf_index` covers all that it inherited.
+        // This is rule 6 of `lease`. A new leader's `pending_conf_index` is at the end of the log
+        // that it inherited, so it covers any change that an earlier leader proposed.
         (leadership.settlement.settled >= self.node.raft.pending_conf_index).then_some(leadership)
     }
 
@@ -91,7 +93,8 @@ impl Group {
         leadership.is_responsive(id) && self.keeps_up(self.leases.applied_by(id))
     }
 
-    /// Makes a learner a voter if the group has too few, or a read replica if it is wanted as one.
+    /// Makes a learner that has caught up a voter, if the group has too few voters, or else a read
+    /// replica, if the host wants it as one.
     fn promotion(
         &self,
         leadership: &Leadership,
@@ -106,8 +109,8 @@ impl Group {
             .or_else(|| ready().find(is_to_read).map(MembershipChange::License))
     }
 
-    /// Replaces all unwanted voters at once, when every wanted server is ready to vote. The group so
-    /// passes through no set of voters that the host did not choose.
+    /// Replaces all unwanted voters at once, when every wanted server is ready to vote. The group
+    /// therefore passes through no set of voters that the host did not choose.
     fn replacement(
         &self,
         leadership: &Leadership,
@@ -118,7 +121,8 @@ impl Group {
                 self.membership.is_voter(id) || self.has_caught_up(leadership, id)
             })
         };
-        // A new leader may not have heard of the placement that its predecessor moved the group to.
+        // The versions are compared because a new leader may have an older placement than the one
+        // that its predecessor moved the group to, and must not move the group back.
         let placement_version = self.desired_version;
         let is_due = placement_version >= self.membership.placement_version()
             && self.membership.voters().any(|id| !wanted.contains(&id.server))
@@ -133,8 +137,9 @@ impl Group {
             .filter(keeps_quorum)
     }
 
-    /// Sees out a read replica or a learner that is wanted in no role.
-    fn farewell(
+    /// The next step in removing a non-voter that the host no longer wants. A read replica is
+    /// demoted to a learner, and a learner is removed once its grants have lapsed.
+    fn removal(
         &self,
         leadership: &Leadership,
         kept: impl Fn(ServerId) -> bool,
@@ -185,14 +190,16 @@ impl Group {
         if let Some(leadership) = &mut self.leadership {
             leadership.ticks_since_change = 0;
         }
-        // After a restart, the members that could say again that this is committed may be gone.
+        // Save the commit index. After a restart, the members that could confirm again that this
+        // change is committed may be gone.
         effects.log.push(self.state_record());
         self.heartbeat_soon();
     }
 
-    /// Whether a member has just been added and waits for a snapshot. Were it left to the next
-    /// second's offer, most of a small replica's move would be spent waiting. The checkpoint that it
-    /// needs may first have to wait its turn.
+    /// Whether a member has just been added and is waiting for a snapshot. If so, the snapshot is
+    /// offered at every tick and not once a second, since that delay would be most of a small
+    /// replica's move. This lasts several seconds, because the checkpoint may be queued behind
+    /// others.
     pub fn has_fresh_learner(&self) -> bool {
         self.leadership.as_ref().is_some_and(|leadership| {
             !leadership.absent.is_empty()

@@ -1,10 +1,11 @@
-//! From committed to settled: the leader has its followers apply and report, and applies the
-//! rules of `lease` to their reports.
+//! Takes entries from committed to settled. The leader asks its followers to apply them and report
+//! back, and checks the reports against the rules of `lease`.
 //!
-//! An entry that some voter lacks would be lost if another's disk were then rolled back unnoticed.
-//! So it also waits for **witnesses**: the leader saves how far its followers' logs have got, and
-//! enough followers save how far the leader's has. So does an **outside witness**, a server outside
-//! the group, since the disk may come back while the only other one that has the entry is away.
+//! An entry that some voter lacks would be lost if another voter's disk were then rolled back
+//! unnoticed. So such an entry also waits for **witnesses**: the leader saves how far its
+//! followers' logs have got, and enough followers save how far the leader's has. An **outside
+//! witness**, a server outside the group, saves these positions too, since the old disk may come
+//! back while the only other server that has the entry is down.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -15,20 +16,21 @@ use crate::membership::{GroupMember, MemberId, Membership};
 use crate::output::Output;
 use crate::wire::{Commit, GroupMessage};
 
-/// The leader's side.
+/// The leader's state for settling entries.
 #[derive(Default)]
 pub(super) struct Settlement {
     pub settled: u64,
-    /// Uncommitted entries that someone is waiting to see settled.
+    /// The indexes of uncommitted entries that someone is waiting to see settled.
     pub prompt: VecDeque<u64>,
     /// The last index for which witnesses were sought.
     sought: u64,
-    /// Indexes that this leader will have witnessed once their batch is synced.
+    /// Indexes for which this leader is saving its followers' log positions, each with the batch
+    /// that must be synced for that.
     saving: VecDeque<(u64, u64)>,
-    /// How far each member, this one included, is a witness.
+    /// The index up to which each voter, this one included, has saved its record as a witness.
     witnessed: BTreeMap<MemberId, u64>,
-    /// How far an outside witness is one, or has been waited for long enough. No write may depend
-    /// on them.
+    /// The index up to which an outside witness has replied, or has been waited for a whole tick.
+    /// The wait is bounded because no write may depend on a server outside the group.
     attested: u64,
     sought_at_last_tick: u64,
 }
@@ -49,22 +51,25 @@ impl Settlement {
     }
 }
 
-/// A follower's side.
+/// The replies that a follower owes to its leader.
 #[derive(Default)]
-pub(super) struct Debts {
-    /// A leader waits to hear that this index is applied.
+pub(super) struct OwedReplies {
+    /// A leader that is waiting for a report, and the index that it wants applied.
     report: Option<(MemberId, u64)>,
     reported: u64,
-    /// Requests to be a witness: the batch after which it can be answered, the leader, the index.
+    /// Unanswered witness requests. Each has the batch that must be synced before the reply, the
+    /// leader that asked, and the index.
     witness_replies: VecDeque<(u64, MemberId, u64)>,
 }
 
-/// The news that entries have settled, for hosts that wait for it at any replica.
+/// The state of `Settled` messages, which tell the other replicas at once that entries have
+/// settled. They are sent only when the host asks for them.
 #[derive(Default)]
 pub(super) struct Announcements {
     /// The host wants every member to hear when this index has settled.
     wanted: u64,
-    /// The highest index that this replica has announced, and that another has announced to it.
+    /// The highest index that this replica has announced (`made`), and that another has announced
+    /// to it (`heard`).
     made: u64,
     heard: u64,
 }
@@ -83,7 +88,8 @@ impl Group {
         let newly_committed = settlement.prompt.partition_point(|&index| index <= committed);
         settlement.prompt.drain(..newly_committed);
 
-        // With a voter down the witnesses are sure to be needed, so they share the round trip.
+        // With a voter down, witnesses are sure to be needed. They are then asked as soon as an
+        // entry commits, in the same round trip as the reports.
         let wanted = if is_degraded && newly_committed > 0 { applied } else { fresh };
         let seeks_witnesses = wanted > on_every_disk.max(settlement.sought);
         if seeks_witnesses {
@@ -115,12 +121,13 @@ impl Group {
     pub fn announce_once_settled(&mut self, index: u64) {
         if index > self.announcements.wanted {
             self.announcements.wanted = index;
-            self.stirred |= self.has_led;
+            self.needs_advance |= self.has_led;
         }
     }
 
-    /// Tells the other members what has settled, if the host wants them to know. Reports go at once
-    /// only to the replica that asked for them, so that one does this even if it no longer leads.
+    /// Tells the other members what has settled, if the host wants them to know. A former leader
+    /// does this too, because followers send prompt reports only to the replica that asked for
+    /// them.
     pub(super) fn announce_settlement(&mut self, effects: &mut Effects) {
         let as_leader = self.leadership.as_ref().map_or(0, |own| own.settlement.settled);
         let settled = as_leader.max(self.seen_settled);
@@ -135,8 +142,9 @@ impl Group {
         self.announcements.heard = index.max(self.announcements.heard);
     }
 
-    /// Tells the host what a replica that does not lead has heard or can see to be settled. An entry
-    /// that every voter has applied is on all of their disks, and so needs no witnesses.
+    /// At a replica that does not lead, tells the host what has settled, from announcements and
+    /// from the members' reports. Reports count only for entries that every voter has applied,
+    /// since those are on all of their disks and need no witnesses.
     pub(super) fn observe_settlement(&mut self, effects: &mut Effects) {
         if self.leading_term().is_some() {
             return;
@@ -153,7 +161,8 @@ impl Group {
         }
     }
 
-    /// Called at every tick too, in case a request or its answer was lost.
+    /// Sends the outstanding witness requests. It is also called at every tick, in case a request
+    /// or its reply was lost.
     pub(super) fn ask_for_witnesses(&self, effects: &mut Effects) {
         let Some(Settlement { settled, sought, attested, .. }) =
             self.leadership.as_ref().map(|leadership| &leadership.settlement)
@@ -189,27 +198,27 @@ impl Group {
     pub(super) fn handle_settle(&mut self, leader: MemberId, commit: Commit) {
         self.learn_commit(commit);
         // An earlier request may arrive later, and must not cancel this one.
-        let owed = self.debts.report.map_or(0, |(_, index)| index);
-        self.debts.report = Some((leader, commit.index.max(owed)));
+        let owed = self.owed.report.map_or(0, |(_, index)| index);
+        self.owed.report = Some((leader, commit.index.max(owed)));
     }
 
     pub(super) fn report_if_owed(&mut self, effects: &mut Effects) {
-        let Some((leader, index)) = self.debts.report else { return };
-        if self.debts.reported < index.min(self.applied()) {
-            self.debts.reported = self.applied();
+        let Some((leader, index)) = self.owed.report else { return };
+        if self.owed.reported < index.min(self.applied()) {
+            self.owed.reported = self.applied();
             self.send(leader, GroupMessage::Report(self.leases.report(&self.membership)), effects);
         }
     }
 
     pub(super) fn handle_witness(&mut self, leader: MemberId, index: u64, effects: &mut Effects) {
-        if self.debts.witness_replies.len() < MAX_HELD_MESSAGES {
-            self.debts.witness_replies.push_back((effects.log.await_witness(), leader, index));
+        if self.owed.witness_replies.len() < MAX_HELD_MESSAGES {
+            self.owed.witness_replies.push_back((effects.log.await_witness(), leader, index));
         }
     }
 
-    pub(super) fn testify_if_synced(&mut self, effects: &mut Effects) {
+    pub(super) fn send_synced_witness_replies(&mut self, effects: &mut Effects) {
         while let Some((_, leader, index)) =
-            self.debts.witness_replies.pop_front_if(|(batch, ..)| effects.log.is_synced(*batch))
+            self.owed.witness_replies.pop_front_if(|(batch, ..)| effects.log.is_synced(*batch))
         {
             self.send(leader, GroupMessage::Witnessed(index), effects);
         }

@@ -9,11 +9,11 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::wire::LogEntry;
 
 pub(super) struct LogTail {
-    /// What Raft starts from.
+    /// The hard state and membership that Raft starts from.
     initial: RaftState,
     /// The index and term of the entry before the first.
     before: (u64, u64),
-    /// Each with the batch that holds it.
+    /// The entries, each with the log batch that holds it.
     entries: VecDeque<(LogEntry, u64)>,
     bytes: u64,
 }
@@ -23,7 +23,8 @@ pub(super) fn entry_bytes(data: &[u8]) -> u64 {
     (data.len() + size_of::<(LogEntry, u64)>()) as u64
 }
 
-/// Tells an entry from another that was made for the same index and term.
+/// A checksum of an entry's length and first bytes. It distinguishes two entries with the same
+/// index and term, which only a forked history can have.
 pub(super) fn checksum(data: &[u8]) -> u32 {
     const SAMPLE_BYTES: usize = 128;
     xxh3_64_with_seed(&data[..data.len().min(SAMPLE_BYTES)], data.len() as u64) as u32
@@ -118,7 +119,8 @@ impl Storage for LogTail {
         Ok(self.before.0 + self.entries.len() as u64)
     }
 
-    /// Snapshots take seconds to fetch, so they travel beside Raft: see `checkpoints`.
+    /// Never gives Raft a snapshot. Snapshots take seconds to fetch, so they are sent outside Raft:
+    /// see `checkpoints`.
     fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
         Err(StorageError::SnapshotTemporarilyUnavailable.into())
     }

@@ -1,9 +1,10 @@
 //! The first election after a restart, in which the longest log must win.
 //!
-//! Witnesses vouch only for what has settled. A disk may have gone back by just an entry that was
-//! committed, and that others have already acted on. Raft would let it elect a replica that never
-//! had that entry, while the one that does looks on. So a restarted voter first hears from every
-//! voter that is up, and backs no candidate whose log is behind any of theirs.
+//! Witnesses protect only entries that have settled. A rolled-back disk may lack just one entry
+//! that is committed but not settled, and that others have already acted on. Raft would let its
+//! server elect a replica that never had that entry, even while a replica that has the entry is up.
+//! So a restarted voter first hears from every voter that is up, and votes for no candidate whose
+//! log is behind any of theirs.
 
 use std::collections::BTreeSet;
 
@@ -13,7 +14,8 @@ use super::Group;
 use crate::membership::MemberId;
 use crate::witness::Incarnation;
 
-/// The replica with the longest log may be unable to stand, so it is waited for only this long.
+/// How long the guard lasts at most. The replica with the longest log may be unable to stand for
+/// election.
 const VOTE_GUARD_TICKS: u32 = 10;
 
 /// The term and index of a log's last entry, which compare as logs do in an election.
@@ -21,14 +23,16 @@ type LogEnd = (u64, u64);
 
 #[derive(Default)]
 pub(super) struct VoteGuard {
-    /// The members that have been heard, or found to be down. Which of them vote can still change.
+    /// The members that have been heard, or found to be down. Non-voters that are down are
+    /// included, since the set of voters can still change.
     accounted: BTreeSet<MemberId>,
     longest: LogEnd,
     ticks: u32,
 }
 
 impl Group {
-    /// `incarnation_of` knows the servers that are up.
+    /// Counts members that are down as accounted for, and ends the guard once there is a leader or
+    /// its time is up. `incarnation_of` returns a server's incarnation if the server is up.
     pub fn tick_vote_guard(&mut self, incarnation_of: impl Fn(ServerId) -> Option<Incarnation>) {
         let Some(vote_guard) = &mut self.vote_guard else { return };
         let incarnation = |id| self.membership.get(id).map(|member| member.incarnation);
@@ -54,8 +58,9 @@ impl Group {
         (self.node.raft.raft_log.last_term(), self.last_index())
     }
 
-    /// Whether to vote for a candidate with this log, or to stand with it.
-    pub(super) fn may_back(&self, end: LogEnd) -> bool {
+    /// Whether the guard lets this replica vote for a candidate whose log ends at `end`, or stand
+    /// itself with such a log.
+    pub(super) fn guard_allows(&self, end: LogEnd) -> bool {
         self.vote_guard.as_ref().is_none_or(|VoteGuard { accounted, longest, .. }| {
             let mut others = self.membership.voters().filter(|&id| id != self.me);
             end >= *longest && others.all(|id| accounted.contains(&id))

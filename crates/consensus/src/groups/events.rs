@@ -21,7 +21,8 @@ impl Groups {
         }
         let verdict = self.effects.witness.judge(from, packet.claim);
         self.peers.set_verdict(from, verdict);
-        // Even a server with an old disk remembers nothing that did not happen.
+        // The sender's verdict on this server's disk counts even if the sender's own disk is old.
+        // An old disk lacks recent claims, but those that it has are true.
         if let Some(own) = packet.heartbeat.as_ref().and_then(|heartbeat| heartbeat.verdict) {
             self.handle_verdict(from, own);
         }
@@ -87,7 +88,7 @@ impl Groups {
         self.effects.log.discard_open_batch();
         self.boot_id = BootId(self.boot_id.draw("next run"));
         self.incarnation = Incarnation(self.boot_id.draw("life"));
-        self.admission = Admission::Newborn(self.effects.log.await_witness());
+        self.admission = Admission::New(self.effects.log.await_witness());
         self.roles_stale = true;
         self.peers.heartbeat_all_soon();
     }
@@ -98,7 +99,7 @@ impl Groups {
             let (from, to) = (envelope.to, envelope.from);
             let answer =
                 GroupEnvelope { group: id, from, to, message: GroupMessage::Witnessed(index) };
-            return self.bear_witness(claims, answer);
+            return self.act_as_outside_witness(claims, answer);
         }
         if let GroupMessage::Offer(snapshot) = &envelope.message
             && !(snapshot.checkpoint.is_valid()
@@ -118,7 +119,7 @@ impl Groups {
         }
 
         let Some(member) = envelope.addressee() else { return };
-        let answer = if !self.may_play(id, member) || hosted_serial > Some(member.id.serial) {
+        let answer = if !self.may_host(id, member) || hosted_serial > Some(member.id.serial) {
             GroupMessage::Lost(self.incarnation)
         } else if let GroupMessage::Offer(snapshot) = envelope.message {
             // A server has one member in a group, so any earlier member here has been removed.
@@ -136,7 +137,7 @@ impl Groups {
         });
     }
 
-    fn bear_witness(&mut self, claims: Vec<(ServerId, Claim)>, answer: GroupEnvelope) {
+    fn act_as_outside_witness(&mut self, claims: Vec<(ServerId, Claim)>, answer: GroupEnvelope) {
         for (server, claim) in claims.into_iter().filter(|&(of, _)| of != self.config.server) {
             self.effects.witness.judge(server, claim);
         }
@@ -150,8 +151,7 @@ impl Groups {
         if let Some(before_batch) = self.effects.log.handle_synced(batch) {
             self.effects.emit(Output::Obsolete { before_batch });
         }
-        if matches!(self.admission, Admission::Newborn(first) if self.effects.log.is_synced(first))
-        {
+        if matches!(self.admission, Admission::New(first) if self.effects.log.is_synced(first)) {
             self.admit();
         }
         for group in self.groups.values_mut() {
@@ -220,8 +220,8 @@ impl Groups {
         }
     }
 
-    /// The next thing to do. Work is gathered only when the last lot has been taken, so the more
-    /// events are handled between polls, the fewer packets and batches they cost.
+    /// Returns the next output. New work is gathered only when all earlier outputs have been taken,
+    /// so the more events the host handles between polls, the fewer packets and batches they cost.
     pub fn poll(&mut self, now: Moment) -> Option<Output> {
         if self.effects.outputs.is_empty() {
             self.advance_groups(now);
@@ -234,7 +234,7 @@ impl Groups {
     fn advance_groups(&mut self, now: Moment) {
         let admitted = self.is_admitted();
         let mut expelled = Vec::new();
-        for group in self.groups.values_mut().filter(|group| group.stirred) {
+        for group in self.groups.values_mut().filter(|group| group.needs_advance) {
             let had_lease = group.lease_until() > now;
             group.advance(admitted, now, &mut self.effects);
             self.roles_stale |= had_lease != (group.lease_until() > now);
@@ -268,19 +268,20 @@ impl Groups {
 
     fn seal_batch(&mut self, now: Moment) {
         let frees_before = self.effects.log.is_restatement_due().then(|| self.restate());
-        // It costs no sync to do this with every batch, and whoever has an entry on disk then
-        // also knows about how far its sender had got.
+        // Peers' claims are saved with every batch, which costs no extra sync. A server that has an
+        // entry on disk then also has a record of about how far the sender's log had got.
         if self.effects.log.is_batch_due() {
             self.save_witness();
         }
         self.effects.log.is_position_frozen = matches!(self.admission, Admission::Restarted(_));
-        // The disk is the slowest step, so it starts first.
+        // The write goes ahead of the other outputs, because the disk is the slowest step.
         if let Some(write) = self.effects.log.seal(self.incarnation, frees_before, now) {
             self.effects.outputs.push_front(write);
         }
     }
 
-    /// Logs everything but entries again, and returns the oldest batch that is still needed.
+    /// Logs all durable state except entries again, and returns the oldest batch that is still
+    /// needed.
     fn restate(&mut self) -> u64 {
         for (&group, &serial) in &self.retired {
             self.effects.log.push(LogRecord::Retired { group, serial });
@@ -297,7 +298,7 @@ impl Groups {
     }
 
     fn send_packets(&mut self, now: Moment) {
-        if matches!(self.admission, Admission::Newborn(_)) {
+        if matches!(self.admission, Admission::New(_)) {
             return;
         }
         let synced = self.effects.log.synced_position();
@@ -311,7 +312,8 @@ impl Groups {
         let mut heartbeats =
             self.peers.take_heartbeats(Stamp { boot_id: self.boot_id, at: now }, disk_wait);
         if matches!(self.admission, Admission::Left) {
-            // A server that hears nobody is down, and this way its peers know that at once.
+            // Peers count a server as down if its heartbeats echo none of theirs. So leaving out
+            // the echo tells them at once that this server has left.
             heartbeats.values_mut().for_each(|heartbeat| heartbeat.echo = None);
         }
         while let Some((to, envelopes)) = self.effects.outbox.pop_first() {

@@ -28,17 +28,17 @@ pub struct Groups {
     config: Config,
     incarnation: Incarnation,
     boot_id: BootId,
-    /// The directory in which the log was last known to be up to date.
+    /// The identity of the data directory in which the log was last known to be up to date.
     directory: Option<u64>,
     /// The log's position when this boot began.
     started_at: u64,
     admission: Admission,
     groups: BTreeMap<GroupId, Group>,
-    /// For each group, the last member that this incarnation has played and given up.
+    /// For each group, the serial of the last member that this incarnation has hosted and retired.
     retired: BTreeMap<GroupId, u32>,
     peers: Peers,
     effects: Effects,
-    /// Answers to other groups' witness requests, each with the batch that must be synced first.
+    /// This server's replies as an outside witness, each with the batch that must be synced first.
     witness_replies: VecDeque<(u64, GroupEnvelope)>,
     is_disk_full: bool,
     may_revive: bool,
@@ -50,8 +50,8 @@ pub struct Groups {
 
 /// Whether this server may take part in its groups.
 enum Admission {
-    /// It says nothing until this batch, the first of a new incarnation, is synced.
-    Newborn(u64),
+    /// A new incarnation, which sends nothing until this batch, its first, is synced.
+    New(u64),
     Restarted(Probation),
     Admitted,
     Left,
@@ -80,7 +80,7 @@ impl Groups {
             started_at: log.synced_position(),
             admission: match incarnation {
                 Some(_) => Admission::Restarted(Probation::new(partners_of_copy)),
-                None => Admission::Newborn(log.push(LogRecord::Directory(config.directory))),
+                None => Admission::New(log.push(LogRecord::Directory(config.directory))),
             },
             groups,
             retired,
@@ -102,7 +102,8 @@ impl Groups {
     }
 
     /// Starts this server's replica of a new group, from a checkpoint at index 1. Every initial
-    /// member must be given the same initial members and the same state. The first is to lead.
+    /// member must be given the same initial members and the same state. The first initial member
+    /// is the preferred leader.
     ///
     /// Returns `false`, and does nothing, unless this incarnation of this server is an initial
     /// member that has never run. A crash may undo it, so the host must call it again after every
@@ -125,7 +126,7 @@ impl Groups {
         let id = snapshot.group;
         let removing =
             |output: &Output| matches!(output, Output::Removed { group, .. } if *group == id);
-        if !self.may_play(id, snapshot.to) || self.effects.outputs.iter().any(removing) {
+        if !self.may_host(id, snapshot.to) || self.effects.outputs.iter().any(removing) {
             return false;
         }
         let Some(group) = self.groups.get_mut(&id) else {
@@ -144,15 +145,16 @@ impl Groups {
         installed
     }
 
-    /// A member that has lost its state must never run again: it would break its promises.
-    fn may_play(&self, group: GroupId, member: GroupMember) -> bool {
+    /// Whether this server may run `member`. A member that has lost its state must never run again,
+    /// because it has forgotten its votes, acknowledgements and grants.
+    fn may_host(&self, group: GroupId, member: GroupMember) -> bool {
         member.id.server == self.config.server
             && member.incarnation == self.incarnation
             && member.id.serial > self.retired.get(&group).copied().unwrap_or(0)
     }
 
-    /// Gives up the local replica for good, because it is unwanted or its group is no more. If the
-    /// group lives on and wants a replica here, its leader builds a new one.
+    /// Removes the local replica for good, because it is unwanted or its group has been dropped. If
+    /// the group still exists and wants a replica here, its leader builds a new one.
     pub fn retire(&mut self, group: GroupId) {
         let Some(replica) = self.groups.remove(&group) else { return };
         let serial = replica.me().serial;
@@ -186,8 +188,8 @@ impl Groups {
         group.propose(data, urgency)
     }
 
-    /// Has every replica get [`Output::SeenSettled`] as soon as `index` has settled, for one more
-    /// message to each. Any replica may come to lead, so call it on all of them.
+    /// Makes every replica emit [`Output::SeenSettled`] as soon as `index` has settled, at the cost
+    /// of one more message to each. Any replica may become the leader, so call this on all of them.
     pub fn announce_once_settled(&mut self, group: GroupId, index: u64) {
         if let Some(group) = self.groups.get_mut(&group) {
             group.announce_once_settled(index);
@@ -222,22 +224,25 @@ impl Groups {
         }
     }
 
-    /// Writes wait for every replica that has a lease, so one that could not use it should want none.
+    /// Says whether the local replica should ask for a lease. Writes wait for every replica that
+    /// has one, so a replica that cannot answer searches should not ask.
     pub fn set_wants_lease(&mut self, group: GroupId, wants: bool) {
         if let Some(group) = self.groups.get_mut(&group) {
             group.set_wants_lease(wants);
         }
     }
 
-    /// Passes the lead to a voter, if this replica has it and that one is up and keeping up.
+    /// Transfers the leadership to the voter on server `to`, if the local replica leads and that
+    /// voter is up and not lagging.
     pub fn transfer_leadership(&mut self, group: GroupId, to: ServerId) {
         if let Some(group) = self.groups.get_mut(&group) {
             group.hand_over(|server| server == to);
         }
     }
 
-    /// Marks the place of a checkpoint. The host must capture its state at the same time, and
-    /// gets `None` if it has yet to poll some of the group's entries, or the replica has halted.
+    /// Marks the log position of a new checkpoint. The host must capture its state at the same
+    /// time. Returns `None` if the host has yet to poll some of the group's entries, or the replica
+    /// has halted.
     pub fn mark(&self, group: GroupId) -> Option<Mark> {
         let unapplied =
             |output: &Output| matches!(output, Output::Apply { group: of, .. } if *of == group);
@@ -246,7 +251,8 @@ impl Groups {
         Some(replica.mark(self.effects.log.next_batch()))
     }
 
-    /// Records a checkpoint whose files are synced. Returns `false` if it has been overtaken.
+    /// Records a checkpoint whose files are synced. Returns `false` if the replica has since been
+    /// replaced, or has a later checkpoint.
     pub fn checkpointed(&mut self, mark: Mark, manifest: Bytes) -> bool {
         let group = self.groups.get_mut(&mark.group);
         group.is_some_and(|group| group.checkpointed(mark, manifest, &mut self.effects))
@@ -270,12 +276,14 @@ impl Groups {
         groups.filter(|group| !group.membership().is_full_voter(group.me())).map(Group::id)
     }
 
-    /// The replicas that take no part, because their leaders have other histories than they have.
+    /// The groups whose local replica has stopped taking part, because its history differs from its
+    /// leader's.
     pub fn forked(&self) -> impl Iterator<Item = GroupId> {
         self.groups.values().filter(|group| group.is_forked).map(Group::id)
     }
 
-    /// Says which servers the cluster has. Any other that speaks or shares a group is a peer too.
+    /// Says which servers the cluster has. Any other server that sends heartbeats to this one, or
+    /// shares a group with it, is tracked as a peer too.
     pub fn set_servers(&mut self, servers: &[ServerId]) {
         self.peers.set_listed(servers);
     }
@@ -301,19 +309,21 @@ impl Groups {
         }
     }
 
-    /// From now on, a group whose other voters have all lost their disks goes on from this server's
-    /// replica. That gives up what they had committed without it, so only an operator may ask for it.
+    /// From now on, a group whose other voters have all lost their disks continues from this
+    /// server's replica alone. Whatever they had committed without that replica is lost, so only an
+    /// operator may ask for this.
     pub fn allow_revival(&mut self) {
         self.may_revive = true;
     }
 
-    /// Takes a server to be down until its next heartbeat, because its connection has closed.
+    /// Marks a server as down until its next heartbeat. Call it when the server's connection has
+    /// closed.
     pub fn suspect(&mut self, server: ServerId) {
         self.peers.suspect(server);
     }
 
-    /// Takes no more part in any group, and gives back the leases, so that writes need not wait
-    /// for them to lapse. For a server that is about to stop.
+    /// Stops taking part in all groups and releases the leases, so that writes need not wait for
+    /// them to lapse. Call it when the server is about to stop.
     pub fn leave(&mut self) {
         if self.is_admitted() {
             self.admission = Admission::Left;
@@ -323,8 +333,9 @@ impl Groups {
         }
     }
 
-    /// A disk that is nearly full will soon stop the log. Its groups do without it beforehand if
-    /// they can, as if it were slow, and so no write has to wait for its leases to lapse.
+    /// Says whether the disk is nearly full, and so will soon stop the log. The server then reports
+    /// its disk as slow, so its groups stop granting it leases if they can. When the log does stop,
+    /// no write has to wait for those leases to lapse.
     pub fn set_disk_full(&mut self, is_full: bool) {
         self.is_disk_full = is_full;
     }
@@ -334,13 +345,13 @@ impl Groups {
         self.effects.format = format;
     }
 
-    /// Sets the few bytes that ride on every heartbeat.
+    /// Sets the host's payload: a few bytes that are sent with every heartbeat.
     pub fn set_payload(&mut self, payload: Bytes) {
         self.peers.payload = payload;
     }
 
-    /// A new incarnation is durable, and may be named as an initial member, once the server is
-    /// admitted.
+    /// This server's incarnation. A new one is durable, and may be named as an initial member, only
+    /// once the server is admitted.
     pub fn incarnation(&self) -> Incarnation {
         self.incarnation
     }
@@ -356,22 +367,25 @@ impl Groups {
         self.peers.is_unsteady
     }
 
-    /// `None` if nothing has been heard from it in this boot.
+    /// A peer's status, or `None` if nothing has been heard from it in this boot.
     pub fn peer(&self, server: ServerId) -> Option<PeerStatus<'_>> {
         self.peers.status(server)
     }
 
-    /// Who leads any group of the cluster with a live majority, as far as this server has heard.
+    /// The leader of a group, according to the latest heartbeats. The group need not have a replica
+    /// here.
     pub fn leader(&self, group: GroupId) -> Option<ServerId> {
         self.peers.leader(group)
     }
 
-    /// Whether any server, this one included, is up and last said that it may answer for a group.
+    /// Whether `server`, which may be this one, is up and last reported that it holds a lease for
+    /// `group`.
     pub fn holds_lease(&self, server: ServerId, group: GroupId) -> bool {
         self.peers.holds_lease(server, group)
     }
 
-    /// Changes whenever a peer's incarnation or being up, a leader or a lease holder does.
+    /// A counter that changes whenever a peer goes up or down or changes its incarnation, or a
+    /// group's leader or lease holders change.
     pub fn view_version(&self) -> u64 {
         self.peers.version()
     }

@@ -1,7 +1,8 @@
 //! What goes into the server's one log: batches of records from all of its groups.
 //!
-//! A batch is written whole or not at all. Now and then one **restates** everything but the
-//! entries, after which older batches matter only for entries that no checkpoint covers yet.
+//! A batch is written whole or not at all. Now and then a batch **restates** all durable state
+//! except the entries, by logging it again. Older batches are then needed only for entries that no
+//! checkpoint covers yet.
 
 mod recovery;
 mod writer;
@@ -22,9 +23,11 @@ use crate::witness::{Claim, Incarnation};
 #[derive(Debug, Serialize, Deserialize)]
 struct RecordBatch {
     number: u64,
-    /// When this changes, all groups of earlier batches are void.
+    /// The server's incarnation. When it changes, recovery discards the groups of all earlier
+    /// batches.
     incarnation: Incarnation,
-    /// One more than the number of the last batch that made a promise.
+    /// The log's position, which witnesses remember: one more than the number of the last batch
+    /// that held anything but `Witnessed` records. See also `LogBatcher::is_position_frozen`.
     position: u64,
     records: Vec<LogRecord>,
 }
@@ -59,14 +62,14 @@ pub(crate) enum LogRecord {
     Dropped {
         group: GroupId,
     },
-    /// This server will never again play this member, or an earlier one.
+    /// This server will never again run the group's member with this serial, or an earlier one.
     Retired {
         group: GroupId,
         serial: u32,
     },
     /// The log was known to be up to date in the directory with this identity.
     Directory(u64),
-    /// What a peer has claimed.
+    /// How far a peer has claimed that its log is synced, in each of its recent incarnations.
     Witnessed {
         server: ServerId,
         incarnations: Vec<Claim>,
@@ -81,7 +84,7 @@ pub(crate) struct HardState {
     pub commit: u64,
 }
 
-/// A batch in which every change of membership has a byte too many.
+/// Returns the batch with a byte added to every change of membership, so that none can be decoded.
 #[cfg(test)]
 pub(crate) fn garble_memberships(record: &[u8]) -> Vec<u8> {
     let mut batch: RecordBatch = trellis_types::format::decode(record).unwrap();

@@ -22,7 +22,7 @@ pub enum BadLog {
     Unreadable(#[from] Unreadable),
 }
 
-/// The log, as read so far. The default is that of an empty disk.
+/// The state that has been recovered from the log so far. The default is that of an empty disk.
 #[derive(Debug, Default)]
 pub struct Recovery {
     incarnation: Option<Incarnation>,
@@ -35,7 +35,8 @@ pub struct Recovery {
     witness: Witness,
 }
 
-/// What has been read of one group. Its entries may come before the base that restates it.
+/// The records that have been read for one group. Its entries may come before its `Base` record, if
+/// the batch with the previous `Base` has been dropped.
 #[derive(Debug, Default)]
 struct Fragments {
     base: Option<(MemberId, Checkpoint)>,

@@ -10,9 +10,10 @@ use super::{LogRecord, RecordBatch};
 use crate::output::Output;
 use crate::witness::Incarnation;
 
-/// How many times everything is restated while one log's worth is written.
+/// How many times the durable state is restated for every `target_bytes` of log that are written.
 const RESTATEMENTS_PER_LOG: u64 = 16;
-/// A batch may take a page of the disk however small it is, so a log is also limited to this many.
+/// The most batches that a log should have. This is limited as well as its bytes, because a batch
+/// may take a page of the disk however small it is.
 const BATCHES_PER_LOG: u64 = 1 << 15;
 
 /// A batch that is on its way to the disk.
@@ -32,15 +33,16 @@ pub(crate) struct LogBatcher {
     awaited: bool,
     position: u64,
     /// While this is set, no batch advances the position. It is set while a restarted server waits
-    /// for its witnesses. Otherwise an old disk could catch up with the position that they remember,
-    /// and pass for a current one after a second restart.
+    /// for its witnesses. Otherwise an old disk could reach the position that the witnesses
+    /// remember, and be mistaken for a current disk after a second restart.
     pub is_position_frozen: bool,
     synced_position: u64,
     in_flight: VecDeque<InFlight>,
     in_flight_bytes: u64,
     target_bytes: u64,
     bytes_since_restated: u64,
-    /// The batches of the latest restatements, which measure the log's age in bytes.
+    /// The batch numbers of the latest restatements. They are evenly spaced in bytes, so the oldest
+    /// marks where a log of the target size would begin.
     restated_at: VecDeque<u64>,
 }
 
@@ -65,7 +67,8 @@ impl LogBatcher {
         self.next_batch
     }
 
-    /// Returns a batch which, once synced, holds all that this server has witnessed so far.
+    /// Forces the open batch to be written, and returns its number. Once it is synced, every peer's
+    /// claim that this server has seen so far is durable.
     pub fn await_witness(&mut self) -> u64 {
         self.awaited = true;
         self.next_batch
@@ -137,9 +140,10 @@ impl LogBatcher {
         }
         let number = self.next_batch;
         self.next_batch += 1;
-        // Were witnessing to count, idle servers would for ever record each other's recording.
-        let is_promise = |record: &LogRecord| !matches!(record, LogRecord::Witnessed { .. });
-        if !self.is_position_frozen && self.records.iter().any(is_promise) {
+        // `Witnessed` records do not advance the position. If they did, each would give the peers a
+        // new claim to save, and idle servers would never stop writing.
+        let advances_position = |record: &LogRecord| !matches!(record, LogRecord::Witnessed { .. });
+        if !self.is_position_frozen && self.records.iter().any(advances_position) {
             self.position = self.next_batch;
         }
         let records = std::mem::take(&mut self.records);
@@ -159,7 +163,8 @@ impl LogBatcher {
         Some(Output::Write { batch: number, record })
     }
 
-    /// Notes a sync, and returns the batch before which all have become obsolete, if any have.
+    /// Notes that all batches up to `batch` are synced. If that makes old batches obsolete, it
+    /// returns the oldest batch that is still needed.
     pub fn handle_synced(&mut self, batch: u64) -> Option<u64> {
         assert!(batch < self.next_batch, "batch {batch} was never written");
         let mut frees_before = None;

@@ -144,7 +144,7 @@ fn an_old_disk_is_still_recognised_after_it_has_been_written_to_while_it_waited(
     cluster.servers[1].directory += 1;
     cluster.restart_with(1, old);
     cluster.cuts.clear();
-    // Founding a replica writes to the log, as a checkpoint does.
+    // Creating a replica writes to the log, as a checkpoint does.
     for group in 1..20 {
         cluster.create(PartitionId(group), &[1]);
         cluster.run_for(ms(100));

@@ -382,7 +382,8 @@ fn a_slow_leader_learns_that_its_proposal_is_void_one_trip_after_it_is_replaced(
 fn an_entry_is_seen_to_settle_while_the_leadership_is_being_handed_over() {
     let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
     cluster.run_for(ms(1000));
-    // Server 2 is the last to apply the entry, and no vote for the heir is synced until later.
+    // Server 2 is the last to apply the entry, and no vote for the new leader is synced until
+    // later.
     cluster.servers[2].sync_time = ms(30);
     let index = cluster.propose(0, GROUP, Urgency::Prompt).unwrap();
     cluster.run_for(ms(8));

@@ -1,4 +1,4 @@
-//! Packets and logs with bytes changed. Nothing can be promised of them, except no panic.
+//! Packets and logs with random bytes changed. The only requirement is that nothing panics.
 
 use rand::RngExt;
 use rand::rngs::StdRng;

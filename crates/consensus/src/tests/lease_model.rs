@@ -5,7 +5,7 @@
 //! it applied; the reader's clock runs as slow as is allowed.
 //!
 //! One replica, the *reader*, holds grants, and one, the *judge*, decides what is settled. That
-//! loses nothing: other holders could only hold settling back, and each judge decides alone.
+//! loses no generality: other holders could only delay settling, and each judge decides alone.
 
 use std::time::Duration;
 
@@ -20,7 +20,8 @@ use crate::witness::{BootId, Incarnation};
 const JUDGE: usize = 0;
 const FRESH: &str = "whoever may answer has applied all that is settled";
 
-/// A rule taken out. Each is done to the production code from outside.
+/// A lease rule that is deliberately broken. The model does this from outside, without changing the
+/// production code.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Flaw {
     GrantCountsFromArrival,
@@ -356,7 +357,8 @@ impl Model for Scenario {
         if self.flaw.is_some() {
             return vec![fresh];
         }
-        // The model would be safe, too, if nothing could happen in it.
+        // These show that the model makes progress, since one in which nothing happened would be
+        // safe too.
         vec![
             fresh,
             Property::sometimes("the reader answers", |s: &Self, w: &World| {

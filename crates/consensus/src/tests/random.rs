@@ -45,7 +45,7 @@ impl Trial {
             for (&group, servers) in &self.placement {
                 cluster.set_roles(group, servers, &read_replicas);
                 for leader in cluster.leaders(group) {
-                    // A refusal is as good an outcome as any.
+                    // The proposal or read may be refused, which is a valid outcome here.
                     match cluster.rng.random_range(0..4) {
                         0 => cluster.read(leader, group),
                         1 => drop(cluster.propose(leader, group, Urgency::Lazy)),

@@ -13,7 +13,7 @@ fn the_initial_leader_leads_and_only_it_takes_proposals() {
 }
 
 #[test]
-fn a_new_group_does_not_wait_for_a_initial_leader_that_is_cut_off() {
+fn a_new_group_does_not_wait_for_an_initial_leader_that_is_cut_off() {
     let mut cluster = Cluster::new(3, 1);
     cluster.isolate(0);
     let is_missed_by = |c: &Cluster, server| !c.groups(server).peer(ServerId(0)).unwrap().up;

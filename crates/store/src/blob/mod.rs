@@ -1,5 +1,5 @@
-//! Immutable files named by their contents. A checkpoint is a list of them, so a peer that needs
-//! one copies only the blobs that it lacks.
+//! Immutable files named by their contents. A checkpoint is a list of them, so a peer that needs a
+//! checkpoint copies only the blobs that it lacks.
 //!
 //! A blob is a stream of bytes cut into blocks that each end in a checksum, so that any part of it
 //! can be read and trusted alone.
@@ -60,7 +60,8 @@ impl BlobId {
         self.len.div_ceil(self.payload_bytes() as u64)
     }
 
-    /// An id may come from the network, so it is checked before any arithmetic rests on it.
+    /// Checks that the id's fields are in range. An id may come from the network, so this must
+    /// precede any arithmetic on them.
     fn check_format(&self) -> Result<()> {
         if self.format != FORMAT || self.block_pages == 0 || self.len > 1 << 48 {
             return Err(Unreadable::new("blob", format!("{self} is in an unknown format")).into());
@@ -68,14 +69,15 @@ impl BlobId {
         Ok(())
     }
 
-    /// Covers the block's file and position, which catches misdirected reads and writes.
+    /// A block's checksum. It is seeded with the blob's salt and the block's number, which catches
+    /// misdirected reads and writes.
     fn checksum(&self, block: u64, payload: &[u8]) -> [u8; CHECKSUM_BYTES] {
         let mut hasher = crc32fast::Hasher::new_with_initial(self.salt.wrapping_add(block as u32));
         hasher.update(payload);
         hasher.finalize().to_le_bytes()
     }
 
-    /// Returns the payload of a block as it was read from the file, if it is sound.
+    /// Returns the payload of a block as it was read from the file, if its checksum matches.
     pub(crate) fn verify<'a>(&self, block: u64, bytes: &'a [u8]) -> Result<&'a [u8]> {
         let (payload, checksum) = bytes.split_at(self.payload_bytes());
         if checksum != self.checksum(block, payload) {
@@ -95,7 +97,7 @@ fn prefix(owner: PartitionId) -> String {
     format!("blob-{owner}-")
 }
 
-/// One partition's blobs on one disk. Every call blocks, so they belong in background jobs.
+/// One partition's blobs on one disk. Every method blocks, so call them only from background jobs.
 #[derive(Clone)]
 pub struct Blobs {
     disk: Arc<dyn Disk>,
@@ -128,21 +130,23 @@ impl Blobs {
         self.writer_with(1, 0)
     }
 
-    /// `label` sets apart the checksums of blobs that begin alike.
+    /// Starts a blob with blocks of `block_pages`. `label` is mixed into the salt, so that blobs
+    /// that begin with the same bytes get different checksums.
     pub(crate) fn writer_with(&self, block_pages: u8, label: u32) -> Result<BlobWriter> {
         let id =
             BlobId { owner: self.owner, hash: 0, len: 0, salt: label, block_pages, format: FORMAT };
         BlobWriter::new(&self.disk, id, None)
     }
 
-    /// Starts a copy of a peer's blob, to be fed what [`Blob::read_range`] returns there, in order.
-    /// It replaces a damaged file of the same name.
+    /// Starts a copy of a peer's blob. Write to it, in order, the bytes that [`Blob::read_range`]
+    /// returns on the peer. When finished, it replaces any damaged file of the same name.
     pub fn receiver(&self, id: &BlobId) -> Result<BlobWriter> {
         id.check_format()?;
         BlobWriter::new(&self.disk, BlobId { len: 0, ..*id }, Some(*id))
     }
 
-    /// Shares the copy in another server's data directory on this host, instead of receiving one.
+    /// Hard-links the blob from another server's data directory on this host, instead of copying
+    /// it.
     pub fn link_from(&self, directory: &Path, id: &BlobId) -> Result<()> {
         self.disk.link_from(directory, &id.file_name())?;
         self.disk.sync_names()
@@ -157,7 +161,7 @@ impl Blobs {
         blob.read_range(0, id.len as usize)
     }
 
-    /// Whether a file of the right size is there. [`Blob::verify`] says whether it is sound.
+    /// Whether the blob's file exists and has the right size. [`Blob::verify`] checks its contents.
     pub fn contains(&self, id: &BlobId) -> bool {
         self.open(id).is_ok()
     }
@@ -166,7 +170,8 @@ impl Blobs {
         self.disk.remove(&id.file_name())
     }
 
-    /// Removes all of this partition's other blobs. Those that are open stay readable.
+    /// Removes all of this partition's blobs except those in `keep`. Blobs that are open stay
+    /// readable.
     ///
     /// It must not overlap with a job that writes or receives a blob for the same partition.
     pub fn retain(&self, keep: impl IntoIterator<Item = BlobId>) -> Result<()> {

@@ -59,7 +59,8 @@ impl Blob {
         self.visit(0..self.id.blocks(), |_, _| {})
     }
 
-    /// Shows the payload of each block, with its number, until one is unsound.
+    /// Calls `each` with the number and payload of each block. It stops with an error at a chunk
+    /// that has a damaged block.
     pub(crate) fn visit(
         &self,
         mut blocks: Range<u64>,
@@ -76,7 +77,8 @@ impl Blob {
         Ok(())
     }
 
-    /// Reads and checks as many of these blocks as make a chunk, and returns which.
+    /// Reads and verifies the first of these blocks, as many as fit in a chunk, and returns their
+    /// range.
     fn read_chunk(&self, blocks: Range<u64>, chunk: &mut Pages) -> Result<Range<u64>> {
         let block_bytes = self.id.block_bytes();
         let count = CHUNK_BYTES.div_ceil(block_bytes).min((blocks.end - blocks.start) as usize);
@@ -95,7 +97,7 @@ pub(crate) struct BlobStream {
     blob: Blob,
     offset: u64,
     chunk: Pages,
-    /// Those that are in the chunk.
+    /// The blocks that `chunk` holds.
     blocks: Range<u64>,
 }
 

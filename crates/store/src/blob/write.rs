@@ -8,13 +8,13 @@ use super::{BlobId, CHUNK_BYTES};
 use crate::disk::TemporaryFile;
 use crate::{Disk, Error, Pages, Result};
 
-/// A blob in the making. If it is dropped unfinished, nothing is left on disk.
-/// After an error it is of no further use.
+/// A blob that is being written. If the writer is dropped unfinished, nothing is left on disk. It
+/// must not be used again after an error.
 pub struct BlobWriter {
     draft: TemporaryFile,
-    /// Describes what has been written so far, but for the hash.
+    /// The id of what has been written so far. Its hash is filled in only at the end.
     id: BlobId,
-    /// What a copy of a peer's blob must turn out to be.
+    /// When a peer's blob is being copied, the id that the finished copy must have.
     expected: Option<BlobId>,
     hasher: Box<Xxh3>,
     /// The blocks that are not on disk yet. The last may be partly filled.
@@ -77,7 +77,8 @@ impl BlobWriter {
 
     fn flush(&mut self) -> Result<()> {
         if self.flushed_blocks == 0 && self.expected.is_none() {
-            // The hash of the whole would be the best salt, but it is not known until the end.
+            // The salt is a hash of the first chunk. A hash of the whole blob would be better, but
+            // is not known until the end.
             let label = u64::from(self.id.owner.0) << 32 | u64::from(self.id.salt);
             self.id.salt = xxh3_64_with_seed(&self.chunk, label) as u32;
         }

@@ -1,19 +1,20 @@
-//! Which page is in which frame, and which gives way to which.
+//! Which page is in which frame, and which page is evicted to make room for a new one.
 
 use std::sync::Arc;
 
 use super::arena::{Arena, CHUNK_FRAMES};
 use super::slots::{PageSlot, Slots};
 
-/// A newcomer is compared with the coldest of this many pages, which are taken in turn.
-const RIVALS: usize = 4;
+/// How many cached pages are candidates for each eviction. They are taken in rotation, and a new
+/// page is compared with the coldest of them.
+const EVICTION_CANDIDATES: usize = 4;
 
-struct Tenant {
+struct CachedPage {
     slots: Arc<Slots>,
     page: usize,
 }
 
-impl Tenant {
+impl CachedPage {
     fn slot(&self) -> &PageSlot {
         &self.slots.pages[self.page]
     }
@@ -21,28 +22,28 @@ impl Tenant {
 
 #[derive(Default)]
 pub(super) struct Frames {
-    tenants: Vec<Option<Tenant>>,
+    pages: Vec<Option<CachedPage>>,
     free: Vec<u32>,
-    next_rival: usize,
+    next_candidate: usize,
 }
 
 impl Frames {
     pub fn len(&self) -> usize {
-        self.tenants.len()
+        self.pages.len()
     }
 
     pub fn free(&self) -> usize {
         self.free.len()
     }
 
-    /// Keeps a page if a frame is free, or holds a colder one.
+    /// Caches a page if a frame is free, or if a colder page can be evicted.
     pub fn admit(&mut self, arena: &Arena, slots: &Arc<Slots>, page: usize, bytes: &[u8]) {
         let slot = &slots.pages[page];
         if slot.frame().is_some() {
             return;
         }
         if self.free.is_empty()
-            && let Some((heat, frame)) = self.coldest_rival()
+            && let Some((heat, frame)) = self.coldest_candidate()
             && heat < slot.heat()
         {
             self.evict(frame);
@@ -50,33 +51,36 @@ impl Frames {
         let Some(frame) = self.free.pop().map(|frame| frame as usize) else { return };
         arena.write(frame, bytes);
         slot.set_frame(Some(frame));
-        self.tenants[frame] = Some(Tenant { slots: slots.clone(), page });
+        self.pages[frame] = Some(CachedPage { slots: slots.clone(), page });
     }
 
-    fn coldest_rival(&mut self) -> Option<(u32, usize)> {
-        let first = self.next_rival;
-        self.next_rival = (first + RIVALS).checked_rem(self.len())?;
-        let rivals = (first..first + RIVALS).map(|frame| frame % self.len());
-        rivals.filter_map(|frame| Some((self.tenants[frame].as_ref()?.slot().heat(), frame))).min()
+    fn coldest_candidate(&mut self) -> Option<(u32, usize)> {
+        let first = self.next_candidate;
+        self.next_candidate = (first + EVICTION_CANDIDATES).checked_rem(self.len())?;
+        let candidates = (first..first + EVICTION_CANDIDATES).map(|frame| frame % self.len());
+        candidates
+            .filter_map(|frame| Some((self.pages[frame].as_ref()?.slot().heat(), frame)))
+            .min()
     }
 
     pub fn evict(&mut self, frame: usize) {
-        if let Some(tenant) = self.tenants[frame].take() {
-            tenant.slot().set_frame(None);
+        if let Some(cached) = self.pages[frame].take() {
+            cached.slot().set_frame(None);
             self.free.push(frame as u32);
         }
     }
 
     pub fn add_chunk(&mut self) {
         let frames = self.len()..self.len() + CHUNK_FRAMES;
-        self.tenants.resize_with(frames.end, || None);
+        self.pages.resize_with(frames.end, || None);
         self.free.extend(frames.rev().map(|frame| frame as u32));
     }
 
-    /// The last chunk's pages keep their heat, so the hot ones come back after one read each.
+    /// Evicts the pages of the last chunk and removes its frames. The pages keep their heat, so the
+    /// hot ones are cached again after one read each.
     pub fn remove_chunk(&mut self) {
         let kept = self.len() - CHUNK_FRAMES;
-        self.tenants.drain(kept..).flatten().for_each(|tenant| tenant.slot().set_frame(None));
+        self.pages.drain(kept..).flatten().for_each(|cached| cached.slot().set_frame(None));
         self.free.retain(|&frame| (frame as usize) < kept);
     }
 }

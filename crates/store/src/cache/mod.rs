@@ -1,8 +1,9 @@
 //! The cache of verified blocks: one budget for all of a server's replicas and threads.
 //!
-//! Some vectors are in far more results than others, and a server is mostly asked about the middle
-//! of what it holds. So the cache counts the uses of every page of every segment, cached or not,
-//! and a page that has just been read displaces only a colder one. See journal/record-cache.md.
+//! Some vectors are in far more results than others, and a server's searches mostly fall in the
+//! middle of the region that it holds. So the cache counts the uses of every page of every segment,
+//! cached or not. That count is the page's **heat**, and a page that has just been read displaces
+//! only a colder one. See journal/record-cache.md.
 //!
 //! A search neither waits nor allocates here. Whatever is slow is left to one background thread,
 //! which calls [`BlockCache::tend`] and [`BlockCache::preload`].
@@ -26,10 +27,10 @@ use crate::blob::CHUNK_BYTES;
 use crate::records::Segment;
 use crate::{PAGE_BYTES, Record, RecordHandle};
 
-/// All heat is halved after this many misses for each frame. So the past is forgotten fastest just
-/// when it has stopped being a guide.
+/// Every page's heat is halved after this many misses for each frame. Counting misses and not time
+/// makes old counts fade fastest when they predict use worst.
 const MISSES_PER_COOLING: usize = 4;
-/// Segments are read ahead of any need if at least one page in this many can be kept.
+/// Segments are preloaded if the budget has room for at least one of their pages in this many.
 const PRELOAD_IF_ONE_IN: usize = 2;
 
 pub struct BlockCache {
@@ -43,7 +44,8 @@ struct CacheState {
     budget_frames: usize,
     /// The segments that searches have read from.
     known: Vec<Known>,
-    /// Pages that found no free frame: since the cache was last tended, and since it last cooled.
+    /// How many pages found no free frame: since the last `tend` (`crowded_out`), and since heat
+    /// was last halved (`misses`).
     crowded_out: usize,
     misses: usize,
 }
@@ -55,13 +57,14 @@ struct Known {
 }
 
 impl BlockCache {
-    /// It starts with a budget of nothing, and will never be given more than `max_bytes`.
+    /// A cache whose budget starts at zero, and can never be raised above `max_bytes`.
     pub fn new(max_bytes: usize) -> Self {
         let arena = Arena::new((max_bytes / PAGE_BYTES).min(MAX_FRAMES));
         Self { arena, state: Mutex::default() }
     }
 
-    /// Starts to load a record from memory, so that the waits of several lookups overlap.
+    /// Prefetches a cached record into the CPU's cache, so that the memory waits of several lookups
+    /// overlap.
     pub fn prefetch(&self, handle: &RecordHandle) {
         if let Some((slot, part)) = parts_of(handle).next() {
             self.arena.read(slot, |page| prefetch(&page[part]));
@@ -78,7 +81,7 @@ impl BlockCache {
         Some(Record::parse(buffer))
     }
 
-    /// Takes note of a block that had to be read, and may keep it.
+    /// Offers a block that a search has just read from the disk. The cache may keep it.
     pub(crate) fn offer(&self, handle: &RecordHandle, payload: &[u8]) {
         let Some(mut state) = self.state.try_lock() else { return };
         let Segment { slots, blob, .. } = &*handle.segment;
@@ -100,7 +103,7 @@ impl BlockCache {
         self.state.lock().frames.len() * PAGE_BYTES
     }
 
-    /// Gives memory back to the system, down to the new budget, before it returns.
+    /// Sets the budget. Any memory above it is given back to the system before this returns.
     pub fn set_budget(&self, budget_bytes: usize) {
         self.state.lock().budget_frames = self.arena.max_frames().min(budget_bytes / PAGE_BYTES);
         loop {
@@ -114,8 +117,8 @@ impl BlockCache {
         }
     }
 
-    /// Frees the pages of segments that are gone, lets heat fade, and grows as misses demand.
-    /// Returns whether the budget was too small for that.
+    /// Evicts the pages of dropped segments, halves all heat if that is due, and grows the cache by
+    /// as many pages as found no free frame. Returns `true` if it could not grow that much.
     pub fn tend(&self) -> bool {
         let mut state = self.state.lock();
         let CacheState { known, frames, crowded_out, misses, .. } = &mut *state;
@@ -155,8 +158,8 @@ impl BlockCache {
         still_has_room
     }
 
-    /// Reads the next stretch of a segment into free frames, which is far cheaper than missing each
-    /// of its blocks. It blocks, and returns whether there may be more to do.
+    /// Reads the next chunk of a segment into free frames, which is far cheaper than a miss for
+    /// each of its blocks. It blocks, and returns whether there may be more to do.
     pub fn preload(&self) -> bool {
         let Some((segment, blocks)) = self.next_to_preload() else { return false };
         // A damaged block is left for the search or the scrub that will report it.

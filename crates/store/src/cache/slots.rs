@@ -1,4 +1,5 @@
-//! What the cache knows of each page of a segment: how much it is used, and where it is kept.
+//! The cache's state for each page of a segment: how much the page is used, and which frame holds
+//! it.
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU32};
@@ -34,8 +35,8 @@ impl PageSlot {
         self.change_heat(|heat| heat / 2);
     }
 
-    /// Heat is only a hint, so a change that loses a race is dropped. The hottest pages, which
-    /// threads share the most, are not written at all.
+    /// Heat is only a hint, so a change that loses a race is dropped. A slot whose heat is at the
+    /// maximum is not written at all, which avoids contention on the pages that threads share most.
     fn change_heat(&self, change: impl Fn(u32) -> u32) {
         let old = self.0.load(Relaxed);
         let new = old & !MAX_HEAT | change(old & MAX_HEAT);
@@ -48,7 +49,7 @@ impl PageSlot {
 /// One segment's slots. They cost a thousandth of its size.
 pub(crate) struct Slots {
     pub(super) pages: Box<[PageSlot]>,
-    /// Whether the cache has met the segment.
+    /// Whether the segment is in the cache's list of known segments.
     pub(super) is_known: AtomicBool,
 }
 
@@ -62,7 +63,7 @@ impl Slots {
         self.pages[page].frame().is_some()
     }
 
-    /// Starts to load a slot that is about to be looked up.
+    /// Prefetches a slot that is about to be looked up into the CPU's cache.
     pub fn prefetch(&self, page: usize) {
         self.pages.get(page).into_iter().for_each(trellis_vector::prefetch);
     }

@@ -1,8 +1,9 @@
 //! A graph on disk is a stack of layers. The lowest holds an image of every slab, and each of the
-//! others what changed between two checkpoints.
+//! others holds what changed between two checkpoints.
 //!
 //! A layer is an outline of the graph, and then the changes of each of its slabs, each with its
-//! length before it. All layers are in the same order, so a stack is read one slab at a time.
+//! length before it. All layers list their slabs in the same order, so a stack can be read one slab
+//! at a time.
 
 use std::fmt::Display;
 use std::iter::Peekable;
@@ -16,7 +17,7 @@ use trellis_types::format::{self, Format, Unreadable};
 use crate::blob::BlobStream;
 use crate::{BlobId, BlobWriter, Blobs, Error, Result};
 
-/// All of a graph but what is on its slabs.
+/// A graph's settings and its list of cells: everything but the contents of its slabs.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Outline {
     epoch: u64,
@@ -57,7 +58,8 @@ impl Outline {
         writer.finish()
     }
 
-    /// Replays a slab's changes. If they make no sense, the error names `blamed`.
+    /// Builds a slab by replaying its changes. If they are invalid, the error names the blob
+    /// `blamed`.
     pub fn replay(&self, id: SlabId, changes: &SlabChanges, blamed: &BlobId) -> Result<Slab> {
         let slab = Slab::replay(&changes.0).map_err(|error| unreadable(blamed, error))?;
         let shape = (slab.id(), slab.dim(), slab.max_degree());
@@ -66,7 +68,7 @@ impl Outline {
     }
 }
 
-/// Reads a whole stack, which is not empty, into RAM.
+/// Reads a whole stack of layers into a graph in RAM. An empty stack is an error.
 pub(super) fn read(blobs: &Blobs, layers: &[BlobId], dim: usize) -> Result<Graph> {
     let top = layers.last().ok_or_else(|| Error::damaged("a manifest", "it lists no graph"))?;
     let outline = read_outline(&mut blobs.open(top)?.stream(), top)?;
@@ -102,14 +104,16 @@ impl LayerStack {
         layers.iter().map(open).collect::<Result<_>>().map(Self)
     }
 
-    /// Appends what every layer has for a slab, which must follow the last that was asked for.
+    /// Appends every layer's changes to slab `wanted`, lowest layer first. Slabs must be requested
+    /// in ascending order.
     pub fn read(&mut self, wanted: SlabId, changes: &mut SlabChanges) -> Result<()> {
         for (stream, slabs) in &mut self.0 {
             let start = changes.0.len();
             while let Some(slab) = slabs.next_if(|&slab| slab <= wanted) {
                 read_frame(stream, &mut changes.0)?;
                 if slab != wanted {
-                    // Its cell has been emptied since.
+                    // The caller skipped this slab, because its cell has been emptied since the
+                    // layer was written.
                     changes.0.truncate(start);
                 }
             }

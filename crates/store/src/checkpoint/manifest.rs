@@ -21,8 +21,8 @@ impl Format for Manifest {
 }
 
 impl Manifest {
-    /// The first checkpoint of a partition that was built in bulk. The graph's places are those
-    /// that the segment's [`crate::SegmentWriter`] gave out.
+    /// The first checkpoint of a partition that was built in bulk. Each vertex must hold the place
+    /// (its record's position) that the segment's [`crate::SegmentWriter`] returned.
     pub fn first(blobs: &Blobs, graph: &Graph, segment: SegmentEntry) -> Result<Self> {
         let layers = vec![write_image(blobs, graph, &[])?];
         Ok(Self { layers, segments: vec![segment], attachments: Vec::new() })

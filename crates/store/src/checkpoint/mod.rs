@@ -23,16 +23,20 @@ use crate::records::{Merge, MovedRecord};
 use crate::tiers::how_many_to_merge;
 use crate::{BlobId, Blobs, Error, Index, Records, Result, SharedIndex};
 
-/// How many places one call of [`SharedIndex::install`] rewrites.
+/// How many records' places one call of [`SharedIndex::install`] rewrites. It bounds how long the
+/// index is locked.
 const MOVES_PER_HOLD: usize = 4096;
-/// All layers are folded into one by the time that the upper ones are this share of the lowest.
+/// All layers are folded into one when the upper ones together reach this share of the lowest's
+/// size, or sooner with less [`CheckpointOptions::patience`].
 const MAX_UPPER_SHARE: f64 = 0.25;
 
-/// The way from the disk to the graph in RAM: these layers, these journals, and the graph's own.
+/// What has been saved or captured of a graph. Replaying these layers, then these journals, and
+/// then the graph's current journal gives the graph in RAM.
 #[derive(Clone, Default)]
 pub(crate) struct SavedLayers {
     layers: Vec<BlobId>,
-    /// Those that were captured, until their checkpoint is installed.
+    /// The journals that checkpoints have captured. They are kept until a checkpoint that holds
+    /// them is installed.
     journals: Vec<Arc<Journal>>,
 }
 
@@ -48,7 +52,8 @@ pub struct CheckpointOptions {
     /// Save the whole graph from RAM, because the layers on disk may be damaged.
     pub afresh: bool,
     /// From 0 to 1: how near to their limits layers and garbage may come before they are compacted.
-    /// Replicas that change alike should differ in this, or all would compact at once.
+    /// Replicas that get similar writes should be given different values, or all would compact at
+    /// once.
     pub patience: f64,
     /// The cluster's format version. Peers copy the files, so none may use anything newer.
     pub format: FormatVersion,
@@ -73,7 +78,8 @@ pub struct IndexCapture {
 enum Vertices {
     /// The address and place of each live vertex that is new, in address order.
     New(Vec<(Address, u32)>),
-    /// A clone. Each slab that changes while it is held gets copied, so it is soon dropped.
+    /// A clone of the whole graph. Each slab that changes while the clone exists has to be copied,
+    /// so the clone is dropped as soon as possible.
     All(Graph),
 }
 
@@ -105,7 +111,8 @@ impl Index {
         self.saved.journals.push(Arc::new(self.graph.turn_journal()));
     }
 
-    /// The graph's own journal must be empty.
+    /// Captures what is unsaved. The graph's current journal must be empty: call `seal_journal`
+    /// first.
     fn capture(&self, mut options: CheckpointOptions) -> IndexCapture {
         options.afresh |= self.saved.layers.is_empty();
         let new = self.new_vertices();
@@ -161,7 +168,8 @@ fn write_image(blobs: &Blobs, graph: &Graph, mut moves: &[MovedRecord]) -> Resul
     })
 }
 
-/// Writes the journals and `moves` as a layer, which may take in earlier ones. Returns the stack.
+/// Writes the journals and `moves` as a new layer, merging earlier layers into it if that is due.
+/// Returns the new stack.
 fn write_changes(
     blobs: &Blobs,
     outline: &Outline,
@@ -194,7 +202,8 @@ fn write_changes(
     Ok([kept, &[layer]].concat())
 }
 
-/// Takes a slab's moves from the front of a list.
+/// Removes this slab's moves from the front of `moves`, and adds the records' new places to
+/// `changes`.
 fn note_moves(slab: SlabId, moves: &mut &[MovedRecord], changes: &mut SlabChanges) {
     while let Some((MovedRecord { address, to, .. }, rest)) = moves.split_first()
         && let (on, index) = SlabId::of(*address)
@@ -206,16 +215,16 @@ fn note_moves(slab: SlabId, moves: &mut &[MovedRecord], changes: &mut SlabChange
 }
 
 impl SharedIndex {
-    /// Only for the thread that writes the index.
+    /// Captures what a checkpoint must save. Only the thread that writes the index may call this.
     pub fn capture(&self, options: CheckpointOptions) -> IndexCapture {
         self.write().seal_journal();
         self.open_gate();
         self.read().capture(options)
     }
 
-    /// Takes one short step in switching to a checkpoint of this very index, and returns whether
-    /// that was the last. The index may be searched and changed between steps: both places of a
-    /// record are valid until the end.
+    /// Takes one short step in switching to a checkpoint that was captured from this index, and
+    /// returns whether that was the last step. The index may be searched and changed between steps,
+    /// because a moved record's old and new places are both valid until the end.
     pub fn install(&self, checkpoint: &mut IndexCheckpoint) -> bool {
         let IndexCheckpoint { manifest, merge, installed_moves } = checkpoint;
         let mut index = self.write();
@@ -225,7 +234,7 @@ impl SharedIndex {
         for &MovedRecord { address, from, to } in
             merge.moves()[*installed_moves..].iter().take(MOVES_PER_HOLD)
         {
-            // Otherwise the slot has been freed since the capture, and perhaps reused.
+            // If the place differs, the slot has been freed since the capture, and perhaps reused.
             if index.graph.place(address) == Some(from) {
                 index.graph.set_place(address, to);
             }
@@ -239,7 +248,8 @@ impl SharedIndex {
             (merge.finish(&mut index.records), std::mem::replace(&mut index.saved, saved));
         drop(index);
         self.open_gate();
-        // This takes a while, which searches need not wait for.
+        // Freeing the old segments and journals is slow, so it is done after searches are let in
+        // again.
         drop(replaced);
         true
     }

@@ -1,7 +1,7 @@
 //! Gives the space of removed files back a little at a time, and one file after another.
 //!
-//! A file system that discards what is freed holds up every read meanwhile, and a fold removes
-//! twenty files at once. See journal/bursts.md.
+//! A file system that discards (trims) freed blocks stalls every read while it does so, and folding
+//! a graph's layers can remove twenty files at once. See journal/bursts.md.
 
 use std::fs::File;
 use std::sync::LazyLock;
@@ -20,8 +20,8 @@ static WAITING: LazyLock<SyncSender<File>> = LazyLock::new(|| {
     sender
 });
 
-/// Takes the last handle of a removed file. After any failure that is closed, which frees the rest
-/// of the file at once.
+/// Queues the last handle of a removed file for the freeing thread. If the queue is full or
+/// anything fails, the handle is closed, which frees the rest of the file at once.
 pub(super) fn free_gradually(file: File) {
     let _ = WAITING.try_send(file);
 }
@@ -29,7 +29,8 @@ pub(super) fn free_gradually(file: File) {
 fn shrink(file: &File) -> io::Result<()> {
     for steps_left in (0..file.metadata()?.len().div_ceil(STEP_BYTES)).rev() {
         file.set_len(steps_left * STEP_BYTES)?;
-        // A journalled file system discards at its next commit, which would gather many steps.
+        // Sync each step. A journalling file system discards at its next commit, which would
+        // otherwise cover many steps at once.
         file.sync_all()?;
         thread::sleep(PAUSE);
     }

@@ -54,10 +54,10 @@ pub struct MemoryDisk {
 #[derive(Default)]
 struct MemoryDirectory {
     names: Names,
-    /// What `names` has been since it was last synced, oldest first.
+    /// The earlier states of `names` since it was last synced, oldest first.
     earlier: Vec<Names>,
     temporaries: u64,
-    /// How many times it was copied to get here.
+    /// How many copies separate this directory from the original. It serves as its files' identity.
     generation: u64,
 }
 
@@ -145,7 +145,8 @@ impl MemoryDisk {
             directory.names = names;
         }
         for file in directory.names.values() {
-            // Nothing, a little, half or all: tears that keep nearly everything are the sly ones.
+            // A file loses none, a few, half or all of its unsynced sectors. Torn writes that keep
+            // nearly everything are the hardest to detect.
             let sixteenths_lost = [0, 1, 8, 16][draw() % 4];
             file.contents.lock().lose_unsynced(|| draw() % 16 < sixteenths_lost);
         }
@@ -165,7 +166,8 @@ impl MemoryDisk {
         copy
     }
 
-    /// A copy of the whole volume, which unlike a copy of its files passes for the original.
+    /// A copy of the whole volume. Unlike [`copy`](Self::copy), it has the same identity as the
+    /// original.
     pub fn image(&self) -> Self {
         let copy = Self::new();
         copy.directory.lock().generation = self.directory.lock().generation;
@@ -262,7 +264,7 @@ impl Disk for MemoryDisk {
     }
 }
 
-/// Holds tests in memory to the rules of direct I/O.
+/// Enforces the alignment rules of direct I/O, so that tests in memory catch violations.
 fn assert_aligned(buffer: &[u8], offset: u64) {
     let bits = buffer.as_ptr().addr() | buffer.len() | offset as usize;
     assert!(bits.is_multiple_of(PAGE_BYTES), "I/O must be in whole, aligned pages");

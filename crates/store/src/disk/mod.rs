@@ -48,7 +48,8 @@ pub trait Disk: Send + Sync {
 
     fn free_bytes(&self) -> Result<u64>;
 
-    /// A number that stays the same while the file is left alone, and that a copy of it lacks.
+    /// A number that stays the same while the file is unmodified, and that differs in a copy of the
+    /// file.
     fn identity(&self, name: &str) -> Result<u64>;
 }
 
@@ -64,7 +65,7 @@ pub trait File: Send + Sync {
     /// Makes all earlier writes durable. If it fails they may be lost, even if a later one succeeds.
     fn sync(&self) -> Result<()>;
 
-    /// The descriptor, if the kernel can read the file for us.
+    /// The file's descriptor, for reads through io_uring. A file in memory has none.
     fn descriptor(&self) -> Option<BorrowedFd<'_>>;
 }
 

@@ -19,8 +19,9 @@ use super::freeing::free_gradually;
 use super::{Disk, File, TEMPORARY_PREFIX};
 use crate::{Error, Result};
 
-/// A background write rests for this many times as long as it took, so the busier the disk is, the
-/// less of it a checkpoint takes. The limit keeps checkpoints going however busy it is.
+/// After each write, a background thread sleeps for this many times as long as the write took. So
+/// the busier the disk is, the less of it a checkpoint takes. `MAX_REST` caps the sleep, so that
+/// checkpoints progress however busy the disk is.
 const REST_PER_WRITE: u32 = 12;
 const MAX_REST: Duration = Duration::from_millis(12);
 
@@ -30,7 +31,8 @@ thread_local! {
 
 pub struct RealDisk {
     path: PathBuf,
-    /// Holds the lock, which the kernel releases however the process ends.
+    /// The open directory, which holds the lock against other servers. The kernel releases that
+    /// lock however the process ends.
     directory: fs::File,
     temporaries: AtomicU64,
 }
@@ -61,7 +63,7 @@ impl RealDisk {
         Ok(disk)
     }
 
-    /// Makes the calling thread's writes give way to searches' reads, from now on.
+    /// Throttles the calling thread's writes from now on, so that they delay searches' reads less.
     pub fn write_in_background() {
         IS_BACKGROUND.set(true);
     }
@@ -70,7 +72,8 @@ impl RealDisk {
         let path = self.path.join(name);
         let file = fs::File::options().read(true).write(true).create_new(create).open(path);
         let file = file.map_err(|error| Error::from_io(name, error))?;
-        // This keeps the file whole for as long as it is open: see `Drop for RealFile`.
+        // The shared lock stops the freeing thread from truncating the file while it is open here:
+        // see `Drop for RealFile`.
         if let Err(TryLockError::WouldBlock) = file.try_lock_shared() {
             return Err(Error::Missing(name.to_owned()));
         }
@@ -136,7 +139,8 @@ impl Disk for RealDisk {
         Ok(usage.f_bavail * usage.f_frsize)
     }
 
-    /// No tool can set a file's change time. Inode numbers alone are reused at once.
+    /// Hashes the inode number and the change time. Copying tools cannot preserve a change time,
+    /// whereas an inode number alone may be reused at once.
     fn identity(&self, name: &str) -> Result<u64> {
         let file =
             fs::metadata(self.path.join(name)).map_err(|error| Error::from_io(name, error))?;
@@ -153,7 +157,8 @@ struct RealFile {
 impl Drop for RealFile {
     fn drop(&mut self) {
         let is_removed = self.file.metadata().is_ok_and(|metadata| metadata.nlink() == 0);
-        // Nobody else has it open, if the lock can be had alone.
+        // Every handle holds a shared lock, so getting the exclusive lock shows that this is the
+        // last one.
         if is_removed
             && self.file.try_lock().is_ok()
             && let Ok(file) = self.file.try_clone()
@@ -184,7 +189,8 @@ impl File for RealFile {
     }
 
     fn sync(&self) -> Result<()> {
-        // Never `Full`, which would invite a retry: the kernel reports a lost write only once.
+        // A failed sync is never reported as `Full`, which would invite a retry. The kernel reports
+        // a lost write only once, so the retry could succeed although the data is gone.
         self.file.sync_data().map_err(|error| Error::io(&self.name, error))
     }
 
@@ -209,7 +215,8 @@ mod tests {
         let outsider = fs::File::open(directory.path().join(&name)).unwrap();
 
         disk.remove(&name).unwrap();
-        // Whoever shrinks a file holds its lock alone.
+        // The freeing thread holds an exclusive lock, so this would fail if the file were being
+        // truncated.
         outsider.try_lock_shared().unwrap();
         file.read_at(&mut pages, 0).unwrap();
     }

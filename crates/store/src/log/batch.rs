@@ -28,7 +28,8 @@ struct BatchHeader {
 /// Where the checksummed part of a batch begins.
 const CHECKED_FROM: usize = offset_of!(BatchHeader, body_bytes);
 
-/// Where a batch lies. Its checksum covers this, so what a reused file held before is not valid.
+/// The file and offset of a batch. The batch's checksum covers them, so old batches that remain in
+/// a reused file are not valid.
 #[derive(Clone, Copy)]
 pub(super) struct BatchPosition {
     pub file_number: u64,

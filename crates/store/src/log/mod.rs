@@ -19,8 +19,8 @@ const FILE_PREFIX: &str = "log-";
 const RESERVE_FILE: &str = "log-reserve";
 /// How far a file grows at a time. The append that makes it grow waits for the zeroes.
 const GROWTH_BYTES: usize = 256 << 10;
-/// A checkpoint can release several files at once. Each that is removed instead of being kept costs
-/// a file of zeroes later.
+/// How many obsolete files are kept for reuse. A checkpoint can release several files at once, and
+/// for each that is removed instead of kept, a new one must later be filled with zeroes.
 const MAX_SPARE_FILES: usize = 8;
 
 fn file_name(number: u64) -> String {
@@ -32,7 +32,8 @@ pub struct Log {
     file_bytes: usize,
     /// The numbers of the files that hold only obsolete records, oldest first.
     spares: VecDeque<u64>,
-    /// The number of each other file but the last and the position that follows it, oldest first.
+    /// The full files that are still needed, oldest first. Each has its number, and the position
+    /// that follows its last record.
     sealed: VecDeque<(u64, u64)>,
     file: Arc<dyn File>,
     /// Where the next batch goes.
@@ -67,7 +68,8 @@ impl Log {
             Some((number, _)) => (number, disk.open(&file_name(number))?),
             None => (0, TemporaryFile::new(&disk)?.publish(&file_name(0))?),
         };
-        // The last process may have died before its sync, and this one will vouch for the batch.
+        // The previous process may have died before it synced the last batch, and this process will
+        // treat that batch as durable.
         file.sync()?;
         let mut log = Self {
             disk,
@@ -90,15 +92,17 @@ impl Log {
 
     /// Removes the log from a disk, so that a server whose log is damaged can start afresh.
     pub fn erase(disk: &dyn Disk) -> Result<()> {
-        // Oldest first: what a crash leaves behind must not pass for a complete, older log.
+        // Files are removed oldest first, so that what a crash leaves behind cannot be mistaken for
+        // a complete, older log.
         for name in disk.list()?.iter().filter(|name| name.starts_with(FILE_PREFIX)) {
             disk.remove(name)?;
         }
         disk.sync_names()
     }
 
-    /// Sets room aside, unless that has been done, for the log to go on in when the disk is full.
-    /// What is under way can then be committed, and elections held, while new writes are refused.
+    /// Creates the reserve file, unless it exists. The log continues in that file when the disk is
+    /// full, so writes under way can be committed, and elections held, while new writes are
+    /// refused.
     pub fn lay_reserve(disk: &Arc<dyn Disk>, reserve_bytes: usize) -> Result<()> {
         if disk.open(RESERVE_FILE).is_err() {
             let draft = TemporaryFile::new(disk)?;
@@ -171,7 +175,7 @@ impl Log {
         self.disk.open(RESERVE_FILE).is_ok().then(|| RESERVE_FILE.to_owned())
     }
 
-    /// Goes on in the file called `reused`, or else in a new one.
+    /// Switches to the next file, which is `reused` under a new name, or else a new file.
     fn start_next_file(&mut self, reused: Option<String>) -> Result<()> {
         let file_number = self.position.file_number + 1;
         let name = file_name(file_number);
@@ -187,8 +191,9 @@ impl Log {
         Ok(())
     }
 
-    /// The last file must hold a durable batch that states the floor. At most one file is removed,
-    /// because the next batch is waiting, and a failure to do so only means trying again.
+    /// Turns files that hold only obsolete records into spares. The current file must already hold
+    /// a durable batch that records the floor. At most one excess spare is removed, because the
+    /// next batch is waiting. If that fails, the next call tries again.
     fn retire_obsolete_files(&mut self) {
         while let Some((number, _)) = self.sealed.pop_front_if(|(_, end)| *end <= self.floor) {
             self.spares.push_back(number);

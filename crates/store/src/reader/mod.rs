@@ -19,8 +19,9 @@ use self::pool::ThreadPool;
 use self::ring::Ring;
 use crate::{BlockCache, Pages, Record, RecordHandle, Result};
 
-/// How many reads each of the threads that share a disk should keep in flight. Beyond the device's
-/// own queue, often 128, they wait in the kernel, and the disk then does fewer. See journal/bursts.md.
+/// How many reads each of the threads that share a disk should keep in flight. Reads beyond the
+/// device's queue depth, often 128, wait in the kernel, which lowers the disk's throughput. See
+/// journal/bursts.md.
 pub fn read_depth(threads: usize) -> usize {
     const READS_PER_DISK: usize = 120;
     (READS_PER_DISK / threads.max(1)).clamp(3, 8)
@@ -35,27 +36,30 @@ struct BlockRead {
 type Finished = (BlockRead, Result<()>);
 
 trait Backend: AsFd + Send {
-    /// Accepts up to the depth that the backend was made with.
+    /// Starts a read. No more may be in flight than the depth that the backend was made with.
     fn start(&mut self, transfer: BlockRead);
     /// Hands what was started to the kernel.
     fn flush(&mut self);
     fn reap(&mut self, finished: &mut Vec<Finished>);
 }
 
-/// A segment's address in memory, which its handles keep from being reused, and a block of it.
+/// Identifies a block by its segment's address in memory and its number. The address cannot be
+/// reused while a handle to the segment exists.
 type BlockKey = (usize, u32);
 
 fn key_of(handle: &RecordHandle) -> BlockKey {
     (Arc::as_ptr(&handle.segment).addr(), handle.block)
 }
 
-/// `T` is the caller's tag for a request.
+/// One search thread's queue of disk reads. `T` is the tag by which the caller identifies a
+/// request.
 pub struct Reader<T> {
     backend: Box<dyn Backend>,
     cache: Arc<BlockCache>,
     depth: usize,
     in_flight: usize,
-    /// Blocks whose reads have not started, by how long each has been wanted.
+    /// The blocks whose reads have not started, ordered by their requests' `since` and then by
+    /// arrival.
     queue: BTreeMap<(Moment, u64), RecordHandle>,
     queued: u64,
     /// The requests for each block that is queued or in flight. They share one read.
@@ -103,8 +107,9 @@ impl<T> Reader<T> {
 
     /// Queues a read, without looking in the cache. The caller bounds [`Self::pending`].
     ///
-    /// Whoever has waited `since` the earliest goes first. A search reads in three or four rounds,
-    /// and after a stall it has time to wait out the queue only once.
+    /// The request with the earliest `since` is read first, so that an old search's later reads go
+    /// ahead of newer searches'. A search reads in three or four rounds, and after a stall its
+    /// deadline leaves time to wait through the whole queue only once.
     pub fn request(&mut self, handle: RecordHandle, since: Moment, tag: T) {
         let waiters = self.waiters.entry(key_of(&handle)).or_insert_with(|| {
             self.queued += 1;
@@ -161,7 +166,7 @@ impl<T> Reader<T> {
     }
 }
 
-/// Becomes readable whenever a read finishes, so edge-triggered polling works.
+/// The descriptor becomes readable whenever a read finishes, so edge-triggered polling works.
 impl<T> AsFd for Reader<T> {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.backend.as_fd()

@@ -10,19 +10,19 @@ use rustix::event::{EventfdFlags, eventfd};
 
 use super::{Backend, BlockRead, Finished};
 
-/// Enough for the reads of one search to overlap.
+/// The most threads in a pool. It is enough for the reads of one search to overlap.
 const MAX_THREADS: usize = 12;
 
 /// The threads end when this is dropped.
 pub(super) struct ThreadPool(Arc<PoolState>);
 
 struct PoolState {
-    /// `None` once the pool is gone.
+    /// The reads that have not started, or `None` once the pool has been dropped.
     work: Mutex<Option<VecDeque<BlockRead>>>,
     work_arrived: Condvar,
     finished: Mutex<Vec<Finished>>,
-    /// Rung whenever `finished` stops being empty.
-    bell: OwnedFd,
+    /// An eventfd that is signalled whenever `finished` stops being empty.
+    wakeup: OwnedFd,
 }
 
 impl ThreadPool {
@@ -31,7 +31,7 @@ impl ThreadPool {
             work: Mutex::new(Some(VecDeque::new())),
             work_arrived: Condvar::new(),
             finished: Mutex::default(),
-            bell: eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?,
+            wakeup: eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?,
         }));
         for _ in 0..depth.min(MAX_THREADS) {
             let shared = pool.0.clone();
@@ -56,30 +56,31 @@ impl PoolState {
             finished.push((BlockRead { handle, buffer }, read));
             drop(finished);
             if first {
-                rustix::io::write(&self.bell, &1u64.to_ne_bytes()).expect("the counter has room");
+                rustix::io::write(&self.wakeup, &1u64.to_ne_bytes()).expect("the counter has room");
             }
         }
     }
 }
 
 impl Backend for ThreadPool {
-    fn start(&mut self, transfer: BlockRead) {
-        self.0.work.lock().as_mut().expect("the pool is alive").push_back(transfer);
+    fn start(&mut self, read: BlockRead) {
+        self.0.work.lock().as_mut().expect("the pool is alive").push_back(read);
         self.0.work_arrived.notify_one();
     }
 
     fn flush(&mut self) {}
 
     fn reap(&mut self, finished: &mut Vec<Finished>) {
-        // Silenced first, so that no ring is lost. This fails only if it was silent already.
-        let _ = rustix::io::read(&self.0.bell, &mut [0; 8]);
+        // The eventfd is reset before the results are taken, so that no wake-up is lost. The read
+        // fails only if it was not signalled.
+        let _ = rustix::io::read(&self.0.wakeup, &mut [0; 8]);
         finished.append(&mut self.0.finished.lock());
     }
 }
 
 impl AsFd for ThreadPool {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.0.bell.as_fd()
+        self.0.wakeup.as_fd()
     }
 }
 

@@ -11,7 +11,7 @@ use crate::Error;
 
 pub(super) struct Ring {
     ring: IoUring,
-    /// Indexed by the `user_data` of the kernel's entries.
+    /// The reads in flight, indexed by the `user_data` of the kernel's entries.
     transfers: Vec<Option<BlockRead>>,
     vacant: Vec<usize>,
 }
@@ -35,7 +35,8 @@ impl Backend for Ring {
     fn start(&mut self, transfer: BlockRead) {
         let index = self.vacant.pop().expect("no more reads than the depth");
         let BlockRead { handle, buffer } = self.transfers[index].insert(transfer);
-        // The kernel fails a read of no file like any other.
+        // A file with no descriptor is read as -1, which the kernel reports as an ordinary failed
+        // read.
         let descriptor = handle.segment.blob.file().descriptor().map_or(-1, |fd| fd.as_raw_fd());
         let entry =
             opcode::Read::new(types::Fd(descriptor), buffer.as_mut_ptr(), buffer.len() as u32)

@@ -47,8 +47,9 @@ impl MergePlan {
 }
 
 impl Merge {
-    /// Whether some segment should be merged with the `new` live records of the tail. Which, only a
-    /// pass over all `live` vertices can tell.
+    /// Whether some segment should be merged with the `new` live records of the tail. This needs
+    /// only counts. Choosing the segments takes a pass over all `live` vertices, which
+    /// [`Self::plan`] makes.
     pub fn is_due(records: &Records, new: usize, live: usize, patience: f64) -> bool {
         let mut rows: Vec<u64> = records.segments.iter().map(|s| s.entry.rows.into()).collect();
         rows.sort_unstable();
@@ -56,12 +57,14 @@ impl Merge {
             || how_many_to_merge(new as u64, &rows) > 0
     }
 
-    /// Takes the address and place of each live vertex that is in the tail, in address order.
+    /// Plans to write only the tail's records, and to keep every segment. `new` has the address and
+    /// place of each live vertex whose record is in the tail, in address order.
     pub fn plan_flush(records: &Records, new: Vec<(Address, u32)>) -> MergePlan {
         Self::keeping(records, records.segments.clone(), new.into_iter())
     }
 
-    /// `live` yields the addresses and places of all live vertices, in address order.
+    /// Plans to merge the tail with the segments that are small or have too much garbage. `live`
+    /// yields the addresses and places of all live vertices, in address order.
     pub fn plan<I: Iterator<Item = (Address, u32)>>(
         records: &Records,
         live: impl Fn() -> I,

@@ -1,7 +1,9 @@
-//! The full vectors of one replica. A search reads them only to rank what its codes leave in doubt.
+//! The full vectors of one replica. A search reads them only to rerank the candidates that it has
+//! found by their codes.
 //!
-//! New records go to a tail in RAM. A checkpoint moves them into an immutable segment on disk.
-//! Nothing here knows which records are live: the graph says so, by the places that it holds.
+//! New records go to a tail in RAM. A checkpoint moves them into an immutable segment on disk. A
+//! record's **place** is its segment and row, packed into a `u32`. This module does not track which
+//! records are live: a record is live if a live vertex of the graph holds its place.
 
 mod merge;
 mod segment;
@@ -17,13 +19,13 @@ pub use self::segment::{RecordHandle, SegmentEntry, SegmentWriter};
 use self::tail::RecordTail;
 use crate::{Blobs, Result};
 
-/// A place is a segment's number above this many bits of row.
+/// A place has the row in this many low bits, and the segment's number above them.
 const ROW_BITS: u32 = 26;
 const ROW_MASK: u32 = (1 << ROW_BITS) - 1;
 /// The segment number that stands for the tail.
 const TAIL: u8 = 0;
 const LAST_SEGMENT: u8 = (u32::MAX >> ROW_BITS) as u8;
-/// The id and the version.
+/// The size of a record's header, which holds its id and its version.
 const HEADER_BYTES: usize = 16;
 
 fn place(segment: u8, row: u32) -> u32 {
@@ -38,7 +40,7 @@ fn split(place: u32) -> (u8, u32) {
 pub struct Record<'a> {
     pub id: u64,
     pub version: u64,
-    /// In its stored form, and not aligned.
+    /// The vector in its stored form. The bytes are not aligned.
     pub vector: &'a [u8],
 }
 
@@ -71,7 +73,7 @@ impl OwnedRecord {
     }
 }
 
-/// What a place leads to.
+/// A record that has been looked up by its place: either in the tail in RAM, or on disk.
 pub enum Located<'a> {
     Memory(Record<'a>),
     Disk(RecordHandle),
@@ -87,7 +89,8 @@ impl Located<'_> {
     }
 }
 
-/// A clone shares all of the data, and is not affected by later changes.
+/// One replica's segments and tail. A clone shares all of the data, and is not affected by later
+/// changes.
 #[derive(Clone)]
 pub struct Records {
     schema: Schema,
@@ -132,7 +135,7 @@ impl Records {
         self.tail.memory_bytes()
     }
 
-    /// All RAM but the cached blocks, which count against the cache's budget.
+    /// The RAM that the records use, without cached blocks, which count against the cache's budget.
     pub fn memory_bytes(&self) -> usize {
         self.tail_bytes() + self.segments.iter().map(|s| s.slots.memory_bytes()).sum::<usize>()
     }

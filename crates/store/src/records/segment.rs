@@ -29,7 +29,8 @@ pub(super) struct SegmentLayout {
 }
 
 impl SegmentLayout {
-    /// The smallest block that is at least three quarters full.
+    /// Chooses the smallest block size at which whole records fill at least three quarters of a
+    /// block.
     fn of(schema: &Schema) -> Self {
         let record_bytes = HEADER_BYTES + schema.vector_bytes();
         (1..=u8::MAX)
@@ -73,7 +74,8 @@ impl Segment {
     }
 }
 
-/// A record on disk. The handle stays good without any lock, even after its segment is merged away.
+/// A record on disk. The handle stays valid without any lock, even after its segment is merged
+/// away.
 #[derive(Clone)]
 pub struct RecordHandle {
     pub(crate) segment: Arc<Segment>,
@@ -106,7 +108,7 @@ impl RecordHandle {
         Ok(())
     }
 
-    /// Whether the record could be had just now without reading the disk.
+    /// Whether the record's first page is in the cache at this moment.
     pub fn is_cached(&self) -> bool {
         self.segment.slots.is_cached(self.bytes_in_file().start / PAGE_BYTES)
     }
@@ -129,7 +131,7 @@ impl RecordHandle {
         start..start + record_bytes
     }
 
-    /// The payload of the record's block, if the read succeeded and what it brought is sound.
+    /// The payload of the record's block, if the read succeeded and the block's checksum matches.
     pub(crate) fn verify<'a>(&self, read: Result<()>, block: &'a [u8]) -> Result<&'a [u8]> {
         read.map_err(|error| Error::bad_blob(self.blob(), error))?;
         self.blob().verify(u64::from(self.block), block)

@@ -1,5 +1,5 @@
-//! The records that are newer than the last checkpoint. Until the next, the log is their durable
-//! copy. They lie in shared chunks, so that capturing a checkpoint copies no vector.
+//! The records that are newer than the last checkpoint. Until the next checkpoint, the log is their
+//! only durable copy. They lie in shared chunks, so that capturing a checkpoint copies no vector.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

@@ -23,7 +23,7 @@ pub use self::since::Since;
 pub struct FormatVersion(pub u16);
 
 impl FormatVersion {
-    /// The first version from which upgrades are kept.
+    /// The oldest version that this build reads, and so can upgrade from.
     pub const OLDEST: Self = Self(3);
 
     // Name each later version here, after what it adds.
@@ -48,12 +48,12 @@ impl fmt::Display for FormatVersion {
 
 /// A type that is saved or sent as a whole, and not only as a part of another.
 pub trait Format: Serialize + DeserializeOwned {
-    /// What error messages call it. Its golden bytes are kept under this name too.
+    /// The format's name in error messages. Its golden files have this name too.
     const NAME: &'static str;
 }
 
 /// Bytes that arrived intact, but that this build does not understand. Unlike damage, this is not
-/// repaired from a peer's copy. Whoever meets it must stop, keep the bytes, and say so.
+/// repaired from a peer's copy. The caller must stop, keep the bytes, and report the error.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the {name} cannot be decoded: {reason}")]
 pub struct Unreadable {
@@ -96,7 +96,8 @@ pub fn newest_encoded_by<T>(run: impl FnOnce() -> T) -> (T, FormatVersion) {
     (result, NEWEST_ENCODED.replace(outer))
 }
 
-/// Returns the version that the value needs. If that is above `version`, fields were left out.
+/// Encodes a value in `version`, and returns the version that the value needs. If that is newer
+/// than `version`, fields were left out and the value must be encoded again.
 fn append_in(version: FormatVersion, value: &impl Format, bytes: &mut Vec<u8>) -> FormatVersion {
     let serialize = || postcard::serialize_with_flavor(&(version, value), Appender(bytes));
     let (result, needed) = since::in_version(version, serialize);

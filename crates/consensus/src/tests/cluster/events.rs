@@ -25,12 +25,12 @@ impl Cluster {
     pub fn run_for(&mut self, span: Duration) {
         let end = self.now + span;
         while let Some(next) = self.events.first_entry().filter(|next| next.key().0 <= end) {
-            let ((at, serial), (server, run, event)) = next.remove_entry();
+            let ((at, serial), (server, boot, event)) = next.remove_entry();
             self.now = at;
             let Server { process, frozen_until, .. } = &self.servers[server];
             if *frozen_until > at {
-                self.events.insert((*frozen_until, serial), (server, run, event));
-            } else if process.as_ref().is_some_and(|p| run.is_none_or(|run| run == p.seed)) {
+                self.events.insert((*frozen_until, serial), (server, boot, event));
+            } else if process.as_ref().is_some_and(|p| boot.is_none_or(|boot| boot == p.seed)) {
                 self.handle(server, event);
             }
         }
@@ -38,10 +38,10 @@ impl Cluster {
     }
 
     pub(super) fn schedule(&mut self, after: Duration, server: usize, event: Event) {
-        let run = self.servers[server].process.as_ref().map(|process| process.seed);
-        let run = run.filter(|_| !matches!(event, Event::Packet(..)));
+        let boot = self.servers[server].process.as_ref().map(|process| process.seed);
+        let boot = boot.filter(|_| !matches!(event, Event::Packet(..)));
         self.serial += 1;
-        self.events.insert((self.now + after, self.serial), (server, run, event));
+        self.events.insert((self.now + after, self.serial), (server, boot, event));
     }
 
     pub fn act<T>(&mut self, server: usize, action: impl FnOnce(&mut Process) -> T) -> T {
@@ -213,7 +213,8 @@ impl Cluster {
         assert!(applied >= index, "server {server} would answer at {applied}, not {index}");
     }
 
-    /// Frozen servers count too: their search threads may be the first to wake.
+    /// Checks that every replica with a lease has applied all that is settled. Frozen servers count
+    /// too, since their search threads may be the first to wake.
     fn check_leases(&self) {
         for (&group, history) in &self.histories {
             let settled = history.entry_at(history.settled);

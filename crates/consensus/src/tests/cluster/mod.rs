@@ -1,4 +1,5 @@
-//! Servers, disks and a network in virtual time: the verbs that scenarios are written in.
+//! Servers, disks and a network in virtual time, and the operations that scenarios are written
+//! with.
 
 mod events;
 
@@ -19,13 +20,14 @@ pub const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
 
-/// One way across the network, at least.
+/// The shortest one-way delay of the network.
 pub const DELAY: Duration = ms(1);
 pub const SYNC: Duration = ms(2);
 
 pub struct Server {
     pub disk: Disk,
-    /// Changes when files are restored, but not when a whole volume is rolled back.
+    /// The data directory's identity. It changes when files are restored, but not when a whole
+    /// volume is rolled back.
     pub directory: u64,
     pub process: Option<Process>,
     pub sync_time: Duration,
@@ -33,19 +35,19 @@ pub struct Server {
     pub link_delay: Duration,
     /// Its clock's speed, in hundredths of the true one.
     pub clock_rate: u64,
-    /// It halts when it is told to apply this entry.
+    /// The server halts when it is told to apply this entry.
     pub cannot_decode: &'static [u8],
     frozen_until: Moment,
 }
 
-/// The truth about one group.
+/// What has really happened in one group, against which its replicas are checked.
 #[derive(Default)]
 struct History {
     initial_members: Vec<(ServerId, Incarnation)>,
     states: BTreeMap<u64, State>,
     settled: u64,
     settled_by_term: BTreeMap<u64, u64>,
-    /// Reads under way: where, and the least that each must see.
+    /// The reads under way: the server, the read's id, and the lowest index that the read must see.
     reads: Vec<(usize, ReadId, u64)>,
 }
 
@@ -72,14 +74,16 @@ pub struct Cluster {
     pub servers: Vec<Server>,
     /// Packets from the first server to the second are lost.
     pub cuts: BTreeSet<(usize, usize)>,
-    /// The share of packets that are lost, and again duplicated, and again much delayed.
+    /// The probability that a packet is lost. The same probability applies to its being duplicated,
+    /// and to its being much delayed.
     pub mishaps: f64,
     pub fetch_time: Duration,
     pub counts: Counts,
     /// If set, every packet sent is added to it, with its sender and addressee.
     pub wiretap: Option<Vec<(usize, usize, Vec<u8>)>>,
     histories: BTreeMap<GroupId, History>,
-    /// By time and serial: the server, the run that the event is for if it matters, the event.
+    /// Pending events, by time and serial. Each has its server and, unless it is a packet, the seed
+    /// of the boot that it is for.
     events: BTreeMap<(Moment, u64), (usize, Option<u64>, Event)>,
     serial: u64,
 }
@@ -139,7 +143,8 @@ impl Cluster {
         servers.iter().for_each(|&server| self.create_missing(server));
     }
 
-    /// As a real host does at every start, since a crash may undo a creation.
+    /// Creates the server's missing replicas, as a real host does at every start, since a crash may
+    /// undo a creation.
     fn create_missing(&mut self, server: usize) {
         let process = self.servers[server].process.as_mut().expect("the server runs");
         for (&group, history) in &self.histories {

@@ -1,19 +1,21 @@
-//! The free parts of a heap. They are listed apart from its memory, which need not stay resident.
+//! The *holes*, or free ranges, of a heap. They are tracked outside the heap's own memory, so that
+//! a hole's pages can be released to the system.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-/// Less than this is not worth breaking up a huge page for.
+/// A hole with fewer resident bytes than this is not released, because that is not worth breaking
+/// up a huge page for.
 const MIN_IDLE_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Copy)]
 struct Hole {
     bytes: usize,
-    /// At most this much of it is resident.
+    /// An upper bound on how much of the hole is resident.
     resident_bytes: usize,
 }
 
-/// No two holes touch.
+/// A heap's holes. Adjacent holes are merged, so no two touch.
 pub(super) struct Holes {
     by_start: BTreeMap<usize, Hole>,
     /// Each hole's size and start.
@@ -47,8 +49,8 @@ impl Holes {
         self.insert(start, hole);
     }
 
-    /// Takes the front of the smallest hole that fits. Returns where that is, and whether any of
-    /// the hole had been released.
+    /// Allocates from the front of the smallest hole that fits. Returns the address, and whether
+    /// any of the hole had been released.
     pub fn take(&mut self, bytes: usize) -> Option<(usize, bool)> {
         let &(_, start) = self.by_size.range((bytes, 0)..).next()?;
         let hole = self.remove(start);
@@ -60,7 +62,8 @@ impl Holes {
         Some((start, hole.resident_bytes < hole.bytes))
     }
 
-    /// If more than `kept_bytes` lie idle, names the hole with the most, for the caller to release.
+    /// If the holes hold more than `kept_bytes` of resident memory, returns the hole with the most
+    /// and marks it as released. The caller must release its pages.
     pub fn release_beyond(&mut self, kept_bytes: usize) -> Option<Range<usize>> {
         let &(_, start) = self.idle.last().filter(|_| self.idle_bytes > kept_bytes)?;
         let hole = self.remove(start);

@@ -3,8 +3,9 @@
 //! A walk touches some 1,500 cache lines that lie all over the graph. On small pages each also
 //! misses the TLB, which doubles its cost. See journal/walk-speed.md.
 //!
-//! Slabs that grow or are copied leave holes, which can come to a seventh of the heap. To release
-//! one breaks up the huge pages around it, so the owner of the memory says how much may lie idle.
+//! Slabs that grow or are copied leave holes, which can come to a seventh of the heap. Releasing a
+//! hole breaks up the huge pages around it, so the caller of [`release_holes`] decides how much
+//! free memory stays resident.
 
 use std::alloc::Layout;
 use std::ops::Range;
@@ -16,19 +17,22 @@ use crate::holes::Holes;
 
 pub(super) const HUGE_PAGE_BYTES: usize = 2 << 20;
 const SEGMENT_BYTES: usize = 32 << 20;
-/// However much memory there is to spare, no more than this share of a heap lies idle.
+/// However much memory there is to spare, resident holes are limited to a heap's live bytes divided
+/// by this.
 const IDLE_DIVISOR: usize = 8;
-/// Slabs' headers, anchors and dictionaries have a heap to themselves. Every search reads a hundred
-/// of them, and packed together they take few pages. Between the columns, they would also keep
-/// those holes from joining.
+/// Objects up to this size have a heap to themselves. They are slabs' headers, anchors and
+/// dictionaries. Every search reads a hundred of them, and packed together they take few pages. If
+/// they lay between the slabs' columns, they would also keep the columns' holes from merging.
 const MAX_HEADER_BYTES: usize = 8 << 10;
 
-// The standard mutex, because `parking_lot`'s allocates lines of its own when it has to wait.
+// This is the standard mutex, because `parking_lot`'s makes cache-aligned allocations when it has
+// to wait, and those would re-enter this heap.
 static HEAPS: [Mutex<Heap>; 2] =
     [const { Mutex::new(Heap { holes: Holes::new(), live_bytes: 0 }) }; 2];
 
 struct Heap {
-    /// What this allocates is not aligned to a cache line, and so comes from elsewhere.
+    /// `Holes` itself allocates, but not with the alignment of a cache line, so it does not
+    /// re-enter this heap.
     holes: Holes,
     live_bytes: usize,
 }
@@ -37,7 +41,7 @@ fn lock(heap: &'static Mutex<Heap>) -> MutexGuard<'static, Heap> {
     heap.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-/// An object's heap, and how much of it the object takes.
+/// Locks the heap for an object. Also returns the object's size, rounded up to whole cache lines.
 fn heap_for(layout: Layout) -> (MutexGuard<'static, Heap>, usize) {
     let bytes = layout.size().next_multiple_of(CACHE_LINE_BYTES);
     (lock(&HEAPS[usize::from(bytes > MAX_HEADER_BYTES)]), bytes)
@@ -53,7 +57,8 @@ pub(super) fn alloc(layout: Layout) -> *mut u8 {
     let Some((start, was_released)) = taken else { return null_mut() };
     heap.live_bytes += bytes;
     if was_released {
-        // The kernel makes them whole again, in its own time.
+        // Allows huge pages again wherever no released hole remains. The kernel reassembles them in
+        // the background.
         for page in huge_pages_at_ends(start..start + bytes) {
             if !heap.holes.has_released_within(page.clone()) {
                 advise(page, libc::MADV_HUGEPAGE);
@@ -73,7 +78,8 @@ pub(super) unsafe fn dealloc(object: *mut u8, layout: Layout) {
 
 /// Returns the largest holes to the system, until about `kept_bytes` of them are resident.
 pub fn release_holes(kept_bytes: usize) {
-    // The lock is taken anew for each hole, so that a slab that grows waits for only one.
+    // The lock is taken anew for each hole, so that a slab that is growing waits for the release of
+    // one hole at most.
     for heap in &HEAPS {
         while release_hole(&mut lock(heap), kept_bytes).is_some() {}
     }
@@ -83,7 +89,8 @@ fn release_hole(heap: &mut Heap, kept_bytes: usize) -> Option<()> {
     let kept_bytes = kept_bytes.min(heap.live_bytes / IDLE_DIVISOR) + HUGE_PAGE_BYTES;
     let hole = heap.holes.release_beyond(kept_bytes)?;
     for page in huge_pages_at_ends(hole.clone()) {
-        // Or else the kernel would fill the hole in again.
+        // A huge page that the hole covers only in part must be disallowed, or the kernel would
+        // reassemble it and make the hole resident again.
         if page.start < hole.start || hole.end < page.end {
             advise(page, libc::MADV_NOHUGEPAGE);
         }
@@ -109,7 +116,7 @@ fn huge_pages_at_ends(range: Range<usize>) -> impl Iterator<Item = Range<usize>>
     starts.map(|start| start..start + HUGE_PAGE_BYTES)
 }
 
-/// Whole huge pages, with room for `bytes`. They are never unmapped.
+/// Maps a segment of whole huge pages, with room for `bytes`. Segments are never unmapped.
 fn map_segment(bytes: usize) -> Option<Range<usize>> {
     let bytes = bytes.next_multiple_of(SEGMENT_BYTES);
     let (access, kind) =
@@ -123,7 +130,7 @@ fn map_segment(bytes: usize) -> Option<Range<usize>> {
     })
 }
 
-/// Asks for huge pages under an object of any allocator.
+/// Asks the kernel to back an object with huge pages. The object may come from any allocator.
 pub(super) fn prefer_huge_pages(object: *mut u8, bytes: usize) {
     let start = object.addr() - object.addr() % page_bytes();
     advise(start..object.addr() + bytes, libc::MADV_HUGEPAGE);

@@ -1,8 +1,9 @@
-//! Three allocators, each for what it does best.
+//! A global allocator that sends each object to the best of three allocators for it.
 //!
-//! Slabs, which are all that asks for the alignment of a cache line, go to a heap on huge pages.
-//! Small objects come from mimalloc, which is the quickest. The rest come from the system's
-//! allocator, because mimalloc rounds them up by as much as a quarter. See journal/walk-speed.md.
+//! Slabs go to a heap on huge pages. They are recognised by their alignment, since nothing else
+//! asks for that of a cache line. Small objects come from mimalloc, which is the quickest. The rest
+//! come from the system's allocator, because mimalloc rounds them up by as much as a quarter. See
+//! journal/walk-speed.md.
 
 #![allow(unsafe_code)]
 
@@ -37,7 +38,7 @@ impl Kind {
     }
 }
 
-/// An object that spans several huge pages, such as a router, may as well have them.
+/// Asks for huge pages under an object that spans several, such as a router. Returns `object`.
 fn advised(object: *mut u8, bytes: usize) -> *mut u8 {
     if bytes >= 2 * huge::HUGE_PAGE_BYTES && !object.is_null() {
         huge::prefer_huge_pages(object, bytes);
@@ -104,13 +105,15 @@ unsafe impl GlobalAlloc for Allocator {
     }
 }
 
-/// Call this first in a process that will hold slabs.
+/// Configures huge pages and glibc's allocator. Call this first in a process that will hold slabs.
 pub fn tune() {
-    // mimalloc keeps its own memory off huge pages by forbidding them to the whole process.
+    // mimalloc keeps its own memory off huge pages by disabling them for the whole process. This
+    // enables them again.
     // SAFETY: this `prctl` takes no pointer.
     unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, 0, 0, 0, 0) };
-    // Left alone, glibc learns to keep freed buffers of up to 32 MiB in each thread's arena. Nor can
-    // `malloc_trim` take back what is free at an arena's end, and a server has some twenty arenas.
+    // By default glibc raises these thresholds, until it keeps freed buffers of up to 32 MiB in
+    // each thread's arena. `malloc_trim` cannot release what is free at such an arena's end, and a
+    // server has some twenty arenas. Setting the thresholds stops them from rising.
     // SAFETY: `mallopt` takes no pointer, and locks what it changes.
     #[cfg(target_env = "gnu")]
     unsafe {

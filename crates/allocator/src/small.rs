@@ -1,7 +1,8 @@
-//! Small objects: mimalloc, with a few **spares** of each size in front of it.
+//! Small objects: mimalloc, behind a per-thread LIFO cache of a few freed blocks of each size. The
+//! cached blocks are called *spares*.
 //!
-//! mimalloc goes round a page's blocks in turn, so a block has left the processor's cache by the
-//! time that it is handed out again. The spare that was freed last has not.
+//! mimalloc hands out a page's blocks in rotation, so a block has left the processor's cache by the
+//! time that it is reused. The most recently freed spare is still in the cache.
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
@@ -18,7 +19,7 @@ pub const MAX_BYTES: usize = 1024;
 /// Sizes are rounded up to a multiple of this, which is also every block's alignment.
 pub const GRAIN_BYTES: usize = 16;
 const SIZES: usize = MAX_BYTES / GRAIN_BYTES;
-/// A thread's spares then take half a MiB at the very most.
+/// The most spares of each size. It limits a thread's spares to about half a MiB.
 const MAX_SPARES: u8 = 16;
 
 /// The spares of one size. Each begins with a pointer to the next.
@@ -32,15 +33,16 @@ thread_local! {
         const { [const { FreeList { top: Cell::new(null_mut()), room: Cell::new(0) } }; SIZES] };
 }
 
-/// Has this thread keep spares. It should last as long as the process, since it never gives them up.
+/// Makes the calling thread keep spares. The thread should last as long as the process, because its
+/// spares are not freed when it exits.
 pub fn keep_spares() {
-    SPARES.with(|stacks| {
-        let empty = stacks.iter().filter(|stack| stack.top.get().is_null());
-        empty.for_each(|stack| stack.room.set(MAX_SPARES));
+    SPARES.with(|lists| {
+        let empty = lists.iter().filter(|list| list.top.get().is_null());
+        empty.for_each(|list| list.room.set(MAX_SPARES));
     });
 }
 
-/// Which stack serves an object, and the layout of that stack's blocks.
+/// The index of the free list that serves an object, and the layout of that list's blocks.
 #[inline]
 fn size_for(bytes: usize) -> (usize, Layout) {
     let grains = bytes.div_ceil(GRAIN_BYTES);
@@ -51,14 +53,14 @@ fn size_for(bytes: usize) -> (usize, Layout) {
 #[inline]
 pub fn alloc(bytes: usize) -> *mut u8 {
     let (size, layout) = size_for(bytes);
-    SPARES.with(|stacks| {
-        let FreeList { top, room } = &stacks[size];
+    SPARES.with(|lists| {
+        let FreeList { top, room } = &lists[size];
         if top.get().is_null() {
             // SAFETY: the layout is not empty.
             return unsafe { Blocks.alloc(layout) };
         }
         room.set(room.get() + 1);
-        // SAFETY: a spare belongs to its stack, and `dealloc` wrote the pointer at its start.
+        // SAFETY: a spare belongs to its free list, and `dealloc` wrote the pointer at its start.
         top.replace(unsafe { top.get().cast::<*mut u8>().read() })
     })
 }
@@ -68,8 +70,8 @@ pub fn alloc(bytes: usize) -> *mut u8 {
 #[inline]
 pub unsafe fn dealloc(object: *mut u8, bytes: usize) {
     let (size, layout) = size_for(bytes);
-    SPARES.with(|stacks| {
-        let FreeList { top, room } = &stacks[size];
+    SPARES.with(|lists| {
+        let FreeList { top, room } = &lists[size];
         match room.get().checked_sub(1) {
             // SAFETY: every block of this size came from mimalloc with this layout.
             None => unsafe { Blocks.dealloc(object, layout) },

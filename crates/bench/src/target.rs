@@ -1,4 +1,4 @@
-//! The collection under test: the way to its cluster, and what it is known to hold.
+//! The collection under test: how to reach its cluster, and which vectors it is known to hold.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -21,12 +21,14 @@ pub struct BenchClient {
 }
 
 impl BenchClient {
-    /// For occasional calls and bulk work. It keeps up with the cluster between calls.
+    /// A client for occasional calls and bulk work. Its runtime has threads of its own, so it
+    /// tracks changes in the cluster between calls.
     pub fn shared(access: &Access) -> Result<Self> {
         Self::on(Builder::new_multi_thread().worker_threads(4), access)
     }
 
-    /// For one thread of load, whose requests then never wait for another thread.
+    /// A client on a single-threaded runtime, for one thread of load, whose requests then never
+    /// wait for another thread.
     pub fn for_one_thread(access: &Access) -> Result<Self> {
         Self::on(&mut Builder::new_current_thread(), access)
     }
@@ -51,12 +53,13 @@ pub struct Target {
     pub population: Population,
     /// Absent if the collection is only read.
     pub state_file: Option<StateFile>,
-    /// The addresses of other generators that share in its searches.
+    /// The addresses of other generators that share the searches.
     pub assistants: Vec<String>,
 }
 
 impl Target {
-    /// A collection of the stand-in. With no state file, it must be just as it was imported.
+    /// Opens a collection of stand-in data. If there is no state file, the collection must not have
+    /// been written to since its import.
     pub fn of_standin(place: &CollectionArgs) -> Result<Self> {
         let (control, collection) = describe(place)?;
         let state_file = place.state_file();
@@ -159,7 +162,8 @@ impl Target {
         self.save(&self.population)
     }
 
-    /// Catches up, and waits for the cluster to finish the work that earlier writes left behind.
+    /// Makes the owed writes, and waits for the cluster to drain the backlogs that earlier writes
+    /// caused.
     pub fn settle(&mut self) -> Result<()> {
         const PATIENCE: Duration = Duration::from_secs(300);
         const LIVE_PER_TRICKLING_ITEM: u64 = 500_000;
@@ -167,7 +171,8 @@ impl Target {
         let started = Instant::now();
         loop {
             let backlog = Backlogs::of(&self.control.cluster()?, &self.name);
-            // A sweep links a vertex again now and then, and in a large partition it takes minutes.
+            // A small backlog is tolerated. A sweep sends a trickle of vertices to be linked again,
+            // and in a large partition it takes minutes.
             let trickle = backlog.live / LIVE_PER_TRICKLING_ITEM;
             if backlog.unlinked + backlog.outbox_messages <= trickle {
                 return Ok(());
@@ -177,7 +182,8 @@ impl Target {
         }
     }
 
-    /// Spot-checks the population where it is most likely to be wrong: either side of each counter.
+    /// Spot-checks the population against the cluster, where it is most likely to be wrong: at the
+    /// ids on either side of each counter.
     fn verify(&self) -> Result<()> {
         let population = &self.population;
         let [inserts, deletes] = WriteKind::BOTH.map(|write| population.progress(write));

@@ -1,8 +1,10 @@
-//! An allocator that turns a ballooning decoder into a crash, which a fuzzer notices.
+//! An allocator that refuses huge requests. A decoder that trusts a garbled length then crashes,
+//! which a fuzzer notices.
 
 use std::alloc::{GlobalAlloc, Layout, System};
 
-/// Inputs are a few kilobytes, and no honest buffer is near this.
+/// The largest allocation allowed. Inputs are a few kilobytes, so no legitimate buffer is near this
+/// size.
 const MAX_ALLOCATION_BYTES: usize = 256 << 20;
 
 pub struct Frugal;

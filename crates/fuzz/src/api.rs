@@ -62,7 +62,7 @@ fn grpc_calls() -> [(&'static str, Vec<u8>); 10] {
     let routes = proto::RoutesRequest { collection: collection(), map_version: Some(1) };
     let start = proto::ImportStart { collection: "d".into(), settings, rows: 2 };
     let step = proto::ImportStep { step: Some(proto::import_step::Step::Start(start)) };
-    let order = proto::BuildMessage { import: 1, header: vec![0; 4].into(), body: "rows".into() };
+    let command = proto::BuildMessage { import: 1, header: vec![0; 4].into(), body: "rows".into() };
     [
         ("Trellis/CreateCollection", create.encode_to_vec()),
         ("Trellis/Upsert", upsert.encode_to_vec()),
@@ -73,7 +73,7 @@ fn grpc_calls() -> [(&'static str, Vec<u8>); 10] {
         ("Trellis/GetRoutes", routes.encode_to_vec()),
         ("Import/Run", step.encode_to_vec()),
         ("Import/SendRows", proto::SendRowsRequest { import: 1, rows }.encode_to_vec()),
-        ("Import/Build", order.encode_to_vec()),
+        ("Import/Build", command.encode_to_vec()),
     ]
 }
 
@@ -81,7 +81,7 @@ pub fn grpc_samples() -> Vec<Vec<u8>> {
     (0..).zip(grpc_calls()).map(|(call, (_, body))| [&[call], &body[..]].concat()).collect()
 }
 
-/// The services do not care that this comes over HTTP/1.1, which spares the fuzzer a client.
+/// Sends a gRPC call over HTTP/1.1. The services accept that, so the fuzzer needs no HTTP/2 client.
 pub fn grpc(input: &[u8]) {
     let (Some((&call, message)), calls) = (input.split_first(), grpc_calls()) else { return };
     let path = format!("/trellis.v1.{}", calls[usize::from(call) % calls.len()].0);
@@ -90,7 +90,8 @@ pub fn grpc(input: &[u8]) {
     assert!(reply.starts_with("HTTP/1.1 200"), "{reply}");
 }
 
-/// The openings of HTTP/1.1, HTTP/2, and the two kinds of connection between servers.
+/// The first bytes of connections: HTTP/1.1, HTTP/2, and the two kinds of connection between
+/// servers.
 pub fn socket_samples() -> Vec<Vec<u8>> {
     let join_request = b"\0\x03a:1\0\x01\x01\0";
     vec![
@@ -102,7 +103,7 @@ pub fn socket_samples() -> Vec<Vec<u8>> {
     ]
 }
 
-/// Any bytes at all, after which the server must still answer.
+/// Sends arbitrary bytes on a new connection, and checks that the server still answers afterwards.
 pub fn socket(bytes: &[u8]) {
     let mut stream = connect(*SERVER).expect("the server listens");
     stream.write_all(bytes).and_then(|()| stream.shutdown(Shutdown::Write)).ok();

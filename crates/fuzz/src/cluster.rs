@@ -1,5 +1,6 @@
-//! Live nodes and search engines on one thread, with a hand on every message between them. Unlike
-//! the simulator it has no chance in it and checks nothing, so that a run takes milliseconds.
+//! Live nodes and search engines on one thread, with a hook that can alter every message between
+//! them. Unlike the simulator it has no randomness and checks no promises, so that a run takes
+//! milliseconds.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -13,7 +14,7 @@ use trellis_types::format;
 
 pub const LOG_FILE_BYTES: usize = 16 * PAGE_BYTES;
 const TICK: Duration = Duration::from_millis(50);
-/// Servers that are still talking after this many turns at one instant will never stop.
+/// Servers that still have work after this many turns at one instant are taken to be in a livelock.
 const MAX_TURNS_PER_TICK: usize = 2000;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -33,30 +34,31 @@ pub struct Cluster<'a> {
 }
 
 struct FuzzedServer {
-    /// `None` if it refused to start.
+    /// `None` if the node refused to start.
     node: Option<Node>,
     inputs: Vec<Input>,
     api_view: Option<Arc<ApiView>>,
     view: Arc<View>,
     engine: Option<Engine>,
-    wirings: BTreeMap<SearchTicket, LinkingTicket>,
+    linkings: BTreeMap<SearchTicket, LinkingTicket>,
 }
 
 impl<'a> Cluster<'a> {
-    /// A server's endpoint is the position of its disk.
+    /// Starts a server on each disk. A server's endpoint is the position of its disk.
     pub fn start(disks: &[MemoryDisk], tamper: &'a mut dyn FnMut(Plane, &mut Vec<u8>)) -> Self {
         let now = Moment::ZERO + Duration::from_secs(1);
         let start = |(position, disk): (usize, &MemoryDisk)| {
             let mut config = Config::new(position.to_string());
             config.join = vec!["0".into()];
-            // So short a log makes for checkpoints, and for snapshots in place of entries.
+            // A log this short forces checkpoints, and makes a lagging replica get a snapshot in
+            // place of entries.
             config.log_file_bytes = LOG_FILE_BYTES;
             config.tail_bytes = 4 << 10;
             config.log_bytes = 16 << 10;
             let seed = disk.used_bytes() + position as u64;
             let node = Node::open(config, Arc::new(disk.clone()), seed, now).ok();
-            let (inputs, api_view, view, engine, wirings) = Default::default();
-            FuzzedServer { node, inputs, api_view, view, engine, wirings }
+            let (inputs, api_view, view, engine, linkings) = Default::default();
+            FuzzedServer { node, inputs, api_view, view, engine, linkings }
         };
         let servers = disks.iter().enumerate().map(start).collect();
         let (in_flight, requests, replies, full_answers) = Default::default();
@@ -132,7 +134,7 @@ impl FuzzedServer {
                 Output::Job(job) => self.inputs.push(Input::Done(job.run())),
                 Output::Link(ticket, request) => {
                     let engine = self.engine.as_mut().expect("only a member links");
-                    self.wirings.insert(engine.link(&self.view, request, now), ticket);
+                    self.linkings.insert(engine.link(&self.view, request, now), ticket);
                 }
                 Output::Reply(_, reply) => replies.push(reply),
                 Output::View(view) => self.view = view,
@@ -177,7 +179,7 @@ impl FuzzedServer {
                     full_answers += usize::from(result.is_ok_and(|answer| !answer.partial));
                 }
                 Output::Neighbours { ticket, neighbours } => {
-                    let ticket = self.wirings.remove(&ticket).expect("one answer");
+                    let ticket = self.linkings.remove(&ticket).expect("one answer");
                     self.inputs.push(Input::Linked(ticket, neighbours));
                 }
             }

@@ -1,5 +1,6 @@
-//! Edits to a stopped server's files, after which it starts again among its peers and is put to
-//! work. All but [`files`] mend the checksums, so that the edits reach the decoders behind them.
+//! Edits to a stopped server's files, after which it restarts among its peers and serves requests.
+//! All targets but [`files`] recompute the checksums, so that the edits reach the decoders behind
+//! them.
 
 use std::sync::Arc;
 
@@ -11,12 +12,12 @@ use crate::Edit;
 use crate::cluster::{Cluster, LOG_FILE_BYTES};
 use crate::story::{go_on, ignore, used_disks};
 
-/// Any bytes of any file, as a failing disk would change them.
+/// Edits any bytes of any file, as a failing disk would.
 pub fn files(script: &[u8]) {
     restart_after(|disk| rewrite(disk, "", |nth, count, file| edit_used(script, nth, count, file)));
 }
 
-/// Raft's records, with the commands and manifests in them.
+/// Edits Raft's log records, with the commands and manifests in them.
 pub fn log(script: &[u8]) {
     restart_after(|disk| {
         let Replay { first_position, records } = Log::open(disk.clone(), LOG_FILE_BYTES)?.1;
@@ -31,7 +32,7 @@ pub fn log(script: &[u8]) {
     });
 }
 
-/// Graphs, segments, directories, protocol states and routers.
+/// Edits blobs: graphs, segments, directories, protocol states and routers.
 pub fn blobs(script: &[u8]) {
     restart_after(|disk| {
         rewrite(disk, "blob-", |nth, count, file| {
@@ -40,7 +41,7 @@ pub fn blobs(script: &[u8]) {
             edit_used(script, nth, count, &mut contents);
             for (page, new) in file.chunks_mut(PAGE_BYTES).zip(contents.chunks(BLOCK_PAYLOAD_BYTES))
             {
-                // A CRC is linear, so it can be mended without knowing what seeded it.
+                // A CRC is linear, so it can be updated without knowing its seed.
                 let (old, checksum) = page.split_at_mut(BLOCK_PAYLOAD_BYTES);
                 let change = (crc32fast::hash(old) ^ crc32fast::hash(new)).to_le_bytes();
                 checksum.iter_mut().zip(change).for_each(|(byte, change)| *byte ^= change);
@@ -50,7 +51,7 @@ pub fn blobs(script: &[u8]) {
     });
 }
 
-/// The server's id and its copy of the metadata.
+/// Edits the file that holds the server's id and its copy of the metadata.
 pub fn enrolment(script: &[u8]) {
     restart_after(|disk| {
         let mut contents = read_small_file(disk, "enrolment-a")?.expect("a member's disk");
@@ -82,7 +83,7 @@ fn rewrite(
     Ok(())
 }
 
-/// Edits what comes before the padding, and keeps the length.
+/// Edits the bytes before the trailing zero padding, and keeps the total length.
 fn edit_used(script: &[u8], nth: usize, count: usize, bytes: &mut [u8]) {
     let used = bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
     let mut edited = bytes[..used].to_vec();

@@ -1,7 +1,8 @@
 //! One small change to some bytes.
 //!
-//! A message or a file means something only in the state that it was made for. So a target that
-//! needs a live cluster reads its input as a list of edits, and makes them to real traffic or files.
+//! A message or a file is meaningful only in the cluster state that it was made for. So a target
+//! that needs a live cluster reads its input as a *script*, a list of edits, and applies them to
+//! real traffic or files.
 
 /// Lengths, counts and floats at their limits.
 const EXTREMES: [u32; 8] =
@@ -24,7 +25,8 @@ impl Edit {
         Self { subject, position, kind, value }
     }
 
-    /// Makes those of a script's edits that are for number `nth` of `count` subjects.
+    /// Applies those of a script's edits that are aimed at subject `nth` of `count`. A subject is
+    /// one message, record or file.
     pub(crate) fn run_script(script: &[u8], nth: usize, count: usize, bytes: &mut Vec<u8>) {
         let edits = script.as_chunks().0.iter().copied().map(Self::new);
         edits.filter(|edit| usize::from(edit.subject) % count == nth).for_each(|e| e.apply(bytes));

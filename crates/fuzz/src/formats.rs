@@ -1,4 +1,5 @@
-//! The formats that stand alone: the files that users import, and the router that clients fetch.
+//! Targets for the formats that can be decoded without a cluster: the files that users import, and
+//! the router that clients fetch.
 
 use std::io::Write;
 

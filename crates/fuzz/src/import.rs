@@ -21,7 +21,8 @@ pub fn deliveries(script: &[u8]) {
     import(script, *MESSAGES).ok();
 }
 
-/// Edits the first `count` messages, and returns how many there were.
+/// Runs an import, with the script's edits spread over its first `count` messages. Returns how many
+/// messages were sent.
 fn import(script: &[u8], count: usize) -> Result<usize> {
     static PLAN: LazyLock<Arc<Plan>> = LazyLock::new(|| {
         let (ids, vectors) = rows();
@@ -29,21 +30,21 @@ fn import(script: &[u8], count: usize) -> Result<usize> {
     });
     let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new());
     let builder = &Builder::new(SERVER, SCHEMA, PLAN.clone(), &disk, 64 << 20)?;
-    let line = Loopback { builder, script, count, sent: AtomicUsize::new(0) };
+    let loopback = Loopback { builder, script, count, sent: AtomicUsize::new(0) };
     let (ids, vectors) = rows();
-    builder.route(&ids, &vectors, &line)?;
-    let sizes = builder.seal(&line)?.sizes;
-    builder.link(&line.carry(sizes)?, &line)?;
+    builder.route(&ids, &vectors, &loopback)?;
+    let sizes = builder.seal(&loopback)?.sizes;
+    builder.link(&loopback.carry(sizes)?, &loopback)?;
     for partition in builder.partitions() {
         let blobs = Blobs::new(disk.clone(), PartitionId(1 + partition));
         let parts = builder.assemble(partition, &blobs)?;
         let manifest = Manifest::first(&blobs, &parts.graph, parts.segment)?;
         trellis_replica::complete_first_checkpoint(&blobs, manifest, parts.directory)?;
     }
-    Ok(line.sent.into_inner())
+    Ok(loopback.sent.into_inner())
 }
 
-/// Joins a builder to itself.
+/// Connects a builder to itself, and applies the script's edits to its messages.
 struct Loopback<'a> {
     builder: &'a Builder,
     script: &'a [u8],

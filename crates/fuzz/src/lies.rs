@@ -1,9 +1,10 @@
-//! Where fuzzing ends: peers and disks are trusted not to be Byzantine.
+//! The limit of fuzzing: peers and disks are trusted not to be Byzantine.
 //!
-//! Every frame and block has a checksum, so chance cannot make a well-formed message or file that
-//! lies. The targets can. Decoders, consensus, the node and searches must survive even those. A
-//! replica's state machine need not: when a committed command contradicts its state, by dropping a
-//! vertex that does not exist for instance, it stops the server rather than serve wrong answers.
+//! Every frame and block has a checksum, so random corruption cannot produce a message or file that
+//! is well-formed but false. The fuzz targets can. Decoders, consensus, the node and searches must
+//! survive even such input. A replica's state machine need not: when a committed command
+//! contradicts its state, for instance by dropping a vertex that does not exist, it stops the
+//! server rather than serve wrong answers.
 
 use std::cell::Cell;
 use std::panic;
@@ -12,11 +13,12 @@ use std::sync::Once;
 const STATE_MACHINE: [&str; 2] = ["replica/src/state/", "replica/src/layout.rs"];
 
 thread_local! {
-    /// While a target that tells lies is running: whether the state machine has caught one.
+    /// `Some` while [`may_stop`] is running a target, and `Some(true)` once the state machine has
+    /// panicked.
     static CAUGHT: Cell<Option<bool>> = const { Cell::new(None) };
 }
 
-/// Runs a target, and passes it if the only panic is the state machine's.
+/// Runs a target, and tolerates a panic in the replica's state machine but no other.
 pub fn may_stop(target: fn(&[u8]), input: &[u8]) {
     static HOOK: Once = Once::new();
     HOOK.call_once(|| {

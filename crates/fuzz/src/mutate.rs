@@ -1,4 +1,5 @@
-//! The fuzzer that needs no tools: a few seeded edits to a target's samples.
+//! A simple fuzzer for `cargo test`, which needs no libFuzzer. It makes a few seeded edits to a
+//! target's samples.
 
 use std::path::Path;
 
@@ -9,8 +10,9 @@ use rand::{RngExt, SeedableRng};
 use crate::{Edit, FuzzTarget};
 
 impl FuzzTarget {
-    /// Runs this many inputs, times `FUZZ_SCALE`. One that fails may take the process with it, so
-    /// it is left in `directory` under the target's name, for `scripts/fuzz TARGET FILE`.
+    /// Runs this many inputs, times `FUZZ_SCALE`. A failing input may abort the process, so each is
+    /// first saved in `directory` under the target's name, where `scripts/fuzz TARGET FILE` can
+    /// replay it.
     pub fn run_mutations(&self, inputs: usize, directory: &str) {
         let scale = std::env::var("FUZZ_SCALE").map_or(1, |scale| scale.parse().expect("a number"));
         let samples = (self.samples)();

@@ -1,5 +1,5 @@
-//! What the cluster lives through: once, an import and some writes; then, for each input, a
-//! restart and every kind of request.
+//! The workload of the fuzzed cluster. An import and some writes run once, to fill the disks. Then
+//! each input gets a restart and every kind of request.
 
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
@@ -32,8 +32,9 @@ pub fn rows() -> (Vec<u64>, Vec<f32>) {
 /// The disks of a cluster that was stopped in the middle of its work.
 pub fn used_disks() -> Vec<MemoryDisk> {
     static DISKS: LazyLock<Vec<MemoryDisk>> = LazyLock::new(|| {
-        let disks = first_life();
-        // A story that went nowhere would fuzz nothing.
+        let disks = first_boot();
+        // Checks that the workload succeeds with no edits. Otherwise the targets would fuzz
+        // nothing.
         let copies = Vec::from_iter(disks.iter().map(MemoryDisk::copy));
         let mut leave = ignore;
         let mut cluster = Cluster::start(&copies, &mut leave);
@@ -48,7 +49,8 @@ pub fn used_disks() -> Vec<MemoryDisk> {
 
 pub fn ignore(_: crate::cluster::Plane, _: &mut Vec<u8>) {}
 
-/// Whatever state a restarted cluster is in, this makes it use all of it.
+/// Sends every kind of request to a restarted cluster, so that it uses all of the state that it has
+/// loaded.
 pub fn go_on(cluster: &mut Cluster) {
     let (collection, timeout) = (COLLECTION, SECOND);
     cluster.run_for(2 * SECOND);
@@ -68,7 +70,7 @@ pub fn go_on(cluster: &mut Cluster) {
     cluster.run_for(2 * SECOND);
 }
 
-fn first_life() -> Vec<MemoryDisk> {
+fn first_boot() -> Vec<MemoryDisk> {
     let disks = Vec::from_iter((0..SERVERS).map(|_| MemoryDisk::new()));
     let mut leave = ignore;
     let mut cluster = Cluster::start(&disks, &mut leave);
@@ -105,7 +107,8 @@ fn import(cluster: &mut Cluster, disks: &[MemoryDisk]) {
     let mut options =
         BuildOptions { shape: Some(SHAPE), ..BuildOptions::new(SCHEMA, SERVERS as u32) };
     options.servers = servers.iter().copied().zip(options.servers.into_values()).collect();
-    // The partitions get their ids from the layout, so a first build is only for its plan.
+    // The partitions get their ids from the layout, which needs a plan. So the import is built once
+    // just to get its plan.
     let (ids, vectors) = rows();
     let plan = build_in_process(&options, &ids, &vectors).expect("valid rows").plan;
     let router = format::encode(&*plan.router);

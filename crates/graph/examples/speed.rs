@@ -63,7 +63,7 @@ fn measure_router(router: &Router, points: &[Vec<f32>], homes: &[CellId]) {
     );
 }
 
-/// Everything here is in the processor's cache.
+/// Measures encoding and scoring, on data that fits in the processor's cache.
 fn measure_codes(points: &[Vec<f32>]) {
     let vertex = |point| BuiltVertex { point, neighbours: &[], place: 0 };
     let vertices: Vec<_> =

@@ -1,8 +1,8 @@
 //! Adding an edge to a vertex that may have no room for it.
 //!
-//! Only edges within the partition can be measured, and no edge stores its length. So a vertex
-//! keeps its edges roughly in order of length, and one that leads elsewhere is judged by its
-//! position among those that can be measured.
+//! No edge stores its length, and a length can be computed only for an edge within the partition.
+//! So a vertex keeps its edges roughly in order of length, and the length of an edge to another
+//! partition is inferred from its position among the local edges.
 
 use arrayvec::ArrayVec;
 use serde::{Deserialize, Serialize};
@@ -13,16 +13,17 @@ use crate::graph::Graph;
 use crate::linking::Neighbour;
 use crate::slab::{DEGREE_LIMIT, Slab, SlabId};
 
-/// How well an edge must be covered to be evicted ahead of longer ones, as in [`crate::prune`].
+/// An edge that a shorter one covers by this factor is evicted ahead of longer edges. "Covers" is
+/// meant as in [`crate::prune`].
 const COVER_FACTOR: f32 = 1.1;
 
-/// How well a new edge must be covered to be refused, rather than take the place of another.
+/// A full vertex refuses a new edge that a shorter one covers by this factor, and evicts nothing.
 const REFUSAL_FACTOR: f32 = 1.2;
 
-/// A vertex's edges, and the one that is on offer.
+/// A list with room for all of a vertex's edges and one new edge.
 type Overfull<T> = ArrayVec<T, { DEGREE_LIMIT + 1 }>;
 
-/// Where a new edge goes among a vertex's edges, and which of them makes room.
+/// Where a new edge goes among a vertex's edges, and which edge is evicted to make room.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Splice {
     position: u8,
@@ -30,16 +31,16 @@ pub struct Splice {
 }
 
 impl Graph {
-    /// Offers the vertex at `from`, if that is live, one more edge. If it has no room, the least
-    /// useful edge goes, which may be the new one.
+    /// Offers one more edge to the vertex at `from`, if that vertex is live. If its list is full,
+    /// the least useful edge is dropped, which may be the new one.
     pub fn add_back_edge(&mut self, from: Address, to: Neighbour) {
         if let Some(splice) = self.plan_back_edge(from, to) {
             self.splice(from, to.address, splice);
         }
     }
 
-    /// Starts to load what a back-edge from this vertex reads first. Asked for many back-edges
-    /// before the first is made, the waits for memory overlap.
+    /// Prefetches the row and the edges of the vertex at `from`. Calling this for many back-edges
+    /// before adding the first lets their cache misses overlap.
     pub fn prefetch_back_edge(&self, from: Address) {
         let (id, index) = SlabId::of(from);
         if let Some(slab) = self.slab(id).filter(|slab| index < slab.slots()) {
@@ -48,34 +49,37 @@ impl Graph {
         }
     }
 
-    /// The costly half of [`Self::add_back_edge`], which changes nothing. `None` if the edge is not
-    /// wanted.
+    /// Works out where a back-edge goes, without changing the graph. This is the costly half of
+    /// [`Self::add_back_edge`]. Returns `None` if the edge should not be added.
     pub fn plan_back_edge(&self, from: Address, to: Neighbour) -> Option<Splice> {
         let (slab, index) = self.slab_for_back_edge(from, to.address)?;
         let mut targets: Overfull<Address> = slab.neighbours(index).chain([to.address]).collect();
         let is_remote = |target: &Address| !self.holds(target.cell);
-        let measure_edges = MeasuredEdges::new(self, from, &targets);
-        measure_edges.sort(&mut targets, is_remote(&to.address).then_some(to.distance));
+        let measured = MeasuredEdges::new(self, from, &targets);
+        measured.sort(&mut targets, is_remote(&to.address).then_some(to.distance));
         let is_full = targets.len() > self.max_degree();
-        if is_full && measure_edges.is_covered(to.address, REFUSAL_FACTOR) {
+        if is_full && measured.is_covered(to.address, REFUSAL_FACTOR) {
             return None;
         }
         let evicted = is_full.then(|| {
-            // A lot decides which kind of edge gives way. If only those known to be covered did,
-            // edges that cross partitions would slowly crowd out the rest.
-            let lot = targets[(from.slot ^ to.address.slot) as usize % targets.len()];
-            let evicted = match is_remote(&lot) {
+            // A pseudo-random draw among the edges decides whether a local or a remote edge is
+            // evicted. Only local edges can be shown to be covered, so if only covered edges were
+            // evicted, remote edges would slowly crowd out the local ones.
+            let drawn = targets[(from.slot ^ to.address.slot) as usize % targets.len()];
+            let evicted = match is_remote(&drawn) {
                 true => targets.iter().copied().rfind(is_remote),
-                false => measure_edges.least_useful(),
+                false => measured.least_useful(),
             };
-            evicted.unwrap_or(lot)
+            evicted.unwrap_or(drawn)
         });
         targets.retain(|&mut target| Some(target) != evicted);
         let position = targets.iter().position(|&target| target == to.address)? as u8;
         Some(Splice { position, evicted })
     }
 
-    /// Carries out a plan. If the vertex's edges have changed since, the last of them gives way.
+    /// Adds a back-edge as [`Self::plan_back_edge`] planned it. If the vertex is full and the
+    /// planned eviction no longer applies, because its edges have changed since, its last edge is
+    /// evicted.
     pub fn splice(&mut self, from: Address, to: Address, splice: Splice) {
         let Some((slab, index)) = self.slab_for_back_edge(from, to) else { return };
         let degree = slab.edges(index).len();
@@ -84,7 +88,8 @@ impl Graph {
         self.add_edge(from, to, evicted, splice.position.into());
     }
 
-    /// A live vertex that could have an edge to `to`, and has not.
+    /// The slab and index of the vertex at `from`, if it is live, is not `to`, and has no edge to
+    /// `to` yet.
     fn slab_for_back_edge(&self, from: Address, to: Address) -> Option<(&Slab, usize)> {
         self.find(from).filter(|&(slab, index)| {
             from != to && slab.state(index).is_live() && slab.position_of_edge(index, to).is_none()
@@ -92,7 +97,7 @@ impl Graph {
     }
 }
 
-/// A vertex's edges within the partition, measured.
+/// Those of a vertex's edges that stay within the partition, with their lengths.
 struct MeasuredEdges {
     shortest_first: Overfull<Measured>,
     /// Where these edges are in the vertex's list, in ascending order.
@@ -136,8 +141,9 @@ impl MeasuredEdges {
         Self { shortest_first, positions, points, dim }
     }
 
-    /// Sorts the measured edges among their own positions. If the last edge is remote but has a
-    /// `stated` squared length, it moves to where that puts it.
+    /// Sorts the measured edges by length, within the positions that they occupy in `targets`. If
+    /// the new edge, which is last, is remote, `stated` is its squared length, and the edge is
+    /// moved to the position that suits that length.
     fn sort(&self, targets: &mut [Address], stated: Option<f32>) {
         for (&position, edge) in self.positions.iter().zip(&self.shortest_first) {
             targets[position] = edge.target;
@@ -157,10 +163,12 @@ impl MeasuredEdges {
         covered.or(longest_first.next())
     }
 
-    /// Whether the edge was measured, and a shorter one leads `factor` times nearer to its target.
+    /// Whether the edge to `target` was measured, and a shorter edge ends `factor` times nearer to
+    /// `target` than the vertex is, in squared distance.
     ///
-    /// An edge to a tombstone covers nothing, because a tombstone is given no new edges. Otherwise
-    /// a vector that is overwritten with one beside it would keep all edges from reaching the new one.
+    /// An edge to a tombstone covers nothing, because a tombstone is given no new edges. Otherwise,
+    /// when a vector is overwritten with a nearly equal one, edges to the old vertex would cover
+    /// every edge to the new vertex, and none would be added.
     fn is_covered(&self, target: Address, factor: f32) -> bool {
         let edges = &self.shortest_first;
         let point = |edge: &Measured| &self.points[edge.row * self.dim..][..self.dim];

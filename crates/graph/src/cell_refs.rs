@@ -1,7 +1,8 @@
-//! How many entries of a graph's dictionaries name each cell.
+//! For each cell, how many entries in the dictionaries of a graph's slabs refer to it.
 //!
-//! Whenever any partition reclaims slots, every other must say whether it has edges to them. Reading
-//! all dictionaries for that held a large server up for 85 ms (journal/slot-reuse.md).
+//! Whenever any partition reclaims slots, every other partition must say whether it has edges to
+//! them. Reading all dictionaries to answer that stalled a large server for 85 ms
+//! (journal/slot-reuse.md).
 
 use std::collections::hash_map::Entry;
 

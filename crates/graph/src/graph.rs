@@ -1,4 +1,4 @@
-//! One partition's cells, and the life of a slot: inserted, linked, deleted, freed.
+//! One partition's cells, and the life cycle of a slot: inserted, linked, deleted, freed.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -20,19 +20,21 @@ use crate::slab::{DEGREE_LIMIT, Edge, Slab, SlabChanges, SlabId, SlotCounts, Slo
 /// A clone shares its slabs with the original until one of the two changes them.
 #[derive(Clone, Debug)]
 pub struct Graph {
-    /// The round of reclaiming that the partition is in. Its replica advances it.
+    /// The partition's current round of reclaiming slots. The replica that owns the graph advances
+    /// it.
     pub epoch: u64,
     dim: usize,
     max_degree: usize,
     cells: FxHashMap<CellId, SmallVec<[Arc<Slab>; 2]>>,
     counts: SlotCounts,
     cell_refs: CellRefCounts,
-    /// Every change of a slab is made in this file, and noted here.
+    /// The changes since the journal was last turned, if one is kept. Every change to a slab is
+    /// made in this file, so that none goes unrecorded.
     pub(crate) journal: Option<Journal>,
 }
 
 impl Graph {
-    /// What the maximum degree may be.
+    /// The allowed values of the maximum degree.
     pub const DEGREES: RangeInclusive<usize> = 2..=DEGREE_LIMIT;
 
     /// A graph with no cells.
@@ -109,7 +111,7 @@ impl Graph {
         self.cell_refs.has(cell)
     }
 
-    /// A cell's slabs. One of another partition has none here.
+    /// A cell's slabs. The slice is empty for a cell of another partition.
     #[inline]
     pub fn slabs(&self, cell: CellId) -> &[Arc<Slab>] {
         self.cells.get(&cell).map_or(&[], SmallVec::as_slice)
@@ -133,7 +135,7 @@ impl Graph {
         (index < slab.slots() && slab.state(index) != SlotState::Free).then_some((slab, index))
     }
 
-    /// The state of a slot. One that this partition does not have counts as free.
+    /// The state of a slot. A slot that this partition does not have counts as free.
     pub fn state(&self, address: Address) -> SlotState {
         self.find(address).map_or(SlotState::Free, |(slab, index)| slab.state(index))
     }
@@ -162,7 +164,8 @@ impl Graph {
         })
     }
 
-    /// As [`Self::addresses`] of the tombstones, but it reads no row.
+    /// The addresses of the tombstones, in ascending order. Unlike [`Self::addresses`], this reads
+    /// no rows.
     pub fn tombstones(&self) -> impl Iterator<Item = Address> {
         self.all_slabs().flat_map(|slab| slab.tombstones().map(|index| slab.id().address(index)))
     }
@@ -233,8 +236,8 @@ impl Graph {
         self.note(id, |changes, slab| changes.set_edges(index, &old, slab.edges(index)));
     }
 
-    /// As [`Slab::add_edge`]. Nearly all changes are these, so they skip the work of the general
-    /// case.
+    /// Adds one edge, as [`Slab::add_edge`] does, and records it in the journal. Nearly all changes
+    /// are of this kind, so it avoids the work of [`Self::set_neighbours`].
     pub(crate) fn add_edge(
         &mut self,
         from: Address,
@@ -267,7 +270,8 @@ impl Graph {
         self.note(id, |changes, slab| changes.extend_dictionary(&slab.dictionary()[old_entries..]));
     }
 
-    /// Adds to the journal, if one is kept. `write` is shown the slab as it now is.
+    /// Records a change in the journal, if one is kept. `write` receives the slab as it is after
+    /// the change.
     fn note(&mut self, id: SlabId, write: impl FnOnce(&mut SlabChanges, &Slab)) {
         if let Some(journal) = &mut self.journal {
             journal.note(id, |changes| write(changes, &self.cells[&id.cell][id.number as usize]));
@@ -279,7 +283,8 @@ impl Graph {
         Arc::make_mut(&mut slabs[id.number as usize])
     }
 
-    /// Chooses a slab for a new point. Free slots go first, so that memory levels off under churn.
+    /// Chooses a slab for a new point. Free slots are reused first, so that memory levels off under
+    /// churn.
     fn slab_for(&mut self, cell: CellId, point: &[f32]) -> SlabId {
         let slabs = self.cells.entry(cell).or_default();
         let reusable = (slabs.iter().filter(|slab| slab.has_free_slot()))

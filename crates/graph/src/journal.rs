@@ -1,4 +1,4 @@
-//! What has changed in a graph, slab by slab, so that a checkpoint need save nothing else.
+//! What has changed in a graph, slab by slab, so that a checkpoint needs to save only the changes.
 
 use rustc_hash::FxHashMap;
 use trellis_types::Address;
@@ -6,7 +6,8 @@ use trellis_types::Address;
 use crate::graph::Graph;
 use crate::slab::{SlabChanges, SlabId};
 
-/// Every change but those of places, which the store itself makes and saves.
+/// Every change to a graph's slabs, except changes to the places of records, which the store itself
+/// makes and saves.
 #[derive(Clone, Debug, Default)]
 pub struct Journal {
     slabs: FxHashMap<SlabId, SlabChanges>,
@@ -20,7 +21,8 @@ impl Journal {
         self.slabs.get(&slab).map_or(&[], |changes| &changes.0)
     }
 
-    /// Where vertices were inserted. They may have gone since.
+    /// The addresses at which vertices were inserted. Some of those vertices may have been deleted
+    /// since.
     pub fn inserted(&self) -> &[Address] {
         &self.inserted
     }
@@ -39,7 +41,8 @@ impl Journal {
 }
 
 impl Graph {
-    /// Begins a new journal, and returns the last. A graph keeps none until this is first called.
+    /// Begins a new journal, and returns the previous one. A graph keeps no journal until this is
+    /// first called.
     pub fn turn_journal(&mut self) -> Journal {
         self.journal.replace(Journal::default()).unwrap_or_default()
     }

@@ -1,8 +1,8 @@
 //! The search graph as it lies in memory, and the router that says which cell a point belongs to.
 //!
-//! A [`Graph`] is one partition's cells, a cell is a list of slabs, and a [`Slab`] holds the
-//! codes and edges of up to 4,096 vertices. Nothing here reads a full vector or knows anything
-//! about a vertex of another partition but its address.
+//! A [`Graph`] is one partition's cells, a cell is a list of slabs, and a [`Slab`] holds the codes
+//! and edges of up to 4,096 vertices. This crate never reads a full vector, and of a vertex in
+//! another partition it has only the address.
 //!
 //! Every change is a pure function of the graph and its arguments, so replicas that apply the same
 //! changes in the same order stay identical.
@@ -32,5 +32,6 @@ pub use slab::{
 };
 pub use sweep::EdgeRef;
 
-/// The most edges that a vertex of a new collection has. With their number they fill one cache line.
+/// The maximum degree in a new collection. That many edges and their one-byte count fill one cache
+/// line.
 pub const DEFAULT_MAX_DEGREE: usize = 21;

@@ -10,12 +10,13 @@ use trellis_vector::{Scoring, squared_distance};
 use crate::graph::Graph;
 use crate::slab::SlotState;
 
-/// How many of a vertex's nearest to choose its edges from.
+/// How many of a vertex's nearest neighbours are candidates for its edges.
 pub const LINKING_CANDIDATES: usize = 96;
 
-/// The factor on squared distances, for each pass over the candidates. The first gives an edge in
-/// every direction, and the others fill the room that is left. The last skips only duplicates: a
-/// vertex that started with few edges would be linked again at every loss.
+/// The cover factor on squared distances, for each pass over the candidates. The first pass gives
+/// an edge in every direction, and the others fill the room that is left. The last pass skips only
+/// duplicates, because a vertex that started with few edges would be under-linked, and so linked
+/// again, each time it lost one.
 const COVER_FACTORS: [f32; 4] = [1.0, 1.2, 1.44, f32::MAX];
 
 /// The far end of an edge.
@@ -26,7 +27,8 @@ pub struct Neighbour {
     pub distance: f32,
 }
 
-/// Chooses the edges of a vertex at `point`, nearest first, from candidates that do not include it.
+/// Chooses the edges of a vertex at `point`, nearest first. The vertex must not be among the
+/// candidates.
 pub fn prune<'a>(
     point: &[f32],
     candidates: impl IntoIterator<Item = (Address, &'a [f32])>,
@@ -38,13 +40,15 @@ pub fn prune<'a>(
     let mut candidates: Vec<_> = candidates.into_iter().map(measure).collect();
     candidates.sort_by(|(a, _), (b, _)| a.distance.total_cmp(&b.distance));
 
-    // For each candidate: how many of the chosen it has been compared with, and the least gap.
+    // For each candidate: how many of the chosen neighbours it has been compared with, and its
+    // least squared distance to one of them.
     let mut gaps = vec![(0, f32::INFINITY); candidates.len()];
     let mut chosen: Vec<usize> = Vec::with_capacity(max_degree);
     for factor in COVER_FACTORS {
         if factor == f32::MAX && scoring == Scoring::Dot {
-            // A search by dot product ends among the longest vectors, which cover gives few edges,
-            // all to shorter ones. So the room that is left goes to the greatest dot products.
+            // A search by dot product ends among the longest vectors. The cover rule gives those
+            // few edges, and all of them to shorter vectors. So the room that is left goes to the
+            // candidates with the greatest dot products.
             let rest = (0..candidates.len()).filter(|&rank| gaps[rank].1 > 0.0);
             let mut rest: Vec<_> =
                 rest.map(|rank| (scoring.score(point, candidates[rank].1), rank)).collect();

@@ -1,8 +1,9 @@
 //! A partition's longest vectors, for collections that rank by dot product.
 //!
-//! There a long vector wins far from its own direction, where no edge and no centroid leads to it.
-//! So every server is told the codes of each partition's longest few, and every search scores them.
-//! They are only hints: the vertices themselves are looked at by their own partitions.
+//! Under the dot product a long vector can be the best result for a query that is far from it,
+//! where no edge and no centroid leads to it. So every server is sent the codes of each partition's
+//! longest few, and every search scores them. The codes are only hints: a vertex is put in the
+//! results only by a replica of its own partition.
 
 use serde::{Deserialize, Serialize};
 use trellis_types::Address;
@@ -15,14 +16,14 @@ use crate::slab::{Slab, SlabId};
 
 /// How many vectors a partition lists.
 const LISTED: usize = 64;
-/// How many it keeps track of. The spares stand in for listed vectors that are deleted.
+/// How many vectors a partition tracks. The spares replace listed vectors that are deleted.
 const TRACKED: usize = 2 * LISTED;
 /// A vector is listed only if its squared length is this many times the partition's mean.
 const LONGER: f32 = 1.25;
 /// The mean is out of date once this share of the vectors that it was taken over have been deleted.
 const STALE_SHARE: f64 = 0.2;
 
-/// What the other servers are told.
+/// The addresses and codes of a partition's longest vectors, as they are sent to the other servers.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LongVectors {
     digest: u64,
@@ -33,7 +34,7 @@ pub struct LongVectors {
 }
 
 impl LongVectors {
-    /// Equal for two lists of the same vertices.
+    /// A hash that is equal for two lists of the same vertices.
     pub fn digest(&self) -> u64 {
         self.digest
     }
@@ -42,7 +43,8 @@ impl LongVectors {
         self.addresses.is_empty()
     }
 
-    /// Each vector's address and estimated score. A list of another dimension has none.
+    /// Each vector's address and estimated score. There are none if the query's dimension is not
+    /// the list's.
     pub fn scores(&self, query: &[f32]) -> impl Iterator<Item = (Address, f32)> {
         let mut scores = Vec::new();
         if self.anchor.len() == query.len() {
@@ -53,12 +55,13 @@ impl LongVectors {
     }
 }
 
-/// Keeps track of a graph's longest vectors. It makes one pass over the slabs, a slice at a time,
-/// and must be shown every insert from its creation on.
+/// Keeps track of a graph's longest vectors. It makes one incremental pass over the slabs. From its
+/// creation on, [`Self::look_at_vertex`] must be called for every insert.
 pub struct Longest {
     /// The slabs that the pass has yet to look at.
     unseen: Vec<SlabId>,
-    /// Squared lengths, the greatest first. Some of these vertices may since have been deleted.
+    /// The tracked vertices and their squared lengths, longest first. Some may have been deleted
+    /// since.
     best: Vec<(f32, Address)>,
     /// No vertex outside `best` has a greater squared length than this.
     longest_untracked: f32,
@@ -80,7 +83,7 @@ impl Longest {
         longest
     }
 
-    /// Looks at about this many more slots. Returns whether the pass is over.
+    /// Continues the pass for about `slots` more slots. Returns whether the pass is over.
     pub fn advance(&mut self, graph: &Graph, mut slots: usize) -> bool {
         while slots > 0
             && let Some(id) = self.unseen.pop()
@@ -92,10 +95,11 @@ impl Longest {
         self.unseen.is_empty()
     }
 
-    /// Takes note of a vertex that has been inserted, perhaps in the slot of a tracked one.
+    /// Records a newly inserted vertex, which may have reused the slot of a tracked one.
     pub fn look_at_vertex(&mut self, graph: &Graph, address: Address) {
         self.best.retain(|&(_, tracked)| tracked != address);
-        // `unseen` is in order of address, and the pass will come to such a vertex anyway.
+        // A vertex on a slab that the pass has yet to reach is left for the pass to count. `unseen`
+        // is in order of address.
         let is_ahead = self.unseen.binary_search(&SlabId::of(address).0).is_ok();
         if let Some((slab, index)) = graph.find(address).filter(|_| !is_ahead) {
             self.look_at_slots(slab, index..index + 1);
@@ -155,7 +159,7 @@ impl Longest {
 
     /// The vertices to list and their squared lengths, the longest first.
     fn listed(&self, graph: &Graph) -> impl Iterator<Item = (f32, Address)> {
-        // A partition of a few vectors has no mean worth the name: all of them may be long.
+        // With only a few vectors the mean is no guide, because all of them may be long.
         let threshold = if graph.counts().live() <= 2 * LISTED { 0.0 } else { self.threshold() };
         let long = self.best.iter().copied().take_while(move |&(length, _)| length > threshold);
         long.filter(|&(_, address)| graph.state(address).is_live()).take(LISTED)

@@ -2,8 +2,9 @@
 //! no path leads to from any cell's entry (its first linked vertex) along edges within the
 //! partition.
 //!
-//! A reachable parent adopts the orphan. If the parent has no edge to spare, the orphan is spliced
-//! into one, so whatever was reachable stays so and one pass leaves no orphans.
+//! A reachable parent adopts the orphan, by adding an edge to it. If the parent is full, the orphan
+//! is spliced into one of the parent's edges. So whatever was reachable stays reachable, and one
+//! pass leaves no orphans.
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -13,7 +14,8 @@ use trellis_vector::Scoring;
 use crate::graph::Graph;
 use crate::slab::{SLAB_SLOTS, SlabId, SlotState};
 
-/// Looking through a slab, for an orphan or for its parent, takes as long as this many steps.
+/// The cost of scanning a slab for an orphan or its parent, in steps. A step follows one vertex's
+/// edges.
 const STEPS_PER_SCAN: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,10 +27,11 @@ pub struct Adoption {
 /// Finds orphans and parents for them, a little at a time and without changing the graph.
 ///
 /// The graph may change between two calls. An orphan can then be missed until the next search, or a
-/// vertex adopted that had no need of it.
+/// vertex be adopted that was reachable already.
 pub struct OrphanSearch {
     reached: Reached,
-    /// The slabs that have yet to be looked through, last first, and the next index on the last.
+    /// The slabs that have yet to be scanned, in reverse order. `index` is the next slot to check
+    /// on the last of them.
     slabs: Vec<SlabId>,
     index: usize,
 }
@@ -68,9 +71,10 @@ impl OrphanSearch {
     }
 
     fn rescue(&mut self, graph: &Graph, orphan: Address) -> Option<Adoption> {
-        // Adoption may cost an orphan its last edge, so nothing is reached through that.
+        // Adoption may replace an orphan's last edge, so that edge does not count as a path.
         let lasting = |from| graph.neighbours(from).take(graph.max_degree() - 1);
-        // A vertex that was linked since the search began was not seen, but has edges back.
+        // A vertex that was linked after the search began is not marked as reached, but it is no
+        // orphan if a reached neighbour has a back-edge to it.
         let leads_back = |from| self.reached.contains(from) && lasting(from).any(|to| to == orphan);
         let is_cut_off = !graph.neighbours(orphan).any(leads_back);
         let parent = is_cut_off.then(|| graph.parent_for(orphan, &self.reached));
@@ -104,7 +108,8 @@ impl Graph {
         }
         if targets.len() == self.max_degree() {
             let mut onward: Vec<Address> = self.neighbours(orphan).collect();
-            // An edge to somewhere that the orphan already leads to can go at no cost.
+            // If the orphan also has an edge to one of the parent's targets, the parent can drop
+            // its own edge to that target and still reach it.
             let shared = targets.iter().rposition(|target| onward.contains(target));
             let displaced = targets.remove(shared.unwrap_or(targets.len() - 1));
             if shared.is_none() {
@@ -148,11 +153,11 @@ impl Graph {
     }
 }
 
-/// The vertices that the entries lead to.
+/// The vertices that are known to be reachable from the cells' entries.
 struct Reached {
     /// A bit for each slot of the partition.
     bits: FxHashMap<SlabId, Box<[u64; SLAB_SLOTS / 64]>>,
-    /// Those whose edges have yet to be followed.
+    /// Reached vertices whose edges have yet to be followed.
     pending: Vec<Address>,
 }
 
@@ -171,7 +176,7 @@ impl Reached {
         self.bits.get(&slab).is_some_and(|bits| bits[index / 64] >> (index % 64) & 1 == 1)
     }
 
-    /// Returns whether the address is in the partition and was not yet marked.
+    /// Marks an address as reached. Returns whether it is in the partition and was not yet marked.
     fn mark(&mut self, address: Address) -> bool {
         let (slab, index) = SlabId::of(address);
         let Some(bits) = self.bits.get_mut(&slab) else { return false };

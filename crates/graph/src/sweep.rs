@@ -1,7 +1,7 @@
 //! Removing the edges that point at condemned tombstones, so that their slots can be used again.
 //!
-//! Finding them reads every edge of a slab and removing them touches few, so the two are separate
-//! steps: only the second needs to change the slab.
+//! Finding those edges reads every edge of a slab, while removing them touches few. So the two are
+//! separate steps, and only the second needs to change the slab.
 
 use trellis_types::Address;
 
@@ -19,7 +19,8 @@ pub struct EdgeRef {
 }
 
 impl Slab {
-    /// The edges to condemned slots, in order of their source. `condemned` lists those on a slab.
+    /// The edges from this slab to condemned slots, in order of their source. `condemned` returns
+    /// the condemned addresses on a given slab.
     pub fn edges_to<'a>(&self, condemned: impl Fn(SlabId) -> &'a [Address]) -> Vec<EdgeRef> {
         // A bit for every value that an edge of this slab can have.
         let mut bits = vec![[0u64; SLAB_SLOTS / 64]; self.dictionary().len()];

@@ -1,5 +1,6 @@
-//! Plays a collection's growth through the planner alone, one region of the stand-in after another,
-//! and compares the last plan with an import's. It takes seconds, where real servers take minutes.
+//! Simulates a collection's growth with the planner alone, adding one region of the stand-in data
+//! after another, and compares the last plan with an import's. It takes seconds, where real servers
+//! take minutes.
 //!
 //! `cargo run -p trellis-import --example drift -- --rows 1000000 --servers 10`
 

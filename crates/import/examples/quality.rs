@@ -1,4 +1,5 @@
-//! Builds a data set in one process, and measures the graph and the plan apart from the real search.
+//! Imports a data set in one process, and measures the quality of the graph and the plan without
+//! the production search.
 //!
 //!     cargo run --release -p trellis-import --example quality -- DIR --servers 10
 //!
@@ -137,7 +138,8 @@ impl Subject {
         }
     }
 
-    /// Returns how many of the truth it found, and how many vertices it expanded and scored.
+    /// Returns how many true neighbours the walk found, and how many vertices it expanded and
+    /// scored.
     fn walk(&self, query: &[f32], width: usize, truth: &[Address]) -> [usize; 3] {
         let score = |address: Address| {
             let row = self.rows[address.cell.0 as usize][address.slot as usize];

@@ -1,5 +1,6 @@
-//! Compares a placement that has followed its cluster to a new size with one planned for that size.
-//! It makes plans only, and judges them by where each query's true top 10 would be.
+//! Compares a placement that was rebalanced for a new cluster size with one that was planned for
+//! that size from the start. It makes plans only, and judges them by where each query's true top 10
+//! would be.
 //!
 //!     cargo run --release -p trellis-import --example regrow -- DATA FROM TO...
 //!
@@ -64,7 +65,7 @@ fn servers(count: u32) -> Vec<(ServerId, Option<&'static str>)> {
     (0..count).map(|id| (ServerId(id), None)).collect()
 }
 
-/// What the cluster would deal out, by counts alone.
+/// The target placement that the cluster would choose from replica counts alone, before annealing.
 fn even_out(schema: Schema, plan: &Plan, from: u32, to: u32) -> Placement {
     let server = |id: u32| ServerMetadata {
         build: trellis_cluster::Build::current(""),

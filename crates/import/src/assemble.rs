@@ -1,5 +1,5 @@
-//! The last stage: merges each vertex's own edges with those offered back to it, and writes a
-//! partition's records in slot order.
+//! The last stage of an import: merges each vertex's own edges with the back-edges offered to it,
+//! and writes a partition's records in slot order.
 
 use std::sync::Arc;
 
@@ -13,9 +13,9 @@ use crate::error::{Error, Result, expect};
 use crate::link::{Edges, NO_EDGE};
 use crate::seal::SealedSlot;
 
-/// How many of its own edges a vertex keeps, however many it is offered.
+/// How many of its own edges a vertex keeps, however many back-edges it is offered.
 const EDGES_KEPT: usize = 11;
-/// How many of the duplicates after it a duplicate has edges to.
+/// Each duplicate has edges to this many of the duplicates that follow it in its group.
 const DUPLICATE_EDGES: usize = 4;
 
 /// All that a partition's first checkpoint is made from.
@@ -34,9 +34,11 @@ struct AssembledCell {
 }
 
 impl Builder {
-    /// Call for each of [`Self::partitions`], once every builder has linked.
+    /// Builds one partition's graph, records and directory. Call this for each of
+    /// [`Self::partitions`], once every builder has linked.
     pub fn assemble(&self, partition: u32, blobs: &Blobs) -> Result<Assembled> {
-        // What is no longer needed goes at once, to leave the disk and the memory to the results.
+        // The codes are dropped now, and this partition's spools on return, to free disk and memory
+        // for the results.
         let partition_build = self.partition_build(partition)?;
         self.partition_builds.lock().remove(&partition);
         self.codes.lock().take();
@@ -133,8 +135,8 @@ impl Builder {
             neighbours.push(addresses.collect::<Vec<_>>());
         }
 
-        // Duplicates form a chain from their original, and each has the original's ways out as
-        // well.
+        // Duplicates form a chain that starts at their original. Each also gets the original's
+        // edges, which lead out of the group.
         let mut first = edges.len();
         for duplicates in slots[first..].chunk_by(|a, b| a.original == b.original) {
             let original = duplicates[0].original.get() as usize;
@@ -155,8 +157,9 @@ impl Builder {
     }
 }
 
-/// Takes a vertex's own best edges, then the edges back to those that value it most, and then its
-/// other edges. The edges back are what makes a vertex reachable that is nobody's near neighbour.
+/// A vertex's final edges: its own best, then back-edges to the vertices that ranked it highest,
+/// and then the rest of its own. The back-edges keep a vertex reachable when it is not a near
+/// neighbour of any other.
 fn merge(own: &Edges, offers: &[BackEdgeOffer]) -> Vec<u32> {
     let own = own.iter().take_while(|&&edge| edge != NO_EDGE).map(|edge| edge.get());
     let back = offers.iter().map(|offer| offer.from.get());

@@ -1,4 +1,5 @@
-//! One server's part in an import: what it keeps, and what other builders can ask of it.
+//! One server's part in an import: the state that it keeps, and the requests that other builders
+//! can make of it.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -19,11 +20,13 @@ use crate::link::VertexNumbering;
 use crate::plan::{Plan, ROWS_PER_CELL};
 use crate::spool::Spool;
 
-/// No message between builders is much larger, unless a single cell is.
+/// The size at which messages between builders are split. A message is much larger only if a single
+/// cell is.
 pub(crate) const MESSAGE_BYTES: usize = 1 << 20;
 pub(crate) const ID_BYTES: usize = 8;
 
-/// How a builder reaches the others, and itself. Calls block, and come from many threads.
+/// How a builder sends requests to the other builders, and to itself. Calls block, and come from
+/// many threads.
 pub trait BuilderPeers: Sync {
     /// Has `server` call [`Builder::accept`].
     fn deliver(&self, server: ServerId, delivery: Delivery) -> Result<()>;
@@ -35,11 +38,12 @@ pub trait BuilderPeers: Sync {
 /// What a delivery holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Payload {
-    /// For cells: an id and a stored vector each.
+    /// Rows, each an id and a stored vector. They are keyed by cell.
     Rows,
-    /// For partitions: the addresses of ids that their directories list.
+    /// Directory entries, each an id and an address. They are keyed by partition.
     DirEntries,
-    /// For cells: edges that their vertices could have back to those that chose them.
+    /// Offers of back-edges, to the targets of the edges that linking chose. They are keyed by
+    /// cell.
     Offers,
 }
 
@@ -47,12 +51,14 @@ pub enum Payload {
 #[derive(Clone, Debug)]
 pub struct Delivery {
     pub payload: Payload,
-    /// Each run of `bytes`: the number of its cell or partition, and its length.
+    /// `bytes` is divided into runs. For each run, this has the number of its cell or partition,
+    /// and its length.
     pub runs: Vec<(u32, u32)>,
     pub bytes: Bytes,
 }
 
-/// Asks for the codes of some of a cell's slots, or of all its distinct vertices.
+/// A request for the codes of some of a cell's slots, or, if `slots` is `None`, of all its distinct
+/// vertices.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Wanted {
     pub cell: CellId,
@@ -67,7 +73,8 @@ pub(crate) struct DirectoryRow {
     pub slot: U32<LE>,
 }
 
-/// Tells the vertex in `slot` that vertex number `from` made it its edge number `rank`.
+/// Offers the vertex in `slot` a back-edge to vertex number `from`, which has an edge to it at
+/// position `rank` of its list.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
 pub(crate) struct BackEdgeOffer {
@@ -79,7 +86,7 @@ pub(crate) struct BackEdgeOffer {
 /// A partition that is being built. Each spool but the directory has a bucket for each cell.
 pub(crate) struct PartitionBuild {
     pub cells: Vec<CellId>,
-    /// In the order in which they arrived.
+    /// The rows, in the order in which they arrived.
     pub rows: Spool,
     pub slots: Spool,
     pub edges: Spool,
@@ -98,17 +105,19 @@ pub struct Builder {
     /// Each cell's position among those of its partition.
     pub(crate) positions: Vec<u32>,
     pub(crate) partition_builds: Mutex<BTreeMap<u32, Arc<PartitionBuild>>>,
-    /// A bucket for each cell of the collection, until every builder has linked.
+    /// The codes of this builder's cells, in a spool with a bucket for every cell of the
+    /// collection. It is dropped when assembling begins.
     pub(crate) codes: Mutex<Option<Arc<Spool>>>,
     pub(crate) numbering: OnceLock<VertexNumbering>,
-    /// How much each cell's bucket may gather before a write.
+    /// How many bytes each cell's bucket may buffer before it writes to disk.
     pub(crate) buffer_bytes: usize,
     work_done: AtomicU64,
     cancelled: AtomicBool,
 }
 
 impl Builder {
-    /// `memory_bytes` is what it may use, besides the graphs that it assembles.
+    /// `memory_bytes` is how much memory the builder may use, not counting the graphs that it
+    /// assembles.
     pub fn new(
         me: ServerId,
         schema: Schema,
@@ -151,18 +160,20 @@ impl Builder {
         })
     }
 
-    /// How many threads can work within `memory_bytes`. Each holds a cell in several forms.
+    /// How many threads can work within `memory_bytes`. Each thread holds one cell in memory, in
+    /// several forms.
     pub fn most_threads(dim: usize, memory_bytes: usize) -> usize {
         let cell_bytes = 2 * ROWS_PER_CELL as usize * (12 * dim + 500);
         (memory_bytes / 3 / cell_bytes).max(2)
     }
 
-    /// The partitions that it has yet to assemble, as positions in the plan.
+    /// The partitions that this builder has yet to assemble, as positions in the plan.
     pub fn partitions(&self) -> Vec<u32> {
         self.partition_builds.lock().keys().copied().collect()
     }
 
-    /// Rises by about one for each row in each of sealing, linking and assembling.
+    /// A progress counter. It rises by about one per row in each of sealing, linking and
+    /// assembling.
     pub fn work_done(&self) -> u64 {
         self.work_done.load(Ordering::Relaxed)
     }
@@ -184,10 +195,10 @@ impl Builder {
         let rows = ids.par_iter().zip(vectors.par_chunks_exact(dim)).with_min_len(256).map(home);
         let mut rows: Vec<(u32, Vec<u8>)> = rows.collect::<Result<_>>()?;
         rows.sort_by_key(|&(cell, _)| cell);
-        self.post(Payload::Rows, rows.iter().map(|(cell, row)| (*cell, &row[..])), peers)
+        self.send(Payload::Rows, rows.iter().map(|(cell, row)| (*cell, &row[..])), peers)
     }
 
-    /// Keeps what another builder has sent.
+    /// Spools the records that another builder has sent.
     pub fn accept(&self, delivery: &Delivery) -> Result<()> {
         let mut rest = &delivery.bytes[..];
         for &(key, len) in &delivery.runs {
@@ -210,7 +221,7 @@ impl Builder {
         Ok(())
     }
 
-    /// The codes that another builder wants, end to end.
+    /// The codes that another builder has asked for, concatenated.
     pub fn codes(&self, wanted: &[Wanted]) -> Result<Vec<u8>> {
         let spool = self.code_spool()?;
         let size = code_bytes(self.space.schema().dim);
@@ -232,8 +243,9 @@ impl Builder {
         Ok(codes)
     }
 
-    /// Delivers records to the builders of their cells or partitions. Equal keys should be adjacent.
-    pub(crate) fn post<'a>(
+    /// Delivers records to the builders of their cells or partitions. Records with equal keys
+    /// should be adjacent, so that they form one run.
+    pub(crate) fn send<'a>(
         &self,
         payload: Payload,
         records: impl IntoIterator<Item = (u32, &'a [u8])>,
@@ -262,7 +274,7 @@ impl Builder {
         })
     }
 
-    pub(crate) fn post_dir_entries(
+    pub(crate) fn send_dir_entries(
         &self,
         dir_entries: &[DirectoryRow],
         peers: &dyn BuilderPeers,
@@ -271,7 +283,7 @@ impl Builder {
         let mut keyed: Vec<_> =
             dir_entries.iter().map(|one| (share(one.id), one.as_bytes())).collect();
         keyed.sort_unstable_by_key(|&(partition, _)| partition);
-        self.post(Payload::DirEntries, keyed, peers)
+        self.send(Payload::DirEntries, keyed, peers)
     }
 
     pub(crate) fn partition_build(&self, partition: u32) -> Result<Arc<PartitionBuild>> {
@@ -291,7 +303,7 @@ impl Builder {
         }
     }
 
-    /// Counts work, and says whether to go on.
+    /// Adds to the progress counter, and fails if the build has been cancelled.
     pub(crate) fn advance(&self, rows: usize) -> Result<()> {
         self.work_done.fetch_add(rows as u64, Ordering::Relaxed);
         self.carry_on()
@@ -309,7 +321,7 @@ pub(crate) fn split_row(row: &[u8]) -> (u64, &[u8]) {
     (u64::from_le_bytes(*id), stored)
 }
 
-/// The records in a spool's bucket, which only ever took whole ones.
+/// Views a spool's bucket as records. Only whole records are ever appended to a bucket.
 pub(crate) fn records<T: FromBytes + Immutable + Unaligned>(bytes: &[u8]) -> &[T] {
     <[T]>::ref_from_bytes(bytes).expect("whole records")
 }

@@ -1,5 +1,6 @@
-//! The form in which builders exchange points: a scale, then a signed byte for each component of
-//! the offset from the cell's centroid. The offset keeps tight clusters as precise as loose ones.
+//! The 8-bit codes in which builders exchange points: a scale, then a signed byte for each
+//! component of the offset from the cell's centroid. Encoding the offset, and not the point, makes
+//! the precision follow the size of the cell.
 
 const SCALE_BYTES: usize = 4;
 
@@ -29,7 +30,7 @@ pub fn split(code: &[u8]) -> (f32, &[u8]) {
     (f32::from_le_bytes(*scale), levels)
 }
 
-/// The step that brings the largest of `values` to `max_level`.
+/// The quantisation step that maps the largest magnitude in `values` to `max_level`.
 #[inline(always)]
 pub fn scale_for(values: impl Iterator<Item = f32>, max_level: f32) -> f32 {
     // Magnitudes order as their bits do, and a maximum of integers vectorises.

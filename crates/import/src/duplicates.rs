@@ -1,8 +1,8 @@
 //! Finds a cell's duplicates and near duplicates.
 //!
-//! Only the first of each group takes part in linking. Otherwise the copies of one vector would be
-//! all of each other's candidates, and those of their neighbours too, and a thousand of them would
-//! cost a million comparisons.
+//! Only the first row of each group, its *original*, takes part in linking. Otherwise the copies of
+//! one vector would fill each other's candidate lists, and those of their neighbours too, and a
+//! thousand copies would cost a million comparisons.
 
 use rustc_hash::FxHashMap;
 use trellis_vector::squared_distance;
@@ -10,10 +10,11 @@ use trellis_vector::squared_distance;
 use crate::codes::code_bytes;
 use crate::dense::{Lists, Points, Targets};
 
-/// A row is a duplicate of another if their squared distance is under this share of the one within
-/// which a quarter of the cell lies. Evenly spread rows are that close only in one or two dimensions.
+/// A row is a duplicate of another if their squared distance is under this share of the squared
+/// radius around the row that holds a quarter of the cell. Evenly spread rows are that close only
+/// in one or two dimensions.
 const DUPLICATE_SHARE: f32 = 0.01;
-/// That distance is estimated from this many rows.
+/// How many rows are sampled to estimate the radius that holds a quarter of the cell.
 const SAMPLE_ROWS: usize = 32;
 
 /// A row that takes part in linking, and its duplicates.
@@ -22,7 +23,8 @@ pub struct DuplicateGroup {
     pub duplicates: Vec<u32>,
 }
 
-/// Groups the rows, of which `points` and `codes` have one each. The first in `order` is the original.
+/// Groups a cell's rows with their duplicates. `points` and `codes` have one entry for each row. A
+/// group's original is its first row in `order`.
 pub fn group(order: &[u32], points: &[f32], codes: &[u8], centroid: &[f32]) -> Vec<DuplicateGroup> {
     let (dim, size) = (centroid.len(), code_bytes(centroid.len()));
     let code = |row: u32| &codes[row as usize * size..][..size];
@@ -41,7 +43,7 @@ pub fn group(order: &[u32], points: &[f32], codes: &[u8], centroid: &[f32]) -> V
     let rows: Vec<u32> = (0..equals.len() as u32).collect();
     let sampled =
         Targets::one_in(rows.len().div_ceil(SAMPLE_ROWS).max(1) as u32, &distinct, centroid, 0);
-    // A row's nearest is itself.
+    // `nearest` keeps two targets for each row, because a row's nearest target is itself.
     let [mut nearest, mut quarter] =
         [2, SAMPLE_ROWS / 4].map(|count| Lists::new(rows.len(), count));
     let mut sets =

@@ -26,7 +26,8 @@ pub enum Error {
     Cancelled,
 }
 
-/// Checks something that the sender of a message should have made true.
+/// Fails with [`Error::Malformed`] unless a condition that the sender of a message must ensure
+/// holds.
 pub(crate) fn expect(holds: bool, otherwise: &'static str) -> Result<()> {
     if holds { Ok(()) } else { Err(Error::Malformed(otherwise)) }
 }

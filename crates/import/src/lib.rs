@@ -1,16 +1,16 @@
 //! Bulk import: one graph, built by many servers of which none ever sees all of the rows.
 //!
 //! A [`Plan`], made from a sample, divides the space into cells and the cells into partitions, and
-//! names each partition's servers. The first of those builds it. Every server runs a [`Builder`],
-//! and all builders finish one stage before any starts the next:
+//! names each partition's servers. A partition is built by the first of its servers. Every server
+//! runs a [`Builder`], and all builders finish one stage before any starts the next:
 //!
 //! 1. [`Builder::route`] sends each row to the builder of its home cell.
 //! 2. [`Builder::seal`] orders each cell's rows into slots, and makes their 8-bit codes.
 //! 3. [`Builder::link`] scores each vertex against the whole of its nearest cells, wherever those
-//!    are, prunes the best into edges, and offers an edge back to each of their targets.
+//!    are, prunes the best candidates into edges, and offers a back-edge to each edge's target.
 //! 4. [`Builder::assemble`] merges the two kinds of edge, and writes a partition's records.
 //!
-//! Builders reach each other through [`BuilderPeers`]. [`build_in_process`] joins them without
+//! Builders reach each other through [`BuilderPeers`]. [`build_in_process`] connects them without
 //! sockets.
 
 mod assemble;

@@ -1,5 +1,5 @@
 //! A whole import inside one process, for tests, experiments and the simulator. It runs the same
-//! builders as a cluster does, and joins them with function calls.
+//! builders as a cluster does, and connects them with function calls.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,11 +20,11 @@ pub struct BuildOptions {
     pub schema: Schema,
     /// Each server, and the disk on which it writes the partitions that it builds.
     pub servers: BTreeMap<ServerId, Arc<dyn Disk>>,
-    /// The partitions are numbered on from this.
+    /// The id of the first partition. The others are numbered consecutively from it.
     pub first_partition: PartitionId,
-    /// Replaces the usual shape for this many rows and servers.
+    /// If set, overrides the shape that [`Shape::new`] would choose.
     pub shape: Option<Shape>,
-    /// What each server's builder may use.
+    /// How much memory each server's builder may use.
     pub memory_bytes: usize,
 }
 
@@ -51,7 +51,7 @@ pub struct BuiltCollection {
 pub struct BuiltPartition {
     pub id: PartitionId,
     pub schema: Schema,
-    /// On the disk of the server that built it.
+    /// The partition's blobs, on the disk of the server that built it.
     pub blobs: Blobs,
     pub assembled: Assembled,
 }

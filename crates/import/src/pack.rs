@@ -1,17 +1,19 @@
 //! Orders a cell's vertices so that those which one search reads tend to share a disk block.
 //!
-//! Each vertex stands in for a query that reads it and its nearest few. A block is grown by adding
-//! the vertex that is read by most of the queries that already have to fetch that block.
+//! Each vertex stands in for a query that reads that vertex and its nearest few. A block is filled
+//! greedily: the next vertex is the one that is read by the most queries that already have to fetch
+//! the block.
 
 use std::cmp::Reverse;
 
 use crate::codes::code_bytes;
 use crate::dense::{Lists, Points, Targets};
 
-/// How many vertices of the cell such a query reads.
+/// How many of the cell's vertices each stand-in query reads.
 const READ_TOGETHER: usize = 12;
 
-/// An order of the rows of `codes`. The first of them lands at `first_row` of the segment.
+/// Returns the order in which to write the rows of `codes`. The first will be row `first_row` of
+/// the segment.
 pub fn pack(codes: &[u8], centroid: &[f32], first_row: usize, block_rows: usize) -> Vec<u32> {
     let count = codes.len() / code_bytes(centroid.len());
     let mut seeds: Vec<u32> = (0..count as u32).collect();
@@ -25,7 +27,8 @@ pub fn pack(codes: &[u8], centroid: &[f32], first_row: usize, block_rows: usize)
     for query in 0..count {
         reads.of(query).for_each(|vertex| readers[vertex as usize].push(query));
     }
-    // The most read vertices choose their company first.
+    // Blocks are started from the most-read vertices first, so that those get the best choice of
+    // vertices to share a block with.
     seeds.sort_by_key(|&vertex| Reverse(readers[vertex as usize].len()));
     let mut seeds = seeds.into_iter();
 

@@ -1,4 +1,5 @@
-//! Once every row has reached its builder: gives each a slot, and makes each cell's codes.
+//! Sealing, the stage after every row has reached its builder: gives each row a slot, and makes
+//! each cell's codes.
 
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -16,13 +17,14 @@ use crate::error::{Error, Result};
 use crate::pack::pack;
 
 /// How many cells are sealed before their ids are sent to the directories.
-const CELLS_PER_POST: usize = 128;
+const CELLS_PER_SEND: usize = 128;
 
-/// What a builder, or several merged, learned by sealing.
+/// The result of sealing, for one builder or merged from several.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sealed {
     pub rows: u64,
-    /// For each cell of the collection, how many distinct vertices it has here.
+    /// For each cell of the collection, its number of distinct vertices, or zero if another builder
+    /// has it.
     pub sizes: Vec<u32>,
 }
 
@@ -51,14 +53,15 @@ pub(crate) struct SealedSlot {
 /// A cell whose rows have all arrived.
 struct Unsealed<'a> {
     partition_build: &'a PartitionBuild,
-    /// Among the partition build's cells.
+    /// The cell's position in `partition_build.cells`.
     position: usize,
-    /// Where its records will begin, among the partition's.
+    /// The row number of the cell's first record, in the partition's segment.
     first_row: usize,
 }
 
 impl Builder {
-    /// Call once every [`Self::route`], on every builder, has returned.
+    /// Seals this builder's cells. Call this once every [`Self::route`], on every builder, has
+    /// returned.
     pub fn seal(&self, peers: &dyn BuilderPeers) -> Result<Sealed> {
         let partition_builds: Vec<_> = self.partition_builds.lock().values().cloned().collect();
         let mut cells = Vec::new();
@@ -72,7 +75,8 @@ impl Builder {
             rows += first_row;
         }
 
-        // Other builders ask for codes again and again, so as many as can be spared stay in memory.
+        // Other builders fetch codes repeatedly, so as many as fit in a third of the memory are
+        // kept there.
         let size = code_bytes(self.space.schema().dim);
         let cells_in_memory = cells.len() * (self.memory_bytes / 3 / size) / rows.max(1);
         let (spool, mut sizes) = (self.code_spool()?, vec![0; self.positions.len()]);
@@ -84,14 +88,14 @@ impl Builder {
             self.advance(dir_entries.len())?;
             Ok((cell, codes.len() / size, dir_entries))
         };
-        for (first, cells) in (0..).step_by(CELLS_PER_POST).zip(cells.chunks(CELLS_PER_POST)) {
+        for (first, cells) in (0..).step_by(CELLS_PER_SEND).zip(cells.chunks(CELLS_PER_SEND)) {
             let numbered = (first..first + cells.len()).into_par_iter().zip(cells);
             let mut dir_entries = Vec::new();
             for (cell, distinct, more) in numbered.map(seal).collect::<Result<Vec<_>>>()? {
                 sizes[cell] = distinct as u32;
                 dir_entries.extend(more);
             }
-            self.post_dir_entries(&dir_entries, peers)?;
+            self.send_dir_entries(&dir_entries, peers)?;
         }
         Ok(Sealed { rows: rows as u64, sizes })
     }

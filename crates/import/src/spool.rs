@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 use trellis_store::{Disk, Error, File, PAGE_BYTES, Pages, Result};
 
-/// Numbered buckets of bytes in one file, which goes when the spool is dropped.
+/// Numbered buckets of bytes in one temporary file, which is removed when the spool is dropped.
 pub struct Spool {
     disk: Arc<dyn Disk>,
     name: String,
@@ -65,7 +65,7 @@ impl Spool {
         self.with(bucket, <[u8]>::to_vec)
     }
 
-    /// Shows `visit` the whole of a bucket, without a copy if that is all in memory.
+    /// Calls `visit` with the whole of a bucket. It makes no copy if the bucket is all in memory.
     pub fn with<T>(&self, bucket: usize, visit: impl FnOnce(&[u8]) -> T) -> Result<T> {
         let bucket = self.buckets[bucket].lock();
         if bucket.written.is_empty() {

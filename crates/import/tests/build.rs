@@ -134,7 +134,7 @@ fn scarce_memory_changes_nothing_but_the_time() {
     let vectors = uniform(6000 * 8);
     let shape = Some(Shape { cells: 24, partitions: 3 });
     let ample = BuildOptions { shape, ..BuildOptions::new(l2(8), 2) };
-    // The least that still affords every row as the sample, so that the plans agree.
+    // The least memory in which every row still fits in the sample, so that the two plans agree.
     let scarce = BuildOptions { shape, memory_bytes: 6000 * 364, ..BuildOptions::new(l2(8), 2) };
     assert_eq!(Subject::new(&ample, &vectors).digests(), Subject::new(&scarce, &vectors).digests());
 }

@@ -38,7 +38,7 @@ fn random_messages_and_stages_out_of_order_give_errors_and_no_panic() {
         let alone = Alone(Builder::new(ServerId(1), SCHEMA, plan.clone(), &disk, 1 << 20).unwrap());
         let (builder, blobs, mut sizes) = (&alone.0, Blobs::new(disk, PartitionId(1)), vec![1; 4]);
         for step in 0..8 {
-            // Mostly the proper order, so that the later stages get to see the nonsense too.
+            // Mostly the proper order, so that the later stages receive bad input too.
             let action = if rng.random_bool(0.15) { rng.random_range(0..8) } else { step };
             let outcome = match action {
                 0 => builder.route(&ids, &vectors, &alone),

@@ -35,14 +35,14 @@ impl Tally {
         self.failed += usize::from(!is_served);
     }
 
-    /// The limit that promise 7 sets for searches.
+    /// Whether at most one request in a thousand failed, which is the limit promised for searches.
     fn is_within_a_thousandth(&self) -> bool {
         self.sent > 10_000 && 1000 * self.failed <= self.sent
     }
 }
 
-/// Holds a fault, and returns the requests that were sent after its grace period. The fault is given
-/// a server to harm, and returns one whose own clients are not counted.
+/// Holds a fault, and returns the requests that were sent after its grace period. `fault` is given
+/// a server to harm. It may return a server whose own clients' requests are left out.
 fn hold(seed: u64, fault: fn(&mut World, usize) -> Option<usize>) -> Vec<Operation> {
     let mut rng = SeededRng::new(seed);
     let scenario = Scenario {

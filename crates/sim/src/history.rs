@@ -1,4 +1,4 @@
-//! All that clients sent and got back. The checks see nothing else of a run's workload.
+//! All that clients sent and got back. The checks see nothing of a run's workload but this history.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,7 +14,7 @@ pub type Time = Duration;
 
 #[derive(Clone, Debug)]
 pub enum ClientCall {
-    /// No id is in a batch twice.
+    /// A batch of writes, in which no id appears twice.
     Write(Vec<Write>),
     Get(u64),
     Search {
@@ -30,23 +30,25 @@ pub enum Response {
     Hits(Answer),
     /// The server said that it did nothing.
     Failed(#[expect(dead_code, reason = "it is printed as evidence")] String),
-    /// The server died first, or could not tell what became of the request.
+    /// The server died before it replied, or could not tell what became of the request.
     Lost,
 }
 
 #[derive(Clone, Debug)]
 pub struct Operation {
     pub server: usize,
-    /// What the server took the collection's name to stand for.
+    /// The collection to which the server resolved the name in the request.
     pub collection: CollectionId,
     pub call: ClientCall,
     pub sent: Time,
     pub deadline: Duration,
-    /// There should be exactly one.
+    /// Every response, with its time. There should be exactly one.
     pub responses: Vec<(Time, Response)>,
-    /// Its server was stalled meanwhile, so only the client library could keep the deadline.
+    /// Whether the server was stalled during the operation. Only the client library, which is not
+    /// simulated, could then keep the deadline.
     pub stalled: bool,
-    /// For each id of a write or a get, the partitions that it may need. For a search, its homes.
+    /// For each id of a write or a get, the partitions that it may need. For a search, the
+    /// partitions of its home cells.
     pub involves: Vec<Vec<PartitionId>>,
 }
 
@@ -56,23 +58,24 @@ impl Operation {
     }
 }
 
-/// A request about the name under which collections come and go.
+/// A request about the second name, under which collections are created and dropped.
 #[derive(Clone, Debug)]
 pub struct NameOperation {
     pub server: usize,
     pub call: NameCall,
     pub sent: Time,
-    /// `None` if the client cannot tell what became of it.
+    /// `None` if the client cannot tell what became of the request.
     pub response: Option<(Time, NameResponse)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum NameCall {
-    /// What a description rests on, and so do a 404 and a complaint about a vector's length.
+    /// A linearizable lookup. The API makes one to describe a collection, and before it replies
+    /// with a 404 or rejects a vector's length.
     Lookup,
     Create,
     Import,
-    /// With the collection that it is aimed at, once that has been looked up.
+    /// A drop. It holds the collection to be dropped, once the name has been looked up.
     Drop(Option<CollectionId>),
 }
 
@@ -91,7 +94,7 @@ pub struct RecordedWrite<'a> {
     pub vector: Option<&'a [f32]>,
     pub sent: Time,
     pub refused: bool,
-    /// When it was acknowledged as saved, or the end of time.
+    /// When the write was acknowledged as saved, or `Time::MAX` if it never was.
     pub saved: Time,
 }
 
@@ -102,20 +105,21 @@ pub struct RecordedRead<'a> {
     pub answered: Time,
 }
 
-/// What happened to one id. It begins absent, and an import is its first write.
+/// The writes and reads of one id. The id begins absent, and an import counts as its first write.
 #[derive(Debug, Default)]
 pub struct IdHistory<'a> {
     pub changes: Vec<RecordedWrite<'a>>,
     pub readings: Vec<RecordedRead<'a>>,
 }
 
-/// A time when every write must be saved and every search full, except through a troubled server.
+/// A period in which every write must be saved and every search be full, unless it is sent to one
+/// of the `troubled` servers, which have a fault.
 #[derive(Clone)]
 pub struct Calm {
     pub from: Time,
     pub to: Time,
     pub troubled: Vec<usize>,
-    /// These have no majority, and excuse the requests that need them.
+    /// The partitions that have no majority. A request that needs one of them may fail.
     pub lost: Vec<PartitionId>,
 }
 
@@ -132,13 +136,13 @@ pub struct History {
     pub operations: Vec<Operation>,
     pub name_operations: Vec<NameOperation>,
     pub calm: Vec<Calm>,
-    /// When a server loaded a replica, or went on to another stage of changing cells, in order. A
-    /// search may then miss the forwarding pointers that were left before.
+    /// The times, in order, at which a server loaded a replica or moved to another stage of a
+    /// generation. After that, a search may miss the forwarding pointers that were left before.
     pub reloads: Vec<(CollectionId, Time)>,
 }
 
 impl History {
-    /// The part that concerns each collection. All but `lasting` have had the second name.
+    /// Splits the history by collection. All collections but `lasting` have had the second name.
     pub fn by_collection(&self, lasting: CollectionId) -> impl Iterator<Item = Self> {
         let collections: BTreeSet<_> = self.operations.iter().map(|o| o.collection).collect();
         collections.into_iter().map(move |id| Self {
@@ -149,9 +153,10 @@ impl History {
         })
     }
 
-    /// A collection under the second name must serve from a grace period after it is first seen,
-    /// until a drop is sent. Which of its partitions a request needs is not recorded, so that is
-    /// asked only while one server at most is in trouble, and none of them can be lost.
+    /// The calm periods of a collection under the second name. It must serve from a grace period
+    /// after it is first seen, until a drop is sent. The partitions that its requests need are not
+    /// recorded, so only periods with at most one faulty server count, since no partition can then
+    /// be lost.
     fn calm_within_life_of(&self, collection: CollectionId) -> Vec<Calm> {
         let shown_at = |operation: &NameOperation| match operation.response? {
             (at, NameResponse::Done(shown)) if shown == collection => Some(at),
@@ -170,7 +175,7 @@ impl History {
         self.calm.iter().filter(|calm| calm.troubled.len() <= 1).map(within_life).collect()
     }
 
-    /// The calm time that holds an operation to account, if one does.
+    /// The calm period in which an operation was required to succeed, if there is one.
     pub fn calm_of(&self, operation: &Operation) -> Option<&Calm> {
         let (answered, _) = operation.response().filter(|_| !operation.stalled)?;
         self.calm.iter().find(|calm| {

@@ -1,5 +1,5 @@
-//! Imports a collection, by the same requests as a real import. The graph is small enough to be
-//! built by comparing every pair.
+//! Imports a collection, with the same requests to the cluster as a real import. The graph is small
+//! enough to be built by comparing every pair.
 
 use std::sync::Arc;
 
@@ -19,7 +19,7 @@ const CELLS_PER_PARTITION: usize = 3;
 /// An import that is under way. It is a state machine, so that faults can come between its steps.
 /// Dropping it aborts the import.
 pub struct Import {
-    /// The machine that the importer talks to.
+    /// The machine to which the importer sends its requests.
     machine: usize,
     alive: Arc<()>,
     vectors: Vec<Vec<f32>>,
@@ -46,7 +46,8 @@ pub enum Next {
     Ask(usize, Request),
     /// Call [`Import::advance`] again a little later.
     Wait,
-    /// The reply to its last request. It has succeeded only if that is [`Reply::Changed`].
+    /// The import has ended, with this reply to its last request. It has succeeded only if the
+    /// reply is [`Reply::Changed`].
     End(Reply),
 }
 
@@ -72,12 +73,14 @@ impl Import {
         }
     }
 
-    /// The first request, which takes the name.
+    /// The import's first request, which reserves the collection's name.
     pub fn reserve(&self, settings: Settings) -> Request {
         Request::Reserve { settings, importer: Arc::downgrade(&self.alive) }
     }
 
-    /// A step that cannot be taken, say on a failing disk, is waited for until the caller gives up.
+    /// Takes the import's next step, given the reply to its last request. If a step cannot be
+    /// taken, say on a failing disk, this returns [`Next::Wait`] until it can or the caller gives
+    /// up.
     pub fn advance(&mut self, world: &mut World, reply: Option<Reply>) -> Next {
         let next = match (self.step, reply) {
             (ImportStep::Publishing, Some(reply)) | (_, Some(reply @ Reply::Failed(_))) => {
@@ -136,7 +139,8 @@ impl Import {
         Some((builder, Request::Attach(partition, manifest)))
     }
 
-    /// Enters the vectors in the history as saved, and gives each an address.
+    /// Records the vectors in the history as saved, trains the router, and gives each vector an
+    /// address.
     fn route(&mut self, world: &mut World) -> Router {
         let space = Space::new(world.scenario.schema);
         let mut writes = Vec::new();
@@ -178,7 +182,7 @@ impl Import {
     }
 }
 
-/// Writes the first checkpoint of the partition with position `share`, of `count`, in the layout.
+/// Writes the first checkpoint of one partition: number `share` of the `count` in the layout.
 fn build(
     world: &World,
     blobs: &Blobs,

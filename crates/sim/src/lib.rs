@@ -6,23 +6,25 @@
 //! - **Network.** Messages are always delayed and reordered. In a fault they are also lost,
 //!   repeated, seconds late, or cut off in either direction. They are not altered. Batons may be
 //!   far slower than the rest. Packet loss stalls a TCP connection and all that is queued on it.
-//! - **Processes** crash, in the middle of a job too, or are shut down. They stall as a whole, or
+//! - **Processes** crash, even in the middle of a job, or are shut down. They stall as a whole, or
 //!   only in their control thread, or only on their disk.
-//! - **Power** fails on one server or on all at once. Unsynced sectors and names may be lost.
+//! - **Power** fails on one server or on all at once. Unsynced sectors and file names may be lost.
 //! - **Disks** are slow, fill up and fail to sync. One at a time, they come back empty, or old, or
-//!   with bits flipped. Only under the setting `require_witness` does one come back old while
-//!   every server that could tell is down.
-//! - **Servers** join and are drained amid all this, so replicas are often on the move. The disk of
-//!   one that is removed is thrown away at once. In some runs they are in three or four zones.
-//! - **Collections** are created, imported and dropped under a second name in every other run,
-//!   while clients use that name too.
+//!   with bits flipped. A disk comes back old while all of its witnesses are down only in runs
+//!   that set `require_witness`.
+//! - **Servers** join and are drained amid all this, so replicas are often moving. A removed
+//!   server's disk is thrown away at once. In some runs the servers are in three or four zones.
+//! - **Collections** are created, imported and dropped under a *second name* in every other run,
+//!   while clients use that name too. The first collection lasts for the whole run.
 //! - **Clocks** run up to 4% fast or slow, and start anywhere after a boot. They count through a
-//!   stall, so to the process they seem to jump. They never jump against true time: leases assume so.
+//!   stall, so to the process they seem to jump. They never jump against true time, because leases
+//!   assume that they do not.
 //!
 //! Not simulated: the real server's threads, sockets and block cache, the API, the client library
 //! and the bulk builder. Tests with real processes cover those.
 //!
-//! `run` is the script of a run, `nemesis` brings the faults, and `checks` judges what the clients saw.
+//! `run` is the script of a run, `nemesis` injects the faults, and `checks` judges what the clients
+//! saw.
 
 #[cfg(test)]
 mod bad_networks;

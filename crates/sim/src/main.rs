@@ -83,7 +83,7 @@ fn main() -> ExitCode {
         total(|run| run.bound_to_find),
         total(|run| run.handoffs),
     );
-    // A sum does not depend on the order in which the seeds ended.
+    // The digest is a sum, so that it does not depend on the order in which the seeds ended.
     let hash = |run: &RunSummary| xxh3_64_with_seed(&run.events.to_le_bytes(), run.fingerprint);
     let digest = passed.iter().map(hash).fold(0, u64::wrapping_add);
     println!("digest of the passing seeds' traces: {digest:016x}");

@@ -1,4 +1,4 @@
-//! The only source of chance in a run.
+//! The only source of randomness in a run.
 
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
@@ -41,12 +41,12 @@ impl SeededRng {
         (1..items.len()).rev().for_each(|last| items.swap(last, self.below(last + 1)));
     }
 
-    /// From nothing up to `most`, evenly.
+    /// A uniformly distributed duration from zero to `most`.
     pub fn up_to(&mut self, most: Duration) -> Duration {
         Duration::from_nanos(self.0.random_range(0..=most.as_nanos() as u64))
     }
 
-    /// Usually less than `usual`, and once in fifty up to ten times that.
+    /// A random delay of up to `usual`, or, one time in fifty, of up to ten times that.
     pub fn delay(&mut self, usual: Duration) -> Duration {
         let most = if self.chance(0.02) { 10 * usual } else { usual };
         self.up_to(most)

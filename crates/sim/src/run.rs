@@ -19,7 +19,7 @@ const RECOVERY: Duration = Duration::from_secs(30);
 /// Longer than any client's deadline.
 const LAST_REPLIES: Duration = Duration::from_millis(3500);
 
-/// What a run did, to show that it was worth passing.
+/// Counts of what a run did, to show that a passing run exercised the system.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RunSummary {
     pub simulated: Duration,
@@ -53,7 +53,8 @@ pub(crate) fn run_world(mut world: World) -> Result<RunSummary, Breach> {
     tracing::info!("{:?}", world.scenario);
     let mut nemesis = Nemesis::default();
     let played = catch_unwind(AssertUnwindSafe(|| play(&mut world, &mut nemesis)));
-    // A wrong answer is the graver breach, and often the cause of whatever stopped the run.
+    // Safety is checked first, because a wrong answer is the graver breach, and often the cause of
+    // whatever stopped the run.
     let lasting = world.workload.collection;
     let bound_to_find = checks::safety(&world.history, lasting, world.scenario.schema.metric)?;
     world.inspected.clone()?;
@@ -130,7 +131,8 @@ fn play(world: &mut World, nemesis: &mut Nemesis) -> Result<(), Breach> {
     }
 }
 
-/// Waits until every server has been ready, every partition served thrice, and no warning given, for a second.
+/// Waits until the cluster has been *whole* for a second: every server is ready, every partition
+/// has a leader and three serving replicas, and there is no warning.
 pub(crate) fn wait_until_whole(world: &mut World) -> Result<(), Breach> {
     // A collection that is being created or dropped would keep the cluster from looking whole.
     world.owner.is_active = false;
@@ -167,7 +169,8 @@ fn defect(reply: &Reply, servers: usize) -> Option<String> {
     }
 }
 
-/// Has the graph checked, and then reads every id and looks for every vector one last time.
+/// Runs the graph's `check`, and then gets every id and searches for every stored vector one last
+/// time.
 fn audit(world: &mut World, collection: CollectionId) -> Result<(), Breach> {
     let check = Request::Check { collection, timeout: RECOVERY };
     let server = world.rng.below(world.scenario.servers);

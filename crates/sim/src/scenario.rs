@@ -1,5 +1,6 @@
-//! What a seed decides before its run begins. Each run has only some kinds of fault, and many of
-//! each: that reaches deeper than a little of everything.
+//! What a seed decides before its run begins. Each run has only some kinds of fault, and many
+//! faults of each kind (swarm testing). That reaches deeper states than a little of everything
+//! would.
 
 use std::time::Duration;
 
@@ -13,10 +14,10 @@ use crate::rng::SeededRng;
 pub struct Scenario {
     pub servers: usize,
     pub schema: Schema,
-    /// Half of all searches fix their beam at this width. The rest judge for themselves.
+    /// Half of all searches fix their beam at this width. The rest use the stopping rule.
     pub beam: u32,
     pub target_recall: f32,
-    /// With none, the collection is created empty instead of imported.
+    /// How many partitions to import. With zero, the collection is created empty instead.
     pub partitions: usize,
     pub max_degree: usize,
     /// Ids below this are imported. Clients use twice as many.
@@ -29,23 +30,26 @@ pub struct Scenario {
     /// Whether the log is kept so short that checkpoints and snapshots happen all the time.
     pub short_log: bool,
     pub fault_kinds: Vec<Fault>,
-    /// There is one fault at a time, so the service is held to being available too.
+    /// Whether faults come one at a time, in which case availability is checked too.
     pub gentle: bool,
-    /// Generations follow one another all through the run.
+    /// If set, generations follow one another all through the run.
     pub growth: Option<Growth>,
-    /// Read replicas are added and retired all through the run, as if the heat kept moving.
+    /// Whether read replicas are added and retired all through the run, as if the hot region kept
+    /// moving.
     pub read_replicas: bool,
     /// Machines are dealt into this many zones in turn. With `None` they have no zone.
     pub zones: Option<usize>,
-    /// The cluster's setting of that name is turned on before the faults begin.
+    /// Whether the cluster setting `require_witness` is turned on before the faults begin.
     pub require_witness: bool,
-    /// Servers are upgraded and rolled back amid the faults, and in the end the format rises.
+    /// Whether servers are upgraded and rolled back amid the faults, until in the end the format
+    /// version rises.
     pub upgrades: bool,
-    /// The first episode rolls a volume back while every witness is down.
+    /// Whether the first episode rolls a volume back while every witness is down.
     pub unwitnessed_rollback: bool,
-    /// Walks are suspended after this many edges, so that replicas change in the middle of most.
+    /// If set, walks are suspended after this many edges, so that replicas change in the middle of
+    /// most walks.
     pub slice_edges: Option<usize>,
-    /// If set, collections come and go under a second name, about this often.
+    /// If set, collections are created and dropped under the second name, about this often.
     pub life_cycle_gap: Option<Duration>,
 }
 
@@ -90,7 +94,8 @@ impl Scenario {
                 magnification: rng.pick(&[4, 8, 12]),
             }),
         };
-        // Few seeds rank by dot product, under which no search is bound to find its own vector.
+        // Only a few seeds rank by dot product, because under it no search is required to find its
+        // own vector, so less is checked.
         if seed % 53 >= 48 {
             scenario.schema.metric = Metric::Dot;
         }

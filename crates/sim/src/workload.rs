@@ -1,5 +1,5 @@
-//! What clients ask for: few ids, so that writes collide, and vectors that are all different, so
-//! that whatever is read back names the write that it came from.
+//! The clients' requests. There are few ids, so that writes collide. The vectors are all different,
+//! so that any vector that is read back identifies the write that it came from.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,12 +12,12 @@ use crate::scenario::Scenario;
 
 const CLUSTERS: usize = 6;
 const VECTORS_PER_DRIFT: usize = 60;
-/// Components are whole multiples of one over this, and small, so that f16 holds them exactly.
+/// Components are small multiples of `1 / GRID`, so that f16 holds them exactly.
 const GRID: f32 = 128.0;
-/// A fifth of all requests go to these many ids.
+/// A fifth of all requests go to this many hot ids.
 const HOT_IDS: usize = 8;
-/// This share of overwrites put the new vector near the old one. It then belongs in the replies to
-/// searches for the old one, but is often in another partition.
+/// This share of overwrites put the new vector near the old one. The new vector then belongs in the
+/// replies to searches for the old one, but is often in another partition.
 const STEP_ASIDE_SHARE: f64 = 0.3;
 /// No component is larger than this many steps of the grid.
 const MAX_STEPS: i32 = 2000;
@@ -27,7 +27,8 @@ pub struct Workload {
     pub is_running: bool,
     pub ids: u64,
     centres: Vec<Vec<i32>>,
-    /// New vectors come from one cluster at a time, so that cells swell and empty.
+    /// Whether new vectors come from one cluster at a time, so that some cells grow and others
+    /// empty.
     drifts: bool,
     used: BTreeSet<Vec<i32>>,
     /// Every vector that has been sent for each id, oldest first.
@@ -64,13 +65,15 @@ impl Workload {
         }
     }
 
-    /// Looks for an id where it was last put, and where it was before that.
+    /// Requests that check an id after a write: searches for its last two vectors, and sometimes a
+    /// get.
     pub fn probes(&self, id: u64, rng: &mut SeededRng) -> Vec<ClientCall> {
         let get = rng.chance(0.3).then_some(ClientCall::Get(id));
         self.latest_vectors(id).take(2).map(|v| search(v.clone(), rng)).chain(get).collect()
     }
 
-    /// Now and then, a search for the vector that an upsert is about to replace.
+    /// Now and then, a search for the vector that an upsert is about to replace, to race with that
+    /// upsert.
     pub fn rival_of(&self, call: &ClientCall, rng: &mut SeededRng) -> Option<ClientCall> {
         let ClientCall::Write(writes) = call else { return None };
         let Write::Upsert { id, .. } = writes[0] else { return None };
@@ -109,7 +112,7 @@ impl Workload {
         }
     }
 
-    /// Mostly from a cluster, and now and then an outlier.
+    /// An unused vector, which is usually from a cluster and now and then an outlier.
     fn new_vector(&mut self, rng: &mut SeededRng) -> Vec<f32> {
         loop {
             let spread = if rng.chance(0.03) { 1700 } else { 200 };

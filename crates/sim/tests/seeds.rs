@@ -1,4 +1,4 @@
-//! A short share of the simulator's seeds. `cargo run -p trellis-sim -- --count 10000` runs more.
+//! Runs a few of the simulator's seeds. `cargo run -p trellis-sim -- --count 10000` runs more.
 
 use rayon::prelude::*;
 use trellis_sim::{RunSummary, run};

@@ -47,7 +47,7 @@ fn multiply<const IN: usize, const OUT: usize>(
     vector: &[f32; IN],
     matrix: &[[f32; OUT]; IN],
 ) -> [f32; OUT] {
-    // Few enough sums at a time to stay in registers.
+    // How many sums are computed at a time: few enough to stay in registers.
     const STRIP: usize = 48;
     const { assert!(OUT.is_multiple_of(STRIP)) };
     let mut product = [0.0; OUT];
@@ -64,7 +64,8 @@ fn multiply<const IN: usize, const OUT: usize>(
     product
 }
 
-/// Lambert's continued fraction, which vectorises where the library's `tanh` does not.
+/// An approximation of `tanh` by Lambert's continued fraction. Unlike the library's `tanh`, it
+/// vectorises.
 #[inline(always)]
 fn tanh(x: f32) -> f32 {
     let x = x.clamp(-4.97, 4.97);

@@ -37,7 +37,7 @@ impl Fbin {
     }
 }
 
-/// Writes `rows` vectors, which arrive in blocks of any number of them.
+/// Writes `rows` vectors, which `blocks` supplies any number at a time.
 pub fn write_fbin(
     path: impl AsRef<Path>,
     rows: u64,
@@ -71,7 +71,8 @@ pub fn read_truth(path: impl AsRef<Path>) -> io::Result<Vec<Vec<ExactNeighbour>>
     Ok(lists.map(|(ids, distances)| ids.iter().zip(distances).map(neighbour).collect()).collect())
 }
 
-/// Opens a file whose length agrees with its header, and returns its rows and columns too.
+/// Opens a file, and checks that its length agrees with its header. Returns the file, its rows and
+/// its columns.
 fn open_table(path: &Path, entry_bytes: u128) -> io::Result<(File, u64, usize)> {
     let file = File::open(path)?;
     let mut header = [0u32; 2];

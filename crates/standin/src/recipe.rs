@@ -1,7 +1,8 @@
-//! The recipe: heavy-tailed Gaussian clusters in a latent space, bent onto the unit sphere.
+//! How the stand-in is generated: Gaussian clusters of heavy-tailed popularity in a latent space,
+//! bent onto the unit sphere.
 //!
-//! Well-separated blobs would flatter a sharded graph, because no edge would cross between them.
-//! These clusters overlap on one curved surface, so neighbourhoods straddle any partitioning.
+//! Well-separated blobs would be too easy for a sharded graph, because no edge would cross between
+//! them. These clusters overlap on one curved surface, so neighbourhoods straddle any partitioning.
 
 use std::array;
 use std::ops::Range;
@@ -15,7 +16,8 @@ use rayon::prelude::*;
 use crate::bend::{Bend, HIDDEN, LATENT, normalise};
 
 pub const DIM: usize = 96;
-/// Clusters gather around this many topics. Skewed traffic favours some of them.
+/// How many regions there are. A region is the clusters around one random centre, its topic. Skewed
+/// traffic favours some regions.
 pub const REGIONS: usize = 64;
 
 const CLUSTERS: usize = 4096;

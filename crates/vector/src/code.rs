@@ -48,7 +48,7 @@ pub fn squared_offset(code: &[u8]) -> f32 {
     Scalars::of(code).squared_length
 }
 
-/// For 32 of the components, on which side of the anchor the point lies.
+/// One bit for each of 32 components, which says on which side of the anchor the point lies.
 #[inline]
 pub fn code_signs(code: &[u8]) -> u32 {
     const HIGH_BITS: u128 = u128::from_ne_bytes([0x88; 16]);
@@ -58,7 +58,7 @@ pub fn code_signs(code: &[u8]) -> u32 {
 }
 
 widest! {
-    /// Writes the code of `point`, which must be [`code_bytes`] long.
+    /// Writes the code of `point` into `code`, which must be [`code_bytes`] long.
     pub fn encode(point: &[f32], anchor: &[f32], code: &mut [u8]) {
         assert_eq!((point.len(), code.len()), (anchor.len(), code_bytes(anchor.len())));
         code.fill(0);

@@ -1,5 +1,5 @@
-//! Scores one point against many at once. With the many laid out side by side, every lane of a
-//! register sums for a point of its own, and nothing has to be folded at the end.
+//! Scores one point against many at once. The many points are stored component by component, so
+//! each SIMD lane accumulates the score of one point, and no horizontal sum is needed at the end.
 
 use crate::distance::Scoring;
 use crate::simd::widest;
@@ -9,7 +9,7 @@ pub const COLUMNS: usize = 64;
 
 type Scores = [f32; COLUMNS];
 
-/// [`COLUMNS`] points, component by component. They start at the origin.
+/// [`COLUMNS`] points, stored component by component. A point is all zeros until it is set.
 #[derive(Clone, Debug)]
 pub struct Columns(Vec<Component>);
 

@@ -40,14 +40,14 @@ widest! {
 }
 
 widest! {
-    /// In double precision, in which no finite input overflows or vanishes.
+    /// The squared distance in double precision, in which no finite input overflows or underflows.
     pub(crate) fn precise_squared_distance(a: &[f32], b: &[f32]) -> f64 {
         sum(a, b, |a, b| (f64::from(a) - f64::from(b)) * (f64::from(a) - f64::from(b)))
     }
 }
 
 widest! {
-    /// Likewise.
+    /// The dot product in double precision, in which no finite input overflows or underflows.
     pub(crate) fn precise_dot(a: &[f32], b: &[f32]) -> f64 {
         sum(a, b, |a, b| f64::from(a) * f64::from(b))
     }
@@ -67,7 +67,8 @@ pub(crate) fn sum<T: Copy + Default + AddAssign>(
             lanes[lane] += term(a[lane], b[lane]);
         }
     }
-    // Left to see the fold, the optimiser narrows the loop above to suit it.
+    // Hides the horizontal sum below from the optimiser, which would otherwise compile the loop
+    // above with narrower registers to suit that sum.
     let lanes = std::hint::black_box(lanes);
     let [mut total] = halved(&halved::<T, 2>(&halved::<T, 4>(&halved::<T, 8>(&lanes))));
     for (&a, &b) in a_rest.iter().zip(b_rest) {

@@ -1,18 +1,19 @@
 //! The integer dot product of a code's levels with a query's weights, for each kind of CPU.
 //!
-//! At a hundred dimensions the product itself is a few instructions, and a call, a loop or a sum
-//! across a register would each cost as much. So the caller's own loop is compiled once for each
-//! CPU and for each short length, and eight products are summed together.
+//! At a hundred dimensions the product itself is a few instructions, and a call, a loop or a
+//! horizontal sum would each cost as much. So the caller's own loop is compiled once for each kind
+//! of CPU and for each short length, and eight products share their horizontal sums.
 
 #![allow(unsafe_code)]
 
-/// How many products are taken at once.
+/// How many dot products are computed in one call.
 pub(crate) const TOGETHER: usize = 8;
 
 /// Packed 4-bit levels, and their 8-bit weights: one for each low half, then one for each high half.
 type Pair<'a> = (&'a [u8], &'a [i8]);
 
-/// Takes products of one length. It exists only if the CPU has its instructions.
+/// Computes dot products of one length. A `Kernel` is constructed only if the CPU has its
+/// instructions.
 #[derive(Clone, Copy)]
 pub(crate) struct Kernel {
     instructions: Instructions,
@@ -55,7 +56,8 @@ pub(crate) fn with_kernel(bytes: usize, work: impl FnOnce(Kernel)) {
     work(Kernel { instructions: Instructions::Portable, bytes });
 }
 
-/// Lets the compiler see the length, up to 128 dimensions.
+/// Calls `work` with the length as a constant, for 33 to 128 dimensions, so that the compiler can
+/// unroll its loops.
 #[cfg(target_arch = "x86_64")]
 #[inline(always)]
 fn with_known_length(instructions: Instructions, bytes: usize, work: impl FnOnce(Kernel)) {
@@ -78,7 +80,7 @@ impl Kernel {
             // SAFETY: the CPU has the instructions, and the lengths have been checked.
             #[cfg(target_arch = "x86_64")]
             Instructions::Avx2 => unsafe { x86::weigh_avx2(pairs, self.bytes) },
-            // SAFETY: likewise.
+            // SAFETY: the CPU has the instructions, and the lengths have been checked.
             #[cfg(target_arch = "x86_64")]
             Instructions::Avx512 => unsafe { x86::weigh_avx512(pairs, self.bytes) },
         }
@@ -104,17 +106,20 @@ mod x86 {
 
     use super::{Pair, TOGETHER};
 
-    /// A product is at most 15 × 128, and a 16-bit lane gains four for every 16 bytes of levels.
+    /// How many bytes of levels can be summed in 16-bit lanes. A level times a weight is at most 15
+    /// × 128, and each lane receives four such terms for every 16 bytes of levels.
     const BYTES_BEFORE_OVERFLOW: usize = 64;
 
     #[inline(always)]
     pub unsafe fn weigh_avx512(pairs: [Pair; TOGETHER], bytes: usize) -> [i32; TOGETHER] {
-        // SAFETY: the mask keeps each load to the `end` bytes that lie before its end.
+        // SAFETY: a load covers the 64 bytes before offset `end`, and the mask leaves out any of
+        // them that lie before the start of the slice.
         unsafe {
             let nibble = _mm512_set1_epi8(15);
             let mut totals = [_mm512_setzero_si512(); TOGETHER];
-            // From the end, where a row meets a cache line's. A load that reached into the next line
-            // would wait for it, even with that part masked off.
+            // The loads work back from the end of the levels, because a row ends where a cache line
+            // ends. A load that reached into the next line would wait for that line, even with
+            // those bytes masked off.
             let mut end = bytes;
             while end > 0 {
                 let mask = u64::MAX << (64 - end.min(64));
@@ -129,7 +134,8 @@ mod x86 {
                 }
                 end = end.saturating_sub(64);
             }
-            // Each round halves the registers, and leaves every product half as many lanes.
+            // Sums each product's lanes. Each round halves the number of registers, and the number
+            // of lanes that hold each product.
             for i in 0..4 {
                 let (a, b) = (totals[2 * i], totals[2 * i + 1]);
                 totals[i] =
@@ -225,7 +231,8 @@ mod tests {
         }
     }
 
-    /// This one is small enough for Miri. Each length takes another path through the kernels' loops.
+    /// This test is small enough for Miri. Each length takes a different path through the kernels'
+    /// loops.
     #[test]
     fn every_kernel_stays_within_slices_of_each_length() {
         for bytes in [16, 32, 48, 64, 80, 144] {

@@ -1,4 +1,5 @@
-//! Lloyd's k-means, which between rounds trades its smallest clusters for halves of its largest.
+//! Lloyd's k-means, with one addition: between rounds, the smallest clusters are dissolved and the
+//! largest are split in two.
 //!
 //! Plain k-means in many dimensions leaves a few clusters huge and many nearly empty, and both
 //! waste a cell. The result depends on the input alone, not on the CPU or the number of threads.
@@ -9,7 +10,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::columns::ColumnTable;
 use crate::distance::{Scoring, dot};
 
-/// A cluster is split to replace one that is this many times smaller.
+/// A large cluster is split, and a small one dissolved, if their sizes differ by more than this
+/// factor.
 const UNEVEN_RATIO: usize = 3;
 
 /// Centroids, and the points that belong to each.
@@ -55,8 +57,9 @@ impl Clustering {
         Self { centroids, members }
     }
 
-    /// Gives up the smallest clusters to halve the largest. Points must be assigned again after.
-    /// Returns, for each cluster that was halved, the one that took its other half.
+    /// Splits the largest clusters in two, reusing the centroids of the smallest. The caller must
+    /// then reassign the points. Returns, for each cluster that was split, the cluster that took
+    /// its other half.
     pub fn even_out(&mut self, points: &[&[f32]]) -> Vec<Option<u32>> {
         let mut other_halves = vec![None; self.members.len()];
         let dim = points[0].len();
@@ -93,7 +96,8 @@ fn recentre(centroid: &mut [f32], points: &[&[f32]], members: &[u32]) {
     }
 }
 
-/// Cuts a cluster at its median, along a direction that a few rounds turn towards its longest.
+/// Splits a cluster at its median along one direction. A few rounds of refinement turn that
+/// direction towards the cluster's longest axis.
 fn halve(points: &[&[f32]], members: &[u32]) -> [Vec<u32>; 2] {
     let dim = points[0].len();
     let centre = |part: &[u32]| mean(dim, part.iter().map(|&i| points[i as usize]));

@@ -19,7 +19,7 @@ pub(crate) struct Rotation {
 #[derive(Clone, Debug)]
 struct RotationRound {
     order: Vec<u16>,
-    /// The signs, times the factor that makes the transform keep lengths.
+    /// The random signs, multiplied by the factor that makes the transform preserve lengths.
     factors: [Vec<f32>; 2],
 }
 

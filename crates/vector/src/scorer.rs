@@ -11,17 +11,19 @@ use crate::distance::{Scoring, sum};
 use crate::kernel::{Kernel, TOGETHER, with_kernel};
 use crate::simd::{prefetch_beyond, widest};
 
-/// How far ahead a scan asks for its rows. The hardware's own prefetcher stops at each page boundary.
+/// How far ahead a scan prefetches its rows. The hardware's own prefetcher stops at each page
+/// boundary.
 const SCAN_AHEAD_BYTES: usize = 2048;
 
-/// A query prepared for the codes of one anchor. Prepare it again to reuse its buffer.
+/// A query, prepared for scoring the codes of one anchor. [`Scorer::prepare`] reuses the buffer for
+/// another query or anchor.
 #[derive(Clone, Debug, Default)]
 pub struct Scorer {
     scoring: Scoring,
     weights: Vec<i8>,
     /// The score of the anchor itself.
     base: f32,
-    /// How much of a residual's squared length counts: all under L2, none under dot.
+    /// The coefficient of a residual's squared length in the score: 1 under L2, and 0 under dot.
     length_share: f32,
     /// What one unit of weight adds to the score.
     unit: f32,
@@ -69,7 +71,8 @@ impl Scorer {
         score[0]
     }
 
-    /// Sets `scores` to the estimates for `codes`, each of which comes with its scorer's position.
+    /// Sets `scores` to the estimates for `codes`. Each code is paired with the index of its scorer
+    /// in `scorers`.
     pub fn score_each(scorers: &[Self], codes: &[(usize, &[u8])], scores: &mut Vec<f32>) {
         scores.resize(codes.len(), 0.0);
         Self::score_all(|at| (&scorers[codes[at].0], codes[at].1), scores);
@@ -87,7 +90,7 @@ impl Scorer {
         Self::score_all(coded, scores);
     }
 
-    /// `coded` gives the scorer and the code for each position of `scores`.
+    /// Fills `scores` with estimates. `coded` gives the scorer and the code for each position.
     #[inline(always)]
     fn score_all<'a>(coded: impl Fn(usize) -> (&'a Self, &'a [u8]), scores: &mut [f32]) {
         let Some(last) = scores.len().checked_sub(1) else { return };
@@ -108,7 +111,8 @@ impl Scorer {
         );
     }
 
-    /// It is spelled out, because a closure that is not inlined leaves the kernel's instructions behind.
+    /// Scores one batch of codes. It uses plain loops, because a closure that is not inlined would
+    /// be compiled without the kernel's CPU features.
     #[inline(always)]
     fn score_batch<'a>(
         kernel: Kernel,
@@ -127,11 +131,14 @@ impl Scorer {
         scores
     }
 
-    /// One standard deviation of the error in `estimate`, which is this scorer's for `code`.
+    /// One standard deviation of the error in `estimate`, which must be this scorer's estimate for
+    /// `code`.
     #[inline]
     pub fn sigma(&self, code: &[u8], estimate: f32) -> f32 {
         let Scalars { squared_length, error, .. } = Scalars::of(code);
-        // The code's error points in a random direction, so it meets 1/√dim of this length.
+        // The score's error is the dot product of the code's error with a vector of length `lever`.
+        // The code's error points in a random direction, so the product is about 1/√dim of the two
+        // lengths multiplied.
         let lever = match self.scoring {
             Scoring::L2 => 2.0 * estimate.max(error * error * self.inverse_root_dim).sqrt(),
             Scoring::Dot => self.query_length,
@@ -150,12 +157,15 @@ impl Scorer {
 }
 
 widest! {
-    /// Rounds `query - share * anchor` to weights. Returns the size of a unit, and their total.
+    /// Rounds `query - share * anchor` to 8-bit weights. Returns the value of one unit of weight,
+    /// and the sum of the weights.
     fn round_to_weights(query: &[f32], anchor: &[f32], share: f32, weights: &mut [i8]) -> (f32, i32) {
-        /// Adding this leaves a small number, rounded to an integer, in the low bits of the sum.
+        /// Adding this constant (1.5 × 2²³) to a small float leaves the float, rounded to an
+        /// integer, in the low bits of the sum.
         const ROUNDER: f32 = 12_582_912.0;
         const LANES: usize = 32;
-        // Whole registers and then a tail, or the compiler leaves much of a short vector to the tail.
+        // The vectors are split into whole registers and a tail by hand. Otherwise the compiler
+        // leaves much of a short vector to its scalar tail loop.
         let ((query, query_tail), (anchor, anchor_tail)) = (query.as_chunks::<LANES>(), anchor.as_chunks::<LANES>());
         let (weights, weights_tail) = weights.split_at_mut(query.len() * LANES);
         // Non-negative floats order as their bits do, and an integer maximum vectorises.

@@ -1,4 +1,5 @@
-//! Wide registers, chosen at run time, and prefetching. With `kernel`, all of this crate's `unsafe`.
+//! Run-time choice of SIMD width, and prefetching. This module and `kernel` hold all of this
+//! crate's `unsafe` code.
 
 #![allow(unsafe_code)]
 
@@ -33,8 +34,8 @@ macro_rules! widest {
 }
 pub(crate) use widest;
 
-/// Asks the CPU to start loading `value`, or the first few cache lines of a long one. They go to
-/// the second-level cache, which can wait for three times as many lines at once as the first.
+/// Prefetches `value`, or its first few cache lines if it is long. The lines go to the L2 cache,
+/// which can have three times as many misses outstanding as the L1 cache.
 #[inline(always)]
 pub fn prefetch<T: ?Sized>(value: &T) {
     const LINE: usize = 64;
@@ -47,7 +48,8 @@ pub fn prefetch<T: ?Sized>(value: &T) {
     }
 }
 
-/// Asks for the line that lies `ahead` bytes beyond the start of `bytes`, whatever is there.
+/// Prefetches the cache line at offset `ahead` from the start of `bytes`, even if that is beyond
+/// the slice.
 #[inline(always)]
 pub(crate) fn prefetch_beyond(bytes: &[u8], ahead: usize) {
     prefetch_line(bytes.as_ptr().wrapping_add(ahead).cast());

@@ -9,10 +9,12 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::distance::{Scoring, precise_dot, precise_squared_distance};
 use crate::rotation::Rotation;
 
-/// Leaves room below `f32::MAX` for the squared distance between any two vectors, or their codes.
+/// The longest vector that is accepted. It keeps the squared distance between any two vectors, or
+/// their codes, below `f32::MAX`.
 const MAX_LENGTH: f64 = 1e18;
 
-/// A short vector stays on the stack, since a search measures some twenty.
+/// A decoded vector. A short one stays on the stack, because a search decodes some twenty to rerank
+/// them.
 type Components<T> = SmallVec<[T; 128]>;
 
 /// Why a vector was turned down, in words meant for whoever sent it.
@@ -170,7 +172,8 @@ fn length(vector: &[f32]) -> f64 {
     precise_dot(vector, vector).sqrt()
 }
 
-/// A short hash that equal points share. It finds an exact match where codes are too coarse to.
+/// A short hash of a point. It lets a search find an exact match where the codes are too coarse to
+/// identify one.
 pub fn fingerprint(point: &[f32]) -> u16 {
     // Adding zero turns -0.0 into 0.0.
     let bytes: Vec<u8> = point.iter().flat_map(|x| (x + 0.0).to_le_bytes()).collect();

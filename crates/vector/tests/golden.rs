@@ -1,10 +1,11 @@
-//! The arithmetic whose results are saved, or that replicas must agree on, is a format too.
+//! Golden tests of the arithmetic. Results that are saved, or that replicas must agree on, are part
+//! of the format and must not change.
 
 use trellis_golden::{floats, pin};
 use trellis_types::{Datatype, Metric, Schema};
 use trellis_vector::{Space, code_bytes, decode, encode, fingerprint, squared_distance};
 
-/// Small, odd, typical, and beyond one block of the rotation.
+/// Dimensions that are tiny, odd, typical, and larger than one block of the rotation.
 const DIMS: [usize; 4] = [1, 13, 96, 300];
 
 fn vector(seed: u32, dim: usize) -> Vec<f32> {

@@ -18,7 +18,7 @@ pub enum AnswerBreach {
     OutOfOrder {
         id: u64,
     },
-    /// Its delete was saved before the search was sent.
+    /// The id's delete was saved before the search was sent.
     Deleted {
         id: u64,
     },
@@ -30,11 +30,11 @@ pub enum AnswerBreach {
         reported: f32,
         actual: f32,
     },
-    /// A full reply to a search for a saved vector left it out.
+    /// A full reply to a search for a saved vector did not include that vector's id.
     Missed {
         id: u64,
     },
-    /// It was ranked by a vector that a saved write had replaced.
+    /// The id was ranked by a vector that a saved write had replaced.
     Stale {
         id: u64,
     },

@@ -1,7 +1,7 @@
 //! Recall, against exact search over the data that was live when each search ran.
 //!
-//! It is worked out after the run, so that its CPU time disturbs nothing. A hit counts if its true
-//! distance is no more than that of the true k-th neighbour, which makes ties count.
+//! Recall is computed after the run, so that the exact search takes no CPU time from the load. A
+//! hit counts if its true distance is no more than that of the true k-th neighbour, so ties count.
 
 use std::time::Duration;
 
@@ -19,7 +19,8 @@ pub struct Sample {
     pub number: u64,
     pub due: Duration,
     pub span: SearchSpan,
-    /// Empty if the search failed, was late or broke a rule, so that it scores nothing.
+    /// The reply's hits. They are empty if the search failed, was late or broke a rule, so that its
+    /// recall is zero.
     pub hits: Vec<Hit>,
 }
 
@@ -80,7 +81,8 @@ impl RecallScorer<'_> {
     }
 }
 
-/// The true distance of a hit on `vector`, if the reported one differs from it by rounding alone.
+/// Returns the true distance from `query` to the hit's `vector`, or a breach if the reported
+/// distance differs from it by more than rounding.
 pub fn verify_distance(
     schema: Schema,
     query: &[f32],

@@ -1,7 +1,8 @@
 //! When each write of a run was sent and when it was saved, and so what was live at any time.
 //!
-//! The writer fills it in while the search threads read it, without locks. A write is noted as sent
-//! before it leaves and as saved after its acknowledgement, so any doubt favours the server.
+//! The writer thread fills the history in while the search threads read it, without locks. A write
+//! is recorded as sent before it leaves and as saved after its acknowledgement, so any uncertainty
+//! in the times favours the server.
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -9,7 +10,7 @@ use std::time::Duration;
 
 use crate::data::{Population, WriteKind};
 
-/// Ids from here on belong to freshness rounds, which do their own checking.
+/// Ids from this one up belong to the `freshness` workload, which checks them itself.
 pub const FIRST_PROBE_ID: u64 = 1 << 62;
 
 const NEVER: u64 = u64::MAX;
@@ -22,9 +23,9 @@ pub struct SearchSpan {
 }
 
 pub struct WriteHistory {
-    /// As it was when the run began.
+    /// The population as it was when the run began.
     population: Population,
-    /// For each kind of write, those that the run may make.
+    /// For each kind of write, the times of every write that the run may make.
     entries: [Vec<WriteTimes>; 2],
 }
 
@@ -33,7 +34,7 @@ struct WriteTimes {
     saved_ns: AtomicU64,
 }
 
-/// The times of one write, in nanoseconds. Those of an earlier run's writes are zero.
+/// The times of one write, in nanoseconds. They are zero for a write that an earlier run made.
 #[derive(Clone, Copy)]
 struct Times {
     sent: u64,
@@ -67,7 +68,7 @@ impl WriteHistory {
         self.times(WriteKind::Delete, id).saved <= nanos(search.sent)
     }
 
-    /// Whether the id's insert had so much as been sent when the search was answered.
+    /// Whether the id's insert had been sent by the time that the search was answered.
     pub fn may_exist(&self, id: u64, search: SearchSpan) -> bool {
         self.times(WriteKind::Insert, id).sent <= nanos(search.answered)
     }

@@ -1,7 +1,8 @@
 //! Which ids a collection holds, after any number of runs have written to it.
 //!
 //! An id is the number of its row in the data set. Inserts add the next rows, and deletes follow a
-//! fixed shuffle, so two counters describe the whole live set. They are kept in a small file.
+//! fixed shuffle, so two counters describe the whole live set. The counters are kept in a small
+//! state file.
 
 use std::fs;
 use std::io::ErrorKind;
@@ -18,7 +19,8 @@ pub enum WriteKind {
 }
 
 impl WriteKind {
-    /// In the order in which owed writes are safe to make.
+    /// Both kinds. Inserts come first, because an owed delete may be for an id whose insert is also
+    /// owed.
     pub const BOTH: [Self; 2] = [Self::Insert, Self::Delete];
 }
 
@@ -37,7 +39,8 @@ pub struct Population {
 pub struct WriteProgress {
     /// No write with this number or a later one has been sent.
     pub next: u64,
-    /// Earlier writes that are not known to be saved. Repeating them removes the doubt.
+    /// The *owed* writes: earlier ones that are not known to be saved. They are repeated before the
+    /// next trial, so that the live set is known exactly.
     pub owed: Vec<Range<u64>>,
 }
 
@@ -53,7 +56,8 @@ impl Population {
     pub fn new(seed: u64, imported: u64) -> Self {
         assert!(imported > 0);
         let (inserts, deletes) = Default::default();
-        // Set 0 is the one that `generate` writes out, which people use to tune things.
+        // Query set 0 is skipped, because `generate` writes it to a file and people tune against
+        // it.
         let query_sets_used = 1;
         Self { seed, imported, shuffle: Shuffle::new(imported), inserts, deletes, query_sets_used }
     }
@@ -82,12 +86,13 @@ impl Population {
 
     /// The id that a write touches.
     ///
-    /// Deletes work through one generation of `imported` ids after another. Within a generation
-    /// they jump about, since deleting in order would flatter anything that is sorted by id.
+    /// Deletes work through one cohort of `imported` consecutive ids after another. Within a cohort
+    /// their order is shuffled, since deleting in order would favour any structure that is sorted
+    /// by id.
     pub fn id_of(&self, write: WriteKind, number: u64) -> u64 {
         match write {
             WriteKind::Insert => self.imported + number,
-            WriteKind::Delete => self.scale_within_generation(number, self.shuffle.stride),
+            WriteKind::Delete => self.scale_within_cohort(number, self.shuffle.stride),
         }
     }
 
@@ -95,16 +100,17 @@ impl Population {
     pub fn number_of(&self, write: WriteKind, id: u64) -> Option<u64> {
         match write {
             WriteKind::Insert => id.checked_sub(self.imported),
-            WriteKind::Delete => Some(self.scale_within_generation(id, self.shuffle.inverse)),
+            WriteKind::Delete => Some(self.scale_within_cohort(id, self.shuffle.inverse)),
         }
     }
 
-    /// Whether this many inserts, in all, give this many deletes something to delete.
+    /// Whether a total of `inserts` inserts supplies all the ids that a total of `deletes` deletes
+    /// may touch.
     pub fn can_reach(&self, inserts: u64, deletes: u64) -> bool {
         deletes.next_multiple_of(self.imported) <= self.imported + inserts
     }
 
-    /// No lower id is live.
+    /// A lower bound on the live ids.
     pub fn first_id(&self) -> u64 {
         self.deletes.next - self.deletes.next % self.imported
     }
@@ -116,13 +122,14 @@ impl Population {
         if partly_deleted { self.id_of(WriteKind::Delete, number) } else { number }
     }
 
-    /// A set of queries that this collection, and so its caches, has never seen.
+    /// Takes the number of a query set that has never been sent to this collection, and so is not
+    /// in its caches.
     pub fn take_query_set(&mut self) -> u32 {
         self.query_sets_used += 1;
         self.query_sets_used - 1
     }
 
-    fn scale_within_generation(&self, number: u64, factor: u64) -> u64 {
+    fn scale_within_cohort(&self, number: u64, factor: u64) -> u64 {
         let offset = number % self.imported;
         let scaled = u128::from(offset) * u128::from(factor) % u128::from(self.imported);
         (number - offset).saturating_add(scaled as u64)
@@ -138,7 +145,7 @@ struct Shuffle {
 
 impl Shuffle {
     fn new(length: u64) -> Self {
-        // Steps of the golden ratio spread most evenly.
+        // A stride near the golden ratio of the length spreads consecutive numbers most evenly.
         ((length as f64 * 0.618_034) as u64..=length)
             .find_map(|stride| Some(Self { stride, inverse: modular_inverse(stride, length)? }))
             .expect("length - 1 has an inverse")
@@ -208,7 +215,7 @@ mod tests {
     }
 
     #[test]
-    fn deletes_may_not_reach_a_generation_that_is_not_all_inserted() {
+    fn deletes_may_not_reach_a_cohort_that_is_not_all_inserted() {
         let population = Population::new(1, 100);
         assert!(population.can_reach(0, 100));
         assert!(!population.can_reach(99, 101));

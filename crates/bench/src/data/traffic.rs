@@ -1,4 +1,5 @@
-//! The queries of a run. Each is a function of its number and time, so none has to be remembered.
+//! The queries of a run. Each is a function of its number and its time, so no query has to be
+//! stored.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -43,7 +44,8 @@ impl Queries {
         }
     }
 
-    /// The query with this number, if it is due at this time of the run.
+    /// The query with this number. `due` is its scheduled time, which decides the hot region of
+    /// skewed traffic.
     pub fn get(&self, number: u64, due: Duration) -> Vec<f32> {
         match self {
             Self::Endless(traffic) => traffic.query(number, due),
@@ -52,7 +54,8 @@ impl Queries {
     }
 }
 
-/// Stand-in queries that never repeat, however skewed, because a repeat would flatter a cache.
+/// An endless sequence of stand-in queries. No query repeats, however skewed the traffic, because
+/// repeats would inflate the cache's hit rate.
 pub struct Traffic {
     standin: Arc<Standin>,
     pub set: u32,
@@ -80,8 +83,9 @@ impl Traffic {
             TrafficShape::Even => None,
             TrafficShape::HotSpot => random.random_bool(HOT_SPOT_SHARE).then_some(0),
             TrafficShape::Skewed => {
-                // Far enough that the next hottest region was a cold one, and coprime to their
-                // number so that all have a turn. Each run starts somewhere new as well.
+                // How far the hottest region moves. The step is large enough that the next hottest
+                // region was a cold one, and coprime to the number of regions so that each has a
+                // turn. Each run also starts at a different region.
                 const STEP: usize = 23;
                 let moves = (due.as_secs() / HEAT_MOVES_EVERY.as_secs()) as usize;
                 Some((random.sample(&self.zipf) + STEP * (self.set as usize + moves)) % REGIONS)

@@ -36,7 +36,7 @@ impl Vectors {
     }
 }
 
-/// A population's live rows, made as an import asks for them.
+/// A population's live rows, generated on demand as an import reads them.
 pub struct LiveRows {
     pub standin: Arc<Standin>,
     pub population: Population,

@@ -1,11 +1,12 @@
 //! Load generators on other machines, for more searches than one machine can send.
 //!
-//! The *principal* generator makes all of the writes, and so it alone knows what was live when. Its
-//! assistants send equal shares of the searches, check what can be checked without that knowledge,
-//! and hand over their tallies. Recall is sampled from the principal's share.
+//! The *principal* generator makes all of the writes, so only it has the history of which ids were
+//! live when. Its *assistants* send equal shares of the searches, make the checks that need no
+//! history, and send back their tallies. Recall is sampled from the principal's share.
 //!
-//! A trial is one connection, which carries lines of JSON: an [`Assignment`], the assistant's word
-//! that it is ready, the principal's word to start, and the tally.
+//! Each trial uses one connection to each assistant, which carries four lines of JSON: an
+//! [`Assignment`], the assistant's signal that it is ready, the principal's signal to start, and
+//! the tally.
 
 use std::io::{BufRead, BufReader, Write};
 use std::net::{TcpListener, TcpStream};
@@ -40,15 +41,16 @@ struct Assignment {
 pub struct Assistant(AssistantConnection);
 
 impl Assistant {
-    /// Returns once all of the target's assistants have connected to the cluster.
+    /// Sends the trial to each of the target's assistants, and returns once all have connected to
+    /// the cluster.
     pub fn assign_all(target: &Target, trial: &Trial, queries: &Queries) -> Result<Vec<Self>> {
         let Queries::Endless(traffic) = queries else { return Ok(Vec::new()) };
         let assign = |(generator, address): (u64, &String)| {
             let stream = TcpStream::connect(address).with_context(|| {
                 format!("reaching {address}; start `trellis bench assist` there")
             })?;
-            let mut line = AssistantConnection::new(stream)?;
-            line.send(&Assignment {
+            let mut connection = AssistantConnection::new(stream)?;
+            connection.send(&Assignment {
                 collection: target.name.clone(),
                 seed: target.population.seed,
                 query_set: traffic.set,
@@ -56,7 +58,7 @@ impl Assistant {
                 trial: Trial { samples: 0, ..*trial },
                 generator,
             })?;
-            Ok(Self(line))
+            Ok(Self(connection))
         };
         let mut all: Vec<_> = (1..).zip(&target.assistants).map(assign).collect::<Result<_>>()?;
         all.iter_mut().try_for_each(|assistant| assistant.0.receive::<()>())?;
@@ -72,7 +74,8 @@ impl Assistant {
     }
 }
 
-/// Takes part in one trial after another, for whoever asks, until the process is ended.
+/// Runs as an assistant: serves one trial after another, for any principal that connects, until the
+/// process is ended.
 pub fn assist(access: &Access, address: &str) -> Result<()> {
     let listener = TcpListener::bind(address).with_context(|| format!("listening on {address}"))?;
     println!("assisting at {}", listener.local_addr()?);
@@ -84,12 +87,13 @@ pub fn assist(access: &Access, address: &str) -> Result<()> {
 }
 
 fn take_part(access: &Access, stream: TcpStream) -> Result<()> {
-    let mut line = AssistantConnection::new(stream)?;
-    let Assignment { collection, seed, query_set, shape, trial, generator } = line.receive()?;
+    let mut connection = AssistantConnection::new(stream)?;
+    let Assignment { collection, seed, query_set, shape, trial, generator } =
+        connection.receive()?;
     let traffic = Traffic::new(Arc::new(Standin::new(seed)), query_set, shape);
     let connections = connect_threads(&trial, access, &collection)?;
-    line.send(&())?;
-    line.receive::<()>()?;
+    connection.send(&())?;
+    connection.receive::<()>()?;
     let searches = Searches {
         trial: &trial,
         collection: &collection,
@@ -99,7 +103,7 @@ fn take_part(access: &Access, stream: TcpStream) -> Result<()> {
         stop: &AtomicBool::new(false),
         generator,
     };
-    line.send(&searches.drive(&connections)?)
+    connection.send(&searches.drive(&connections)?)
 }
 
 struct AssistantConnection(BufReader<TcpStream>);

@@ -20,7 +20,8 @@ use tokio::io::unix::AsyncFd;
 /// A thread wakes to send no more often than this, so that at high rates one wake-up serves several
 /// requests. The wait counts as part of their latency.
 const MIN_SLEEP: Duration = Duration::from_micros(100);
-/// A thread that has fallen behind still turns to its replies after sending this many.
+/// The most requests that a thread sends in one burst. A thread that has fallen behind then handles
+/// replies before it sends more.
 const MAX_BURST: usize = 256;
 
 /// Time since a run began.
@@ -37,14 +38,15 @@ impl TrialClock {
     }
 }
 
-/// The times of independent arrivals until `end`. Evenly spaced ones would never bunch up, and so
-/// would flatter the tail. Their number is exact, so that no trial is lighter than it claims.
+/// The times of Poisson arrivals until `end`. Evenly spaced arrivals would never bunch up, and so
+/// would understate the tail latency. The number of arrivals is exact, so that no trial is lighter
+/// than its stated rate.
 pub fn poisson(per_s: f64, end: Duration, seed: u64) -> impl Iterator<Item = Duration> + Clone {
     let mut random = Random::seed_from_u64(seed);
     let end_s = end.as_secs_f64();
     let mut left_s = end_s;
     (1..=(per_s * end_s).round() as u64).rev().map(move |to_come| {
-        // The earliest of that many uniform times in what is left.
+        // Draws the earliest of `to_come` uniformly distributed times in the time that is left.
         left_s *= (-random.sample::<f64, _>(Exp1) / to_come as f64).exp();
         Duration::from_secs_f64(end_s - left_s)
     })
@@ -79,7 +81,8 @@ pub async fn open_loop<F: Future>(
     Ok(())
 }
 
-/// A kernel timer. Tokio's own rounds up to the millisecond, which is as long as a whole search.
+/// A timer on `timerfd`. Tokio's own timer rounds up to the millisecond, which is as long as a
+/// whole search.
 struct Alarm(AsyncFd<OwnedFd>);
 
 impl Alarm {

@@ -19,7 +19,7 @@ pub struct Searches<'a> {
     pub trial: &'a Trial,
     pub collection: &'a str,
     pub queries: &'a Queries,
-    /// Only the generator that makes the writes has one.
+    /// The history of writes. Only the principal generator, which makes the writes, has one.
     pub write_history: Option<&'a WriteHistory>,
     pub clock: TrialClock,
     pub stop: &'a AtomicBool,
@@ -57,7 +57,8 @@ impl Searches<'_> {
         Ok(tallies?.into_iter().reduce(SearchTally::merge).expect("a thread or more"))
     }
 
-    /// `thread` counts through those of all generators.
+    /// Sends one thread's share of the searches. `thread` is its number among the threads of all
+    /// generators.
     async fn drive_thread(&self, client: &Client, thread: u64) -> Result<SearchTally> {
         let Self { trial, queries, clock, stop, .. } = self;
         let threads = trial.generators * trial.threads();
@@ -102,7 +103,8 @@ impl Searches<'_> {
         let failed = |span, reason| {
             (Sample { number, due, span, hits: Vec::new() }, Ending::Failed { reason })
         };
-        // Giving up on what can no longer be in time bounds the work of a generator that is behind.
+        // A search that is already past its deadline is not sent, so that a generator that has
+        // fallen behind can catch up.
         let now = clock.now();
         if now > too_late {
             return failed(SearchSpan { sent: now, answered: now }, "generator_behind");

@@ -18,16 +18,18 @@ use crate::data::{Queries, WriteKind};
 use crate::measure::{Monitor, Observed, P99_UNDER_MS, WriteTally};
 use crate::target::{BenchClient, Target};
 
-/// Keeps a thread about half idle, so that searches seldom queue in the generator.
+/// The rate of searches for each sending thread. It keeps the thread about half idle, so that
+/// searches seldom queue in the generator.
 const SEARCHES_PER_THREAD_S: f64 = 6_000.0;
 const IN_FLIGHT_PER_THREAD: u64 = 32;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Pace {
-    /// Searches leave on a schedule. Only this shows the latency that users would see.
+    /// An open loop: searches leave on a schedule. Only an open loop shows the latency that users
+    /// would see.
     Open { per_s: f64 },
-    /// Each reply lets the next search go.
+    /// A closed loop: each reply lets the next search go.
     Closed { in_flight: u64 },
 }
 
@@ -39,7 +41,8 @@ pub struct Trial {
     pub deletes_per_s: f64,
     pub write_batch: u64,
     pub warm_up: Duration,
-    /// After the warm-up. A trial ends sooner if it runs out of queries or is stopped.
+    /// How long the trial lasts after the warm-up. It ends sooner if it runs out of queries or is
+    /// stopped.
     pub duration: Duration,
     /// How many searches to keep for scoring.
     pub samples: u64,
@@ -65,7 +68,8 @@ impl RunningTrial<'_> {
 }
 
 impl Trial {
-    /// The main job at `per_s` searches a second.
+    /// A trial of the main job, which is searches mixed with inserts and deletes, at `per_s`
+    /// searches a second.
     pub fn of_job(job: &JobArgs, per_s: f64, duration: Duration) -> Self {
         Self {
             pace: Pace::Open { per_s },
@@ -114,7 +118,8 @@ impl Trial {
         self.run_until(&AtomicBool::new(false), target, queries)
     }
 
-    /// Runs the trial to its end, or until `stop` is set. The target must owe no write.
+    /// Runs the trial to its end, or until `stop` is set. The target must have no owed writes: see
+    /// [`Target::catch_up`].
     pub fn run_until(
         &self,
         stop: &AtomicBool,

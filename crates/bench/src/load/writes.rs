@@ -15,9 +15,10 @@ use crate::data::{Population, WriteKind};
 use crate::measure::WriteTally;
 use crate::target::Target;
 
-/// Beyond this many calls of a kind in flight, a scheduled one fails unsent.
+/// The most calls of one kind of write in flight. Beyond that, a scheduled call counts as refused
+/// and is not sent.
 const MAX_CALLS: usize = 4096;
-/// The state file is told of writes before they are sent, this many at a time.
+/// Writes are reserved in the state file before they are sent, up to this many at a time.
 const RESERVATION: u64 = 10_000;
 
 const BULK_BATCH: u64 = 200;
@@ -32,10 +33,11 @@ pub struct Writer<'a> {
 }
 
 impl Writer<'_> {
-    /// Makes the trial's writes, once each, and returns the number after the last.
+    /// Makes the trial's writes, once each. Returns their tally, and the number of the next write.
     ///
-    /// None is retried, since that would add to an overload. `reserved` is what the state file
-    /// says: if the process is killed, the next one repeats all that may have been sent.
+    /// No write is retried, since that would add to an overload. `reserved` is the population in
+    /// the state file, which runs ahead of the writes. If the process is killed, the next run
+    /// repeats every write that may have been sent.
     pub async fn drive(
         &self,
         run: &RunningTrial<'_>,

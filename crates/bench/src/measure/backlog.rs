@@ -1,21 +1,24 @@
-//! Work that writes leave behind, and whether it is piling up.
+//! The backlogs of background work that writes cause, and whether they are growing.
 
 use serde::Serialize;
 use trellis_api::ClusterStatus;
 
-/// A queue is growing if it gains more than this many seconds' worth of writes during a trial,
-/// and more than [`WOBBLE`] of its own length.
+/// A queue is growing if, during a trial, it gains more than this many seconds' worth of writes,
+/// and more than [`NOISE_SHARE`] of its own length.
 const SLACK_S: f64 = 0.25;
-const WOBBLE: f64 = 0.5;
-/// At low rates a single batch would otherwise look like growth.
+const NOISE_SHARE: f64 = 0.5;
+/// The least gain that counts as growth. At low rates a single batch would otherwise look like
+/// growth.
 const MIN_SLACK: f64 = 200.0;
-/// Tombstones are reclaimed in rounds that may outlast a trial, so they have a ceiling instead.
+/// Tombstones are reclaimed in rounds that may outlast a trial. So they are judged not by their
+/// growth but against this share of the live vectors.
 const MAX_TOMBSTONE_SHARE: f64 = 0.1;
 const MIN_TOMBSTONE_CEILING: f64 = 10_000.0;
 
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct Backlogs {
-    /// Writes that have been sent and have not ended: where a cluster's push-back shows.
+    /// Writes that have been sent and not yet answered. This is where the cluster's backpressure
+    /// shows.
     pub unanswered: u64,
     pub unlinked: u64,
     pub outbox_messages: u64,
@@ -39,7 +42,8 @@ impl Backlogs {
     }
 }
 
-/// The usual backlog in the first third of a trial and in the last.
+/// The median backlogs in the first third of a trial and in the last, and the names of those that
+/// are growing.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Trend {
     pub early: Backlogs,
@@ -53,7 +57,8 @@ impl Trend {
         let early = median(&series[..third]);
         let late = median(&series[series.len() - third..]);
         let slack = (SLACK_S * writes_per_s).max(MIN_SLACK);
-        let grew = |from: u64, to: u64| to as f64 - from as f64 > slack.max(WOBBLE * from as f64);
+        let grew =
+            |from: u64, to: u64| to as f64 - from as f64 > slack.max(NOISE_SHARE * from as f64);
         let ceiling = (MAX_TOMBSTONE_SHARE * late.live as f64).max(MIN_TOMBSTONE_CEILING);
         let verdicts = [
             ("unanswered writes", grew(early.unanswered, late.unanswered)),
@@ -68,7 +73,8 @@ impl Trend {
     }
 }
 
-/// Medians, because batches and checkpoints make every queue spike now and then.
+/// The median of each backlog. It is not the mean, because batches and checkpoints make every queue
+/// spike now and then.
 fn median(series: &[Backlogs]) -> Backlogs {
     let of = |field: fn(&Backlogs) -> u64| {
         let mut values: Vec<u64> = series.iter().map(field).collect();

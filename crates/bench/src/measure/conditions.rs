@@ -5,10 +5,11 @@ use super::servers::ratio;
 
 pub const MIN_RECALL: f64 = 0.95;
 pub const P99_UNDER_MS: f64 = 15.0;
-/// Of searches that are partial or errors, and of writes that are not saved.
+/// The greatest allowed share of searches that are partial or errors, and of writes that are not
+/// saved.
 const MAX_FAILED_SHARE: f64 = 0.001;
 
-/// Says what was wrong, for each condition that was not met. Recall is judged only if scored.
+/// A description of each condition that was not met. Recall is judged only if it was scored.
 pub fn unmet(figures: &Figures, p99_under_ms: f64) -> Vec<String> {
     let Figures { recall, searches, writes, backlog, wrong_answers } = figures;
     let mut unmet = Vec::new();

@@ -1,11 +1,12 @@
-//! Histograms of counts and of times, which merge across threads and travel between generators.
+//! Histograms of counts and of times, which can be merged across threads and sent between
+//! generators.
 
 use std::time::Duration;
 
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
-/// A distribution of whole numbers, to three significant figures unless it is made otherwise.
+/// A histogram of whole numbers, precise to three significant figures by default.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(from = "Bars", into = "Bars")]
 pub struct Counts(Histogram<u64>);
@@ -75,7 +76,7 @@ pub struct Latency {
 }
 
 impl Latencies {
-    /// Good to 1%, and small enough that a thread can keep a thousand.
+    /// A histogram that is precise to 1%, and small enough that a thread can keep a thousand.
     pub fn coarse() -> Self {
         Self { micros: Counts::to_figures(2) }
     }

@@ -16,12 +16,12 @@ use crate::target::Target;
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
 pub struct Monitor {
-    /// At the end of the warm-up.
+    /// The reading at the end of the warm-up.
     pub first: Reading,
     pub last: Reading,
     pub backlogs: Vec<Backlogs>,
     pub peak_rss_bytes: BTreeMap<u32, u64>,
-    /// Of the idle network.
+    /// The network's round-trip times, measured before the load starts.
     pub round_trips: Latencies,
 }
 
@@ -51,7 +51,7 @@ impl Monitor {
         })
     }
 
-    /// Takes readings until the trial is over, and returns the time at which it was.
+    /// Takes readings until the trial is over, and returns the time at which it ended.
     pub fn watch(
         &mut self,
         target: &Target,
@@ -67,7 +67,8 @@ impl Monitor {
             if over || now >= next_look {
                 next_look = now + LOOK_EVERY;
                 let unanswered = unanswered_writes.load(Ordering::Relaxed);
-                // A cluster that is too busy to say how it is will fail the trial by other means.
+                // A failed reading is skipped. A cluster that is too busy to report its status will
+                // fail the trial's other conditions.
                 if let Ok(reading) = Reading::take(target) {
                     if std::mem::take(&mut warming_up) {
                         self.first = reading.clone();
@@ -93,7 +94,8 @@ impl Monitor {
     }
 }
 
-/// Times TCP handshakes, which the servers' kernels answer with no help from Trellis.
+/// Measures the network's round trip by timing TCP handshakes, which the servers' kernels answer
+/// without involving Trellis.
 fn round_trips(cluster: &ClusterStatus) -> Latencies {
     const EACH: usize = 5;
     let mut times = Latencies::default();

@@ -1,4 +1,4 @@
-//! The figures of one trial. Their names here are their names in JSON.
+//! The figures of one trial. The names of the fields are also their names in the JSON output.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,7 +19,7 @@ use crate::target::Target;
 /// A trial that has ended and has yet to be scored.
 pub struct Observed {
     pub trial: Trial,
-    /// How long it ran after its warm-up.
+    /// How long the trial ran after its warm-up.
     pub measured: Duration,
     pub searches: SearchTally,
     pub inserts: WriteTally,
@@ -34,7 +34,7 @@ pub struct TrialReport {
     pub seconds: f64,
     pub k: u32,
     pub p99_under_ms: f64,
-    /// The fewest that any partition has.
+    /// The fewest replicas that any partition has.
     pub replicas: usize,
     #[serde(flatten)]
     pub figures: Figures,
@@ -42,7 +42,7 @@ pub struct TrialReport {
     pub generator: Generator,
     pub network_round_trip_ms: Latency,
     pub windows: Vec<ReportWindow>,
-    /// Only in JSON.
+    /// The searches of each half second. This is printed only in JSON.
     pub timeline: Vec<TimelinePoint>,
     /// The conditions of the rated load that the trial did not meet.
     pub unmet: Vec<String>,
@@ -94,7 +94,8 @@ pub struct Writes {
 /// Shows whether the load generator, and not the cluster, was the limit.
 #[derive(Clone, Debug, Serialize)]
 pub struct Generator {
-    /// How many shared the searches. The CPU is the principal's, and the lateness that of all.
+    /// How many generators shared the searches. The CPU figures are the principal's alone, and the
+    /// lateness covers all of them.
     pub count: u64,
     pub cores: f64,
     pub cpu_us_per_search: f64,
@@ -123,9 +124,9 @@ pub struct TimelinePoint {
 }
 
 impl TimelinePoint {
-    fn of((index, stretch): (usize, &IntervalTally)) -> Self {
-        let IntervalTally { sent, partial, errors, .. } = *stretch;
-        let Latency { p50: p50_ms, p99: p99_ms, .. } = stretch.latencies.in_ms();
+    fn of((index, interval): (usize, &IntervalTally)) -> Self {
+        let IntervalTally { sent, partial, errors, .. } = *interval;
+        let Latency { p50: p50_ms, p99: p99_ms, .. } = interval.latencies.in_ms();
         let from_second = index as f64 * MOMENT.as_secs_f64();
         Self { from_second, sent, partial, errors, p50_ms, p99_ms }
     }
@@ -145,14 +146,16 @@ impl RecallFigures {
 }
 
 impl Observed {
-    /// Scores the samples by exact search over the data of their time, and reports.
+    /// Scores the samples by exact search over the data that was live at their time, and makes the
+    /// report.
     pub fn score(&self, target: &Target, queries: &Queries) -> TrialReport {
         let scorer = self.scorer(target, queries);
         self.score_within(&scorer, &scorer.radii(&self.searches.samples, &self.write_history))
     }
 
-    /// Like [`Self::score`], but a trial that has failed whatever its recall gets none, because
-    /// exact search over 100M rows takes about as long as a hold. Its distances are still checked.
+    /// Like [`Self::score`], but skips recall if the trial has already failed another condition,
+    /// because exact search over 100M rows takes about as long as a full-length trial. The samples'
+    /// distances are still checked.
     pub fn score_unless_failed(&self, target: &Target, queries: &Queries) -> TrialReport {
         let anywhere = vec![f32::INFINITY; self.searches.samples.len()];
         let mut report = self.score_within(&self.scorer(target, queries), &anywhere);
@@ -167,7 +170,7 @@ impl Observed {
         RecallScorer { schema: target.schema, k, vectors: &target.vectors, queries }
     }
 
-    /// Reports, given the distance of each sample's true k-th neighbour.
+    /// Makes the report, given the distance of each sample's true k-th neighbour.
     pub fn score_within(&self, scorer: &RecallScorer, radii: &[f32]) -> TrialReport {
         let grades = scorer.grade_all(&self.searches.samples, radii);
         let seconds = self.measured.as_secs_f64();
@@ -245,15 +248,15 @@ impl Observed {
 
     fn windows(&self, grades: &[Grade]) -> Vec<ReportWindow> {
         let tally = &self.searches;
-        let window = |(index, stretch): (usize, &IntervalTally)| {
+        let window = |(index, interval): (usize, &IntervalTally)| {
             let graded = tally.samples.iter().zip(grades);
             let inside = graded.filter(|(sample, _)| tally.window_of(sample.due) == Some(index));
             ReportWindow {
                 from_second: index as u64 * WINDOW.as_secs(),
-                sent: stretch.sent,
-                partial: stretch.partial,
-                errors: stretch.errors,
-                p99_ms: stretch.latencies.in_ms().p99,
+                sent: interval.sent,
+                partial: interval.partial,
+                errors: interval.errors,
+                p99_ms: interval.latencies.in_ms().p99,
                 recall: RecallFigures::of(inside.map(|(_, grade)| grade)),
             }
         };

@@ -5,12 +5,14 @@ use trellis_api::ServerStatus;
 
 use super::Monitor;
 
-/// The ssd profile allows a server a quarter of its index's bytes, and this much more.
+/// The ssd profile is a limit on memory: a server may use a quarter of its index's bytes, plus this
+/// much.
 const SSD_PROFILE_BASE_BYTES: u64 = 256 << 20;
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Costs {
-    /// All that the servers did, writes and upkeep included, over the number of searches.
+    /// All of the servers' CPU time, including writes and background work, divided by the number of
+    /// searches.
     pub cpu_us_per_search: f64,
     pub cores: f64,
     pub reads_per_search: f64,
@@ -20,7 +22,7 @@ pub struct Costs {
     /// Each replica of a vector counts as a stored vector.
     pub ram_bytes_per_stored_vector: f64,
     pub disk_bytes_per_stored_vector: f64,
-    /// By all replicas together.
+    /// The bytes that all replicas together wrote to disk, for each insert.
     pub written_bytes_per_insert: f64,
     pub within_ssd_profile: bool,
     pub each: Vec<ServerCosts>,
@@ -101,7 +103,7 @@ impl Costs {
     }
 }
 
-/// Zero when there is nothing to divide by, since JSON has no NaN.
+/// `part / whole`, or zero if `whole` is zero, since JSON has no NaN.
 pub fn ratio(part: f64, whole: f64) -> f64 {
     if whole > 0.0 { part / whole } else { 0.0 }
 }

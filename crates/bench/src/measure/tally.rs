@@ -11,14 +11,14 @@ use trellis_api::{Outcome, Trace};
 use super::distribution::{Counts, Latencies};
 use crate::answers::{AnswerBreach, AnswerBreaches, Sample};
 
-/// Long enough to measure recall in.
+/// The interval for which recall is reported. It is long enough to hold a useful number of samples.
 pub const WINDOW: Duration = Duration::from_secs(10);
-/// Short enough to show how a stall or a fault begins and ends.
+/// The interval of the timeline. It is short enough to show how a stall or a fault begins and ends.
 pub const MOMENT: Duration = Duration::from_millis(500);
 
 /// How a search ended.
 pub enum Ending {
-    /// In time, and with nothing wrong that a cheap check can see.
+    /// The reply came in time, and passed the cheap checks.
     Replied {
         partial: bool,
         trace: Trace,
@@ -29,7 +29,7 @@ pub enum Ending {
     Wrong(AnswerBreach),
 }
 
-/// The searches that were due in some stretch of time.
+/// The searches that were due in one interval of time.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct IntervalTally {
     pub sent: u64,
@@ -64,20 +64,21 @@ impl IntervalTally {
 pub struct SearchTally {
     warm_up: Duration,
     deadline: Duration,
-    /// One for each [`WINDOW`] after the warm-up.
+    /// One tally for each [`WINDOW`] after the warm-up.
     pub windows: Vec<IntervalTally>,
-    /// The same searches, with one for each [`MOMENT`].
+    /// The same searches, in one tally for each [`MOMENT`].
     pub moments: Vec<IntervalTally>,
     pub error_reasons: BTreeMap<String, u64>,
-    /// From a search's scheduled send to its real one.
+    /// The delay from each search's scheduled send to its real one.
     pub lateness: Latencies,
     pub handoffs: Counts,
     pub steps: Counts,
     pub scanned: Counts,
     pub reads: Counts,
-    /// The warm-up's too: it excuses slowness, but not a wrong answer.
+    /// The wrong answers, including any in the warm-up, which excuses slowness but not a wrong
+    /// answer.
     pub breaches: AnswerBreaches,
-    /// A uniform choice from all searches, failed ones included.
+    /// A uniform random sample of all searches, failed ones included.
     #[serde(skip)]
     pub samples: Vec<Sample>,
     max_samples: usize,
@@ -86,7 +87,8 @@ pub struct SearchTally {
     random: Random,
 }
 
-/// A tally that has been handed over is only merged.
+/// A placeholder generator for a deserialised tally, which is only merged and so draws no more
+/// samples.
 fn unused_random() -> Random {
     Random::seed_from_u64(0)
 }
@@ -112,7 +114,7 @@ impl SearchTally {
         }
     }
 
-    /// The window in which a search that was due at this time counts, if it counts at all.
+    /// The window of a search that was due at this time, or `None` during the warm-up.
     pub fn window_of(&self, due: Duration) -> Option<usize> {
         Some(periods_in(due.checked_sub(self.warm_up)?, WINDOW))
     }
@@ -136,7 +138,8 @@ impl SearchTally {
         };
         if let Some(reason) = failure {
             *self.error_reasons.entry(reason.into()).or_default() += 1;
-            // A quick refusal must not pass for a quick answer.
+            // A failure counts as taking the whole deadline, so that quick refusals cannot improve
+            // the latency.
             latency = latency.max(self.deadline);
         }
         self.window(periods_in(measured, WINDOW)).record(latency, &ending);
@@ -197,7 +200,7 @@ pub struct WriteTally {
     pub saved: u64,
     pub refused: u64,
     pub unknown: u64,
-    /// Of whole calls, from their scheduled send.
+    /// The latencies of whole calls, from their scheduled send.
     pub latencies: Latencies,
 }
 

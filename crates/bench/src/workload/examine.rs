@@ -1,5 +1,5 @@
-//! How `replace` and `grow` judge a graph that writes have shaped: beside a fresh import of the very
-//! same vectors, asked the very same queries.
+//! How `replace` and `grow` judge a graph that writes have shaped. They compare it with a fresh
+//! import of the same vectors, using the same queries.
 
 use std::fmt::{self, Display, Formatter};
 use std::time::Instant;
@@ -21,7 +21,7 @@ const IN_FLIGHT: u64 = 16;
 /// A collection at one time: whether its graph is sound, and how well it answers.
 #[derive(Serialize)]
 pub struct Examination {
-    /// What it took to get here.
+    /// How long it took to bring the collection to this state.
     seconds: f64,
     pub disk_bytes: u64,
     pub rss_bytes: u64,

@@ -21,9 +21,10 @@ use crate::load::Trial;
 use crate::measure::{TrialReport, row};
 use crate::target::{BenchClient, Target};
 
-/// The background load is planned for this long, and stopped when the rounds end.
+/// The background load is scheduled for this long, and is stopped early when the rounds end.
 const LONGEST: Duration = Duration::from_secs(3600);
-/// How often a step is tried, while it ends in a way that proves nothing.
+/// How many times a step is tried, if it keeps ending inconclusively: in a refusal, an error or a
+/// partial reply.
 const TRIES: u32 = 5;
 const MAX_ABANDONED: u64 = 1000;
 
@@ -39,7 +40,8 @@ pub struct Rounds {
 struct RoundCounts {
     /// Rounds in which every write was saved and every search got a full reply.
     completed: u64,
-    /// Rounds that were given up for want of those. Others took their place.
+    /// Rounds that were given up because a write was not saved or a search got no full reply. Other
+    /// rounds took their place.
     abandoned: u64,
     /// Steps that were tried again, and so came later after their write than they might have.
     repeated_steps: u64,
@@ -94,7 +96,7 @@ struct Prober<'a> {
     schema: Schema,
     asking: Asking,
     standin: &'a Standin,
-    /// Gives this run vectors and ids of its own.
+    /// The query set, which gives this run vectors and ids that no other run uses.
     set: u32,
     counts: RefCell<RoundCounts>,
 }
@@ -130,10 +132,10 @@ struct FreshnessRound<'a> {
 }
 
 impl FreshnessRound<'_> {
-    /// Gives nothing if a step could not be carried out.
+    /// Plays one round. Returns `None` if a step could not be carried out.
     async fn play(&self) -> Option<()> {
         let Prober { standin, set, .. } = self.prober;
-        // Drawn independently, the two usually belong to different partitions.
+        // The two vectors are drawn independently, so they usually belong to different partitions.
         let [old, new] =
             &[0, 1].map(|n| standin.row(RowStream::queries(*set), 2 * self.number + n));
         self.write(Some(old)).await?;
@@ -146,7 +148,8 @@ impl FreshnessRound<'_> {
         self.search(new, None).await
     }
 
-    /// A server other than the last step's. Rounds differ in where they start and how they stride.
+    /// The server for the next step, which differs from the last step's. Rounds vary in their first
+    /// server and in their stride through the servers.
     fn next_server(&self) -> &Client {
         let count = self.prober.servers.len() as u64;
         let stride = 1 + self.number / count % (count - 1).max(1);
@@ -154,7 +157,7 @@ impl FreshnessRound<'_> {
         &self.prober.servers[((self.number + step * stride) % count) as usize]
     }
 
-    /// Stores the vector, or deletes the id if there is none.
+    /// Stores the vector, or deletes the id if `vector` is `None`.
     async fn write(&self, vector: Option<&[f32]>) -> Option<()> {
         let (name, id) = (&self.prober.collection, self.id);
         for attempt in 0..TRIES {
@@ -170,7 +173,8 @@ impl FreshnessRound<'_> {
             match results.ok()?.first()?.outcome {
                 Outcome::Saved => return Some(()),
                 Outcome::Refused => {}
-                // It may take effect at any time, so nothing more can be expected of this id.
+                // The write may take effect at any time, so nothing more can be checked about this
+                // id.
                 Outcome::Unknown => return None,
             }
         }
@@ -205,7 +209,8 @@ impl FreshnessRound<'_> {
     }
 }
 
-/// Judges what a reply says of `id`, whose last saved write left it holding `stored`.
+/// Checks a reply's hit on `id`, or its absence. `stored` is the id's vector after its last saved
+/// write, or `None` if that was a delete.
 fn judge(
     schema: Schema,
     id: u64,

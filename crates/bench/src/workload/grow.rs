@@ -1,5 +1,5 @@
-//! Grows a collection from nothing by upserts alone, one region of the stand-in after another, so that
-//! what it was divided by is always out of date.
+//! Grows a collection from nothing by upserts alone, one region of the stand-in after another, so
+//! that its router and partitions are always planned for data that is out of date.
 
 use std::fmt::{self, Display, Formatter};
 use std::time::{Duration, Instant};
@@ -21,25 +21,27 @@ use crate::target::{BenchClient, Target};
 
 const BATCH: usize = 100;
 const K: usize = 10;
-/// A smaller collection is never divided.
+/// The fewest rows that may be asked for. A smaller collection is never divided into cells.
 const MIN_ROWS: u64 = 10_000;
-/// The collection is quizzed this many times on the way, whatever it is in the middle of.
+/// The rows are inserted in this many laps. Recall is measured after each, even in the middle of
+/// rebalancing.
 const LAPS: usize = 20;
 const MAX_OVER_MEAN: f64 = 1.3;
 const MAX_OVER_FRESH: f64 = 1.3;
-/// Long enough for a cluster to notice that its collection has drifted, and to begin on it.
+/// How long the collection must go without rebalancing to count as at rest. It is long enough for a
+/// cluster to notice drift and begin a new generation.
 const QUIET: Duration = Duration::from_secs(15);
 const SEARCHES_AT_ONCE: usize = 16;
 
 #[derive(Serialize)]
 pub struct Grown {
-    /// Searches for a vector that had been saved some time before, and those that were full and
-    /// did not return it.
+    /// `probes` counts the full searches for a vector that had been saved some time before, and
+    /// `missed` those that did not return it.
     probes: u64,
     missed: u64,
     upserts_per_s: f64,
     moves_per_row: f64,
-    /// The lowest recall of any quiz on the way.
+    /// The lowest recall that was measured after any lap.
     least_recall: f64,
     /// The vectors on the fullest server, over the mean.
     largest_server: f64,
@@ -123,14 +125,14 @@ fn by_region(standin: &Standin, rows: u64) -> Vec<u64> {
     ids
 }
 
-/// After each batch, searches for one of the `earlier` vectors, which may be on the move. Returns
-/// whether each full search found its own.
+/// Inserts `ids` in batches. After each batch it searches for one of the `earlier` vectors, which
+/// may be moving between cells. Returns, for each full search, whether it found its vector.
 async fn insert(target: &Target, ids: &[u64], earlier: &[u64], calls: u64) -> Result<Vec<bool>> {
     let client = &target.control.client;
     let writer = &Writer { target, client, write: WriteKind::Insert };
     let batches = futures::stream::iter(ids.chunks(BATCH)).map(async |batch| {
         writer.insist_on(batch.to_vec()).await?;
-        // Recent vectors are the likeliest to move, since theirs are the cells that have swollen.
+        // Recent vectors are the likeliest to move, since their cells are the ones that have grown.
         let recent = &earlier[earlier.len().saturating_sub(2 * ids.len())..];
         let id = *recent.get(batch[0] as usize % recent.len().max(1)).unwrap_or(&batch[0]);
         let answer = client.search(&target.name, SearchRequest::new(target.vectors.of(id))).await;
@@ -141,7 +143,7 @@ async fn insert(target: &Target, ids: &[u64], earlier: &[u64], calls: u64) -> Re
     Ok(found?.into_iter().flatten().collect())
 }
 
-/// Queries whose exact answers keep up with the rows as they arrive.
+/// Queries whose exact answers are updated as rows are inserted.
 struct Quiz {
     queries: Vec<f32>,
     regions: Vec<usize>,

@@ -19,7 +19,8 @@ pub fn run(options: &RunArgs) -> Result<TrialReport> {
     hold(&mut target, &trial, options.job.traffic)
 }
 
-/// Runs a trial from rest, on queries that have not been asked before, and scores it.
+/// Waits for the cluster's backlogs to drain, runs a trial on queries that have not been asked
+/// before, and scores it.
 pub fn hold(target: &mut Target, trial: &Trial, shape: TrafficShape) -> Result<TrialReport> {
     let (observed, queries) = observe(target, trial, shape)?;
     Ok(observed.score(target, &queries))
@@ -38,7 +39,8 @@ pub fn observe(
 }
 
 impl WorkloadReport for TrialReport {
-    /// Missing a condition is a measurement. A wrong answer is a bug.
+    /// Only a wrong answer is a failure. A condition that was not met is a result of the
+    /// measurement.
     fn failure(&self) -> Option<String> {
         let wrong = &self.figures.wrong_answers;
         (wrong.count > 0).then(|| format!("wrong answers: {wrong}"))

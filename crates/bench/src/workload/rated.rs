@@ -1,4 +1,5 @@
-//! The search for the rated load. Short probes bracket it, and only a full hold establishes it.
+//! The search for the *rated load*: the highest rate that meets every condition. Short trials, or
+//! *probes*, bracket it, and only a full-length trial, or *hold*, establishes it.
 
 use std::fmt::{self, Display, Formatter};
 
@@ -15,13 +16,14 @@ use crate::target::Target;
 
 /// Probing ends when a rate that fails is within this factor of one that passes.
 const RESOLUTION: f64 = 1.06;
-/// Overload leaves writes to repeat and queues to drain, so probes climb by less than doubling.
+/// The factor by which probes raise the rate. It is less than two, because overload leaves writes
+/// to repeat and queues to drain.
 const CLIMB: f64 = 1.6;
 const PRIMING_IN_FLIGHT_PER_SERVER: u64 = 24;
 const PRIMING_DEADLINE_MS: u32 = 1000;
 const MIN_PER_S: f64 = 50.0;
-/// The shares of the best probe's rate at which holds are tried, in turn. A hold meets checkpoints
-/// and reclaiming that a probe is too short to see.
+/// The shares of the best probe's rate at which holds are tried, in turn. A hold may fail where a
+/// probe passed, because it lasts long enough to include checkpoints and reclaiming.
 const HOLD_SHARES: [f64; 7] = [1.0, 0.93, 0.85, 0.75, 0.62, 0.45, 0.25];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -47,7 +49,8 @@ pub fn run(options: &Rated) -> Result<Rating> {
     let mut trials = Vec::new();
     let rated_per_s = find(options.from as f64, |stage, per_s| {
         let trial = match stage {
-            // Exact search takes longer than a probe does, and recall hardly depends on the rate.
+            // Probes do not score recall: exact search takes longer than a probe does, and recall
+            // hardly depends on the rate.
             RatingStage::Probe => {
                 Trial { samples: 0, ..Trial::of_job(&options.job, per_s, options.probe_seconds) }
             }
@@ -63,7 +66,7 @@ pub fn run(options: &Rated) -> Result<Rating> {
         if stage == RatingStage::Probe && may_be_a_hiccup(&report) {
             trials.push(std::mem::replace(&mut report, attempt()?));
         }
-        // No lower rate excuses a wrong answer.
+        // A wrong answer ends the search, because it is a bug at any rate.
         let verdict = report.failure().is_none().then_some(report.unmet.is_empty());
         trials.push(report);
         Ok(verdict)
@@ -71,28 +74,28 @@ pub fn run(options: &Rated) -> Result<Rating> {
     Ok(Rating { rated_per_s, traffic, trials })
 }
 
-/// A probe of cold servers would fail, and cap the whole search. Nothing here is measured, and none
-/// of these queries is asked again.
+/// Warms the servers up. A probe of cold servers would fail, and cap every later rate. Nothing here
+/// is measured, and none of these queries is asked again.
 fn prime(target: &mut Target, options: &Rated) -> Result<()> {
     let servers = target.control.cluster()?.servers.len() as u64;
     let pace = Pace::Closed { in_flight: PRIMING_IN_FLIGHT_PER_SERVER * servers };
     let mut trial =
         Trial { pace, samples: 0, ..Trial::of_job(&options.job, 0.0, options.prime_seconds) };
-    // With time to spare, none is turned away.
+    // A long deadline keeps the servers from shedding any of these searches.
     trial.asking.deadline_ms = PRIMING_DEADLINE_MS;
     let report = hold(target, &trial, options.job.traffic)?;
     report.failure().map_or(Ok(()), |wrong| Err(anyhow!(wrong)))
 }
 
-/// One stall can spoil the p99 of a short probe, and would then cap the whole search. Overload is
-/// different: it slows the median too.
+/// Whether a failed probe should be repeated. One stall can spoil the p99 of a short probe, and
+/// would then cap every later rate. Real overload is told apart by its slowing the median too.
 fn may_be_a_hiccup(report: &TrialReport) -> bool {
     const CALM_SHARE_OF_BOUND: f64 = 0.2;
     let calm = report.figures.searches.latency_ms.p50 < CALM_SHARE_OF_BOUND * report.p99_under_ms;
     calm && !report.unmet.is_empty() && report.failure().is_none()
 }
 
-/// Finds the highest rate whose hold passes. `passes` may end the search by giving no verdict.
+/// Finds the highest rate whose hold passes. `passes` may end the search by returning `None`.
 fn find(
     from: f64,
     mut passes: impl FnMut(RatingStage, f64) -> Result<Option<bool>>,
@@ -145,7 +148,7 @@ impl Display for Rating {
 mod tests {
     use super::*;
 
-    /// The rating of a cluster that takes one rate in a burst and another for long.
+    /// The rated load of a cluster that can serve `burst` for a probe, and `sustained` for a hold.
     fn rate(from: f64, burst: f64, sustained: f64) -> Option<f64> {
         let limit = |stage| if stage == RatingStage::Probe { burst } else { sustained };
         find(from, |stage, per_s| Ok(Some(per_s <= limit(stage)))).unwrap()

@@ -71,8 +71,8 @@ fn read_queries(path: &Path, dim: usize, most: u64) -> Result<Queries> {
     Ok(Queries::Listed { dim, vectors })
 }
 
-/// The distance of each query's k-th neighbour. It is measured again, not read, because other tools
-/// round differently and a tie would then be lost.
+/// The distance of each query's k-th neighbour. It is recomputed from the ids in the truth file,
+/// because other tools round distances differently and a tie would then count as a miss.
 fn read_radii(path: &Path, target: &Target, queries: &Queries, k: usize) -> Result<Vec<f32>> {
     let truth = read_truth(path).with_context(|| format!("reading {}", path.display()))?;
     let radius = |number: u64| {

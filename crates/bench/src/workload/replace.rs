@@ -1,4 +1,4 @@
-//! Replaces a whole collection several times over, to see whether the graph wears out.
+//! Replaces every vector of a collection several times over, to see whether the graph degrades.
 
 use std::fmt::{self, Display, Formatter};
 use std::time::Instant;
@@ -17,14 +17,15 @@ use crate::target::Target;
 /// Inserts and deletes take turns, this many times in a pass, so that the size hardly changes.
 const TURNS: u64 = 100;
 const MAX_WORK_OVER_FRESH: f64 = 1.2;
-/// Disk and memory have levelled off if the last pass adds no more than this.
+/// Disk and memory have levelled off if the last pass grows them by no more than this factor.
 const MAX_GROWTH: f64 = 1.1;
 
 #[derive(Serialize)]
 pub struct Wear {
-    /// Before any pass, and after each.
+    /// The collection's state before the first pass, and after each.
     stages: Vec<Examination>,
-    /// Its disk and memory are what the import added to the cluster.
+    /// A fresh import of the same vectors. Its disk and memory are what the import added to the
+    /// cluster.
     fresh: Examination,
     work_over_fresh: f64,
     unmet: Vec<String>,

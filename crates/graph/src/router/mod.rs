@@ -4,8 +4,8 @@
 //! codes of the centroids in the nearest groups, and measures the most promising exactly. It may
 //! miss the truly nearest centroid, but it gives the same answer on every machine.
 //!
-//! A *retired* cell is in no group, and so is nobody's home. It keeps its number and its centroid,
-//! because edges may still lead into it.
+//! A *retired* cell is in no group, and so is never chosen as a home. It keeps its number and its
+//! centroid, because edges may still lead into it.
 
 mod train;
 
@@ -14,10 +14,11 @@ use trellis_types::format::Format;
 use trellis_types::{CellId, MAX_DIM};
 use trellis_vector::{ColumnTable, Scorer, Scoring, code_bytes, encode, prefetch};
 
-// Vectors are stored in the cell that these choose, so a change is a change of file format.
+// How many groups a lookup scans, and how many centroids it measures exactly to choose a home. They
+// decide which cell a vector is stored in, so changing either changes the file format.
 const GROUPS_SCANNED: usize = 16;
 const CONTENDERS: usize = 6;
-/// The group of a retired cell.
+/// The group number that marks a cell as retired.
 const RETIRED: u32 = u32::MAX;
 
 #[derive(Clone, Debug, Deserialize)]
@@ -33,7 +34,7 @@ impl Format for Router {
     const NAME: &'static str = "router";
 }
 
-/// What a router is made from, and all of it that is saved or sent.
+/// The data that a router is built from. It is the only part of a router that is saved or sent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Centroids {
     dim: usize,
@@ -45,7 +46,7 @@ struct Centroids {
 #[derive(Clone, Debug, Default)]
 struct CentroidGroup {
     cells: Vec<CellId>,
-    /// The codes of the cells' centroids, with the group's as their anchor.
+    /// The codes of the cells' centroids, with the group's centroid as their anchor.
     codes: Vec<u8>,
 }
 
@@ -89,7 +90,8 @@ impl Router {
         gaps.get(gaps.len() / 2).copied().unwrap_or(0.0)
     }
 
-    /// The usual squared distance from a centroid to the next, or zero if there is only one.
+    /// The median squared distance from a centroid to the nearest other one, or zero if there is
+    /// only one cell.
     pub fn spacing(&self) -> f32 {
         self.spacing
     }
@@ -98,7 +100,7 @@ impl Router {
         self.centroids.dim
     }
 
-    /// The cells are numbered from zero up to this.
+    /// The number of cells, retired ones included. Cells are numbered from zero.
     pub fn cell_count(&self) -> usize {
         self.centroids.group_of_cell.len()
     }
@@ -155,7 +157,8 @@ impl Router {
         cells.best.iter().for_each(|&(cell, _)| prefetch(self.centroid(CellId(cell))));
         let measure = |(cell, _)| (CellId(cell), scoring.score(point, self.centroid(CellId(cell))));
         let mut ranked: Vec<(CellId, f32)> = cells.best.into_iter().map(measure).collect();
-        // The winner comes from a fixed number of contenders, so that `count` cannot change it.
+        // The first cell is chosen from a fixed number of contenders, so that it does not depend on
+        // `count`.
         let contenders = CONTENDERS.min(ranked.len());
         ranked[..contenders].sort_by(|a, b| a.1.total_cmp(&b.1));
         ranked[1..].sort_by(|a, b| a.1.total_cmp(&b.1));
@@ -163,8 +166,9 @@ impl Router {
         ranked
     }
 
-    /// As [`Self::nearest`], but for many cells. It measures exactly eight times as many as it is asked
-    /// for, from the nearest groups, so it misses none in a collection that has no more than that.
+    /// As [`Self::nearest`], but for a large `count`. It measures the exact distance to `8 * count`
+    /// centroids from the nearest groups, so the result is exact if the collection has no more
+    /// cells than that.
     pub fn nearest_widely(
         &self,
         scoring: Scoring,
@@ -212,7 +216,7 @@ impl TryFrom<Centroids> for Router {
 struct LowestScores {
     best: Vec<(u32, f32)>,
     capacity: usize,
-    /// The last of the best.
+    /// The highest of the scores in `best`.
     bound: f32,
 }
 

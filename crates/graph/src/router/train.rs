@@ -1,7 +1,7 @@
-//! Training a router. Flat k-means costs points times cells a round, which is too much for tens of
-//! thousands of cells. So the sample is clustered coarsely, each part is clustered on its own, and
-//! the cells are then refined together. The router is asked only once for each point's nearest few
-//! cells, and from then on the point chooses among those.
+//! Training a router. A round of flat k-means costs points times cells, which is too much for tens
+//! of thousands of cells. So the sample is clustered coarsely, each part is clustered on its own,
+//! and the cells are then refined together. Each point's nearest few cells are looked up only once,
+//! and the rounds of refinement choose the point's home among those.
 
 use std::array::from_fn;
 
@@ -14,7 +14,8 @@ use super::{Centroids, RETIRED, Router};
 const KMEANS_ROUNDS: usize = 8;
 const REFINING_ROUNDS: usize = 6;
 
-/// The last rounds only settle the cells that earlier ones split.
+/// How many of the last refining rounds split no cells, so that cells that were split earlier
+/// converge.
 const SETTLING_ROUNDS: usize = 2;
 const CHOICES: usize = 16;
 
@@ -50,7 +51,8 @@ impl Router {
         Self::of_cells(dim, centroids, |_| false)
     }
 
-    /// The router whose cells have these centroids, one row each. Some cell must not be retired.
+    /// The router whose cells have these centroids, one row each. At least one cell must not be
+    /// retired.
     pub fn of_cells(dim: usize, of_cells: Vec<f32>, is_retired: impl Fn(CellId) -> bool) -> Self {
         let all = (0..).map(CellId).zip(of_cells.chunks_exact(dim));
         let (ids, cells): (Vec<_>, Vec<_>) = all.filter(|&(cell, _)| !is_retired(cell)).unzip();
@@ -64,7 +66,8 @@ impl Router {
     }
 }
 
-/// Gives each coarse part of the sample its share of the cells.
+/// The initial centroids. The sample is clustered into coarse parts, and each part into a number of
+/// cells that is proportional to its size.
 fn first_centroids(points: &[&[f32]], cells: usize) -> Vec<f32> {
     let parts = kmeans(points, cells.isqrt().div_ceil(2), KMEANS_ROUNDS / 2).members;
     let cells_for = |covered: usize| covered * cells / points.len();
@@ -80,7 +83,8 @@ fn first_centroids(points: &[&[f32]], cells: usize) -> Vec<f32> {
     work.into_par_iter().flat_map_iter(cluster).collect()
 }
 
-/// The nearest of a point's choices, which are brought up to date with the cells just halved.
+/// Returns the nearest of a point's `choices`. First it updates them: for each choice that was just
+/// split, the cell that took the other half competes for a place too.
 fn choose_home(
     point: &[f32],
     choices: &mut Choices,

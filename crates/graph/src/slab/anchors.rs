@@ -10,12 +10,14 @@ use trellis_vector::{Scoring, squared_distance};
 use super::{ANCHOR_AT, Slab, SlotState};
 
 pub(super) const MAX_ANCHORS: usize = 1 << u8::BITS;
-/// A neighbour is in a point's clump if its squared distance is under this share of the anchor's.
-/// At that share the codes' error is about half of the spread of the distances within the clump.
+/// A neighbour is in a point's clump if their squared distance is under this share of the point's
+/// squared distance to its anchor. At that share the codes' error is about half of the spread of
+/// the distances within the clump.
 const CLUMP_SHARE: f32 = 0.1;
-/// A clump gets an anchor when it has this many vertices. Those keep their coarse codes, so a search
-/// among them reads them all. An anchor costs the memory of a few vertices, so a clump also needs two
-/// vertices for each anchor that its slab has. A slab then has some 60 at most.
+/// A clump gets an anchor when it has this many vertices. These first vertices keep their coarse
+/// codes, so a search in the clump reads all of their records. An anchor costs the memory of a few
+/// vertices, so a clump also needs two vertices for each anchor that its slab has. That limits a
+/// slab to some 60 anchors.
 const CLUMP_VERTICES: usize = 12;
 /// An insert looks for a clump among this many slots before its own, and scans the whole slab only
 /// if it finds a member there.
@@ -49,8 +51,9 @@ impl Slab {
         self.anchors.chunks_exact(self.dim())
     }
 
-    /// The number of the anchor that suits `point`, and its squared distance. A clump's anchor must be
-    /// much nearer than the main one, so that it falls out of use when its clump has gone.
+    /// The number of the best anchor for `point`, and its squared distance. A clump's anchor is
+    /// chosen only if it is much nearer than the main one, so that it falls out of use when its
+    /// clump has been deleted.
     pub(super) fn nearest_anchor(&self, point: &[f32]) -> (u8, f32) {
         let distances = (0..=u8::MAX).zip(self.anchors().map(|at| squared_distance(point, at)));
         let cost =
@@ -59,7 +62,8 @@ impl Slab {
     }
 
     /// Chooses the anchor for a point that is about to be inserted. If the point is in a clump that
-    /// has no anchor, it becomes one itself, and this also returns true.
+    /// has no anchor, the point becomes a new anchor. Returns the anchor's number, and whether it
+    /// is new.
     pub(super) fn anchor_for(&mut self, point: &[f32]) -> (u8, bool) {
         let (nearest, distance) = self.nearest_anchor(point);
         if self.is_in_clump(point, nearest, CLUMP_SHARE * distance)
@@ -82,15 +86,17 @@ impl Slab {
         }
     }
 
-    /// Whether enough of an anchor's vertices lie within `squared_radius` of a point to make a clump.
-    /// Those of other anchors do not count: a coarser code can seem to be within any radius.
+    /// Whether enough of an anchor's vertices lie within `squared_radius` of a point to make a
+    /// clump. Vertices of other anchors do not count, because a coarser code's error can put it
+    /// within any radius.
     fn is_in_clump(&self, point: &[f32], anchor: u8, squared_radius: f32) -> bool {
         let counts = |index| self.anchor_number(index) == anchor && self.state(index).is_live();
         let members = |slots: std::ops::Range<usize>| {
             let scores = slots.clone().zip(self.scan(Scoring::L2, point, slots));
             scores.filter(|&(index, score)| score < squared_radius && counts(index)).count()
         };
-        // A young slab needs fewer: its main anchor is its first point, which may be any outlier.
+        // A slab with few slots needs fewer members, because its main anchor may be its first
+        // point, which may be an outlier.
         let needed = (self.slots() / 8).clamp(1, CLUMP_VERTICES.max(2 * self.anchors().len()));
         let next = self.next_slot();
         squared_radius > 0.0
@@ -98,7 +104,8 @@ impl Slab {
             && members(0..self.slots()) >= needed
     }
 
-    /// The number of a clump whose vertices have all been freed, or else the next number.
+    /// A number for a new anchor: that of a clump whose vertices have all been freed, or else the
+    /// next number.
     fn unused_anchor(&self) -> Option<u8> {
         let mut is_used = [false; MAX_ANCHORS];
         for index in (0..self.slots()).filter(|&index| self.state(index) != SlotState::Free) {

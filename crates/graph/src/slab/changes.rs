@@ -1,8 +1,8 @@
-//! A slab's changes as bytes. They record effects and not causes, so replaying them measures no
-//! distance and looks at no other slab.
+//! The encoding of a slab's changes. It records the result of each operation and not the operation,
+//! so a replay computes no distance and reads no other slab.
 //!
-//! A change is two bytes, for its kind and a vertex's index, and then what that kind needs. A
-//! back-edge that evicts another takes nine in all.
+//! A change begins with two bytes, which hold its kind and a vertex's index. The payload follows,
+//! as described at each kind below. A back-edge that evicts another edge takes nine bytes in all.
 
 use arrayvec::ArrayVec;
 use trellis_types::CellId;
@@ -14,7 +14,7 @@ use super::{
     ANCHOR_AT, BadSlab, DEGREE_LIMIT, Edge, INDEX_BITS, SLAB_SLOTS, Slab, SlabId, SlotState,
 };
 
-/// A length, and the whole slab. Earlier changes are void.
+/// A length, and the whole slab. An image supersedes all earlier changes.
 const IMAGE: u16 = 0;
 /// The fingerprint of a fresh vertex, the number of its anchor, and its code.
 const INSERT: u16 = 1;
@@ -32,7 +32,8 @@ const COMPACT_DICTIONARY: u16 = 8;
 /// The number of a clump's anchor, and its components.
 const SET_ANCHOR: u16 = 9;
 
-/// Adding more edges than this one by one takes longer to replay than setting them all.
+/// If more edges than this are added or removed, the whole list is recorded, which is faster to
+/// replay.
 const MAX_SINGLE_EDITS: usize = 6;
 
 const STATES: [SlotState; 4] =
@@ -46,7 +47,7 @@ type EdgeList = ArrayVec<Edge, DEGREE_LIMIT>;
 pub struct SlabChanges(pub Vec<u8>);
 
 impl SlabChanges {
-    /// What [`Self::set_place`] adds.
+    /// The number of bytes that [`Self::set_place`] appends.
     pub const PLACE_BYTES: usize = size_of::<u16>() + size_of::<u32>();
 
     pub fn image(&mut self, slab: &Slab) {
@@ -81,7 +82,8 @@ impl SlabChanges {
         self.begin(COMPACT_DICTIONARY, 0);
     }
 
-    /// Records only the difference, if that is small.
+    /// Records that a vertex's edges changed from `old` to `new`: as single edits if there are few,
+    /// and otherwise as the whole list.
     pub(crate) fn set_edges(&mut self, index: usize, old: &[Edge], new: &[Edge]) {
         let mut removed = ArrayVec::<u8, DEGREE_LIMIT>::new();
         let mut added = removed.clone();
@@ -128,8 +130,8 @@ impl SlabChanges {
 }
 
 impl Slab {
-    /// The slab that these changes, which begin with an image, lead to. Like
-    /// [`Slab::from_bytes`], it may be given any bytes.
+    /// Rebuilds a slab from its changes, which must begin with an image. Like [`Slab::from_bytes`],
+    /// it is safe to call with any bytes.
     pub fn replay(mut changes: &[u8]) -> Result<Self, BadSlab> {
         let (rest, mut slab) = (&mut changes, None);
         while !rest.is_empty() {

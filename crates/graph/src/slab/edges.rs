@@ -10,12 +10,13 @@ use super::{DEGREE_LIMIT, INDEX_BITS, SLAB_SLOTS, Slab, SlabId};
 
 pub(super) const DICTIONARY_ENTRIES: usize = 1 << (24 - INDEX_BITS);
 
-/// Other cells may not take the last entries, so an orphan can still be adopted within its own.
+/// A dictionary with this many entries takes no more slabs of other cells. The rest is reserved so
+/// that an orphan can always be adopted within its own cell.
 pub(super) const FOREIGN_ENTRIES: usize = DICTIONARY_ENTRIES - 512;
 
 const DICTIONARY_GROWTH: usize = 16;
 
-/// An edge, as the slab that it leaves stores it.
+/// An edge, as its source's slab stores it: a dictionary entry and an index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
 #[repr(transparent)]
 pub struct Edge([u8; 3]);
@@ -54,7 +55,8 @@ fn packed(address: Address) -> u64 {
     u64::from(address.cell.0) << 32 | u64::from(address.slot)
 }
 
-/// As `position`, but with no branch inside a chunk, so that the compiler compares it all at once.
+/// As `Iterator::position`, but with no branch inside a chunk, so that the compiler vectorises the
+/// comparisons.
 fn position_of<T: Copy + PartialEq>(items: &[T], wanted: T) -> Option<usize> {
     const CHUNK: usize = 8;
     let (chunks, _) = items.as_chunks::<CHUNK>();
@@ -86,16 +88,17 @@ impl Slab {
         prefetch(self.list(index));
     }
 
-    /// Where a vertex has its edge to `target`. The dictionary is read only where the index
-    /// matches.
+    /// The position of the edge to `target` in a vertex's list. The dictionary is read only for
+    /// edges whose index matches.
     pub(crate) fn position_of_edge(&self, index: usize, target: Address) -> Option<usize> {
         let (slab, wanted) = SlabId::of(target);
         let is_it = |edge: &Edge| edge.index() == wanted && self.dictionary[edge.entry()] == slab;
         self.edges(index).iter().position(is_it)
     }
 
-    /// Removes the edge at `evicted`, and adds one as near to `position` as can be. Returns where
-    /// that is, or `None`, with nothing changed, if the dictionary has no room.
+    /// Removes the edge at position `evicted`, and adds one to `target` as near to `position` as
+    /// possible. Returns the new edge's position, or `None`, with nothing changed, if the
+    /// dictionary has no room.
     pub(crate) fn add_edge(
         &mut self,
         index: usize,
@@ -115,13 +118,14 @@ impl Slab {
         Some(position)
     }
 
-    /// Replaces a vertex's edges. One that the dictionary has no room for is left out.
+    /// Replaces a vertex's edges. An edge is left out if the dictionary has no room for its
+    /// target's slab.
     pub(crate) fn set_neighbours(&mut self, index: usize, targets: &[Address]) {
         assert!(targets.len() <= self.max_degree);
         let before: ArrayVec<u64, DEGREE_LIMIT> = self.neighbours(index).map(packed).collect();
         let mut edges = ArrayVec::<Edge, DEGREE_LIMIT>::new();
         for &target in targets {
-            // Most changes keep most edges, and those need no search of the dictionary.
+            // Most changes keep most edges, and a kept edge needs no search of the dictionary.
             let kept = position_of(&before, packed(target));
             edges.extend(kept.map(|at| self.edges(index)[at]).or_else(|| self.edge_to(target)));
         }

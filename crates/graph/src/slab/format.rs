@@ -10,7 +10,7 @@ use super::{Aligned, DEGREE_LIMIT, LINE_BYTES, SLAB_SLOTS, STATE_AT, Slab, SlabI
 
 const _: () = assert!(cfg!(target_endian = "little"), "columns are saved as they lie in memory");
 
-/// Bytes that are not a slab.
+/// The error for bytes that do not encode a slab.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a slab is malformed: {0}")]
 pub struct BadSlab(pub(super) &'static str);
@@ -50,7 +50,8 @@ impl Slab {
         .concat()
     }
 
-    /// The inverse of [`Slab::to_bytes`]. No method of the result can be led out of bounds.
+    /// The inverse of [`Slab::to_bytes`]. It validates the bytes, so that no input can make a
+    /// method of the result index out of bounds.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, BadSlab> {
         let (header, mut rest) = SlabHeader::read_from_prefix(bytes).map_err(|_| CUT_SHORT)?;
         let (dim, slots) = (usize::from(header.dim), usize::from(header.slots));
@@ -89,7 +90,7 @@ impl Slab {
         Ok(slab)
     }
 
-    /// Hashes all that replicas must agree on, which is everything but places.
+    /// Hashes all that replicas must agree on, which is everything but the places of records.
     pub(crate) fn digest(&self, hasher: &mut Xxh3) {
         hasher.update([self.id.cell.0, self.id.number, self.slots() as u32].as_bytes());
         hasher.update(self.anchors.as_bytes());

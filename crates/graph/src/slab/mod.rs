@@ -1,8 +1,9 @@
 //! A slab: up to 4,096 vertices of one cell, stored in columns, with the anchors of their codes.
 //!
-//! It is the unit of copy-on-write and of a checkpoint. A vertex's *index* is its position on its
-//! slab. All that a search needs to score one is in its row, a single cache line at 96 dimensions,
-//! and all that it needs to expand one is in its list of edges, which is another.
+//! A slab is the unit of copy-on-write and of a checkpoint. A vertex's *index* is its position on
+//! its slab. All that a search needs to score a vertex is in the vertex's *row*, a single cache
+//! line at 96 dimensions. All that it needs to expand a vertex is in its list of edges, which is
+//! one more line.
 
 mod anchors;
 mod build;
@@ -26,7 +27,7 @@ pub use format::BadSlab;
 const INDEX_BITS: u32 = 12;
 pub const SLAB_SLOTS: usize = 1 << INDEX_BITS;
 
-/// No graph's maximum degree may be greater.
+/// The upper limit on any graph's maximum degree.
 pub(crate) const DEGREE_LIMIT: usize = 32;
 
 /// Columns grow by this many slots at a time. Doubling would waste a quarter of all memory.
@@ -34,12 +35,13 @@ const GROWTH_SLOTS: usize = 32;
 
 const KEPT_LIST_ROOM: usize = 16;
 
-// A row is a little-endian place, a state, the number of the code's anchor, and then the code.
+// The layout of a row: the record's place (a little-endian `u32`), the slot's state, the number of
+// the code's anchor, and then the code.
 const STATE_AT: usize = 4;
 const ANCHOR_AT: usize = 5;
 const CODE_AT: usize = 6;
 
-/// Names a slab, wherever it is held.
+/// Identifies a slab within a collection, whichever partition holds it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SlabId {
     pub cell: CellId,
@@ -117,8 +119,8 @@ impl Sum for SlotCounts {
 #[repr(C, align(64))]
 struct CacheLine([u8; 64]);
 
-/// All of a slab that a walk reads is aligned to a cache line. That is also how a server's
-/// allocator knows to put it on huge pages.
+/// A vector that is aligned to a cache line, as is every part of a slab that a walk reads. A
+/// server's allocator also takes that alignment as the signal to put an allocation on huge pages.
 type Aligned<T> = AVec<T, ConstAlign<LINE_BYTES>>;
 const LINE_BYTES: usize = size_of::<CacheLine>();
 
@@ -126,8 +128,9 @@ fn lines_for(bytes: usize) -> usize {
     bytes.div_ceil(LINE_BYTES)
 }
 
-/// A walk meets hundreds of slabs and expands vertices on few. So what scoring needs comes first,
-/// in one cache line, and what expanding needs is in the next.
+/// The order of the fields matters. A walk scores vertices on hundreds of slabs and expands
+/// vertices on few. So the fields that scoring needs fill the first cache line, and those that
+/// expanding needs fill the second.
 #[derive(Clone, Debug)]
 #[repr(C, align(64))]
 pub struct Slab {
@@ -144,7 +147,7 @@ pub struct Slab {
     dictionary: Aligned<SlabId>,
     id: SlabId,
     fingerprints: Vec<u16>,
-    // The rest is derived from the rows. The lists are sorted.
+    // The remaining fields are derived from the rows. The three lists of indexes are sorted.
     fresh: Vec<u16>,
     free: Vec<u16>,
     tombstones: Vec<u16>,
@@ -205,26 +208,27 @@ impl Slab {
         }
     }
 
-    /// Where this replica's store keeps the vertex's record.
+    /// The vertex's *place*: where this replica's store keeps its record.
     #[inline]
     pub fn place(&self, index: usize) -> u32 {
         u32::from_le_bytes(*self.row(index).first_chunk().expect("a whole row"))
     }
 
-    /// What a [`Scorer`] that was prepared for [the vertex's anchor](Self::anchor_number) takes.
+    /// The vertex's code. Score it with a [`Scorer`] that was prepared for [the vertex's
+    /// anchor](Self::anchor_number).
     #[inline]
     pub fn code(&self, index: usize) -> &[u8] {
         &self.row(index)[CODE_AT..]
     }
 
-    /// Starts to load what [`Self::main_anchor`], [`Self::slots`] and [`Self::code`] read of the
-    /// slab itself.
+    /// Prefetches the slab's first cache line, whose fields [`Self::main_anchor`], [`Self::slots`]
+    /// and [`Self::code`] read.
     #[inline]
     pub fn prefetch_header(&self) {
         prefetch(&self.slots);
     }
 
-    /// Starts to load the vertex's code, state and place.
+    /// Prefetches the vertex's code, state and place.
     #[inline]
     pub fn prefetch_row(&self, index: usize) {
         prefetch(self.row(index));
@@ -273,7 +277,7 @@ impl Slab {
     /// The indexes of the live vertices whose points have this fingerprint.
     pub fn with_fingerprint(&self, wanted: u16) -> impl Iterator<Item = usize> {
         const RUN: usize = 128;
-        // Nearly every run has no match, which `contains` finds out a register at a time.
+        // Nearly every run has no match, and `contains` rules a run out with SIMD comparisons.
         let runs = self.fingerprints.chunks(RUN).enumerate();
         runs.filter(move |(_, run)| run.contains(&wanted))
             .flat_map(|(number, run)| (number * RUN..).zip(run))
@@ -302,8 +306,8 @@ impl Slab {
         !self.free.is_empty()
     }
 
-    /// Puts a fresh vertex in the lowest free slot, or else in a new one. Also returns whether it
-    /// was made the anchor of a clump.
+    /// Puts a fresh vertex in the lowest free slot, or else in a new one. Returns its index, and
+    /// whether its point became the anchor of a clump.
     pub(crate) fn insert(&mut self, point: &[f32], place: u32) -> (usize, bool) {
         let (anchor, is_new_anchor) = self.anchor_for(point);
         let index = self.take_slot(fingerprint(point));
@@ -352,7 +356,7 @@ impl Slab {
         self.enlist(index);
     }
 
-    /// Enters a slot in the derived fields.
+    /// Adds a slot to the count for its state, and to that state's list if there is one.
     fn enlist(&mut self, index: usize) {
         let state = self.state(index);
         *self.counts.of(state) += 1;

@@ -83,7 +83,8 @@ fn golden_clumps_get_the_same_anchors() {
     pin("graph-slab-with-clumps", samples);
 }
 
-/// A vector is looked for in the cell that it was once stored in, so every build must choose alike.
+/// A vector is looked for in the cell that it was once stored in, so every build must choose the
+/// same cell.
 #[test]
 fn golden_router_chooses_the_same_homes() {
     let train = || format::encode(&Router::train(DIM, &points(3, 6000), 600));

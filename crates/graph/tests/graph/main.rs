@@ -1,11 +1,11 @@
 //! Tests of the graph and the router through their public interface.
 
+mod edges;
 mod golden;
 mod longest;
 mod operations;
 mod router;
 mod slabs;
-mod upkeep;
 
 use rand::RngExt;
 use rand::rngs::StdRng;

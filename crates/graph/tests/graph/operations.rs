@@ -46,7 +46,7 @@ struct Replica {
     graph: Graph,
     model: BTreeMap<Address, (SlotState, [f32; DIM])>,
     place: u32,
-    /// All that the graph's journals have said of each slab.
+    /// Each slab's changes, from all of the graph's journals so far.
     saved: BTreeMap<SlabId, SlabChanges>,
 }
 

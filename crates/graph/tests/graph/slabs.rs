@@ -76,7 +76,8 @@ fn an_outlier_that_comes_first_does_not_spoil_the_codes_of_the_rest() {
     assert!((0..5000).filter(&mut is_coded_badly).count() < 100);
 }
 
-/// Inserts 1,000 ordinary points, and between them so many near duplicates. Returns those.
+/// Inserts 1,000 ordinary points, interleaved with `copies` near duplicates. Returns the near
+/// duplicates.
 fn insert_clump(graph: &mut Graph, copies: usize, rng: &mut StdRng) -> Vec<(Address, Vec<f32>)> {
     let original = near(&[0.0; 32], 1.0, rng);
     let mut clump = Vec::new();

@@ -1,6 +1,6 @@
-//! Measures how well the graph keeps under churn: the work that a search needs for recall@10 0.95
-//! on a graph built in bulk, after every vector has been replaced three times, and on one grown
-//! from nothing. All three end up holding the same vectors.
+//! Measures how well the graph holds up under churn. It reports the work that a search needs for
+//! recall@10 0.95 on three graphs: one built in bulk, one in which every vector has been replaced
+//! three times, and one grown from nothing. All three end up holding the same vectors.
 //!
 //!     cargo run --release -p trellis-import --example churn -- FILE.fbin
 
@@ -34,7 +34,7 @@ struct Experiment {
     vectors: Vec<f32>,
     queries: Vec<Vec<f32>>,
     rows: Vec<Vec<f32>>,
-    /// Every graph ends up with the first this many rows.
+    /// Every graph ends up holding the first `live` rows.
     live: usize,
     /// For each query, the score of its true k-th nearest.
     bars: Vec<f32>,
@@ -42,7 +42,8 @@ struct Experiment {
 
 #[derive(Parser)]
 struct Args {
-    /// An .fbin file. Its rows are used in a cycle, so it needs twice `live` of them, and queries.
+    /// An .fbin file. Its rows are reused in a cycle, so it needs twice `live` rows, plus the
+    /// queries.
     file: PathBuf,
     #[arg(long, default_value_t = 100_000)]
     live: usize,
@@ -82,7 +83,8 @@ fn main() -> Result<(), Box<dyn Error>> {
 }
 
 impl Experiment {
-    /// A graph of `live` rows from `first` on, and their addresses. A vertex's place is its row.
+    /// Imports `live` rows, starting at row `first`. Returns the graph and the rows' addresses.
+    /// Each vertex's place is set to its row number.
     fn bulk(&self, first: usize) -> (World, VecDeque<Address>) {
         let dim = self.space.schema().dim;
         let row = |id: u64| (first + id as usize) % self.rows.len();

@@ -14,7 +14,8 @@ pub const LANES: usize = 16;
 pub const QUERIES: usize = 8;
 /// A query's components are stored with this added, because the instructions want one side unsigned.
 pub const QUERY_OFFSET: i32 = 64;
-/// Small enough that two products with a target's components fit the 16 bits that AVX2 sums them in.
+/// The largest level of a query's component. It is small enough that two products with a target's
+/// components fit the 16 bits in which AVX2 sums them.
 const QUERY_MAX: f32 = 63.0;
 
 /// Four consecutive components of each of [`LANES`] targets.
@@ -22,7 +23,7 @@ const QUERY_MAX: f32 = 63.0;
 #[repr(C, align(64))]
 pub struct Quads(pub [[i8; 4]; LANES]);
 
-/// What turns the dot products of [`LANES`] targets into distances.
+/// The per-target terms that turn the dot products of [`LANES`] targets into distances.
 #[derive(Clone, Copy)]
 #[repr(C, align(64))]
 pub struct Factors {
@@ -35,13 +36,14 @@ pub struct Factors {
 
 /// Queries in the form that the kernels take.
 pub struct PackedQueries {
-    /// For each four components, those of every query.
+    /// The queries' levels, interleaved: each element holds the same four components of every
+    /// query.
     quads: Vec<[[u8; 4]; QUERIES]>,
     /// Each query's scale, times minus two.
     weight: [f32; QUERIES],
     /// Only scores below this are reported. A score is a squared distance less the query's own norm.
     pub limit: [f32; QUERIES],
-    /// Room to work in: a query's components, padded to whole quads.
+    /// Scratch space for one query's components, padded to a multiple of four.
     offset: Vec<f32>,
     levels: Vec<[u8; 4]>,
 }
@@ -58,7 +60,8 @@ impl PackedQueries {
         }
     }
 
-    /// Makes a query of the offset that `code` stands for, plus `shift`. Returns its squared length.
+    /// Sets query number `query` to the offset that `code` stands for, plus `shift`. Returns the
+    /// query's squared length.
     pub fn set(&mut self, query: usize, code: &[u8], shift: &[f32]) -> f32 {
         #[cfg(target_arch = "x86_64")]
         if is_x86_feature_detected!("avx2") {
@@ -90,8 +93,8 @@ impl PackedQueries {
     }
 }
 
-/// Calls `hit(query, target, score)` for each score below its query's limit. That returns the new
-/// limit, which must be no higher.
+/// Calls `hit(query, target, score)` for each score below its query's limit. `hit` returns the
+/// query's new limit, which must be no higher than the old.
 pub fn scan(
     queries: &mut PackedQueries,
     quads: &[Quads],

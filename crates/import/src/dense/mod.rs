@@ -1,4 +1,4 @@
-//! Scores many points against the whole of a cell, and keeps each one's nearest.
+//! Scores many points against the whole of a cell, and keeps the nearest targets of each point.
 //!
 //! Brute force at under a nanosecond a pair beats a graph search that misses the cache at every
 //! step, and needs no graph to exist yet, on this server or any other.
@@ -15,7 +15,8 @@ use crate::codes::{self, code_bytes};
 /// A cell's codes, arranged for the kernel.
 pub struct Targets<'a> {
     centroid: &'a [f32],
-    /// The number by which lists know the first target, and the step from each to the next.
+    /// The vertex number of the first target, as [`Lists`] records it, and the step from each
+    /// target's number to the next.
     first: u32,
     step: u32,
     quads: Vec<Quads>,
@@ -27,7 +28,8 @@ impl<'a> Targets<'a> {
         Self::one_in(1, codes, centroid, first)
     }
 
-    /// Takes every `step`th code, under the number that it would have among all of them.
+    /// Takes every `step`th code as a target. Each keeps the number that it has among all of the
+    /// codes.
     pub fn one_in(step: u32, codes: &[u8], centroid: &'a [f32], first: u32) -> Self {
         let depth = centroid.len().div_ceil(4);
         let codes = codes.chunks_exact(code_bytes(centroid.len())).step_by(step as usize);
@@ -68,8 +70,9 @@ pub struct Points<'a> {
 }
 
 impl Points<'_> {
-    /// Offers each set of targets to its lists, for `rows`, which index both the points and the
-    /// lists. All of the sets must be of one cell.
+    /// Scores the points in `rows` against each set of targets, and keeps the nearest in that set's
+    /// lists. `rows` indexes both the points and the lists. All of the sets must come from one
+    /// cell.
     pub fn compare(self, rows: &[u32], sets: &mut [(&Targets, &mut Lists)]) {
         let (dim, size) = (self.centroid.len(), code_bytes(self.centroid.len()));
         let code = |row: u32| &self.codes[row as usize * size..][..size];
@@ -105,7 +108,8 @@ impl Points<'_> {
 /// For each of some rows, the nearest targets offered so far.
 pub struct Lists {
     capacity: usize,
-    /// Ascending within a row: the distance's bits above the target's number, so they sort as one.
+    /// Each row's entries, in ascending order. An entry has the distance's bits in its high half
+    /// and the target's number in its low half, so entries sort by distance as integers.
     entries: Vec<u64>,
 }
 

@@ -1,8 +1,9 @@
-//! What the vertices of one cell choose their edges from.
+//! The candidates from which the vertices of one cell choose their edges.
 //!
-//! Mostly that is each one's nearest. But all of those may be in its own tight clump, which would
-//! then have no way out. So each also keeps its nearest *landmarks*, a thin sample that reaches much
-//! farther. A jump in their distances marks the clump's edge, and those beyond it make *bridges*.
+//! Most candidates are a vertex's nearest neighbours. But all of those may be in its own tight
+//! clump, which would then have no edges out. So each vertex also keeps its nearest *landmarks*,
+//! which are a sparse sample of the vertices and so reach much farther. A jump in the landmarks'
+//! distances marks the clump's boundary, and edges to landmarks beyond it are called *bridges*.
 
 use trellis_vector::COLUMNS;
 
@@ -10,12 +11,13 @@ use crate::dense::{Lists, Points, Targets};
 
 const NEAREST: usize = COLUMNS;
 const LANDMARK_STEP: u32 = 64;
-/// These reach across about a cell. The router itself tells larger clumps apart.
+/// How many landmarks a vertex keeps. They span about one cell, which is enough because the router
+/// itself separates larger clumps.
 const LANDMARKS: usize = 32;
 /// The rise in squared distance from one landmark to the next that counts as a jump.
 const JUMP: f32 = 1.25;
 
-/// A cell to be compared with.
+/// A cell that vertices are compared with: all of its codes, and its landmarks.
 pub struct Visited<'a> {
     all: Targets<'a>,
     landmarks: Targets<'a>,
@@ -46,7 +48,8 @@ impl Candidates {
         points.compare(slots, &mut sets);
     }
 
-    /// Nearest first, and so usually beginning with the vertex itself.
+    /// The vertex's nearest candidates, nearest first. The list usually begins with the vertex
+    /// itself.
     pub fn near(&self, slot: usize) -> impl Iterator<Item = u32> {
         self.nearest.of(slot)
     }

@@ -1,4 +1,5 @@
-//! The codes of just those vertices, from any partition, that some cells have as candidates.
+//! The halo of a group of cells: the codes of exactly those vertices, from any partition, that the
+//! cells' vertices have as candidates. Those vertices are the halo's *members*.
 
 use trellis_types::CellId;
 use trellis_vector::prefetch;
@@ -41,7 +42,7 @@ impl Members {
 
 pub struct Halo<'a> {
     linker: &'a Linker<'a>,
-    /// Each word of the members' bits, and how many members come before it.
+    /// The bitmap of members. Each word is paired with the number of members before it.
     words: Vec<(u64, u32)>,
     /// For each member, the position of its cell in `cells`.
     homes: Vec<u32>,

@@ -1,8 +1,9 @@
 //! Chooses each vertex's edges, a batch of adjacent cells at a time.
 //!
-//! The cells near a batch pass through memory in waves, each fetched from its builders while the one
-//! before is scored against the vertices that visit it. Then only the winners' codes are fetched
-//! again, for pruning. Nothing here cares which partition a candidate is in.
+//! The cells near a batch pass through memory in groups called *waves*. Each wave is fetched from
+//! its builders while the previous one is scored against the vertices that visit it. Then the codes
+//! of only the best candidates are fetched again, for pruning. Candidates are treated alike,
+//! whichever partition they are in.
 
 mod candidates;
 mod halo;
@@ -33,22 +34,25 @@ use crate::codes::code_bytes;
 use crate::dense::Points;
 use crate::error::{Result, expect};
 
-/// A wave stays in the processor's cache while every cell of the batch visits it.
+/// The size of a wave. It is small enough to stay in the processor's cache while every cell of the
+/// batch is compared with it.
 const WAVE_BYTES: usize = 16 << 20;
-/// The targets of this many of its best edges are offered an edge back.
+/// How many of a vertex's best edges have a back-edge offered to their targets.
 const EDGES_OFFERED: u8 = 16;
-/// A vertex in a clump has this many edges out of it, ranked high enough to be kept.
+/// How many bridges, or edges out of its clump, a vertex in a clump gets. They are ranked high
+/// among its edges so that assembling keeps them.
 const BRIDGES: usize = 6;
 const EDGES_BEFORE_BRIDGES: usize = 8;
-/// How many cells are pruned before their offers are sent.
-const CELLS_PER_POST: usize = 64;
+/// How many cells are pruned before their offers of back-edges are sent.
+const CELLS_PER_SEND: usize = 64;
 
-/// A vertex's edges, as numbers, most useful first. Unused ones are [`NO_EDGE`].
+/// A vertex's edges, as vertex numbers, most useful first. Unused entries are [`NO_EDGE`].
 pub(crate) type Edges = [U32<LE>; DEFAULT_MAX_DEGREE];
 pub(crate) const NO_EDGE: U32<LE> = U32::MAX_VALUE;
 
 impl Builder {
-    /// Call once every builder has sealed, with the sizes of all cells.
+    /// Chooses the edges of this builder's vertices. Call this once every builder has sealed, with
+    /// the sizes of all cells.
     pub fn link(&self, sizes: &[u32], peers: &dyn BuilderPeers) -> Result<()> {
         expect(sizes.len() == self.positions.len(), "the cells' sizes")?;
         expect(
@@ -58,7 +62,8 @@ impl Builder {
         let numbering = self.numbering.get().expect("it was just set");
         let linker = Linker { builder: self, numbering, peers };
         let partition_builds: Vec<_> = self.partition_builds.lock().values().cloned().collect();
-        // A repeated id should end the import before its longest stage rather than after.
+        // Checks the directories now, so that a repeated id ends the import before its longest
+        // stage rather than after.
         partition_builds
             .iter()
             .try_for_each(|partition_build| self.directory(partition_build).map(drop))?;
@@ -99,8 +104,9 @@ impl Linker<'_> {
     fn find_candidates(&self, cells: &[CellId]) -> Result<Vec<SourceCell>> {
         let mut sources: Vec<SourceCell> =
             cells.par_iter().map(|&cell| self.start(cell)).collect::<Result<_>>()?;
-        // The order of a hash mixes cells that many visit with cells that few do, and those of all
-        // builders, so that every wave has its share of both the work and the waiting.
+        // The target cells are taken in hash order. That mixes cells with many visitors and cells
+        // with few, from all builders, so every wave has a similar amount of scoring and of
+        // fetching.
         let targets: FxHashSet<CellId> =
             sources.iter().flat_map(|source| source.visit_plan.keys().copied()).collect();
         let targets: Vec<CellId> = targets.into_iter().collect();
@@ -148,7 +154,8 @@ impl Linker<'_> {
         });
     }
 
-    /// Prunes as many cells at a time as there is room for the candidates of.
+    /// Prunes the cells' candidates into edges, in groups of cells whose candidates' codes fit in
+    /// memory.
     fn choose_edges(
         &self,
         partition_build: &PartitionBuild,
@@ -169,19 +176,19 @@ impl Linker<'_> {
                 group.push(source);
             }
             let halo = Halo::fetch(self, members)?;
-            for sources in group.chunks(CELLS_PER_POST) {
+            for sources in group.chunks(CELLS_PER_SEND) {
                 let prune = |source| self.prune_cell(partition_build, source, &halo);
                 let offers = sources.par_iter().with_max_len(1).map(prune);
                 let mut offers = offers.collect::<Result<Vec<_>>>()?.concat();
                 offers.par_sort_unstable_by_key(|&(cell, _)| cell);
                 let offers = offers.iter().map(|(cell, offer)| (cell.0, offer.as_bytes()));
-                self.builder.post(Payload::Offers, offers, self.peers)?;
+                self.builder.send(Payload::Offers, offers, self.peers)?;
             }
         }
         Ok(())
     }
 
-    /// Spools a cell's edges, and returns the offers of edges back.
+    /// Chooses and spools a cell's edges, and returns the offers of back-edges.
     fn prune_cell(
         &self,
         partition_build: &PartitionBuild,
@@ -217,7 +224,8 @@ impl Linker<'_> {
         Ok(offers)
     }
 
-    /// Fetches codes from their builders, and returns what `convert` makes of each cell's, in order.
+    /// Fetches codes from their builders, and applies `convert` to each cell's codes. The results
+    /// are in the order of `wanted`.
     fn fetch<T: Send>(
         &self,
         wanted: Vec<Wanted>,

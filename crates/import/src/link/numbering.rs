@@ -1,4 +1,5 @@
-//! Numbers for all of a collection's distinct vertices, cell after cell: half the size of addresses.
+//! Numbers a collection's distinct vertices consecutively, cell after cell. A vertex number takes
+//! half the space of an address.
 
 use std::ops::Range;
 
@@ -7,7 +8,7 @@ use trellis_types::{Address, CellId};
 use crate::error::{Error, Result};
 
 pub struct VertexNumbering {
-    /// Each cell's first number, and last of all the total.
+    /// Each cell's first vertex number, followed by the total.
     starts: Vec<u32>,
 }
 

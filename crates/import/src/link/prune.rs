@@ -8,8 +8,8 @@ use trellis_vector::{COLUMNS, Columns, Scoring};
 
 const ALPHAS_SQUARED: [f32; 3] = [1.0, 1.2, 1.44];
 
-/// Returns positions in `candidates`, which holds up to [`COLUMNS`] points, nearest first.
-/// `columns` is only room to work in.
+/// Returns the positions in `candidates` of the chosen edges. `candidates` holds up to [`COLUMNS`]
+/// points, nearest first. `columns` is scratch space.
 pub fn prune(
     point: &[f32],
     candidates: &[f32],
@@ -25,7 +25,7 @@ pub fn prune(
         columns.set(position, candidate);
     }
     let distances = columns.scores(Scoring::L2, point);
-    // For each candidate, the squared distance to the nearest of those chosen that precede it.
+    // For each candidate, its least squared distance to a chosen candidate that precedes it.
     let mut cover = [f32::INFINITY; COLUMNS];
     let mut chosen = Vec::with_capacity(max_degree);
     for alpha_squared in ALPHAS_SQUARED {
@@ -41,8 +41,9 @@ pub fn prune(
         }
     }
     if scoring == Scoring::Dot {
-        // A search by dot product ends among the longest vectors, and the rule above gives those
-        // few edges, all to shorter ones. The room that is left goes to the greatest dot products.
+        // A search by dot product ends among the longest vectors. The rule above gives those few
+        // edges, and all of them to shorter vectors. So the room that is left goes to the
+        // candidates with the greatest dot products.
         let scores = columns.scores(Scoring::Dot, point);
         let mut rest: Vec<usize> = (0..candidates.len()).filter(|&at| cover[at] > 0.0).collect();
         rest.sort_by(|&a, &b| scores[a].total_cmp(&scores[b]));

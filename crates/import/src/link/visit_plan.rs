@@ -1,7 +1,8 @@
-//! Which other cells each vertex of a cell is compared with.
+//! Which other cells each vertex of a cell *visits*, that is, is compared with.
 //!
-//! Each would visit its nearest cells. But at 100M most of the cells so chosen are wanted by only a
-//! few of the vertices, as one of their last, and fetching those costs more than comparing with them.
+//! The simple rule would be for each vertex to visit its nearest cells. But at 100M rows, most of
+//! the cells chosen that way are wanted by only a few vertices, which rank them near last. Fetching
+//! such a cell costs more than comparing with it, so it is left out.
 
 use rustc_hash::FxHashMap;
 use trellis_graph::Router;
@@ -14,7 +15,7 @@ use crate::dense::{Lists, Points, Targets};
 
 /// The cells that a vertex visits are among this many that are nearest to its own.
 const NEARBY_CELLS: usize = 4096;
-/// What it costs to visit a cell at all, as a share of all that one vertex's visits cost.
+/// The fixed cost of fetching a cell, as a share of the cost of all of one vertex's visits.
 const FETCH_COST: f32 = 0.5;
 
 /// For each other cell, the slots that are to be compared with it.
@@ -53,15 +54,16 @@ pub fn plan(
     worthwhile.map(|(other, (_, visitors))| (other, visitors.as_slice().into())).collect()
 }
 
-/// The other cells that a cell's vertices choose among, and their centroids as codes. The router
-/// is no use here: it is sure of the nearest few, but misses many of the nearest hundred.
+/// The other cells that a cell's vertices may visit, and their centroids as codes. This measures
+/// every centroid, because the router reliably finds the nearest few but misses many of the nearest
+/// hundred.
 fn nearby_cells(
     router: &Router,
     numbering: &VertexNumbering,
     cell: CellId,
 ) -> (Vec<CellId>, Vec<u8>) {
     let own = router.centroid(cell);
-    // Distances order as their bits do.
+    // Non-negative floats order as their bits do.
     let mut others: Vec<(u32, CellId)> = (0..router.cell_count() as u32)
         .map(CellId)
         .filter(|&other| other != cell && !numbering.of(other).is_empty())

@@ -1,19 +1,22 @@
-//! The measure that placement improves: how much of each neighbourhood its best server holds.
+//! Coverage, the objective that placement maximises: how much of each query's neighbourhood its
+//! best server holds.
 
 use super::neighbourhood::{Share, WHOLE};
 
 const MAX_BONUS: f32 = u8::MAX as f32 - WHOLE;
-/// A server that is the best for no query gets this bonus at once, and the second amount bit by
-/// bit over all of the adjustments. With the second alone, the placement overshoots and swings.
+/// The bonus for a server that is the best for no query has two parts, like a PI controller's
+/// output. The first applies at once, and the second accrues over all of the adjustments. With the
+/// second alone, the placement overshoots and oscillates.
 const PROMPT_BONUS: f32 = 20.0;
 const ACCRUING_BONUS: f32 = 150.0;
 
-/// Rows are padded to a multiple of this many servers, so that their maxima take whole registers.
+/// Rows are padded to a multiple of this many servers, so that a row's maximum is computed in whole
+/// SIMD registers.
 const LANES: usize = 16;
 
 /// For each sampled query, how much of its neighbourhood each server holds.
 pub struct Coverage {
-    /// A row of `stride` for each query.
+    /// One row of `stride` bytes for each query, with each server's holding plus its bonus.
     held: Vec<u8>,
     stride: usize,
     best: Vec<u8>,
@@ -22,7 +25,7 @@ pub struct Coverage {
     accrued: Vec<f32>,
 }
 
-/// The servers that lose some shares, and those that gain them. None does both.
+/// The servers that lose some shares, and those that gain them. No server does both.
 struct CoverageChange {
     losers: Vec<usize>,
     gainers: Vec<usize>,
@@ -68,11 +71,12 @@ impl Coverage {
         shares.iter().map(gain).sum()
     }
 
-    /// Counts the servers that are the best for few queries as holding more of every one.
+    /// Gives each server that is the best for few queries a bonus, which counts as holding more of
+    /// every neighbourhood.
     ///
     /// Otherwise some servers get the dense cores of the data and all of its searches, and others
-    /// only fringes. With a bonus, a server is worth improving for queries that it does not yet win.
-    /// It is to be called `adjustments` times, as the placement takes shape.
+    /// only fringes. With a bonus, the annealing gains by improving a server for queries that it
+    /// does not yet win. Call this `adjustments` times in all, spread over the annealing.
     pub fn favour_the_idle(&mut self, adjustments: usize) {
         let servers = self.bonuses.len();
         let mut loads = vec![0.0; servers];
@@ -100,13 +104,13 @@ impl Coverage {
         self.bonuses = bonuses;
     }
 
-    /// The part of a neighbourhood that its best server holds, on average.
+    /// The share of a neighbourhood that its best server holds, on average.
     pub fn mean(&self) -> f32 {
         let best = |query| u64::from(self.holdings(query).fold(0, u8::max));
         (0..self.best.len()).map(best).sum::<u64>() as f32 / WHOLE / self.best.len() as f32
     }
 
-    /// What each server really holds of a query's neighbourhood.
+    /// What each server holds of a query's neighbourhood, without the bonuses.
     fn holdings(&self, query: usize) -> impl Iterator<Item = u8> {
         let held = &self.held[query * self.stride..][..self.stride];
         held.iter().zip(&self.bonuses).map(|(held, bonus)| held - bonus)
@@ -127,7 +131,8 @@ impl CoverageChange {
         Self { losers, gainers, loser_mask }
     }
 
-    /// Only if the best server loses must all be looked at, which in a large cluster is seldom.
+    /// A query's best holding after this change moves `weight`. All servers are examined only if
+    /// the best one is a loser, which is rare in a large cluster.
     #[inline]
     fn best_after(&self, held: &[u8], mut best: u8, weight: u8) -> u8 {
         if self.losers.iter().any(|&server| held[server] == best) {

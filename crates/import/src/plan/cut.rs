@@ -1,7 +1,8 @@
 //! Cuts the graph of cells into partitions of even size with little weight between them.
 //!
 //! The graph is small, so it is simply annealed: each cell in turn joins a partition at random,
-//! favouring those that it is tied to and shunning those that are large.
+//! with higher odds for partitions that it has heavy edges to, and lower odds for large ones. The
+//! weighted edges between cells are called *ties* here.
 
 use rand::RngExt;
 use rand::rngs::SmallRng;
@@ -10,10 +11,11 @@ use rustc_hash::FxHashMap;
 use super::neighbourhood::Neighbourhoods;
 
 const SWEEPS: usize = 60;
-/// Temperatures are in units of a typical cell's ties.
+/// Temperatures are in units of the total weight of a typical cell's ties.
 const FIRST_TEMPERATURE: f32 = 0.12;
 const LAST_TEMPERATURE: f32 = 0.004;
-/// A partition that is a tenth too large repels a cell by a tenth of this, in the same units.
+/// The weight of the penalty for uneven partitions. Joining a partition that is a tenth too large
+/// costs a cell a tenth of this, in the units of temperature.
 const STIFFNESS: f32 = 2.0;
 
 /// The partition of each cell.
@@ -51,7 +53,8 @@ pub fn cut(neighbourhoods: &Neighbourhoods, partitions: usize, rng: &mut SmallRn
     owners
 }
 
-/// For each cell, the cells that its queries look into or that look into it, and how much.
+/// For each cell, its ties to other cells. A tie's weight is the share that each of the two cells
+/// has in the neighbourhoods of queries whose home is the other.
 fn ties(neighbourhoods: &Neighbourhoods) -> Vec<Vec<(u32, f32)>> {
     let mut ties = vec![FxHashMap::<u32, f32>::default(); neighbourhoods.sizes.len()];
     for near in &neighbourhoods.cells {

@@ -23,11 +23,12 @@ pub use self::revise::Tolerance;
 use crate::error::{Error, Result, expect};
 
 pub(crate) const ROWS_PER_CELL: u64 = 1750;
-/// A small collection gets smaller cells, down to this, so that it still has several partitions.
+/// A small collection gets smaller cells, down to this many rows, so that it still has several
+/// partitions.
 const MIN_ROWS_PER_CELL: u64 = 64;
 const MIN_CELLS_PER_PARTITION: u64 = 4;
 const PARTITIONS_PER_SERVER: u64 = 4;
-/// Even one server gets this many, so that there is something to give to servers that join later.
+/// Even one server gets this many partitions, so that some can move to servers that join later.
 const MIN_PARTITIONS: u64 = 8;
 const MAX_ROWS_PER_PARTITION: u64 = 4_000_000;
 const SAMPLE_ROWS_PER_CELL: u64 = 64;
@@ -51,14 +52,16 @@ impl Shape {
         Self { cells: cells as usize, partitions: partitions as usize }
     }
 
-    /// Whether a collection with only this many partitions should be given more, written to or not.
+    /// Whether this shape has at least half as many partitions again as `partitions`. A collection
+    /// with only that many should then be given more, even if nothing is being written to it.
     pub fn outgrows(&self, partitions: usize) -> bool {
         2 * self.partitions >= 3 * partitions
     }
 
-    /// How many rows [`Plan::new`] would like to see, if it can have `memory_bytes`.
+    /// How many rows to sample for [`Plan::new`], if it may use `memory_bytes`.
     pub fn sample_rows(&self, dim: usize, memory_bytes: usize) -> u64 {
-        // A row is held as it came and as a point, and has a neighbourhood in two forms.
+        // Each sampled row is held both as a vector and as a point, and its neighbourhood is held
+        // in two forms.
         let affordable = (memory_bytes / (8 * dim + 300)) as u64;
         let cells = self.cells as u64;
         (cells * SAMPLE_ROWS_PER_CELL).max(MIN_SAMPLE_ROWS).min(affordable).max(4 * cells)
@@ -132,7 +135,7 @@ impl Plan {
     }
 }
 
-/// Numbers each server's zone. A server with no zone is a zone to itself.
+/// Numbers each server's zone. A server with no zone counts as a zone of its own.
 fn zones(servers: &[(ServerId, Option<&str>)]) -> Vec<u32> {
     let zone = |(own, &(_, name)): (usize, &(ServerId, Option<&str>))| {
         servers.iter().position(|&(_, other)| name.is_some() && other == name).unwrap_or(own) as u32

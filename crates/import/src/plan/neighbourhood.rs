@@ -1,4 +1,5 @@
-//! A model of where queries will look: for each sampled point, a share for each of its nearest cells.
+//! A model of where queries will search. Each sampled point stands for a query, whose
+//! *neighbourhood* is its nearest cells, each weighted by its expected share of the results.
 
 use rayon::prelude::*;
 use trellis_graph::Router;
@@ -8,7 +9,8 @@ use trellis_vector::Scoring;
 const CELLS: usize = 16;
 /// The last of those cells gets `exp(-DECAY)` times the share of the first.
 const DECAY: f32 = 2.5;
-/// What a neighbourhood's shares add up to, at most. It leaves room in a byte for a bonus.
+/// The most that a neighbourhood's shares add up to. The rest of a byte's range is left for the
+/// bonus that `Coverage` adds.
 pub const WHOLE: f32 = 208.0;
 
 /// A cell's or a partition's share of one query's neighbourhood.
@@ -40,7 +42,8 @@ impl Neighbourhoods {
         Self { cells, sizes }
     }
 
-    /// For each cell, the nearest few cells of each query whose home it is. It is among them.
+    /// For each cell, the nearest three cells of every query whose home it is. The list includes
+    /// the cell itself.
     pub fn adjacent(&self) -> Vec<Vec<u32>> {
         let mut adjacent = vec![Vec::new(); self.sizes.len()];
         for near in &self.cells {
@@ -49,7 +52,8 @@ impl Neighbourhoods {
         adjacent
     }
 
-    /// For each group of cells, its shares in about `limit` of the queries, and how many those were.
+    /// Samples about `limit` of the queries. Returns each group of cells' shares in their
+    /// neighbourhoods, and the number of queries sampled.
     pub fn by_group(
         &self,
         limit: usize,
@@ -72,8 +76,9 @@ impl Neighbourhoods {
     }
 }
 
-/// A neighbour falls across a boundary about as often as the query is near it, so a cell's share
-/// decays with how much farther its centroid is than the nearest. The scale is the query's own.
+/// A query's nearest cells and their shares. The nearer a query is to a cell's boundary, the more
+/// of its neighbours lie beyond it, so a cell's share decays with how much farther its centroid is
+/// than the nearest. The decay is scaled to the spread of this query's own distances.
 fn shares(router: &Router, point: &[f32]) -> Vec<(u32, u8)> {
     let near = router.nearest(Scoring::L2, point, CELLS);
     let first = near[0].1;

@@ -1,7 +1,8 @@
 //! Places replicas so that one server holds as much as possible of each query's neighbourhood.
 //!
-//! Keeping adjacent partitions together is not enough: that alone makes triples of identical
-//! servers, when three replicas that each keep different company cover more neighbourhoods.
+//! Keeping adjacent partitions together is not enough. That alone yields triples of servers with
+//! identical contents, whereas more neighbourhoods are covered if each of a partition's three
+//! replicas shares a server with different neighbours.
 
 use rand::RngExt;
 use rand::rngs::SmallRng;
@@ -13,7 +14,8 @@ use super::neighbourhood::{Neighbourhoods, WHOLE};
 pub const REPLICAS: usize = 3;
 const QUERIES_PER_PARTITION: usize = 150;
 const SWAPS_PER_REPLICA: usize = 400;
-/// Bounds the swaps times the shares of a partition, and so the time. Forty servers need fewer.
+/// A limit on the number of swaps times the shares of a partition, which bounds the running time. A
+/// cluster of forty servers stays under it.
 const MAX_EFFORT: usize = 250_000_000;
 const BONUS_ADJUSTMENTS: usize = 50;
 /// Temperatures are in units of a partition's share of all neighbourhoods.
@@ -23,14 +25,16 @@ const LAST_TEMPERATURE: f32 = 0.002;
 const REGROUP_QUERIES: usize = 2_000_000;
 const REGROUP_PASSES: usize = 6;
 const ADJUSTMENTS_PER_PASS: usize = 3;
-/// A cell leaves a partition that is a tenth larger than another at a loss of a tenth of this,
-/// in units of its own share of all neighbourhoods.
+/// The weight of the penalty for uneven partitions. A cell accepts a loss of coverage of a tenth of
+/// this, to move to a partition that is smaller by a tenth. The unit is the cell's own share of all
+/// neighbourhoods.
 const STIFFNESS: f32 = 1.0;
 
 /// The servers of each partition, as positions in `zones`, which numbers each server's zone.
 pub type Placement = Vec<Vec<u32>>;
 
-/// Deals replicas out evenly, each partition's to as many zones as there are.
+/// The initial placement. It deals replicas out evenly, and spreads each partition's over as many
+/// zones as possible.
 pub fn deal(partitions: usize, zones: &[u32]) -> Placement {
     let mut counts = vec![0; zones.len()];
     let mut placement = vec![Vec::new(); partitions];
@@ -47,14 +51,14 @@ pub fn deal(partitions: usize, zones: &[u32]) -> Placement {
     placement
 }
 
-/// Anneals by swapping pairs of replicas, which keeps each server's count. `toll` is what it costs
-/// to put a partition on a server, in the units of temperature.
+/// Anneals by swapping pairs of replicas, which keeps each server's count. `cost` is the penalty
+/// for putting a partition on a server, in the units of temperature.
 pub fn anneal(
     placement: &mut Placement,
     neighbourhoods: &Neighbourhoods,
     owners: &[u32],
     zones: &[u32],
-    toll: impl Fn(usize, u32) -> f32,
+    cost: impl Fn(usize, u32) -> f32,
     rng: &mut SmallRng,
 ) {
     let partitions = placement.len();
@@ -85,8 +89,8 @@ pub fn anneal(
             unit * FIRST_TEMPERATURE * (LAST_TEMPERATURE / FIRST_TEMPERATURE).powf(cooled);
         let gain =
             coverage.shift(&shares[a], &[from], &[to]) + coverage.gain(&shares[b], &[to], &[from]);
-        let tolls = toll(a, to) - toll(a, from) + toll(b, from) - toll(b, to);
-        if rng.random::<f32>() < ((gain as f32 - unit * tolls) / temperature).exp() {
+        let added_cost = cost(a, to) - cost(a, from) + cost(b, from) - cost(b, to);
+        if rng.random::<f32>() < ((gain as f32 - unit * added_cost) / temperature).exp() {
             coverage.shift(&shares[b], &[to], &[from]);
             placement[a][i] = to;
             placement[b][j] = from;
@@ -143,13 +147,15 @@ pub fn regroup(
     coverage.mean()
 }
 
-/// Puts first, in each partition's servers, the one that is to build it, spreading that work evenly.
+/// Chooses each partition's builder, by moving it to the front of the partition's servers. Every
+/// server gets about the same number to build.
 pub fn choose_builders(placement: &mut Placement, servers: usize) {
     let mut counts = vec![0; servers];
     for replicas in placement.iter() {
         counts[replicas[0] as usize] += 1;
     }
-    // Handing over between equals as well lets a surplus travel to a server that is not adjacent.
+    // A partition is also handed to a server that builds only one fewer. That evens out nothing by
+    // itself, but lets a surplus travel to a server that shares no partition with the busiest.
     for round in 0..1000 {
         let (least, most) = (counts.iter().min(), counts.iter().max());
         if most.zip(least).is_none_or(|(most, least)| most - least <= 1) {
@@ -167,7 +173,8 @@ pub fn choose_builders(placement: &mut Placement, servers: usize) {
 }
 
 /// Whether a replica of a partition on `servers` may move: only within its zone, or to a zone that
-/// the partition lacks. The planner of moves keeps the same rule, so it can reach what this chooses.
+/// the partition lacks. The cluster's move planner follows the same rule, so it can reach any
+/// placement that is chosen here.
 fn may_move(servers: &[u32], from: u32, to: u32, zones: &[u32]) -> bool {
     let is_new_zone = || !servers.iter().any(|&other| same_zone(zones, other, to));
     !servers.contains(&to) && (same_zone(zones, from, to) || is_new_zone())

@@ -1,7 +1,8 @@
-//! Deals a live collection's cells among partitions whose servers are given.
+//! Reassigns a live collection's cells among partitions whose servers are fixed.
 //!
-//! It anneals on the measure that an import uses, how much of a query's neighbourhood its best
-//! server holds, less the cost of uneven servers and of the vectors that would have to move.
+//! It anneals on the objective that an import uses, which is how much of a query's neighbourhood
+//! its best server holds. From that it subtracts penalties for uneven servers and for the vectors
+//! that would have to move.
 
 use rand::RngExt;
 use rand::rngs::SmallRng;
@@ -13,17 +14,20 @@ use super::place::{Placement, REPLICAS};
 
 const SWEEPS: usize = 40;
 const MAX_QUERIES: usize = 500_000;
-/// Beside those of its neighbours, a cell considers this many partitions drawn at random.
-const STRANGERS: usize = 8;
-// These are in units of a cell's own share of all neighbourhoods.
+/// Besides the partitions of adjacent cells, a cell considers moving to this many partitions drawn
+/// at random.
+const RANDOM_CHOICES: usize = 8;
+// Temperatures and penalties are in units of a cell's own share of all neighbourhoods.
 const FIRST_TEMPERATURE: f32 = 0.08;
 const LAST_TEMPERATURE: f32 = 0.004;
-/// Servers, or partitions, that are a tenth fuller than others repel a cell by a tenth of these.
+/// The weights of the penalties for uneven servers and uneven partitions. Joining one that is a
+/// tenth fuller than the others costs a cell a tenth of the weight.
 const SERVER_STIFFNESS: f32 = 1.5;
 const PARTITION_STIFFNESS: f32 = 0.08;
 
-/// Adds partitions until there are `wanted`, on those of the first servers that have the fewest.
-/// `zones` numbers those servers' zones. Servers that have little in common so far are put together.
+/// Adds partitions until there are `wanted`, each on the servers that have the fewest. Only servers
+/// `0..zones.len()` are eligible, and `zones` numbers their zones. Ties go to servers that share
+/// few partitions so far.
 pub fn add_partitions(placement: &mut Placement, wanted: usize, zones: &[u32], rng: &mut SmallRng) {
     while placement.len() < wanted && zones.len() >= REPLICAS.min(placement[0].len()) {
         let mut chosen: Vec<u32> = Vec::new();
@@ -41,11 +45,11 @@ pub fn add_partitions(placement: &mut Placement, wanted: usize, zones: &[u32], r
     }
 }
 
-/// Changes `owners`, of which the first `settled` hold their vectors already, and so move only
-/// for a gain of `moving_cost`. Returns the coverage.
+/// Reassigns cells by changing `owners`, and returns the resulting coverage. The first `existing`
+/// cells already hold their vectors, so each moves only if that gains more than `moving_cost`.
 pub fn rebalance(
     owners: &mut [u32],
-    settled: usize,
+    existing: usize,
     moving_cost: f32,
     neighbourhoods: &Neighbourhoods,
     placement: &Placement,
@@ -60,7 +64,7 @@ pub fn rebalance(
         fills.add(owner, size(cell));
     }
     let adjacent = neighbourhoods.adjacent();
-    let origins = owners[..settled].to_vec();
+    let origins = owners[..existing].to_vec();
 
     for sweep in 0..SWEEPS {
         let cooled = sweep as f32 / (SWEEPS - 1) as f32;
@@ -70,9 +74,9 @@ pub fn rebalance(
             let from = &placement[owners[cell] as usize];
             let origin = origins.get(cell).copied();
             fills.add(owners[cell], -size(cell));
-            let strangers = (0..STRANGERS).map(|_| rng.random_range(0..placement.len() as u32));
+            let random = (0..RANDOM_CHOICES).map(|_| rng.random_range(0..placement.len() as u32));
             let neighbours = adjacent[cell].iter().map(|&other| owners[other as usize]);
-            let mut choices: Vec<u32> = neighbours.chain(origin).chain(strangers).collect();
+            let mut choices: Vec<u32> = neighbours.chain(origin).chain(random).collect();
             choices.sort_unstable();
             choices.dedup();
             let affinity = |&to: &u32| {
@@ -106,7 +110,7 @@ impl<'a> Fills<'a> {
         }
     }
 
-    /// `share` is of all the rows.
+    /// Adds rows to a partition and its servers. `share` is their fraction of all the rows.
     fn add(&mut self, partition: u32, share: f32) {
         let servers = &self.placement[partition as usize];
         self.of_partitions[partition as usize] += share * self.placement.len() as f32;

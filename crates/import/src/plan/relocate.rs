@@ -1,7 +1,7 @@
 //! Chooses which replicas move when servers come or go, so that adjacent partitions stay together.
 //!
-//! It is the import's annealing, with a toll on each replica that would have to be copied. Points
-//! between centroids stand in for a sample of queries, so it needs nothing but the router.
+//! This is the import's annealing, with a cost for each replica that would have to be copied.
+//! Points between centroids stand in for a sample of queries, so it needs nothing but the router.
 
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -13,18 +13,20 @@ use trellis_vector::Scoring;
 use super::neighbourhood::Neighbourhoods;
 use super::{Plan, place, zones};
 
-/// A replica is copied only if that gains this much of its share of all neighbourhoods.
-const TOLL: f32 = 0.1;
-/// A real query is hardly nearer to its own centroid than to the next few. So a made-up one lies
-/// this far along the way to one of that many.
-const STRAY_SHARE: f32 = 0.4;
-const STRAY_TOWARDS: usize = 16;
+/// The cost of copying a replica. A copy is made only if it gains this much of the replica's share
+/// of all neighbourhoods.
+const COPY_COST: f32 = 0.1;
+/// A real query is hardly nearer to its own centroid than to the next few. So a synthetic query
+/// lies `SHIFT_SHARE` of the way from its centroid to one of the `SHIFT_TOWARDS` nearest.
+const SHIFT_SHARE: f32 = 0.4;
+const SHIFT_TOWARDS: usize = 16;
 
 impl Plan {
-    /// Improves on `dealt`, a placement on `servers` that is to follow this plan's. Each server
-    /// keeps the number of replicas that it was dealt, and each partition its number of zones.
+    /// Improves on `dealt`, a placement on `servers` that is to replace this plan's. Each server
+    /// keeps the number of replicas that it has in `dealt`, and each partition its number of zones.
     ///
-    /// `None` unless all partitions were dealt equally many of those servers.
+    /// Returns `None` unless every partition has the same number of replicas in `dealt`, all of
+    /// them on `servers`.
     pub fn relocate(
         &self,
         dealt: &[Vec<ServerId>],
@@ -37,28 +39,28 @@ impl Plan {
         let mut placement: place::Placement = dealt.iter().map(numbers).collect::<Option<_>>()?;
 
         let mut rng = SmallRng::seed_from_u64(0);
-        let points = made_up_queries(&self.router, &mut rng);
+        let points = synthetic_queries(&self.router, &mut rng);
         let neighbourhoods = Neighbourhoods::of_points(&self.router, &points);
         let name = |server: u32| servers[server as usize].0;
-        let toll =
+        let cost =
             |partition: usize, server| match self.placement[partition].contains(&name(server)) {
                 true => 0.0,
-                false => TOLL,
+                false => COPY_COST,
             };
         let zones = zones(servers);
-        place::anneal(&mut placement, &neighbourhoods, &self.owners, &zones, toll, &mut rng);
+        place::anneal(&mut placement, &neighbourhoods, &self.owners, &zones, cost, &mut rng);
         Some(placement.into_iter().map(|held| held.into_iter().map(name).collect()).collect())
     }
 }
 
-/// One for each cell.
-fn made_up_queries(router: &Router, rng: &mut SmallRng) -> Vec<f32> {
+/// One synthetic query for each cell that is not retired.
+fn synthetic_queries(router: &Router, rng: &mut SmallRng) -> Vec<f32> {
     let cells = (0..router.cell_count() as u32).map(CellId);
     let query = |cell| {
         let centroid = router.centroid(cell);
-        let near = router.nearest(Scoring::L2, centroid, STRAY_TOWARDS);
+        let near = router.nearest(Scoring::L2, centroid, SHIFT_TOWARDS);
         let other = router.centroid(near.choose(rng).map_or(cell, |&(other, _)| other));
-        centroid.iter().zip(other).map(|(own, other)| own + STRAY_SHARE * (other - own))
+        centroid.iter().zip(other).map(|(own, other)| own + SHIFT_SHARE * (other - own))
     };
     cells.filter(|&cell| !router.is_retired(cell)).flat_map(query).collect()
 }

@@ -1,8 +1,8 @@
-//! Revises a plan for a collection that has grown or drifted, moving as few vectors as will do.
+//! Revises a plan for a collection that has grown or drifted, moving as few vectors as possible.
 //!
-//! Large cells are split and small ones retired. Cells are then dealt among the partitions again,
-//! but a cell's partition is part of every address in it: so one that is to move is retired, and a
-//! new cell takes its centroid.
+//! Large cells are split and small ones retired. Cells are then reassigned among the partitions. A
+//! cell can never change its partition, because addresses name only the cell. So a cell that is to
+//! move is retired, and a new cell takes its centroid.
 
 use std::sync::Arc;
 
@@ -16,14 +16,16 @@ use trellis_vector::{Clustering, Scoring, kmeans, squared_distance};
 use super::neighbourhood::Neighbourhoods;
 use super::{Plan, Shape, place, rebalance, zones};
 
-/// Sizes are in units of the shape's mean cell. Those that call for a revision are well beyond
-/// those that it leaves alone, so that one revision does not call for the next.
+/// Cell sizes are in units of the shape's mean cell. The sizes that trigger a revision, those
+/// outside `FITTING`, are well beyond the sizes that a revision leaves alone, so that one revision
+/// does not trigger the next.
 const SPLIT_ABOVE: f64 = 1.6;
 const RESPLIT_ABOVE: f64 = 2.0;
 const RETIRE_BELOW: f64 = 0.3;
 const FITTING: std::ops::RangeInclusive<f64> = 0.2..=2.5;
-/// Cells that still fit are split only until they make up this share of the rows, the largest
-/// first. Under even growth all swell together, and most of the collection would move at once.
+/// Cells whose size is still within `FITTING` are split, largest first, only until they make up
+/// this share of the rows. Under even growth all cells grow together, and splitting them all would
+/// move most of the collection at once.
 const SPLIT_SHARE: f64 = 0.25;
 const KMEANS_ROUNDS: usize = 6;
 const REFINING_ROUNDS: usize = 3;
@@ -31,18 +33,20 @@ const REFINING_ROUNDS: usize = 3;
 /// How far a collection may be from its shape before it is revised.
 #[derive(Clone, Copy)]
 pub struct Tolerance {
-    /// The share of the rows in cells that do not fit.
+    /// The share of the rows that may be in cells whose size is outside `FITTING`.
     misfits: f64,
-    /// The fullest server over the mean.
+    /// The greatest allowed ratio of the fullest server's rows to the mean.
     fullest: f64,
     /// What a cell must gain to be worth moving, as a part of its share of all neighbourhoods.
     moving_cost: f32,
 }
 
 impl Tolerance {
-    /// While rows keep coming, a revision that waits has more to go by, and moves them less often.
+    /// The tolerance while rows are arriving. It is loose, because a later revision has more data
+    /// to plan from, and rows are then moved less often.
     pub const BUSY: Self = Self { misfits: 0.1, fullest: 1.2, moving_cost: 0.2 };
-    /// Once they stop, whatever is left untidy stays so.
+    /// The tolerance once writes have paused. It is tight, because no later revision may come to
+    /// correct what this one leaves.
     pub const IDLE: Self = Self { misfits: 0.02, fullest: 1.15, moving_cost: 0.1 };
 }
 
@@ -52,7 +56,8 @@ struct Cell {
     centroid: Vec<f32>,
     owner: u32,
     is_retired: bool,
-    /// It has come from a split, so moving its centroid further costs little.
+    /// Whether the cell came from a split in this revision. Its rows are moving anyway, so refining
+    /// its centroid costs little.
     is_recut: bool,
 }
 
@@ -73,7 +78,8 @@ impl Plan {
             || held.values().any(|&held| held > tolerance.fullest * mean)
     }
 
-    /// A plan that has this one's cells and partitions, each where it is, and then new ones.
+    /// The revised plan. It keeps this plan's cells and partitions, with the same numbers and
+    /// locations, and appends new ones.
     ///
     /// `points` is an even sample of the rows, and is not empty. `servers` are those that may be
     /// given new partitions, with their zones. The same input gives the same plan.
@@ -99,10 +105,10 @@ impl Plan {
         let mut rng = SmallRng::seed_from_u64(cells.len() as u64);
         rebalance::add_partitions(&mut placement, shape.partitions, &zones(servers), &mut rng);
         let mut owners: Vec<u32> = cells.iter().map(|cell| cell.owner).collect();
-        let settled = self.owners.len();
+        let existing = self.owners.len();
         let coverage = rebalance::rebalance(
             &mut owners,
-            settled,
+            existing,
             moving_cost,
             &neighbourhoods,
             &placement,
@@ -110,14 +116,14 @@ impl Plan {
         );
 
         for (at, owner) in owners.into_iter().enumerate() {
-            if at >= settled {
+            if at >= existing {
                 cells[at].owner = owner;
             } else if owner != cells[at].owner {
                 cells.push(Cell { owner, ..cells[at].clone() });
                 cells[at].is_retired = true;
             }
         }
-        tracing::info!(shape.cells, opened = cells.len() - settled, coverage, "revised a plan");
+        tracing::info!(shape.cells, opened = cells.len() - existing, coverage, "revised a plan");
         let name = |held: Vec<u32>| held.into_iter().map(|at| names[at as usize]).collect();
         Self {
             router: Arc::new(router_of(&cells)),
@@ -140,7 +146,8 @@ impl Plan {
         let sampled =
             |members: &[u32]| members.len() as f64 * shape.cells as f64 / points.len() as f64;
         let members = cluster(&cells, points).members;
-        // The sample shows what a cell has inherited too, but only roughly.
+        // `sizes` does not count the rows that a cell inherits from retired neighbours. The sample
+        // does, but only roughly, so its estimate is discounted.
         let size = |at: usize| (sizes[at] as f64 / unit).max(sampled(&members[at]) / SPLIT_ABOVE);
         let mut large = Vec::from_iter((0..cells.len()).filter(|&at| size(at) > SPLIT_ABOVE));
         large.sort_by(|&a, &b| size(b).total_cmp(&size(a)));
@@ -153,7 +160,8 @@ impl Plan {
                 split(&mut cells, at, size(at), &members[at], points);
             }
         }
-        // The pieces draw rows from the cells around them too, and some then need cutting again.
+        // The pieces of a split cell also attract rows from the cells around them, so some need to
+        // be split again.
         for round in 0..REFINING_ROUNDS {
             let Clustering { centroids, members } = cluster(&cells, points);
             let centroids = centroids.chunks_exact(self.router.dim());
@@ -169,7 +177,8 @@ impl Plan {
         cells
     }
 
-    /// Each small cell leaves an heir nearby, so that a region of them thins out and does not vanish.
+    /// Retires the cells that have fewer than `least` rows. Each leaves a nearby *heir* that is not
+    /// retired, so that a region of small cells thins out and does not vanish.
     fn retire_small(&self, cells: &mut [Cell], sizes: &[u64], least: f64) {
         let mut is_heir = vec![false; cells.len()];
         let mut small: Vec<usize> =
@@ -188,8 +197,9 @@ impl Plan {
     }
 }
 
-/// When a cell is cut in two, the half nearer to its centroid stays. If it is cut in more, none
-/// does: its slabs would be mostly free slots, with codes whose anchors fit them badly.
+/// Splits a cell into about `size` pieces. If there are two, the half nearer to the old centroid
+/// keeps the cell's number. If there are more, the cell is retired, because its slabs would be
+/// mostly free slots, with anchors that fit the remaining codes badly.
 fn split(cells: &mut Vec<Cell>, at: usize, size: f64, members: &[u32], points: &[&[f32]]) {
     let count = (size.round() as usize).min(members.len() / 2);
     if count < 2 {
@@ -223,7 +233,7 @@ fn router_of(cells: &[Cell]) -> Router {
     Router::of_cells(cells[0].centroid.len(), centroids_of(cells), is_retired)
 }
 
-/// Each cell's share of the points, and their mean.
+/// Assigns the points to their home cells, and computes each cell's mean.
 fn cluster(cells: &[Cell], points: &[&[f32]]) -> Clustering {
     let router = router_of(cells);
     let homes: Vec<u32> = points.par_iter().map(|point| router.home(point).0).collect();

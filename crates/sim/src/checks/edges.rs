@@ -1,6 +1,6 @@
-//! No edge points at a slot that is free for reuse. Clients cannot see this, and `check` cannot once
-//! the slot has been taken again, so this looks inside the replicas while the run goes on. At its
-//! end, no vertex may be left without edges.
+//! Checks that no edge points at a slot that is free for reuse. Clients cannot see such an edge,
+//! and the `check` request cannot once the slot has been reused, so this looks inside the replicas
+//! during the run. At the end of a run, it also checks that no vertex is left without edges.
 
 use std::collections::BTreeMap;
 
@@ -10,8 +10,8 @@ use trellis_types::{Address, PartitionId};
 
 use super::{Breach, Rule};
 
-/// `replicas` has the graphs that may answer searches. They are at different points of their logs,
-/// so only what all of a partition's agree on counts.
+/// `replicas` has the graphs that may answer searches. They have applied different prefixes of
+/// their logs, so an edge or a free slot counts only if all of a partition's replicas have it.
 pub fn no_dangling_edge(replicas: &BTreeMap<PartitionId, Vec<Graph>>) -> Result<(), Breach> {
     let complete = || replicas.values().filter(|graphs| graphs.len() >= REPLICAS);
     let is_free = |slot: Address| {
@@ -34,11 +34,11 @@ pub fn no_dangling_edge(replicas: &BTreeMap<PartitionId, Vec<Graph>>) -> Result<
 /// Once no work is left, every vertex has an edge, unless it is the only one.
 pub fn no_vertex_without_edges(replicas: &BTreeMap<PartitionId, Vec<Graph>>) -> Result<(), Breach> {
     let graphs = || replicas.values().map(|graphs| &graphs[0]);
-    let has_company = graphs().map(|graph| graph.counts().live()).sum::<usize>() > 1;
+    let has_others = graphs().map(|graph| graph.counts().live()).sum::<usize>() > 1;
     let edgeless = |graph: &Graph| {
         graph.addresses(SlotState::Linked).find(|&vertex| graph.neighbours(vertex).next().is_none())
     };
-    match graphs().find_map(edgeless).filter(|_| has_company) {
+    match graphs().find_map(edgeless).filter(|_| has_others) {
         Some(vertex) => Rule::GraphIsSound.broken(format!("{vertex:?} has no edges")),
         None => Ok(()),
     }

@@ -1,5 +1,5 @@
-//! One small checker for each promise. All but `edges` and `zones` judge the clients' history, and know
-//! nothing of how the system works.
+//! One small checker for each promise. All but `edges` and `zones` treat the system as a black box,
+//! and judge only the clients' history.
 
 mod edges;
 mod names;
@@ -18,10 +18,11 @@ pub(crate) use self::edges::{no_dangling_edge, no_vertex_without_edges};
 pub(crate) use self::zones::ZoneSpread;
 use crate::history::History;
 
-/// What a run can be caught at.
+/// The rules that a run can break.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Rule {
-    /// Each id is a linearizable register, to gets and to searches' hits. So a saved write survives.
+    /// Each id is a linearizable register, whose reads are gets and the hits of searches. It
+    /// follows that a saved write survives.
     Linearizable,
     /// A collection's name is a linearizable register too, which creates, imports and drops write,
     /// and which every reply reads.
@@ -30,24 +31,25 @@ pub enum Rule {
     RefusedStaysOut,
     /// No search returns a vector after its delete or overwrite was saved.
     DeletedStaysOut,
-    /// A search for a saved vector returns it, if it is full or lacks only other partitions.
-    /// So it does if the id is overwritten meanwhile, or was in the last second, with vectors near
-    /// enough to be results.
+    /// A search for a saved vector returns its id, if the reply is full or lacks only other
+    /// partitions. This holds even if the id is overwritten during the search or in the second
+    /// before it, provided that the new vectors are near enough to be results.
     SavedIsFound,
     /// A full search has as many hits as were asked for, if there are that many vectors.
     FullHasAllHits,
     /// Hits are distinct, in order, and no more than were asked for.
     HitsAreOrdered,
     OneReplyInTime,
-    /// Outside the grace period, all that needs no partition without a majority succeeds. Writes
-    /// that need one are refused, searches whose home is one are partial, and both name it.
+    /// Outside the grace period, every request succeeds unless it needs a partition that has no
+    /// majority. A write that needs such a partition is refused, a search whose home is in one is
+    /// partial, and both replies name the partition.
     Available,
     /// When the faults end, the cluster becomes whole again with no operator.
     Recovers,
     /// No edge dangles, no vertex is unreachable or has no edges, and no replica has diverged.
     GraphIsSound,
-    /// The cluster's format rises only when every member can read it, and no operator holds it.
-    /// Until then nothing is encoded in it.
+    /// The cluster's format version rises only when every member can read the new one, and no
+    /// operator is holding it back. Until then nothing is encoded in the new version.
     FormatWaitsForAll,
     /// No change of voters lets the loss of a zone cost a partition a majority that it would have kept.
     ZonesStaySpread,
@@ -73,10 +75,11 @@ impl fmt::Display for Breach {
     }
 }
 
-/// Checks all that must hold at every moment, and so of an unfinished run too.
-/// Returns how many searches had a saved vector that they were bound to find.
+/// Checks the safety rules, which must hold at every moment and so in an unfinished run too.
+/// Returns how many searches were for a saved vector that they were required to find.
 ///
-/// `lasting` is the collection that is never dropped. All others have had the second name.
+/// `lasting` is the collection that is never dropped. All others have had the *second name*, under
+/// which collections are created and dropped throughout a run.
 pub(crate) fn safety(
     history: &History,
     lasting: CollectionId,
@@ -96,7 +99,7 @@ fn safety_of(history: &History, metric: Metric) -> Result<u64, Breach> {
     Ok(bound_to_find)
 }
 
-/// Checks what must hold once every request has had time to end.
+/// Checks the liveness rules, which must hold once every request has had time to end.
 pub(crate) fn timeliness(history: &History, lasting: CollectionId) -> Result<(), Breach> {
     replies::one_in_time(history)?;
     history.by_collection(lasting).try_for_each(|history| replies::available(&history))?;

@@ -1,14 +1,16 @@
-//! Whether the name under which collections come and go is a linearizable register.
+//! Checks that the second name, under which collections are created and dropped, is a linearizable
+//! register.
 //!
-//! The model is that register together with the ids' registers of whichever collection it holds.
-//! It splits in two. Each collection's own history is checked like any other. Here, every reply
-//! that a collection gave counts as a read of the name, and a 404 as a read of nothing. If those
-//! reads have an order, each collection's requests were all sent before its drop took effect and
-//! answered after its creation did, and so its own order fits between the two.
+//! The model is that register, together with the ids' registers of whichever collection it holds.
+//! The check splits in two. Each collection's own history is checked like any other. In this file,
+//! every reply that a collection gave counts as a read of the name, and a 404 as a read of an empty
+//! value. If those reads are linearizable, then each collection's requests were all sent before its
+//! drop took effect and answered after its creation did. So the collection's own order fits between
+//! those two points.
 //!
 //! No collection is created twice, so no search for an order is needed (Gibbons and Korach, 1997).
 //! A collection must have had the name from the first reply that shows it until the last request
-//! that it served, and no other reading may lie wholly inside that span.
+//! that it served was sent, and no read of another value may lie wholly inside that span.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,7 +25,8 @@ use crate::nemesis::GRACE;
 /// How long a lookup or a drop may take, once the grace period is over.
 const PROMPTLY: Duration = Duration::from_secs(1);
 
-/// What clients know of when the name had one value.
+/// What the clients' history shows about when the name had one value: the earliest reply that
+/// showed the value, and the latest request that was served with it.
 #[derive(Clone, Copy, Debug)]
 struct ValueSpan {
     first_answered: Time,
@@ -31,7 +34,7 @@ struct ValueSpan {
 }
 
 impl ValueSpan {
-    /// Whether each of the two values must have been there before the other.
+    /// Whether each of the two values must have come before the other, which no order can satisfy.
     fn conflicts_with(self, other: Self) -> bool {
         self.first_answered < other.last_sent && other.first_answered < self.last_sent
     }
@@ -58,7 +61,7 @@ pub(super) fn check(history: &History, lasting: CollectionId) -> Result<(), Brea
         {
             return broken(format!("{collection} was dropped by {at:?}, but seen in {span:?}"));
         }
-        // It keeps the name at least until some drop is sent.
+        // The collection keeps the name at least until the first drop of it is sent.
         let first_drop = drops().map(|drop| drop.sent).min();
         span.last_sent = span.last_sent.max(first_drop.unwrap_or(Time::MAX));
     }
@@ -82,7 +85,8 @@ pub(super) fn check(history: &History, lasting: CollectionId) -> Result<(), Brea
 }
 
 fn spans(history: &History, lasting: CollectionId) -> BTreeMap<CollectionId, ValueSpan> {
-    // An import's rows are entered as a write at the start of time, which no client made.
+    // An import's rows are recorded as a write at time zero. No client made that write, so it is
+    // left out.
     let requests =
         history.operations.iter().filter(|o| o.collection != lasting && o.sent > Time::ZERO);
     let served = requests.filter_map(|o| Some((o.sent, (served_at(o)?, o.collection))));
@@ -98,8 +102,9 @@ fn spans(history: &History, lasting: CollectionId) -> BTreeMap<CollectionId, Val
     spans
 }
 
-/// When the operation's collection answered it. A partial reply with no hits is no answer: a server
-/// that can reach no replica gives that, and cannot tell whether the collection still exists.
+/// When a reply proved that the operation's collection existed, if one did. A partial reply with no
+/// hits is no proof: a server that can reach no replica gives that, and cannot tell whether the
+/// collection still exists.
 fn served_at(operation: &Operation) -> Option<Time> {
     let (at, response) = operation.response()?;
     let is_served = match response {
@@ -122,8 +127,8 @@ fn is_refused(operation: &NameOperation) -> bool {
     matches!(operation.response, Some((_, NameResponse::Refused)))
 }
 
-/// With one server in trouble, a lookup or a drop through any other is answered promptly after the
-/// grace period, even one that was sent as the trouble began.
+/// Checks that, with at most one server faulty, a lookup or a drop through any other is answered
+/// promptly after the grace period, even if it was sent as the fault began.
 pub(super) fn available(history: &History) -> Result<(), Breach> {
     let is_bound = |o: &&NameOperation| matches!(o.call, NameCall::Lookup | NameCall::Drop(_));
     for calm in history.calm.iter().filter(|calm| calm.troubled.len() <= 1) {

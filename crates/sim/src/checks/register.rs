@@ -1,8 +1,9 @@
-//! Whether one id's writes and reads have a linearization: Wing and Gong's search, with memory.
-//! A get is a read, and so is a hit of a search.
+//! Checks that one id's writes and reads have a linearization, by Wing and Gong's search with
+//! memoization. A get is a read, and so is a hit of a search.
 //!
-//! No vector is written twice, which tames the writes whose outcome is unknown. An upsert that no
-//! read saw can be left out. A delete matters only just before a get that saw nothing.
+//! No vector is written twice, which keeps writes with an unknown outcome from blowing up the
+//! search. Such an upsert can be left out if no read saw it. Such a delete matters only just before
+//! a get that saw nothing.
 
 use rustc_hash::FxHashSet;
 
@@ -22,7 +23,8 @@ struct RegisterStep {
 struct Linearization {
     placed: Vec<bool>,
     value: Option<usize>,
-    /// Unknown deletes are all alike once sent, so the earliest are used first.
+    /// How many deletes with an unknown outcome have been placed. They are interchangeable once
+    /// sent, so the earliest are used first.
     deletes_used: usize,
 }
 
@@ -66,18 +68,20 @@ pub(super) fn check(id: u64, id_history: &IdHistory, hits: &[RecordedRead]) -> R
     }
 }
 
-/// The end of the operation that no order gets past, if there is one.
+/// `None` if the steps have a linearization. Otherwise, the end time of the operation at which the
+/// best attempt got stuck.
 fn first_dead_end(steps: &[RegisterStep], unknown_deletes: &[Time]) -> Option<Time> {
     let mut pending =
         vec![Linearization { placed: vec![false; steps.len()], value: None, deletes_used: 0 }];
     let (mut tried, mut farthest) = (FxHashSet::default(), Time::ZERO);
     while let Some(progress) = pending.pop() {
         let unplaced = || steps.iter().enumerate().filter(|&(n, _)| !progress.placed[n]);
-        // Whatever comes next was sent before any of the rest had ended.
+        // The next step in the order must have been sent before any unplaced step had ended.
         let horizon = unplaced().map(|(_, step)| step.ended).min()?;
         farthest = farthest.max(horizon);
         let mut choices: Vec<_> = unplaced().filter(|(_, step)| step.sent <= horizon).collect();
-        // A read of the present value changes nothing, so no order gains by putting it off.
+        // A read of the current value is placed at once. It changes nothing, so no order gains by
+        // putting it off.
         let is_due =
             |(_, step): &&(usize, &RegisterStep)| !step.is_write && step.value == progress.value;
         if let Some(&read) = choices.iter().find(is_due) {

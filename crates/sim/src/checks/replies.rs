@@ -1,4 +1,5 @@
-//! That requests end, in time, and well when they have no excuse.
+//! Checks that every request gets one reply in time, and that it succeeds unless a fault excuses
+//! it.
 
 use std::time::Duration;
 
@@ -8,7 +9,8 @@ use trellis_search::Answer;
 use super::{Breach, Rule};
 use crate::history::{ClientCall, History, Operation, Response};
 
-/// A server's clock may run 4% slow, and its timers fire a little late.
+/// How long a reply may take in true time. A server's clock may run 4% slow, and its timers fire a
+/// little late.
 fn allowed(deadline: Duration) -> Duration {
     deadline * 105 / 100 + Duration::from_millis(2)
 }

@@ -1,4 +1,5 @@
-//! What searches may and must return. A hit's distance tells which of its id's vectors it stands for.
+//! Checks what searches may and must return. A hit's distance identifies which of its id's vectors
+//! it was ranked by.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -11,12 +12,13 @@ use crate::history::{
     Calm, ClientCall, History, IdHistory, Operation, RecordedRead, RecordedWrite, Time,
 };
 
-/// How long the place of an overwritten vector says where its id went.
+/// How long an overwritten vector's forwarding pointer lasts.
 const FORWARDED_FOR: Time = Time::from_secs(1);
 
 type IdHistories<'a> = BTreeMap<u64, IdHistory<'a>>;
 
-/// For an id and one of its changes, when a client first had proof that it had taken effect.
+/// For an id and one of its changes, when a client first had proof that the change had taken
+/// effect.
 struct Proofs(BTreeMap<(u64, usize), Time>);
 
 pub(super) fn check(
@@ -53,8 +55,9 @@ pub(super) fn check(
             return Rule::FullHasAllHits.broken(format!("{search:?}"));
         }
         let has_its_homes = |calm: &Calm| calm.obstacles(search, 0).is_empty();
-        // A stalled coordinator may answer long after the deadline, which is as far as forwarding
-        // pointers go.
+        // Whether an overwrite still obliges this search to return the id: the new vector must be
+        // near enough to be a result, and the forwarding pointer must still exist. A stalled
+        // coordinator is excused, because it may answer after the pointer has expired.
         let keeps_it_a_result = |change: &RecordedWrite| {
             let is_near = |vector| {
                 let last = answer.hits.last().map_or(f64::MAX, |hit| hit.distance.into());
@@ -87,7 +90,8 @@ pub(super) fn check(
     Ok(obligations)
 }
 
-/// Each id's hits, as reads of it. One that could stand for either of two vectors is left out.
+/// Each id's hits, as reads of that id. A hit that could stand for either of two vectors is left
+/// out.
 pub(super) fn readings<'a>(
     history: &History,
     id_histories: &IdHistories<'a>,
@@ -145,7 +149,8 @@ impl Proofs {
         Self(proofs)
     }
 
-    /// Whether a later write was saved, or a later get saw something else, before `time`.
+    /// Whether change `number` was certainly replaced before `time`: a later write had been saved,
+    /// or a later get had seen something else.
     fn is_replaced(&self, id: u64, id_history: &IdHistory, number: usize, time: Time) -> bool {
         let (effective, vector) = (self.0[&(id, number)], id_history.changes[number].vector);
         id_history.changes.iter().any(|later| effective < later.sent && later.saved < time)
@@ -153,8 +158,8 @@ impl Proofs {
                 .any(|get| effective < get.sent && get.answered < time && get.vector != vector)
     }
 
-    /// Whether a write was saved before `span`, and no other can have followed it by the end of
-    /// that, except those that are `allowed`.
+    /// Whether change `number` was saved before `span` began, and no other change can have followed
+    /// it by the end of `span`, except those that are `allowed`.
     fn is_current(
         &self,
         id: u64,
@@ -198,7 +203,8 @@ fn tolerance(distance: f64) -> f64 {
     1e-5 * (1.0 + distance.abs())
 }
 
-/// Written out again, so that the check does not rest on the code that it checks.
+/// The distance is implemented again here, so that the check does not depend on the code that it
+/// checks.
 fn distance(metric: Metric, a: &[f32], b: &[f32]) -> f64 {
     let dot = |a: &[f32], b: &[f32]| -> f64 {
         a.iter().zip(b).map(|(&x, &y)| f64::from(x) * f64::from(y)).sum()

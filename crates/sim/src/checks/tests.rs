@@ -1,4 +1,5 @@
-//! Each checker accepts a history that is barely right, and rejects one that is barely wrong.
+//! Tests of the checkers. Each accepts a history that is barely right, and rejects one that is
+//! barely wrong.
 
 use trellis_node::{Refusal, Write, WriteOutcome};
 use trellis_search::{Answer, EngineHit, Trace};
@@ -55,7 +56,8 @@ fn search(sent_s: f32, query: f32, found: &[f32], partial: bool) -> Operation {
     operation(sent_s, ClientCall::Search { vector: vec![query], k: 10 }, Response::Hits(answer))
 }
 
-/// The history is calm from 100 s on, but for the loss of one partition. A replica is loaded at 50 s.
+/// The rule that these operations break, if any. The history is calm from 100 s on, except that one
+/// partition is lost. A replica is loaded at 50 s.
 fn broken(operations: impl Into<Vec<Operation>>) -> Option<Rule> {
     let calm = vec![Calm {
         from: Time::from_secs(100),
@@ -228,7 +230,8 @@ fn not_found(sent_s: f32) -> NameOperation {
     about_name(sent_s, NameCall::Lookup, Some(NameResponse::NoSuchCollection))
 }
 
-/// [`OLD`] is created at the start, and `served` is a request that it serves.
+/// Whether the name's rule is broken. [`OLD`] is created at the start, and `served` is a request
+/// that it serves.
 fn name_is_broken(later: &[NameOperation], served: Option<Operation>) -> bool {
     let operations = Vec::from_iter(served.map(|served| Operation { collection: OLD, ..served }));
     let name_operations = [&[create(0., OLD)], later].concat();

@@ -1,8 +1,8 @@
-//! No change of a partition's voters lets the loss of one zone cost it a majority that it would have
-//! kept before. This follows the memberships that replicas really apply, and not the planned ones.
+//! Checks that if a partition could survive the loss of a zone, no change of its voters makes that
+//! loss fatal. It follows the memberships that replicas really apply, and not the planned ones.
 //!
-//! Two changes are excused, because a voter was lost before them: removing one whose replica no
-//! longer exists, and replacing one whose server the planner has found dead.
+//! Two changes are excused, because a voter had already been lost: removing a voter whose replica
+//! no longer exists, and replacing a voter whose server the planner has found dead.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,7 +11,7 @@ use trellis_types::{PartitionId, ServerId};
 
 use super::{Breach, Rule};
 
-/// A quorum is a majority of each set.
+/// A group's voters: one set, or two under joint consensus. A quorum is a majority of each set.
 type VoterSets = Vec<BTreeSet<ServerId>>;
 
 #[derive(Default)]
@@ -39,8 +39,8 @@ impl ZoneSpread {
         }
     }
 
-    /// Takes a replica's `voters` as of the index `applied`. `has_replica` says whether a server
-    /// still has a replica of the partition.
+    /// Records a replica's `voters` as of the index `applied`, and checks the change. `has_replica`
+    /// says whether a server still has a replica of the partition.
     pub fn observe(
         &mut self,
         id: PartitionId,

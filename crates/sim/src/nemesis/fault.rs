@@ -23,9 +23,9 @@ pub enum Fault {
     Stall(Stall),
     /// One server can neither send nor receive.
     Isolation,
-    /// Two sides, of which perhaps only one hears the other.
+    /// The network splits into two sides. The cut may be in only one direction.
     Split,
-    /// Each direction of each link is cut, or not, by itself.
+    /// Each direction of each link is cut at random, independently.
     BrokenLinks,
     /// Messages are lost, repeated and very late, and one server's connections are reset.
     Noise,
@@ -37,19 +37,22 @@ pub enum Fault {
     FullDisk,
     FailingSyncs,
     EmptyDisk,
-    /// The disk goes back to a copy from an earlier episode, of its files or of the whole volume.
+    /// The disk is rolled back to a copy from an earlier episode: either a copy of its files, or an
+    /// image of the whole volume.
     OldDisk,
     /// Bits flip in any of the files, whether or not the server is running.
     Rot,
-    /// Every read fails, which a server cannot tell from rot.
+    /// Every read fails, which a server cannot tell from bit rot.
     FailingReads,
-    /// Several servers crash, and take the majority of some partitions and perhaps the metadata's.
+    /// Several servers crash, so some partitions lose their majority, and perhaps the metadata does
+    /// too.
     Outage,
-    /// No fault, but more to go wrong: a server joins.
+    /// A server joins. This is not a fault, but it gives faults more to disrupt.
     Newcomer,
-    /// Likewise: a server is drained. Once it is removed, its machine is wiped and joins again.
+    /// A server is drained, which is not a fault either. Once it is removed, its machine is wiped
+    /// and joins again.
     Drain,
-    /// Likewise: another collection is created, and later perhaps deleted.
+    /// Another collection is created, and later perhaps deleted. This is not a fault either.
     OtherCollection,
 }
 
@@ -80,7 +83,8 @@ impl Fault {
         Self::OtherCollection,
     ];
 
-    /// Those that the rest of the cluster should serve through, when they come alone.
+    /// The faults through which the rest of the cluster must stay available, when they come one at
+    /// a time.
     pub const GENTLE: &[Self] = &[
         Self::Crash,
         Self::ShutDown,
@@ -193,7 +197,7 @@ pub(super) fn relieve(world: &mut World, fault: Fault, server: usize) -> Result<
             restart(world, server)?;
         }
         Fault::ShutDown => {
-            // A supervisor's patience has an end.
+            // A supervisor kills a process that has not stopped in time.
             world.crash(server);
             restart(world, server)?;
         }
@@ -210,7 +214,7 @@ pub(super) fn relieve(world: &mut World, fault: Fault, server: usize) -> Result<
         Fault::FailingSyncs => disk.set_faults(Faults { fail_syncs: false, ..disk.faults() }),
         Fault::FailingReads => disk.set_faults(Faults { fail_reads: false, ..disk.faults() }),
         Fault::Newcomer => {
-            let unborn = (0..world.scenario.servers).find(|&new| world.machines[new].runs == 0);
+            let unborn = (0..world.scenario.servers).find(|&new| world.machines[new].boots == 0);
             unborn.map_or(Ok(()), |new| restart(world, new))?;
         }
         Fault::OtherCollection if world.rng.chance(0.7) => {
@@ -225,7 +229,8 @@ pub(super) fn relieve(world: &mut World, fault: Fault, server: usize) -> Result<
     Ok(())
 }
 
-/// A server may refuse to start on a failing disk. Its supervisor tries again once that has passed.
+/// Starts a server. If it refuses to start on a failing disk, this clears the disk's faults and
+/// tries again, as a supervisor would once they had passed.
 fn restart(world: &mut World, server: usize) -> Result<(), Breach> {
     world.start(server).or_else(|_| {
         world.machines[server].disk.set_faults(Faults::default());

@@ -1,7 +1,8 @@
-//! Brings faults, in episodes. Within one, faults overlap freely and may hit every server at once.
+//! Injects faults, in episodes. Within an episode, faults overlap freely and may hit every server
+//! at once.
 //!
-//! Only the loss of data is rationed, to what the promises cover: one disk in an episode, and not
-//! the next until the cluster has become whole again.
+//! Only faults that lose data are limited, to what the promises cover: they hit one disk in an
+//! episode, and no other until the cluster has fully recovered.
 
 mod fault;
 mod rollback;
@@ -27,7 +28,8 @@ pub const GRACE: Duration = Duration::from_secs(2);
 pub struct Nemesis {
     /// Copies of each disk from the start of every episode so far.
     backups: Vec<Vec<MemoryDisk>>,
-    /// Rot can lie unnoticed, so once a disk has some, no other may lose data.
+    /// The server whose disk has bit rot. Rot can lie unnoticed, so once a disk has some, no other
+    /// disk may lose data.
     rotten: Option<usize>,
     pub faults: u64,
 }
@@ -45,7 +47,8 @@ impl Nemesis {
         }
     }
 
-    /// Holds one fault for long enough to see the service carry on, and then its repair.
+    /// Holds one fault and then repairs it, each for long enough to check that the service stays
+    /// available.
     fn one_fault(&mut self, world: &mut World) -> Result<(), Breach> {
         let fault = world.rng.pick(&world.scenario.fault_kinds);
         let server = world.rng.below(world.scenario.servers);
@@ -95,7 +98,7 @@ impl Nemesis {
     }
 }
 
-/// Gives some partitions a read replica and takes one from others, without waiting for either.
+/// Adds a read replica to some partitions and retires one from others, without waiting for either.
 fn move_read_replicas(world: &mut World) {
     if !world.scenario.read_replicas {
         return;

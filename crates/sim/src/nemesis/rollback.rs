@@ -1,4 +1,4 @@
-//! The one disk fault that loses saved writes by default, and none with `require_witness`: a whole
+//! The one disk fault that loses saved writes by default, but none with `require_witness`: a whole
 //! volume is rolled back while all of its witnesses are down and the third replica is behind.
 
 use std::time::Duration;
@@ -10,12 +10,13 @@ use crate::world::World;
 
 /// Long enough for a dead replica's lease to lapse, and for many writes to be saved without it.
 const WRITING: Duration = Duration::from_secs(4);
-/// By default, two restarted servers serve after 0.8 s, or after 30 s if most of the cluster is silent.
+/// How long the two restarted servers run alone. By default they serve after 0.8 s, or after 30 s
+/// if most of the cluster is silent.
 const UNWITNESSED: Duration = Duration::from_secs(4);
 const UNWITNESSED_IN_LARGE_CLUSTER: Duration = Duration::from_secs(35);
 
 impl Nemesis {
-    /// The cluster must be whole, and is so again afterwards.
+    /// Injects the fault. The cluster must be whole beforehand, and is whole again afterwards.
     pub fn roll_back_unwitnessed(&mut self, world: &mut World) -> Result<(), Breach> {
         let (_, mut replicas) = world.rng.pick(&placements(world));
         world.rng.shuffle(&mut replicas);

@@ -1,7 +1,8 @@
 //! Which build each machine runs, in a run that upgrades its cluster amid the faults.
 //!
-//! Both builds are this program, but the old one claims to read one format fewer. The checks are
-//! that the format waits for every member, and that nothing is encoded in it before it has risen.
+//! Both builds are this program, but the old one claims to read one format version fewer. The
+//! checks are that the cluster's version rises only when every member can read the new one, and
+//! that nothing is encoded in the new one before then.
 
 use std::time::Duration;
 
@@ -25,7 +26,8 @@ const OLD_FORMAT: FormatVersion = FormatVersion(NEW_FORMAT.0 - 1);
 pub enum UpgradeProgress {
     #[default]
     NotBegun,
-    /// The format is held, and a server that restarts gets either build.
+    /// The operator is holding the format version back, and a server that restarts gets either
+    /// build.
     Held,
     /// The hold is released. A server that restarts may be upgraded, but is not rolled back.
     Released,
@@ -51,14 +53,15 @@ impl World {
         })?;
         self.upgrade = to;
         match to {
-            // One time in two, nothing but the hold then keeps the format from rising.
+            // Half of the time all servers are upgraded now, so that only the hold keeps the format
+            // version from rising.
             UpgradeProgress::Held if self.rng.chance(0.5) => self.roll_forward(),
             UpgradeProgress::Finishing => self.finish_upgrade(),
             _ => Ok(()),
         }
     }
 
-    /// Restarts the servers that run the old build, one at a time, with the new.
+    /// Restarts each server that runs the old build with the new one, one at a time.
     fn roll_forward(&mut self) -> Result<(), Breach> {
         for server in 0..self.scenario.servers {
             if !self.machines[server].has_new_build {
@@ -82,7 +85,8 @@ impl World {
     /// Chooses the build for a server that is about to start.
     pub(super) fn choose_build(&mut self, server: usize) {
         let machine = &mut self.machines[server];
-        // One with an empty disk may be joining, and the cluster does not wait for those.
+        // A server with an empty disk gets the new build. It may be joining, and the cluster does
+        // not wait for a joining server before it raises its version.
         let is_empty = machine.disk.used_bytes() == 0;
         machine.has_new_build = match self.upgrade {
             UpgradeProgress::NotBegun => false,
@@ -100,7 +104,8 @@ impl World {
         }
     }
 
-    /// Checks the newest version in which a server has just encoded anything.
+    /// Checks that `used`, the newest version in which a server has just encoded anything, is not
+    /// ahead of the cluster's.
     pub(super) fn check_encoded(&mut self, server: usize, used: FormatVersion) {
         if self.scenario.upgrades && used > self.format.max(OLD_FORMAT) && self.inspected.is_ok() {
             let now = self.now();
@@ -109,8 +114,9 @@ impl World {
         }
     }
 
-    /// Checks a server that has stopped because it cannot read its cluster's format. That is right
-    /// only for an old build that was removed while it was away, and so was not waited for.
+    /// Checks a server that has stopped because it cannot read its cluster's format. That is
+    /// allowed only for a server on the old build that was removed while it was down, so that the
+    /// upgrade did not wait for it.
     pub(super) fn check_left_behind(&mut self, server: usize) {
         let is_outdated = self.scenario.upgrades && !self.machines[server].has_new_build;
         if !(is_outdated && self.format == NEW_FORMAT) && self.inspected.is_ok() {
@@ -120,7 +126,8 @@ impl World {
         }
     }
 
-    /// Checks metadata that some server has begun to use.
+    /// Checks that the format version has not risen too early, in metadata that some server has
+    /// begun to use.
     pub(super) fn check_format(&mut self, metadata: &Metadata) {
         self.format = self.format.max(metadata.format);
         if !self.scenario.upgrades || metadata.format == OLD_FORMAT || self.inspected.is_err() {

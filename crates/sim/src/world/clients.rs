@@ -1,7 +1,7 @@
 //! Carries the workload's requests to servers, and records what comes back.
 //!
 //! A client is never cut off from its server, so a server that is cut off from its peers keeps
-//! being asked. Clients do not retry.
+//! getting requests. Clients do not retry.
 
 use std::time::Duration;
 
@@ -16,11 +16,13 @@ use super::machine::Stall;
 use crate::history::{ClientCall, Operation, Response};
 
 const SEARCH_DEADLINE: Duration = Duration::from_millis(50);
-/// This share of searches are shadow searches, which are held to the same promises as the others.
+/// This share of searches are shadow searches, like those of the recall monitor. They are checked
+/// like the others.
 const SHADOW_SHARE: f64 = 0.05;
-/// Shorter and longer than an election.
+/// Deadlines for writes and gets: one shorter than an election, and one longer.
 const WRITE_DEADLINES: [Duration; 2] = [Duration::from_millis(400), Duration::from_secs(3)];
-/// A write is some twenty messages and syncs in a row, and may queue behind others of its id.
+/// How many network and disk delays a write that must succeed is allowed. A write is some twenty
+/// messages and syncs in a row, and may queue behind other writes of its id.
 const WRITE_STEPS: u32 = 100;
 
 impl World {
@@ -43,7 +45,8 @@ impl World {
         }
     }
 
-    /// The moment after an acknowledgement is when a stale replica is most likely to show.
+    /// Reads an id right after a write to it is acknowledged, which is when a stale replica is most
+    /// likely to show.
     pub(super) fn follow_up(&mut self, operation: usize) {
         let ClientCall::Write(writes) = &self.history.operations[operation].call else { return };
         let id = writes[self.rng.below(writes.len())].id();
@@ -77,7 +80,8 @@ impl World {
         let stalled = process.stall.is_some_and(|stall| stall != Stall::Disk);
 
         let step = self.scenario.network_delay + self.scenario.disk_delay;
-        // Only a write that is bound to succeed needs time enough. Others should time out half done.
+        // Only a write that is required to succeed needs a long enough deadline. It is useful for
+        // the others to time out half done.
         let least = if self.history.calm.is_empty() { Duration::ZERO } else { WRITE_STEPS * step };
         let timeout = self.rng.pick(&WRITE_DEADLINES).max(least);
         let to_node = |request| {
@@ -115,8 +119,8 @@ impl World {
         Some(operation)
     }
 
-    /// While vectors are being moved, they are in either of two homes. So are ids' directory
-    /// entries.
+    /// The partitions that each item of a call may need. During a change of generation, a vector
+    /// may be in either of two homes, and an id's directory entry in either of two partitions.
     fn partitions_involved(
         &self,
         collection: CollectionId,
@@ -125,7 +129,7 @@ impl World {
         let layout = self.layout.as_ref().expect("clients start after the import");
         let former = layout.former.as_ref().map(|former| &former.router);
         let latest = (layout.stage.phase >= Phase::Switched).then_some(&layout.router);
-        // The last is the one that writes go to.
+        // The partition of the vector's best cell under each router in use. Writes go to the last.
         let best_cells = |scoring, vector: &[f32]| {
             let point = layout.space.point(vector);
             let routers = former.into_iter().chain(latest);
@@ -133,18 +137,18 @@ impl World {
         };
         let homes = |vector: &[f32]| best_cells(Scoring::L2, vector);
         let of_id = |id| {
-            let taker = layout.partitions[directory_share(id, layout.partitions.len())];
-            let taker = (layout.stage.phase == Phase::Switched).then_some(taker);
+            let recipient = layout.partitions[directory_share(id, layout.partitions.len())];
+            let recipient = (layout.stage.phase == Phase::Switched).then_some(recipient);
             let stored_in =
                 self.history.possible_vectors(collection, id).into_iter().flat_map(homes);
-            stored_in.chain([layout.directory_owner(id)]).chain(taker)
+            stored_in.chain([layout.directory_owner(id)]).chain(recipient)
         };
         let of_write = |write: &Write| match write {
             Write::Upsert { id, vector } => of_id(*id).chain(homes(vector).next_back()).collect(),
             Write::Delete { id } => of_id(*id).collect(),
         };
         match call {
-            // No other run has a calm time with a partition lost.
+            // Only a gentle run has a calm period in which a partition is lost.
             _ if !self.scenario.gentle => Vec::new(),
             _ if collection != self.workload.collection => Vec::new(),
             ClientCall::Write(writes) => writes.iter().map(of_write).collect(),

@@ -11,7 +11,7 @@ use super::network::SimConnection;
 use super::{FIRST_OPERATOR_REQUEST, World, machine_at};
 use crate::history::Time;
 
-/// The longest that one thread takes to notice what another has given it.
+/// The longest that one thread takes to receive what another has sent it.
 pub(super) const HANDOVER: Duration = Duration::from_micros(200);
 const MAX_SPINS: u32 = 1000;
 
@@ -23,7 +23,8 @@ impl World {
         match control {
             ControlEvent::Input(input) => {
                 process.node.handle(input, moment);
-                // A busy thread takes several inputs in a turn, and the node then batches.
+                // Sometimes the poll is put off. That models a busy thread, which takes several
+                // inputs in one turn, so that the node batches them.
                 if self.rng.chance(0.3) {
                     let delay = self.rng.up_to(HANDOVER);
                     return self.set_control_alarm(server, delay);
@@ -123,7 +124,8 @@ impl World {
         }
     }
 
-    /// A job does all of its work at one instant. Its node hears of that a little later.
+    /// Runs a job, which does all of its work at one instant. Its node gets the result a little
+    /// later.
     pub(super) fn run_job(&mut self, server: usize, number: u64) {
         let done = self.process(server).jobs.remove(&number).expect("a job runs once").run();
         self.give(server, Input::Done(done));

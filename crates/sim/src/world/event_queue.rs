@@ -12,19 +12,20 @@ use trellis_types::ServerId;
 use crate::history::Time;
 
 pub enum WorldEvent {
-    /// It is for one run of a server's process, unless it comes over the network.
-    Server { server: usize, run: Option<u32>, server_event: ServerEvent },
-    /// The replicas' graphs are looked at.
+    /// An event on a server. If `boot` is set, the event is dropped unless that boot of the process
+    /// is still running. A message from the network has no `boot`.
+    Server { server: usize, boot: Option<u32>, server_event: ServerEvent },
+    /// The replicas' graphs are checked for dangling edges.
     Inspection,
     /// Some client makes a request.
     Client,
     /// The owner of the second name creates, imports or drops a collection.
     Owner,
-    /// The requests about that name go on to their next steps.
+    /// The operations on the second name take their next steps.
     NameSteps,
-    /// Clients check up on a change to that name, which has just been acknowledged.
+    /// Clients check a change to the second name that has just been acknowledged.
     NameChanged,
-    /// A client checks up on a write that has just been acknowledged.
+    /// A client checks a write that has just been acknowledged.
     FollowUp { operation: usize },
 }
 

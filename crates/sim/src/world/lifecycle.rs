@@ -36,7 +36,7 @@ impl World {
             Ok(node) => machine.process = Some(Process::new(node)),
             Err(error) => return Rule::Recovers.broken(format!("{server} cannot start: {error}")),
         }
-        machine.runs += 1;
+        machine.boots += 1;
         self.set_control_alarm(server, Duration::ZERO);
         Ok(())
     }
@@ -64,7 +64,7 @@ impl World {
         config
     }
 
-    /// Asks a server to stop, which it does in its own time.
+    /// Asks a server to shut down gracefully, and does not wait for it.
     pub fn shut_down(&mut self, server: usize) {
         if self.machines[server].process.is_some() {
             self.give(server, Input::Shutdown);
@@ -92,7 +92,8 @@ impl World {
         self.machines[server].clock = Clock::boot(self.now(), &mut self.rng);
     }
 
-    /// Throws away the disk of a server that its cluster has removed, and starts a new one there.
+    /// Throws away the disk of a server that its cluster has removed, and starts a new server on
+    /// its machine.
     pub(super) fn replace(&mut self, server: usize) {
         self.end_process(server);
         self.reshaping.removals += 1;
@@ -106,7 +107,8 @@ impl World {
         self.break_connections(server, process.searcher.map(|searcher| searcher.server));
     }
 
-    /// Tells some of a server's peers that their connections to it have closed, true or not.
+    /// Tells a random subset of a server's peers that their connections to it have closed, whether
+    /// or not the server has stopped.
     pub fn break_connections(&mut self, server: usize, id: Option<ServerId>) {
         for peer in (0..self.machines.len()).filter(|&peer| peer != server) {
             let [Some(delay), _] = self.network.carry(server, peer, &mut self.rng) else {
@@ -124,7 +126,7 @@ impl World {
         }
     }
 
-    /// Stalls part of a process, or with `None` lets all of it go on.
+    /// Stalls all or part of a process, or with `None` resumes it.
     pub fn set_stall(&mut self, server: usize, stall: Option<Stall>) {
         let Some(process) = &mut self.machines[server].process else { return };
         process.stall = stall;
@@ -133,17 +135,19 @@ impl World {
                 self.history.operations[operation].stalled = true;
             }
         }
-        // Threads wake in any order: a search may well run before the news that it is stale.
+        // Threads wake in any order, so a search may run before the control thread has handled the
+        // messages that make its replicas stale.
         let mut backlog = std::mem::take(&mut process.backlog);
         let searches_first = self.rng.chance(0.5);
         backlog.sort_by_key(|server_event| {
             matches!(server_event, ServerEvent::Search(_)) != searches_first
         });
-        // A server that wakes to find itself removed is replaced, and takes its backlog with it.
-        let run = self.machines[server].runs;
+        // A server that wakes to find itself removed is replaced, and the rest of its backlog is
+        // then dropped.
+        let boot = self.machines[server].boots;
         for server_event in backlog {
-            if self.machines[server].runs == run {
-                self.happen(server, server_event);
+            if self.machines[server].boots == boot {
+                self.dispatch(server, server_event);
             }
         }
     }

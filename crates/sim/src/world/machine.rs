@@ -13,15 +13,16 @@ use super::event_queue::ServerEvent;
 use crate::history::Time;
 use crate::rng::SeededRng;
 
-/// Leases assume that no clock runs 10% faster than another.
+/// How far a clock's rate is from true. It stays within the leases' assumption that no clock runs
+/// 10% faster than another.
 const MAX_DRIFT: f64 = 0.04;
 
 pub struct Machine {
     pub disk: MemoryDisk,
     pub disk_delay: Duration,
     pub clock: Clock,
-    /// How many times its process has been started.
-    pub runs: u32,
+    /// How many times the machine's process has been started.
+    pub boots: u32,
     pub has_new_build: bool,
     pub process: Option<Process>,
 }
@@ -32,14 +33,15 @@ impl Machine {
             disk: MemoryDisk::new(),
             disk_delay,
             clock,
-            runs: 0,
+            boots: 0,
             has_new_build: false,
             process: None,
         }
     }
 }
 
-/// It starts anywhere after a boot, and never runs at quite the true rate.
+/// A machine's monotonic clock. It starts at a random value after a boot, and never runs at quite
+/// the true rate.
 pub struct Clock {
     origin: Moment,
     booted: Time,
@@ -62,13 +64,13 @@ impl Clock {
     }
 }
 
-/// How much of a process has stopped getting the processor.
+/// Which part of a process is stalled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stall {
     Everything,
-    /// Searches go on, against replicas that hear nothing.
+    /// Only the control thread. Searches go on, against replicas that receive no updates.
     ControlThread,
-    /// Heartbeats go on, from a server whose jobs never end.
+    /// Only the disk. Heartbeats go on, from a server whose jobs never end.
     Disk,
 }
 
@@ -86,7 +88,7 @@ impl Stall {
 pub struct Process {
     pub node: Node,
     pub api_view: Option<Arc<ApiView>>,
-    /// It has learnt that it is no longer in its cluster.
+    /// Whether the server has learnt that it was removed from its cluster.
     pub is_removed: bool,
     pub view: Arc<View>,
     /// The search thread starts once the server knows its id.
@@ -96,9 +98,9 @@ pub struct Process {
     /// How many times in a row the node has asked to be polled again at once.
     pub spins: u32,
     pub stall: Option<Stall>,
-    /// What has happened to the stalled part.
+    /// The events for the stalled part, which are delivered when it resumes.
     pub backlog: Vec<ServerEvent>,
-    /// The clients' operations that it has yet to answer.
+    /// The clients' operations that the process has yet to answer.
     pub operations: BTreeSet<usize>,
 }
 
@@ -108,7 +110,7 @@ pub struct SimSearcher {
     pub alarm: Time,
     pub is_resume_scheduled: bool,
     pub searches: BTreeMap<SearchTicket, usize>,
-    pub wirings: BTreeMap<SearchTicket, LinkingTicket>,
+    pub linkings: BTreeMap<SearchTicket, LinkingTicket>,
 }
 
 impl Process {

@@ -41,8 +41,8 @@ use crate::workload::Workload;
 
 /// Requests with ids from here on are the operator's. Lower ids are positions in the history.
 const FIRST_OPERATOR_REQUEST: u64 = 1 << 32;
-/// How often a condition that is waited for is looked at.
-const GLANCE: Duration = Duration::from_millis(20);
+/// How often [`World::wait_for`] checks its condition.
+const POLL_EVERY: Duration = Duration::from_millis(20);
 const INSPECT_EVERY: Duration = Duration::from_millis(70);
 
 pub struct World {
@@ -114,9 +114,9 @@ impl World {
         while let Some(event) = self.event_queue.next(limit) {
             self.events += 1;
             match event {
-                WorldEvent::Server { server, run, server_event } => {
-                    if run.is_none_or(|run| run == self.machines[server].runs) {
-                        self.happen(server, server_event);
+                WorldEvent::Server { server, boot, server_event } => {
+                    if boot.is_none_or(|boot| boot == self.machines[server].boots) {
+                        self.dispatch(server, server_event);
                     }
                 }
                 WorldEvent::Inspection => self.inspect(),
@@ -129,7 +129,7 @@ impl World {
         }
     }
 
-    /// Runs until `ready` gives something. It is a breach if that takes longer than `patience`.
+    /// Runs until `ready` returns `Some`. It is a breach if that takes longer than `patience`.
     pub fn wait_for<T>(
         &mut self,
         what: &str,
@@ -141,7 +141,7 @@ impl World {
             if let Some(result) = ready(self) {
                 return Ok(result);
             }
-            self.run_for(GLANCE);
+            self.run_for(POLL_EVERY);
         }
         Rule::Recovers.broken(format!("at {limit:?}, still waiting for {what}"))
     }
@@ -153,10 +153,13 @@ impl World {
         self.wait_for(&what, Duration::from_secs(120), |world| world.operator_replies.remove(&id))
     }
 
-    /// Makes a request as an operator who does not wait.
+    /// Makes a request as an operator, and does not wait for the reply.
     pub fn tell(&mut self, server: usize, request: Request) -> RequestId {
         let id = RequestId(FIRST_OPERATOR_REQUEST + self.take_number());
-        self.happen(server, ServerEvent::Control(ControlEvent::Input(Input::Request(id, request))));
+        self.dispatch(
+            server,
+            ServerEvent::Control(ControlEvent::Input(Input::Request(id, request))),
+        );
         id
     }
 
@@ -191,7 +194,7 @@ impl World {
         self.machines[server].process.as_ref()?.api_view.as_deref()
     }
 
-    fn happen(&mut self, server: usize, server_event: ServerEvent) {
+    fn dispatch(&mut self, server: usize, server_event: ServerEvent) {
         let now = self.now();
         let Some(process) = &mut self.machines[server].process else { return };
         if process.stall.is_some_and(|stall| stall.holds(&server_event)) {
@@ -211,10 +214,11 @@ impl World {
         self.machines[server].process.as_mut().expect("the server is running")
     }
 
-    /// Has something happen later within a server's present process.
+    /// Schedules an event for a server's current process. The event is dropped if the process
+    /// restarts first.
     fn schedule(&mut self, server: usize, delay: Duration, server_event: ServerEvent) {
-        let run = Some(self.machines[server].runs);
-        self.event_queue.add(delay, WorldEvent::Server { server, run, server_event });
+        let boot = Some(self.machines[server].boots);
+        self.event_queue.add(delay, WorldEvent::Server { server, boot, server_event });
     }
 
     fn transmit(&mut self, from: usize, to: usize, connection: SimConnection, bytes: Bytes) {
@@ -236,7 +240,7 @@ impl World {
                 SimConnection::Batons => ServerEvent::Search(SearchEvent::Message(bytes.clone())),
             };
             self.event_queue
-                .add(stall + delay, WorldEvent::Server { server: to, run: None, server_event });
+                .add(stall + delay, WorldEvent::Server { server: to, boot: None, server_event });
         }
     }
 

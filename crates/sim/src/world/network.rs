@@ -1,4 +1,4 @@
-//! Decides the fate of each message.
+//! The simulated network, which decides whether and when each message arrives.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -32,11 +32,11 @@ impl SimConnection {
 
 /// What packet loss does to one message.
 pub enum Retransmission {
-    /// It arrives, this much later than it otherwise would.
+    /// The message arrives, this much later than it otherwise would.
     Delays(Duration),
-    /// It is lost, and its sender closes the connection after this long.
+    /// The message is lost, and its sender closes the connection after this long.
     TimesOut(Duration),
-    /// It is lost, because it is queued behind a message that times out.
+    /// The message is lost, because it is queued behind one that times out.
     Discards,
 }
 
@@ -44,17 +44,19 @@ pub enum Retransmission {
 #[derive(Default)]
 struct SimStream {
     last_sent: Time,
-    /// Until then a packet is waiting to be retransmitted, and so is all that follows it.
+    /// Until this time a lost packet is waiting to be retransmitted, and holds up all that follows
+    /// it.
     stalled_until: Time,
-    /// That wait ends with the connection being closed.
+    /// Whether the stall ends with the connection being closed.
     times_out: bool,
 }
 
 pub struct SimNetwork {
     delay: Duration,
-    /// Nothing gets from the first of a pair to the second.
+    /// The broken links. No message gets from the first machine of a pair to the second.
     pub cuts: BTreeSet<(usize, usize)>,
-    /// The share of messages that are lost, and likewise those repeated and those very late.
+    /// The probability that a message is lost. It is also the probability that one is repeated, and
+    /// that one is very late.
     pub noise: f64,
     /// Search threads' messages take up to this much longer.
     pub baton_delay: Duration,
@@ -69,7 +71,7 @@ impl SimNetwork {
         Self { delay, cuts, noise, baton_delay, packet_loss, streams }
     }
 
-    /// The delay of each copy that arrives.
+    /// The delay of each copy of a message that arrives. There may be none, one or two.
     pub fn carry(&self, from: usize, to: usize, rng: &mut SeededRng) -> [Option<Duration>; 2] {
         if self.cuts.contains(&(from, to)) {
             return [None; 2];
@@ -105,7 +107,8 @@ impl SimNetwork {
         }
         let (mut wait, limit) = (RETRANSMISSION_TIMEOUT, connection.user_timeout());
         if rng.chance(FAST_RETRANSMITS) {
-            // The gap before this packet stands in for the gap after it, which is not known yet.
+            // A fast retransmit waits for the next packet. The time until then is not known yet, so
+            // the time since the previous packet stands in for it.
             wait = wait.min(gap);
         } else {
             while wait < limit && (rng.chance(loss) || rng.chance(loss)) {

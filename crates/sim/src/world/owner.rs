@@ -1,8 +1,9 @@
-//! The owner of the collections. It makes one that lasts for the whole run. In some runs it also
-//! creates, imports and drops others under a second name, again and again, amid the faults.
+//! The *owner*: the simulated user who manages collections. It makes one collection that lasts for
+//! the whole run. In some runs it also creates, imports and drops others under a second name, again
+//! and again, amid the faults.
 //!
-//! Clients use the second name too. Like the real API, they go by their server's own copy of the
-//! metadata if that has the name, however stale it is, and otherwise look the name up.
+//! Clients use the second name too. Like the real API, they resolve it from their server's own copy
+//! of the metadata if that has the name, however stale the copy is, and otherwise look the name up.
 
 use std::time::Duration;
 
@@ -20,12 +21,13 @@ use crate::workload::Workload;
 const LASTING_NAME: &str = "c";
 pub const SECOND_NAME: &str = "recycled";
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(4);
-/// Longer than a server takes over any request, so only a crash or a stall outlasts it.
+/// When the owner gives up on an operation. It is longer than a server takes over any request, so
+/// only a crash or a stall outlasts it.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(13);
 /// How soon an import that cannot go on tries again.
 const PAUSE: Duration = Duration::from_millis(30);
 
-/// Counts what became of the second name, to show that runs really exercise it.
+/// Counts of the changes under the second name, to show that runs really exercise them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct LifeCycles {
     pub creates: u64,
@@ -37,7 +39,7 @@ pub struct LifeCycles {
 }
 
 pub struct Owner {
-    /// Whether it begins new changes.
+    /// Whether the owner begins new changes.
     pub is_active: bool,
     pub counts: LifeCycles,
     /// What clients ask for under the second name.
@@ -47,11 +49,11 @@ pub struct Owner {
 
 /// An operation on the second name that has yet to end.
 struct OwnerTask {
-    /// Its position in the history.
+    /// The operation's position in the history.
     operation: usize,
-    /// `None` while an import pauses.
+    /// The request whose reply the task is waiting for, or `None` while an import pauses.
     awaited: Option<RequestId>,
-    /// When it gives up on the reply, or ends the pause.
+    /// When the task gives up on the reply, or ends its pause.
     wake_at: Time,
     import: Option<Import>,
 }
@@ -61,7 +63,8 @@ impl Owner {
         Self { is_active: false, counts: LifeCycles::default(), workload, tasks: Vec::new() }
     }
 
-    /// Whether no change is under way. Lookups go on for as long as clients do.
+    /// Whether no change is under way. Lookups do not count, because they go on for as long as
+    /// clients do.
     pub fn has_finished(&self, operations: &[NameOperation]) -> bool {
         self.tasks.iter().all(|task| operations[task.operation].call == NameCall::Lookup)
     }
@@ -78,7 +81,8 @@ impl World {
             return Rule::Available.broken(format!("the first collection ended in {reply:?}"));
         };
         self.workload.collection = collection;
-        // The servers that have the layout already may never publish their API view again.
+        // The layout is read here, because servers that already have it may never publish their API
+        // view again.
         let layout_at = |server| self.api_view(server)?.layouts.get(&collection).cloned();
         self.layout = (0..self.machines.len()).find_map(layout_at);
         Ok(())
@@ -128,7 +132,8 @@ impl World {
         }
     }
 
-    /// The moment after a change is acknowledged is when a stale server is most likely to show.
+    /// Sends requests to every server right after a change to the name is acknowledged, which is
+    /// when a stale server is most likely to show.
     pub(super) fn follow_up_change(&mut self) {
         for server in 0..self.machines.len() {
             self.begin(server, NameCall::Lookup);
@@ -159,7 +164,8 @@ impl World {
         };
         if self.owner.is_active {
             let server = self.rng.below(self.machines.len());
-            // Mostly what can succeed, as far as that server knows.
+            // Usually picks a change that can succeed, according to that server's copy of the
+            // metadata.
             let call = match self.believed_by(server).is_some() != self.rng.chance(0.2) {
                 true => NameCall::Drop(None),
                 false => self.rng.pick(&[NameCall::Create, NameCall::Import]),
@@ -247,7 +253,8 @@ impl World {
             }),
             Reply::Changed { collection, .. } => collection.map(NameResponse::Done),
             Reply::Failed(Error::TimedOut(_)) => None,
-            // For an import, it means only that the import has been aborted.
+            // For an import this error is not a read of the name. It means only that the import has
+            // been aborted.
             Reply::Failed(Error::NoSuchCollection)
                 if self.history.name_operations[operation].call != NameCall::Import =>
             {

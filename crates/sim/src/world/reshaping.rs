@@ -1,4 +1,5 @@
-//! Counts how the cluster and its collection changed shape, to show that runs really do so.
+//! Counts how the cluster and its collection changed shape, to show that runs really exercise those
+//! changes.
 
 use trellis_replica::WriteLayout;
 use trellis_types::CellId;
@@ -7,9 +8,10 @@ use trellis_types::CellId;
 pub struct Reshaping {
     /// Servers that joined while clients were at work.
     pub joins: u64,
-    /// Servers that were drained to the end.
+    /// Servers that were drained and then removed.
     pub removals: u64,
-    /// Cells that were cut from others, and cells that were given up to their neighbours.
+    /// `splits` counts new cells that were split off others, and `merges` counts retired cells
+    /// whose vectors went to existing neighbours.
     pub splits: u64,
     pub merges: u64,
     /// Vectors that were moved to new cells.
@@ -17,7 +19,7 @@ pub struct Reshaping {
 }
 
 impl Reshaping {
-    /// Takes a layout that is leaving one generation for the next.
+    /// Counts the splits and merges in a layout that is between two generations.
     pub(super) fn count_cells(&mut self, layout: &WriteLayout) {
         let Some(former) = &layout.former else { return };
         let (old, new) = (&former.router, &layout.router);

@@ -22,14 +22,14 @@ impl World {
             if let Some(edges) = self.scenario.slice_edges {
                 engine = engine.with_slice(edges);
             }
-            let (searches, wirings) = (BTreeMap::new(), BTreeMap::new());
+            let (searches, linkings) = (BTreeMap::new(), BTreeMap::new());
             self.process(machine).searcher = Some(SimSearcher {
                 server,
                 engine,
                 alarm: Time::MAX,
                 is_resume_scheduled: false,
                 searches,
-                wirings,
+                linkings,
             });
         }
     }
@@ -50,7 +50,7 @@ impl World {
                 searcher.searches.insert(engine.search(view, request, moment), operation);
             }
             SearchEvent::Link(ticket, request) => {
-                searcher.wirings.insert(engine.link(view, request, moment), ticket);
+                searcher.linkings.insert(engine.link(view, request, moment), ticket);
             }
             SearchEvent::Message(bytes) => {
                 let message = format::decode(&bytes).expect("a peer's message");
@@ -82,8 +82,9 @@ impl World {
         let searcher = self.searcher(server);
         if searcher.engine.has_suspended_walk() && !searcher.is_resume_scheduled {
             searcher.is_resume_scheduled = true;
-            // Slices this small take microseconds. Some gaps are far longer, so that writes are
-            // applied in them, but not so many that the thread could not keep up with its load.
+            // Slices this small take microseconds. Some gaps between them are far longer, so that
+            // writes are applied in the middle of a walk. Long gaps are rare enough that the thread
+            // keeps up with its load.
             let gap_us = if self.rng.chance(0.125) { 1000 } else { 10 };
             let delay = self.rng.delay(Duration::from_micros(gap_us));
             self.schedule(server, delay, ServerEvent::Search(SearchEvent::Resume));
@@ -96,8 +97,8 @@ impl World {
         }
     }
 
-    /// `Some` if every server's view lists each partition's longest vector, where that is clearly long,
-    /// and lists no vertex that is gone.
+    /// `Some` if every server's view lists each partition's longest vector, whenever that is far
+    /// longer than the mean, and lists no vertex that has been deleted.
     pub fn long_vectors_are_known(&self) -> Option<()> {
         let views =
             self.machines.iter().filter_map(|machine| Some(&machine.process.as_ref()?.view));
@@ -150,7 +151,7 @@ impl World {
                 self.respond(operation, result.map_or_else(failed, Response::Hits));
             }
             Output::Neighbours { ticket, neighbours } => {
-                let ticket = self.searcher(server).wirings.remove(&ticket).expect("one answer");
+                let ticket = self.searcher(server).linkings.remove(&ticket).expect("one answer");
                 self.give(server, Input::Linked(ticket, neighbours));
             }
         }

@@ -1,5 +1,5 @@
-//! Shows the check of zones what a server knows, after every turn of its control thread. Those are
-//! the only events in which a group's voters can change.
+//! Passes a server's voter sets to the check of zones, after every turn of its control thread.
+//! Those turns are the only events in which a group's voters can change.
 
 use trellis_cluster::METADATA_GROUP;
 use trellis_cluster::planner::ClusterHealth;
@@ -23,7 +23,8 @@ impl World {
             self.spread.given_up.extend(api_view.metadata.servers.keys().copied().filter(is_dead));
         }
         self.spread_kept = groups.voter_sets().try_for_each(|(partition, applied, voters)| {
-            // The replica on a server that is down, or is yet to be admitted, cannot be looked at.
+            // A replica on a server that is down, or is yet to be admitted, cannot be inspected,
+            // and counts as absent.
             let holder = |Machine { process, .. }: &Machine| {
                 let process = process.as_ref()?;
                 let (groups, _) =

@@ -1,7 +1,7 @@
 //! Exact nearest neighbours by brute force. It shares no code with the index that it judges.
 //!
-//! The [`sieve`] rules out nearly every row, by a bound that is never more than its distance. The
-//! rows that it cannot rule out are measured directly.
+//! The [`sieve`] rules out nearly every row, by a lower bound on its distance. The rows that remain
+//! are measured directly.
 
 mod sieve;
 

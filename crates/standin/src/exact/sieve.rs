@@ -1,8 +1,10 @@
-//! Rules out pairs of a query and a row, a tile of them at a time, mostly from their first components.
+//! Rules out pairs of a query and a row that are too far apart, usually from their first components
+//! alone. It works on a *tile* at a time: a few queries against a few rows.
 //!
-//! Under every metric, a distance is half the squared distance between rescaled vectors, plus a term
-//! for each. A sum over some of the components is a lower bound. So a tile is summed in stages,
-//! and given up as soon as every pair in it is farther apart than its query's limit.
+//! Under every metric, a distance is half the squared distance between rescaled vectors, plus one
+//! term for each vector. A sum over only some of the components is a lower bound. So a tile is
+//! summed in stages, and abandoned as soon as every pair in it is farther apart than its query's
+//! limit.
 
 use std::array::from_fn;
 use std::f32::consts::SQRT_2;
@@ -28,7 +30,8 @@ pub struct Tiles<const N: usize> {
 #[repr(C, align(64))]
 struct SieveStage<const N: usize> {
     components: [[f32; N]; STAGE_COMPONENTS],
-    /// Each vector's term, plus half the squares of its components up to the end of this stage.
+    /// For each vector, its own term in the distance, plus half the squares of its components up to
+    /// the end of this stage.
     bases: [f32; N],
 }
 
@@ -127,7 +130,7 @@ fn sift_with(
     }
 }
 
-/// The bounds of a tile's pairs, unless all are over their limits.
+/// The lower bounds on the distances of a tile's pairs, or `None` if all are over their limits.
 #[inline(always)]
 fn bounds(
     queries: &[SieveStage<QUERIES>],
@@ -137,7 +140,8 @@ fn bounds(
 ) -> Option<[[f32; ROWS]; QUERIES]> {
     let mut products = [[0.0; ROWS]; QUERIES];
     for (queries, rows) in queries.iter().zip(rows) {
-        // Left to unroll this loop, or to see one over the queries, the optimiser gives up on SIMD.
+        // The optimiser does not vectorise this loop if it can unroll it, or if there is an inner
+        // loop over the queries. Hence the `black_box` and the four named sums.
         let [mut a, mut b, mut c, mut d] = products;
         for (own, others) in queries.components.iter().zip(black_box(&rows.components[..])) {
             for (row, &other) in others.iter().enumerate() {

@@ -16,8 +16,9 @@ use crate::server_gains::load_score;
 
 /// How many overdue requests in a row eject a server.
 const MISSES_TO_EJECT: u32 = 3;
-/// The first ejection is short, because every busy host stalls now and then, and the other servers
-/// have to take its share. Each relapse doubles it, because a slow server is still heard from.
+/// The length of a first ejection. It is short because every busy host stalls now and then, and the
+/// other servers have to take an ejected server's share. Each relapse doubles it, because a server
+/// that stays slow keeps sending messages, and so would be readmitted again and again.
 const MIN_EJECTION: Duration = Duration::from_millis(25);
 const MAX_EJECTION: Duration = MIN_EJECTION.saturating_mul(64);
 /// An ejection is a relapse if it comes this soon after a readmission.
@@ -30,7 +31,7 @@ pub struct FailureDetector {
     servers: BTreeMap<ServerId, ServerRecord>,
     /// How much longer an ejection lasts if nothing is heard from the server.
     silence_extends_by: Duration,
-    /// No ejection lasts beyond this, so that in calm times no record need be looked at.
+    /// No ejection lasts beyond this time. After it, checks for ejection can skip the records.
     calm_at: Moment,
     /// When any server was last heard from.
     heard: Moment,
@@ -39,7 +40,7 @@ pub struct FailureDetector {
 #[derive(Default)]
 struct ServerRecord {
     heard: Moment,
-    /// The searches that the server had in hand when it was last heard from.
+    /// How many searches the server had waiting when it was last heard from.
     backlog: u32,
     misses: u32,
     late_until: Moment,
@@ -61,14 +62,16 @@ pub enum Diagnosis {
 }
 
 impl FailureDetector {
-    /// A caller that probes ejected servers passes `Duration::MAX`. Any other has to try a silent
-    /// server with real requests in the end, and says after how long.
+    /// `silence_extends_by` is how much longer an ejection lasts if nothing is heard from the
+    /// server. A caller that probes ejected servers passes `Duration::MAX`. A caller that does not
+    /// must pass a finite time, after which it retries the server with real requests.
     pub fn new(silence_extends_by: Duration) -> Self {
         let (servers, calm_at, heard) = Default::default();
         Self { servers, silence_extends_by, calm_at, heard }
     }
 
-    /// Notes a message from a server. Every baton and every batch of answers carries a backlog.
+    /// Records a message from a server, with the backlog that it reports. Every baton and every
+    /// batch of answers carries one.
     pub fn hear(&mut self, server: ServerId, backlog: u32, now: Moment) {
         let record = self.servers.entry(server).or_default();
         (record.heard, record.backlog, self.heard) = (now, backlog, now);
@@ -146,8 +149,9 @@ impl FailureDetector {
 
     /// A server's `load` from 0 to 1, raised by the backlog that it last reported.
     ///
-    /// The load is a mean that arrives some tenths of a second late. Steering by that alone sends
-    /// everything to one replica, and then everything to another. See journal/hot-regions.md.
+    /// The load alone is not enough, because it is a mean that arrives some tenths of a second
+    /// late. Steering by it would send everything to one replica, and then everything to another.
+    /// See journal/hot-regions.md.
     pub fn load_score(&self, server: ServerId, load: f32, now: Moment) -> f32 {
         let record = self.servers.get(&server);
         let (backlog, heard) = record.map_or((0, now), |record| (record.backlog, record.heard));

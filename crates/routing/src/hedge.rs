@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use crate::Diagnosis;
 
-/// A hedge's timer that fires this late shows that the caller itself was kept from running. The
-/// answer may then be waiting unread in its socket.
+/// If a hedge's timer fires more than this late, the caller itself was kept from running. The
+/// server may then not be to blame: its answer may be waiting unread in the caller's socket.
 pub const OWN_PAUSE: Duration = Duration::from_millis(3);
 /// In the long run, one request in this many may be hedged.
 const REQUESTS_PER_HEDGE: u32 = 20;

@@ -9,12 +9,15 @@ use trellis_vector::{Scoring, Space};
 
 use crate::{ServerGains, add, preference};
 
-/// How many of its nearest cells a search knows at first, and how many of those say where it begins
-/// and how far apart cells are.
+/// How many of the query's nearest cells a search starts with.
 const NEAR_CELLS: usize = 32;
+/// How many of the nearest cells are used to choose a search's first server, and to measure how far
+/// apart cells are.
 pub const SPREAD_NEAR_CELLS: usize = 16;
-/// A cell is close if its centroid is no more than this much farther than home's.
+/// A cell is *close*, and is always scanned, if its centroid scores within this factor of the
+/// home's.
 const CLOSE: f32 = 1.02;
+/// While cells are changing, only this many of the new router's nearest cells can count as close.
 const CLOSE_NEW_CELLS: usize = 8;
 
 #[derive(Clone)]
@@ -34,7 +37,7 @@ pub struct RoutingLayout {
 #[derive(Clone)]
 pub struct FormerLayout {
     pub router: Arc<Router>,
-    /// How many of the partitions it had.
+    /// How many partitions that generation had. They are the first ones in the layout.
     pub partitions: usize,
 }
 
@@ -51,13 +54,14 @@ pub struct NearCell {
     pub cell: CellId,
     /// The score of its centroid.
     pub score: f32,
-    /// How many live vertices it has. This is known once a holder has taken it up.
+    /// How many live vertices the cell has. This is `None` until a holder has entered the cell.
     pub live: Option<u32>,
-    /// It is home, or so nearly that a little noise could have told the two apart.
+    /// Whether the cell is the home, or so nearly as close that a little noise could have made it
+    /// the home.
     pub is_close: bool,
 }
 
-/// What the router alone says about a point. Home, and its partition, come first in the lists.
+/// The router's ranking of cells for a point. The home, and its partition, come first in the lists.
 pub struct CellRanking {
     pub near_cells: Vec<NearCell>,
     /// A guess at each partition's share of the point's neighbours.
@@ -95,7 +99,8 @@ impl RoutingLayout {
         position.map_or(&[], |position| &self.partitions[position].servers)
     }
 
-    /// The router by which searches begin. A new one's cells are empty at first.
+    /// The router with which searches begin. While cells are changing that is the former router,
+    /// because the new router's cells are empty at first.
     pub fn starting_router(&self) -> &Arc<Router> {
         self.former.as_ref().map_or(&self.router, |former| &former.router)
     }
@@ -116,11 +121,12 @@ impl RoutingLayout {
         former.is_none_or(|former| partition <= self.partitions[former.partitions - 1].id)
     }
 
-    /// The nearest cells under the router that vectors are moving to, its home first. There are
+    /// The nearest cells under the router that vectors are moving to, the new home first. There are
     /// none unless `generation` is the one that the collection is changing to.
     ///
-    /// A vector that has just moved has no edges yet, and a new cell may have no others. So a few
-    /// new cells count as close, if they are as near as the former home, whose score is `home`.
+    /// A vector that has just moved has no edges yet, and a new cell may hold only such vectors. So
+    /// a few new cells count as close, and are scanned, if they are about as near as the former
+    /// home, whose score is `home`.
     pub fn next_near_cells(
         &self,
         generation: u32,
@@ -158,8 +164,9 @@ impl RoutingLayout {
     /// About `count` cells in which a point's results are likeliest, with their scores, best first.
     ///
     /// The dot product favours tight cells, whose centroids are long. But vectors are stored by
-    /// Euclidean distance, and the best may be in a diffuse cell with a short centroid. So there the
-    /// nearest cells by distance are taken too, and each scores as the cell of its rank by dot product.
+    /// Euclidean distance, and the best may be in a diffuse cell with a short centroid. So under
+    /// the dot product the nearest cells by Euclidean distance are added. The n-th of those is
+    /// given the score of the n-th cell by dot product.
     pub fn nearest_cells(
         &self,
         scoring: Scoring,
@@ -169,7 +176,9 @@ impl RoutingLayout {
         let router = self.starting_router();
         let mut cells = router.nearest(scoring, point, count);
         if scoring == Scoring::Dot {
-            // A query's length says nothing, but its results are at least as long as any centroid.
+            // A query's length does not affect its results, which are at least as long as the best
+            // centroids. So a short query is stretched to that length before distances are
+            // measured.
             let length = |point: &[f32]| (-scoring.score(point, point)).sqrt();
             let lengths =
                 cells.iter().take(SPREAD_NEAR_CELLS).map(|cell| length(router.centroid(cell.0)));

@@ -3,7 +3,7 @@
 //!
 //! A [`RoutingLayout`] says which partitions hold a query's nearest cells. [`ServerGains`] then
 //! chooses among their replicas, by how much each server holds and by its load score. The
-//! [`FailureDetector`] knows that load score and ejects servers that are late, and the [`Hedger`]
+//! [`FailureDetector`] works out that load score and ejects servers that are late, and the [`Hedger`]
 //! says when to ask a second one.
 
 mod detector;

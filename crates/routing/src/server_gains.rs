@@ -7,11 +7,14 @@ use trellis_types::{PartitionId, ServerId};
 
 use crate::RoutingLayout;
 
-/// A backlog of this many counts for as much as going from idle to fully loaded.
+/// In a load score, a backlog of this many searches counts as much as going from idle to fully
+/// loaded.
 const SEARCHES_PER_LOAD: f32 = 15.0;
-/// Beyond this a server is turning searches away, and one is as bad as another.
+/// Backlogs are capped at this. A server with more is shedding searches, so the exact number does
+/// not matter.
 const MAX_BACKLOG: u32 = 200;
-/// News counts for half at this age. A server that is avoided sends none, and must be tried again.
+/// A reported backlog counts for half at this age. Reports must fade, because a server that is
+/// avoided sends no new ones and would otherwise never be tried again.
 const HALF_STALE: Duration = Duration::from_millis(50);
 
 /// What there is to gain at each server: the sum over the partitions that it holds.
@@ -37,8 +40,8 @@ impl ServerGains {
         self.gains.iter().find(|&&(known, _)| known == server).map_or(0.0, |&(_, gain)| gain)
     }
 
-    /// The server with the largest share of the gain, once its preference is added. One that has no
-    /// preference is not usable.
+    /// Chooses the one of `servers` for which its share of the total gain plus its `preference` is
+    /// largest. A server whose preference is `None` is ruled out.
     pub fn best_of(
         &self,
         servers: &[ServerId],
@@ -46,25 +49,26 @@ impl ServerGains {
     ) -> Option<ServerId> {
         let merit =
             |&server| Some((server, self.gain_at(server) / self.total + preference(server)?));
-        // Often all replicas hold all that there is to gain. The total's last digits then draw lots.
+        // Ties are common, since often every replica holds all of the gain. To break them without a
+        // random generator, the list is rotated by an amount taken from the total's bits.
         let (front, back) = servers.split_at(self.total.to_bits() as usize % servers.len().max(1));
         let best = back.iter().chain(front).filter_map(merit).max_by(|a, b| a.1.total_cmp(&b.1));
         best.map(|(server, _)| server)
     }
 }
 
-/// What a server's load score counts for, as a share of the gain in sight.
+/// Turns a server's load score into a preference, whose unit is the share of the total gain.
 pub fn preference(load_score: f32) -> f32 {
     -0.3 * load_score
 }
 
-/// A server's load from 0 to 1, raised by a backlog that was heard of `age` ago.
+/// A server's load from 0 to 1, raised by a backlog that it reported `age` ago.
 pub(crate) fn load_score(load: f32, backlog: u32, age: Duration) -> f32 {
     let freshness = 1.0 / (1.0 + age.div_duration_f32(HALF_STALE));
     load.clamp(0.0, 1.0) + freshness * backlog.min(MAX_BACKLOG) as f32 / SEARCHES_PER_LOAD
 }
 
-/// Adds to an entry in a short list.
+/// Adds `gain` to the entry for `key` in a short list, and creates the entry if there is none.
 pub fn add<K: PartialEq>(gains: &mut Vec<(K, f32)>, key: K, gain: f32) {
     match gains.iter_mut().find(|(known, _)| *known == key) {
         Some((_, sum)) => *sum += gain,

@@ -17,28 +17,34 @@ use crate::result_set::ResultSet;
 use crate::stopping::depth_for;
 use crate::view::CollectionView;
 
-/// The ranking of cells knows nothing of a second home. This keeps it in mind, should no search
-/// begin.
+/// The gain that is given to the partition of a query's second home. While cells are changing a
+/// query has two homes, and the ranking of cells covers only the first. With this token gain, a
+/// search that cannot begin anywhere names both partitions in its partial reply.
 const SECOND_HOME_SHARE: f32 = 1e-3;
 /// The most near cells that a search asks for. A shadow search has this many from the start.
 const MOST_NEAR_CELLS: usize = 1024;
+/// The deadline of a linking search.
 const LINKING_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Baton {
     pub ticket: SearchTicket,
     pub coordinator: ThreadId,
-    /// The coordinator wants to hear of each hand-off.
+    /// Whether holders must report each hand-off to the coordinator.
     pub report_moves: bool,
-    /// An earlier baton was lost with its holder. Its search was admitted, and is not turned away.
+    /// Whether this baton replaces one that was lost with its holder. The search has been admitted
+    /// once, so it is not shed as a new search would be.
     pub replaces_lost: bool,
-    /// An earlier baton may yet come back, and this one has not had a turn.
+    /// Whether this baton is a hedge that has not had a turn yet. The earlier baton may still
+    /// finish.
     pub is_spare: bool,
-    /// It ended short of hits, and has [begun again](Self::begin_again).
+    /// Whether the search ended with too few hits, and has [begun again](Self::begin_again).
     pub is_second_try: bool,
-    /// A span and not a clock reading, so that skew between servers cannot stretch it.
+    /// The time until the deadline. It is a duration and not a clock reading, so that clock skew
+    /// between servers cannot stretch it.
     pub time_left: Duration,
-    /// The longest that the search can run, by any server's clock.
+    /// The longest that the search can run by any server's clock: its whole deadline, plus an
+    /// eighth.
     pub lifetime: Duration,
 
     pub collection: CollectionId,
@@ -48,19 +54,21 @@ pub(crate) struct Baton {
     /// How many results are wanted.
     pub k: usize,
     pub effort: Effort,
-    /// It checks the answer of another search, and nobody waits for it.
+    /// Whether this is a shadow search, which measures another search's recall and has no client.
     pub is_shadow: bool,
     /// The vertex that is being linked.
     pub ignore: Option<Address>,
 
-    /// The best live vertices so far, nearest first, all of them expanded. No visited set travels:
-    /// a vertex that fell off the beam would only fall off again.
+    /// The best live vertices so far, nearest first. Later holders do not expand them again. The
+    /// baton needs no visited set, because a vertex that has fallen off the beam would only fall
+    /// off again.
     pub beam: Vec<Scored>,
-    /// The most near duplicates of those that any one holder has found.
+    /// The largest number of near duplicates that any one holder has kept out of the beam.
     pub copies: usize,
-    /// The cells that may store the query itself and have yet to be looked in. The search is not
-    /// complete without them. A vector that moves is put in its new home before it leaves the old,
-    /// so they are taken in that order.
+    /// The home cells that have yet to be checked for the query's own vector. The search is not
+    /// complete without them. While cells are changing, the former home is checked before the new
+    /// one. A moving vector is put in its new home before it leaves the old, so that order cannot
+    /// miss it.
     pub homes: Vec<CellId>,
     /// The newest generation that `homes` allows for.
     pub generation: u32,
@@ -68,20 +76,23 @@ pub(crate) struct Baton {
     pub near_cells: Vec<NearCell>,
     /// Whether the router has no more near cells to give.
     pub has_all_near_cells: bool,
-    /// Under the dot product, the best of the collection's long vectors that no holder has had yet.
+    /// Under the dot product, the best-scoring of the collection's long vectors, in partitions that
+    /// no holder has had yet.
     pub long: Vec<Scored>,
-    /// The partitions whose long vectors no holder has had a list of. The search is not complete
-    /// without them, so it goes there.
+    /// The partitions whose list of long vectors no holder has had yet. The search is not complete
+    /// without those vectors, so the baton goes to these partitions.
     pub unlisted: Vec<PartitionId>,
     /// Edges into partitions that no holder has had yet.
     pub remote_candidates: Vec<RemoteCandidate>,
-    /// For each partition still worth a thought, the share of the results that it is expected to hold.
+    /// For each partition that may still matter, the share of the results that it is expected to
+    /// hold.
     pub gains: Vec<(PartitionId, f32)>,
     /// The partitions that have been searched.
     pub searched: Vec<PartitionId>,
     /// Servers that have lost a baton of this search, or given one up.
     pub ruled_out: Vec<ServerId>,
-    /// Servers that were sent the baton, each with a partition that it could do nothing about.
+    /// Servers whose turn made no progress, each with a partition for which the baton was sent
+    /// there.
     pub fruitless: Vec<(ServerId, PartitionId)>,
     /// Servers to use only when no other will do.
     pub avoid: Vec<ServerId>,
@@ -90,7 +101,7 @@ pub(crate) struct Baton {
     pub pending_hits: Vec<PendingHit>,
     /// Would-be results that were overwritten while the search ran, or just before.
     pub forwarded_hits: ForwardedHits,
-    /// Present while the walk is over, and the baton travels only for its pending hits and
+    /// Present once the walk is over, while the baton travels only to resolve its pending hits and
     /// forwarded hits.
     pub resolution: Option<Resolution>,
 
@@ -190,12 +201,13 @@ impl Baton {
         }
     }
 
-    /// A shadow search must not share the walk's blind spots, so it also scans all of the nearest
-    /// cells.
+    /// Adds all of the nearest cells to a shadow search, and marks them to be scanned. Scanning
+    /// does not depend on edges, so the shadow search finds what an ordinary walk would miss.
     fn near_cells_for_shadow(&mut self, layout: &RoutingLayout) {
         let (scoring, point) = (self.scoring(layout), self.point(layout));
-        // While cells change, either router's may hold vectors. The partitions of a generation that
-        // is not searched yet may not be running.
+        // While cells are changing, vectors may be in the cells of either router. The new router is
+        // used only once its generation is searched, because until then its partitions may not be
+        // running.
         let is_searched = layout.stage.searched_generation() == layout.stage.generation;
         let latest = is_searched.then_some(&layout.router);
         for router in [layout.starting_router()].into_iter().chain(latest) {
@@ -205,8 +217,8 @@ impl Baton {
         self.has_all_near_cells = true;
     }
 
-    /// Scores the long vectors that this server has lists of, and earlier holders had not.
-    pub fn take_up_lists(&mut self, collection: &CollectionView) {
+    /// Scores the long vectors of the unlisted partitions for which this server does have a list.
+    pub fn score_newly_listed(&mut self, collection: &CollectionView) {
         let listed = self.unlisted.extract_if(.., |id| !collection.unlisted.contains(id));
         let listed = Vec::from_iter(listed);
         if !listed.is_empty() {
@@ -232,13 +244,14 @@ impl Baton {
         }
     }
 
-    /// Starts again on the homes, with the newest generation that this server knows.
+    /// Works out the homes again, for the newest generation that this server has loaded.
     pub fn renew_homes(&mut self, layout: &RoutingLayout, point: &[f32]) {
         let first = layout.starting_router().nearest(self.scoring(layout), point, 1)[0];
         self.set_homes(layout, first, layout.stage.generation, point);
     }
 
-    /// `first` is the home under the starting router, with its score.
+    /// Sets the homes for `generation`, and moves them to the front of the near cells. `first` is
+    /// the home under the starting router, with its score.
     fn set_homes(
         &mut self,
         layout: &RoutingLayout,
@@ -251,7 +264,9 @@ impl Baton {
         let homes = [first].into_iter().chain(second.filter(|second| second.0 != first.0));
         self.homes = homes.clone().map(|(cell, _)| cell).collect();
         self.generation = generation;
-        // Linking has no need of fresh vertices, which will find this one when their turn comes.
+        // The new router's near cells are added so that vectors which have just moved, and are
+        // fresh, are found. A linking search can skip those: each will find this vertex when it is
+        // linked itself.
         for near_cell in next.into_iter().filter(|_| self.purpose == Purpose::Hits) {
             if self.near_cells.iter().all(|known| known.cell != near_cell.cell) {
                 self.near_cells.push(near_cell);
@@ -262,14 +277,15 @@ impl Baton {
         self.near_cells.splice(..0, homes.map(near_cell));
     }
 
-    /// Asks the router for more of the nearest cells, unless it has given all that it can.
+    /// Asks the router for more of the nearest cells. Returns false if it has no more to give.
     pub fn add_near_cells(&mut self, layout: &RoutingLayout, point: &[f32]) -> bool {
         if self.has_all_near_cells {
             return false;
         }
         let (scoring, wanted) = (self.scoring(layout), 3 * self.near_cells.len());
         let mut nearest = layout.nearest_cells(scoring, point, wanted);
-        // The router's usual search looks in a few groups of cells only.
+        // The router's usual search looks in only a few groups of cells. When that comes up short,
+        // or many cells are wanted, one last wide search gets them all.
         self.has_all_near_cells = nearest.len() < wanted || 2 * wanted > MOST_NEAR_CELLS;
         if self.has_all_near_cells {
             nearest = layout.starting_router().nearest_widely(scoring, point, MOST_NEAR_CELLS);
@@ -302,7 +318,7 @@ impl Baton {
         self.near_cells.iter().map(|near_cell| near_cell.score).fold(f32::INFINITY, f32::min)
     }
 
-    /// How many of the best vertices the stopping rule and the gain rule take for the results.
+    /// How many of the best vertices the stopping rule and the gain rule treat as the results.
     pub fn judged(&self) -> usize {
         match self.purpose {
             Purpose::Hits => self.k.max(FEWEST_JUDGED),
@@ -311,8 +327,9 @@ impl Baton {
         }
     }
 
-    /// Whether the walk found more vertices than there are hits to show. That happens when an id in
-    /// the middle of an overwrite counted twice, and the next best lies unread on an earlier holder.
+    /// Whether the search has too few hits although its walk found enough vertices. That happens
+    /// when an id that is being overwritten was counted twice, so that an earlier holder left the
+    /// next best vertex unread.
     pub fn is_short_of_hits(&self) -> bool {
         let expected = self.k.min(self.vertices_found());
         self.purpose == Purpose::Hits
@@ -324,16 +341,18 @@ impl Baton {
         self.beam.len().saturating_add(self.copies)
     }
 
-    /// How many of the best vertices may have to be read for `k` distinct ids, whatever their scores.
+    /// How many of the best vertices go on the shortlist whatever their scores. It is more than `k`
+    /// because an id can have two vertices, and the search needs `k` distinct ids.
     pub fn ranks_to_list(&self) -> usize {
         if self.is_second_try { 2 * self.k + 8 } else { self.k + 4 }
     }
 
-    /// Goes back to the start, keeping the hits, so that holders read further down their lists.
-    /// A search does so only once, and so this says whether it has.
+    /// Restarts the walk but keeps the hits, so that holders read further down their shortlists. A
+    /// search restarts only once: a second call returns false.
     pub fn begin_again(&mut self, layout: &RoutingLayout) -> bool {
         if std::mem::replace(&mut self.is_second_try, true) {
-            // If there are fewer vertices than that, all were read, and there are no more.
+            // With fewer vertices than the shortlist takes, every vertex has been read, and the
+            // short answer is complete. Otherwise it is partial.
             self.result_set.partial = self.vertices_found() >= self.ranks_to_list();
             return false;
         }
@@ -347,13 +366,14 @@ impl Baton {
         true
     }
 
-    pub fn shun(&mut self, server: ServerId) {
+    pub fn avoid_server(&mut self, server: ServerId) {
         if !self.avoid.contains(&server) {
             self.avoid.push(server);
         }
     }
 
-    /// Edges are chosen by Euclidean distance, whatever the collection's metric.
+    /// How the search scores points. Linking uses Euclidean distance whatever the collection's
+    /// metric, because edges are always chosen by that distance.
     pub fn scoring(&self, layout: &RoutingLayout) -> Scoring {
         match self.purpose {
             Purpose::Hits => layout.space.scoring(),
@@ -376,17 +396,18 @@ impl Baton {
         !self.searched.is_empty()
     }
 
-    /// What changes when a turn has done some good. It can change only so many times.
+    /// A summary that changes whenever a turn makes progress. It can change only finitely often.
     pub fn progress(&self) -> (usize, u32, usize, usize) {
         let untaken = self.near_cells.iter().filter(|near_cell| near_cell.live.is_none()).count();
         (self.searched.len(), self.generation, self.homes.len(), untaken + self.long.len())
     }
 
-    /// How much of its time the search has spent.
+    /// How much of its deadline the search has used.
     pub fn age(&self) -> Duration {
         (self.lifetime - self.lifetime / 9).saturating_sub(self.time_left)
     }
 
+    /// Whether this is a search that no holder has begun, and so one that may be shed.
     pub fn is_new_search(&self) -> bool {
         self.purpose == Purpose::Hits
             && !self.has_begun()

@@ -1,9 +1,9 @@
 //! The beam: the best vertices that a walk has scored, in order.
 //!
-//! The first `width` of them are expanded. The beam holds more than that, because the stopping rule
-//! judges by them, and all others wait in an unsorted pool, so that the beam can widen at any time.
-//! Tombstones are walked through but take up none of its width, so deletes cannot crowd live
-//! vertices out of a search.
+//! The first `width` of them are expanded. The beam keeps more than that in order, because the
+//! stopping rule looks further down. All other scored vertices wait in an unsorted pool, so that
+//! the beam can widen at any time. Tombstones are expanded too but take up none of the width, so
+//! deletes cannot crowd live vertices out of a search.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -39,7 +39,7 @@ pub(crate) enum Origin {
     Carried(u32),
 }
 
-/// What a vertex that scores well enough turns out to be.
+/// How the beam should treat a vertex that scores well enough to enter it.
 pub(crate) enum Entrant {
     Live,
     Tombstone,
@@ -51,15 +51,16 @@ pub(crate) enum Entrant {
 pub(crate) struct Discovery {
     /// The work that the walk had done by then, in steps.
     pub work: f32,
-    /// Edges had had their chance to lead to the vertex, and it took a scan to find it.
+    /// Whether a scan found the vertex after the walk had begun to follow edges, which had missed
+    /// it.
     pub is_late_scan: bool,
 }
 
-/// What the stopping rule wants to know of a vertex that has been in the beam.
+/// What the stopping rule needs to know about a vertex that has been in the beam.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct VertexHistory {
     pub discovery: Discovery,
-    /// How many more edges have led to the vertex since.
+    /// How many more edges have led to the vertex since it was found.
     pub sightings: u8,
 }
 
@@ -68,19 +69,21 @@ pub(crate) struct Beam {
     /// How many live vertices are kept in order. It is never less than the width.
     depth: usize,
     live: Vec<Candidate>,
-    /// Live vertices that have yet to be merged into the others, as [`sort_key`] packs them.
+    /// Live vertices that have yet to be merged into `live`, as [`sort_key`] packs them.
     arrivals: Vec<u64>,
     /// Every live vertex before this position has been expanded.
     cursor: usize,
-    /// Those that have yet to be expanded, as [`sort_key`] packs them. There is no limit to how many.
+    /// The tombstones that have yet to be expanded, as [`sort_key`] packs them. Their number is not
+    /// limited.
     tombstones: BinaryHeap<Reverse<u64>>,
-    /// Every vertex that has been scored. One that has left the pool has an infinite score here.
+    /// The pool: the score of each vertex in `pool_vertices`. A vertex that has moved into the beam
+    /// keeps its entry, with an infinite score.
     pool_scores: Vec<f32>,
     pool_vertices: Vec<WalkVertex>,
     /// How much of the pool [`Self::admit`] has looked through.
     considered: usize,
     histories: FxHashMap<WalkVertex, VertexHistory>,
-    /// What the vertices that are being admitted have in common.
+    /// How the vertices that are now being admitted were found.
     discovery: Discovery,
 }
 
@@ -166,7 +169,8 @@ impl Beam {
     ) {
         self.discovery = discovery;
         let new = self.considered..self.pool_scores.len();
-        // Of very many, the best go first, and the bound that they set spares most of the rest.
+        // If there are very many new vertices, admit the best of them first. Those tighten the
+        // bound, so that most of the rest need not be examined.
         if self.bound() == f32::INFINITY || new.len() > 16 * self.depth {
             let cut = likely_cut(&self.pool_scores[new.clone()], self.depth);
             self.admit_below(cut.min(self.bound()), new.clone(), &mut examine);
@@ -182,7 +186,7 @@ impl Beam {
         self.considered = self.pool_scores.len();
     }
 
-    /// Keeps as much of the pool as the widest beam could want.
+    /// Shrinks the pool to its best vertices, keeping as many as the widest beam could need.
     fn thin_pool(&mut self) {
         let cut = likely_cut(&self.pool_scores, 2 * MAX_BEAM);
         (self.pool_vertices, self.pool_scores) =
@@ -216,14 +220,15 @@ impl Beam {
         self.merge_arrivals();
     }
 
-    /// Merging costs far less for many vertices at once than for each in turn.
+    /// Merges `arrivals` into `live`, and returns the overflow to the pool. One merge of many
+    /// vertices costs far less than inserting each in turn.
     fn merge_arrivals(&mut self) {
         self.arrivals.sort_unstable();
         let arrival = |key| {
             let (vertex, score) = from_sort_key(key);
             Candidate { score, origin: Origin::Here(vertex), expanded: false }
         };
-        // A merge from the back, where the room is.
+        // Merge in place from the back, where the free space is.
         let mut older = self.live.len();
         self.live.resize(older + self.arrivals.len(), arrival(0));
         let live = &mut self.live[..];
@@ -279,7 +284,7 @@ impl Beam {
 
 /// A score that at least `count` of `scores` are below, ties apart, and not many more.
 ///
-/// The scores are dealt into groups, and only the lowest of each is looked at again.
+/// The scores are split into `2 * count` groups, and the selection runs on only the lowest of each.
 fn likely_cut(scores: &[f32], count: usize) -> f32 {
     let Some((first, rest)) = scores.split_at_checked(2 * count) else { return f32::INFINITY };
     let mut lowest = first.to_vec();
@@ -291,7 +296,8 @@ fn likely_cut(scores: &[f32], count: usize) -> f32 {
     *lowest.select_nth_unstable_by(count, f32::total_cmp).1
 }
 
-/// An integer that sorts as the score does, since integers sort several times as fast.
+/// Packs a score and a vertex into an integer that sorts as the score does. Integers sort several
+/// times as fast as floats.
 #[inline]
 fn sort_key(vertex: WalkVertex, score: f32) -> u64 {
     let bits = score.to_bits();

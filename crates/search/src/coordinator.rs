@@ -1,10 +1,11 @@
-//! The coordinator's books: for each search that this thread has taken, its deadline, the last
-//! copy of its baton, and where that baton went. A search leaves them once, so it is answered once.
+//! The coordinator's state: for each search that this thread has admitted, its deadline, the last
+//! copy of its baton, and where that baton went. A search is removed only once, so it is answered
+//! only once.
 //!
 //! A baton that is lost is replaced. One that is overdue is hedged with a second, if the [`Hedger`]
-//! allows. Holders report their hand-offs only while the coordinator is *tracking* them, which it
-//! does when a baton is overdue. Until then it cannot tell where a baton stopped, and blames
-//! nobody.
+//! allows. Holders report their hand-offs only while the coordinator is *tracking*, which it does
+//! for a while after any baton was overdue. Without those reports it cannot tell at which server a
+//! baton stopped, so it counts the delay against none.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -19,17 +20,18 @@ use crate::request::SearchError;
 use crate::result_set::ResultSet;
 use crate::view::View;
 
-/// A baton is never overdue sooner than this, however quick the others have been.
+/// The shortest wait after which a baton is overdue, however quick other searches have been.
 pub(crate) const MIN_HEDGE_DELAY: Duration = OWN_PAUSE.saturating_mul(2);
-/// However slow searches have become, a lost baton is noticed this soon.
+/// The longest wait after which a client's baton is overdue, however slow searches have become.
 const MAX_HEDGE_DELAY: Duration = Duration::from_millis(400);
-/// Nobody waits for linking or for a shadow search, so their batons are hedged only this late.
+/// When the baton of a linking search or a shadow search is overdue. No client waits for those.
 const BACKGROUND_HEDGE_DELAY: Duration = Duration::from_millis(250);
 const HEDGE_BURST: u32 = 24;
-/// How long after an overdue baton the coordinator wants to hear of every hand-off.
+/// How long the coordinator tracks hand-offs after a baton was overdue or a connection broke.
 const TRACKING_FOR: Duration = Duration::from_secs(1);
-/// A coordinator sends no probes, so it tries a silent server again after this long. It is then
-/// still tracking, and one overdue baton ejects the server again.
+/// How much longer an ejected server is avoided if nothing is heard from it. A coordinator sends no
+/// probes, so it has to retry the server with real batons. It is still tracking by then, so a
+/// single overdue baton ejects the server again.
 const RETRY_SILENT_AFTER: Duration = Duration::from_millis(250);
 
 pub(crate) struct Coordinator {
@@ -39,7 +41,8 @@ pub(crate) struct Coordinator {
     pub detector: FailureDetector,
     hedger: Hedger,
     tracking_until: Moment,
-    /// A running mean of how long searches take, and their mean deviation from it, as TCP keeps.
+    /// A running mean of how long searches take, and their mean deviation from it, as in TCP's
+    /// estimate of the round-trip time.
     mean_s: f32,
     deviation_s: f32,
 }
@@ -61,9 +64,10 @@ struct CoordinatedSearch {
 
 /// What to do about a search whose baton has not come back.
 pub(crate) enum Overdue {
-    /// Send this one after it. Whichever finishes first is the answer.
+    /// Send this baton as a hedge or a replacement. Whichever baton finishes first gives the
+    /// answer.
     Restart(Baton),
-    /// Time is up, and this is as far as the search is known to have got.
+    /// The deadline has passed. This baton is the last known state of the search.
     Expired(Baton),
 }
 
@@ -79,8 +83,9 @@ impl Coordinator {
         self.searches.len()
     }
 
-    /// Whether one wait is long enough to make a search overdue, with the others that it will meet.
-    /// This leaves out the deviation, which a stall raises within a few searches.
+    /// Whether a wait in one queue is so long that a search, which waits in several, would be
+    /// overdue. The deviation is left out of the threshold, because a stall raises it within a few
+    /// searches.
     pub fn is_long(&self, wait: Duration) -> bool {
         wait > MIN_HEDGE_DELAY / 2 && wait.as_secs_f32() > 1.5 * self.mean_s
     }
@@ -104,7 +109,8 @@ impl Coordinator {
         self.searches.insert(baton.ticket, search);
     }
 
-    /// Notes that one of this coordinator's own batons is leaving it.
+    /// Records that a baton of one of this thread's own searches is leaving for `to`. If the baton
+    /// has searched more partitions than the saved copy, it replaces that copy.
     pub fn record_departure(&mut self, baton: &Baton, to: ServerId) {
         if let Some(search) = self.searches.get_mut(&baton.ticket) {
             search.holder = to;
@@ -121,7 +127,8 @@ impl Coordinator {
         }
     }
 
-    /// Closes a search with this outcome, unless it is closed already or can still do better.
+    /// Ends a search, and returns its saved baton. Returns `None` if the search has ended already,
+    /// or if this outcome is an error and another of its batons may still succeed.
     pub fn finish(
         &mut self,
         ticket: SearchTicket,
@@ -129,7 +136,7 @@ impl Coordinator {
         now: Moment,
     ) -> Option<Baton> {
         let search = self.searches.get_mut(&ticket)?;
-        // One baton that was turned away says nothing about another.
+        // A server that rejected one baton does not decide the search: another baton may succeed.
         search.batons_out = search.batons_out.saturating_sub(1);
         if outcome.is_err() && search.batons_out > 0 {
             return None;
@@ -174,8 +181,9 @@ impl Coordinator {
         self.alarms.first().map_or(Moment::NEVER, |&(alarm, _)| alarm)
     }
 
-    /// A thread that `is_behind` has a likelier reason for a late baton than a frozen holder: that
-    /// everybody is behind.
+    /// Returns the next search that has expired or should be restarted. `is_behind` says that this
+    /// thread is itself behind. A late baton is then put down to general congestion, and not to its
+    /// holder.
     pub fn poll_overdue(&mut self, view: &View, is_behind: bool, now: Moment) -> Option<Overdue> {
         while now >= self.next_alarm() {
             let (_, ticket) = self.alarms.pop_first()?;
@@ -184,7 +192,8 @@ impl Coordinator {
                 return Some(Overdue::Expired(search.baton));
             }
             let restart = self.restart_if_worthwhile(&mut search, view, is_behind, now);
-            // From the third baton on the wait doubles, so that a long search does not make many.
+            // From the third baton on the wait doubles, so that a long search is not hedged many
+            // times.
             let backoff = 1 << search.restarts.saturating_sub(1).min(4);
             search.alarm = search.deadline.min(now + self.hedge_delay(&search.baton) * backoff);
             self.alarms.insert((search.alarm, ticket));
@@ -203,7 +212,8 @@ impl Coordinator {
         is_behind: bool,
         now: Moment,
     ) -> Option<Baton> {
-        // A quiet baton may have been on any server that has gone down since it left.
+        // A baton that reports no hand-offs may have been on any server that has gone down since it
+        // left.
         let is_lost = search.baton.ruled_out.contains(&search.holder)
             || !view.loads.contains_key(&search.holder)
             || !search.baton.report_moves && view.loads.len() < search.servers_up;
@@ -227,9 +237,10 @@ impl Coordinator {
         search.baton.is_spare = !is_lost;
         search.batons_out += u32::from(!is_lost);
         search.servers_up = view.loads.len();
-        search.baton.shun(search.holder);
+        search.baton.avoid_server(search.holder);
         search.baton.report_moves = true;
-        // A resolution would give up at once, if its reserve were now all the time that is left.
+        // Restart any resolution. Its reserve of time was set earlier, and if no more than that is
+        // left now it would give up at once.
         search.baton.resolution = None;
         search.baton.time_left = search.deadline - now;
         search.holder = self.me;
@@ -244,7 +255,7 @@ impl Coordinator {
             return BACKGROUND_HEDGE_DELAY;
         }
         let usual = Duration::from_secs_f32(1.5 * self.mean_s + 5.0 * self.deviation_s);
-        // A wide search takes longer than the usual ones, and is not overdue for it.
+        // A search with a wide beam takes longer than most, so it is given more time.
         (usual.max(MIN_HEDGE_DELAY) * (1 + baton.effort.width as u32 / 64)).min(MAX_HEDGE_DELAY)
     }
 }

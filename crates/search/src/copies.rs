@@ -10,20 +10,23 @@ use trellis_vector::{code_signs, squared_distance, squared_offset};
 
 use crate::local_graph::{LocalGraph, WalkVertex};
 
-/// Two vertices are copies if their squared distance is under this share of the scale that matters.
-/// The error of two codes alone makes up 0.02 of a cell's scale.
+/// Two vertices are copies if their squared distance is under this share of both their cell's scale
+/// and their squared distance from the query. The error of two codes alone makes up 0.02 of a
+/// cell's scale.
 const COPY_SHARE: f32 = 0.05;
 /// The signs of two copies' codes differ in at most this many of 32 components.
 const DIFFERING_SIGNS: u32 = 5;
-/// Buckets for each half of the signs.
+/// The fewest buckets in the hash table of originals.
 const BUCKETS: usize = 512;
-/// The best this many copies are always kept, which is enough for the most results and their doubt.
+/// How many of the best copies are always kept. That is enough for the largest `k`, with room for
+/// the errors of their codes.
 const COPIES_KEPT: usize = 4 * MAX_K;
 const VACANT: (WalkVertex, u32) = (WalkVertex(u32::MAX), 0);
 
 pub(crate) struct Copies {
-    /// Originals with their codes' signs, by a hash of each half of those. Copies nearly always
-    /// share a half, and other vertices seldom do. A collision only lets a copy into the beam.
+    /// A hash table of the originals, with the signs of their codes. Each is entered twice, once
+    /// under each half of its signs. Copies nearly always agree on one half, and other vertices
+    /// seldom do. A collision evicts an original, which at worst lets a copy into the beam.
     originals: Vec<[(WalkVertex, u32); 2]>,
     counts: FxHashMap<WalkVertex, u32>,
     /// The best of the copies, with their scores.
@@ -39,13 +42,14 @@ impl Copies {
         Self { originals, counts: FxHashMap::default(), all: Vec::new(), spacing }
     }
 
-    /// How many vertices one in the beam stands for.
+    /// How many vertices an original stands for: itself and its copies.
     pub fn count(&self, original: WalkVertex) -> usize {
         1 + self.counts.get(&original).map_or(0, |&copies| copies as usize)
     }
 
-    /// Lists a vertex if it is a copy of an earlier one, and says whether it is. `distance` is its
-    /// squared distance from the query: from among them, copies do not look alike.
+    /// Returns whether a vertex is a copy of an earlier one, and lists it if so. `distance` is its
+    /// squared distance from the query. When the query lies among near duplicates their differences
+    /// matter, so they do not count as copies.
     #[inline]
     pub fn take(
         &mut self,
@@ -62,10 +66,11 @@ impl Copies {
             clump => self.spacing.max(squared_distance(slab.anchor(clump), slab.main_anchor())),
         };
         let reach = COPY_SHARE * scale.min(distance);
-        // All that lie close around one anchor are copies, on whichever side of it.
+        // Vertices that are very close to one anchor are all copies of each other, though their
+        // signs differ. So they all get the same key.
         let signs = if 4.0 * offset < reach { 0 } else { code_signs(code) };
 
-        let group = (vertex.local_slab() as u32) << 8 | u32::from(anchor);
+        let group = (vertex.slab_number() as u32) << 8 | u32::from(anchor);
         let mask = self.originals.len() - 1;
         let bucket = |half: u32| {
             ((u64::from(group) << 16 | u64::from(half)).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40)
@@ -75,12 +80,13 @@ impl Copies {
         let buckets = [bucket(signs & 0xffff), bucket(signs >> 16)];
         for (half, bucket) in buckets.into_iter().enumerate() {
             let (original, its_signs) = self.originals[bucket][half];
-            if original.local_slab() == vertex.local_slab()
+            if original.slab_number() == vertex.slab_number()
                 && (signs ^ its_signs).count_ones() <= DIFFERING_SIGNS
                 && squared_distance(&slab.point(vertex.index()), &slab.point(original.index()))
                     <= reach
             {
-                // A vertex comes again when the beam widens, after having been pushed out.
+                // An original can meet itself here, if it was pushed out of the beam and returns
+                // when the beam widens.
                 if original != vertex {
                     *self.counts.entry(original).or_default() += 1;
                     self.list(vertex, score);

@@ -1,31 +1,33 @@
-//! How hard a search tries. Everything is measured in one currency: the share of the true results
-//! that the search expects to miss. The collection's target recall sets an allowance of those, and
-//! the walk, the reads and the hand-offs each go on until what they leave undone fits their part of it.
+//! How hard a search tries. Everything is measured in one unit: the share of the true results that
+//! the search expects to miss. The collection's target recall sets an *allowance* of such misses.
+//! The walk, the reads and the hand-offs each get a part of the allowance, and go on until their
+//! expected misses fit it.
 
 use serde::{Deserialize, Serialize};
 
 use crate::request::EngineRequest;
 
-/// The widest beam. One that is asked to be wider gets this.
+/// The widest beam. A request for a wider one is clamped to this.
 pub(crate) const MAX_BEAM: usize = 10_000;
-/// The narrowest beam that a search chooses for itself, and the fewest results that it judges itself
-/// by. Fewer vertices say too little.
+/// The narrowest beam that a search chooses for itself, and the fewest results on which the
+/// stopping rule bases its estimate. Fewer vertices are too small a sample.
 pub(crate) const FEWEST_JUDGED: usize = 10;
 
-/// The share of the misses that the target permits which a search allows itself.
+/// A search's allowance is this share of the misses that the target permits, to leave a margin.
 const MARGIN: f32 = 0.9;
 /// No estimate ever falls to zero, so a target of 1 is taken to permit this share of misses.
 const FEWEST_MISSES: f32 = 1e-4;
-/// The parts of the allowance for vertices that walks do not reach, and for records that are not
-/// read. Hand-offs cost the most, so they get all that those two have not used, and at least their part.
+/// The parts of the allowance for vertices that walks do not reach, for records that are not read,
+/// and for partitions that are not searched. Hand-offs cost the most, so they get all that the
+/// walks have not used, and at least their own part.
 const WALK_PART: f32 = 0.45;
 const READS_PART: f32 = 0.2;
 const HANDOFFS_PART: f32 = 0.4;
 /// A search for one result scores all or nothing, so it allows itself this many times fewer misses.
 const STRICTER_FOR_ONE: f32 = 12.0;
-/// A shadow search allows itself this many times fewer.
+/// A shadow search allows itself this many times fewer misses than an ordinary one.
 const STRICTER_FOR_SHADOW: f32 = 10.0;
-/// Linking can do without this share of its nearest candidates.
+/// The allowance of a linking search: the share of its nearest candidates that it may miss.
 const LINKING_ALLOWANCE: f32 = 0.05;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -37,7 +39,7 @@ pub(crate) struct Effort {
     pub distinct_results: usize,
     /// The share of its results that the search may expect to miss.
     allowance: f32,
-    /// How much of that its holders' walks have used so far.
+    /// How much of the allowance the holders' walks have used so far.
     used: f32,
 }
 
@@ -61,25 +63,28 @@ impl Effort {
         Self { width: count, is_fixed: true, distinct_results: count, allowance, used: 0.0 }
     }
 
-    /// What a holder's walk may miss, if the holder answers for `share` of the search.
+    /// The share of the results that a holder's walk may miss, if the holder is responsible for
+    /// `share` of the search.
     pub fn for_walk(&self, share: f32) -> f32 {
         WALK_PART * self.allowance * share
     }
 
-    /// What such a holder's unread records may cost a search for `k` results.
+    /// The share of the `k` results that a holder may lose by leaving records unread, if the holder
+    /// is responsible for `share` of the search.
     pub fn for_reads(&self, k: usize, share: f32) -> f32 {
         READS_PART * self.allowance * share / all_or_nothing(k)
     }
 
-    /// What the partitions that are never searched may cost.
+    /// The share of the results that may be left in partitions that are never searched.
     pub fn for_handoffs(&self) -> f32 {
         (self.allowance - self.used).max(HANDOFFS_PART * self.allowance)
     }
 
     /// Records what a holder's walk is expected to have missed.
     ///
-    /// Whoever fixes a wide beam wants recall, and must not lose it to reads and hand-offs. So such a
-    /// search allows itself no more than is in proportion to what its walk has missed.
+    /// A caller who fixes a wide beam wants high recall, and must not lose it to skipped reads and
+    /// hand-offs. So with a fixed beam the allowance shrinks until the walk's part is no more than
+    /// the walk has actually missed.
     pub fn end_walk(&mut self, missed: f32, share: f32) {
         if self.is_fixed {
             self.allowance = self.allowance.min(missed / (WALK_PART * share));

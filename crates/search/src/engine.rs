@@ -1,5 +1,10 @@
-//! One search thread's state machine: it coordinates the searches that the thread takes, and holds
-//! the batons that come its way. Read [`Engine::search`] and follow it down.
+//! One search thread's state machine: it coordinates the searches that the thread receives, and
+//! takes a turn with each baton that arrives.
+//!
+//! Start at [`Engine::search`]. From there a baton goes round one loop: `pass` chooses its next
+//! holder, `hold` and `walk_slice` walk that holder's part of the graph, `visit` and `rerank` read
+//! the best vertices' records, and `pass` chooses again. When no server is worth a hand-off,
+//! `answer` replies on the coordinator's thread.
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
@@ -29,13 +34,15 @@ use crate::walk::{Tools, Walked, walk};
 
 /// The most searches that a thread coordinates, and the most batons that it holds, at once.
 const MAX_SEARCHES: usize = 8192;
-/// How long a thread counts as behind after a pause or a slow read. With little to do, it may have
-/// no read in flight to show that its disk is still late.
+/// How long a thread counts as behind after it was paused or a read was slow. The state has to
+/// last, because a lightly loaded thread may have no read in flight to show that its disk is still
+/// slow.
 const BEHIND_FOR: Duration = MIN_HEDGE_DELAY;
-/// The pause between a resolution's rounds.
+/// How long a baton waits before it asks again about an overwrite that it could not resolve.
 const PAUSE: Duration = Duration::from_millis(1);
 
-/// The host gives it events with `handle_*`, and then drains [`Self::poll_output`].
+/// One search thread's state. The host passes events in with `handle_*`, and then drains
+/// [`Self::poll_output`].
 pub struct Engine {
     me: ThreadId,
     next_ticket: u64,
@@ -43,7 +50,8 @@ pub struct Engine {
     /// The batons that are waiting for records, oldest first.
     visits: BTreeMap<u64, Visit>,
     next_visit: u64,
-    /// The batons whose resolutions are pausing, and since when, oldest first.
+    /// The batons that are waiting to ask again about an overwrite, each with the time when it
+    /// began to wait, oldest first.
     paused: VecDeque<(Moment, Box<Baton>)>,
     suspended: Suspended,
     next_walk: u64,
@@ -59,12 +67,13 @@ pub struct Engine {
     pub recorder: Option<Recorder>,
 }
 
-/// When this thread takes its turn, if it is the best holder itself.
+/// When this thread takes its turn, if its own server is the baton's best next holder.
 #[derive(PartialEq)]
 enum Turn {
     AtOnce,
-    /// By a message to itself. So the host decides when every walk happens, and thousands of
-    /// searches that restart together are not all walked before anything else is heard.
+    /// After the baton has been through the host's queue, as a message to this thread. That lets
+    /// the host schedule each walk, so thousands of searches that restart together do not keep the
+    /// thread from its other messages.
     Queued,
 }
 
@@ -92,16 +101,20 @@ impl Engine {
         }
     }
 
-    /// Changes how much work a walk does before it is suspended. Tests make that very little.
+    /// Sets how many edges a walk follows before it is suspended. Tests use very small slices.
     pub fn with_slice(self, edges: usize) -> Self {
         Self { slice_edges: edges.max(1), ..self }
     }
 
+    /// Begins a search, with this thread as its coordinator. Exactly one [`Output::Answer`] with
+    /// the returned ticket will follow.
     pub fn search(&mut self, view: &View, mut request: EngineRequest, now: Moment) -> SearchTicket {
         let ticket = self.issue_ticket();
-        // Timers fire a little late. The reply's journey is for the caller to allow for.
+        // Finish a fortieth early, because timers fire a little late. The caller must allow for the
+        // time that the reply takes to reach the client.
         request.deadline -= request.deadline / 40;
-        // Asked before the router is, so that turning a search away costs next to nothing.
+        // Admission is decided before the router is consulted, so that shedding costs almost
+        // nothing.
         let has_room = self.coordinator.len() < MAX_SEARCHES
             && self.shedder.admits(self.wait(now), request.deadline, now);
         let collection = view.collections.get(&request.collection);
@@ -120,6 +133,8 @@ impl Engine {
         ticket
     }
 
+    /// Begins a linking search. Exactly one [`Output::Neighbours`] with the returned ticket will
+    /// follow.
     pub fn link(&mut self, view: &View, request: LinkingRequest, now: Moment) -> SearchTicket {
         let ticket = self.issue_ticket();
         match view.collections.get(&request.collection) {
@@ -140,7 +155,7 @@ impl Engine {
         }
         match message.body {
             MessageBody::Baton(baton) => self.hold(view, baton, now),
-            MessageBody::News { ticket, news } => self.hear(ticket, news, now),
+            MessageBody::News { ticket, news } => self.handle_news(ticket, news, now),
         }
     }
 
@@ -158,12 +173,12 @@ impl Engine {
         self.suspended.len() > 0
     }
 
-    /// Makes one more slice of a long walk. `pass` is the host's guard against changes to the
-    /// replicas, and `now` must have been read after it was taken. The pass is dropped before the
-    /// walk's results are ranked, which takes long if there are many.
-    pub fn resume_walk<P>(&mut self, view: &View, pass: P, now: Moment) {
+    /// Runs one more slice of the most urgent suspended walk. `guard` is the host's guard against
+    /// changes to the replicas, and `now` must have been read after it was taken. The guard is
+    /// dropped before the walk's results are ranked, because that takes long if there are many.
+    pub fn resume_walk<P>(&mut self, view: &View, guard: P, now: Moment) {
         if let Some(walk) = self.suspended.pop(now) {
-            self.walk_slice(view, walk, Some(pass), now);
+            self.walk_slice(view, walk, Some(guard), now);
         }
     }
 
@@ -195,30 +210,31 @@ impl Engine {
         }
     }
 
-    /// Says how long new searches have lately waited for this thread to get to them.
+    /// Tells the engine how long new searches have lately waited in the host's queue.
     pub fn set_queue_wait(&mut self, wait: Duration) {
         self.queue_wait = wait;
     }
 
-    /// Says how many walks are waiting for this thread to get to them.
+    /// Tells the engine how many walks are waiting in the host's queue.
     pub fn set_queue_len(&mut self, walks: usize) {
         self.queue_len = walks;
     }
 
-    /// The searches that are waiting for this thread, or for its disk.
+    /// How many searches are waiting for this thread, or for its disk.
     pub fn backlog(&self) -> u32 {
         (self.queue_len + self.suspended.len() + self.visits.len()) as u32
     }
 
     /// How long a new search would wait for the thread and then for the disk.
     pub fn wait(&self, now: Moment) -> Duration {
-        // One slow read is not a queue, so this looks past the oldest few.
+        // Measure the fifth oldest visit, because a few slow reads do not mean that the disk has a
+        // queue.
         let waiting = self.visits.values().nth(4);
         self.queue_wait + waiting.map_or(Duration::ZERO, |visit| now - visit.arrived)
     }
 
-    /// Whether searches here are waiting, or have just waited, for so long that they will soon look
-    /// overdue themselves.
+    /// Whether this thread is behind: its searches are waiting, or have just waited, for so long
+    /// that their coordinators will soon count them as overdue.
     fn is_behind(&self, now: Moment) -> bool {
         let oldest = self.visits.values().next();
         let wait = self.queue_wait + oldest.map_or(Duration::ZERO, |visit| now - visit.arrived);
@@ -260,7 +276,7 @@ impl Engine {
     /// Sends the baton to where it has the most to gain, or ends the search.
     fn pass(&mut self, view: &View, mut baton: Box<Baton>, turn: Turn, now: Moment) {
         let Some(collection) = view.collections.get(&baton.collection) else {
-            return self.turn_away(view, &baton, SearchError::UnknownCollection, now);
+            return self.reject(view, &baton, SearchError::UnknownCollection, now);
         };
         match self.next_step(view, &collection.layout, &mut baton, now) {
             Some(ResolutionStep::Stay) => self.hold(view, baton, now),
@@ -280,8 +296,9 @@ impl Engine {
         }
     }
 
-    /// A search walks on while there is enough to gain, then settles any overwrites that it has met,
-    /// and begins again if those have left it short of hits. `None` when it is over.
+    /// Decides where the baton goes next, or returns `None` if the search is over. A search walks
+    /// on while there is enough to gain. It then resolves any overwrites that it has met, and
+    /// begins again if those have left it with too few hits.
     fn next_step(
         &self,
         view: &View,
@@ -290,7 +307,7 @@ impl Engine {
         now: Moment,
     ) -> Option<ResolutionStep> {
         for server in self.coordinator.detector.ejected(now) {
-            baton.shun(server);
+            baton.avoid_server(server);
         }
         let me = self.me.server;
         let detector = &self.coordinator.detector;
@@ -308,6 +325,8 @@ impl Engine {
         None
     }
 
+    /// Sends the baton to `server`, and lets its coordinator know if the coordinator is tracking
+    /// it.
     fn hand_off(&mut self, view: &View, baton: Box<Baton>, server: ServerId, now: Moment) {
         if baton.coordinator == self.me {
             self.coordinator.record_departure(&baton, server);
@@ -317,11 +336,12 @@ impl Engine {
         self.send(view, ThreadId { server, thread: self.me.thread }, MessageBody::Baton(baton));
     }
 
-    /// Takes this server's turn: walks, and then reads what the walk turned up.
+    /// Takes this server's turn with a baton: walks the graph, and then reads the records of the
+    /// best vertices. If the search's walk is already over, the turn only resolves overwrites.
     fn hold(&mut self, view: &View, mut baton: Box<Baton>, now: Moment) {
-        let collection = match self.welcome(view, &baton, now) {
+        let collection = match self.accept(view, &baton, now) {
             Ok(collection) => collection,
-            Err(error) => return self.turn_away(view, &baton, error, now),
+            Err(error) => return self.reject(view, &baton, error, now),
         };
         baton.is_spare = false;
         if baton.generation > collection.layout.stage.generation {
@@ -332,7 +352,7 @@ impl Engine {
             let shortlist = provisional::resolve(&mut baton, collection, self.me.server, now);
             return self.visit(view, baton, &point, shortlist, collection, now);
         }
-        baton.take_up_lists(collection);
+        baton.score_newly_listed(collection);
         if baton.is_for_client() {
             if let Some(drawn_by) = baton.gains.iter().find_map(|(id, _)| collection.local.get(id))
             {
@@ -346,9 +366,15 @@ impl Engine {
         self.walk_slice(view, walk, None::<()>, now);
     }
 
-    /// Makes one slice of a walk. Most walks end in their first, and go on to read their records.
-    /// `pass` is `None` in the first slice, for which the host holds the gate.
-    fn walk_slice<P>(&mut self, view: &View, mut sliced: SlicedWalk, pass: Option<P>, now: Moment) {
+    /// Runs one slice of a walk. Most walks end in their first slice, and go on to read their
+    /// records. `guard` is `None` in the first slice, because the host then holds the gate itself.
+    fn walk_slice<P>(
+        &mut self,
+        view: &View,
+        mut sliced: SlicedWalk,
+        guard: Option<P>,
+        now: Moment,
+    ) {
         let (mut baton, collection, progress) = match sliced.saved.take() {
             Some(saved) => {
                 self.scratch = saved.scratch;
@@ -357,7 +383,7 @@ impl Engine {
             None => match view.collections.get(&sliced.original.collection) {
                 Some(collection) => (sliced.original.clone(), Cow::Borrowed(collection), None),
                 None => {
-                    return self.turn_away(
+                    return self.reject(
                         view,
                         &sliced.original,
                         SearchError::UnknownCollection,
@@ -370,16 +396,17 @@ impl Engine {
         let (scratch, recorder) = (&mut self.scratch, self.recorder.as_mut());
         let tools = Tools { scratch, slice_edges: self.slice_edges, recorder };
         let walked = walk(&mut baton, &point, &collection, progress, tools, now);
-        let is_first_slice = pass.is_none();
-        drop(pass);
+        let is_first_slice = guard.is_none();
+        drop(guard);
         let WorkCounts { steps: for_clients, background_steps, .. } = &mut self.work;
         let total = if baton.is_for_client() { for_clients } else { background_steps };
         *total += u64::from(baton.result_set.trace.steps - steps);
 
         match walked {
             Walked::Done(shortlist, evidence) => {
-                // Every walk makes progress or rules out what it came for, so every search ends.
-                // The server may still be the only way to some other partition.
+                // If the walk made no progress, never send the baton here for the same partitions
+                // again. That guarantees that every search ends. The server is not ruled out
+                // altogether, because it may be the only way to some other partition.
                 if baton.progress() == sliced.original.progress() {
                     let sought = sliced.original.gains.iter();
                     baton.fruitless.extend(sought.map(|&(id, _)| (self.me.server, id)));
@@ -392,7 +419,7 @@ impl Engine {
             Walked::Suspended(progress) => {
                 let is_new = is_first_slice && sliced.original.is_new_search();
                 if is_new && !self.suspended.admits(&sliced, &mut self.shedder, now) {
-                    return self.turn_away(view, &baton, SearchError::Overloaded, now);
+                    return self.reject(view, &baton, SearchError::Overloaded, now);
                 }
                 let (collection, scratch) = (collection.into_owned(), take(&mut self.scratch));
                 sliced.saved = Some(Box::new(SavedWalk { baton, collection, scratch, progress }));
@@ -421,9 +448,10 @@ impl Engine {
         self.rerank(view, self.next_visit, now);
     }
 
-    /// Decides whether to take a turn. A search that has begun elsewhere has had work spent on it,
-    /// so under overload it is new searches that are turned away, and spare batons before those.
-    fn welcome<'v>(
+    /// Decides whether to take a turn with a baton, and returns its collection if so. Under
+    /// overload, hedges are rejected first and then new searches. A search that has begun elsewhere
+    /// is kept, because work has been spent on it already.
+    fn accept<'v>(
         &mut self,
         view: &'v View,
         baton: &Baton,
@@ -441,9 +469,11 @@ impl Engine {
         collection.ok_or(SearchError::UnknownCollection)
     }
 
-    /// A server that is starting or stopping knows no collection, so only the coordinator may
-    /// conclude that there is none. Any other holder just gives the baton up.
-    fn turn_away(&mut self, view: &View, baton: &Baton, error: SearchError, now: Moment) {
+    /// Tells the coordinator that this thread will not take its turn. A server that is starting or
+    /// stopping has no collections in its view, so only the coordinator may conclude that the
+    /// collection does not exist. Any other holder reports the baton as dropped, and the search
+    /// restarts elsewhere.
+    fn reject(&mut self, view: &View, baton: &Baton, error: SearchError, now: Moment) {
         let is_lost = error == SearchError::UnknownCollection && baton.coordinator != self.me;
         let news = if is_lost { News::Dropped(self.me.server) } else { News::Finished(Err(error)) };
         self.tell_coordinator(view, baton, news, now);
@@ -465,9 +495,9 @@ impl Engine {
         if self.coordinator.is_long(now - visit.arrived) {
             self.behind_until = now + BEHIND_FOR;
         }
-        let is_spoiled = visit.is_spoiled;
+        let has_failed_read = visit.has_failed_read;
         let baton = visit.end(now);
-        if is_spoiled {
+        if has_failed_read {
             self.tell_coordinator(view, &baton, News::Dropped(self.me.server), now);
         } else {
             self.pass(view, baton, Turn::Queued, now);
@@ -476,13 +506,14 @@ impl Engine {
 
     fn tell_coordinator(&mut self, view: &View, baton: &Baton, news: News, now: Moment) {
         if baton.coordinator == self.me {
-            self.hear(baton.ticket, news, now);
+            self.handle_news(baton.ticket, news, now);
         } else {
             self.send(view, baton.coordinator, MessageBody::News { ticket: baton.ticket, news });
         }
     }
 
-    fn hear(&mut self, ticket: SearchTicket, news: News, now: Moment) {
+    /// Handles a holder's report about a search that this thread coordinates.
+    fn handle_news(&mut self, ticket: SearchTicket, news: News, now: Moment) {
         match news {
             News::Moved(server) => self.coordinator.record_move(ticket, server),
             News::Dropped(server) => self.coordinator.record_drop(ticket, server, now),

@@ -1,10 +1,11 @@
-//! How a search keeps an id that is overwritten while it runs, or was just before.
+//! How a search avoids losing an id that is overwritten while the search runs, or just before.
 //!
-//! The search may have passed the new place too early and the old one too late, or its walk may not
-//! come upon the new vertex at all. The old place then has a [forwarding
-//! pointer](trellis_store::ForwardingPointer). If the new vector belongs among the results, the
-//! search takes up a *forwarded hit*. When its walk is over it reads what lies at the end, unless
-//! it has the id by then. What it reads is screened like any other record.
+//! The search may have looked in the new place too early and in the old one too late, or its walk
+//! may not reach the new vertex at all. So an overwrite leaves a [forwarding
+//! pointer](trellis_store::ForwardingPointer) in the old place. If the new vector belongs among the
+//! results, the search records the pointer as a *forwarded hit*. When its walk is over it reads the
+//! record that the pointer leads to, unless it has found the id by then. That record may be
+//! provisional, and is screened like any other.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,11 +22,11 @@ use crate::rerank::Shortlist;
 use crate::view::{CollectionView, View};
 
 /// How many forwarded hits a search carries beyond `k`, since some lead to vectors that have since
-/// gone. Many may, at a replica that has just caught up and so has a forwarding pointer for all
-/// that it missed.
+/// gone. There can be many of those at a replica that has just caught up, because it then has a
+/// forwarding pointer for every overwrite that it missed.
 const SPARE_FORWARDED_HITS: usize = 256;
-/// A forwarding pointer is measured quickly, between points, which may differ from the exact
-/// distance by rounding. It is taken to be nearer by this share, so that the error never loses it.
+/// A forwarding pointer's distance is measured between points, which is quick but may differ from
+/// the exact distance by rounding. It is reduced by this share, so that rounding never loses a hit.
 const ROUNDING: f32 = 2e-3;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -34,8 +35,7 @@ pub(crate) struct ForwardedHits {
     list: Vec<ForwardedHit>,
     /// The distance of the nearest forwarded hit that the list had no room for.
     nearest_left_out: Option<f32>,
-    /// How many of the baton's searched partitions have had their forwarding pointers looked
-    /// through.
+    /// How many of the baton's searched partitions have had their forwarding pointers checked.
     partitions_seen: usize,
 }
 
@@ -45,9 +45,10 @@ struct ForwardedHit {
     version: u64,
     distance: f32,
     to: Address,
+    /// A replica of `to` has the new vertex if its last drop is at this log index or later.
     there_by: u64,
-    /// `None` once the forwarded hit has ended. It is kept, so that its forwarding pointer is not
-    /// taken up again.
+    /// `None` once the forwarded hit has ended. The entry stays in the list, so that the same
+    /// forwarding pointer is not collected again.
     lookup: Option<ReplicaLookup>,
 }
 
@@ -77,13 +78,14 @@ impl ForwardedHits {
 
 /// The forwarding pointers that a search must look through at the end of one holder's turn.
 pub(crate) struct PointerSources {
-    /// Each replica, and how far back its forwarding pointers matter.
+    /// Each replica, with the age of the oldest of its forwarding pointers that may matter.
     replicas: Vec<(Arc<SharedIndex>, Duration)>,
     query_point: Vec<f32>,
 }
 
 impl PointerSources {
-    /// `None` if there are none. The turn's walk or resolution must be over.
+    /// Call this after the turn's walk or resolution. Returns `None` if there are no forwarding
+    /// pointers to look through.
     pub fn after_turn(
         baton: &mut Baton,
         collection: &CollectionView,
@@ -111,11 +113,13 @@ impl PointerSources {
         (!replicas.is_empty()).then(|| Self { replicas, query_point: point.to_vec() })
     }
 
-    /// Takes up the forwarding pointers to would-be results. `now` is when the turn began.
+    /// Records a forwarded hit for each forwarding pointer whose new vector would be a result.
+    /// `now` is when the turn began.
     ///
-    /// Once the walk is over, a forwarding pointer only continues a forwarded hit. A search that
-    /// took up new ones could be kept going for as long as writers kept overwriting its neighbours.
-    pub fn take_up(&self, baton: &mut Baton, space: &Space, now: Moment) {
+    /// Once the walk is over, a forwarding pointer can only update a forwarded hit that the search
+    /// has already. If it could add new ones, writers that kept overwriting the query's neighbours
+    /// could keep the search from ending.
+    pub fn collect_hits(&self, baton: &mut Baton, space: &Space, now: Moment) {
         let Baton { forwarded_hits, result_set, k, resolution, .. } = baton;
         let (scoring, distance_per_score) = (space.scoring(), space.to_score(1.0).recip());
         let measure = |point: &[f32]| {
@@ -124,7 +128,7 @@ impl PointerSources {
         };
         let is_walking = resolution.is_none();
         let kth = result_set.hits.get(*k - 1).map_or(f32::INFINITY, |kth| kth.hit.distance);
-        let mut take_up =
+        let mut collect =
             |&ForwardingPointer { id, version, ref point, to, there_by }: &ForwardingPointer| {
                 let known = || forwarded_hits.list.iter().find(|known| known.id == id);
                 let distance = match point {
@@ -145,20 +149,20 @@ impl PointerSources {
         for (replica, span) in &self.replicas {
             if is_walking {
                 let near = (&scorer, space.to_score(kth));
-                replica.forwarding_pointers.for_each_near(near, *span, now, &mut take_up);
+                replica.forwarding_pointers.for_each_near(near, *span, now, &mut collect);
             } else {
-                replica.forwarding_pointers.for_each(&mut take_up);
+                replica.forwarding_pointers.for_each(&mut collect);
             }
         }
     }
 }
 
-/// Gives up the forwarded hits that are no longer worth following. If one is, and cannot be
-/// followed or was left out, the search is partial.
+/// Gives up the forwarded hits that are no longer worth following. Marks the results as partial if
+/// one that still matters cannot be followed, or did not fit in the list.
 pub(crate) fn prune(baton: &mut Baton, layout: &RoutingLayout, view: &View) {
     let Baton { forwarded_hits, pending_hits, result_set, k, .. } = baton;
     forwarded_hits.list.retain_mut(|forwarded_hit| {
-        // The search has read this vector already, and set it aside.
+        // The search has read this vector already, and holds it as a pending hit.
         if pending_hits
             .iter()
             .any(|pending_hit| pending_hit.is_about(forwarded_hit.id, forwarded_hit.version))
@@ -175,7 +179,7 @@ pub(crate) fn prune(baton: &mut Baton, layout: &RoutingLayout, view: &View) {
     }
 }
 
-/// Follows the forwarded hits that end on this server.
+/// Shortlists the records of the forwarded hits that lead to this server.
 pub(crate) fn follow(
     baton: &mut Baton,
     collection: &CollectionView,
@@ -185,7 +189,8 @@ pub(crate) fn follow(
 ) {
     let mut forwarded_hits = std::mem::take(&mut baton.forwarded_hits);
     for forwarded_hit in &mut forwarded_hits.list {
-        // The record would be taken for the old vector of a pending hit about the same id.
+        // Wait while the same id has a pending hit. If this record were read now, it would be
+        // mistaken for that pending hit's old vector.
         let is_pending =
             baton.pending_hits.iter().any(|pending_hit| pending_hit.id() == forwarded_hit.id);
         let Some(lookup) = forwarded_hit.lookup.as_mut().filter(|_| !is_pending) else { continue };

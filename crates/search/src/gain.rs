@@ -1,10 +1,11 @@
 //! The gain of each partition that has not been searched: the share of the results that it is
 //! expected to hold.
 //!
-//! Nothing is stored about a remote vertex but its address. Two things still say a good deal: the
-//! edges that lead into its cell, and how near that cell's centroid is to the query. A formula in those
-//! compares the partitions with each other (journal/remote-scoring.md). What all of them hold together
-//! is estimated by the [stopping rule](crate::stopping)'s model, which also knows how the walk went.
+//! A server stores nothing about a remote vertex but its address. Two signals are still useful: the
+//! edges that lead into the vertex's cell, and how near that cell's centroid is to the query. A
+//! formula combines them to compare the partitions with each other (journal/remote-scoring.md). The
+//! gains are then scaled to a total that comes from the [stopping rule](crate::stopping)'s model,
+//! which also sees how the walk went.
 
 use rustc_hash::FxHashMap;
 use trellis_routing::{RoutingLayout, add};
@@ -18,23 +19,28 @@ use crate::stopping::{
 
 /// The gain of a partition that a search cannot be complete without.
 const CERTAIN: f32 = 100.0;
-/// The gain of a cell that is so nearly home that it is always looked in. It is more than is allowed.
+/// The gain of a close cell, which is one almost as near as the home. It is above the allowance at
+/// the usual targets, so that the baton goes there.
 const CLOSE: f32 = 0.1;
 
-/// The results that an edge from the best vertex leads to, if its cell is as near as home.
+/// The expected number of results behind an edge of the best vertex, if the edge's cell is as near
+/// to the query as the home is.
 const BEST_REMOTE_CANDIDATE: f32 = 0.17;
-/// A wider beam has more remote candidates to the same results, so each counts less, by this power
-/// of the width.
+/// Each remote candidate's weight is multiplied by the beam's relative width to this power, because
+/// a wider beam has more remote candidates that lead to the same results.
 const WIDTH_POWER: f32 = -0.35;
-/// A remote candidate's worth falls by e when its cell is as much farther than home as those of the
-/// best vertices are, plus this share of the spread of the nearest centroids.
+/// A remote candidate's weight decays exponentially with how much farther its cell is than the
+/// home. The scale of the decay is the mean of that excess over the best vertices' cells, plus this
+/// share of the spread of the nearest centroids.
 const SPREAD_SHARE: f32 = 0.2;
-/// A remote candidate to fewer results than this is not worth its bytes in the baton.
+/// A remote candidate is dropped from the baton if it is expected to lead to fewer results than
+/// this.
 const NEGLIGIBLE: f32 = 5e-4;
-/// What the router's bold and cautious guesses count for beside the remote candidates.
+/// The weights of the [`Prior`]'s bold and cautious guesses in a gain. Remote candidates have
+/// weight 1.
 const GUESS_WEIGHTS: [f32; 2] = [0.1, 0.05];
-/// The model may raise the formula's total at most this many times. Beyond that, nothing points to
-/// where the missing results would be.
+/// The model may raise the formula's total at most this many times. A larger gap means that the
+/// formula has no signal of where the missing results are, so a hand-off would be blind.
 const MOST_RAISED: f32 = 1000.0;
 
 /// Sets the baton's gains, best first, and drops the remote candidates that no longer matter.
@@ -47,8 +53,8 @@ pub(crate) fn estimate(
 ) {
     let found = ScoreTail::of(baton.judged(), baton.beam.len(), |rank| baton.beam[rank - 1].score);
     let tail = found.unwrap_or(ScoreTail::UNKNOWN);
-    // A remote candidate into a searched partition draws the baton nowhere, but a later holder that
-    // has the partition anyway follows it.
+    // A remote candidate in a searched partition adds no gain. It stays in the baton, so that a
+    // later holder that happens to have the partition can follow it.
     let mut gains = weigh_remote_candidates(baton, layout, point);
     gains.retain(|(partition, _)| !baton.searched.contains(partition));
     let open = |cell| layout.partition_of(cell).filter(|found| !baton.searched.contains(found));
@@ -76,7 +82,8 @@ pub(crate) fn estimate(
         gains.iter_mut().for_each(|(_, gain)| *gain *= factor);
     }
 
-    // A search that came up short has counted some vertices that gave no hit.
+    // With too few vertices, every unsearched partition is needed. A second try needs more than k
+    // vertices, because the first found some that gave no hit.
     let fewest = if baton.is_second_try { baton.ranks_to_list() } else { baton.k };
     if baton.beam.len() < fewest {
         let unsearched =
@@ -87,7 +94,8 @@ pub(crate) fn estimate(
     let home = baton.homes.first().map(|&home| (home, CERTAIN));
     let close =
         baton.near_cells.iter().filter(|near_cell| near_cell.is_close && near_cell.live.is_none());
-    // A long vector's code is known, so it is a result if it scores well enough, and else hardly.
+    // A long vector has been scored from its code already. Its gain is one whole result if it beats
+    // the k-th score, and falls off quickly if it does not.
     let long = baton
         .long
         .iter()
@@ -104,7 +112,8 @@ pub(crate) fn estimate(
     baton.gains = gains;
 }
 
-/// What the remote candidates say of each partition. Drops those that say next to nothing.
+/// The gain of each partition according to the remote candidates alone. Drops the candidates whose
+/// weight is negligible.
 fn weigh_remote_candidates(
     baton: &mut Baton,
     layout: &RoutingLayout,
@@ -116,7 +125,8 @@ fn weigh_remote_candidates(
         BEST_REMOTE_CANDIDATE * (baton.effort.width as f32 / k as f32).powf(WIDTH_POWER);
     let Baton { beam, remote_candidates, .. } = baton;
 
-    // Each cell is measured once, when all of their centroids are on their way from memory.
+    // Collect the distinct cells and prefetch their centroids first, so that each is scored only
+    // once and the cache misses overlap.
     let mut cells: Vec<(CellId, PartitionId)> = Vec::with_capacity(remote_candidates.len());
     let mut numbers =
         FxHashMap::with_capacity_and_hasher(remote_candidates.len(), Default::default());
@@ -129,10 +139,9 @@ fn weigh_remote_candidates(
     };
     let best = beam.iter().take(depth_for(k));
     let of_best: Vec<usize> = best.filter_map(|found| number(found.address.cell)).collect();
-    let mut of_remote_candidates = Vec::from_iter(
-        remote_candidates.iter().map(|remote_candidate| number(remote_candidate.address.cell)),
-    )
-    .into_iter();
+    let mut of_remote_candidates =
+        Vec::from_iter(remote_candidates.iter().map(|remote| number(remote.address.cell)))
+            .into_iter();
     let excess =
         |&(cell, _): &_| (scoring.score(point, layout.router.centroid(cell)) - home).max(0.0);
     let mut weights: Vec<f32> = cells.iter().map(excess).collect();
@@ -146,7 +155,8 @@ fn weigh_remote_candidates(
     let mut sums = vec![0.0; cells.len()];
     let mut parent = (f32::NAN, 0.0);
     remote_candidates.retain(|&RemoteCandidate { parent_score, .. }| {
-        // A vertex's remote candidates are adjacent.
+        // The remote candidates of one parent vertex are adjacent, so its rank is looked up only
+        // once.
         if parent.0 != parent_score {
             let rank = beam.partition_point(|other| other.score < parent_score);
             parent = (parent_score, 1.0 / (k + rank) as f32);

@@ -43,7 +43,7 @@ impl RecordReadId {
         self.partition
     }
 
-    /// When its search began. The oldest search's reads should go first.
+    /// When the read's search began. The oldest search's reads should go first.
     pub fn began(self) -> Moment {
         self.began
     }
@@ -53,7 +53,7 @@ impl RecordReadId {
 pub enum Read<'a> {
     Cached(Record<'a>),
     Fetched(Record<'a>),
-    /// Its block was being read anyway.
+    /// The record's block was already being fetched for another read.
     Shared(Record<'a>),
     Failed,
 }
@@ -64,7 +64,7 @@ pub struct WorkCounts {
     /// Turns with the baton of a client's search, and the vertices that those expanded.
     pub turns: u64,
     pub steps: u64,
-    /// Those expanded for linking and for shadow searches.
+    /// The vertices expanded for linking searches and shadow searches.
     pub background_steps: u64,
     pub reads: u64,
     pub cache_hits: u64,

@@ -1,20 +1,21 @@
 //! Baton-passing search, as a state machine that does no I/O.
 //!
-//! The thread that takes a search *coordinates* it: it keeps the deadline and alone replies. The
-//! search's state, the *baton*, goes to a server that holds the query's home cell. That server
-//! *walks* all of the graph that it holds, *reranks* its best vertices from disk, and passes the
-//! baton on only if another server is expected to *gain* enough.
+//! The thread that receives a search *coordinates* it: that thread keeps the deadline and alone
+//! replies. The search's state, the *baton*, goes to a server that holds the query's home cell.
+//! That server, the baton's *holder*, then takes a *turn*: it *walks* all of the graph that it
+//! holds, and *reranks* its best vertices from disk. It passes the baton on only if another server
+//! is expected to *gain* enough.
 //!
 //! [`Engine`] ties these together, and `walk` is the search itself. In the order of a search:
 //!
 //! | Step | Read |
 //! |---|---|
-//! | It is taken, or shed. | `shedding`, `coordinator` |
+//! | A search is admitted, or shed. | `shedding`, `coordinator` |
 //! | The router says where to begin. | `baton`, and the crate `routing` |
 //! | A holder walks its part of the graph. | `walk`, `beam`, `copies`, `local_graph`, `slices` |
-//! | It stops when it expects to have missed little enough. | `stopping`, `effort` |
-//! | It reads the best vertices' records. | `visit`, `rerank`, `result_set` |
-//! | The baton moves on, or goes home. | `gain`, `route` |
+//! | The walk stops when its expected misses fit its allowance. | `stopping`, `effort` |
+//! | The holder reads its best vertices' records. | `visit`, `rerank`, `result_set` |
+//! | The baton moves on, or the results go to the coordinator. | `gain`, `route` |
 //! | Seldom, a hit is in the middle of an overwrite. | `provisional`, `forwarded_hit` |
 //!
 //! `recall_monitor` measures the recall of live searches.

@@ -1,6 +1,9 @@
-//! The part of the graph that a walk can see from one server: the slabs of every replica that
-//! holds a lease. It locks a replica, and prepares the query for a slab, when the walk first
-//! comes to it, and it remembers which vertices have been seen.
+//! The part of the graph that a walk can see from one server: the slabs of every replica that holds
+//! a lease. A replica is locked, and a slab gets its scorer, only when the walk first reaches it.
+//!
+//! The walk gives a *slab number* to every slab that it meets, on this server or another, and keeps
+//! its state in arrays by that number. The state includes the visited set, as one bit for each
+//! slot.
 
 use std::cell::OnceCell;
 use std::hint::select_unpredictable;
@@ -27,8 +30,9 @@ struct LockedReplica<'a> {
 }
 
 impl<'a> LockedReplicas<'a> {
-    /// `now` must have been read after the search reached this server. A lease that holds then
-    /// vouches for every write that was acknowledged before the search began.
+    /// The replicas whose leases hold at `now`, which must have been read after the search reached
+    /// this server. Such a replica has applied every write that was acknowledged before the search
+    /// began.
     pub fn leased(collection: &'a CollectionView, now: Moment) -> Self {
         let leased = collection.local.iter().filter(|(_, shared)| now < shared.lease_until());
         let replica = |(&partition, shared): (_, &'a Arc<SharedIndex>)| LockedReplica {
@@ -49,18 +53,19 @@ impl<'a> LockedReplicas<'a> {
     }
 }
 
-/// One of the slabs that the walk has heard of, here or elsewhere, and an index on it.
+/// A vertex as one walk refers to it: a slab number and an index on that slab, packed together. The
+/// slab may be on this server or on another.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) struct WalkVertex(pub u32);
 
 impl WalkVertex {
     #[inline]
-    pub fn new(local_slab: usize, index: usize) -> Self {
-        Self((local_slab * SLAB_SLOTS + index) as u32)
+    pub fn new(slab_number: usize, index: usize) -> Self {
+        Self((slab_number * SLAB_SLOTS + index) as u32)
     }
 
     #[inline]
-    pub fn local_slab(self) -> usize {
+    pub fn slab_number(self) -> usize {
         self.0 as usize / SLAB_SLOTS
     }
 
@@ -78,14 +83,15 @@ pub(crate) struct LocalSlab<'a> {
     pub partition: PartitionId,
 }
 
-/// A slab's bits among those of the vertices that have been seen.
+/// Where a slab's bits lie in the visited set, `Scratch::seen`.
 #[derive(Clone, Copy)]
 struct SeenBits {
     first: u32,
     slots: u32,
 }
 
-/// Bit 0 is always set. It stands for every vertex that is not here, so none of those is scored.
+/// The span of every slab that is not on this server. Its vertices all map to bit 0, which is
+/// always set, so that they count as seen and none is scored.
 const ELSEWHERE: SeenBits = SeenBits { first: 0, slots: 0 };
 
 impl SeenBits {
@@ -102,7 +108,9 @@ impl SeenBits {
         Self { first: 64 * new as u32, slots: slots as u32 }
     }
 
-    /// A replica that lags behind another may not have the slot that the other's newest edge leads to.
+    /// Marks a slot as seen, and returns whether it was unseen. A slot beyond the span counts as
+    /// seen: a replica that lags may not yet have the slot to which another replica's newest edge
+    /// leads.
     #[inline]
     fn see(self, index: usize, seen: &mut [u64]) -> bool {
         let index = index as u32;
@@ -112,11 +120,12 @@ impl SeenBits {
     }
 }
 
-/// Buffers that a thread keeps from one walk to the next. All but `seen` are by a slab's number.
+/// Buffers that a thread reuses from one walk to the next. The vectors other than `seen` are
+/// indexed by slab number.
 #[derive(Default)]
 pub(crate) struct Scratch {
     numbering: SlabNumbering,
-    /// For the slabs' main anchors.
+    /// The scorer for each slab's main anchor.
     scorers: Vec<Scorer>,
     is_scanned: Vec<bool>,
     spans: Vec<SeenBits>,
@@ -134,7 +143,7 @@ impl Scratch {
     }
 }
 
-/// [`LockedReplicas::get`], less the lifetime of the locks.
+/// [`LockedReplicas::get`] as a closure, which hides the lifetime of the locks.
 type IndexOf<'a> = &'a dyn Fn(PartitionId) -> Option<&'a Index>;
 
 pub(crate) struct LocalGraph<'a> {
@@ -142,23 +151,24 @@ pub(crate) struct LocalGraph<'a> {
     index_of: IndexOf<'a>,
     scoring: Scoring,
     point: &'a [f32],
-    /// For each slab that has been looked up, its local slab, or `None` if it is not here.
+    /// By slab number, each slab that has been looked up, or `None` if it is not on this server.
     local_slabs: Vec<Option<LocalSlab<'a>>>,
-    /// The local slabs that have no scorer yet.
+    /// The local slabs that have no scorer yet, with their numbers.
     unprepared: Vec<(usize, &'a Slab)>,
-    /// Whether any local slab has clumps, and the scorers for those that the walk has come to.
+    /// Whether any local slab has clumps, and the scorers for the clumps that the walk has reached.
     has_clumps: bool,
     clump_scorers: FxHashMap<(usize, u8), Scorer>,
-    /// Room for [`Self::score_each`] to work in.
+    /// A scratch buffer for [`Self::score_each`].
     codes: Vec<(usize, &'a [u8])>,
-    /// What `index_of` has said, by the partition's position in the layout.
+    /// A cache of `index_of`, by the partition's position in the layout.
     indexes: Vec<Option<Option<&'a Index>>>,
     scratch: &'a mut Scratch,
 }
 
 impl<'a> LocalGraph<'a> {
-    /// Finds the slabs that `scratch` knows of from the walk's earlier slices, if it had any.
-    /// Returns `None` if one of them has gone, since the walk may still refer to its vertices.
+    /// Looks up again the slabs that the walk's earlier slices, if it had any, have left in
+    /// `scratch`. Returns `None` if one of them has gone or shrunk, since the walk may still refer
+    /// to its vertices.
     pub fn new(
         layout: &'a RoutingLayout,
         index_of: IndexOf<'a>,
@@ -182,7 +192,7 @@ impl<'a> LocalGraph<'a> {
         for number in 0..local_graph.scratch.spans.len() {
             let local_slab =
                 local_graph.local_slab_of(local_graph.scratch.numbering.slabs()[number]);
-            local_slab.inspect(|local_slab| local_slab.slab.prefetch_header());
+            local_slab.inspect(|local| local.slab.prefetch_header());
             local_graph.local_slabs.push(local_slab);
         }
         let Scratch { spans, seen, .. } = &mut *local_graph.scratch;
@@ -217,20 +227,22 @@ impl<'a> LocalGraph<'a> {
         Some((self.index_of)(self.layout.partition_of(cell)?)?.generation)
     }
 
-    /// The slabs of a cell. One that is elsewhere has none.
+    /// The slabs of a cell, or none if the cell is not on this server.
     pub fn slabs(&self, cell: CellId) -> &'a [Arc<Slab>] {
         let index = self.layout.partition_of(cell).and_then(|partition| (self.index_of)(partition));
         index.map_or(&[], |index| index.graph.slabs(cell))
     }
 
-    /// Gives an address a number. Nothing else is known of it until the next [`Self::look_up`].
+    /// Turns an address into a [`WalkVertex`], and numbers its slab if that is new. The vertex
+    /// cannot be used until the next [`Self::look_up`].
     #[inline]
     pub fn mention(&mut self, address: Address) -> WalkVertex {
         let (id, index) = SlabId::of(address);
         WalkVertex::new(self.scratch.numbering.number(id), index)
     }
 
-    /// Mentions the far end of each of a vertex's edges, and adds it to `edges` with `score`.
+    /// Calls [`Self::mention`] on the far end of each of a vertex's edges, and adds the result to
+    /// `edges` with `score`.
     #[inline]
     pub fn mention_neighbours(
         &mut self,
@@ -247,13 +259,13 @@ impl<'a> LocalGraph<'a> {
         }
     }
 
-    /// Finds all slabs that have been mentioned. Each takes a chain of cache misses, and in a
-    /// loop that does nothing else the chains overlap.
+    /// Looks up all slabs that have been numbered since the last call. Each lookup is a chain of
+    /// cache misses, and in a loop that does nothing else the chains overlap.
     pub fn look_up(&mut self) {
         let first = self.local_slabs.len();
         for number in first..self.scratch.numbering.slabs().len() {
             let local_slab = self.local_slab_of(self.scratch.numbering.slabs()[number]);
-            local_slab.inspect(|local_slab| local_slab.slab.prefetch_header());
+            local_slab.inspect(|local| local.slab.prefetch_header());
             self.local_slabs.push(local_slab);
         }
         let Scratch { spans, seen, .. } = &mut *self.scratch;
@@ -283,10 +295,10 @@ impl<'a> LocalGraph<'a> {
     /// Whether a vertex's slab is on this server. The slot need not exist.
     #[inline]
     pub fn is_here(&self, vertex: WalkVertex) -> bool {
-        self.scratch.spans[vertex.local_slab()].is_here()
+        self.scratch.spans[vertex.slab_number()].is_here()
     }
 
-    /// The vertex at a lone address, if its slab is here.
+    /// Numbers and looks up a single address. Returns its vertex if its slab is on this server.
     pub fn find(&mut self, address: Address) -> Option<WalkVertex> {
         let vertex = self.mention(address);
         self.look_up();
@@ -302,14 +314,14 @@ impl<'a> LocalGraph<'a> {
         }
     }
 
-    /// The local slab of a slab that is known to be here.
-    pub fn open(&mut self, slab: &Slab) -> usize {
-        self.find(slab.id().address(0)).expect("the slab is here").local_slab()
+    /// The number of a slab that is known to be on this server.
+    pub fn number_of(&mut self, slab: &Slab) -> usize {
+        self.find(slab.id().address(0)).expect("the slab is here").slab_number()
     }
 
     #[inline]
     pub fn local_slab(&self, vertex: WalkVertex) -> LocalSlab<'a> {
-        self.local_slabs[vertex.local_slab()].expect("the vertex is here")
+        self.local_slabs[vertex.slab_number()].expect("the vertex is here")
     }
 
     pub fn layout(&self) -> &'a RoutingLayout {
@@ -324,32 +336,32 @@ impl<'a> LocalGraph<'a> {
         self.scoring
     }
 
-    /// How many slabs the walk has heard of, here or elsewhere.
-    pub fn local_slabs(&self) -> usize {
+    /// How many slabs the walk has looked up, on this server or on others.
+    pub fn slab_count(&self) -> usize {
         self.local_slabs.len()
     }
 
-    pub fn slots(&self, local_slab: usize) -> usize {
-        self.scratch.spans[local_slab].slots as usize
+    pub fn slots(&self, slab_number: usize) -> usize {
+        self.scratch.spans[slab_number].slots as usize
     }
 
     #[inline]
-    pub fn is_scanned(&self, local_slab: usize) -> bool {
-        self.scratch.is_scanned[local_slab]
+    pub fn is_scanned(&self, slab_number: usize) -> bool {
+        self.scratch.is_scanned[slab_number]
     }
 
     /// Whether the walk has scored a vertex. This is slow.
     pub fn has_seen(&self, address: Address) -> bool {
         let (id, index) = SlabId::of(address);
-        let local_slab = self.scratch.numbering.slabs().iter().position(|&known| known == id);
-        local_slab.map(|local_slab| self.scratch.spans[local_slab]).is_some_and(|span| {
+        let slab_number = self.scratch.numbering.slabs().iter().position(|&known| known == id);
+        slab_number.map(|slab_number| self.scratch.spans[slab_number]).is_some_and(|span| {
             let at = span.first as usize + index;
             index < span.slots as usize && self.scratch.seen[at / 64] >> (at % 64) & 1 == 1
         })
     }
 
     pub fn address(&self, vertex: WalkVertex) -> Address {
-        self.scratch.numbering.slabs()[vertex.local_slab()].address(vertex.index())
+        self.scratch.numbering.slabs()[vertex.slab_number()].address(vertex.index())
     }
 
     #[inline]
@@ -374,8 +386,8 @@ impl<'a> LocalGraph<'a> {
         }
         let slab = self.local_slab(vertex).slab;
         match slab.anchor_number(vertex.index()) {
-            0 => &self.scratch.scorers[vertex.local_slab()],
-            clump => (self.clump_scorers.entry((vertex.local_slab(), clump)))
+            0 => &self.scratch.scorers[vertex.slab_number()],
+            clump => (self.clump_scorers.entry((vertex.slab_number(), clump)))
                 .or_insert_with(|| Scorer::new(self.scoring, self.point, slab.anchor(clump))),
         }
     }
@@ -386,15 +398,15 @@ impl<'a> LocalGraph<'a> {
         self.scorer(vertex).sigma(code, score)
     }
 
-    /// Sets `scores` to the estimates for the far ends of `edges`, which must be here. Every load is
-    /// asked for before the first is waited for.
+    /// Sets `scores` to the estimates for the far ends of `edges`, which must be on this server.
+    /// All of their codes are prefetched before the first is scored.
     pub fn score_each(&mut self, edges: &[(WalkVertex, f32)], scores: &mut Vec<f32>) {
         let mut codes = std::mem::take(&mut self.codes);
         codes.clear();
         codes.extend(edges.iter().map(|&(vertex, _)| {
             let code = self.local_slab(vertex).slab.code(vertex.index());
             prefetch(code);
-            (vertex.local_slab(), code)
+            (vertex.slab_number(), code)
         }));
         self.prepare();
         Scorer::score_each(&self.scratch.scorers, &codes, scores);
@@ -408,11 +420,11 @@ impl<'a> LocalGraph<'a> {
         self.codes = codes;
     }
 
-    /// The estimates for all of a local slab's slots, which count as seen from now on. Those that
-    /// had been seen before get an infinite score.
-    pub fn scan(&mut self, local_slab: usize) -> Vec<f32> {
-        let SeenBits { first, slots } = self.scratch.spans[local_slab];
-        let slab = self.local_slab(WalkVertex::new(local_slab, 0)).slab;
+    /// Scores all slots of a local slab, and marks them as seen. Slots that had been seen before
+    /// get an infinite score.
+    pub fn scan(&mut self, slab_number: usize) -> Vec<f32> {
+        let SeenBits { first, slots } = self.scratch.spans[slab_number];
+        let slab = self.local_slab(WalkVertex::new(slab_number, 0)).slab;
         let mut scores = slab.scan(self.scoring, self.point, 0..slots as usize);
         let words = &mut self.scratch.seen[first as usize / 64..];
         for (word, scores) in words.iter_mut().zip(scores.chunks_mut(64)) {
@@ -422,14 +434,15 @@ impl<'a> LocalGraph<'a> {
                 seen &= seen - 1;
             }
         }
-        self.scratch.is_scanned[local_slab] = true;
+        self.scratch.is_scanned[slab_number] = true;
         scores
     }
 
-    /// Keeps the edges whose far ends are here and new, and marks those as seen. Adds the edges that
-    /// end elsewhere to `remote_candidates`, and sets `repeats` to the far ends that had been seen
-    /// before. It has no branch on these verdicts, which are a coin's toss.
-    pub fn sort_out(
+    /// Splits `edges` three ways. Those whose far ends are on this server and unseen stay, and are
+    /// marked as seen. Those that end on other servers are added to `remote_candidates`. The far
+    /// ends that had been seen before replace `repeats`. The loop is branchless, because the
+    /// outcomes are too random for the branch predictor.
+    pub fn classify_edges(
         &mut self,
         edges: &mut Vec<(WalkVertex, f32)>,
         remote_candidates: &mut Vec<(WalkVertex, f32)>,
@@ -441,16 +454,16 @@ impl<'a> LocalGraph<'a> {
         repeats.resize(edges.len(), WalkVertex(0));
         let (all, elsewhere, again) =
             (&mut edges[..], &mut remote_candidates[known..], &mut repeats[..]);
-        let (mut kept, mut led) = (0, 0);
+        let (mut kept, mut remote) = (0, 0);
         for position in 0..all.len() {
             let edge @ (vertex, _) = all[position];
-            let span = spans[vertex.local_slab()];
-            (all[kept], elsewhere[led], again[position - kept - led]) = (edge, edge, vertex);
+            let span = spans[vertex.slab_number()];
+            (all[kept], elsewhere[remote], again[position - kept - remote]) = (edge, edge, vertex);
             kept += usize::from(span.see(vertex.index(), seen));
-            led += usize::from(!span.is_here());
+            remote += usize::from(!span.is_here());
         }
-        repeats.truncate(edges.len() - kept - led);
+        repeats.truncate(edges.len() - kept - remote);
         edges.truncate(kept);
-        remote_candidates.truncate(known + led);
+        remote_candidates.truncate(known + remote);
     }
 }

@@ -1,4 +1,4 @@
-//! What search threads send each other: batons, and news of them for their coordinators.
+//! What search threads send each other: batons, and holders' reports to coordinators.
 
 use std::time::Duration;
 
@@ -24,14 +24,14 @@ pub struct ThreadId {
 )]
 pub struct SearchTicket(pub(crate) u64);
 
-/// It may be lost, delayed or repeated.
+/// A message between two search threads. It may be lost, delayed or repeated.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SearchMessage {
     pub(crate) body: MessageBody,
     pub(crate) sender: ServerId,
-    /// The searches that the sending thread had in hand.
+    /// How many searches were waiting for the sending thread or its disk.
     pub(crate) backlog: u32,
-    /// Where the receiver should forward the message, because the sender has no link to there.
+    /// The final receiver, if the message is being relayed because the sender has no link to it.
     pub(crate) forward_to: Option<ThreadId>,
 }
 
@@ -50,14 +50,16 @@ pub(crate) enum MessageBody {
 pub(crate) enum News {
     /// The baton has gone on to this server. Only a tracking coordinator is told.
     Moved(ServerId),
-    /// This server could not read a record, or is a generation behind, and has given the baton up.
+    /// This server has given the baton up, because it could not read a record, is a generation
+    /// behind, or does not have the collection.
     Dropped(ServerId),
     Finished(Result<ResultSet, SearchError>),
 }
 
 impl SearchMessage {
-    /// How long this can afford to wait for a busy thread. `None` if it takes no time to handle.
-    /// A search that is under way is more pressing than one that may yet be turned away.
+    /// How long this message can afford to wait for a busy thread, or `None` if it needs no walk
+    /// and so is quick to handle. A search that is under way is more urgent than a new one, which
+    /// may yet be shed.
     pub fn affordable_wait(&self) -> Option<Duration> {
         let baton = self.baton_to_walk()?;
         let wait = affordable_wait(baton.time_left);

@@ -1,15 +1,16 @@
-//! The neighbours that a linking search has found, packed for the trip. Each point is an offset
-//! from the query in a byte a dimension, and all lie in one buffer, so that a hand-off merely
-//! copies it.
+//! The neighbours that a linking search has found, packed to travel in the baton. Each point is an
+//! offset from the query, in one byte a dimension. All offsets lie in one buffer, so that a
+//! hand-off only has to copy it.
 
 use serde::{Deserialize, Serialize};
 use trellis_types::Address;
 
 use crate::request::LinkCandidate;
 
+/// The byte that stands for an offset of zero.
 const ZERO: f32 = 128.0;
-/// Adding this to a small number rounds it into the lowest bits. Unlike a cast, that is done a
-/// register at a time.
+/// Adding this to a small float leaves the rounded integer in the lowest bits of the sum. Unlike a
+/// cast, the addition is vectorised.
 const ROUNDER: f32 = (3 << 22) as f32;
 
 /// Nearest first.
@@ -41,7 +42,7 @@ impl Nearby {
         self.offsets.extend(offsets().map(|x| (x * scale + (ROUNDER + ZERO)).to_bits() as u8));
     }
 
-    /// Copies the neighbour at `address` from an earlier holder's list, if that has it.
+    /// Copies the neighbour at `address` from an earlier holder's list, if it is in that list.
     pub fn carry(&mut self, address: Address, earlier: &Self, dim: usize) {
         if let Some((&label, offset)) = earlier.rows(dim).find(|row| row.0.address == address) {
             self.labels.push(label);

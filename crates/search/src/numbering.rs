@@ -1,11 +1,11 @@
-//! Numbers the slabs that a walk hears of, in that order.
+//! Numbers the slabs that a walk meets, in the order in which it meets them.
 //!
-//! This is asked about every edge, and nearly always knows the answer. A general hash map took over
-//! twice as many instructions to give it (journal/walk-speed.md).
+//! The table is consulted for every edge, and nearly always has the slab already. A general hash
+//! map took over twice as many instructions for that (journal/walk-speed.md).
 
 use trellis_graph::SlabId;
 
-/// Enough for the usual walk, and quick to clear.
+/// The table's initial size. It is enough for the usual walk, and quick to clear.
 const FIRST_BUCKETS: usize = 2048;
 const BUCKETS_PER_SLAB: usize = 3;
 const EMPTY: u32 = u32::MAX;
@@ -13,7 +13,8 @@ const EMPTY: u32 = u32::MAX;
 #[derive(Default)]
 pub(crate) struct SlabNumbering {
     slabs: Vec<SlabId>,
-    /// Positions in `slabs`, by linear probing. There is a power of two of them.
+    /// An open-addressed table of positions in `slabs`, with linear probing. Its size is a power of
+    /// two.
     buckets: Vec<u32>,
 }
 
@@ -24,7 +25,7 @@ impl SlabNumbering {
         self.rebuild(FIRST_BUCKETS);
     }
 
-    /// In the order of their numbers.
+    /// The slabs, in the order of their numbers.
     #[inline]
     pub fn slabs(&self) -> &[SlabId] {
         &self.slabs

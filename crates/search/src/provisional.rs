@@ -1,16 +1,17 @@
 //! What a search does about the new vector of an overwrite that is under way.
 //!
-//! An overwrite takes effect, for searches, when the old vector has left every replica. Until word
-//! of that reaches the new vector, it is provisional. To return it too soon would let a later search
-//! go back to the old one. To leave it out could make the id vanish, if the old one has just gone.
-//! So a search sets it aside as a *pending hit*, and when the walk is over it *resolves* that at
-//! the old vector's partition. It only reads there, so it does not wait for the overwrite's next
+//! An overwrite takes effect, for searches, when the old vector has left every replica. The new
+//! vector is provisional until its partition is told so. A search that returned it too soon could
+//! be followed by one that returns the old vector. A search that left it out could lose the id, if
+//! the old vector has just gone. So a search sets the new vector aside as a *pending hit*. When the
+//! walk is over, the search *resolves* the pending hit, by asking the old vector's replicas whether
+//! they still have it. That is only a read, so the search does not wait for the overwrite's next
 //! commit.
 //!
-//! Hand-offs are what a resolution costs, so it makes few. Each server that it comes to is asked
-//! about all of its pending hits and forwarded hits at once. A replica that has dropped a vector is
-//! not asked about it again. When all have dropped it, the search waits at their leader, which will
-//! hear so first.
+//! The cost of a resolution is its hand-offs, so it makes few. Each server that the baton reaches
+//! is asked about all pending hits and forwarded hits at once. A replica that has dropped a vector
+//! is not asked about it again. When all replicas have dropped it, the search waits at their
+//! leader, which is the first to learn that the drop has settled.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,21 +28,25 @@ use crate::rerank::Shortlist;
 use crate::result_set::VersionedHit;
 use crate::view::{CollectionView, View};
 
-/// Turns that are taken at once nest on the stack, so after this many the baton joins the queue.
+/// How many turns in a row a baton may take by [`ResolutionStep::Stay`]. Those turns nest on the
+/// stack, so after this many the baton goes through the queue.
 const MAX_STAYS: u8 = 4;
 
 /// A provisional vector that would otherwise be a hit.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct PendingHit {
     found: VersionedHit,
+    /// The address of the old vertex.
     replaces: Address,
-    /// It is the very vector that is searched for.
+    /// Whether the new vector is the query itself.
     is_query: bool,
-    /// If the old vertex has been dropped, that was no later in its partition's log than this.
+    /// A log index of the old vertex's partition by which that vertex is known to have been
+    /// dropped, or `u64::MAX` if no replica has shown a drop yet.
     dropped_by: u64,
-    /// Set when a replica's record in the old vertex's slot is read, to that replica's last drop.
-    /// If the pending hit outlives the read, the slot had been reused, so that replica had made the
-    /// drop.
+    /// Set to a replica's last drop when the record in the old vertex's slot is read from that
+    /// replica. If the record is the old vector, the pending hit ends. So if it is still pending
+    /// afterwards, the slot had been reused, and the replica had dropped the old vertex by this
+    /// index.
     read_after_drop: Option<u64>,
     lookup: ReplicaLookup,
 }
@@ -51,7 +56,7 @@ impl PendingHit {
         self.found.hit.id
     }
 
-    /// Whether it is about this write of the id, or a later one.
+    /// Whether this pending hit is for the given write of the id, or for a later one.
     pub fn is_about(&self, id: u64, version: u64) -> bool {
         self.id() == id && self.found.version >= version
     }
@@ -91,33 +96,37 @@ impl ReplicaLookup {
 /// over.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Resolution {
-    /// While it has more than this much time left, it waits at a leader without asking the followers.
+    /// While the search has more time left than this, it waits at a leader without asking the
+    /// followers.
     patience: Duration,
-    /// It gives up with this much time left, so that what it does have gets home.
+    /// The search gives up when it has this much time left, so that its other hits still reach the
+    /// coordinator before the deadline.
     reserve: Duration,
-    /// How many turns in a row it has taken by [`ResolutionStep::Stay`].
+    /// How many turns in a row the baton has taken by [`ResolutionStep::Stay`].
     stays: u8,
 }
 
 /// What a baton does next.
 pub(crate) enum ResolutionStep {
     Go(ServerId),
-    /// It resolves them on this server at once. That is a few lookups, and not worth a wait in the
-    /// queue.
+    /// Take another turn on this server at once. Resolving takes only a few lookups, which are not
+    /// worth a wait in the queue.
     Stay,
-    /// No server can tell it more yet. Usually this is a leader that has yet to see a drop settle.
+    /// Wait a moment, because no server can say more yet. Usually the baton is then at a leader
+    /// that has yet to see a drop settle.
     Pause,
 }
 
-/// Keeps provisional vectors from leaving one holder as hits.
+/// Keeps the provisional vectors that one holder has read from becoming hits.
 pub(crate) struct Screen {
-    /// Those that had a provisional vertex when the holder's turn was over.
+    /// The replicas that had a provisional vertex when the holder's walk or resolution ended.
     replicas: Vec<Arc<SharedIndex>>,
     query_fingerprint: u16,
 }
 
 impl Screen {
-    /// `None` if the turn, which must be over, can have seen nothing provisional.
+    /// Call this after the turn's walk or resolution. Returns `None` if no replica here has a
+    /// provisional vertex, so that nothing needs screening.
     pub fn after_turn(collection: &CollectionView, point: &[f32]) -> Option<Self> {
         let replicas = collection.local.values().filter(|replica| replica.has_provisional());
         let replicas: Vec<_> = replicas.cloned().collect();
@@ -152,8 +161,9 @@ impl Screen {
     }
 }
 
-/// What a search whose walk is over must do about its pending hits and forwarded hits. If nothing,
-/// it has none left, and has been marked partial if it had to give any up.
+/// The next step in resolving a search's pending hits and forwarded hits, once its walk is over.
+/// Returns `None` if none is left. The results have then been marked partial if any had to be given
+/// up.
 pub(crate) fn next_step(
     baton: &mut Baton,
     layout: &RoutingLayout,
@@ -177,8 +187,11 @@ pub(crate) fn next_step(
         .lookups()
         .filter(|&(id, _)| pending_hits.iter().all(|pending_hit| pending_hit.id() != id));
     let of_forwarded_hits: Vec<_> = of_forwarded_hits.map(|(_, lookup)| lookup).collect();
-    let mut lookups: Vec<_> =
-        pending_hits.iter_mut().map(|d| &mut d.lookup).chain(of_forwarded_hits).collect();
+    let mut lookups: Vec<_> = pending_hits
+        .iter_mut()
+        .map(|pending| &mut pending.lookup)
+        .chain(of_forwarded_hits)
+        .collect();
     if lookups.is_empty() {
         *resolution = None;
         return None;
@@ -192,16 +205,17 @@ pub(crate) fn next_step(
         return None;
     }
 
-    // Even a shunned server is asked in the end: a slow one is likeliest to have the old vector.
-    // Of equals the first is asked, which usually leads, and so can resolve a pending hit either
-    // way.
+    // Prefer this server, and then one that is not avoided. An avoided server is still asked in the
+    // end, because a slow replica is the likeliest to have the old vector. Ties go to the first
+    // replica, which is usually the leader, and so can resolve a pending hit whether or not the
+    // drop has happened.
     let is_up = |server: &ServerId| view.loads.contains_key(server);
-    let is_shunned = |server: &ServerId| avoid.contains(server) || ruled_out.contains(server);
+    let is_avoided = |server: &ServerId| avoid.contains(server) || ruled_out.contains(server);
     let waits = |lookup: &ReplicaLookup| lookup.leader == Some(me) && *time_left > patience;
     let unasked = lookups
         .iter()
         .flat_map(|lookup| lookup.unasked(layout).filter(|&server| server == me || !waits(lookup)));
-    let best = unasked.filter(is_up).min_by_key(|server| (*server != me, is_shunned(server)));
+    let best = unasked.filter(is_up).min_by_key(|server| (*server != me, is_avoided(server)));
     let leaders = lookups.iter().filter_map(|lookup| lookup.leader).filter(is_up);
     let other_leader = leaders.min_by_key(|&leader| leader != me).filter(|&leader| leader != me);
     let may_stay = best == Some(me) && stays < MAX_STAYS;
@@ -225,15 +239,17 @@ fn prune(baton: &mut Baton, layout: &RoutingLayout, view: &View) {
         let (VersionedHit { hit, .. }, cell) = (pending_hit.found, pending_hit.replaces.cell);
         let could_have_found_old = layout.partition_of(cell).is_none_or(|p| searched.contains(&p))
             || forwarded_hits.has(hit.id);
-        // Otherwise the reply is what it would be if the overwrite had not begun.
+        // The pending hit matters only if it is the query itself, or if the search may have lost
+        // the id by looking for the old vector after it had gone. In any other case the reply is
+        // what it would have been before the overwrite began.
         result_set.would_gain(hit.id, hit.distance, *k)
             && (pending_hit.is_query || could_have_found_old)
             && result_set.can_reach(cell, layout, view)
     });
 }
 
-/// Resolves the pending hits that this server's replicas can. Returns what is in the old vertices'
-/// slots, and at the ends of forwarding pointers.
+/// Resolves the pending hits that this server's replicas can decide. Returns the records that must
+/// be read: those in the old vertices' slots, and those to which forwarding pointers lead.
 pub(crate) fn resolve(
     baton: &mut Baton,
     collection: &CollectionView,
@@ -252,7 +268,8 @@ pub(crate) fn resolve(
         };
         let index = replica.read();
         let occupant = index.locate(pending_hit.replaces);
-        // A replica whose slot is occupied may be behind, so its last drop says nothing yet.
+        // An empty slot proves that this replica has dropped the old vertex. An occupied slot
+        // proves nothing until its record has been read, because the replica may be behind.
         let dropped_here = occupant.is_none().then_some(index.last_drop);
         let proofs = pending_hit.read_after_drop.take().into_iter().chain(dropped_here);
         pending_hit.dropped_by = proofs.fold(pending_hit.dropped_by, u64::min);
@@ -260,7 +277,8 @@ pub(crate) fn resolve(
             baton.result_set.add_hit(pending_hit.found, baton.k);
             continue;
         }
-        // A record that was read here before was another id's, or the pending hit would have ended.
+        // Read the slot only on the first visit. Had an earlier read found the old vector, the
+        // pending hit would have ended.
         if let Some(record) = occupant.filter(|_| !was_asked) {
             shortlist.add(baton, &layout.space, f32::NEG_INFINITY, 0.0, (partition, record));
             pending_hit.read_after_drop = Some(index.last_drop);
@@ -271,7 +289,8 @@ pub(crate) fn resolve(
     shortlist
 }
 
-/// Ends the pending hits whose old vectors have just been read, and so still stand.
+/// Discards the pending hits whose old vectors have just been read. Those overwrites have not taken
+/// effect yet.
 pub(crate) fn note_old_vectors(baton: &mut Baton) {
     let Baton { pending_hits, result_set, .. } = baton;
     let was_read = |id| result_set.ranked.iter().any(|found| found.hit.id == id);

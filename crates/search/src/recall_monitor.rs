@@ -2,9 +2,9 @@
 //!
 //! Now and then a live search is repeated as a *shadow search*, which scans the thousand nearest
 //! cells and so does not depend on the graph. Up to about two million vectors, that is an exact
-//! search. If shadow searches show that searches judge themselves too kindly on some data, later
-//! ones are made stricter. None is ever made less strict than its target asks, since easy queries
-//! say nothing about hard ones.
+//! search. If shadow searches show that the stopping rule underestimates its misses on some data,
+//! later searches are made stricter. None is ever made less strict than its target asks, since easy
+//! queries say nothing about hard ones.
 //!
 //! Each server monitors the searches that it coordinates, so this needs no agreement.
 
@@ -16,42 +16,42 @@ use crate::request::{Answer, EngineHit, EngineRequest};
 
 /// At most one search in this many has a shadow search.
 const SEARCHES_PER_SHADOW: u32 = 3;
-/// After a shadow search a busy server pauses for this long for each component of each code that
-/// was scanned, and for each holder. Shadow searches then take about a fiftieth of one of its
-/// cores.
+/// A busy server's pause after a shadow search grows by the first of these for each component of
+/// each code that was scanned, and by the second for each holder. Shadow searches then take about a
+/// fiftieth of one of its cores.
 const PAUSE_PER_COMPONENT: Duration = Duration::from_nanos(4);
 const PAUSE_PER_HOLDER: Duration = Duration::from_millis(20);
-/// A server whose search threads are less busy than this pauses less, down to a share of that time.
+/// Below this load the pause shrinks in proportion to the load, down to `LEAST_PAUSE_SHARE` of it.
 const BUSY_LOAD: f32 = 0.5;
 const LEAST_PAUSE_SHARE: f32 = 0.05;
 const SHADOW_DEADLINE: Duration = Duration::from_secs(2);
 
 /// Searches are made stricter while they use more than this share of the misses that the target allows.
 const MISSES_AIMED_AT: f32 = 0.85;
-/// Missing one whole allowance too many for this many shadow searches multiplies the strictness by
-/// e.
+/// How slowly the strictness moves. It grows by a factor of e over this many shadow searches, if
+/// each shows misses that exceed the aim by all that the target allows.
 const SHADOWS_PER_FOLD: f32 = 100.0;
 const MOST_STRICTNESS: f32 = 16.0;
-/// The recall that is reported is a mean over about this many shadow searches, once there have been
-/// a few.
+/// The reported recall is a moving mean over about this many shadow searches. Nothing is reported
+/// until there have been `SHADOWS_TO_REPORT`.
 const SHADOWS_REMEMBERED: u32 = 300;
 const SHADOWS_TO_REPORT: u32 = 20;
 
 #[derive(Default)]
 pub struct RecallMonitor {
-    /// The logarithm of the strictness that the shadow searches have asked for.
+    /// The logarithm of [`Self::strictness`].
     log_strictness: f32,
     searches_since_shadow: u32,
     last_shadow: Moment,
-    /// The pause that the last shadow search has earned. `None` while one is under way.
+    /// How long to pause after the last shadow search. `None` while one is under way.
     pause: Option<Duration>,
     shadows: u32,
     recall: f32,
 }
 
 impl RecallMonitor {
-    /// Sets a search's strictness. If the search is to have a shadow search, returns that. `load`
-    /// is the busy share of this server's search threads.
+    /// Sets a search's strictness, and returns the request for its shadow search if it is to have
+    /// one. `load` is the busy share of this server's search threads.
     pub fn recall_monitor(
         &mut self,
         request: &mut EngineRequest,
@@ -75,7 +75,8 @@ impl RecallMonitor {
         Some(EngineRequest { is_shadow: true, deadline: SHADOW_DEADLINE, ..request.clone() })
     }
 
-    /// Takes the answers of a search and of its shadow search, in a collection of `dim` dimensions.
+    /// Compares the answer of a search with that of its shadow search, in a collection of `dim`
+    /// dimensions, and updates the recall and the strictness.
     pub fn record(&mut self, usual: &Answer, shadow: &Answer, dim: usize, target_recall: f32) {
         let scanning =
             (PAUSE_PER_COMPONENT * dim.max(64) as u32).saturating_mul(shadow.trace.scanned);
@@ -106,8 +107,9 @@ impl RecallMonitor {
 
 /// The recall of `found`, given the true distances in ascending order. Ties count as hits.
 ///
-/// The truth may be older than the answer. A near vector that was saved in between must not make
-/// up for one that was missed, so each true distance is looked for and hits are not just counted.
+/// The truth may be older than the answer. A near vector that was saved in between must not make up
+/// for one that was missed. So each true distance is matched with a hit, instead of just counting
+/// the hits within the k-th distance.
 pub fn recall(found: &[EngineHit], truth: &[f32]) -> f32 {
     let is_cut_short = found.len() < truth.len();
     let mut found = found.iter().map(|hit| hit.distance).peekable();
@@ -116,7 +118,8 @@ pub fn recall(found: &[EngineHit], truth: &[f32]) -> f32 {
         while found.next_if(|&other| other < distance - rounding).is_some() {}
         match found.next_if(|&other| other <= distance + rounding) {
             Some(_) => false,
-            // With nothing farther in the answer, it has been pushed out of the results.
+            // If the answer is full and has nothing farther, newer vectors have pushed this one out
+            // of the results, which is not a miss.
             None => found.peek().is_some() || is_cut_short,
         }
     };
@@ -146,17 +149,15 @@ mod tests {
     fn a_costly_shadow_search_puts_off_the_next_but_less_so_on_an_idle_server() {
         let is_due = |scanned, load, after_ms: u64| {
             let at = |ms| Moment::ZERO + Duration::from_millis(ms);
-            let mut recall_monitor = RecallMonitor::default();
+            let mut monitor = RecallMonitor::default();
             let mut request =
                 EngineRequest::new(CollectionId(1), vec![0.0; 100], 1, SHADOW_DEADLINE);
             assert!(
                 (0..SEARCHES_PER_SHADOW)
-                    .any(|_| recall_monitor.recall_monitor(&mut request, load, at(1)).is_some())
+                    .any(|_| monitor.recall_monitor(&mut request, load, at(1)).is_some())
             );
-            recall_monitor.record(&answer(&[1.0], 0), &answer(&[1.0], scanned), 100, 0.95);
-            (0..100).any(|_| {
-                recall_monitor.recall_monitor(&mut request, load, at(1 + after_ms)).is_some()
-            })
+            monitor.record(&answer(&[1.0], 0), &answer(&[1.0], scanned), 100, 0.95);
+            (0..100).any(|_| monitor.recall_monitor(&mut request, load, at(1 + after_ms)).is_some())
         };
         assert!(
             is_due(10_000, 1.0, 5) && is_due(1_000_000, 1.0, 401) && is_due(1_000_000, 0.0, 21)
@@ -166,12 +167,12 @@ mod tests {
 
     #[test]
     fn misses_make_searches_stricter_but_hits_never_make_them_lax() {
-        let mut recall_monitor = RecallMonitor::default();
+        let mut monitor = RecallMonitor::default();
         let truth = answer(&[1.0, 2.0], 0);
-        (0..20).for_each(|_| recall_monitor.record(&answer(&[1.0, 3.0], 0), &truth, 1, 0.95));
-        assert!(recall_monitor.strictness() > 2.0 && recall_monitor.recall() == Some(0.5));
-        (0..1000).for_each(|_| recall_monitor.record(&truth, &truth, 1, 0.95));
-        assert_eq!(recall_monitor.strictness(), 1.0);
+        (0..20).for_each(|_| monitor.record(&answer(&[1.0, 3.0], 0), &truth, 1, 0.95));
+        assert!(monitor.strictness() > 2.0 && monitor.recall() == Some(0.5));
+        (0..1000).for_each(|_| monitor.record(&truth, &truth, 1, 0.95));
+        assert_eq!(monitor.strictness(), 1.0);
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! What a search is asked, and what it answers.
+//! A search's request, and its answer.
 
 use std::time::Duration;
 
@@ -16,10 +16,11 @@ pub struct EngineRequest {
     pub deadline: Duration,
     /// Fixes the beam at this width.
     pub beam: Option<u32>,
-    /// The search allows itself this many times fewer misses than the collection's target does.
+    /// Divides the share of misses that the collection's target recall allows. Above 1 the search
+    /// works harder.
     pub strictness: f32,
-    /// Makes it a shadow search: a search that is nearly exact and slow, for checking the answer of
-    /// another.
+    /// Whether this is a shadow search: a slow and nearly exact repeat of another search, by which
+    /// that search's recall is measured.
     pub is_shadow: bool,
 }
 
@@ -34,7 +35,7 @@ impl EngineRequest {
 #[derive(Clone, Debug)]
 pub struct LinkingRequest {
     pub collection: CollectionId,
-    /// Left out of the answer.
+    /// The vertex that is being linked. It is left out of the answer.
     pub vertex: Address,
     pub point: Vec<f32>,
     /// How many neighbours to bring back.
@@ -45,9 +46,9 @@ pub struct LinkingRequest {
 pub struct Answer {
     /// Distinct ids, nearest first.
     pub hits: Vec<EngineHit>,
-    /// The search ended for a reason other than its stopping rule.
+    /// Whether the search ended for a reason other than its stopping rule.
     pub partial: bool,
-    /// The partitions that it needed and could not reach.
+    /// The partitions that the search needed and could not reach.
     pub missing_partitions: Vec<PartitionId>,
     pub trace: Trace,
 }

@@ -1,6 +1,6 @@
-//! Turning estimates into hits. Every hit costs a read, and reads are what a server runs out of
-//! first, so a record is read only if it is likely enough to be among the results. One that is cached
-//! costs less than a step of the walk, and is looked at on a far smaller chance.
+//! Reranking: turning estimates into hits. Every hit costs a read, and reads are what a server runs
+//! out of first, so a record is read only if it is likely enough to be among the results. A cached
+//! record costs less than a step of the walk, so it is read on a far smaller chance.
 
 use trellis_store::{Located, Record, RecordHandle};
 use trellis_types::PartitionId;
@@ -10,9 +10,10 @@ use crate::baton::Baton;
 use crate::request::EngineHit;
 use crate::result_set::VersionedHit;
 
-/// The k-th exact distance is not known when the shortlist is drawn up, so that casts wider.
+/// A vertex is shortlisted if its score is within this many standard deviations of the k-th. The
+/// margin is wide because the exact k-th distance is not yet known.
 pub(crate) const SHORTLIST_SIGMAS: f32 = 3.0;
-/// The chance of being a result for which a cached record is looked at.
+/// A cached record is read if its chance of being a result is above this.
 const CACHED_CHANCE: f32 = 0.03;
 
 /// The local vertices that may be results and are on disk, best first.
@@ -20,7 +21,7 @@ const CACHED_CHANCE: f32 = 0.03;
 pub(crate) struct Shortlist {
     contenders: Vec<Contender>,
     begun: bool,
-    /// The share of the results that the records which are never read may be expected to hold.
+    /// The expected share of the results that may be lost by leaving records unread.
     pub allowance: f32,
 }
 
@@ -43,7 +44,8 @@ impl Contender {
 }
 
 impl Shortlist {
-    /// A record that is in memory is ranked at once.
+    /// Adds a vertex to the shortlist, or ranks its record at once if that is in memory. A `score`
+    /// of minus infinity marks a record that is wanted whatever its distance.
     pub fn add(
         &mut self,
         baton: &mut Baton,
@@ -60,17 +62,17 @@ impl Shortlist {
         }
     }
 
-    /// The records to read next, together. None are left when the ranking is settled.
+    /// The next batch of records to read. It is empty when the ranking is final.
     ///
-    /// First come those whose estimates put them among the results. Once those are exact, the score
-    /// to beat is known much better, and later rounds are of those that still might beat it. The least
-    /// likely stay unread, as far as their chances fit the allowance. A cached record goes with any
-    /// round, and may spare some reads in the next.
+    /// The first round reads the vertices whose estimates put them among the results. Once their
+    /// distances are exact, the score to beat is known much better, and later rounds read the
+    /// vertices that still might beat it. The least likely stay unread, as far as their chances fit
+    /// the allowance. A cached record joins any round, because it may spare some reads in the next.
     pub fn next_round(&mut self, baton: &Baton, space: &Space) -> Vec<(PartitionId, RecordHandle)> {
         let hits = &baton.result_set.hits;
         let exact = |rank: usize| hits.get(rank).map(|found| space.to_score(found.hit.distance));
-        // A resolution draws conclusions from what it does not find, so it reads all that it asked
-        // for.
+        // Nothing can beat k hits at distance zero. A resolution still reads all that it asked for,
+        // because it draws conclusions from what the records turn out not to be.
         let is_perfect = exact(baton.k - 1) == Some(0.0) && space.scoring() == Scoring::L2;
         if is_perfect && baton.resolution.is_none() {
             return Vec::new();
@@ -79,7 +81,7 @@ impl Shortlist {
         if is_first_round {
             self.contenders.sort_by(|a, b| a.score.total_cmp(&b.score));
         }
-        // With i contenders ahead of it, one is a result if it beats the (k - i)-th hit.
+        // A contender with i others ahead of it is a result if it beats the (k - i)-th hit.
         let is_likely = |&(i, contender): &(usize, &Contender)| {
             exact(baton.k - 1 - i).is_none_or(|hit| contender.score < hit)
         };
@@ -100,6 +102,8 @@ impl Shortlist {
         round.into_iter().map(|contender| (contender.partition, contender.record)).collect()
     }
 
+    /// The lowest chance for which a record is read. The chances of the contenders below it add up
+    /// to no more than the allowance.
     fn least_chance_to_read(&self, to_beat: f32, k: usize) -> f32 {
         let mut chances: Vec<f32> =
             self.contenders.iter().map(|c| c.chance_below(to_beat)).collect();
@@ -113,7 +117,8 @@ impl Shortlist {
     }
 }
 
-/// Measures a record exactly, for the engine to screen and add to the hits.
+/// Measures a record's exact distance. The visit later adds it to the hits, unless it is
+/// provisional.
 pub(crate) fn rank(baton: &mut Baton, space: &Space, record: Record) {
     let hit = EngineHit { id: record.id, distance: space.distance(&baton.query, record.vector) };
     baton.result_set.ranked.push(VersionedHit { hit, version: record.version });

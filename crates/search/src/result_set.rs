@@ -1,4 +1,5 @@
-//! What a search has to show so far. It travels in the baton, and goes home when the search ends.
+//! A search's results so far. They travel in the baton, and go to the coordinator when the search
+//! ends.
 
 use serde::{Deserialize, Serialize};
 use trellis_routing::RoutingLayout;
@@ -8,14 +9,15 @@ use crate::nearby::Nearby;
 use crate::request::{Answer, EngineHit, LinkCandidate, Trace};
 use crate::view::View;
 
-/// Hits kept beyond `k`, to stand in for one that turns out to have been overwritten.
+/// How many hits are kept beyond `k`, to replace any that turn out to have been overwritten.
 const SPARE_HITS: usize = 2;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ResultSet {
     /// Nearest first, each put here by a replica of its own partition.
     pub hits: Vec<VersionedHit>,
-    /// What the present holder has measured, and has yet to add to the hits.
+    /// The records whose exact distances the present holder has measured, and has yet to add to the
+    /// hits.
     #[serde(skip)]
     pub ranked: Vec<VersionedHit>,
     /// What a linking search brings back instead of hits.
@@ -51,7 +53,8 @@ impl ResultSet {
         self.has_room_at(distance, k) && self.hits.iter().all(|found| found.hit.id != id)
     }
 
-    /// Whether any server is up for a cell that the search cannot do without. If not, it is partial.
+    /// Whether any server is up for a cell that the search cannot do without. If none is, this
+    /// marks the results as partial.
     pub fn can_reach(&mut self, cell: CellId, layout: &RoutingLayout, view: &View) -> bool {
         // A server that is a generation behind may not know the cell.
         let Some(partition) = layout.partition_of(cell) else {
@@ -71,8 +74,8 @@ impl ResultSet {
         Answer { hits, partial, missing_partitions, trace }
     }
 
-    /// The result of a linking search for `point`. One that is partial and found nothing has
-    /// failed.
+    /// The result of a linking search for `point`. A search that is partial and found nothing has
+    /// failed, and gives `None`.
     pub fn into_neighbours(self, point: &[f32]) -> Option<Vec<LinkCandidate>> {
         Some(self.neighbours.unpack(point)).filter(|found| !(self.partial && found.is_empty()))
     }

@@ -6,20 +6,23 @@ use trellis_types::ServerId;
 
 use crate::baton::Baton;
 
-/// The baton moves if the gain that is left would still exceed the allowance with this share of the
-/// next server's gain taken off. Searches then end around the allowance, and not always far below it.
+/// The baton moves only if the remaining gain, less this share of the next server's gain, exceeds
+/// the allowance. Searches then end with about the allowance unsearched, and not always far less.
 const ROUNDING: f32 = 0.4;
-/// A partition that cannot be reached makes the reply partial at this share of the allowance.
-/// Were it healthy, a holder might have had it to hand and searched it for less than a trip is worth.
+/// An unreachable partition makes the reply partial if it and the partitions of lower gain hold
+/// this share of the allowance. The threshold is below the one for a hand-off, because in a healthy
+/// cluster some holder might have searched the partition without one.
 const MISSED_SHARE: f32 = 0.5;
-/// Staying saves a trip, which is worth this share of the gain in sight.
+/// The preference for this server itself, as a share of the total gain. Staying saves a hand-off.
 const STAYING: f32 = 0.15;
-/// More than any difference in gain or load score can make up for.
+/// The penalty for a server that the baton avoids. It outweighs any difference in gain, and any
+/// ordinary difference in load score.
 const AVOIDED: f32 = 10.0;
 
-/// The server that should hold the baton next. If there is none the search is over, and it has
-/// been marked partial if it needed a partition that is out of reach. A server that is down has no
-/// [load score](trellis_routing::FailureDetector::load_score).
+/// Chooses the server that should hold the baton next. If there is none, the walk is over, and this
+/// has marked the results as partial if they needed a partition that is out of reach. `load_score`
+/// gives a server's [load score](trellis_routing::FailureDetector::load_score), or `None` if it is
+/// down.
 pub(crate) fn next_stop(
     baton: &mut Baton,
     layout: &RoutingLayout,
@@ -50,7 +53,8 @@ pub(crate) fn next_stop(
         left -= gain;
     }
     if !baton.has_begun() {
-        // Nothing near the query is left, but farther partitions still have something to offer.
+        // No partition near the query can be reached. Try any other server, so that the partial
+        // reply still has some hits.
         let mut servers =
             layout.partitions_in_use().iter().flat_map(|placement| &placement.servers);
         let is_untried = |server| baton.fruitless.iter().all(|&(tried, _)| tried != server);

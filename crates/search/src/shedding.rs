@@ -1,11 +1,13 @@
 //! Load shedding: what a search thread refuses when it has more work than it can finish in time.
 //!
-//! A burst, or a pause of the machine, is ridden out, because a late answer beats none. So a new
-//! search is shed only if its wait is over twice the time that it has left. One under way never is.
+//! A burst, or a pause of the machine, is ridden out, because a late answer is better than none. So
+//! a new search is normally shed only if its wait is over twice the time that it has left. A search
+//! that is under way is never shed for its wait.
 //!
 //! A thread whose queue stays long is overloaded. It then sheds enough to keep the queue short, so
-//! that what it admits finishes in good time. If the overload lasts it also sheds a like share of
-//! writes, which would otherwise just wait, and then take their time from searches.
+//! that the searches it admits finish in good time. If the overload lasts, a similar share of
+//! writes is refused too. They would otherwise just queue up, and then take processor time from
+//! searches.
 
 use std::time::Duration;
 
@@ -14,16 +16,19 @@ use trellis_types::Moment;
 const PERIOD: Duration = Duration::from_millis(250);
 /// A period counts as overloaded if most waits in it were unaffordable, or this share was shed.
 const OVERLOADED_SHARE: f32 = 0.01;
-/// How many such periods in a row shorten the queue, and how many cost writes.
+/// After this many overloaded periods in a row, every search with an unaffordable wait is shed.
 const PERIODS_TO_SHORTEN: u32 = 2;
+/// After this many overloaded periods in a row, writes are shed too.
 const PERIODS_TO_SHED_WRITES: u32 = 8;
 /// Up to this share of searches are shed before any write is.
 const TOLERATED_SHARE: f32 = 0.1;
-/// These are counted in each period as if they had been admitted. If searches are few, they are not
-/// what fills the server, and writers are slowed as usual and not refused.
+/// This many admitted searches are added to each period's count, to damp the share that was shed.
+/// If searches are few, they are not what overloads the server, so writers should be slowed as
+/// usual and not refused.
 const IMAGINED_SEARCHES: f32 = 100.0;
 
-/// How long a search should wait in its first queue at most, since it will meet several.
+/// The longest that a search should wait in its first queue. It is only a part of the time left,
+/// because the search will wait in several queues.
 pub fn affordable_wait(time_left: Duration) -> Duration {
     time_left / 5
 }
@@ -36,13 +41,15 @@ pub struct Shedder {
     shed: u32,
     /// The unaffordable waits in this period, less the affordable ones.
     long_waits: i64,
-    /// The share that was shed in the period before, and how many in a row were overloaded.
+    /// The share of searches that was shed in the last period, and how many periods in a row have
+    /// been overloaded.
     share: f32,
     streak: u32,
 }
 
 impl Shedder {
-    /// Whether to begin a search that meets `wait` in the queues for the processor and the disk.
+    /// Whether to begin a search that would wait for `wait` in the queues for the processor and the
+    /// disk.
     pub(crate) fn admits(&mut self, wait: Duration, time_left: Duration, now: Moment) -> bool {
         let is_affordable = wait <= affordable_wait(time_left);
         self.long_waits += if is_affordable { -1 } else { 1 };
@@ -66,7 +73,8 @@ impl Shedder {
         if is_lasting { (self.share - TOLERATED_SHARE).max(0.0) } else { 0.0 }
     }
 
-    /// A whole period with no search ends an overload too.
+    /// How many periods in a row have been overloaded. A whole period with no search resets the
+    /// count.
     fn streak(&self, now: Moment) -> u32 {
         if now < self.period_ends + PERIOD { self.streak } else { 0 }
     }

@@ -1,8 +1,9 @@
 //! Walks that are too long to be made in one go.
 //!
-//! A walk holds the gate, which keeps the Raft thread from applying writes, and it occupies its
+//! A walk holds the gate, which keeps the control thread from applying writes, and it occupies its
 //! search thread. So it does at most one *slice* of work at a time, and is then suspended here. An
-//! ordinary walk fits in one slice. A wide one resumes when its thread has served the others.
+//! ordinary walk fits in one slice. A wide one resumes when its thread has served the other
+//! searches.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,7 +24,7 @@ const MAX_SAVED: usize = 8;
 /// One holder's walk, from its first slice to its last.
 pub(crate) struct SlicedWalk {
     pub arrived: Moment,
-    /// Its place among walks with the same deadline, which it keeps until it ends.
+    /// Breaks ties between walks with the same deadline. A walk keeps its number until it ends.
     pub number: u64,
     /// The baton as it arrived. The walk starts from this again if it loses its progress.
     pub original: Box<Baton>,
@@ -67,15 +68,15 @@ impl Suspended {
     pub fn push(&mut self, walk: SlicedWalk) {
         let key = (walk.deadline(), walk.number);
         self.walks.insert(key, walk);
-        // Only the first few keep their progress. Either the new walk is not among them, or it
-        // has displaced the last of them.
+        // Only the first `MAX_SAVED` walks keep their progress. So at most one walk loses it here:
+        // the new one if it is not among those, or else the one that it has displaced.
         if let Some((&first_without, _)) = self.walks.iter().nth(MAX_SAVED) {
             self.walks.entry(key.max(first_without)).and_modify(|walk| walk.saved = None);
         }
     }
 
-    /// Takes the walk that should have the next slice. Walks whose time is up are dropped without a
-    /// word, because their coordinators answer at the deadline anyway.
+    /// Takes the walk that should have the next slice. Walks whose time is up are dropped silently,
+    /// because their coordinators answer at the deadline anyway.
     pub fn pop(&mut self, now: Moment) -> Option<SlicedWalk> {
         let walks = std::iter::from_fn(|| self.walks.pop_first());
         walks.map(|(_, walk)| walk).find(|walk| now < walk.deadline())

@@ -29,16 +29,16 @@ pub struct View {
 pub struct CollectionView {
     pub layout: RoutingLayout,
     pub target_recall: f32,
-    /// Under the dot product, the longest vectors of each partition that has told of any.
+    /// Under the dot product, the longest vectors of each partition that has reported any.
     pub long: Vec<Arc<LongVectors>>,
-    /// Under the dot product, the partitions that have yet to say which those are.
+    /// Under the dot product, the partitions that have yet to report their longest vectors.
     pub unlisted: Vec<PartitionId>,
     /// The replicas on this server.
     pub local: BTreeMap<PartitionId, Arc<SharedIndex>>,
 }
 
 impl CollectionView {
-    /// This server's replica of a cell's partition, if it may answer.
+    /// This server's replica of a cell's partition, if the replica holds a read lease.
     pub(crate) fn leased(&self, cell: CellId, now: Moment) -> Option<(PartitionId, &SharedIndex)> {
         let partition = self.layout.partition_of(cell)?;
         let replica = self.local.get(&partition).filter(|replica| now < replica.lease_until())?;

@@ -1,4 +1,5 @@
-//! A baton's stay on a server after its walk: rounds of reads, until no vertex is in doubt.
+//! A visit: the part of a holder's turn that follows its walk. It reads records in rounds, until no
+//! unread vertex is likely enough to be a result.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,8 +17,9 @@ use crate::view::CollectionView;
 
 pub(crate) struct Visit {
     pub arrived: Moment,
-    /// One of its records could not be read, so it must begin again elsewhere.
-    pub is_spoiled: bool,
+    /// Whether one of the records could not be read. The search must then restart on another
+    /// server.
+    pub has_failed_read: bool,
     baton: Box<Baton>,
     space: Arc<Space>,
     shortlist: Shortlist,
@@ -37,7 +39,7 @@ impl Visit {
     ) -> Self {
         Self {
             arrived: now,
-            is_spoiled: false,
+            has_failed_read: false,
             space: collection.layout.space.clone(),
             shortlist,
             screen: Screen::after_turn(collection, point),
@@ -53,8 +55,8 @@ impl Visit {
         Moment::from_nanos(self.arrived.as_nanos().saturating_sub(age_nanos))
     }
 
-    /// Adds the last round's records to the hits, and returns those to read next. If there are
-    /// none, the visit is over.
+    /// Adds the last round's records to the hits, and returns the records to read next. If there
+    /// are none, the visit is over.
     pub fn next_round(&mut self, now: Moment) -> Vec<(PartitionId, RecordHandle)> {
         provisional::note_old_vectors(&mut self.baton);
         if let Some(screen) = &self.screen {
@@ -62,7 +64,7 @@ impl Visit {
         }
         self.baton.result_set.add_ranked(self.baton.k);
         let mut round = self.shortlist.next_round(&self.baton, &self.space);
-        if self.is_spoiled || self.time_left(now).is_zero() {
+        if self.has_failed_read || self.time_left(now).is_zero() {
             self.baton.result_set.partial |= !round.is_empty();
             round.clear();
         }
@@ -77,7 +79,7 @@ impl Visit {
             Read::Fetched(_) => trace.reads = trace.reads.saturating_add(1),
             Read::Cached(_) => trace.cache_hits = trace.cache_hits.saturating_add(1),
             Read::Shared(_) => {}
-            Read::Failed => self.is_spoiled = true,
+            Read::Failed => self.has_failed_read = true,
         }
         if let Read::Cached(record) | Read::Fetched(record) | Read::Shared(record) = read {
             rerank::rank(&mut self.baton, &self.space, record);
@@ -89,7 +91,7 @@ impl Visit {
     /// Gives the baton back, charged with the time that it has spent here.
     pub fn end(mut self, now: Moment) -> Box<Baton> {
         if let Some(pointer_sources) = &self.pointer_sources {
-            pointer_sources.take_up(&mut self.baton, &self.space, self.arrived);
+            pointer_sources.collect_hits(&mut self.baton, &self.space, self.arrived);
         }
         self.baton.time_left = self.time_left(now);
         self.baton

@@ -1,5 +1,10 @@
-//! One holder's turn with the baton: fill the beam, expand it, and scan the most promising slabs,
-//! until the [stopping rule](crate::stopping) is content. Edges that lead elsewhere are noted.
+//! One holder's walk: fill the beam, expand it, and scan the most promising slabs, until the
+//! [stopping rule](crate::stopping) expects few enough misses. Edges that lead to other servers are
+//! kept as remote candidates.
+//!
+//! `Walk::explore` is the main loop. `start` has the vertices that a walk begins from, and
+//! `results` has what it hands on. A *step* is the expansion of one vertex, and is also the unit in
+//! which other work is measured.
 //!
 //! A walk works on codes in memory alone and never waits. A long one is made in
 //! [slices](crate::slices), so every loop here that has no small bound checks `Walk::check_slice`.
@@ -24,23 +29,27 @@ use crate::view::CollectionView;
 
 /// Scanning reads memory in order, so this many slots take about as long as following one edge.
 const SLOTS_PER_EDGE: usize = 8;
-/// How many vertices are expanded together. A walk is bound by the wait for memory, and their
-/// cache misses overlap.
+/// How many vertices are expanded together. A walk spends most of its time waiting for memory, and
+/// in a batch the cache misses overlap.
 const STRIDE: usize = 16;
-/// Only a neighbourhood made of little but tombstones takes this many.
+/// The most steps that a search may take. Only a neighbourhood of almost nothing but tombstones
+/// takes this many.
 const MAX_STEPS: u32 = 100_000;
-/// The beam widens by this power of how far the estimate is over the allowance, within these factors.
+/// The beam widens by the ratio of the estimated misses to the allowance, raised to this power and
+/// then clamped to `WIDENING`.
 const WIDENING_POWER: f32 = 0.2;
 const WIDENING: (f32, f32) = (1.2, 2.0);
-/// A walk spends at most this many times as long on scanning as on stepping, its first scans apart.
+/// A walk spends at most this many times as long on scans of its own choice as on steps.
 const MOST_SCANNING: f32 = 1.5;
-/// A walk that may stop still scans a slab that is expected to add this share of the results in
-/// the time of one step. Small slabs are so cheap that it would be foolish not to.
+/// A walk that could stop still scans a slab, if the scan is expected to find this share of the
+/// results for each step's worth of time. That catches small slabs, which cost almost nothing.
 const BARGAIN: f32 = 8e-4;
-/// For the same reason a search scans for at least the time of this many steps, whatever it expects.
+/// A search scans for at least the time of this many steps, whatever it expects to find, because so
+/// little scanning is almost free.
 const LEAST_SCANNING: f32 = 5.0;
-/// If the last of a few near cells is expected to hold this share of what their mean does, the
-/// router has hardly told them apart, and the cells after them matter as much.
+/// More near cells are fetched if the last is expected to hold over this share of their mean, and
+/// there are fewer than `FEW_NEAR_CELLS`. The router has then hardly told the cells apart, so the
+/// ones after them matter as much.
 const ALIKE: f32 = 0.6;
 const FEW_NEAR_CELLS: usize = 64;
 
@@ -48,13 +57,15 @@ const FEW_NEAR_CELLS: usize = 64;
 pub(crate) struct WalkProgress {
     beam: Beam,
     copies: Copies,
-    /// The edges that have been found to lead elsewhere, with the scores of their near ends.
+    /// The far ends of the edges that lead to other servers, each with the score of its near end.
     remote_candidates: Vec<(WalkVertex, f32)>,
-    /// Whether the walk has taken up its near cells, and the slabs of those that are here.
+    /// Whether the walk has entered its first near cells.
     has_begun: bool,
+    /// The slabs of the near cells that this holder has entered.
     near: Vec<NearSlab>,
     probes: Probes,
-    /// The slabs that must be scanned whatever the stopping rule says, the first last.
+    /// The numbers of the slabs that must be scanned whatever the stopping rule says. The last is
+    /// next.
     to_scan: Vec<usize>,
     /// The vertices that may be the query itself. They are on the shortlist already.
     duplicates: Vec<WalkVertex>,
@@ -65,18 +76,20 @@ pub(crate) struct WalkProgress {
     steps: usize,
     edges: usize,
     scanned: usize,
-    /// The time that its steps and all of its scans have taken, in steps.
+    /// The time that the walk's steps and all of its scans have taken, measured in steps.
     work: f32,
-    /// The stopping rule's own memory.
+    /// State that [`stopping::assess`] keeps from one call to the next.
     sure_since: Option<usize>,
 }
 
 /// How one slice of a walk ended.
 pub(crate) enum Walked {
-    /// The walk is over. These are the vertices whose exact distances may be wanted, and what it saw.
+    /// The walk is over. This has the vertices whose exact distances may be wanted, and the
+    /// evidence that the gain rule needs.
     Done(Shortlist, Evidence),
     Suspended(Box<WalkProgress>),
-    /// A slab that an earlier slice used has gone, or its replica has lost its lease.
+    /// A slab that an earlier slice used has gone, or its replica has lost its lease. The walk must
+    /// start again.
     Invalidated,
 }
 
@@ -91,7 +104,8 @@ pub(crate) struct Tools<'a> {
 /// The walk has done a slice's worth of work.
 struct OutOfSlice;
 
-/// Searches all that this server holds, or goes on from `progress`, for one slice.
+/// Runs one slice of a walk over all of this server's replicas. It resumes from `progress` if there
+/// is any.
 ///
 /// Replicas change between two slices. A vertex in the beam may then have been dropped, and its slot
 /// even reused. So the beam only guides the walk: a vertex's state, record and epoch are all read
@@ -117,7 +131,7 @@ pub(crate) fn walk(
     };
     let mut walk = Walk::resume(baton, local_graph, progress, slice_edges);
     let Ok(assessment) = walk.explore(&replicas, &mut recorder) else {
-        // The next slice takes every slab that this one has looked up to have its scorer.
+        // The next slice assumes that every slab which this one has looked up has a scorer.
         walk.local_graph.prepare();
         return Walked::Suspended(Box::new(walk.progress));
     };
@@ -129,10 +143,11 @@ struct Walk<'a> {
     baton: &'a mut Baton,
     local_graph: LocalGraph<'a>,
     progress: WalkProgress,
+    /// The vertex that is being linked, if it is on this server.
     ignored: Option<WalkVertex>,
     /// The far ends of the edges being followed, with the scores of their near ends.
     edges: Vec<(WalkVertex, f32)>,
-    /// Room for [`Self::follow_edges`] to work in.
+    /// Scratch buffers for [`Self::follow_edges`].
     repeats: Vec<WalkVertex>,
     scores: Vec<f32>,
     /// The work that is left in this slice, in edges.
@@ -178,8 +193,8 @@ impl<'a> Walk<'a> {
         }
     }
 
-    /// Searches until the stopping rule is content, and returns its last assessment. Every step uses
-    /// up its own input, so a later slice starts again from the top and passes over what is done.
+    /// Searches until the stopping rule is satisfied, and returns its last assessment. Each stage
+    /// consumes its own input, so a later slice can start again from the top and skip what is done.
     fn explore(
         &mut self,
         replicas: &LockedReplicas,
@@ -187,11 +202,11 @@ impl<'a> Walk<'a> {
     ) -> Result<Assessment, OutOfSlice> {
         self.start(replicas)?;
         loop {
-            while let Some(local_slab) = self.progress.to_scan.pop() {
-                self.scan(local_slab);
+            while let Some(slab_number) = self.progress.to_scan.pop() {
+                self.scan(slab_number);
                 self.check_slice()?;
             }
-            self.drain()?;
+            self.expand_beam()?;
             if self.scan_next_cell(replicas) || self.list_crowded_slabs() {
                 continue;
             }
@@ -209,7 +224,8 @@ impl<'a> Walk<'a> {
         }
     }
 
-    /// Call this after a piece of work and not before, so that every slice makes progress.
+    /// Fails if the slice's work is used up. Call this after a piece of work and not before, so
+    /// that every slice makes progress.
     fn check_slice(&self) -> Result<(), OutOfSlice> {
         if self.slice_edges == 0 { Err(OutOfSlice) } else { Ok(()) }
     }
@@ -229,64 +245,71 @@ impl<'a> Walk<'a> {
     /// whatever the stopping rule estimates. That happens only in a small collection.
     fn has_scanned_all(&self, replicas: &LockedReplicas) -> bool {
         let graph = &self.local_graph;
-        if self.progress.near.iter().any(|near| near.live > 0 && !graph.is_scanned(near.local_slab))
+        if self
+            .progress
+            .near
+            .iter()
+            .any(|near| near.live > 0 && !graph.is_scanned(near.slab_number))
         {
             return false;
         }
         let held = replicas.partitions().map(|id| replicas.get(id).expect("a leased replica"));
-        let scanned = (0..graph.local_slabs()).filter(|&number| graph.is_scanned(number));
+        let scanned = (0..graph.slab_count()).filter(|&number| graph.is_scanned(number));
         let live_on = |number| graph.local_slab(WalkVertex::new(number, 0)).slab.counts().live();
         scanned.map(live_on).sum::<usize>() == held.map(|index| index.graph.counts().live()).sum()
     }
 
-    /// Asks the router for more cells, scans a slab or widens the beam, whichever should find the
-    /// most for its cost. Returns false if the walk is over instead.
+    /// Chooses the walk's next piece of work: to ask the router for more cells, to scan a slab, or
+    /// to widen the beam, whichever should find the most for its cost. Returns false if the walk
+    /// should stop instead.
     fn try_harder(&mut self, assessment: &Assessment) -> bool {
         let (effort, layout) = (self.baton.effort, self.local_graph.layout());
-        // Linking only walks. By the rule below it would scan for longer than that, on every
-        // insert.
+        // A linking search only follows edges. The rule below would make it spend longer scanning
+        // than walking, on every insert.
         if self.baton.purpose == Purpose::Linking || self.baton.result_set.trace.steps >= MAX_STEPS
         {
             return false;
         }
         let WalkProgress { beam, near, to_scan, steps, scanned, .. } = &mut self.progress;
         let per_step = slots_per_step(layout.router.dim());
-        let best_scan = assessment.best_scan.map(|(local_slab, promise)| {
-            (local_slab, promise, self.local_graph.slots(local_slab) as f32 / per_step)
+        let best_scan = assessment.best_scan.map(|(slab_number, promise)| {
+            (slab_number, promise, self.local_graph.slots(slab_number) as f32 / per_step)
         });
         let excess = assessment.missed / effort.for_walk(assessment.share);
-        let is_content = !effort.is_fixed && excess <= 1.0;
+        let may_stop = !effort.is_fixed && excess <= 1.0;
         let has_scanned_little =
             (self.baton.result_set.trace.scanned as f32) < LEAST_SCANNING * per_step;
 
-        let open = near.iter().filter(|slab| !self.local_graph.is_scanned(slab.local_slab)).count();
+        let open =
+            near.iter().filter(|slab| !self.local_graph.is_scanned(slab.slab_number)).count();
         let has_used_near_cells = near.len() >= 4 && 2 * open < near.len();
         let are_near_cells_alike =
             assessment.evidence.beyond > ALIKE && self.baton.near_cells.len() < FEW_NEAR_CELLS;
-        if ((!is_content || has_scanned_little) && has_used_near_cells || are_near_cells_alike)
+        if ((!may_stop || has_scanned_little) && has_used_near_cells || are_near_cells_alike)
             && self.baton.add_near_cells(layout, self.local_graph.point())
         {
-            self.take_up_near_cells();
+            self.enter_near_cells();
             return true;
         }
-        if is_content {
+        if may_stop {
             let bargain = best_scan.filter(|&(_, promise, cost)| {
                 has_scanned_little || assessment.missed * promise > BARGAIN * cost
             });
-            to_scan.extend(bargain.map(|(local_slab, ..)| local_slab));
+            to_scan.extend(bargain.map(|(slab_number, ..)| slab_number));
             return bargain.is_some();
         }
 
-        // Misses fall about in inverse proportion to the steps. So one more step finds a share of one
-        // over their number, and a scan pays if it finds more than that in the time of each step.
+        // Misses fall about in inverse proportion to the steps. So after n steps, one more finds
+        // about 1/n of what is missing. A scan pays if it finds more than that for each step's
+        // worth of its time.
         let can_widen =
             !effort.is_fixed && (beam.width() < beam.live().len() || beam.bound().is_finite());
-        if let Some((local_slab, promise, cost)) = best_scan {
+        if let Some((slab_number, promise, cost)) = best_scan {
             let pays = cost <= promise * *steps as f32
                 && *scanned as f32 / per_step + cost <= MOST_SCANNING * *steps as f32;
             if pays || !effort.is_fixed && !can_widen {
-                *scanned += self.local_graph.slots(local_slab);
-                to_scan.push(local_slab);
+                *scanned += self.local_graph.slots(slab_number);
+                to_scan.push(slab_number);
                 return true;
             }
         }
@@ -303,14 +326,14 @@ impl<'a> Walk<'a> {
     }
 
     /// Scores every vertex on a slab.
-    fn scan(&mut self, local_slab: usize) {
-        if self.local_graph.is_scanned(local_slab) {
+    fn scan(&mut self, slab_number: usize) {
+        if self.local_graph.is_scanned(slab_number) {
             return;
         }
-        let scores = self.local_graph.scan(local_slab);
+        let scores = self.local_graph.scan(slab_number);
         self.progress
             .beam
-            .offer((0..scores.len()).map(|index| WalkVertex::new(local_slab, index)), &scores);
+            .offer((0..scores.len()).map(|index| WalkVertex::new(slab_number, index)), &scores);
         self.admit(self.progress.steps > 0);
         self.progress.work += scores.len() as f32 / slots_per_step(self.local_graph.point().len());
         let scanned = &mut self.baton.result_set.trace.scanned;
@@ -318,8 +341,8 @@ impl<'a> Walk<'a> {
         self.slice_edges = self.slice_edges.saturating_sub(scores.len().div_ceil(SLOTS_PER_EDGE));
     }
 
-    /// Expands candidates, best first, until every local one within the beam's width has been.
-    fn drain(&mut self) -> Result<(), OutOfSlice> {
+    /// Expands candidates, best first, until none within the beam's width is left unexpanded.
+    fn expand_beam(&mut self) -> Result<(), OutOfSlice> {
         let mut stride = Vec::with_capacity(STRIDE);
         loop {
             stride.extend(std::iter::from_fn(|| self.progress.beam.take_next()).take(STRIDE));
@@ -354,31 +377,34 @@ impl<'a> Walk<'a> {
         self.local_graph.mention_neighbours(vertex, score, &mut self.edges);
     }
 
-    /// Scores the far ends that are here and new. Those that are elsewhere become remote
-    /// candidates.
+    /// Scores the far ends of `self.edges` that are on this server and unseen, and offers them to
+    /// the beam. Far ends on other servers become remote candidates.
     fn follow_edges(&mut self) {
         let Self { local_graph, progress, edges, repeats, scores, .. } = self;
         self.slice_edges = self.slice_edges.saturating_sub(edges.len());
         progress.edges += edges.len();
         local_graph.look_up();
-        local_graph.sort_out(edges, &mut progress.remote_candidates, repeats);
+        local_graph.classify_edges(edges, &mut progress.remote_candidates, repeats);
         local_graph.score_each(edges, scores);
         progress.beam.offer(edges.drain(..).map(|(vertex, _)| vertex), scores);
         self.admit(false);
         self.repeats.iter().for_each(|&vertex| self.progress.beam.count_sighting(vertex));
     }
 
-    /// Lets the vertices that have been scored into the beam, if they are good enough.
+    /// Moves newly scored vertices into the beam, if they are good enough. `is_late_scan` says that
+    /// they come from a scan that was made after the walk had begun to follow edges.
     fn admit(&mut self, is_late_scan: bool) {
         let Self { baton, local_graph, progress, ignored, .. } = self;
-        // An earlier holder may have had a replica of the same partition. Replicas hold the same
-        // codes, so it gave such a vertex the very same score.
+        // Skip vertices that are in the baton's beam already, because an earlier holder had a
+        // replica of the same partition. Replicas hold the same codes, so only entries with exactly
+        // the same score need be compared.
         let is_carried = |vertex, score| {
             let equals = &baton.beam[baton.beam.partition_point(|other| other.score < score)..];
             let mut equals = equals.iter().take_while(|other| other.score == score);
             equals.any(|other| other.address == local_graph.address(vertex))
         };
-        // Linking wants edges out of its vertex's own clump, however near that is.
+        // Vertices that are about as near to the query as to each other do not count as copies.
+        // Linking is the exception, because its vertex needs edges that lead out of its own clump.
         let sees_distances = baton.purpose == Purpose::Hits && local_graph.scoring() == Scoring::L2;
         let mut is_copy = |vertex, score| {
             let distance = if sees_distances { score } else { f32::INFINITY };
@@ -394,9 +420,10 @@ impl<'a> Walk<'a> {
         });
     }
 
-    /// Lists for scanning a slab that is known to be crowded with good vertices, and returns
-    /// whether there was one. Copies among the results show that, since they are not expanded and
-    /// so edges do not lead to all of them. So can a slab's probes.
+    /// Queues a scan of one slab that is known to be crowded with good vertices, and returns
+    /// whether any scan is queued. A slab counts as crowded if its probes score well, or if it has
+    /// copies among the results. Copies are not expanded, so edges alone would not lead to all of
+    /// them.
     fn list_crowded_slabs(&mut self) -> bool {
         let WalkProgress { beam, copies, near, to_scan, .. } = &mut self.progress;
         if self.baton.purpose == Purpose::Hits {
@@ -405,15 +432,16 @@ impl<'a> Walk<'a> {
             let copies = copies.all.iter().filter(|&&(_, score)| score <= last_result);
             let shows_crowd = stopping::crowd_test(beam, k);
             let probed = near.iter().filter(|slab| slab.probes.is_some_and(&shows_crowd));
-            let mut local_slabs =
-                copies.map(|(copy, _)| copy.local_slab()).chain(probed.map(|near| near.local_slab));
-            to_scan
-                .extend(local_slabs.find(|&local_slab| !self.local_graph.is_scanned(local_slab)));
+            let mut crowded = copies
+                .map(|(copy, _)| copy.slab_number())
+                .chain(probed.map(|near| near.slab_number));
+            to_scan.extend(crowded.find(|&slab_number| !self.local_graph.is_scanned(slab_number)));
         }
         !to_scan.is_empty()
     }
 
-    /// How many of the beam's best vertices make up the results, with their copies.
+    /// How many of the beam's best vertices it takes to make up the results, if each counts
+    /// together with its copies.
     fn distinct_results(&self) -> usize {
         let WalkProgress { beam, copies, .. } = &self.progress;
         let known = self.baton.effort.distinct_results.max(1);
@@ -428,8 +456,9 @@ impl<'a> Walk<'a> {
         beam.live().iter().position(completes).map_or(known, |last| known.min(last + 1))
     }
 
-    /// A walk that has found too few vertices has run out of edges, in a collection that is tiny or
-    /// nearly all deleted. It then scans cell after cell. This lists the next, if there is one.
+    /// If the walk has found too few vertices, queues a scan of the next cell on this server, and
+    /// returns whether there was one. Such a walk has run out of edges, in a collection that is
+    /// tiny or nearly all deleted, so it falls back on scanning cell after cell.
     fn scan_next_cell(&mut self, replicas: &LockedReplicas) -> bool {
         let wanted = self.baton.ranks_to_list().max(self.baton.judged() + 1);
         if self.progress.beam.live().len() >= wanted.min(self.progress.beam.depth()) {
@@ -468,8 +497,8 @@ impl<'a> Walk<'a> {
     }
 }
 
-/// How many slots are scanned in the time of one step. A step waits for memory, which counts for less
-/// when codes are long.
+/// How many slots are scanned in the time of one step. Much of a step is a fixed wait for memory,
+/// which is worth fewer slots when codes are long.
 fn slots_per_step(dim: usize) -> f32 {
     40.0 + 20_000.0 / (dim + 32) as f32
 }

@@ -15,7 +15,7 @@ pub struct Case {
     pub schema: Schema,
     /// Every vector by its id, as the datatype stores it.
     pub vectors: Vec<f32>,
-    /// How many of those are loaded first. The rest are always upserted.
+    /// How many of the vectors are loaded first. The rest are always upserted.
     pub first_rows: usize,
     pub deleted: Vec<u64>,
 }

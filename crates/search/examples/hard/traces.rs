@@ -1,8 +1,9 @@
 //! Records what the stopping rule's model is asked in real searches, with the true answers, for
 //! `python -m hard.fit`.
 //!
-//! A file is rows of f32: the query's number, its k, the holder's number, the share of the search that
-//! the holder answers for, how many true results were missing, and then the model's inputs.
+//! A file is rows of f32: the query's number, its k, the holder's number, the share of the search
+//! that the holder is responsible for, how many true results were missing, and then the model's
+//! inputs.
 
 use std::path::Path;
 
@@ -21,7 +22,8 @@ const QUERIES_PERCENT: usize = 100;
 const FEWEST_QUERIES: usize = 200;
 /// A search has about this many rows at most. The last of each holder is always among them.
 const ROWS_PER_SEARCH: usize = 60;
-/// Successive queries take these in turn. Stricter searches show what lies beyond the usual end.
+/// Successive queries take these values of k and of strictness in turn. The stricter searches
+/// record what a walk finds after the point at which it would usually stop.
 const KS: [usize; 8] = [10, 10, 100, 10, 30, 10, 10, 100];
 const STRICTNESS: [f32; 3] = [1.0, 1.7, 5.0];
 
@@ -83,7 +85,8 @@ fn record(
                 (&mut here, *share, own.filter(|&(_, &is_unseen)| is_unseen).count())
             }
             Question::HandOff { searched } => {
-                // The gain of a listed long vector is known, and is no business of the model's.
+                // A listed long vector's gain comes from its own code, so the model need not
+                // predict it.
                 let is_far = |at: &&Address| {
                     !searched.contains(&PartitionId(1 + owner(at))) && !world.is_listed(**at)
                 };
@@ -96,8 +99,8 @@ fn record(
     (here, elsewhere)
 }
 
-/// The vertices of the `k` true results. If the last is tied, any of its equals will do, so those
-/// are left out.
+/// The vertices of the `k` true results. If several vectors tie for the last place, any of them
+/// will do, so all of those are left out.
 fn results(world: &World, truth: &[ExactNeighbour], k: usize) -> Vec<Address> {
     let last = truth[k - 1].distance;
     let is_equal = |near: &ExactNeighbour| (near.distance - last).abs() <= 1e-6 * last.abs();

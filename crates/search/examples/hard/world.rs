@@ -17,9 +17,10 @@ use trellis_vector::Space;
 use crate::case::Case;
 use crate::rig::{COLLECTION, Rig};
 
-/// How many vertices are linked at once, unseen by each other's searches but as fresh vertices.
+/// How many vertices are linked at once. Their searches see each other only as fresh vertices.
 const LINKED_TOGETHER: usize = 128;
-/// Tombstones are reclaimed when they are one vertex in this many, and the last are left.
+/// Tombstones are reclaimed when they make up one vertex in this many. Those of the last deletes
+/// are left in the graph.
 const RECLAIMED_AT: usize = 25;
 
 pub struct World {
@@ -32,7 +33,8 @@ pub struct World {
     long: Vec<Arc<LongVectors>>,
 }
 
-/// A world's plan, and each partition's slabs with ids for places.
+/// A world's plan, and each partition's slabs. Each vertex has its id where its record's place
+/// would be.
 type Saved = (Plan, Vec<Vec<serde_bytes::ByteBuf>>);
 
 impl World {
@@ -92,7 +94,8 @@ impl World {
         Ok(Self::new(case.schema, Plan::clone(&built.plan), indexes, addresses))
     }
 
-    /// Empty cells that suit the first rows, as those of a collection that has grown to hold them.
+    /// Empty cells that are planned for the first rows, like those of a collection that has grown
+    /// to hold them.
     fn empty(case: &Case, servers: u32) -> Result<Self> {
         let Schema { dim, .. } = case.schema;
         let shape = Shape::new(case.first_rows as u64, servers as usize);
@@ -110,7 +113,7 @@ impl World {
         Ok(Self::new(case.schema, plan, indexes, Vec::new()))
     }
 
-    /// Inserts and links all rows that it lacks.
+    /// Inserts and links all of the case's rows that the world lacks.
     fn upsert(&mut self, case: &Case) -> Result<()> {
         let space = Space::new(self.schema);
         while self.addresses.len() < case.rows() {

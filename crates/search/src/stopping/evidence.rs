@@ -12,11 +12,14 @@ use crate::local_graph::LocalGraph;
 /// What scanning a slab costs beyond its slots, in slots.
 const SCAN_OVERHEAD: usize = 100;
 
-/// *The best* are the vertices that the search [looks at](depth_for), and *the results* are the first
+/// What the model sees of a walk.
+///
+/// *The best* are the first [`depth_for`] vertices of the beam, and *the results* are the first `k`
 /// of those. A slab is *open* until it has been scanned. The *scale* is that of the [`ScoreTail`].
+/// The *bold* and *cautious* guesses are those of the [`Prior`].
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Evidence {
-    /// How many results are judged, and how many times as wide as that the beam is.
+    /// How many results are judged, and the beam's width as a multiple of that number.
     pub k: f32,
     pub width: f32,
 
@@ -38,40 +41,44 @@ pub struct Evidence {
     /// How many near slabs this holder has, and the share of them that is open.
     pub near_slabs: f32,
     pub open_slabs: f32,
-    /// How much worse the [`Probes`] of the farthest slabs score than those of the nearest, in
-    /// their deviations and in scales. And how much worse they score than the last result, in
-    /// deviations.
+    /// How much worse the [`Probes`] of the farthest slabs score than those of the nearest, in the
+    /// probes' standard deviations.
     pub rise_in_deviations: f32,
+    /// The same difference, in scales.
     pub rise_in_scales: f32,
+    /// How much worse the probes of the farthest slabs score than the last result, in standard
+    /// deviations.
     pub to_farthest: f32,
 
     /// The cautious guess at the share of the results in this holder's near cells, and in the open ones.
     pub near_here: f32,
     pub near_and_open: f32,
-    /// The bold guess for the open ones, less what the walk has found in each.
+    /// The bold guess for the open near slabs, less what the walk has found on each.
     pub unreached: f32,
-    /// The cautious guess for the last of the nearest cells, over their mean. If it is not small,
-    /// cells beyond those matter too.
+    /// The cautious guess for the last near cell, divided by the mean for all near cells. If it is
+    /// not small, cells beyond the near ones matter too.
     pub beyond: f32,
 
     /// The share of the best that this holder found, and of its edges that stayed on this server.
     pub own: f32,
     pub local_edges: f32,
 
-    /// In scales: from the first result to the last, from the last to the nearest centroid, and from
-    /// that to the sixteenth.
+    /// Three differences in score, in scales: from the first result to the last, from the last
+    /// result to the nearest centroid, and from the nearest centroid to the sixteenth.
     pub spread_of_results: f32,
     pub to_home: f32,
     pub spread_of_cells: f32,
-    /// The scale over the last result's squared distance, which is 2 over the intrinsic dimension.
+    /// The scale divided by the last result's squared distance. That ratio is about 2 divided by
+    /// the data's intrinsic dimension.
     pub contrast: f32,
-    /// That distance over the squared distance between results. It is large outside a cluster.
+    /// The last result's squared distance, divided by the squared distance between results. It is
+    /// large if the query lies outside the cluster that holds its results.
     pub outlier: f32,
 }
 
-/// A slab of one of the query's nearest cells, which this holder was the first to have.
+/// A slab of one of the query's near cells, which this holder was the first to enter.
 pub(crate) struct NearSlab {
-    pub local_slab: usize,
+    pub slab_number: usize,
     /// The score of its cell's centroid.
     pub score: f32,
     pub live: u32,
@@ -93,8 +100,8 @@ pub(crate) struct Seen<'a, 'b> {
 }
 
 impl Seen<'_, '_> {
-    /// Also returns the open slab that promises the most for its size, and its share of all
-    /// promise.
+    /// Sums up the walk as evidence. Also returns the [best slab to
+    /// scan](super::Assessment::best_scan).
     pub(super) fn weigh(&self, tail: ScoreTail) -> (Evidence, Option<(usize, f32)>) {
         let Self { baton, beam, .. } = *self;
         let k = baton.judged();
@@ -130,7 +137,7 @@ impl Seen<'_, '_> {
             recent_best += recent;
             missed_by_edges += u32::from(discovery.is_late_scan);
             // A vertex on an open slab was found by an edge, which is its first sighting.
-            let open = u32::from(!self.local_graph.is_scanned(vertex.local_slab()));
+            let open = u32::from(!self.local_graph.is_scanned(vertex.slab_number()));
             let sightings = open + u32::from(sightings);
             own += 1;
             of_best += sightings.min(10);
@@ -155,7 +162,7 @@ impl Seen<'_, '_> {
 
     fn weigh_probes(&self, tail: ScoreTail, evidence: &mut Evidence) {
         let open =
-            self.near.iter().filter(|slab| !self.local_graph.is_scanned(slab.local_slab)).count();
+            self.near.iter().filter(|slab| !self.local_graph.is_scanned(slab.slab_number)).count();
         evidence.near_slabs = self.near.len() as f32;
         evidence.open_slabs = open as f32 / self.near.len().max(1) as f32;
         let Probes { deviation, nearest, farthest } = self.probes;
@@ -166,26 +173,26 @@ impl Seen<'_, '_> {
         }
     }
 
-    /// A slab's promise is the share of the beam that was found on it, plus what the router
-    /// guesses.
+    /// Fills in the evidence about near cells, and returns the best slab to scan. An open slab's
+    /// *promise* is the share of the beam that was found on it, plus the [`Prior`]'s guess for it.
     fn weigh_cells(&self, tail: ScoreTail, evidence: &mut Evidence) -> Option<(usize, f32)> {
         let Self { baton, beam, local_graph, .. } = *self;
-        let mut promise = vec![0.0; local_graph.local_slabs()];
+        let mut promise = vec![0.0; local_graph.slab_count()];
         let each = 1.0 / beam.live().len() as f32;
         let found =
-            beam.live().iter().filter_map(Candidate::here).map(|vertex| vertex.local_slab());
+            beam.live().iter().filter_map(Candidate::here).map(|vertex| vertex.slab_number());
         found
-            .filter(|&local_slab| !local_graph.is_scanned(local_slab))
-            .for_each(|local_slab| promise[local_slab] += each);
+            .filter(|&slab_number| !local_graph.is_scanned(slab_number))
+            .for_each(|slab_number| promise[slab_number] += each);
 
         let prior = Prior::new(baton, tail);
-        for &NearSlab { local_slab, score, live, .. } in self.near {
+        for &NearSlab { slab_number, score, live, .. } in self.near {
             let [bold, cautious] = prior.shares(score, live as f32);
             evidence.near_here += cautious;
-            if !local_graph.is_scanned(local_slab) {
+            if !local_graph.is_scanned(slab_number) {
                 evidence.near_and_open += cautious;
-                evidence.unreached += (bold - promise[local_slab]).max(0.0);
-                promise[local_slab] += bold.midpoint(cautious);
+                evidence.unreached += (bold - promise[slab_number]).max(0.0);
+                promise[slab_number] += bold.midpoint(cautious);
             }
         }
         let last = baton.near_cells.last().expect("a search has near cells");
@@ -193,16 +200,16 @@ impl Seen<'_, '_> {
             prior.shares(last.score, prior.usual_size)[1] * baton.near_cells.len() as f32;
 
         let promising = (0..).zip(&promise).filter(|&(_, &promise)| promise > 0.0);
-        let worth = |(local_slab, promise)| {
-            (promise / (local_graph.slots(local_slab) + SCAN_OVERHEAD) as f32, local_slab)
+        let worth = |(slab_number, promise)| {
+            (promise / (local_graph.slots(slab_number) + SCAN_OVERHEAD) as f32, slab_number)
         };
         let (_, best) = promising.map(worth).max_by(|a: &(f32, _), b| a.0.total_cmp(&b.0))?;
         Some((best, promise[best] / promise.iter().sum::<f32>()))
     }
 
-    /// The last result's score and the tail's scale as squared distances, and the mean squared
-    /// distance between three of the results. Under the dot product the query is taken to be as long
-    /// as they are.
+    /// Returns the last result's score and the tail's scale as squared distances, and the mean
+    /// squared distance between three of the results. To convert dot products into distances, the
+    /// query is scaled to the length of those results.
     fn distances(&self, tail: ScoreTail) -> (f32, f32, f32) {
         let some = self.beam.live().iter().filter_map(Candidate::here).step_by(3).take(3);
         let points: Vec<_> =

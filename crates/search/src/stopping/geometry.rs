@@ -1,5 +1,5 @@
 //! What scores alone say about where a query's results lie. Only differences between scores are
-//! used, so it holds under every metric and at any scale.
+//! used, so the estimates hold under every metric and at any scale.
 
 use trellis_routing::NearCell;
 
@@ -9,7 +9,8 @@ use crate::effort::all_or_nothing;
 /// A cell may hold several clusters, and then its centroid says less. The cautious guess allows for
 /// that with a scale that is wider by this share of the spread of the nearest centroids' scores.
 const CAUTIOUS_SPREAD: f32 = 0.3;
-/// The first few results are missed at most this many times as often as the ones that are judged.
+/// The first few results are taken to be missed at most this many times as often as all that are
+/// judged.
 const MOST_FOR_FEWER: f32 = 1.5;
 
 /// How many of the best vertices a search looks at to judge `k` results.
@@ -27,10 +28,12 @@ pub(crate) struct ScoreTail {
 }
 
 impl ScoreTail {
-    /// Stands in while too few vertices have been found. It takes every score to be as good as any other.
+    /// The tail to use while too few vertices have been found. Its scale is so large that all
+    /// scores count as equally good.
     pub const UNKNOWN: Self = Self { k: 0, kth: 0.0, scale: 1e30 };
 
-    /// `score_at` gives the score at each rank from 1 to `count`. `None` if there are too few.
+    /// Fits the tail at rank `k`. `score_at` gives the score at each rank from 1 to `count`.
+    /// Returns `None` unless there are more than `k` scores.
     pub fn of(k: usize, count: usize, score_at: impl Fn(usize) -> f32) -> Option<Self> {
         let last = count.min(depth_for(k));
         (last > k).then(|| {
@@ -39,31 +42,38 @@ impl ScoreTail {
         })
     }
 
-    /// The number of vectors within a score, as a share of that within one that is higher by `gap`.
+    /// The factor by which the number of vectors within a score falls, when the score is lowered by
+    /// `gap`.
     pub fn fall(self, gap: f32) -> f32 {
         (-gap.max(0.0) / self.scale).exp()
     }
 
-    /// Turns the share missed of the results that are judged into that of the first `wanted`, of which
-    /// the last scores `last_score`. If those stand out, little that is unfound can beat them.
-    /// `contrast` is that of the [`Evidence`](super::Evidence).
+    /// For a search that wants fewer results than are judged: the factor that turns the share
+    /// missed of all judged results into the share missed of the first `wanted`. The last of those
+    /// scores `last_score`. If they score much better than the rest, an unfound vertex is unlikely
+    /// to beat them, and the factor is small. `contrast` is that of the
+    /// [`Evidence`](super::Evidence).
     pub fn for_fewer(self, wanted: usize, last_score: f32, contrast: f32) -> f32 {
         if wanted >= self.k {
             return 1.0;
         }
         let beaten = self.fall(self.kth - last_score) * self.k as f32 / wanted as f32;
-        // They may stand out because they are a small cluster, of which another cell has the rest.
-        // This is the last one's squared distance over that of the last that is judged.
+        // The first results may stand out because they belong to a small cluster, the rest of which
+        // is in another cell. So the factor has a floor: the squared distance of the last wanted
+        // result, divided by that of the last judged one.
         let nearness = 1.0 - contrast * (self.kth - last_score) / self.scale;
         beaten.max(nearness).min(MOST_FOR_FEWER) * all_or_nothing(wanted)
     }
 }
 
-/// Guesses from their centroids and sizes at the share of the results in each of the nearest cells.
+/// Guesses the share of the results in each near cell, from its centroid's score and its size. The
+/// *bold* guess falls off with the score as the [`ScoreTail`] does, and the *cautious* one more
+/// slowly.
 pub(crate) struct Prior {
     /// The score of the nearest cell that is not known to be empty.
     nearest: f32,
-    /// What a cell is taken to hold until a holder has had it: as much as the largest that one has.
+    /// The size that is assumed for a cell that no holder has entered: the largest known size of
+    /// any near cell.
     pub usual_size: f32,
     scales: [f32; 2],
     totals: [f32; 2],

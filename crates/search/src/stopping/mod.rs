@@ -24,28 +24,31 @@ pub(crate) use self::evidence::{NearSlab, Seen};
 pub(crate) use self::geometry::{Prior, ScoreTail, depth_for};
 pub(crate) use self::probes::{PROBES, Probes, crowd_test};
 
-/// The model is fitted down to about this share of the results, for a holder that answers for a
-/// whole search. Below it, the data is too thin to trust the model to keep falling.
+/// The smallest estimate for which the model is trusted, for a holder that is responsible for a
+/// whole search. The model was fitted to too little data below it.
 const SUREST: f32 = 0.02;
-/// From there on, misses are taken to fall at least with this power of the beam's width.
+/// Below [`SUREST`], misses are assumed to fall at least with this power of the beam's width.
 const FALL_WITH_WIDTH: f32 = 2.5;
-/// However small the first holder's share of the results, it answers for this much of the search,
-/// since digging deep for a few results costs more than it is worth. Later holders answer for less.
+/// The first holder is responsible for at least this share of the search, and so gets at least this
+/// share of the walks' allowance. A holder with few of the results would otherwise get a tiny
+/// allowance, and meeting it costs more than it is worth. The minimum is lower for later holders.
 const LEAST_SHARE: f32 = 0.6;
 const LESS_FOR_EACH_HOLDER: f32 = 0.4;
 
-/// What a holder makes of its walk so far.
+/// The stopping rule's view of a holder's walk so far.
 pub(crate) struct Assessment {
     pub evidence: Evidence,
-    /// The share of the results that is expected to be here and unfound.
+    /// The expected share of the results that is on this server and has not been found.
     pub missed: f32,
-    /// The share of the whole search that this holder answers for.
+    /// The share of the whole search that this holder is responsible for.
     pub share: f32,
-    /// The unscanned slab that promises the most for its size, and its share of all promise.
+    /// The number of the unscanned slab that should give the most results for its size, and its
+    /// share of the results that are expected on all unscanned slabs.
     pub best_scan: Option<(usize, f32)>,
 }
 
-/// `sure_since` is the beam's width when the estimate last fell to [`SUREST`], and is kept up to date.
+/// Estimates what a walk has missed. `sure_since` is the beam's width when the estimate last fell
+/// to [`SUREST`]. The caller keeps it between calls, and this updates it.
 pub(crate) fn assess(seen: &Seen, sure_since: &mut Option<usize>) -> Assessment {
     let Seen { baton, beam, distinct_results, .. } = *seen;
     let tail = ScoreTail::of(baton.judged(), beam.live().len(), |rank| beam.score_at(rank));
@@ -68,7 +71,7 @@ pub(crate) fn assess(seen: &Seen, sure_since: &mut Option<usize>) -> Assessment 
     Assessment { evidence, missed, share, best_scan }
 }
 
-/// Keeps what the model was asked and what the truth was, so that it can be fitted.
+/// Records the model's inputs together with the true results, so that the model can be fitted.
 #[derive(Default)]
 pub struct Recorder {
     /// The true results of the search that is being recorded.

@@ -12,8 +12,8 @@ use super::weights::{ELSEWHERE, HERE};
 
 /// The estimate's logarithm is this many standard deviations above the mean of the members'.
 const CAUTION: f32 = 1.5;
-/// This is added to each member's estimate first, so that it does not count as disagreement when one
-/// says a thousandth and another a millionth.
+/// This is added to each member's estimate before its logarithm is taken. Otherwise estimates of a
+/// thousandth and a millionth, which are both negligible, would count as strong disagreement.
 const NEGLIGIBLE: f32 = 0.004;
 
 pub(super) const MEMBERS: usize = 8;
@@ -55,13 +55,15 @@ pub(crate) fn missed_here(evidence: &Evidence) -> f32 {
     predict(&HERE, inputs_here(evidence))
 }
 
-/// The share of the results that is in partitions that no holder has searched. `guesses` are what the
-/// remote candidates say that share is, and the router's bold and cautious guesses.
+/// The share of the results that is in partitions that no holder has searched. `guesses` are three
+/// rougher estimates of that share: from the remote candidates, and the prior's bold and cautious
+/// guesses.
 pub(crate) fn missed_elsewhere(evidence: &Evidence, guesses: [f32; 3]) -> f32 {
     predict(&ELSEWHERE, inputs_elsewhere(evidence, guesses))
 }
 
-/// Ratios become logarithms, and all are kept within the range that the model was fitted to.
+/// The model's inputs. Ratios become logarithms, and every input is clamped to the range that the
+/// model was fitted to.
 pub(crate) fn inputs_here(evidence: &Evidence) -> [f32; INPUTS_HERE] {
     // Unlike `clamp`, `max` and `min` also turn a NaN into a limit.
     let within = |value: f32, least: f32, most: f32| value.max(least).min(most);

@@ -1,6 +1,6 @@
-//! Probes: a few arbitrary vertices of each near slab. Their scores show how much the router's
-//! order of cells is worth for this query. If those of the farthest cells score hardly worse than
-//! those of the nearest, the results may be in any cell.
+//! Probes: a few arbitrary vertices of each near slab. Their scores show how well the router's
+//! order of cells predicts scores for this query. If the probes of the farthest cells score hardly
+//! worse than those of the nearest, the results may be in any cell.
 
 use super::evidence::NearSlab;
 use super::geometry::depth_for;
@@ -8,8 +8,9 @@ use crate::beam::Beam;
 
 /// How many vertices of each near slab are probes.
 pub(crate) const PROBES: usize = 8;
-/// A slab is crowded if its typical vertex is within this many scales of the best. That is about
-/// the score at twenty times their number.
+/// A slab is crowded if the mean score of its probes is within this many scales of the last of the
+/// best vertices. About twenty times as many vectors lie within that score as there are best
+/// vertices.
 const CROWDED_SCALES: f32 = 3.0;
 
 #[derive(Clone, Copy, Default)]
@@ -22,7 +23,7 @@ pub(crate) struct Probes {
 }
 
 impl Probes {
-    /// `near` is in the router's order.
+    /// Summarises the probes of `near`, which must be in the router's order.
     pub fn of(near: &[NearSlab]) -> Self {
         let slabs: Vec<[f32; PROBES]> = near.iter().filter_map(|slab| slab.probes).collect();
         let mean = |scores: &[f32]| scores.iter().sum::<f32>() / scores.len().max(1) as f32;
@@ -40,11 +41,13 @@ impl Probes {
 }
 
 /// Returns a test of whether a slab's probes show it to be crowded with good vertices, in a search
-/// for `k` results. A tight cell is like that although its centroid is far, and few edges enter it.
+/// for `k` results. A tight cell can be crowded although its centroid is far away and few edges
+/// enter it, so that the walk would not find it otherwise.
 pub(crate) fn crowd_test(beam: &Beam, k: usize) -> impl Fn([f32; PROBES]) -> bool {
     let ranks = [2, 3, 4].map(|quarters| depth_for(k) * quarters / 4);
     let last = beam.score_at(ranks[2]);
-    // The scale is taken twice, since a gap between two clusters would inflate it.
+    // Measure the scale over two ranges of ranks and take the smaller, because a gap between two
+    // clusters would inflate one of them.
     let scale = |from: usize, to: usize| {
         (beam.score_at(to) - beam.score_at(from)) / (to as f32 / from as f32).ln()
     };

@@ -14,11 +14,14 @@ use crate::nearby::Nearby;
 use crate::rerank::SHORTLIST_SIGMAS;
 use crate::stopping::{Assessment, depth_for};
 
-/// Copies are left out of the beam, but a vertex among them needs edges to a few.
+/// How many copies a linking search may return. Copies are kept out of the beam, but a vertex that
+/// is one of them needs edges to a few of the others.
 const COPIES_FOR_LINKING: usize = 12;
-/// A code counts as coarse if its error is this many times that of the finest among the best. The
-/// first vertices of a clump have such codes, and all of them err the same way.
+/// A code counts as coarse if its error is this many times that of the finest code among the best
+/// vertices. The first vertices of a clump have such codes, and all of them err in the same
+/// direction.
 const COARSE: f32 = 1.5;
+/// In [`Walk::score_to_beat`], a coarse code's score is raised by this many times its excess error.
 const COARSE_SIGMAS: f32 = 5.0;
 
 impl Walk<'_> {
@@ -36,7 +39,7 @@ impl Walk<'_> {
         self.pack();
     }
 
-    /// Lists the vertices whose codes leave it open that they are among the results.
+    /// Shortlists the vertices that could be among the results, given the errors of their codes.
     fn shortlist(&mut self, space: &Space) {
         let listed = self.baton.ranks_to_list();
         let mut doubtful = self.doubtful(listed);
@@ -63,7 +66,8 @@ impl Walk<'_> {
         }
     }
 
-    /// The best `count` vertices here, and after them all others that may really be as good.
+    /// The best `count` vertices on this server, and after them all others whose true scores may be
+    /// as good.
     fn doubtful(&mut self, count: usize) -> Vec<(WalkVertex, f32)> {
         let mut found: Vec<_> =
             self.still_live().filter_map(|c| Some((c.here()?, c.score))).collect();
@@ -72,15 +76,17 @@ impl Walk<'_> {
             best.iter().map(|&(at, score)| self.local_graph.sigma(at, score)).fold(0.0, f32::max);
         let limit = self.progress.beam.score_at(self.baton.k) + SHORTLIST_SIGMAS * sigma;
         // The first vertices of a clump have far coarser codes than the rest, and so may score far
-        // worse. Every vertex that shares a slab with a clump is judged by its own error.
+        // worse than `limit`. So every vertex on a slab where one of the best is among clumps is
+        // kept here, and is later judged by its own error.
         let has_clumps =
             |&&(at, _): &&(WalkVertex, f32)| self.local_graph.local_slab(at).slab.has_clumps();
         let mut clumped: Vec<usize> =
-            best.iter().filter(has_clumps).map(|f| f.0.local_slab()).collect();
+            best.iter().filter(has_clumps).map(|f| f.0.slab_number()).collect();
         clumped.sort_unstable();
         clumped.dedup();
-        let is_doubtful =
-            |&(at, score): &(WalkVertex, f32)| score <= limit || clumped.contains(&at.local_slab());
+        let is_doubtful = |&(at, score): &(WalkVertex, f32)| {
+            score <= limit || clumped.contains(&at.slab_number())
+        };
 
         let rest = found.split_off(best.len());
         found.extend(rest.into_iter().filter(is_doubtful));
@@ -92,8 +98,9 @@ impl Walk<'_> {
         found
     }
 
-    /// What the last result is expected to score, given the best vertices here with their errors.
-    /// A code that is coarser than the others may have scored well by luck, so it counts for less.
+    /// The expected score of the k-th result, from the hits so far and from this server's best
+    /// vertices with their errors. A code that is coarser than the others may have scored well by
+    /// luck, so its score is raised.
     fn score_to_beat(&self, found: &[(WalkVertex, f32)], sigmas: &[f32], space: &Space) -> f32 {
         let finest = sigmas.iter().copied().fold(f32::INFINITY, f32::min);
         let cautious = found
@@ -138,14 +145,15 @@ impl Walk<'_> {
         self.baton.result_set.neighbours = nearby;
     }
 
-    /// The beam's candidates, less those that were dropped after an earlier slice had admitted them.
-    /// They stay in the beam, so that a search that they leave short of hits notices and begins again.
+    /// The beam's candidates, except those that were dropped after an earlier slice had admitted
+    /// them. Dropped ones stay in the beam itself. If they leave the search with too few hits, it
+    /// then sees that it found more vertices than hits, and begins again.
     fn still_live(&self) -> impl Iterator<Item = &Candidate> {
         let is_live = |vertex| self.local_graph.state(vertex).is_live();
         self.progress.beam.live().iter().filter(move |found| found.here().is_none_or(is_live))
     }
 
-    /// Puts the beam back into the baton.
+    /// Puts the beam and the remote candidates into the baton, for the next holder.
     fn pack(&mut self) {
         let beam = &self.progress.beam;
         let scored = |candidate: &Candidate| Scored {

@@ -1,5 +1,6 @@
-//! The start of a holder's walk: the vertices that it can reach without following an edge of its own.
-//! The graph has no entry point. A search enters it wherever the router and earlier holders point.
+//! The start of a holder's walk: the vertices that it scores before it expands any. The graph has
+//! no entry point. A walk begins at the cells that the router gives, and at earlier holders' remote
+//! candidates.
 
 use trellis_types::{Address, CellId};
 use trellis_vector::{Scoring, fingerprint};
@@ -9,11 +10,11 @@ use crate::baton::{Purpose, RemoteCandidate};
 use crate::local_graph::{LockedReplicas, WalkVertex};
 use crate::stopping::{NearSlab, PROBES, Probes};
 
-/// A cell that must be scanned is scanned up to this many live vertices. The rest of its slabs are
-/// only if they turn out to be promising.
+/// When a cell must be scanned, its slabs are scanned until they add up to this many live vertices.
+/// Any further slabs are scanned only if they turn out to be promising.
 const FIRST_SCAN_VERTICES: usize = 16_384;
-/// Fresh vertices outside the query's nearest cells are overlooked while they are fewer than one in
-/// this many of their partition.
+/// Fresh vertices outside the query's nearest cells are skipped, as long as at most one in this
+/// many of their partition's vertices is fresh.
 const FRESH_OVERLOOKED: usize = 200;
 
 impl Walk<'_> {
@@ -25,17 +26,19 @@ impl Walk<'_> {
                 self.reach_backlog(replicas);
                 self.reach_long_vectors();
             }
-            self.take_up_near_cells();
+            self.enter_near_cells();
             self.progress.has_begun = true;
         }
         Ok(())
     }
 
-    /// Looks in those of the query's homes whose turn it is, if they are here. Shortlists the
-    /// vertices that may be the query itself at once, since they may have moved by a later slice.
+    /// Checks the query's homes for the query's own vector, in order, for as long as the next home
+    /// is on this server. Matches are shortlisted at once, because they may have moved by a later
+    /// slice.
     ///
     /// A replica that has reached a later generation than the baton may have sent the vector to a
-    /// home that the baton does not know of. Only a server that knows that generation can go on.
+    /// home that the baton does not list. The homes are then worked out again, which only a server
+    /// that has loaded that generation can do.
     fn visit_homes(&mut self) {
         let (layout, point) = (self.local_graph.layout(), self.local_graph.point());
         let mut duplicates = Vec::new();
@@ -60,15 +63,17 @@ impl Walk<'_> {
         }
     }
 
-    /// A vertex's fingerprint gives it away whatever the state of its edges and however coarse its code.
+    /// Finds the vertices in `home` that may be the query itself. It compares fingerprints, which
+    /// works whatever the state of a vertex's edges and however coarse its code is.
     fn find_duplicates(&mut self, home: CellId, point: &[f32], duplicates: &mut Vec<WalkVertex>) {
         let wanted = fingerprint(point);
         for slab in self.local_graph.slabs(home) {
             for index in slab.with_fingerprint(wanted) {
-                let vertex = WalkVertex::new(self.local_graph.open(slab), index);
+                let vertex = WalkVertex::new(self.local_graph.number_of(slab), index);
                 let (scorer, code) = (self.local_graph.scorer(vertex), slab.code(index));
                 let score = scorer.score(code);
-                // One vertex in 65,536 shares the fingerprint by chance, and is not worth a read.
+                // One vertex in 65,536 shares the fingerprint by chance. Its code usually shows
+                // that it is far away, which saves reading it.
                 let slack = 0.1 * scorer.anchor_score() + 8.0 * scorer.sigma(code, score);
                 if score <= slack && Some(vertex) != self.ignored {
                     duplicates.push(vertex);
@@ -80,7 +85,8 @@ impl Walk<'_> {
         }
     }
 
-    /// Scores the vertices that earlier holders saw edges to.
+    /// Scores the baton's remote candidates that are on this server. The others stay remote
+    /// candidates.
     fn follow_remote_candidates(&mut self) -> Result<(), OutOfSlice> {
         while !self.baton.remote_candidates.is_empty() {
             let batch = self.baton.remote_candidates.len().min(self.slice_edges);
@@ -102,11 +108,12 @@ impl Walk<'_> {
         Ok(())
     }
 
-    /// Takes up those of the query's nearest cells that are here and new. The close ones are scanned,
-    /// and so is the nearest if the walk has nowhere else to begin. Of the rest, the probes and the
-    /// fresh vertices are scored. No edge leads to a fresh vertex, and few from one cluster into the
-    /// next, although all of that may be nearer than anything that the walk has found.
-    pub(super) fn take_up_near_cells(&mut self) {
+    /// Enters the near cells that are on this server, and that no holder has entered yet. The close
+    /// ones are scanned, and so is the nearest if the beam has nothing to expand. In the others,
+    /// only the probes and the fresh vertices are scored. Edges alone would miss such cells'
+    /// vertices, however near: none leads to a fresh vertex, and few lead from one cluster into the
+    /// next.
+    pub(super) fn enter_near_cells(&mut self) {
         let (mut near_cells, known) =
             (std::mem::take(&mut self.baton.near_cells), self.progress.near.len());
         for near_cell in near_cells.iter().filter(|near_cell| near_cell.live.is_none()) {
@@ -124,9 +131,10 @@ impl Walk<'_> {
             }
             let mut total = 0;
             for slab in self.local_graph.slabs(near_cell.cell) {
-                let (local_slab, live) = (self.local_graph.open(slab), slab.counts().live() as u32);
+                let (slab_number, live) =
+                    (self.local_graph.number_of(slab), slab.counts().live() as u32);
                 self.progress.near.push(NearSlab {
-                    local_slab,
+                    slab_number,
                     score: near_cell.score,
                     live,
                     probes: None,
@@ -134,30 +142,30 @@ impl Walk<'_> {
                 total += live;
                 let probed = probed(slab.slots()).into_iter().filter(|_| !is_scanned && live > 0);
                 let indexes = probed.chain(slab.fresh());
-                self.edges.extend(indexes.map(|index| (WalkVertex::new(local_slab, index), 0.0)));
+                self.edges.extend(indexes.map(|index| (WalkVertex::new(slab_number, index), 0.0)));
             }
             near_cell.live = Some(total);
         }
         self.baton.near_cells = near_cells;
-        // The nearest slab goes first, because the bound that it sets keeps most of the rest out.
+        // Scan the nearest slab first. It sets a tight bound on the beam, which spares the work of
+        // admitting most later vertices.
         self.progress.to_scan.reverse();
-        if let Some(local_slab) = self.progress.to_scan.pop() {
-            self.scan(local_slab);
+        if let Some(slab_number) = self.progress.to_scan.pop() {
+            self.scan(slab_number);
         }
         self.follow_edges();
 
         self.note_probes(known);
     }
 
-    /// Keeps the scores of the probes of the near slabs from this position on, for the stopping
-    /// rule.
+    /// Records the scores of the probes of `progress.near[first..]`, for the stopping rule.
     fn note_probes(&mut self, first: usize) {
         let Self { local_graph, progress, edges, scores, .. } = self;
         let mut slabs = Vec::from_iter(progress.near[first..].iter_mut().filter(|s| s.live > 0));
-        for &&mut NearSlab { local_slab, .. } in &slabs {
+        for &&mut NearSlab { slab_number, .. } in &slabs {
             edges.extend(
-                probed(local_graph.slots(local_slab))
-                    .map(|at| (WalkVertex::new(local_slab, at), 0.0)),
+                probed(local_graph.slots(slab_number))
+                    .map(|at| (WalkVertex::new(slab_number, at), 0.0)),
             );
         }
         local_graph.score_each(edges, scores);
@@ -172,15 +180,15 @@ impl Walk<'_> {
         let mut live = 0;
         for slab in self.local_graph.slabs(cell) {
             if live < FIRST_SCAN_VERTICES || self.baton.is_shadow {
-                self.progress.to_scan.push(self.local_graph.open(slab));
+                self.progress.to_scan.push(self.local_graph.number_of(slab));
                 live += slab.counts().live();
             }
         }
     }
 
-    /// Reaches all fresh vertices of the partitions in which they are too many to overlook, as while
-    /// a small collection is loaded or changes its cells. Linking's backlog is bounded, and so is
-    /// this.
+    /// Queues for scoring all fresh vertices of each partition that has too many of them to skip.
+    /// That happens while a small collection is loaded or changes its cells. The work is bounded,
+    /// because the backlog of linking is.
     fn reach_backlog(&mut self, replicas: &LockedReplicas) {
         for partition in replicas.partitions().filter(|found| !self.baton.searched.contains(found))
         {
@@ -191,13 +199,15 @@ impl Walk<'_> {
             for slab in graph.all_slabs().filter(|slab| slab.counts().fresh > 0) {
                 // The replica may have cells of a generation that this server has yet to load.
                 let Some(first) = self.local_graph.find(slab.id().address(0)) else { continue };
-                let local_slab = first.local_slab();
+                let slab_number = first.slab_number();
                 self.edges
-                    .extend(slab.fresh().map(|index| (WalkVertex::new(local_slab, index), 0.0)));
+                    .extend(slab.fresh().map(|index| (WalkVertex::new(slab_number, index), 0.0)));
             }
         }
     }
 
+    /// Queues for scoring the baton's long vectors that are on this server, and takes them off its
+    /// list.
     fn reach_long_vectors(&mut self) {
         self.baton.long.retain(|long| {
             let is_here = self.local_graph.partition_here(long.address.cell).is_some();

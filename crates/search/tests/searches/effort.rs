@@ -1,4 +1,4 @@
-//! How hard searches try: each by its own judgement, on easy data and on hard.
+//! How hard searches try. Each decides that for itself, on easy data and on hard.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +18,7 @@ use crate::{BASE, BUILT, QUERIES, ROWS, SCHEMA, build, ids, insert, recall, repl
 fn cache_records(rig: &Rig) -> Arc<BlockCache> {
     let cache = Arc::new(BlockCache::new(64 << 20));
     cache.set_budget(64 << 20);
-    // It preloads only segments that it has met.
+    // The cache preloads only segments that have been read from, so read one record of each.
     let mut reader = Reader::with_threads(cache.clone(), 8).unwrap();
     for placement in &rig.layout.partitions {
         let index = replicas(rig, placement.id).next().unwrap().read();
@@ -89,7 +89,7 @@ fn a_higher_target_is_met_for_more_work() {
     }
 }
 
-/// Components that have nothing to do with each other, from -0.5 to 0.5.
+/// Rows of independent, uniform components from -0.5 to 0.5.
 fn noise(rows: std::ops::Range<u64>) -> Vec<f32> {
     let component = |n: u64| {
         let mixed = (0..2).fold(n, |x, _| (x ^ x >> 29).wrapping_mul(0x9e37_79b9_7f4a_7c15));

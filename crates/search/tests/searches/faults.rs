@@ -33,7 +33,7 @@ fn a_replica_without_a_lease_is_not_searched() {
 fn a_baton_that_a_frozen_server_swallows_starts_again_elsewhere() {
     let mut answers = Vec::new();
     for query in queries() {
-        // A new rig has no suspicions, so each search must find out for itself.
+        // A new rig has ejected no server, so each search must detect the frozen one for itself.
         let mut rig = rig_of(&BUILT);
         let healthy = rig.search_via(ServerId(1), request(query, 10)).unwrap();
         rig.frozen.extend(healthy.trace.servers.iter().rfind(|&&server| server != ServerId(1)));
@@ -147,8 +147,8 @@ fn batons_go_round_a_server_with_a_backlog_until_that_is_old_news() {
     };
     let usual = arrivals(&mut rig);
     rig.set_backlog(busy, 100);
-    // A server learns of it only from a message, and some never get one unless they coordinate.
-    // So each coordinates searches until the busy server has answered one.
+    // A server learns of the backlog only from the busy server's messages, and some get none unless
+    // they coordinate. So each coordinates searches until the busy server has finished one of them.
     for via in (1..=8).map(ServerId).filter(|&via| via != busy) {
         let last = |query| rig.search_via(via, request(query, 10)).unwrap().trace.servers.pop();
         _ = queries().map(last).any(|last| last == Some(busy));

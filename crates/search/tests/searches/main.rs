@@ -1,5 +1,5 @@
-//! Searches over a real graph on eight engines, healthy and not. This file has the graph, and what
-//! the tests do to it.
+//! Searches over a real graph on eight engines, with and without faults. This file builds the
+//! graph, and has the helpers with which tests change it.
 
 mod effort;
 mod faults;
@@ -81,8 +81,9 @@ fn recall(answers: &[Answer], k: usize) -> f64 {
     found.sum::<usize>() as f64 / (answers.len() * k) as f64
 }
 
-/// Cell 0 is being retired in favour of cell 1. Id 0 has yet to move, and id 1 has: no edge leads
-/// to it. Servers 1 and 2 hold the old cell, `new` holds the new, and only those in `informed` know of it.
+/// A rig in which cell 0 is being retired in favour of cell 1. Id 0 has yet to move. Id 1 has
+/// moved, and no edge leads to it. Servers 1 and 2 hold the old cell, and server `new` holds the
+/// new one. Only the servers in `informed` have loaded the new generation.
 fn rig_between_generations(new: u32, informed: &[u32]) -> Rig {
     let space = Space::new(SCHEMA);
     let index = |(cell, vector): (u32, &[f32])| {

@@ -14,8 +14,8 @@ use crate::{
     rig_of,
 };
 
-/// Gives the id `ROWS` a vector in another partition than `new`, and then `new` as a provisional
-/// one. Returns the old vector, its address and its partition.
+/// Saves a vector for the id `ROWS` outside the partition of `new`, and then saves `new` as its
+/// provisional replacement. Returns the old vector, its address and its partition.
 fn begin_overwrite(rig: &Rig, new: &[f32]) -> (&'static [f32], Address, PartitionId) {
     let home = home_partition(rig, new);
     let old = queries().find(|old| home_partition(rig, old) != home).unwrap();
@@ -164,7 +164,8 @@ fn a_reply_that_overwrites_have_left_short_of_hits_is_partial() {
 fn an_id_that_is_met_on_two_servers_does_not_leave_the_reply_a_hit_short() {
     let mut rig = rig_of(&BUILT);
     for (first_id, query) in (ROWS..).step_by(100).zip(queries()) {
-        // Both vectors of an overwrite, each as near as a true neighbour and so in its partition.
+        // Store several versions of one id, as overwrites would. Each is a copy of a true
+        // neighbour, and so lies in that neighbour's partition.
         let truth = &exact_neighbours(Metric::L2, DIM, &BASE, query, 5)[0];
         for (version, near) in (1..).zip(truth) {
             insert(&rig, first_id, version, &BASE[near.id as usize * DIM..][..DIM]);
@@ -240,9 +241,9 @@ fn a_search_that_meets_more_forwarding_pointers_than_it_can_carry_is_partial() {
     assert!(answer.partial || ids(&answer).contains(&ROWS));
 }
 
-/// Three ids are being overwritten within the query's partition, from far away to the query
-/// itself. Only the first `dropped_on` replicas have applied that. The first is the leader, and
-/// has not seen it settle. Returns the replicas' servers.
+/// Begins to overwrite three ids within the query's partition, from far-away vectors to the query
+/// itself. Only the first `dropped_on` replicas have applied the overwrites. The first replica is
+/// the leader, and has not seen them settle. Returns the replicas' servers.
 fn overwrite_unsettled(rig: &Rig, query: &[f32], dropped_on: usize) -> Vec<ServerId> {
     let (space, home) = (&rig.layout.space, home_partition(rig, query));
     let servers = rig.layout.partitions.iter().find(|p| p.id == home).unwrap().servers.clone();

@@ -21,7 +21,7 @@ pub struct Rig {
     pub layout: RoutingLayout,
     pub views: BTreeMap<ServerId, View>,
     pub now: Moment,
-    /// These servers swallow every message, and nobody is told.
+    /// These servers silently drop every message.
     pub frozen: BTreeSet<ServerId>,
     /// These servers fail every read.
     pub unreadable: BTreeSet<ServerId>,
@@ -118,7 +118,8 @@ impl Rig {
         self.search_around(via, request, |_| {})
     }
 
-    /// `meanwhile` happens after the turn of `via`, if it takes the first, and before any other.
+    /// Searches through `via`, and runs `meanwhile` after the first slice of that server's own
+    /// turn, if it is the first holder, and before any other server's turn.
     pub fn search_around(
         &mut self,
         via: ServerId,

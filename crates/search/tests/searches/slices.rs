@@ -87,7 +87,7 @@ fn searches_that_have_less_time_overtake_a_crowd_of_wide_ones() {
         rig.resume_walk(SERVER);
         assert!(crowd.iter().all(|&ticket| !rig.is_answered(SERVER, ticket)));
     }
-    // Most of the crowd has had to give its progress up, and starts again.
+    // Most of the wide searches have lost their saved progress, and start their walks again.
     for (ticket, query) in crowd.into_iter().zip(queries()) {
         assert_eq!(ids(&rig.finish(SERVER, ticket).unwrap()), nearest(query, 10));
     }

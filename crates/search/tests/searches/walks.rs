@@ -39,7 +39,7 @@ fn a_vertex_with_no_edges_is_found_by_its_own_vector_through_every_server() {
     for (id, query) in (ROWS..).zip(queries().take(20)) {
         let outlier: Vec<f32> = query.iter().map(|x| x * (id % 5 * 40 + 1) as f32).collect();
         let address = insert(&rig, id, 1, &outlier);
-        // Linked to nothing, it is not even among the fresh.
+        // Once it is linked to nothing, the vertex is not even scanned as a fresh one.
         replicas(&rig, home_partition(&rig, &outlier)).for_each(|shared| {
             shared.write().graph.link(address, &[]);
         });

@@ -171,8 +171,9 @@ fn an_empty_collection_is_restored_with_its_settings() {
     fail(cluster.command("import", "copy").arg(&file), "another name");
 }
 
-/// Begins to export a collection `c` into the empty directory `dir`, and returns the process
-/// stopped after it has created its temporary file and before it has read any vector.
+/// Begins to export a collection `c` into the empty directory `dir`. Returns the export's process,
+/// which has been stopped by a signal after it created its temporary file and before it read any
+/// vector.
 fn stopped_export(cluster: &Cluster, dir: &Path) -> Child {
     let http = cluster.http(0);
     http.create("c", json!({"dim": 1})).ok();

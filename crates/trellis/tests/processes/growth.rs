@@ -167,7 +167,8 @@ fn searches_meet_their_target_while_rows_come_and_go_and_the_service_measures_th
         turn += 1;
         turn >= 8 && measured().is_some()
     });
-    // The target, less three times the standard error of the fewest shadow searches that are reported.
+    // The bound is the target less three standard errors, at the fewest shadow searches for which a
+    // recall is reported.
     assert!(measured() >= Some(0.9), "{:?} was measured", measured());
 }
 

@@ -150,7 +150,7 @@ fn thousands_of_duplicates_are_all_reachable_and_hide_nothing_else() {
     }
 }
 
-/// Gives its sample and its first rows, then says so and blocks.
+/// A source that gives its sample and its first rows, and then notifies `stalled` and blocks.
 struct Stalling {
     vectors: Vectors,
     stalled: tokio::sync::Notify,
@@ -211,7 +211,7 @@ fn an_interrupted_import_is_never_visible_and_can_be_done_again() {
             () = source.stalled.notified() => invisible(),
         }
     });
-    // As when the importer is killed: its connections close with no word of farewell.
+    // This is like killing the importer: its connections close without the import being cancelled.
     runtime.shutdown_background();
     invisible();
 

@@ -13,7 +13,8 @@ use crate::harness::{Cluster, Vectors, eventually, hit_ids};
 
 const DIM: usize = 8;
 
-/// Its sample is its first rows, so a flaw in a later one is met while rows are being sent.
+/// A source whose sample is its first rows, so that a flaw in a later row is met while rows are
+/// being sent.
 struct Source(Rows);
 
 impl RowSource for Source {

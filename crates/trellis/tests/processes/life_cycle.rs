@@ -10,7 +10,7 @@ use trellis_client::{Client, ErrorCode, SearchRequest};
 
 use crate::harness::{Cluster, Http, PATIENT_MS, Reply, eventually, hit_ids};
 
-/// The first five servers vote on the metadata, so the last two hear of changes only by asking.
+/// The first five servers are metadata voters. The last two learn of changes only by asking them.
 const SERVERS: usize = 7;
 const VOTERS: Range<usize> = 0..5;
 const OTHERS: Range<usize> = 5..SERVERS;
@@ -81,7 +81,8 @@ fn force_drops_a_collection_that_has_lost_a_majority_but_only_once_every_server_
 
     let http = cluster.http(0);
     let force = || http.send("DELETE", &format!("/v1/collections/{name}?force=true"), "");
-    // For all that the others can tell, those two are cut off and serving.
+    // The other servers cannot tell whether the two dead ones are merely cut off, and still
+    // serving.
     force().fails(504, "has not heard");
     http.create(name, json!({"dim": 3})).fails(503, "being deleted");
 

@@ -11,7 +11,8 @@ use serde_json::{Value, json};
 use crate::harness::{Cluster, Http, Vectors, eventually, hit_ids, succeed, trellis};
 
 const ROWS: u64 = 3000;
-/// The rows below this are deleted after the import, and the next as many are written again.
+/// The ids below this are deleted after the import, and the same number of ids after them are
+/// overwritten.
 const CHANGED: u64 = 50;
 
 /// A collection with something of each kind on disk: imported blobs, and later writes in the log.
@@ -206,7 +207,8 @@ fn a_server_that_stays_dead_has_its_replicas_rebuilt_elsewhere_and_drops_them_if
     eventually("nothing is placed on it", || !holds(&http, dead));
     data.assert_whole(&cluster, 0);
 
-    // It is given a share again. Of five servers that is a smaller one, so it must drop some.
+    // The returning server is given a share again. With five servers that share is smaller than its
+    // old one, so it must drop some replicas.
     let owners_of_blobs = |cluster: &Cluster| -> BTreeSet<u64> {
         let name = |path: &PathBuf| path.file_name().unwrap().to_str().unwrap().to_owned();
         let owner = |name: String| name.split('-').nth(1).unwrap().parse().unwrap();
@@ -241,7 +243,7 @@ fn data_written_to_one_server_outlives_it_once_two_more_have_joined() {
 #[test]
 fn searches_and_writes_go_on_without_the_metadatas_majority_even_after_a_restart() {
     let mut cluster = Cluster::up(6);
-    // The first takes servers 0 to 2, so the second takes the others.
+    // The first collection is placed on servers 0 to 2, so the second goes on the others.
     for name in ["first", "second"] {
         cluster.http(0).create(name, json!({"dim": 1})).ok();
     }
@@ -294,10 +296,11 @@ fn a_terminated_server_hands_its_leaderships_over_and_gets_them_back_when_it_ret
     });
 
     succeed(Command::new("sh").args(["-c", &format!("kill -TERM {}", manual.0.id())]));
-    // Waiting would close its input, which ends it at once.
+    // Keep the server's stdin open: `wait` would close it, which ends the server at once.
     let _input = manual.0.stdin.take();
     assert!(manual.0.wait().unwrap().success());
-    // After a crash the others would go on naming it, or nobody, until they had held an election.
+    // After a crash the other servers would name the old leader, or none, until they had held an
+    // election.
     let heir = partitions(&http)[0]["leader"].clone();
     assert!(!heir.is_null() && heir != leader, "{heir}");
 }

@@ -69,7 +69,7 @@ fn a_cluster_grows_from_three_servers_to_six_and_drains_one_with_no_request_fail
         cluster.add(3).unwrap();
         assert_eq!(shares_at_rest(&cluster.http(5), 6), [6; 6]);
 
-        // The bootstrap server has a vote on the metadata, and the command is asked of that very
+        // Drain the bootstrap server, which is a metadata voter, and send the command to that very
         // server.
         let printed = succeed(&mut drain(&cluster, 0, 0));
         assert!(printed.contains("Server 0 is removed"), "{printed}");
@@ -111,7 +111,7 @@ fn a_dead_server_can_be_drained_but_never_one_of_the_last_three() {
     assert_eq!(report, json!({"server": 3, "replicas": 0, "removed": true}));
     fail(&mut drain(&cluster, 0, 2), "fewer than three servers");
 
-    // With its old directory it does not come back.
+    // A drained server that restarts with its old directory is refused.
     let refusal = cluster.start().unwrap_err().to_string();
     assert!(refusal.contains("drained and removed"), "{refusal}");
     assert_eq!(cluster.check("c")["live"], ROWS);

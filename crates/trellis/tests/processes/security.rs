@@ -1,4 +1,5 @@
-//! Clusters with TLS and API keys: all of it works for those who have them, and none for the rest.
+//! Clusters with TLS and API keys. Everything works for callers with the right credentials, and
+//! nothing for any other.
 
 use std::fs;
 use std::io::{self, BufRead, BufReader, Read, Write};
@@ -116,7 +117,7 @@ async fn a_client_needs_a_key_and_a_write_needs_a_read_write_one() {
     let mut import = cluster.command("import", "d");
     fail(import.arg(cluster.path("c.fbin")).env("TRELLIS_API_KEY", reader), "is read-only");
 
-    // Without a body, a call that is let in is a 400.
+    // These calls have no body, so a 400 shows that a POST was authorised.
     for (call, as_stranger, as_reader, as_writer) in [
         ("GET /readyz", 200, 200, 200),
         ("GET /openapi.json", 200, 200, 200),
@@ -174,7 +175,8 @@ fn only_a_server_of_the_cluster_may_speak_as_one() {
         metrics.contains("trellis_refused_connections_total 8\n")
     });
 
-    // With a server's certificate, the same callers get as far as their version.
+    // With a server's certificate, the same connections get as far as the check of their protocol
+    // version.
     succeed(trellis(["certs", "newcomer", "--dir"]).arg(cluster.path("certs")));
     for (prefix, version) in PEER_PREFIXES.into_iter().zip([200, 201]) {
         let greeting = [&[prefix, b'T', b'R', version][..], &[0; 64]].concat();

@@ -8,8 +8,8 @@ use serde_json::json;
 use crate::harness::{Cluster, Http, eventually, succeed, trellis};
 use crate::recovery::{Manual, files};
 
-/// Makes one directory like another, apart from the file by which a server knows a copy. So the
-/// server cannot tell this from a roll-back of its whole volume.
+/// Makes one directory like another, apart from the identity file, by which a server detects a
+/// copied directory. So the server cannot tell this from a roll-back of its whole volume.
 fn copy_all_but_identity(from: &Path, to: &Path) {
     let all_but_identity = |dir| files(dir, "").into_iter().filter(|f| !f.ends_with("identity"));
     fs::create_dir_all(to).unwrap();

@@ -18,7 +18,8 @@ const KILLS: usize = 3;
 
 type Value = Option<Vec<f32>>;
 
-/// Owns some ids, and so knows what each may hold: its last saved value, or a later unknown one.
+/// A writer that alone writes to some ids, and so knows what each may hold: its last saved value,
+/// or that of a later write whose outcome is unknown.
 struct Writer {
     possible: BTreeMap<u64, Vec<Value>>,
     turn: u64,

@@ -49,7 +49,7 @@ fn every_partition_takes_writes_after_a_zone_is_lost_in_the_middle_of_a_move_wit
     cluster.kill(2).unwrap();
     cluster.kill(5).unwrap();
 
-    // So many ids need every partition.
+    // With so many ids, the batch touches every partition.
     let points =
         Vec::from_iter(vectors.rows().take(500).map(|(id, v)| json!({"id": id, "vector": v})));
     eventually("every write is saved", || {

@@ -1,4 +1,4 @@
-//! A plain HTTP client that knows nothing of Trellis's own types.
+//! A plain HTTP client that uses none of Trellis's own types.
 
 use serde_json::{Value, json};
 use ureq::Agent;

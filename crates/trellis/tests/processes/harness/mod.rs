@@ -22,7 +22,8 @@ pub const BINARY: &str = env!("CARGO_BIN_EXE_trellis");
 pub const PATIENT_MS: u32 = 20_000;
 pub const PATIENCE: Duration = Duration::from_secs(90);
 
-/// Its servers end with the test, however that ends. If the test fails, their logs are printed.
+/// A cluster of real servers. They end with the test, however the test ends, and their logs are
+/// printed if it fails.
 pub struct Cluster {
     local: LocalCluster,
     dir: TempDir,
@@ -157,7 +158,7 @@ pub fn json(text: &str) -> Value {
     serde_json::from_str(text).unwrap_or_else(|error| panic!("{error} in {text:?}"))
 }
 
-/// Ends a load even if the test panics.
+/// Sets a flag when it is dropped, so that a background load stops even if the test panics.
 pub struct SetOnDrop<'a>(pub &'a AtomicBool);
 
 impl Drop for SetOnDrop<'_> {

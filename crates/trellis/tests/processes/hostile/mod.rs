@@ -27,7 +27,7 @@ struct Target {
 }
 
 impl Target {
-    /// It has a collection `c` of the point 1 at (1, 0).
+    /// Starts a server with a collection `c`, which has the point 1 at (1, 0).
     fn start(flags: &[&str]) -> Self {
         let target = Self::listening(flags);
         eventually("it is ready", || target.http().get("/readyz").status == 200);

@@ -1,4 +1,4 @@
-//! No signal ends a server without a word.
+//! A server logs every signal that it gets, including one that ends it.
 
 use rustix::process::{Pid, Signal, kill_process};
 

@@ -104,7 +104,8 @@ fn assert_runs(cluster: &Cluster, programs: [&PathBuf; SERVERS]) {
     });
 }
 
-/// A message that cannot be read is sent again or done without, so clients may not notice one.
+/// Checks the servers' logs for anything that could not be decoded. Such a message is resent or
+/// done without, so clients alone might not notice.
 fn assert_all_was_readable(cluster: &Cluster) {
     for server in cluster.servers() {
         let log = fs::read_to_string(server.log_path()).unwrap();
@@ -188,7 +189,8 @@ impl Operator<'_> {
         self.until("writes are saved", |_| self.saved.load(Relaxed) >= goal);
     }
 
-    /// Waits until each of these servers has files from its present build, for the next to read.
+    /// Waits until each of these servers has saved files with its present build, for the next build
+    /// to read.
     fn await_checkpoints(&self, servers: &[usize]) {
         let blobs = |server: usize| -> BTreeSet<OsString> {
             let files = fs::read_dir(&self.cluster.servers()[server].data_dir).unwrap();

@@ -25,12 +25,13 @@ pub struct Routes {
     /// The server that the client first connected to. It is always reached by the URL that the user
     /// gave, which may work where the server's advertised URL does not.
     seed: Arc<Server>,
+    /// Whether every call goes to `seed`, so that no routes are needed.
     pinned: bool,
     pub dialer: Dialer,
     detector: SharedDetector,
     /// The known servers, by id. Never empty.
     servers: ArcSwap<BTreeMap<u32, Arc<Server>>>,
-    turn: AtomicUsize,
+    round_robin: AtomicUsize,
     layouts: Layouts,
     refresh_now: Arc<Notify>,
 }
@@ -68,7 +69,7 @@ impl Routes {
             dialer,
             detector,
             servers,
-            turn: 0.into(),
+            round_robin: 0.into(),
             layouts: Layouts::default(),
             refresh_now: Arc::default(),
         });
@@ -108,8 +109,8 @@ impl Routes {
         if choices.is_empty() {
             choices.extend(untried);
         }
-        let turn = self.turn.fetch_add(1, Relaxed).checked_rem(choices.len())?;
-        Some(choices[turn].clone())
+        let next = self.round_robin.fetch_add(1, Relaxed).checked_rem(choices.len())?;
+        Some(choices[next].clone())
     }
 
     pub fn server_count(&self) -> usize {

@@ -53,7 +53,7 @@ pub struct SearchStream {
     current: Mutex<Option<(Arc<Mutex<StreamSession>>, AbortHandle)>>,
 }
 
-/// One call of `SearchStream`, from its opening until it breaks.
+/// One call of the gRPC method `SearchStream`, from its opening until it breaks.
 #[derive(Default)]
 struct StreamSession {
     next_tag: u64,

@@ -4,10 +4,10 @@
 //!
 //! 1. Any server's `gateway` sends it to the leader of the partition that its id hashes to.
 //! 2. That leader's `directory_owner` looks the id up in the `directory`, and commits an intent.
-//! 3. The intent enqueues a message in an `outbox`: a `Put` to the partition of the vector's home
-//!    cell, and then a `Drop` to that of the old vector, if any, after which a `Confirm` lets
-//!    searches return the new one. The last ack shows that every search sees the write, and the
-//!    client is told so.
+//! 3. The intent sends messages through an `outbox`, each after the ack of the one before. A `Put`
+//!    goes to the partition of the vector's home cell. An overwrite then sends a `Supersede` to the
+//!    old vector's partition, if that is another, and a `Confirm` to the new one's. A delete sends
+//!    only a `Drop`. The last ack shows that every search sees the write, and the client is told.
 //! 4. The vertex is fresh, and searches find it by scanning. Its leader links it, with a search of
 //!    its own. Outbox messages offer back-edges to other partitions, whose leaders place them
 //!    (`back_edges`).

@@ -76,13 +76,14 @@ pub(crate) struct Baton {
     pub near_cells: Vec<NearCell>,
     /// Whether the router has no more near cells to give.
     pub has_all_near_cells: bool,
-    /// Under the dot product, the best-scoring of the collection's long vectors, in partitions that
-    /// no holder has had yet.
+    /// Under the dot product, the best-scoring of the collection's long vectors, in partitions of
+    /// which no holder so far had a replica.
     pub long: Vec<Scored>,
-    /// The partitions whose list of long vectors no holder has had yet. The search is not complete
-    /// without those vectors, so the baton goes to these partitions.
+    /// Every server gets a list of each partition's long vectors. These are the partitions whose
+    /// lists had reached no holder so far. The search is not complete without those vectors, so
+    /// the baton goes to these partitions.
     pub unlisted: Vec<PartitionId>,
-    /// Edges into partitions that no holder has had yet.
+    /// Edges into partitions of which no holder so far had a replica.
     pub remote_candidates: Vec<RemoteCandidate>,
     /// For each partition that may still matter, the share of the results that it is expected to
     /// hold.
@@ -398,12 +399,13 @@ impl Baton {
 
     /// A summary that changes whenever a turn makes progress. It can change only finitely often.
     pub fn progress(&self) -> (usize, u32, usize, usize) {
-        let untaken = self.near_cells.iter().filter(|near_cell| near_cell.live.is_none()).count();
-        (self.searched.len(), self.generation, self.homes.len(), untaken + self.long.len())
+        let unentered = self.near_cells.iter().filter(|near_cell| near_cell.live.is_none()).count();
+        (self.searched.len(), self.generation, self.homes.len(), unentered + self.long.len())
     }
 
     /// How much of its deadline the search has used.
     pub fn age(&self) -> Duration {
+        // `lifetime` is nine eighths of the deadline.
         (self.lifetime - self.lifetime / 9).saturating_sub(self.time_left)
     }
 

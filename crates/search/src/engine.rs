@@ -20,7 +20,7 @@ use crate::gain;
 use crate::io::{Output, Read, RecordReadId, WorkCounts};
 use crate::local_graph::Scratch;
 use crate::message::{MessageBody, News, SearchMessage, SearchTicket, ThreadId};
-use crate::provisional::{self, ResolutionStep};
+use crate::provisional::{self, BatonStep};
 use crate::request::{EngineRequest, LinkingRequest, SearchError};
 use crate::rerank::Shortlist;
 use crate::result_set::ResultSet;
@@ -279,18 +279,19 @@ impl Engine {
             return self.reject(view, &baton, SearchError::UnknownCollection, now);
         };
         match self.next_step(view, &collection.layout, &mut baton, now) {
-            Some(ResolutionStep::Stay) => self.hold(view, baton, now),
-            Some(ResolutionStep::Pause) => self.paused.push_back((now, baton)),
-            Some(ResolutionStep::Go(server)) if !baton.time_left.is_zero() => {
+            Some(BatonStep::Stay) => self.hold(view, baton, now),
+            Some(BatonStep::Pause) => self.paused.push_back((now, baton)),
+            Some(BatonStep::Go(server)) if !baton.time_left.is_zero() => {
                 if server == self.me.server && turn == Turn::AtOnce {
                     self.hold(view, baton, now);
                 } else {
                     self.hand_off(view, baton, server, now);
                 }
             }
-            untaken => {
+            // The search is over, or has a step left and no time to take it.
+            step_left => {
                 let mut result_set = take(&mut baton.result_set);
-                result_set.partial |= untaken.is_some();
+                result_set.partial |= step_left.is_some();
                 self.tell_coordinator(view, &baton, News::Finished(Ok(result_set)), now);
             }
         }
@@ -305,7 +306,7 @@ impl Engine {
         layout: &RoutingLayout,
         baton: &mut Baton,
         now: Moment,
-    ) -> Option<ResolutionStep> {
+    ) -> Option<BatonStep> {
         for server in self.coordinator.detector.ejected(now) {
             baton.avoid_server(server);
         }
@@ -314,13 +315,13 @@ impl Engine {
         let load_score = |server| Some(detector.load_score(server, *view.loads.get(&server)?, now));
         if let Some(server) = next_stop(baton, layout, load_score, me) {
             baton.resolution = None;
-            return Some(ResolutionStep::Go(server));
+            return Some(BatonStep::Go(server));
         }
         if let Some(step) = provisional::next_step(baton, layout, view, me) {
             return Some(step);
         }
         if baton.is_short_of_hits() && baton.begin_again(layout) {
-            return next_stop(baton, layout, load_score, me).map(ResolutionStep::Go);
+            return next_stop(baton, layout, load_score, me).map(BatonStep::Go);
         }
         None
     }
@@ -343,7 +344,9 @@ impl Engine {
             Ok(collection) => collection,
             Err(error) => return self.reject(view, &baton, error, now),
         };
+        // A hedge that has been accepted is an ordinary baton from now on.
         baton.is_spare = false;
+        // This server cannot walk cells of a generation that it has yet to load.
         if baton.generation > collection.layout.stage.generation {
             return self.tell_coordinator(view, &baton, News::Dropped(self.me.server), now);
         }
@@ -354,9 +357,10 @@ impl Engine {
         }
         baton.score_newly_listed(collection);
         if baton.is_for_client() {
-            if let Some(drawn_by) = baton.gains.iter().find_map(|(id, _)| collection.local.get(id))
-            {
-                drawn_by.count_turn();
+            // The turn counts towards the heat of the local partition with the most gain, which
+            // decides where read replicas are added.
+            if let Some(sought) = baton.gains.iter().find_map(|(id, _)| collection.local.get(id)) {
+                sought.count_turn();
             }
             self.work.turns += 1;
         }

@@ -46,6 +46,8 @@ struct ForwardedHit {
     distance: f32,
     to: Address,
     /// A replica of `to` has the new vertex if its last drop is at this log index or later.
+    /// That works because an overwrite within one partition stores the new vertex and drops the old
+    /// in one entry. Between partitions this is 0, since the new vertex has settled already.
     there_by: u64,
     /// `None` once the forwarded hit has ended. The entry stays in the list, so that the same
     /// forwarding pointer is not collected again.

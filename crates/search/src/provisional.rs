@@ -28,7 +28,7 @@ use crate::rerank::Shortlist;
 use crate::result_set::VersionedHit;
 use crate::view::{CollectionView, View};
 
-/// How many turns in a row a baton may take by [`ResolutionStep::Stay`]. Those turns nest on the
+/// How many turns in a row a baton may take by [`BatonStep::Stay`]. Those turns nest on the
 /// stack, so after this many the baton goes through the queue.
 const MAX_STAYS: u8 = 4;
 
@@ -43,10 +43,10 @@ pub(crate) struct PendingHit {
     /// A log index of the old vertex's partition by which that vertex is known to have been
     /// dropped, or `u64::MAX` if no replica has shown a drop yet.
     dropped_by: u64,
-    /// Set to a replica's last drop when the record in the old vertex's slot is read from that
-    /// replica. If the record is the old vector, the pending hit ends. So if it is still pending
-    /// afterwards, the slot had been reused, and the replica had dropped the old vertex by this
-    /// index.
+    /// A tentative `dropped_by`, set while the record in the old vertex's slot is being read: the
+    /// log index at which that replica last dropped any vertex. If the record is the old vector,
+    /// the pending hit ends. If not, the slot has been reused, so the old vertex was dropped by
+    /// this index.
     read_after_drop: Option<u64>,
     lookup: ReplicaLookup,
 }
@@ -102,12 +102,13 @@ pub(crate) struct Resolution {
     /// The search gives up when it has this much time left, so that its other hits still reach the
     /// coordinator before the deadline.
     reserve: Duration,
-    /// How many turns in a row the baton has taken by [`ResolutionStep::Stay`].
+    /// How many turns in a row the baton has taken by [`BatonStep::Stay`].
     stays: u8,
 }
 
-/// What a baton does next.
-pub(crate) enum ResolutionStep {
+/// What a baton does next. Only a search that is resolving overwrites stays or pauses.
+pub(crate) enum BatonStep {
+    /// Take the next turn on the given server, which may be the present holder.
     Go(ServerId),
     /// Take another turn on this server at once. Resolving takes only a few lookups, which are not
     /// worth a wait in the queue.
@@ -169,7 +170,7 @@ pub(crate) fn next_step(
     layout: &RoutingLayout,
     view: &View,
     me: ServerId,
-) -> Option<ResolutionStep> {
+) -> Option<BatonStep> {
     prune(baton, layout, view);
     forwarded_hit::prune(baton, layout, view);
     let Baton {
@@ -222,14 +223,14 @@ pub(crate) fn next_step(
     *resolution =
         Some(Resolution { patience, reserve, stays: if may_stay { stays + 1 } else { 0 } });
     if let Some(server) = best.or(other_leader) {
-        return Some(if may_stay { ResolutionStep::Stay } else { ResolutionStep::Go(server) });
+        return Some(if may_stay { BatonStep::Stay } else { BatonStep::Go(server) });
     }
     // After the pause, ask the leader again, or all replicas if none is known to lead.
     for lookup in &mut lookups {
         let leader = lookup.leader.filter(is_up);
         lookup.asked.retain(|&server| leader.is_some() && server != me);
     }
-    Some(ResolutionStep::Pause)
+    Some(BatonStep::Pause)
 }
 
 /// Gives up the pending hits that no longer matter, and those that no server is up to resolve.

@@ -6,8 +6,9 @@ use trellis_types::ServerId;
 
 use crate::baton::Baton;
 
-/// The baton moves only if the remaining gain, less this share of the next server's gain, exceeds
-/// the allowance. Searches then end with about the allowance unsearched, and not always far less.
+/// A hand-off searches all of the next server's gain, however little the allowance was exceeded by.
+/// So it is made only if the excess is over this share of that gain. Like rounding to the nearest
+/// instead of up, that leaves about the allowance unsearched on average.
 const ROUNDING: f32 = 0.4;
 /// An unreachable partition makes the reply partial if it and the partitions of lower gain hold
 /// this share of the allowance. The threshold is below the one for a hand-off, because in a healthy
@@ -40,12 +41,12 @@ pub(crate) fn next_stop(
     let server_gains = ServerGains::new(layout, &baton.gains);
     let (mut missing, mut left) = (Vec::new(), server_gains.total());
     for &(partition, gain) in &baton.gains {
-        let holders = layout.servers_of(partition);
+        let replicas = layout.servers_of(partition);
         let preference =
             |server| preference(server).filter(|_| !baton.fruitless.contains(&(server, partition)));
-        if holders.iter().all(|&server| preference(server).is_none()) {
+        if replicas.iter().all(|&server| preference(server).is_none()) {
             missing.extend((left > MISSED_SHARE * allowance).then_some(partition));
-        } else if let Some(server) = server_gains.best_of(holders, preference)
+        } else if let Some(server) = server_gains.best_of(replicas, preference)
             && left - ROUNDING * server_gains.gain_at(server).min(left) > allowance
         {
             return Some(server);

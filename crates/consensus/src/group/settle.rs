@@ -83,14 +83,14 @@ impl Group {
         let is_degraded =
             self.membership.voters().any(|id| id != self.me && !leadership.is_responsive(id));
         let settlement = &mut leadership.settlement;
-        let fresh = self.leases.settled(&self.membership);
+        let applied_by_leased = self.leases.settled(&self.membership);
 
         let newly_committed = settlement.prompt.partition_point(|&index| index <= committed);
         settlement.prompt.drain(..newly_committed);
 
         // With a voter down, witnesses are sure to be needed. They are then asked as soon as an
         // entry commits, in the same round trip as the reports.
-        let wanted = if is_degraded && newly_committed > 0 { applied } else { fresh };
+        let wanted = if is_degraded && newly_committed > 0 { applied } else { applied_by_leased };
         let seeks_witnesses = wanted > on_every_disk.max(settlement.sought);
         if seeks_witnesses {
             settlement.sought = wanted;
@@ -104,7 +104,8 @@ impl Group {
             settlement.witnessed.insert(self.me, index);
         }
 
-        let index = fresh.min(on_every_disk.max(settlement.witnessed(self.me, &self.membership)));
+        let index = applied_by_leased
+            .min(on_every_disk.max(settlement.witnessed(self.me, &self.membership)));
         if index > settlement.settled {
             settlement.settled = index;
             effects.emit(Output::Settled { group: self.id, index });

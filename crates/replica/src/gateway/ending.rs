@@ -22,7 +22,7 @@ impl Gateway {
         }
         let is_hopeless = |item: &PendingItem| {
             let is_stranded = || !item.is_read() && !cx.topology_cache.has_majority(item.awaited);
-            item.holder.is_some_and(|holder| failed.contains(&holder) || is_stranded())
+            item.held_by.is_some_and(|server| failed.contains(&server) || is_stranded())
         };
         let hopeless = self.items.iter().filter(|(_, item)| is_hopeless(item));
         for (number, is_read) in hopeless.map(|(&n, item)| (n, item.is_read())).collect::<Vec<_>>()
@@ -51,7 +51,7 @@ impl Gateway {
                 let batch = self.batches.get_mut(&request).expect("an item has a batch");
                 batch.results = Results::Failed(Error::Unavailable(item.awaited));
                 self.end_get(cx, number, None);
-            } else if item.holder.is_some() {
+            } else if item.held_by.is_some() {
                 self.end_write(cx, number, WriteOutcome::Unknown, None);
             } else {
                 self.refuse_late(cx, number);
@@ -80,7 +80,7 @@ impl Gateway {
             WriteOutcome::Saved | WriteOutcome::Unknown => partition,
         };
         self.end(cx, number, |item, results| {
-            let partition = partition.or_else(|| item.owner()).unwrap_or(item.awaited);
+            let partition = partition.or_else(|| item.home_partition()).unwrap_or(item.awaited);
             if let Results::Written(outcomes) = results {
                 outcomes.insert(item.id, (outcome, partition));
             }

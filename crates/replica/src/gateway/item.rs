@@ -21,7 +21,7 @@ pub(super) struct PendingItem {
     pub take_by: Moment,
     /// The server that may hold the item's request. While there is none, a write cannot take
     /// effect.
-    pub holder: Option<ServerId>,
+    pub held_by: Option<ServerId>,
     /// The partition that the item is waiting for.
     pub awaited: PartitionId,
     /// The last refusal that was retried because another leader might not repeat it. It is reported
@@ -111,7 +111,7 @@ impl PendingItem {
     }
 
     /// The partition that is to store an upsert's vector.
-    pub fn owner(&mut self) -> Option<PartitionId> {
+    pub fn home_partition(&mut self) -> Option<PartitionId> {
         let (Action::Upsert(upsert) | Action::Move(_, upsert)) = self.action() else { return None };
         Some(self.layout.owner(upsert.cell))
     }

@@ -166,7 +166,7 @@ impl Gateway {
                 task,
                 directory_owner: awaited,
                 take_by,
-                holder: None,
+                held_by: None,
                 awaited,
                 setback: None,
             };

@@ -137,12 +137,12 @@ impl Gateway {
     /// Sends an item, unless it must be refused or held back.
     fn dispatch(&mut self, cx: &mut WriteContext, number: u64) {
         let Some(item) = self.items.get_mut(&number) else { return };
-        let (partition, owner) = (item.directory_owner, item.owner());
+        let (partition, home) = (item.directory_owner, item.home_partition());
         if !item.is_read() {
-            let mut needed = owner.into_iter().chain([partition]);
+            let mut needed = home.into_iter().chain([partition]);
             let writable = needed.try_for_each(|partition| cx.topology_cache.writable(partition));
             if let Err(why) =
-                writable.and(owner.map_or(Ok(()), |owner| cx.topology_cache.growable(owner)))
+                writable.and(home.map_or(Ok(()), |home| cx.topology_cache.growable(home)))
             {
                 return self.end_write(cx, number, WriteOutcome::Refused(why), None);
             }
@@ -151,13 +151,13 @@ impl Gateway {
             }
         }
         // Moves are not held back here, since the directory's leader throttles them.
-        let held_for = owner.filter(|_| !item.is_move());
-        if let Some(congestion) = held_for.and_then(|owner| self.congestion.get_mut(&owner)) {
+        let held_for = home.filter(|_| !item.is_move());
+        if let Some(congestion) = held_for.and_then(|home| self.congestion.get_mut(&home)) {
             return congestion.held.push(number);
         }
         let queue = self.queues.entry(partition).or_default();
         // If there is no server to ask, a read counts as held by this server until it is retried.
-        item.holder = Some(queue.leader.unwrap_or(cx.me));
+        item.held_by = Some(queue.leader.unwrap_or(cx.me));
         item.awaited = partition;
         if item.is_read() {
             self.repeats.push_back((cx.now + GET_PATIENCE, number));
@@ -175,11 +175,11 @@ impl Gateway {
 
     /// Takes an item back from a server that has not acted on it, to be sent again.
     pub(super) fn retry(&mut self, cx: &WriteContext, number: u64) {
-        let Some(item) = self.items.get_mut(&number).filter(|item| item.holder.is_some()) else {
+        let Some(item) = self.items.get_mut(&number).filter(|item| item.held_by.is_some()) else {
             return;
         };
         let queue = self.queues.entry(item.directory_owner).or_default();
-        item.holder = None;
+        item.held_by = None;
         queue.window.remove(&number);
         queue.of_class(item.class()).push_front(number);
         queue.paused_until = cx.now + RETRY_PAUSE;
@@ -187,11 +187,11 @@ impl Gateway {
 
     /// Takes an item back as [`retry`](Self::retry) does, but queues it for the directory `to`.
     pub(super) fn redirect(&mut self, cx: &WriteContext, number: u64, to: PartitionId) {
-        let Some(item) = self.items.get_mut(&number).filter(|item| item.holder.is_some()) else {
+        let Some(item) = self.items.get_mut(&number).filter(|item| item.held_by.is_some()) else {
             return;
         };
         let from = std::mem::replace(&mut item.directory_owner, to);
-        item.holder = None;
+        item.held_by = None;
         self.queues.entry(from).or_default().window.remove(&number);
         let queue = self.queues.entry(to).or_default();
         queue.of_class(item.class()).push_back(number);

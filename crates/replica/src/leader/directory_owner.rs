@@ -211,7 +211,7 @@ impl DirectoryOwner {
             let work = JobWork::LookUp { leader_epoch, lookups: lookups.to_vec() };
             cx.spawn(state.partition, work);
         }
-        self.confirm(cx, groups, state.partition);
+        self.confirm_leadership(cx, groups, state.partition);
     }
 
     /// The requests that this replica holds and has not decided to take.
@@ -238,7 +238,8 @@ impl DirectoryOwner {
                 return None;
             }
             if state.protocol.intents.contains_key(&id) {
-                // The write ahead may lack only the recording of its ack, so propose that now.
+                // The id's previous write may be waiting only for a `Record` command, which is
+                // proposed lazily. This request needs it, so propose it now.
                 proposals.hurry();
                 return None;
             }
@@ -376,7 +377,12 @@ impl DirectoryOwner {
 
     /// Starts a Raft read for the responses that bypass the log, since this leader may have been
     /// deposed without knowing it.
-    fn confirm(&mut self, cx: &mut WriteContext, groups: &mut Groups, partition: PartitionId) {
+    fn confirm_leadership(
+        &mut self,
+        cx: &mut WriteContext,
+        groups: &mut Groups,
+        partition: PartitionId,
+    ) {
         if self.unconfirmed.is_empty() {
             return;
         }

@@ -49,8 +49,8 @@ pub(super) struct OutboxSender {
     /// The destinations to look at in the next poll, because they may have urgent messages to send.
     /// Most turns concern very few.
     to_visit: Vec<PartitionId>,
-    /// The last round that was seen. Messages that no client waits for are sent once a round, which
-    /// is also when lost messages are noticed.
+    /// The last [`ROUND`](crate::context::ROUND) of background work that was seen. Messages that no
+    /// client waits for are sent once a round, which is also when lost messages are noticed.
     round: Moment,
     /// For each source, the number after the last message that has been proposed.
     accepted: BTreeMap<PartitionId, u64>,
@@ -111,7 +111,7 @@ impl OutboxSender {
         }
     }
 
-    /// Arranges an ack for all that has been applied from `to`.
+    /// Arranges to send `to` an ack for all of its messages that this partition has applied.
     pub fn owe_ack(&mut self, state: &PartitionState, to: PartitionId) {
         let next = state.protocol.mailboxes.expected(to);
         if !self.owed.iter().any(|owed| owed.to == to && owed.next == next) {

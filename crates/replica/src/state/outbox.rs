@@ -21,8 +21,9 @@ pub(crate) enum OutboxMessage {
     Put(Put),
     /// Make a tombstone of this id's vertex.
     Drop { id: u64, address: Address },
-    /// No search can return this id's old vector any more, so searches may return the new one. This
-    /// is also the last step of an insert that sent `ForwardingPointer`s, where it changes nothing.
+    /// No search can return this id's old vector any more, so searches may return the new one
+    /// without asking. This is also the last step of an insert that sent `ForwardingPointer`s,
+    /// where it changes nothing.
     Confirm { id: u64 },
     /// The destination now owns its share of this range of ids. No write of any of them has had a
     /// version above `last_version`.
@@ -51,7 +52,8 @@ pub(crate) struct Put {
     /// The id's old vertex, if it has one. If it is in the same partition as the new vertex, it is
     /// dropped at once.
     pub replaces: Option<Address>,
-    /// Searches must not return the vector until it is confirmed.
+    /// Until the vector is confirmed, a search may return it only after seeing that the drop of the
+    /// old one has settled.
     pub is_provisional: bool,
 }
 

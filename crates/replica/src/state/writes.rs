@@ -1,4 +1,4 @@
-//! The steps of a write, at the partition that lists its id and at those that store its vectors.
+//! The steps of a write, at its id's directory owner and at the partitions that store its vectors.
 //!
 //! The directory commits an intent, has the new vector stored, and only then has the old one
 //! dropped, so an overwritten id is never absent. Until the old vector is gone from every replica
@@ -26,7 +26,8 @@ use crate::message::{ItemTicket, Upsert};
 pub(crate) struct Intent {
     /// The gateway's item to respond to. It is replicated so that a new leader can respond.
     pub ticket: ItemTicket,
-    /// The partition of the new vector or, for a delete, of the old one.
+    /// The partition of the new vector or, for a delete, of the old one. Here and below, an *owner*
+    /// is the partition that stores a cell, and not the directory owner.
     pub owner: PartitionId,
     /// The partition's stage when the write began.
     pub stage: Stage,

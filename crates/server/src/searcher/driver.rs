@@ -201,9 +201,9 @@ impl Driver {
 
     fn resume_walk(&mut self, view: &View) {
         let Some((engine, _)) = &mut self.joined else { return };
-        let pass = self.setup.gate.enter();
+        let gate_guard = self.setup.gate.enter();
         let now = now();
-        engine.resume_walk(view, pass, now);
+        engine.resume_walk(view, gate_guard, now);
         self.carry_out(view, now);
     }
 
@@ -222,7 +222,7 @@ impl Driver {
     /// Handles one event. `queued` is the arrival time of an event that has waited in a queue. Only
     /// those events can start a walk, so only they enter the gate.
     fn handle(&mut self, view: &View, event: SearcherEvent, queued: Option<Moment>) {
-        let pass = queued.map(|_| self.setup.gate.enter());
+        let gate_guard = queued.map(|_| self.setup.gate.enter());
         // Read the clock afresh for each event, because a lease must be checked against a time
         // after the search arrived.
         let now = now();
@@ -274,7 +274,7 @@ impl Driver {
                 tokio::spawn(async move { permit.connection().unless_closed(greet).await });
             }
         }
-        drop(pass);
+        drop(gate_guard);
         self.carry_out(view, now);
     }
 

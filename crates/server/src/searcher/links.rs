@@ -1,4 +1,5 @@
 //! The connections that carry batons, each between a search thread and one of another server.
+//! A *link* here is such a connection, and has nothing to do with linking a vertex.
 //!
 //! After a greeting, a connection carries frames: a length, a message and a checksum. A thread also
 //! writes on the connection that its counterpart has dialled, so that TCP's acknowledgement of a

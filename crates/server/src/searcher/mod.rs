@@ -239,8 +239,8 @@ impl Searchers {
         })
     }
 
-    fn next(&self, turn: &AtomicUsize) -> &Searcher {
+    fn next(&self, round_robin: &AtomicUsize) -> &Searcher {
         let threads = &self.threads;
-        &threads[turn.fetch_add(1, Ordering::Relaxed) % threads.len()].searcher
+        &threads[round_robin.fetch_add(1, Ordering::Relaxed) % threads.len()].searcher
     }
 }

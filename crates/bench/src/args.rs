@@ -43,7 +43,7 @@ pub enum BenchCommand {
     Assist {
         #[command(flatten)]
         access: trellis_client::Access,
-        /// The host:port to take orders on. Anyone who can reach it can make this process send load.
+        /// The host:port to listen on for requests. Anyone who can reach it can make this process send load.
         #[arg(long, value_name = "ADDR")]
         listen: String,
     },

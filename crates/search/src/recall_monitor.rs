@@ -52,7 +52,7 @@ pub struct RecallMonitor {
 impl RecallMonitor {
     /// Sets a search's strictness, and returns the request for its shadow search if it is to have
     /// one. `load` is the busy share of this server's search threads.
-    pub fn recall_monitor(
+    pub fn prepare_search(
         &mut self,
         request: &mut EngineRequest,
         load: f32,
@@ -154,10 +154,10 @@ mod tests {
                 EngineRequest::new(CollectionId(1), vec![0.0; 100], 1, SHADOW_DEADLINE);
             assert!(
                 (0..SEARCHES_PER_SHADOW)
-                    .any(|_| monitor.recall_monitor(&mut request, load, at(1)).is_some())
+                    .any(|_| monitor.prepare_search(&mut request, load, at(1)).is_some())
             );
             monitor.record(&answer(&[1.0], 0), &answer(&[1.0], scanned), 100, 0.95);
-            (0..100).any(|_| monitor.recall_monitor(&mut request, load, at(1 + after_ms)).is_some())
+            (0..100).any(|_| monitor.prepare_search(&mut request, load, at(1 + after_ms)).is_some())
         };
         assert!(
             is_due(10_000, 1.0, 5) && is_due(1_000_000, 1.0, 401) && is_due(1_000_000, 0.0, 21)

@@ -45,7 +45,7 @@ fn a_full_dictionary_drops_rare_edges_but_still_admits_adoptions() {
 }
 
 #[test]
-fn a_growing_cell_takes_little_more_than_150_bytes_a_vector_and_reuses_its_slots() {
+fn a_growing_cell_takes_under_134_bytes_a_vector_and_reuses_its_slots() {
     const VECTORS: usize = 3 * SLAB_SLOTS + 1;
     let rng = &mut StdRng::seed_from_u64(1);
     let mut graph = Graph::new(96, DEFAULT_MAX_DEGREE);

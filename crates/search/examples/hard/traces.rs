@@ -17,9 +17,6 @@ use crate::case::Kind;
 use crate::rig::{Rig, request};
 use crate::world::World;
 
-/// Of the queries of a kind, this share is recorded.
-const QUERIES_PERCENT: usize = 100;
-const FEWEST_QUERIES: usize = 200;
 /// A search has about this many rows at most. The last of each holder is always among them.
 const ROWS_PER_SEARCH: usize = 60;
 /// Successive queries take these values of k and of strictness in turn. The stricter searches
@@ -28,8 +25,7 @@ const KS: [usize; 8] = [10, 10, 100, 10, 30, 10, 10, 100];
 const STRICTNESS: [f32; 3] = [1.0, 1.7, 5.0];
 
 pub fn write(world: &World, kind: &Kind, path: &Path) -> Result<()> {
-    let count = FEWEST_QUERIES.max(kind.truth.len() * QUERIES_PERCENT / 100);
-    let queries = kind.queries.par_chunks(world.schema.dim).zip(&kind.truth).take(count);
+    let queries = kind.queries.par_chunks(world.schema.dim).zip(&kind.truth);
     let each = queries.enumerate().with_min_len(16);
     let (here, elsewhere): (Vec<_>, Vec<_>) = each
         .map_init(

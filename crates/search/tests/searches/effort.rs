@@ -245,7 +245,7 @@ fn a_recall_monitor_makes_up_for_searches_that_judge_themselves_too_kindly() {
         rig.now += Duration::from_secs(1);
         let mut usual = request(query, 10);
         let shadow =
-            (0..100).find_map(|_| recall_monitor.recall_monitor(&mut usual, 0.0, rig.now)).unwrap();
+            (0..100).find_map(|_| recall_monitor.prepare_search(&mut usual, 0.0, rig.now)).unwrap();
         let usual =
             rig.search(EngineRequest { strictness: TOO_KIND * usual.strictness, ..usual }).unwrap();
         recall_monitor.record(&usual, &rig.search(shadow).unwrap(), DIM, 0.95);

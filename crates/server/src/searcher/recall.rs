@@ -45,7 +45,7 @@ impl RecallMonitors {
             return reply;
         }
         let load = view.loads.get(&me).copied().unwrap_or(1.0);
-        let shadow = self.monitors.lock().entry(id).or_default().recall_monitor(request, load, now);
+        let shadow = self.monitors.lock().entry(id).or_default().prepare_search(request, load, now);
         let Some(shadow) = shadow else { return reply };
         let (monitors, searcher) = (self.clone(), searcher.clone());
         Box::new(move |result| {

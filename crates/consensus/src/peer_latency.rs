@@ -65,6 +65,8 @@ pub(crate) struct PeerLatency {
     /// The latest trip was part of a spike, so a late trip that follows it does not begin a new
     /// one.
     is_spiking: bool,
+    /// How long the peer's log had been waiting for its disk at the latest trip.
+    disk_wait: Duration,
 }
 
 impl PeerLatency {
@@ -78,6 +80,7 @@ impl PeerLatency {
         self.watch_for_spike(trip, now);
         let took = trip.saturating_add(undue(disk_wait)).min(LONGEST_TRIP);
         self.peak = Some(took.max(self.peak.unwrap_or_default() * 7 / 8));
+        self.disk_wait = disk_wait;
         self.trips.push_front((now, took));
         self.trips.truncate(MAX_TRIPS);
     }
@@ -121,6 +124,10 @@ impl PeerLatency {
         let limit = peak.saturating_mul(2).saturating_add(SLACK);
         let slow = self.trips.iter().take_while(|&&(_, took)| took > limit).count();
         let is_older = |at: usize, age| self.trips.get(at).is_none_or(|trip| now - trip.0 >= age);
-        slow > 0 && is_older(slow - 1, CONFIRMED_AFTER) && is_older(slow, quick_within)
+        // The first trips of a stall of the disk pass for quick, so such a stall is timed from its
+        // start. The latest report of it is up to a tick old.
+        let has_lasted =
+            is_older(slow, quick_within) || self.disk_wait.saturating_add(TICK) >= quick_within;
+        slow > 0 && is_older(slow - 1, CONFIRMED_AFTER) && has_lasted
     }
 }

@@ -41,7 +41,7 @@ pub(super) struct Leadership {
     transfer_ticks: u32,
     /// Members whose servers have yet to create their replicas, and so need a snapshot.
     pub absent: BTreeSet<MemberId>,
-    /// Members that will never run again, with their server's present incarnation.
+    /// Members whose servers say that they no longer have them, with each server's incarnation then.
     pub lost: BTreeMap<MemberId, Incarnation>,
     pub ticks_since_change: u32,
 }

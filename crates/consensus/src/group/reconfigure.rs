@@ -45,7 +45,7 @@ impl Group {
             .filter(|&&server| self.membership.on(server).is_none())
             .find_map(|&server| Some((server, incarnation_of(server)?)));
 
-        let change = (self.repair(leadership, is_kept))
+        let change = (self.repair(leadership, is_kept, &incarnation_of))
             .or(newcomer
                 .map(|(server, incarnation)| MembershipChange::AddLearner(server, incarnation)))
             .or_else(|| self.promotion(leadership, &wanted))
@@ -79,9 +79,16 @@ impl Group {
         &self,
         leadership: &Leadership,
         wanted: impl Fn(ServerId) -> bool,
+        incarnation_of: impl Fn(ServerId) -> Option<Incarnation>,
     ) -> Option<MembershipChange> {
-        let (id, incarnation) =
-            self.others().find_map(|id| Some((id, *leadership.lost.get(&id)?)))?;
+        // A server that showed another disk may have got its former one back since. Its member is
+        // then running again, and removing it would weaken the group for nothing.
+        let is_back = |&(id, shown): &(MemberId, Incarnation)| {
+            let own = self.membership.get(id).map(|member| member.incarnation);
+            own != Some(shown) && own == incarnation_of(id.server)
+        };
+        let mut lost = self.others().filter_map(|id| Some((id, *leadership.lost.get(&id)?)));
+        let (id, incarnation) = lost.find(|lost| !is_back(lost))?;
         Some(if wanted(id.server) {
             MembershipChange::Rebuild(id, incarnation)
         } else {

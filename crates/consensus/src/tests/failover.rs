@@ -183,6 +183,20 @@ fn a_server_whose_disk_has_stalled_holds_up_no_group_that_was_idle_meanwhile() {
 }
 
 #[test]
+fn a_stalled_disk_holds_up_writes_for_well_under_the_grace_period() {
+    for (victim, phase) in (0..3).flat_map(|victim| [0, 30, 60, 90].map(|phase| (victim, phase))) {
+        let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
+        let group = PartitionId(1);
+        cluster.create(group, &[0, 1, 2]);
+        cluster.try_write(group, GRACE).unwrap();
+        cluster.run_for(ms(phase));
+        cluster.servers[victim].sync_time = ms(60_000);
+        let stall = cluster.try_write(group, GRACE).unwrap();
+        assert!(stall < GRACE - ms(450), "{stall:?}");
+    }
+}
+
+#[test]
 fn a_disk_that_is_nearly_full_stalls_no_write_when_it_stops() {
     let mut cluster = Cluster::with_group(3, &[0, 1, 2]);
     cluster.act(2, |process| process.groups.set_disk_full(true));

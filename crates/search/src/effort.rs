@@ -19,7 +19,8 @@ const MARGIN: f32 = 0.9;
 const FEWEST_MISSES: f32 = 1e-4;
 /// The parts of the allowance for vertices that walks do not reach, for records that are not read,
 /// and for partitions that are not searched. Hand-offs cost the most, so they get all that the
-/// walks have not used, and at least their own part.
+/// walks have not used, and at least their own part. The parts add up to a little over one, since
+/// they are upper limits that few searches reach together, and `MARGIN` covers the rest.
 const WALK_PART: f32 = 0.45;
 const READS_PART: f32 = 0.2;
 const HANDOFFS_PART: f32 = 0.4;

@@ -17,7 +17,8 @@ use crate::stopping::{
     Evidence, Prior, Question, RecordedAssessment, Recorder, ScoreTail, depth_for, model,
 };
 
-/// The gain of a partition that a search cannot be complete without.
+/// The gain of a partition that a search cannot be complete without. A gain is otherwise a share
+/// of the results, so this outweighs all others together.
 const CERTAIN: f32 = 100.0;
 /// The gain of a close cell, which is one almost as near as the home. It is above the allowance at
 /// the usual targets, so that the baton goes there.

@@ -108,7 +108,7 @@ struct OutOfSlice;
 /// is any.
 ///
 /// Replicas change between two slices. A vertex in the beam may then have been dropped, and its slot
-/// even reused. So the beam only guides the walk: a vertex's state, record and epoch are all read
+/// even reused. So the beam only guides the walk: a vertex's state and its record's place are read
 /// together, in the slice that puts it in the results.
 pub(crate) fn walk(
     baton: &mut Baton,

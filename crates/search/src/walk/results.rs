@@ -42,18 +42,18 @@ impl Walk<'_> {
     /// Shortlists the vertices that could be among the results, given the errors of their codes.
     fn shortlist(&mut self, space: &Space) {
         let listed = self.baton.ranks_to_list();
-        let mut doubtful = self.doubtful(listed);
+        let mut contenders = self.contenders(listed);
         if !self.progress.copies.all.is_empty() {
-            doubtful.sort_by(|a, b| a.1.total_cmp(&b.1));
+            contenders.sort_by(|a, b| a.1.total_cmp(&b.1));
         }
         let sigmas: Vec<_> =
-            doubtful.iter().map(|&(at, score)| self.local_graph.sigma(at, score)).collect();
-        let to_beat = self.score_to_beat(&doubtful, &sigmas, space);
+            contenders.iter().map(|&(at, score)| self.local_graph.sigma(at, score)).collect();
+        let to_beat = self.score_to_beat(&contenders, &sigmas, space);
         // An id can have two vertices, so a few more than k are listed whatever their scores.
         let last_listed =
             self.still_live().nth(listed - 1).map_or(f32::INFINITY, |last| last.score);
         let mut ties = 0;
-        for (rank, (&(vertex, score), sigma)) in doubtful.iter().zip(sigmas).enumerate() {
+        for (rank, (&(vertex, score), sigma)) in contenders.iter().zip(sigmas).enumerate() {
             // Any number of exact duplicates may tie, and a few of them are as good as all.
             ties += usize::from(score == to_beat);
             let is_wanted = rank < listed && score <= last_listed
@@ -68,7 +68,7 @@ impl Walk<'_> {
 
     /// The best `count` vertices on this server, and after them all others whose true scores may be
     /// as good.
-    fn doubtful(&mut self, count: usize) -> Vec<(WalkVertex, f32)> {
+    fn contenders(&mut self, count: usize) -> Vec<(WalkVertex, f32)> {
         let mut found: Vec<_> =
             self.still_live().filter_map(|c| Some((c.here()?, c.score))).collect();
         let best = &found[..count.min(found.len())];
@@ -84,16 +84,16 @@ impl Walk<'_> {
             best.iter().filter(has_clumps).map(|f| f.0.slab_number()).collect();
         clumped.sort_unstable();
         clumped.dedup();
-        let is_doubtful = |&(at, score): &(WalkVertex, f32)| {
+        let may_be_result = |&(at, score): &(WalkVertex, f32)| {
             score <= limit || clumped.contains(&at.slab_number())
         };
 
         let rest = found.split_off(best.len());
-        found.extend(rest.into_iter().filter(is_doubtful));
+        found.extend(rest.into_iter().filter(may_be_result));
         let WalkProgress { beam, copies, .. } = &self.progress;
         let pool = (beam.bound() < limit || !clumped.is_empty()).then(|| beam.pool());
         let others =
-            copies.all.iter().copied().chain(pool.into_iter().flatten()).filter(is_doubtful);
+            copies.all.iter().copied().chain(pool.into_iter().flatten()).filter(may_be_result);
         found.extend(others.filter(|&(at, _)| self.local_graph.state(at).is_live()));
         found
     }

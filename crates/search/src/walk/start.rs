@@ -19,11 +19,11 @@ const FRESH_OVERLOOKED: usize = 200;
 
 impl Walk<'_> {
     pub(super) fn start(&mut self, replicas: &LockedReplicas) -> Result<(), OutOfSlice> {
-        self.visit_homes();
+        self.look_in_homes();
         self.follow_remote_candidates()?;
         if !self.progress.has_begun {
             if self.baton.purpose == Purpose::Hits {
-                self.reach_backlog(replicas);
+                self.reach_fresh_vertices(replicas);
                 self.reach_long_vectors();
             }
             self.enter_near_cells();
@@ -39,7 +39,7 @@ impl Walk<'_> {
     /// A replica that has reached a later generation than the baton may have sent the vector to a
     /// home that the baton does not list. The homes are then worked out again, which only a server
     /// that has loaded that generation can do.
-    fn visit_homes(&mut self) {
+    fn look_in_homes(&mut self) {
         let (layout, point) = (self.local_graph.layout(), self.local_graph.point());
         let mut duplicates = Vec::new();
         while let Some(&home) = self.baton.homes.first()
@@ -189,7 +189,7 @@ impl Walk<'_> {
     /// Queues for scoring all fresh vertices of each partition that has too many of them to skip.
     /// That happens while a small collection is loaded or changes its cells. The work is bounded,
     /// because the backlog of linking is.
-    fn reach_backlog(&mut self, replicas: &LockedReplicas) {
+    fn reach_fresh_vertices(&mut self, replicas: &LockedReplicas) {
         for partition in replicas.partitions().filter(|found| !self.baton.searched.contains(found))
         {
             let graph = &replicas.get(partition).expect("a leased replica").graph;

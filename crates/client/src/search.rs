@@ -139,8 +139,8 @@ impl ClientSearch<'_> {
                 server.eject();
                 (Err(error), true)
             }
-            // No partition is missing, so the walk ran out of time or was narrowed. Another server
-            // would do no better.
+            // No partition is missing, so the search ran out of time or reached a limit on its
+            // work. Another server would do no better.
             SearchEnding::Answered(Ok(reply)) if reply.missing_partitions.is_empty() => {
                 (Ok(reply), false)
             }

@@ -110,10 +110,10 @@ impl Replica {
         Ok(())
     }
 
-    /// Answers `NotTaken` for the writes in doubt that were proposed at the indexes `taken`, which
+    /// Answers `NotTaken` for the writes in doubt that were proposed at the indexes `lost`, which
     /// other entries have filled.
-    pub fn hand_back(&mut self, cx: &mut WriteContext, taken: impl RangeBounds<u64>) {
-        for (ticket, _) in self.in_doubt.extract_if(.., |_, proposed| taken.contains(proposed)) {
+    pub fn hand_back(&mut self, cx: &mut WriteContext, lost: impl RangeBounds<u64>) {
+        for (ticket, _) in self.in_doubt.extract_if(.., |_, proposed| lost.contains(proposed)) {
             cx.respond(ticket, ItemResponse::NotTaken);
         }
     }

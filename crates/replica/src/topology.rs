@@ -151,7 +151,7 @@ impl TopologyCache {
     }
 
     /// Whether every replica of `partition` has the memory for another vector.
-    pub fn growable(&self, partition: PartitionId) -> Result<(), Refusal> {
+    pub fn has_memory(&self, partition: PartitionId) -> Result<(), Refusal> {
         let is_full = |server: &ServerId| self.topology.memory_full.contains(server);
         match self.live_replicas(partition).find(is_full) {
             Some(server) => Err(Refusal::MemoryFull(server)),

@@ -14,8 +14,8 @@ const NEAR_CELLS: usize = 32;
 /// How many of the nearest cells are used to choose a search's first server, and to measure how far
 /// apart cells are.
 pub const SPREAD_NEAR_CELLS: usize = 16;
-/// A cell is *close*, and is always scanned, if its centroid scores within this factor of the
-/// home's.
+/// A cell is *close*, and is always scanned, if it is one of the nearest three and its centroid
+/// scores within this factor of the home's.
 const CLOSE: f32 = 1.02;
 /// While cells are changing, only this many of the new router's nearest cells can count as close.
 const CLOSE_NEW_CELLS: usize = 8;
@@ -64,7 +64,8 @@ pub struct NearCell {
 /// The router's ranking of cells for a point. The home, and its partition, come first in the lists.
 pub struct CellRanking {
     pub near_cells: Vec<NearCell>,
-    /// A guess at each partition's share of the point's neighbours.
+    /// A first guess at each partition's gain. These are relative weights, which do not add up to
+    /// one: the home cell adds 1 to its partition's, and farther cells exponentially less.
     pub shares: Vec<(PartitionId, f32)>,
 }
 

@@ -44,7 +44,8 @@ pub(crate) struct Baton {
     /// between servers cannot stretch it.
     pub time_left: Duration,
     /// The longest that the search can run by any server's clock: its whole deadline, plus an
-    /// eighth.
+    /// eighth as slack. A forwarding pointer that is older than this was left before the search
+    /// began, so a second visit to a partition skips it.
     pub lifetime: Duration,
 
     pub collection: CollectionId,
@@ -88,7 +89,9 @@ pub(crate) struct Baton {
     /// For each partition that may still matter, the share of the results that it is expected to
     /// hold.
     pub gains: Vec<(PartitionId, f32)>,
-    /// The partitions that have been searched.
+    /// The partitions that count as searched: a holder has expanded a vertex there, scanned a cell
+    /// that it had to, or followed a remote candidate into it. Merely having a replica on a
+    /// holder's server is not enough.
     pub searched: Vec<PartitionId>,
     /// Servers that have lost a baton of this search, or given one up.
     pub ruled_out: Vec<ServerId>,

@@ -35,6 +35,7 @@ const LINKING_ALLOWANCE: f32 = 0.05;
 pub(crate) struct Effort {
     /// How many of the best vertices are expanded. Unless it is fixed, each holder may widen it.
     pub width: usize,
+    /// Whether the width was given, by a request's `beam` or for linking.
     pub is_fixed: bool,
     /// How many vertices make up the results, if near duplicates count as one.
     pub distinct_results: usize,

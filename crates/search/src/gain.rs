@@ -75,6 +75,7 @@ pub(crate) fn estimate(
             question: Question::HandOff { searched: baton.searched.clone() },
         });
     }
+    // Scale the gains to the model's total, and then to the results that are wanted, if fewer.
     if let Some(tail) = found {
         let raised = model::missed_elsewhere(evidence, guesses) / total(&gains).max(1e-30);
         let wanted = baton.effort.distinct_results.clamp(1, baton.beam.len());

@@ -145,7 +145,9 @@ struct Walk<'a> {
     progress: WalkProgress,
     /// The vertex that is being linked, if it is on this server.
     ignored: Option<WalkVertex>,
-    /// The far ends of the edges being followed, with the scores of their near ends.
+    /// The vertices for [`Self::follow_edges`] to score: the far ends of edges, with the scores of
+    /// their near ends. That score matters only to a remote candidate. Local vertices that no edge
+    /// led to, such as probes, are queued here too, with a score of zero.
     edges: Vec<(WalkVertex, f32)>,
     /// Scratch buffers for [`Self::follow_edges`].
     repeats: Vec<WalkVertex>,
@@ -302,6 +304,9 @@ impl<'a> Walk<'a> {
         // Misses fall about in inverse proportion to the steps. So after n steps, one more finds
         // about 1/n of what is missing. A scan pays if it finds more than that for each step's
         // worth of its time.
+        //
+        // Widening helps only if there is more to expand: vertices in the beam beyond its width,
+        // or, once the beam is full and so has a finite bound, vertices in its pool.
         let can_widen =
             !effort.is_fixed && (beam.width() < beam.live().len() || beam.bound().is_finite());
         if let Some((slab_number, promise, cost)) = best_scan {
@@ -352,6 +357,7 @@ impl<'a> Walk<'a> {
             for &(vertex, _) in &stride {
                 self.local_graph.local_slab(vertex).slab.prefetch_edges(vertex.index());
             }
+            // An edge names its target's slab by an entry in its own slab's dictionary.
             for &(vertex, _) in &stride {
                 let slab = self.local_graph.local_slab(vertex).slab;
                 let dictionary = slab.dictionary();

@@ -6,6 +6,11 @@
 //! followers' logs have got, and enough followers save how far the leader's has. An **outside
 //! witness**, a server outside the group, saves these positions too, since the old disk may come
 //! back while the only other server that has the entry is down.
+//!
+//! Here a *report* is a member's `LeaseReport`, which says how far it and the holders of its grants
+//! have applied. A *batch* is one write of the log file that all of a server's groups share, and a
+//! *claim* is a server's word on how many batches it has synced, which is what a witness saves. A
+//! *tick* is the heartbeat period.
 
 use std::collections::{BTreeMap, VecDeque};
 

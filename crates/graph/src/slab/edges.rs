@@ -66,6 +66,7 @@ fn position_of<T: Copy + PartialEq>(items: &[T], wanted: T) -> Option<usize> {
 }
 
 impl Slab {
+    /// The slabs that this slab's edges lead to. [`Edge::entry`] is a position in this list.
     #[inline]
     pub fn dictionary(&self) -> &[SlabId] {
         &self.dictionary

@@ -74,6 +74,8 @@ impl Gateway {
         let tasks = writes.iter().map(task).collect::<Result<_, _>>()?;
         let ids = writes.iter().map(Write::id).collect();
         let batch = RequestBatch::new(ids, Results::Written(FxHashMap::default()), deadline);
+        // Under overload the request is started and at once expired, so that each item is refused.
+        // An error for the whole call would make the client try another server.
         let overloaded = self.waiting_bytes[Class::Write as usize] >= MAX_WAITING_BYTES;
         self.start(cx, request, layout, batch, tasks);
         if overloaded {

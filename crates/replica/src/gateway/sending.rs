@@ -142,7 +142,7 @@ impl Gateway {
             let mut needed = home.into_iter().chain([partition]);
             let writable = needed.try_for_each(|partition| cx.topology_cache.writable(partition));
             if let Err(why) =
-                writable.and(home.map_or(Ok(()), |home| cx.topology_cache.growable(home)))
+                writable.and(home.map_or(Ok(()), |home| cx.topology_cache.has_memory(home)))
             {
                 return self.end_write(cx, number, WriteOutcome::Refused(why), None);
             }

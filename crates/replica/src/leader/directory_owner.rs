@@ -47,8 +47,8 @@ struct Waiting {
 struct IdQueue {
     waiting: VecDeque<Waiting>,
     step: QueueStep,
-    /// The partition that stores the result of the overtaking write. It is set when that write is
-    /// proposed, and is reported to the overtaken writes when it finishes.
+    /// The partition that stores the result of a client's write. It is set when that write is
+    /// proposed, and is reported to the writes that it overtook, if any, when it finishes.
     overtaken_to: Option<PartitionId>,
 }
 
@@ -333,6 +333,8 @@ impl DirectoryOwner {
         if let Err(why) = needed.try_for_each(|partition| has_room(cx, state, partition)) {
             return cx.respond(ticket, ItemResponse::Refused(why));
         }
+        // An id keeps its queue until its intent is applied. So this bounds the intents that wait
+        // for the log, which `waiting_requests` no longer counts.
         if self.queues.len() > MAX_WAITING_REQUESTS {
             return cx.respond(ticket, ItemResponse::Refused(Refusal::Overloaded));
         }

@@ -144,6 +144,7 @@ impl OutboxSender {
         if ack.next <= route.acked || ack.next > outbox.end() {
             return;
         }
+        // Whether a client is waiting for this ack to be recorded.
         let mut awaited = false;
         let count = (ack.next - route.acked) as usize;
         for message in outbox.messages_from(route.acked).take(count) {

@@ -58,6 +58,7 @@ pub(crate) struct PartitionState {
 pub(crate) struct ProtocolState {
     /// The writes that have begun and not finished, by id.
     pub intents: BTreeMap<u64, Intent>,
+    /// The highest version that this directory has given to a record, of any id.
     last_version: u64,
     /// This partition's provisional vertices, by id. Searches read a copy of this in the index.
     pub provisional: BTreeMap<u64, Provisional>,

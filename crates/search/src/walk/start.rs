@@ -52,6 +52,7 @@ impl Walk<'_> {
                 continue;
             }
             self.baton.homes.remove(0);
+            // Under the dot product a vector need not be its own best match.
             if self.baton.purpose == Purpose::Hits && self.local_graph.scoring() != Scoring::Dot {
                 self.find_duplicates(home, point, &mut duplicates);
             }
@@ -73,7 +74,8 @@ impl Walk<'_> {
                 let (scorer, code) = (self.local_graph.scorer(vertex), slab.code(index));
                 let score = scorer.score(code);
                 // One vertex in 65,536 shares the fingerprint by chance. Its code usually shows
-                // that it is far away, which saves reading it.
+                // that it is far away, which saves reading it. The query's own code would score
+                // zero but for its error, so the slack is a generous bound on that error.
                 let slack = 0.1 * scorer.anchor_score() + 8.0 * scorer.sigma(code, score);
                 if score <= slack && Some(vertex) != self.ignored {
                     duplicates.push(vertex);
